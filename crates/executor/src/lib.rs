@@ -1,0 +1,1 @@
+//! Optimistic parallel execution.

@@ -1,0 +1,1 @@
+//! Workloads, liars, the simulator and the checker.

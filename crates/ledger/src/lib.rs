@@ -1,0 +1,1 @@
+//! The ledger's rules, its state tree and the serial reference.

@@ -1,0 +1,1 @@
+//! A validator's sockets, threads, clocks and HTTP API.

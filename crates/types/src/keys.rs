@@ -1,0 +1,246 @@
+//! Ed25519 under the ZIP-215 rules, by which checking signatures singly and together agree.
+//!
+//! Only digests are signed, and every signature covers its kind, the chain and the epoch.
+
+use std::fmt;
+use std::ops::Deref;
+
+use bytes::Bytes;
+use commonware_codec::DecodeExt;
+use commonware_cryptography::{BatchEntry, BatchVerifier};
+use commonware_cryptography_curve25519::signing as ed25519;
+use rand::SeedableRng;
+use rand_chacha::ChaCha20Rng;
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+use crate::{Chain, DecodeError, Digest, Domain, Reader, Wire};
+
+/// Membership is fixed at genesis for now, so there is one epoch.
+const EPOCH: u64 = 0;
+const WEIGHTS: Domain = Domain::new("tidewater/signature-weights");
+
+/// What a signature vouches for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Kind {
+    /// A venue's batch.
+    Batch,
+    /// A validator's vertex.
+    Vertex,
+    /// A header that a validator has computed.
+    Header,
+}
+
+impl Kind {
+    fn namespace(self) -> &'static [u8] {
+        match self {
+            Self::Batch => b"tidewater/batch",
+            Self::Vertex => b"tidewater/vertex",
+            Self::Header => b"tidewater/header",
+        }
+    }
+}
+
+fn statement(chain: Digest, digest: Digest) -> [u8; 72] {
+    let mut statement = [0; 72];
+    statement[..32].copy_from_slice(&chain.0);
+    statement[32..40].copy_from_slice(&EPOCH.to_le_bytes());
+    statement[40..].copy_from_slice(&digest.0);
+    statement
+}
+
+fn from_array<T: DecodeExt<()>>(bytes: &[u8]) -> T {
+    T::decode(Bytes::copy_from_slice(bytes)).expect("any bytes of the right length decode")
+}
+
+/// A private key. It is never printed.
+#[derive(Clone)]
+pub struct SecretKey {
+    seed: [u8; 32],
+    key: ed25519::SigningKey,
+}
+
+impl SecretKey {
+    /// The key of an RFC 8032 seed.
+    pub fn from_seed(seed: [u8; 32]) -> Self {
+        Self { seed, key: from_array(&seed) }
+    }
+
+    /// The secret seed, for a key file or for TLS.
+    pub fn expose_seed(&self) -> &[u8; 32] {
+        &self.seed
+    }
+
+    /// The matching public key.
+    pub fn public(&self) -> PublicKey {
+        PublicKey(self.key.verifying_key())
+    }
+
+    /// Signs a digest of the given kind, for one chain.
+    pub fn sign(&self, kind: Kind, chain: &Chain, digest: Digest) -> Signature {
+        let signature = self.key.sign(kind.namespace(), &statement(chain.id(), digest));
+        Signature(signature.as_ref().try_into().expect("a signature is 64 bytes"))
+    }
+}
+
+impl fmt::Debug for SecretKey {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "SecretKey(of {})", self.public())
+    }
+}
+
+/// A public key. In JSON it is hexadecimal.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct PublicKey(ed25519::VerifyingKey);
+
+impl PublicKey {
+    /// Any bytes are accepted. Those that are not a point verify no signature.
+    pub fn from_bytes(bytes: [u8; 32]) -> Self {
+        Self(from_array(&bytes))
+    }
+
+    /// The compressed point.
+    pub fn to_bytes(&self) -> [u8; 32] {
+        self.0.as_ref().try_into().expect("a public key is 32 bytes")
+    }
+}
+
+impl fmt::Display for PublicKey {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(&hex::encode(self.to_bytes()))
+    }
+}
+
+impl Serialize for PublicKey {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        hex::serialize(self.to_bytes(), serializer)
+    }
+}
+
+impl<'de> Deserialize<'de> for PublicKey {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        hex::deserialize(deserializer).map(Self::from_bytes)
+    }
+}
+
+impl Wire for PublicKey {
+    fn put(&self, out: &mut Vec<u8>) {
+        self.to_bytes().put(out);
+    }
+
+    fn take(reader: &mut Reader<'_>) -> Result<Self, DecodeError> {
+        reader.take().map(Self::from_bytes)
+    }
+}
+
+/// A signature that may or may not be good. In JSON it is hexadecimal.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(transparent)]
+pub struct Signature(#[serde(with = "hex")] pub [u8; 64]);
+
+impl fmt::Debug for Signature {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "Signature({})", hex::encode(&self.0[..4]))
+    }
+}
+
+impl Wire for Signature {
+    fn put(&self, out: &mut Vec<u8>) {
+        self.0.put(out);
+    }
+
+    fn take(reader: &mut Reader<'_>) -> Result<Self, DecodeError> {
+        reader.take().map(Self)
+    }
+}
+
+/// The claim that a key signed a digest.
+pub struct Claim<'a> {
+    kind: Kind,
+    key: &'a PublicKey,
+    statement: [u8; 72],
+    signature: ed25519::Signature,
+}
+
+impl<'a> Claim<'a> {
+    /// States the claim, without checking it.
+    pub fn new(
+        kind: Kind,
+        chain: &Chain,
+        digest: Digest,
+        key: &'a PublicKey,
+        signature: &Signature,
+    ) -> Self {
+        let statement = statement(chain.id(), digest);
+        Self { kind, key, statement, signature: from_array(&signature.0) }
+    }
+
+    /// Checks this claim alone.
+    pub fn holds(&self) -> bool {
+        self.key.0.verify(self.kind.namespace(), &self.statement, &self.signature)
+    }
+
+    /// Checks claims together, at about a third of the cost of checking each.
+    pub fn all_hold(claims: &[Self]) -> bool {
+        const WORTH_COMBINING: usize = 3;
+        if claims.len() < WORTH_COMBINING {
+            return claims.iter().all(Self::holds);
+        }
+        // The weights of the combined equation must be unknown to whoever chose the signatures.
+        // Deriving them from all the claims does that without a source of randomness.
+        let mut transcript = Vec::with_capacity(claims.len() * 169);
+        for claim in claims {
+            transcript.push(claim.kind as u8);
+            transcript.extend_from_slice(&claim.key.0);
+            transcript.extend_from_slice(&claim.statement);
+            transcript.extend_from_slice(&claim.signature);
+        }
+        ed25519::VerifyingKey::verify_batch(
+            &mut ChaCha20Rng::from_seed(WEIGHTS.hash(&transcript).0),
+            claims,
+            |_, claim| BatchEntry {
+                namespace: claim.kind.namespace(),
+                message: &claim.statement,
+                public_key: &claim.key.0,
+                signature: &claim.signature,
+            },
+            &commonware_parallel::Sequential,
+        )
+    }
+
+    /// Says which claims hold, halving the set so that a few bad ones cost little.
+    pub fn which_hold(claims: &[Self]) -> Vec<bool> {
+        const WORTH_HALVING: usize = 8;
+        if Self::all_hold(claims) {
+            vec![true; claims.len()]
+        } else if claims.len() < WORTH_HALVING {
+            claims.iter().map(Self::holds).collect()
+        } else {
+            let (left, right) = claims.split_at(claims.len() / 2);
+            [Self::which_hold(left), Self::which_hold(right)].concat()
+        }
+    }
+}
+
+/// A value whose signatures have been checked against the chain's keys.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Verified<T>(T);
+
+impl<T> Verified<T> {
+    /// Marks a value as checked. Whoever calls this has checked it, or has signed it.
+    pub fn vouch(value: T) -> Self {
+        Self(value)
+    }
+
+    /// The value, without the mark.
+    pub fn into_inner(self) -> T {
+        self.0
+    }
+}
+
+impl<T> Deref for Verified<T> {
+    type Target = T;
+
+    fn deref(&self) -> &T {
+        &self.0
+    }
+}

@@ -1,0 +1,38 @@
+//! What validators and venues agree on: keys, batches, headers, receipts and their verification.
+//!
+//! Everything here is a value with one canonical encoding ([`Wire`]). Nothing touches a socket, a
+//! file or a clock. `docs/formats.md` gives the bytes.
+
+mod batch;
+mod chain;
+mod digest;
+mod genesis;
+mod header;
+mod ids;
+mod keys;
+mod merkle;
+mod outcome;
+mod receipt;
+mod record;
+mod transaction;
+mod validator_set;
+pub mod wire;
+
+pub use batch::{
+    Batch, BatchError, BatchTerms, DropReason, MAX_BATCH_BYTES, MAX_BATCH_TRANSACTIONS,
+};
+pub use chain::{Chain, Committee};
+pub use digest::{Digest, Domain};
+pub use genesis::{AccountRange, Genesis, GenesisError, Mandates, Protocol, ValidatorEntry};
+pub use header::{Certificate, CertifiedHeader, Header, ProofError};
+pub use ids::{
+    AccountId, AssetId, Height, Nonce, Position, Round, Timestamp, ValidatorId, VenueId,
+};
+pub use keys::{Claim, Kind, PublicKey, SecretKey, Signature, Verified};
+pub use merkle::{MerklePath, MerkleTree};
+pub use outcome::{BatchResult, Draw, Failure, Outcome};
+pub use receipt::Receipt;
+pub use record::HeightRecord;
+pub use transaction::{MAX_POSTINGS, Malformed, Posting, Transaction, TransactionRef, amount};
+pub use validator_set::{MAX_VALIDATORS, ValidatorSet};
+pub use wire::{DecodeError, Reader, Wire};

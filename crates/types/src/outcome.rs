@@ -1,0 +1,131 @@
+//! What became of each transaction of a committed batch.
+
+use std::ops::RangeInclusive;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{AccountId, Digest, Domain, Nonce, Position, VenueId, amount, wire_enum, wire_struct};
+
+const RESULT: Domain = Domain::new("tidewater/result");
+
+/// A transaction's outcome, with the effects that its venue cannot know beforehand.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Outcome {
+    /// It did what it says.
+    Ok,
+    /// An `open` gave this number.
+    Opened(AccountId),
+    /// A `sweep` moved this much, perhaps nothing.
+    Swept(#[serde(with = "amount")] u64),
+    /// A `settle` succeeded after these draws on funders: one or more, in order.
+    Drew(Vec<Draw>),
+    /// It changed no account.
+    Failed(Failure),
+}
+wire_enum!(Outcome {
+    0 => Ok,
+    1 => Opened(account),
+    2 => Swept(amount),
+    3 => Drew(draws),
+    4 => Failed(failure),
+});
+
+impl Outcome {
+    /// `ok`, or the name of the failure.
+    pub fn code(&self) -> &'static str {
+        match self {
+            Self::Failed(failure) => failure.code(),
+            _ => "ok",
+        }
+    }
+}
+
+/// A shortfall that a funder covered.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Draw {
+    /// The account that was short.
+    pub account: AccountId,
+    /// The account that covered it.
+    pub funder: AccountId,
+    /// How much moved. A funder's tentative balance can pass 2^63, but a shortfall cannot pass 2^64.
+    #[serde(with = "amount")]
+    pub amount: u64,
+}
+wire_struct!(Draw { account, funder, amount });
+
+/// Why a committed transaction changed nothing.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Failure {
+    /// It names an account that does not exist.
+    UnknownAccount,
+    /// Some asset's deltas do not sum to zero.
+    Unbalanced,
+    /// The signer lacks the right.
+    NotAuthorised,
+    /// This account was short, and no funder covered it.
+    InsufficientFunds(AccountId),
+    /// Its two accounts hold different assets.
+    AssetMismatch,
+    /// It names an asset that does not exist.
+    UnknownAsset,
+    /// The signer has opened all the accounts that it may.
+    QuotaExceeded,
+    /// It names a venue that does not exist.
+    UnknownVenue,
+}
+wire_enum!(Failure {
+    0 => UnknownAccount,
+    1 => Unbalanced,
+    2 => NotAuthorised,
+    3 => InsufficientFunds(account),
+    4 => AssetMismatch,
+    5 => UnknownAsset,
+    6 => QuotaExceeded,
+    7 => UnknownVenue,
+});
+
+impl Failure {
+    /// The failure's name in `docs/ledger.md`.
+    pub fn code(&self) -> &'static str {
+        match self {
+            Self::UnknownAccount => "unknown_account",
+            Self::Unbalanced => "unbalanced",
+            Self::NotAuthorised => "not_authorised",
+            Self::InsufficientFunds(_) => "insufficient_funds",
+            Self::AssetMismatch => "asset_mismatch",
+            Self::UnknownAsset => "unknown_asset",
+            Self::QuotaExceeded => "quota_exceeded",
+            Self::UnknownVenue => "unknown_venue",
+        }
+    }
+}
+
+/// What a committed batch did: one leaf under a header's results root.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BatchResult {
+    /// The batch's digest.
+    pub batch: Digest,
+    /// Its signer.
+    pub venue: VenueId,
+    /// The nonce of its first transaction.
+    pub first_nonce: Nonce,
+    /// The position of its first transaction.
+    pub first_position: Position,
+    /// One outcome for each transaction.
+    pub outcomes: Vec<Outcome>,
+}
+wire_struct!(BatchResult { batch, venue, first_nonce, first_position, outcomes });
+
+impl BatchResult {
+    /// The leaf.
+    pub fn digest(&self) -> Digest {
+        RESULT.hash_value(self)
+    }
+
+    /// The nonces that the batch used.
+    pub fn nonces(&self) -> RangeInclusive<Nonce> {
+        self.first_nonce..=self.first_nonce + (self.outcomes.len() as u64).saturating_sub(1)
+    }
+}

@@ -1,0 +1,36 @@
+//! Receipts: proof that a batch committed, where, and with what outcomes.
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{BatchResult, CertifiedHeader, Chain, MerklePath, ProofError, wire_struct};
+
+/// A certified header, and a path from its results root to one batch's result.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Receipt {
+    /// The height at which the batch committed. Receipts of one height share it.
+    pub certified: Arc<CertifiedHeader>,
+    /// What the batch did.
+    pub result: BatchResult,
+    /// Where the result lies under the header.
+    pub path: MerklePath,
+}
+wire_struct!(Receipt { certified, result, path });
+
+impl Receipt {
+    /// Checks the whole receipt, needing nothing but the genesis.
+    pub fn verify(&self, chain: &Chain) -> Result<(), ProofError> {
+        self.certified.verify(chain)?;
+        self.verify_path()
+    }
+
+    /// Checks that the result is under the header, for one who has already verified that header.
+    pub fn verify_path(&self) -> Result<(), ProofError> {
+        if self.path.root(self.result.digest()) == self.certified.header.results {
+            Ok(())
+        } else {
+            Err(ProofError::Mismatch("batch's result"))
+        }
+    }
+}

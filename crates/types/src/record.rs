@@ -1,0 +1,68 @@
+//! The committed log, one height at a time.
+//!
+//! The same record is kept on disk, sent to a validator that is catching up, and streamed to
+//! venues. It proves itself, so it does not matter who hands it over.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+
+use crate::{
+    Batch, BatchResult, CertifiedHeader, Chain, Header, Height, MerkleTree, ProofError, Receipt,
+    wire_struct,
+};
+
+/// One certified height, with everything that its header commits to but the state.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct HeightRecord {
+    /// The header and its certificate.
+    pub certified: Arc<CertifiedHeader>,
+    /// The ordering state after this height.
+    pub resume: Bytes,
+    /// The ordered batches, dropped ones included.
+    pub batches: Vec<Batch>,
+    /// The results of the batches that committed, in order.
+    pub results: Vec<BatchResult>,
+}
+wire_struct!(HeightRecord { certified, resume, batches, results });
+
+impl HeightRecord {
+    /// The header.
+    pub fn header(&self) -> &Header {
+        &self.certified.header
+    }
+
+    /// The height.
+    pub fn height(&self) -> Height {
+        self.header().height
+    }
+
+    /// The tree whose root a header holds for `results`.
+    pub fn results_tree(results: &[BatchResult]) -> MerkleTree {
+        MerkleTree::new(results.iter().map(BatchResult::digest).collect())
+    }
+
+    /// The receipt for `results[index]`. `tree` is this record's [`HeightRecord::results_tree`].
+    pub fn receipt(&self, tree: &MerkleTree, index: usize) -> Receipt {
+        Receipt {
+            certified: self.certified.clone(),
+            result: self.results[index].clone(),
+            path: tree.path(index),
+        }
+    }
+
+    /// Checks the certificate, and every part against the header.
+    pub fn verify(&self, chain: &Chain) -> Result<(), ProofError> {
+        self.certified.verify(chain)?;
+        let header = self.header();
+        if Batch::order_digest(&self.batches) != header.order {
+            Err(ProofError::Mismatch("order of batches"))
+        } else if Self::results_tree(&self.results).root() != header.results {
+            Err(ProofError::Mismatch("list of results"))
+        } else if Header::resume_digest(&self.resume) != header.resume {
+            Err(ProofError::Mismatch("ordering state"))
+        } else {
+            Ok(())
+        }
+    }
+}

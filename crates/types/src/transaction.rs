@@ -1,0 +1,237 @@
+//! Transactions, and what makes one malformed. `docs/ledger.md` says what they do.
+
+use std::fmt;
+
+use serde::de::{self, Visitor};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+use crate::{AccountId, AssetId, DecodeError, Reader, VenueId, Wire, wire, wire_struct};
+
+/// The most postings in one `settle`.
+pub const MAX_POSTINGS: usize = 16_384;
+
+/// One change to one balance. In JSON it is `[account, delta]`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "PostingJson", into = "PostingJson")]
+pub struct Posting {
+    /// Whose balance.
+    pub account: AccountId,
+    /// Negative for a debit.
+    pub delta: i64,
+}
+wire_struct!(Posting { account, delta });
+
+#[derive(Serialize, Deserialize)]
+struct PostingJson(AccountId, #[serde(with = "amount")] i64);
+
+impl From<PostingJson> for Posting {
+    fn from(PostingJson(account, delta): PostingJson) -> Self {
+        Self { account, delta }
+    }
+}
+
+impl From<Posting> for PostingJson {
+    fn from(posting: Posting) -> Self {
+        Self(posting.account, posting.delta)
+    }
+}
+
+/// One all-or-nothing change to the ledger. `P` is how the postings are held.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case", deny_unknown_fields)]
+pub enum Transaction<P = Vec<Posting>> {
+    /// Adds each delta to its account.
+    Settle(P),
+    /// Moves whatever `from` holds above `keep` to `to`.
+    Sweep {
+        /// The account that is emptied.
+        from: AccountId,
+        /// The account that is credited.
+        to: AccountId,
+        /// What stays behind. Never negative.
+        #[serde(with = "amount")]
+        keep: i64,
+    },
+    /// Opens the next account number, kept by the signer.
+    Open {
+        /// What the account holds.
+        asset: AssetId,
+    },
+    /// Grants or revokes one venue's right to debit an account.
+    Mandate {
+        /// An account that the signer keeps.
+        account: AccountId,
+        /// Whose right.
+        venue: VenueId,
+        /// Grant, or revoke.
+        allow: bool,
+    },
+    /// Sets or clears the account that covers another's shortfalls.
+    Funder {
+        /// An account that the signer keeps.
+        account: AccountId,
+        /// Its new funder. The key is required, even when null.
+        #[serde(deserialize_with = "Option::deserialize")]
+        from: Option<AccountId>,
+    },
+    /// Uses up its nonce.
+    Noop {},
+}
+
+/// A transaction that borrows its postings from a batch.
+pub type TransactionRef<'a> = Transaction<&'a [Posting]>;
+
+/// Why a transaction can never be part of a batch.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("{0}")]
+pub struct Malformed(pub &'static str);
+
+impl<P> Transaction<P> {
+    /// The same transaction, with its postings held another way.
+    #[inline]
+    pub fn map_postings<'a, Q>(&'a self, convert: impl FnOnce(&'a P) -> Q) -> Transaction<Q> {
+        match *self {
+            Self::Settle(ref postings) => Transaction::Settle(convert(postings)),
+            Self::Sweep { from, to, keep } => Transaction::Sweep { from, to, keep },
+            Self::Open { asset } => Transaction::Open { asset },
+            Self::Mandate { account, venue, allow } => {
+                Transaction::Mandate { account, venue, allow }
+            }
+            Self::Funder { account, from } => Transaction::Funder { account, from },
+            Self::Noop {} => Transaction::Noop {},
+        }
+    }
+
+    /// Decodes a transaction, leaving its list of postings to `take_postings`.
+    #[inline]
+    pub(crate) fn take_with(
+        reader: &mut Reader<'_>,
+        take_postings: impl FnOnce(&mut Reader<'_>) -> Result<P, DecodeError>,
+    ) -> Result<Self, DecodeError> {
+        Ok(match reader.take::<u8>()? {
+            0 => Self::Settle(take_postings(reader)?),
+            1 => Self::Sweep { from: reader.take()?, to: reader.take()?, keep: reader.take()? },
+            2 => Self::Open { asset: reader.take()? },
+            3 => Self::Mandate {
+                account: reader.take()?,
+                venue: reader.take()?,
+                allow: reader.take()?,
+            },
+            4 => Self::Funder { account: reader.take()?, from: reader.take()? },
+            5 => Self::Noop {},
+            _ => return Err(DecodeError::Invalid("kind of transaction")),
+        })
+    }
+}
+
+impl Transaction {
+    /// Borrows the transaction.
+    pub fn as_ref(&self) -> TransactionRef<'_> {
+        self.map_postings(Vec::as_slice)
+    }
+}
+
+impl TransactionRef<'_> {
+    /// Copies the transaction out of its batch.
+    pub fn into_owned(self) -> Transaction {
+        self.map_postings(|postings| postings.to_vec())
+    }
+
+    /// Checks the rules that need no state.
+    #[inline]
+    pub fn check(&self) -> Result<(), Malformed> {
+        let problem = match *self {
+            Self::Settle(postings) if !(2..=MAX_POSTINGS).contains(&postings.len()) => {
+                "a settle needs 2 to 16,384 postings"
+            }
+            Self::Settle(postings) if postings.iter().any(|p| matches!(p.delta, 0 | i64::MIN)) => {
+                "a delta must be non-zero and below 2^63 in size"
+            }
+            Self::Settle(postings) if repeats_an_account(postings) => {
+                "a settle may name each account once"
+            }
+            Self::Sweep { from, to, .. } if from == to => "a sweep needs two different accounts",
+            Self::Sweep { keep, .. } if keep < 0 => "a sweep cannot keep a negative amount",
+            Self::Funder { account, from } if from == Some(account) => {
+                "an account cannot be its own funder"
+            }
+            _ => return Ok(()),
+        };
+        Err(Malformed(problem))
+    }
+}
+
+fn repeats_an_account(postings: &[Posting]) -> bool {
+    const WORTH_SORTING: usize = 32;
+    if postings.len() < WORTH_SORTING {
+        return (1..postings.len())
+            .any(|i| postings[..i].iter().any(|earlier| earlier.account == postings[i].account));
+    }
+    let mut accounts: Vec<_> = postings.iter().map(|posting| posting.account).collect();
+    accounts.sort_unstable();
+    accounts.windows(2).any(|pair| pair[0] == pair[1])
+}
+
+impl Wire for Transaction {
+    fn put(&self, out: &mut Vec<u8>) {
+        match *self {
+            Self::Settle(ref postings) => {
+                out.push(0);
+                wire::put_list(postings, out);
+            }
+            Self::Sweep { from, to, keep } => (1u8, (from, (to, keep))).put(out),
+            Self::Open { asset } => (2u8, asset).put(out),
+            Self::Mandate { account, venue, allow } => (3u8, (account, (venue, allow))).put(out),
+            Self::Funder { account, from } => (4u8, (account, from)).put(out),
+            Self::Noop {} => out.push(5),
+        }
+    }
+
+    fn take(reader: &mut Reader<'_>) -> Result<Self, DecodeError> {
+        Self::take_with(reader, |reader| reader.list(MAX_POSTINGS, "number of postings"))
+    }
+}
+
+/// Amounts in JSON, for `#[serde(with)]`: read from a number or a string, written as a string,
+/// since many parsers round large numbers.
+pub mod amount {
+    use super::*;
+
+    /// Writes an amount as a string.
+    pub fn serialize<S: Serializer>(amount: &impl fmt::Display, to: S) -> Result<S::Ok, S::Error> {
+        to.collect_str(amount)
+    }
+
+    /// Reads an amount from an integer, or from a string of an optional minus and digits.
+    pub fn deserialize<'de, D, T>(from: D) -> Result<T, D::Error>
+    where
+        D: Deserializer<'de>,
+        T: TryFrom<i128>,
+    {
+        let amount = from.deserialize_any(AmountVisitor)?;
+        T::try_from(amount).map_err(|_| de::Error::custom(format!("{amount} is out of range")))
+    }
+
+    struct AmountVisitor;
+
+    impl Visitor<'_> for AmountVisitor {
+        type Value = i128;
+
+        fn expecting(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+            f.write_str("an integer, or a string of an optional minus and digits")
+        }
+
+        fn visit_i64<E>(self, amount: i64) -> Result<i128, E> {
+            Ok(amount.into())
+        }
+
+        fn visit_u64<E>(self, amount: u64) -> Result<i128, E> {
+            Ok(amount.into())
+        }
+
+        fn visit_str<E: de::Error>(self, text: &str) -> Result<i128, E> {
+            let amount = text.parse().ok().filter(|_| !text.starts_with('+'));
+            amount.ok_or_else(|| E::invalid_value(de::Unexpected::Str(text), &self))
+        }
+    }
+}

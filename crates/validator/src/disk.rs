@@ -1,0 +1,98 @@
+//! What a validator keeps on disk, and what it needs back at start.
+//!
+//! A validator's own vertex leaves as an [`Unsent`], whose contents nobody can reach. The only way
+//! to get the [`Synced`] that lets it be sent is to sync the log.
+
+use std::io;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use tidewater_consensus::Vertex;
+use tidewater_types::{Height, HeightRecord};
+
+use crate::Hinted;
+
+/// One entry of the log. Entries become durable in the order that they were appended.
+#[derive(Clone, Debug)]
+pub enum Record {
+    /// A vertex that was accepted. Its history above the collection round came before it.
+    Accepted(Hinted),
+    /// A vertex that this validator has just signed. It ends any earlier [`Record::Forgotten`].
+    Signed(Hinted),
+    /// This validator may have signed vertices that it no longer knows of.
+    Forgotten,
+    /// A certified height. Heights rise by one, except across a checkpoint taken from peers, and a
+    /// restart may repeat some.
+    Height {
+        /// The height.
+        record: Arc<HeightRecord>,
+        /// Vertices at or below this round are not needed to go on from this height.
+        collected: tidewater_types::Round,
+    },
+}
+
+/// A log that can be made durable.
+pub trait Log {
+    /// Returns once every record appended so far would survive a loss of power.
+    fn sync(&mut self) -> io::Result<()>;
+}
+
+/// Something that may not leave the validator until the log is synced.
+#[derive(Debug)]
+pub struct Unsent(pub(crate) Option<Vertex>);
+
+impl Unsent {
+    /// Syncs the log, which has been given every earlier record. A failure must stop the validator.
+    pub fn sync(self, log: &mut impl Log) -> io::Result<Synced> {
+        log.sync().map(|()| Synced(self.0))
+    }
+}
+
+/// Proof that the log was synced, to be handed back to the validator.
+#[derive(Debug)]
+pub struct Synced(pub(crate) Option<Vertex>);
+
+/// One step of writing a checkpoint. A `Begin` abandons any checkpoint that is unfinished.
+#[derive(Clone, Debug)]
+pub enum CheckpointWrite {
+    /// Starts the checkpoint of a certified height.
+    Begin {
+        /// The height.
+        record: Arc<HeightRecord>,
+        /// Vertices at or below this round are not needed to go on from it.
+        collected: tidewater_types::Round,
+        /// Names the pieces, under the header's state root.
+        manifest: Bytes,
+    },
+    /// One piece of the state. Pieces come in any order.
+    Piece {
+        /// Its number in the manifest.
+        index: u32,
+        /// The piece.
+        bytes: Bytes,
+    },
+    /// Every piece of this height's checkpoint has been given.
+    Finish(Height),
+}
+
+/// What the disk says about this validator's own vertices.
+#[derive(Clone, Debug)]
+pub enum Memory {
+    /// Set-up wrote that it has never signed one, and it has not since.
+    NeverSigned,
+    /// This is the last that it signed, as far as this disk knows.
+    LastSigned(Hinted),
+    /// The disk was empty, or is damaged where the last may have been, or is marked as forgotten.
+    Forgotten,
+}
+
+/// What a validator starts from.
+#[derive(Debug)]
+pub struct Recovered {
+    /// Its own last vertex.
+    pub memory: Memory,
+    /// The height that execution has been replayed to, or `None` at the genesis.
+    pub height: Option<Arc<HeightRecord>>,
+    /// Logged vertices above that height's collection round, its own included, in the log's order.
+    pub vertices: Vec<Hinted>,
+}

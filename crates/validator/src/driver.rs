@@ -1,0 +1,93 @@
+//! What passes between a validator and whatever drives it: the node, or the simulator.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use tidewater_types::{
+    Chain, Digest, DropReason, Height, HeightRecord, SecretKey, Timestamp, ValidatorId,
+};
+
+use crate::{Record, Request, Unsent};
+
+/// One validator's own settings. Nothing in the committed order depends on them.
+#[derive(Clone, Debug)]
+pub struct Config {
+    /// The chain.
+    pub chain: Arc<Chain>,
+    /// Which validator this is.
+    pub id: ValidatorId,
+    /// Its key.
+    pub key: SecretKey,
+    /// Random, and new at every start.
+    pub salt: [u8; 8],
+    /// The least time between two proposals, unless the validator is behind.
+    pub min_round: Duration,
+    /// The most bytes of venues' batches to hold until they are ordered.
+    pub queue_bytes: usize,
+    /// The operator's override for when more than `f` validators have forgotten what they signed:
+    /// count the answers of those that have forgotten too. See `docs/operations.md`.
+    pub trust_forgotten_peers: bool,
+}
+
+/// The time, by both of a validator's clocks.
+#[derive(Clone, Copy, Debug)]
+pub struct Now {
+    /// Since any fixed instant. It never falls, and all deadlines use it.
+    pub elapsed: Duration,
+    /// The wall clock. It goes into vertices and is used for nothing else.
+    pub timestamp: Timestamp,
+}
+
+/// How soon a message must leave.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Urgency {
+    /// At once.
+    Now,
+    /// With the next message to the same peer, or after a quarter of a second if there is none.
+    Enclosed,
+}
+
+/// Something for the driver to do. Effects of one kind must be done in the order given.
+///
+/// A message to a peer that is not connected is dropped.
+#[derive(Debug)]
+pub enum Effect {
+    /// Send a message to one peer.
+    Send(ValidatorId, Bytes),
+    /// Send a message to every peer.
+    Broadcast(Bytes, Urgency),
+    /// Append to the log.
+    Append(Record),
+    /// After every earlier append, call [`Unsent::sync`] and hand the result back.
+    Sync(Unsent),
+    /// Answer a peer with [`crate::serve`], away from the thread that orders.
+    Serve(ValidatorId, Request),
+    /// A height is final. Heights rise by one, except across a checkpoint taken from peers.
+    Certified {
+        /// The height.
+        record: Arc<HeightRecord>,
+        /// The ordered batches that took no position. Empty for a height taken from peers.
+        dropped: Vec<(Digest, DropReason)>,
+    },
+    /// Stop the validator.
+    Halt(Halt),
+}
+
+/// Why a validator must not go on.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error(
+    "this validator's {part} at height {height} differs from the certified header; keep its data \
+     folder for inspection and see \"A divergence\" in docs/operations.md"
+)]
+pub struct Halt {
+    /// Where it diverged.
+    pub height: Height,
+    /// Which part of the header differs.
+    pub part: &'static str,
+}
+
+/// The queue of batches, or this venue's share of it, is full.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("the validator's queue is full; retry later, or send the batch to another validator")]
+pub struct QueueFull;

@@ -1,0 +1,89 @@
+//! Serving committed history to a validator that is catching up.
+//!
+//! This reads the disk, so it runs apart from ordering and never slows the chain. Answers go in
+//! slices, which keeps every message small however large a height or a manifest is.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use tidewater_types::{Height, HeightRecord, Wire, wire_enum, wire_struct};
+
+use crate::Message;
+
+/// The most bytes of an answer in one [`Message::Reply`].
+pub(crate) const SLICE_BYTES: usize = 2 << 20;
+
+/// What a validator holds of the committed past. Damaged or pruned data is simply not held.
+pub trait History {
+    /// One certified height.
+    fn height(&self, height: Height) -> Option<Arc<HeightRecord>>;
+
+    /// The newest finished checkpoint: its height and its manifest.
+    fn checkpoint(&self) -> Option<(Arc<HeightRecord>, Bytes)>;
+
+    /// One piece of a finished checkpoint.
+    fn piece(&self, height: Height, index: u32) -> Option<Bytes>;
+}
+
+/// A question about history.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Query {
+    /// Consecutive heights, answered by as many records as fit a slice, and at least one.
+    Heights {
+        /// The first.
+        from: Height,
+        /// The most that are wanted.
+        count: u16,
+    },
+    /// The newest checkpoint, answered by its record and its manifest.
+    Checkpoint,
+    /// One piece of a checkpoint.
+    Piece {
+        /// The checkpoint's height.
+        height: Height,
+        /// The piece's number.
+        index: u32,
+    },
+}
+wire_enum!(Query { 0 => Heights { from, count }, 1 => Checkpoint, 2 => Piece { height, index } });
+
+/// A request for one slice of an answer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Request {
+    /// Echoed in the reply.
+    pub id: u64,
+    /// The question.
+    pub query: Query,
+    /// How many bytes of the answer the asker already has.
+    pub offset: u64,
+}
+wire_struct!(Request { id, query, offset });
+
+/// The message that answers `request`.
+pub fn serve(request: Request, history: &impl History) -> Bytes {
+    let answer = match request.query {
+        Query::Heights { from, count } => heights(history, from, count),
+        Query::Checkpoint => history.checkpoint().map(|found| found.encode()).unwrap_or_default(),
+        Query::Piece { height, index } => history.piece(height, index).unwrap_or_default(),
+    };
+    let start = request.offset.min(answer.len() as u64) as usize;
+    let bytes = answer.slice(start..answer.len().min(start + SLICE_BYTES));
+    Message::Reply { id: request.id, total: answer.len() as u64, bytes }.encode()
+}
+
+/// Records end to end. Only a lone record overflows a slice, so the answer that later slices are
+/// cut from does not change as the chain grows.
+fn heights(history: &impl History, from: Height, count: u16) -> Bytes {
+    let mut answer = Vec::new();
+    for record in (0..u64::from(count)).map_while(|step| history.height(from + step)) {
+        let before = answer.len();
+        record.put(&mut answer);
+        if answer.len() > SLICE_BYTES {
+            if before > 0 {
+                answer.truncate(before);
+            }
+            break;
+        }
+    }
+    answer.into()
+}

@@ -1,0 +1,111 @@
+//! What validators say to each other. The transport frames each message and names its sender.
+
+use bytes::Bytes;
+use tidewater_consensus::{Citation, Hint, Slot, Vertex};
+use tidewater_types::{Digest, Height, Round, Signature, ValidatorSet, wire_enum, wire_struct};
+
+use crate::Request;
+
+/// No honest validator sends a longer message.
+pub const MAX_MESSAGE_BYTES: usize = (2 << 20) + 1024;
+
+/// A vertex, with notes on which twins it cites.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Hinted {
+    /// One for each parent that the writer knows to have a twin. Usually there are none.
+    pub hints: Vec<Hint>,
+    /// The vertex.
+    pub vertex: Vertex,
+}
+wire_struct!(Hinted { hints, vertex });
+
+/// The sender's signature on a header that it has computed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct HeaderSignature {
+    /// The header's height.
+    pub height: Height,
+    /// The header's digest.
+    pub digest: Digest,
+    /// The signature.
+    pub signature: Signature,
+}
+wire_struct!(HeaderSignature { height, digest, signature });
+
+/// One message on a link between validators.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Message {
+    /// The sender's own vertex.
+    Proposal(Hinted),
+    /// The sender's signature on a header.
+    Signature(HeaderSignature),
+    /// Asks for the vertices in these slots.
+    Fetch(Vec<Slot>),
+    /// Asks which parents a vertex has in one round, where the sender's guess did not fit.
+    Explain {
+        /// The vertex.
+        vertex: Citation,
+        /// The round of its parents.
+        round: Round,
+        /// The sender's guess for each author of that layer, or zeros where it has none.
+        guess: Vec<Digest>,
+    },
+    /// Asks for whole rounds, from this one upwards.
+    FetchRounds(Round),
+    /// A vertex that was asked for.
+    Relay(Hinted),
+    /// How far the sender has come. It is believed only as a reason to ask.
+    Progress {
+        /// Its last certified height.
+        height: Height,
+        /// Its highest round that has a quorum.
+        round: Round,
+    },
+    /// The sender has started, and signs nothing until enough validators answer.
+    Challenge([u8; 8]),
+    /// The answer to a challenge.
+    Answer {
+        /// The challenge.
+        challenge: [u8; 8],
+        /// Whether the sender has itself forgotten what it signed.
+        forgotten: bool,
+        /// The sender's latest vertex.
+        mine: Option<Hinted>,
+        /// The latest of the challenger's that the sender holds.
+        yours: Option<Vertex>,
+    },
+    /// Two vertices for one slot, or one that is invalid.
+    Evidence {
+        /// A signed vertex.
+        first: Vertex,
+        /// Its twin, unless `first` is invalid by itself.
+        second: Option<Vertex>,
+    },
+    /// The authors whose vertices the sender keeps having to fetch from others.
+    Complaints(ValidatorSet),
+    /// Asks for committed history.
+    Request(Request),
+    /// One slice of the answer to a [`Message::Request`].
+    Reply {
+        /// The request's id.
+        id: u64,
+        /// The length of the whole answer. Zero means "not held".
+        total: u64,
+        /// The answer's bytes from the request's offset on.
+        bytes: Bytes,
+    },
+}
+wire_enum!(Message {
+    0 => Proposal(vertex),
+    1 => Signature(signature),
+    2 => Fetch(slots),
+    3 => Explain { vertex, round, guess },
+    4 => FetchRounds(from),
+    5 => Relay(vertex),
+    6 => Progress { height, round },
+    7 => Challenge(challenge),
+    8 => Answer { challenge, forgotten, mine, yours },
+    9 => Evidence { first, second },
+    10 => Complaints(authors),
+    11 => Request(request),
+    12 => Reply { id, total, bytes },
+});

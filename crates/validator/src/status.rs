@@ -1,0 +1,130 @@
+//! What a validator shows its operator. None of it is certified, and none of it is a read.
+
+use serde::Serialize;
+use tidewater_consensus::Vertex;
+use tidewater_types::{Height, Round, Timestamp, ValidatorId, ValidatorSet};
+
+/// A snapshot of one validator's view.
+#[derive(Clone, Debug, Default, Serialize)]
+pub struct Status {
+    /// Which validator this is.
+    pub validator: ValidatorId,
+    /// What it is doing.
+    pub phase: Phase,
+    /// The highest round in which it holds a quorum.
+    pub round: Round,
+    /// The last round in which it proposed since it started, or 0.
+    pub proposed_round: Round,
+    /// The last height that it has ordered.
+    pub ordered_height: Height,
+    /// The last height that it knows to be certified, and holds.
+    pub certified_height: Height,
+    /// That height's timestamp.
+    pub certified_timestamp: Timestamp,
+    /// The height that `f + 1` peers say they have reached.
+    pub network_height: Height,
+    /// Whether it has ordered a vertex that it signed since it started, and so may serve reads.
+    pub serves_reads: bool,
+    /// Bytes of batches that it has taken from venues and not yet seen ordered.
+    pub queued_bytes: usize,
+    /// Bytes of vertices that wait for their parents.
+    pub parked_bytes: usize,
+    /// How many vertices it has proposed since it started.
+    pub proposals: u64,
+    /// The size of those proposals as messages, less their batches.
+    pub proposal_overhead_bytes: u64,
+    /// How many anchors it has committed since it started.
+    pub anchors_committed: u64,
+    /// How many anchor slots it has skipped since it started.
+    pub anchors_skipped: u64,
+    /// How many slots it could decide only through a later anchor.
+    pub anchors_indirect: u64,
+    /// How many vertices it has had to fetch.
+    pub vertices_fetched: u64,
+    /// How many heights it took from peers instead of ordering them.
+    pub heights_fetched: u64,
+    /// How many checkpoints it took from peers.
+    pub checkpoints_fetched: u64,
+    /// Every validator's standing, itself included.
+    pub peers: Vec<PeerStatus>,
+    /// The latest rounds of its graph, oldest first.
+    pub graph: Vec<RoundStatus>,
+    /// The latest proof of misbehaviour against each validator that has any.
+    #[serde(skip)]
+    pub evidence: Vec<Evidence>,
+}
+
+/// What a validator is doing.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Phase {
+    /// Waiting for a quorum to say what it last signed.
+    #[default]
+    Starting,
+    /// It has forgotten what it signed, and waits until signing is safe again.
+    Forgotten,
+    /// Fetching heights or a checkpoint.
+    CatchingUp,
+    /// Proposing and ordering.
+    Running,
+}
+
+/// One validator's standing with this one.
+#[derive(Clone, Debug, Serialize)]
+pub struct PeerStatus {
+    /// Which validator.
+    pub validator: ValidatorId,
+    /// Whether there is a link to it.
+    pub connected: bool,
+    /// The round of its latest accepted vertex.
+    pub round: Round,
+    /// Whether its vertices are being left uncited.
+    pub shunned: bool,
+    /// Its reputation in the committed prefix. Higher is better.
+    pub score: u32,
+    /// Whether the schedule has set it aside for failing as an anchor.
+    pub set_aside: bool,
+    /// What it has been proved to have done.
+    pub offence: Option<Offence>,
+}
+
+/// One round of the graph.
+#[derive(Clone, Debug, Default, Serialize)]
+pub struct RoundStatus {
+    /// Which round.
+    pub round: Round,
+    /// Who has a vertex in it.
+    pub authors: ValidatorSet,
+    /// Who has more than one.
+    pub twins: ValidatorSet,
+    /// Anchors that were committed.
+    pub committed: ValidatorSet,
+    /// Anchor slots that were skipped.
+    pub skipped: ValidatorSet,
+}
+
+/// Misbehaviour that can be proved to anyone.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Offence {
+    /// It signed two vertices for one round.
+    Equivocation,
+    /// It signed a vertex with a false batch, or with parents that break the rule of the graph.
+    Forgery,
+}
+
+/// Signed vertices that convict their author.
+#[derive(Clone, Debug)]
+pub struct Evidence {
+    /// An invalid vertex, or one of two twins.
+    pub first: Vertex,
+    /// The other twin.
+    pub second: Option<Vertex>,
+}
+
+impl Evidence {
+    /// What it proves.
+    pub fn offence(&self) -> Offence {
+        if self.second.is_some() { Offence::Equivocation } else { Offence::Forgery }
+    }
+}
