@@ -1,0 +1,122 @@
+//! One validator's own settings. The committed order depends on none of them.
+
+use std::net::SocketAddr;
+use std::path::{Path, PathBuf};
+
+use serde::{Deserialize, Serialize};
+
+use super::{DelayProfile, FileError, FileKind};
+
+/// The config file. Every setting has a default, and paths are relative to the file.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields, default)]
+pub struct NodeConfig {
+    /// The genesis file.
+    pub genesis: PathBuf,
+    /// The validator's key file. Its key says which validator of the genesis this is.
+    pub key_file: PathBuf,
+    /// The folder for the log and the checkpoints.
+    pub data_dir: PathBuf,
+    /// Where to listen for other validators.
+    pub peer_listen: SocketAddr,
+    /// Where to serve the HTTP API.
+    pub api_listen: SocketAddr,
+    /// How much history to keep.
+    pub retention_mb: u64,
+    /// Keep all history, whatever `retention_mb` says.
+    pub archive: bool,
+    /// How many threads execute transactions.
+    pub execution_threads: usize,
+    /// The least time between two proposals.
+    pub min_round_ms: u64,
+    /// The longest that messages wait to be handled together. With 0, each is handled as it comes.
+    pub max_bulk_ms: u64,
+    /// How much of venues' batches to hold until they are ordered.
+    pub queue_mb: usize,
+    /// The override for when more than `f` validators have lost their disks at once. Read
+    /// `docs/operations.md` before setting it.
+    pub trust_forgotten_peers: bool,
+    /// An imitation of a wide-area network, allowed on a test chain only.
+    #[serde(skip_serializing_if = "Emulation::is_off")]
+    pub emulation: Emulation,
+}
+
+/// What the transport does to imitate a wide-area network.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields, default)]
+pub struct Emulation {
+    /// `"world"`, `"none"`, or the path of a [`DelayProfile`].
+    pub network: Option<String>,
+    /// A file of [`super::Partitions`]. It may appear or change while the validator runs.
+    pub partitions: Option<PathBuf>,
+}
+
+impl Emulation {
+    /// Whether the network is left as it is.
+    pub fn is_off(&self) -> bool {
+        *self == Self::default()
+    }
+}
+
+impl Default for NodeConfig {
+    fn default() -> Self {
+        Self {
+            genesis: "genesis.toml".into(),
+            key_file: "validator.key".into(),
+            data_dir: "data".into(),
+            peer_listen: ([0, 0, 0, 0], 7400).into(),
+            api_listen: ([127, 0, 0, 1], 7401).into(),
+            retention_mb: 16 << 10,
+            archive: false,
+            execution_threads: 1,
+            min_round_ms: 50,
+            max_bulk_ms: 8,
+            queue_mb: 16,
+            trust_forgotten_peers: false,
+            emulation: Emulation::default(),
+        }
+    }
+}
+
+impl NodeConfig {
+    /// Reads and checks a config file, and resolves its paths.
+    pub fn load(path: &Path) -> Result<Self, FileError> {
+        let mut config: Self = FileKind::Config.load(path)?;
+        config.check().map_err(|problem| FileKind::Config.error(path, problem))?;
+        config.resolve(path.parent().unwrap_or(Path::new("")));
+        Ok(config)
+    }
+
+    /// Writes a config file.
+    pub fn save(&self, path: &Path) -> Result<(), FileError> {
+        FileKind::Config.save(path, self)
+    }
+
+    fn check(&self) -> Result<(), String> {
+        let limits = [
+            ("retention_mb", self.retention_mb, 1..=1 << 30),
+            ("execution_threads", self.execution_threads as u64, 1..=256),
+            ("min_round_ms", self.min_round_ms, 0..=10_000),
+            ("max_bulk_ms", self.max_bulk_ms, 0..=100),
+            ("queue_mb", self.queue_mb as u64, 1..=4096),
+        ];
+        match limits.into_iter().find(|(_, value, range)| !range.contains(value)) {
+            Some((name, value, range)) => {
+                Err(format!("{name} is {value}; set it from {} to {}", range.start(), range.end()))
+            }
+            None => Ok(()),
+        }
+    }
+
+    fn resolve(&mut self, folder: &Path) {
+        let files = [&mut self.genesis, &mut self.key_file, &mut self.data_dir];
+        for path in files.into_iter().chain(&mut self.emulation.partitions) {
+            *path = folder.join(&path);
+        }
+        if let Some(network) = &mut self.emulation.network
+            && !DelayProfile::is_built_in(network)
+        {
+            *network = folder.join(&network).to_string_lossy().into_owned();
+        }
+    }
+}

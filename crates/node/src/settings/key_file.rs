@@ -1,0 +1,97 @@
+//! A validator's or a venue's private key on disk.
+//!
+//! Only its owner can read the file, nothing overwrites it, and no error ever quotes it.
+
+use std::fs::{self, File};
+use std::io::Write;
+use std::os::unix::fs::{OpenOptionsExt, PermissionsExt};
+use std::path::Path;
+
+use serde::{Deserialize, Serialize};
+use tidewater_types::{Chain, PublicKey, SecretKey};
+
+use super::{FileError, FileKind};
+
+/// What a key is meant for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum KeyUse {
+    /// It may be guessable or widely copied, and works only on a chain with `test = true`.
+    Test,
+    /// It was drawn at random, and is known to its owner alone.
+    Real,
+}
+
+/// A private key, marked with what it is meant for.
+#[derive(Clone, Debug)]
+pub struct KeyFile {
+    /// What it is meant for.
+    pub usage: KeyUse,
+    /// The key.
+    pub key: SecretKey,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Stored {
+    #[serde(rename = "use")]
+    usage: KeyUse,
+    public: PublicKey,
+    #[serde(with = "hex")]
+    secret: [u8; 32],
+}
+
+impl KeyFile {
+    /// Draws a new key at random.
+    pub fn generate(usage: KeyUse) -> Self {
+        Self { usage, key: SecretKey::from_seed(rand::random()) }
+    }
+
+    /// Marks a key as a test key.
+    pub fn test(key: SecretKey) -> Self {
+        Self { usage: KeyUse::Test, key }
+    }
+
+    /// Writes a new file with mode 0600. It is an error if there is one already.
+    pub fn save(&self, path: &Path) -> Result<(), FileError> {
+        let stored = Stored {
+            usage: self.usage,
+            public: self.key.public(),
+            secret: *self.key.expose_seed(),
+        };
+        let text = toml::to_string(&stored).expect("three strings are valid TOML");
+        (File::options().write(true).create_new(true).mode(0o600).open(path))
+            .and_then(|mut file| {
+                file.write_all(text.as_bytes())?;
+                if self.usage == KeyUse::Real { file.sync_all() } else { Ok(()) }
+            })
+            .map_err(|error| FileKind::Key.error(path, error))
+    }
+
+    /// Reads a key file.
+    pub fn load(path: &Path) -> Result<Self, FileError> {
+        let refuse = |problem: &str| FileKind::Key.error(path, problem);
+        // The parser's own message would quote the secret.
+        let stored: Stored = toml::from_str(&FileKind::Key.read(path)?)
+            .map_err(|_| refuse("it must be TOML with exactly `use`, `public` and `secret`"))?;
+        let exposed = fs::metadata(path).is_ok_and(|file| file.permissions().mode() & 0o077 != 0);
+        if stored.usage == KeyUse::Real && exposed {
+            return Err(refuse("other users can read it; run `chmod 600` on it"));
+        }
+        let key = SecretKey::from_seed(stored.secret);
+        if key.public() != stored.public {
+            return Err(refuse("it is damaged: `public` does not match `secret`"));
+        }
+        Ok(Self { usage: stored.usage, key })
+    }
+
+    /// Reads a key that may be used on `chain`.
+    pub fn load_for(path: &Path, chain: &Chain) -> Result<SecretKey, FileError> {
+        let Self { usage, key } = Self::load(path)?;
+        if usage == KeyUse::Test && !chain.genesis().test {
+            let problem = "it is a test key and this is not a test chain; generate a real key";
+            return Err(FileKind::Key.error(path, problem));
+        }
+        Ok(key)
+    }
+}
