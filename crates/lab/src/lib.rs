@@ -1,1 +1,4 @@
-//! Workloads, liars, the simulator and the checker.
+//! What measures and attacks Tidewater: workloads, liars, the simulator and the checker.
+
+pub mod generate;
+pub mod workload;

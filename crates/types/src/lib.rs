@@ -10,6 +10,7 @@ mod genesis;
 mod header;
 mod ids;
 mod keys;
+mod ledger_file;
 mod merkle;
 mod outcome;
 mod receipt;
@@ -29,6 +30,7 @@ pub use ids::{
     AccountId, AssetId, Height, Nonce, Position, Round, Timestamp, ValidatorId, VenueId,
 };
 pub use keys::{Claim, Kind, PublicKey, SecretKey, Signature, Verified};
+pub use ledger_file::LedgerFile;
 pub use merkle::{MerklePath, MerkleTree};
 pub use outcome::{BatchResult, Draw, Failure, Outcome};
 pub use receipt::Receipt;

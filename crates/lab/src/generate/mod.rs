@@ -1,0 +1,147 @@
+//! Writes the named workloads. The same options give the same files, on any number of threads.
+
+mod books;
+mod cycles;
+mod mix;
+mod scenarios;
+
+use std::fs::{self, File};
+use std::io::Write;
+use std::path::PathBuf;
+
+use anyhow::{Context, Result, ensure};
+use rand::SeedableRng;
+use rand_chacha::ChaCha8Rng;
+use rayon::prelude::*;
+use tidewater_types::{MAX_VALIDATORS, Transaction};
+
+use books::Books;
+use cycles::Cycle;
+use mix::Mix;
+pub use scenarios::Name;
+
+/// How many lines are drawn side by side, and so held in memory at once.
+const LINES_AT_ONCE: usize = 512;
+
+/// Which workload to write, and how large.
+#[derive(Clone, Debug, clap::Args)]
+pub struct Options {
+    /// Which workload.
+    pub name: Name,
+    /// The folder to write it in.
+    pub dir: PathBuf,
+    /// The size of the committee.
+    #[arg(long, default_value_t = 150)]
+    pub validators: usize,
+    /// How many accounts there are at genesis.
+    #[arg(long, default_value_t = 20_000_000)]
+    pub accounts: u32,
+    /// Transactions a second.
+    #[arg(long, default_value_t = 40_000)]
+    pub rate: u64,
+    /// The length of the trace, warm-up included [default: 70, or 720 for outage].
+    #[arg(long)]
+    pub seconds: Option<u64>,
+    /// Each seed gives new data.
+    #[arg(long, default_value_t = 1)]
+    pub seed: u64,
+    /// The delay profile: world, none, or the path of a table.
+    #[arg(long, default_value = "world")]
+    pub network: String,
+}
+
+impl Options {
+    fn seconds(&self) -> u64 {
+        self.seconds.unwrap_or(if self.name == Name::Outage { 720 } else { 70 })
+    }
+
+    fn warmup_s(&self) -> u64 {
+        (self.seconds() / 3).min(10)
+    }
+
+    /// Each part of the work has a stream of its own, so that none depends on another's draws.
+    fn rng(&self, stream: Stream) -> ChaCha8Rng {
+        let mut rng = ChaCha8Rng::seed_from_u64(self.seed);
+        rng.set_stream(match stream {
+            Stream::Books => 0,
+            Stream::Cycles => 1,
+            Stream::Scenario => 2,
+            Stream::Line(number) => 3 + number as u64,
+        });
+        rng
+    }
+}
+
+enum Stream {
+    Books,
+    Cycles,
+    Scenario,
+    Line(usize),
+}
+
+/// Writes `ledger.toml`, `trace.jsonl` and `scenario.toml`.
+pub fn generate(options: &Options) -> Result<()> {
+    ensure!(
+        (1..=MAX_VALIDATORS).contains(&options.validators),
+        "--validators must be 1 to {MAX_VALIDATORS}"
+    );
+    ensure!(options.seconds() > 0, "--seconds must be 1 or more");
+    let short_maker = options.name == Name::ShortMaker;
+    let (books, ledger) =
+        Books::lay_out(options.accounts, short_maker, &mut options.rng(Stream::Books))?;
+    let scenario = scenarios::scenario(options, &mut options.rng(Stream::Scenario));
+
+    let write = || -> Result<()> {
+        fs::create_dir_all(&options.dir)?;
+        fs::write(options.dir.join("scenario.toml"), toml::to_string(&scenario)?)?;
+        fs::write(options.dir.join(&scenario.ledger), toml::to_string(&ledger)?)?;
+        let trace = File::create(options.dir.join(&scenario.trace))?;
+        write_trace(options, &Mix::new(books, short_maker), trace)
+    };
+    write().with_context(|| format!("writing the workload in {}", options.dir.display()))
+}
+
+fn write_trace(options: &Options, mix: &Mix, mut file: File) -> Result<()> {
+    let cycles: Vec<_> = cycles::schedule(options).into_iter().enumerate().collect();
+    for cycles in cycles.chunks(LINES_AT_ONCE) {
+        let draw = |(number, cycle): &(usize, Cycle)| {
+            let mut rng = options.rng(Stream::Line(*number));
+            let transactions = (0..cycle.count).map(|_| mix.draw(cycle.venue, &mut rng));
+            line_json(cycle, options.name == Name::SingleSigned, transactions)
+        };
+        for line in cycles.par_iter().map(draw).collect::<Result<Vec<_>>>()? {
+            file.write_all(&line)?;
+        }
+    }
+    Ok(())
+}
+
+/// Amounts are written as numbers, which a reader in any language takes without converting.
+fn line_json(
+    cycle: &Cycle,
+    single_signed: bool,
+    transactions: impl Iterator<Item = Transaction>,
+) -> Result<Vec<u8>> {
+    let mut json = Vec::with_capacity(64 + 80 * cycle.count);
+    let cap = if single_signed { r#""max_batch":1,"# } else { "" };
+    write!(json, r#"{{"at_ms":{},"venue":{},{cap}"txs":["#, cycle.at_ms, cycle.venue)?;
+    for (index, transaction) in transactions.enumerate() {
+        if index > 0 {
+            json.push(b',');
+        }
+        match transaction {
+            Transaction::Settle(postings) => {
+                let pairs: Vec<_> = postings.iter().map(|p| (p.account, p.delta)).collect();
+                json.extend(br#"{"settle":"#);
+                serde_json::to_writer(&mut json, &pairs)?;
+                json.push(b'}');
+            }
+            Transaction::Sweep { from, to, keep } => {
+                write!(json, r#"{{"sweep":{{"from":{from},"to":{to},"keep":{keep}}}}}"#)?;
+            }
+            other => serde_json::to_writer(&mut json, &other)?,
+        }
+    }
+    json.extend(b"]}\n");
+    Ok(json)
+}

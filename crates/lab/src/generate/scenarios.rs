@@ -1,0 +1,139 @@
+//! The workloads' names, and the liars and faults of each.
+
+use clap::ValueEnum;
+use rand::Rng;
+use rand::seq::SliceRandom;
+use tidewater_types::{Committee, ValidatorId};
+
+use super::Options;
+use crate::workload::{Action, Behaviour, Fault, Liars, Scenario};
+
+/// A named workload. All are `standard` with one difference.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
+pub enum Name {
+    /// Netting cycles from 60 venues, with 30% of transactions on one market maker.
+    Standard,
+    /// Every venue sends at the same instant, every 3 s.
+    Aligned,
+    /// About half of the market maker's debits fail, and some sweeps read it.
+    ShortMaker,
+    /// A signature on every transaction.
+    SingleSigned,
+    /// f validators are killed.
+    Crash,
+    /// f validators share all eight behaviours.
+    Liars,
+    /// One validator is killed and another wiped, for ten minutes.
+    Outage,
+    /// f validators are `silent`.
+    Silent,
+    /// f validators are `silent-anchor`.
+    SilentAnchor,
+    /// f validators are `slow`.
+    Slow,
+    /// f validators `equivocate`.
+    Equivocate,
+    /// f validators `withhold`.
+    Withhold,
+    /// f validators `censor`.
+    Censor,
+    /// f validators `forge`.
+    Forge,
+    /// f validators `flood`.
+    Flood,
+    /// f + 1 validators are cut off and healed, and then half of them all.
+    Partition,
+    /// Every validator is killed at once, and restarted.
+    RestartAll,
+    /// Every validator is killed, a third at a time, and restarted likewise.
+    RestartStaged,
+    /// f validators are wiped, and restarted.
+    Wipe,
+    /// f validators are put back to an older disk, and restarted.
+    Rollback,
+    /// f validators are paused, and resumed.
+    Pause,
+}
+
+/// The scenario of a named workload. Trouble begins a third of the way through the timed part.
+pub fn scenario(options: &Options, rng: &mut impl Rng) -> Scenario {
+    let committee = Committee::of(options.validators);
+    let mut everyone: Vec<_> = committee.members().collect();
+    everyone.shuffle(rng);
+    let faulty = &everyone[..committee.max_faulty()];
+
+    let (seconds, warmup_s) = (options.seconds() as f64, options.warmup_s() as f64);
+    let twelfths = |n: usize| warmup_s + ((seconds - warmup_s) * n as f64 / 1.2).round() / 10.0;
+    let at = |n, action, validators: &[_]| fault(twelfths(n), action, validators);
+    let share = |behaviours: &[Behaviour]| liars(twelfths(4), faulty, behaviours);
+
+    let mut scenario = Scenario::calm(options.validators, &options.network, warmup_s);
+    let (liars, faults) = (&mut scenario.liars, &mut scenario.faults);
+    match options.name {
+        Name::Standard | Name::Aligned | Name::ShortMaker | Name::SingleSigned => {}
+        Name::Crash => faults.push(at(4, Action::Kill, faulty)),
+        Name::Liars => *liars = share(Behaviour::value_variants()),
+        Name::Outage => *faults = outage(seconds, &everyone),
+        Name::Silent => *liars = share(&[Behaviour::Silent]),
+        Name::SilentAnchor => *liars = share(&[Behaviour::SilentAnchor]),
+        Name::Slow => *liars = share(&[Behaviour::Slow]),
+        Name::Equivocate => *liars = share(&[Behaviour::Equivocate]),
+        Name::Withhold => *liars = share(&[Behaviour::Withhold]),
+        Name::Censor => *liars = share(&[Behaviour::Censor]),
+        Name::Forge => *liars = share(&[Behaviour::Forge]),
+        Name::Flood => *liars = share(&[Behaviour::Flood]),
+        Name::Partition => faults.extend([
+            at(1, Action::Partition, &everyone[..committee.one_honest()]),
+            at(3, Action::Heal, &[]),
+            at(7, Action::Partition, &everyone[committee.size() / 2..]),
+            at(9, Action::Heal, &[]),
+        ]),
+        Name::RestartAll => {
+            faults.extend([at(4, Action::Kill, &everyone), at(5, Action::Restart, &everyone)]);
+        }
+        Name::RestartStaged => {
+            let thirds = || everyone.chunks(committee.size().div_ceil(3));
+            faults.extend(thirds().zip(2..).map(|(third, n)| at(n, Action::Kill, third)));
+            faults.extend(thirds().zip(5..).map(|(third, n)| at(n, Action::Restart, third)));
+        }
+        Name::Wipe => faults.extend([at(4, Action::Wipe, faulty), at(6, Action::Restart, faulty)]),
+        Name::Rollback => faults.extend([
+            at(1, Action::Snapshot, faulty),
+            at(4, Action::Rollback, faulty),
+            at(6, Action::Restart, faulty),
+        ]),
+        Name::Pause => faults.extend([at(4, Action::Pause, faulty), at(7, Action::Resume, faulty)]),
+    }
+    scenario
+}
+
+/// From 30 s to 630 s, or over the middle of a run that is too short for that.
+fn outage(seconds: f64, shuffled: &[ValidatorId]) -> Vec<Fault> {
+    let away = &shuffled[..shuffled.len().min(2)];
+    let from_s = (seconds / 3.0).floor().min(30.0);
+    let until_s = (seconds - (seconds / 3.0).floor().min(90.0)).min(630.0);
+    vec![
+        fault(from_s, Action::Kill, &away[..1]),
+        fault(from_s, Action::Wipe, &away[1..]),
+        fault(until_s, Action::Restart, away),
+    ]
+}
+
+fn fault(at_s: f64, action: Action, validators: &[ValidatorId]) -> Fault {
+    Fault { at_s, action, validators: sorted(validators.iter()) }
+}
+
+/// Deals the behaviours out in turn. With fewer liars than behaviours, the last ones go unused.
+fn liars(at_s: f64, faulty: &[ValidatorId], behaviours: &[Behaviour]) -> Vec<Liars> {
+    let group = |(turn, &behaviour)| {
+        let validators = sorted(faulty.iter().skip(turn).step_by(behaviours.len()));
+        Liars { at_s, validators, behaviour }
+    };
+    behaviours.iter().take(faulty.len()).enumerate().map(group).collect()
+}
+
+fn sorted<'a>(validators: impl Iterator<Item = &'a ValidatorId>) -> Vec<ValidatorId> {
+    let mut validators: Vec<_> = validators.copied().collect();
+    validators.sort();
+    validators
+}

@@ -1,0 +1,29 @@
+//! `tidewater-lab`. A command that judges something prints one JSON object as its last line, and
+//! exits non-zero if the judgement is against.
+
+use std::process::ExitCode;
+
+use clap::Parser;
+use tidewater_lab::generate;
+
+/// Measures and attacks Tidewater.
+#[derive(Parser)]
+#[command(name = "tidewater-lab", version)]
+enum Command {
+    /// Writes a named workload.
+    Generate(generate::Options),
+}
+
+fn main() -> ExitCode {
+    let passed = match Command::parse() {
+        Command::Generate(options) => generate::generate(&options).map(|()| true),
+    };
+    match passed {
+        Ok(true) => ExitCode::SUCCESS,
+        Ok(false) => ExitCode::FAILURE,
+        Err(error) => {
+            eprintln!("error: {error:#}");
+            ExitCode::from(2)
+        }
+    }
+}

@@ -1,0 +1,168 @@
+//! `scenario.toml`: the network, its liars and its faults.
+
+use std::fmt;
+use std::path::PathBuf;
+
+use anyhow::{Result, ensure};
+use clap::ValueEnum;
+use serde::{Deserialize, Serialize};
+use tidewater_types::{MAX_VALIDATORS, ValidatorId, ValidatorSet};
+
+/// The network that a trace is played to. Times count from the start of the trace.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Scenario {
+    /// The size of the committee.
+    pub validators: usize,
+    /// A delay profile: `world`, `none`, or the path of a table.
+    #[serde(default = "no_delay")]
+    pub network: String,
+    /// The ledger's file, relative to the workload's folder.
+    #[serde(default = "usual_ledger")]
+    pub ledger: PathBuf,
+    /// The trace's file, relative to the workload's folder.
+    #[serde(default = "usual_trace")]
+    pub trace: PathBuf,
+    /// Lines due earlier are checked but not timed.
+    #[serde(default)]
+    pub warmup_s: f64,
+    /// Who lies, how, and from when.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub liars: Vec<Liars>,
+    /// What happens to whom, in order of time.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub faults: Vec<Fault>,
+}
+
+fn no_delay() -> String {
+    "none".into()
+}
+
+fn usual_ledger() -> PathBuf {
+    "ledger.toml".into()
+}
+
+fn usual_trace() -> PathBuf {
+    "trace.jsonl".into()
+}
+
+/// Validators that share one behaviour.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Liars {
+    /// They are honest until then.
+    #[serde(default)]
+    pub at_s: f64,
+    /// Who.
+    pub validators: Vec<ValidatorId>,
+    /// What they do.
+    pub behaviour: Behaviour,
+}
+
+/// What a liar does.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ValueEnum)]
+#[serde(rename_all = "kebab-case")]
+pub enum Behaviour {
+    /// Stays connected, accepts batches, and sends nothing.
+    Silent,
+    /// Behaves well except in the rounds that it anchors.
+    SilentAnchor,
+    /// Sends everything as late as it can without being timed out.
+    Slow,
+    /// Sends different signed vertices for one round to different peers.
+    Equivocate,
+    /// Sends its vertices to a few honest peers only, and answers no fetch.
+    Withhold,
+    /// Behaves well, but accepts batches and never proposes them.
+    Censor,
+    /// Proposes false batches, signs false results, and serves false data.
+    Forge,
+    /// Sends oversized, far-future and dangling vertices and endless fetches.
+    Flood,
+}
+
+impl fmt::Display for Behaviour {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.serialize(f)
+    }
+}
+
+/// One thing done to some validators at one time.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Fault {
+    /// When.
+    #[serde(default)]
+    pub at_s: f64,
+    /// What.
+    pub action: Action,
+    /// To whom. `heal` takes no list.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub validators: Vec<ValidatorId>,
+}
+
+/// What a fault does.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Action {
+    /// SIGKILL.
+    Kill,
+    /// They start again on the disk that they have.
+    Restart,
+    /// They are killed and their data is deleted.
+    Wipe,
+    /// A copy of their data is taken.
+    Snapshot,
+    /// They are killed and the copy is put back.
+    Rollback,
+    /// SIGSTOP.
+    Pause,
+    /// SIGCONT.
+    Resume,
+    /// Among validators they reach only each other.
+    Partition,
+    /// Every partition ends.
+    Heal,
+}
+
+impl fmt::Display for Action {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.serialize(f)
+    }
+}
+
+impl Scenario {
+    /// A network with the usual file names, no liars and no faults.
+    pub fn calm(validators: usize, network: &str, warmup_s: f64) -> Self {
+        Self {
+            validators,
+            network: network.into(),
+            ledger: usual_ledger(),
+            trace: usual_trace(),
+            warmup_s,
+            liars: Vec::new(),
+            faults: Vec::new(),
+        }
+    }
+
+    /// The validators that lie at any time.
+    pub fn liars(&self) -> ValidatorSet {
+        self.liars.iter().flat_map(|liars| &liars.validators).copied().collect()
+    }
+
+    /// Checks the scenario, and puts its faults in order of time.
+    pub(super) fn settle(&mut self) -> Result<()> {
+        let size = self.validators;
+        ensure!((1..=MAX_VALIDATORS).contains(&size), "validators must be 1 to {MAX_VALIDATORS}");
+        ensure!(self.warmup_s >= 0.0, "warmup_s must not be negative");
+        let lies = self.liars.iter().map(|liars| (liars.at_s, &liars.validators));
+        let faults = self.faults.iter().map(|fault| (fault.at_s, &fault.validators));
+        for (at_s, validators) in lies.chain(faults) {
+            ensure!((0.0..1e9).contains(&at_s), "at_s = {at_s} is not a time in the run");
+            ensure!(
+                validators.iter().all(|id| id.index() < size),
+                "the entry at {at_s} s names a validator that is not 0 to {}",
+                size - 1
+            );
+        }
+        self.faults.sort_by(|a, b| a.at_s.total_cmp(&b.at_s));
+        Ok(())
+    }
+}

@@ -1,0 +1,162 @@
+//! `trace.jsonl`: what the venues send.
+//!
+//! A trace can hold tens of millions of transactions, so they are kept in their wire encoding, a
+//! third of the size of the JSON, and a line is expanded only when it is about to be used.
+
+use std::fs::File;
+use std::io::Read;
+use std::path::Path;
+
+use anyhow::{Context, Result};
+use bytes::Bytes;
+use rayon::prelude::*;
+use serde::Deserialize;
+use serde::de::IgnoredAny;
+use tidewater_types::{Nonce, Reader, Transaction, ValidatorId, VenueId, Wire};
+
+/// How much of the file is in memory at once, unless one line is longer.
+const WINDOW_BYTES: u64 = 128 << 20;
+
+/// Every line of a trace, in order of time.
+#[derive(Clone, Debug, Default)]
+pub struct Trace {
+    /// The lines.
+    pub lines: Vec<Line>,
+}
+
+/// What one venue hands to its client library at one instant.
+#[derive(Clone, Debug)]
+pub struct Line {
+    /// When it is due, from the start of the run.
+    pub at_ms: u64,
+    /// Who sends it.
+    pub venue: VenueId,
+    /// Whether its batches are chained with `after`.
+    pub ordered: bool,
+    /// The most transactions under one signature.
+    pub max_batch: Option<usize>,
+    /// Forces the line's nonces. Such a line may rightly be dropped, and is not timed.
+    pub first_nonce: Option<Nonce>,
+    /// The validators to send each batch to, in place of the client's first choice.
+    pub via: Vec<ValidatorId>,
+    /// How many transactions it has.
+    pub count: usize,
+    /// The transactions end to end, or what is wrong with the first malformed one.
+    encoded: Result<Bytes, String>,
+}
+
+#[derive(Deserialize)]
+struct LineJson<T> {
+    at_ms: f64,
+    venue: VenueId,
+    txs: Vec<T>,
+    ordered: Option<bool>,
+    max_batch: Option<usize>,
+    first_nonce: Option<Nonce>,
+    via: Option<Vec<ValidatorId>>,
+}
+
+impl<T> LineJson<T> {
+    fn into_line(self, encoded: Result<Bytes, String>) -> Line {
+        Line {
+            at_ms: self.at_ms as u64,
+            venue: self.venue,
+            ordered: self.ordered.unwrap_or_default(),
+            max_batch: self.max_batch,
+            first_nonce: self.first_nonce,
+            via: self.via.unwrap_or_default(),
+            count: self.txs.len(),
+            encoded,
+        }
+    }
+}
+
+impl Line {
+    /// Reads one line. A malformed transaction spoils its line, not the trace.
+    pub fn parse(json: &[u8]) -> Result<Self, serde_json::Error> {
+        match serde_json::from_slice::<LineJson<Transaction>>(json) {
+            Ok(line) => {
+                let encoded = encode(&line.txs);
+                Ok(line.into_line(encoded))
+            }
+            Err(malformed) => serde_json::from_slice::<LineJson<IgnoredAny>>(json)
+                .map(|line| line.into_line(Err(malformed.to_string()))),
+        }
+    }
+
+    /// The transactions, or why the line is malformed and cannot be signed.
+    pub fn transactions(&self) -> Result<Vec<Transaction>, &str> {
+        let mut reader = Reader::new(self.encoded.as_ref().map_err(String::as_str)?);
+        Ok((0..self.count).map(|_| reader.take().expect("these bytes were encoded here")).collect())
+    }
+}
+
+fn encode(transactions: &[Transaction]) -> Result<Bytes, String> {
+    let mut bytes = Vec::with_capacity(24 * transactions.len());
+    for (index, transaction) in transactions.iter().enumerate() {
+        transaction.as_ref().check().map_err(|why| format!("transaction {index}: {why}"))?;
+        transaction.put(&mut bytes);
+    }
+    Ok(bytes.into_boxed_slice().into())
+}
+
+impl Trace {
+    /// Reads a trace, on all cores. Blank lines are passed over.
+    pub fn read(path: &Path) -> Result<Self> {
+        let mut file = File::open(path)?;
+        let (mut window, mut lines) = (Vec::new(), Vec::new());
+        loop {
+            let at_end = file.by_ref().take(WINDOW_BYTES).read_to_end(&mut window)? == 0;
+            let last_break = window.iter().rposition(|&byte| byte == b'\n');
+            let whole = if at_end { window.len() } else { last_break.unwrap_or(0) };
+            let parsed: Vec<_> = (window[..whole].par_split(|&byte| byte == b'\n'))
+                .filter(|json| !json.trim_ascii().is_empty())
+                .map(Line::parse)
+                .collect();
+            for line in parsed {
+                lines.push(line.with_context(|| format!("line {}", lines.len() + 1))?);
+            }
+            window.drain(..whole);
+            if at_end {
+                lines.sort_by_key(|line| line.at_ms);
+                return Ok(Self { lines });
+            }
+        }
+    }
+
+    /// When the timed part ends.
+    pub fn end_ms(&self) -> u64 {
+        timed_until_ms(self.lines.last().map_or(0, |line| line.at_ms))
+    }
+}
+
+/// The timed part runs to the end of the second in which the last line falls due.
+pub fn timed_until_ms(last_due_ms: u64) -> u64 {
+    (last_due_ms / 1000 + 1) * 1000
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn line(txs: &str) -> Line {
+        Line::parse(format!(r#"{{"at_ms": 1200, "venue": 1, "txs": [{txs}]}}"#).as_bytes()).unwrap()
+    }
+
+    #[test]
+    fn a_line_gives_back_its_transactions() {
+        let json = r#"{"settle": [[12, -500], [0, "500"]]}, {"noop": {}}"#;
+        let expected: Vec<Transaction> = serde_json::from_str(&format!("[{json}]")).unwrap();
+        assert_eq!(line(json).transactions().unwrap(), expected);
+        assert_eq!(line("").transactions().unwrap(), []);
+    }
+
+    #[test]
+    fn a_malformed_transaction_spoils_only_its_line() {
+        for json in [r#"{"settle": [[1, 5]]}"#, r#"{"mint": {}}"#, r#"{"noop": {"extra": 1}}"#] {
+            assert_eq!(line(json).count, 1);
+            assert!(line(json).transactions().is_err(), "{json}");
+        }
+        assert!(Line::parse(br#"{"venue": 1}"#).is_err());
+    }
+}
