@@ -1,1 +1,35 @@
-//! The log, checkpoints and indexes.
+//! A validator's data folder: the log, checkpoints and indexes.
+//!
+//! [`initialise`] sets a folder up, and [`open`] recovers it into three handles, each for its own
+//! thread: a [`LogWriter`], a [`CheckpointWriter`] and any number of [`StoreReader`]s.
+//!
+//! | File | Holds |
+//! | --- | --- |
+//! | `log-N` | A segment: vertices, and heights that point at the batches in them. |
+//! | `index-N` | Where a full segment has each height, position and nonce. It can be rebuilt. |
+//! | `checkpoint-H` | The state at height `H`, in pieces. |
+//! | `watermark` | How far the log was synced, to tell damage from a torn tail. |
+//!
+//! All I/O goes through a [`Disk`], so the simulator runs this same code on a [`SimulatedDisk`].
+
+mod blocks;
+mod catalogue;
+mod checkpoint;
+mod disk;
+mod entry;
+mod error;
+mod index;
+mod log;
+mod name;
+mod reader;
+mod recovery;
+mod retention;
+mod tail;
+
+pub use checkpoint::CheckpointWriter;
+pub use disk::{Disk, File, Folder, SimulatedDisk};
+pub use error::StoreError;
+pub use log::LogWriter;
+pub use reader::StoreReader;
+pub use recovery::{Options, Store, initialise, open};
+pub use retention::Retention;

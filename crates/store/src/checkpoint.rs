@@ -1,0 +1,146 @@
+//! Checkpoints: the state at one certified height, as a file of pieces.
+//!
+//! A checkpoint takes its name only when it is whole and synced, so a crash leaves all or nothing.
+
+use std::io;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use tidewater_types::{Height, HeightRecord, Round, Wire, wire_struct};
+use tidewater_validator::CheckpointWrite;
+
+use crate::Disk;
+use crate::blocks::{BlockReader, BlockWriter, Span};
+use crate::catalogue::Shared;
+use crate::name::Name;
+
+/// The older one stays so that a peer who is downloading it is not cut off.
+const KEPT: usize = 2;
+const WRITE_BYTES: usize = 256 << 10;
+/// The log's syncs may have to wait for whatever else is unsynced, so that is kept small.
+const SYNC_BYTES: u64 = 4 << 20;
+
+struct Footer {
+    collected: Round,
+    /// The height's record and the manifest.
+    head: Span,
+    /// In order of index.
+    pieces: Vec<(u32, Span)>,
+}
+wire_struct!(Footer { collected, head, pieces });
+
+/// A finished checkpoint.
+pub(crate) struct Checkpoint {
+    pub height: Height,
+    file: BlockReader,
+    footer: Footer,
+}
+
+impl Checkpoint {
+    /// Opens a checkpoint, unless its footer is damaged.
+    pub(crate) fn open(disk: &dyn Disk, height: Height) -> io::Result<Option<Self>> {
+        let file = BlockReader::open(disk, Name::Checkpoint(height))?;
+        Ok(file.footer().map(|footer| Self { height, file, footer }))
+    }
+
+    /// Vertices at or below this round are not needed to go on from it.
+    pub(crate) fn collected(&self) -> Round {
+        self.footer.collected
+    }
+
+    pub(crate) fn disk_bytes(&self) -> u64 {
+        self.file.file_bytes()
+    }
+
+    /// Its height's record, and its manifest.
+    pub(crate) fn head(&self) -> Option<(Arc<HeightRecord>, Bytes)> {
+        self.file.decode(self.footer.head)
+    }
+
+    pub(crate) fn piece(&self, index: u32) -> Option<Bytes> {
+        let at = self.footer.pieces.binary_search_by_key(&index, |piece| piece.0).ok()?;
+        self.file.read(self.footer.pieces[at].1)
+    }
+}
+
+/// Writes checkpoints. It shares no file with the log, and belongs on a thread of its own.
+pub struct CheckpointWriter {
+    shared: Arc<Shared>,
+    draft: Option<Draft>,
+}
+
+struct Draft {
+    height: Height,
+    file: BlockWriter,
+    footer: Footer,
+}
+
+impl CheckpointWriter {
+    pub(crate) fn new(shared: Arc<Shared>) -> Self {
+        Self { shared, draft: None }
+    }
+
+    /// Takes one step, blocking while the disk does. An error must stop the validator.
+    pub fn write(&mut self, step: CheckpointWrite) -> io::Result<()> {
+        match step {
+            CheckpointWrite::Begin { record, collected, manifest } => {
+                self.begin(record, collected, manifest)
+            }
+            CheckpointWrite::Piece { index, bytes } => {
+                self.draft.as_mut().map_or(Ok(()), |draft| draft.add(index, &bytes))
+            }
+            CheckpointWrite::Finish(height) => {
+                let draft = self.draft.take_if(|draft| draft.height == height);
+                draft.map_or(Ok(()), |draft| self.finish(draft))
+            }
+        }
+    }
+
+    fn begin(
+        &mut self,
+        record: Arc<HeightRecord>,
+        collected: Round,
+        manifest: Bytes,
+    ) -> io::Result<()> {
+        let disk = &*self.shared.disk;
+        if let Some(abandoned) = self.draft.take() {
+            disk.remove(&Name::Checkpoint(abandoned.height).unfinished())?;
+        }
+        let height = record.height();
+        let mut file = BlockWriter::create(disk, Name::Checkpoint(height))?;
+        let head = file.push(|out| (record, manifest).put(out));
+        let footer = Footer { collected, head, pieces: Vec::new() };
+        self.draft = Some(Draft { height, file, footer });
+        Ok(())
+    }
+
+    fn finish(&self, Draft { height, mut file, mut footer }: Draft) -> io::Result<()> {
+        let disk = &*self.shared.disk;
+        footer.pieces.sort_by_key(|piece| piece.0);
+        file.finish(disk, &footer)?;
+        let file = BlockReader::open(disk, Name::Checkpoint(height))?;
+
+        let superseded: Vec<_> = {
+            let checkpoints = &mut self.shared.catalogue.lock().checkpoints;
+            checkpoints.retain(|checkpoint| checkpoint.height != height);
+            checkpoints.push(Arc::new(Checkpoint { height, file, footer }));
+            checkpoints.sort_by_key(|checkpoint| checkpoint.height);
+            checkpoints.drain(..checkpoints.len().saturating_sub(KEPT)).collect()
+        };
+        superseded.iter().try_for_each(|old| disk.remove(&Name::Checkpoint(old.height).to_string()))
+    }
+}
+
+impl Draft {
+    fn add(&mut self, index: u32, bytes: &[u8]) -> io::Result<()> {
+        let span = self.file.push(|out| out.extend_from_slice(bytes));
+        self.footer.pieces.push((index, span));
+        if self.file.pending.len() >= WRITE_BYTES {
+            self.file.write()?;
+        }
+        if self.file.unsynced_bytes() >= SYNC_BYTES {
+            self.file.sync()?;
+        }
+        Ok(())
+    }
+}

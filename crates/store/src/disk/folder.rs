@@ -1,0 +1,107 @@
+//! A real folder, locked for as long as it is open.
+
+use std::fs::{self, OpenOptions, TryLockError};
+use std::io;
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+
+use crate::{Disk, File, StoreError};
+
+/// A data folder on a real file system.
+#[derive(Debug)]
+pub struct Folder {
+    path: PathBuf,
+    /// Holds the lock, which the system releases however the process ends.
+    directory: fs::File,
+}
+
+impl Folder {
+    /// Locks the folder at `path`, making it if there is none.
+    pub fn lock(path: &Path) -> Result<Self, StoreError> {
+        let named = |error| naming(path, error);
+        let path = std::path::absolute(path).map_err(named)?;
+        create_durably(&path).map_err(named)?;
+        let directory = fs::File::open(&path).map_err(named)?;
+        match directory.try_lock() {
+            Ok(()) => Ok(Self { path, directory }),
+            Err(TryLockError::WouldBlock) => Err(StoreError::Locked(path)),
+            Err(TryLockError::Error(error)) => Err(named(error).into()),
+        }
+    }
+
+    fn file(&self, name: &str, options: &OpenOptions) -> io::Result<fs::File> {
+        let path = self.path.join(name);
+        options.open(&path).map_err(|error| naming(&path, error))
+    }
+}
+
+fn naming(path: &Path, error: io::Error) -> io::Error {
+    io::Error::new(error.kind(), format!("{}: {error}", path.display()))
+}
+
+/// A synced log is no use in a folder whose own name could still be lost.
+fn create_durably(path: &Path) -> io::Result<()> {
+    let Some(parent) = path.parent().filter(|_| !path.exists()) else { return Ok(()) };
+    create_durably(parent)?;
+    fs::create_dir_all(path)?;
+    fs::File::open(parent)?.sync_all()
+}
+
+/// Keeps writes out of the page cache. A file system that cannot still works, at more CPU.
+fn bypass_cache(file: &fs::File) {
+    #[cfg(target_os = "linux")]
+    if let Err(error) = rustix::fs::fcntl_setfl(file, rustix::fs::OFlags::DIRECT) {
+        tracing::debug!(%error, "writing through the page cache");
+    }
+}
+
+impl Disk for Folder {
+    fn list(&self) -> io::Result<Vec<String>> {
+        let name = |entry: fs::DirEntry| entry.file_name().to_string_lossy().into_owned();
+        fs::read_dir(&self.path)?.map(|entry| entry.map(name)).collect()
+    }
+
+    fn create(&self, name: &str) -> io::Result<Box<dyn File>> {
+        let file = self.file(name, OpenOptions::new().write(true).create(true).truncate(true))?;
+        bypass_cache(&file);
+        Ok(Box::new(file))
+    }
+
+    fn open(&self, name: &str) -> io::Result<Box<dyn File>> {
+        Ok(Box::new(self.file(name, OpenOptions::new().read(true).write(true))?))
+    }
+
+    fn rename(&self, from: &str, to: &str) -> io::Result<()> {
+        fs::rename(self.path.join(from), self.path.join(to))
+    }
+
+    fn remove(&self, name: &str) -> io::Result<()> {
+        fs::remove_file(self.path.join(name))
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        self.directory.sync_all()
+    }
+}
+
+impl File for fs::File {
+    fn size(&self) -> io::Result<u64> {
+        Ok(self.metadata()?.len())
+    }
+
+    fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
+        self.read_exact_at(buffer, offset)
+    }
+
+    fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        self.write_all_at(bytes, offset)
+    }
+
+    fn truncate(&self, size: u64) -> io::Result<()> {
+        self.set_len(size)
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        self.sync_data()
+    }
+}

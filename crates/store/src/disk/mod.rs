@@ -1,0 +1,54 @@
+//! The little that the store asks of a file system: one flat folder of files.
+//!
+//! Nothing is durable until it is synced. Until then a loss of power may keep, lose or garble each
+//! written page on its own, and may keep or undo each change to the folder on its own.
+
+mod folder;
+mod simulated;
+
+use std::io;
+
+pub use folder::Folder;
+pub use simulated::SimulatedDisk;
+
+/// The unit in which writes reach the disk.
+pub(crate) const PAGE_BYTES: usize = 4096;
+
+/// A folder that no other process is using.
+pub trait Disk: Send + Sync {
+    /// The names of its files.
+    fn list(&self) -> io::Result<Vec<String>>;
+
+    /// Makes an empty file, for writing only: whole pages, from memory that is aligned to a page.
+    fn create(&self, name: &str) -> io::Result<Box<dyn File>>;
+
+    /// Opens a file, for reads and writes of any size.
+    fn open(&self, name: &str) -> io::Result<Box<dyn File>>;
+
+    /// Renames a file in one step, replacing any that has the new name.
+    fn rename(&self, from: &str, to: &str) -> io::Result<()>;
+
+    /// Removes a file. Whoever has it open can still read it.
+    fn remove(&self, name: &str) -> io::Result<()>;
+
+    /// Makes the list of names durable.
+    fn sync(&self) -> io::Result<()>;
+}
+
+/// An open file.
+pub trait File: Send + Sync {
+    /// Its length in bytes.
+    fn size(&self) -> io::Result<u64>;
+
+    /// Fills `buffer`, or fails.
+    fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()>;
+
+    /// Writes all of `bytes`, or fails having written any part of them.
+    fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()>;
+
+    /// Cuts the file to this length.
+    fn truncate(&self, size: u64) -> io::Result<()>;
+
+    /// Makes its contents and its length durable.
+    fn sync(&self) -> io::Result<()>;
+}

@@ -1,0 +1,57 @@
+//! Why a data folder cannot be used.
+
+use std::io;
+use std::path::PathBuf;
+
+use tidewater_types::{Digest, ValidatorId};
+use tidewater_validator::Halt;
+
+/// Why a validator cannot start, or must stop.
+#[derive(Debug, thiserror::Error)]
+pub enum StoreError {
+    /// Another process has the folder open.
+    #[error("the data folder {0} is open in another process; stop that one, or use another folder")]
+    Locked(PathBuf),
+    /// The folder was written for another genesis.
+    #[error("the data folder belongs to chain {0}; check the genesis file and the folder's path")]
+    WrongChain(Digest),
+    /// The folder was written by another validator.
+    #[error("the data folder belongs to validator {0}; check the key file and the folder's path")]
+    WrongValidator(ValidatorId),
+    /// Set-up was asked to overwrite a log.
+    #[error("the data folder already holds a validator's data; start the validator on it instead")]
+    NotEmpty,
+    /// There is no room to write.
+    #[error("the disk is full ({0}); free some space or keep less history, and start again")]
+    DiskFull(io::Error),
+    /// The disk refused a read, a write or a sync.
+    #[error("the data folder's disk failed ({0}); repair or replace it, and start again")]
+    DiskFailed(io::Error),
+    /// Replaying the log gave a result that differs from a certified header.
+    #[error(transparent)]
+    Diverged(#[from] Halt),
+}
+
+impl StoreError {
+    /// A name for the error that will not change.
+    pub fn code(&self) -> &'static str {
+        match self {
+            Self::Locked(_) => "data_folder_locked",
+            Self::WrongChain(_) => "data_folder_wrong_chain",
+            Self::WrongValidator(_) => "data_folder_wrong_validator",
+            Self::NotEmpty => "data_folder_not_empty",
+            Self::DiskFull(_) => "disk_full",
+            Self::DiskFailed(_) => "disk_failed",
+            Self::Diverged(_) => "diverged",
+        }
+    }
+}
+
+impl From<io::Error> for StoreError {
+    fn from(error: io::Error) -> Self {
+        match error.kind() {
+            io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded => Self::DiskFull(error),
+            _ => Self::DiskFailed(error),
+        }
+    }
+}

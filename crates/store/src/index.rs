@@ -1,0 +1,293 @@
+//! Where a segment has each height, position and nonce.
+//!
+//! The open segment's [`Index`] is in memory. A full segment's is a file of sorted rows that is
+//! searched in place, and only its [`Summary`] stays in memory: about 30 bytes for each venue.
+
+use std::collections::BTreeMap;
+use std::io;
+
+use tidewater_types::{BatchResult, Header, Height, Position, Round, VenueId, wire_struct};
+
+use crate::Disk;
+use crate::blocks::{BlockReader, BlockWriter, Span};
+use crate::entry::{self, Entry, Kind, LoggedHeight};
+use crate::name::Name;
+
+/// A row of either table: what it is sorted by comes first.
+type Row = [u64; 5];
+const ROW_BYTES: u64 = size_of::<Row>() as u64;
+
+/// A way to name a height.
+#[derive(Clone, Copy)]
+pub(crate) enum Key {
+    Height(Height),
+    Position(Position),
+    /// Any of these nonces.
+    Nonces(VenueId, Run),
+}
+
+/// The numbers from `first` to `last`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Run {
+    pub first: u64,
+    pub last: u64,
+}
+wire_struct!(Run { first, last });
+
+impl Run {
+    fn contains(self, number: u64) -> bool {
+        (self.first..=self.last).contains(&number)
+    }
+
+    fn overlaps(self, other: Self) -> bool {
+        self.first <= other.last && other.first <= self.last
+    }
+
+    /// Takes in `next`, which starts no earlier, if no gap lies between them.
+    pub(crate) fn absorb(&mut self, next: Self) -> bool {
+        let joined = self.first <= next.first && next.first <= self.last.saturating_add(1);
+        if joined {
+            self.last = self.last.max(next.last);
+        }
+        joined
+    }
+}
+
+/// The index of a segment that is being written or scanned.
+#[derive(Default)]
+pub(crate) struct Index {
+    /// Each height's first and next position, and its entry.
+    heights: BTreeMap<Height, (Position, Position, Span)>,
+    /// By venue and last nonce: the first nonce and the height of a run that committed together.
+    nonces: BTreeMap<(VenueId, u64), (u64, Height)>,
+    highest_round: Round,
+    collected: Round,
+}
+
+impl Index {
+    /// Indexes whatever can be read of a segment.
+    pub(crate) fn rebuild(segment: &BlockReader) -> Self {
+        let mut index = Self::default();
+        entry::scan(segment, segment.blocks(), |entry| {
+            entry.iter().for_each(|e| index.add_entry(e))
+        });
+        index
+    }
+
+    fn add_entry(&mut self, entry: &Entry) {
+        self.add_round(entry.round().unwrap_or_default());
+        if entry.kind == Kind::Height
+            && let Some(logged) = LoggedHeight::decode(&entry.body)
+        {
+            self.add_height(
+                &logged.certified.header,
+                &logged.results,
+                logged.collected,
+                entry.span,
+            );
+        }
+    }
+
+    pub(crate) fn add_round(&mut self, round: Round) {
+        self.highest_round = self.highest_round.max(round);
+    }
+
+    pub(crate) fn add_height(
+        &mut self,
+        header: &Header,
+        results: &[BatchResult],
+        collected: Round,
+        span: Span,
+    ) {
+        self.collected = self.collected.max(collected);
+        self.heights.insert(header.height, (header.first_position, header.next_position(), span));
+
+        // A venue's batches mostly have consecutive nonces, so a height needs few rows.
+        let run = |result: &BatchResult| {
+            (result.venue, Run { first: result.first_nonce.0, last: result.nonces().end().0 })
+        };
+        let mut runs: Vec<_> = results.iter().map(run).collect();
+        runs.sort_by_key(|&(venue, run)| (venue, run.first));
+        runs.dedup_by(|next, kept| kept.0 == next.0 && kept.1.absorb(next.1));
+        for (venue, run) in runs {
+            self.nonces.insert((venue, run.last), (run.first, header.height));
+        }
+    }
+
+    pub(crate) fn span(&self, height: Height) -> Option<Span> {
+        self.heights.get(&height).map(|&(.., span)| span)
+    }
+
+    pub(crate) fn find(&self, key: Key) -> Option<Height> {
+        match key {
+            Key::Height(height) => self.span(height).map(|_| height),
+            Key::Position(position) => {
+                let mut newest_first = self.heights.iter().rev();
+                let (&height, &(_, next, _)) = newest_first.find(|(_, row)| row.0 <= position)?;
+                (position < next).then_some(height)
+            }
+            Key::Nonces(venue, wanted) => {
+                let mut runs = self.nonces.range((venue, wanted.first)..=(venue, u64::MAX));
+                runs.next().filter(|(_, run)| run.0 <= wanted.last).map(|(_, &(_, height))| height)
+            }
+        }
+    }
+
+    pub(crate) fn height_runs(&self) -> Vec<Run> {
+        let mut runs: Vec<_> = self.heights.keys().map(|h| Run { first: h.0, last: h.0 }).collect();
+        runs.dedup_by(|next, kept| kept.absorb(*next));
+        runs.shrink_to_fit();
+        runs
+    }
+
+    /// The contents of the index file of segment `number`, which has `segment_bytes`.
+    pub(crate) fn seal(&self, number: u64, segment_bytes: u64) -> SealedIndex {
+        let heights = (self.heights.iter()).map(|(height, (first, next, span))| {
+            [height.0, first.0, next.0, span.offset, span.len]
+        });
+        let nonces = (self.nonces.iter())
+            .map(|(&(venue, last), &(first, height))| [venue.0.into(), last, first, height.0, 0]);
+        let rows: Vec<u8> = heights.chain(nonces).flatten().flat_map(u64::to_le_bytes).collect();
+
+        let mut venues: Vec<(VenueId, Run)> = Vec::new();
+        for (&(venue, last), &(first, _)) in &self.nonces {
+            match venues.last_mut() {
+                Some((same, run)) if *same == venue => run.last = last,
+                _ => venues.push((venue, Run { first, last })),
+            }
+        }
+        let summary = Summary {
+            number,
+            segment_bytes,
+            highest_round: self.highest_round,
+            collected: self.collected,
+            heights: self.height_runs(),
+            first_position: self.heights.values().next().map(|row| row.0).unwrap_or_default(),
+            next_position: self.heights.values().next_back().map(|row| row.1).unwrap_or_default(),
+            venues,
+            height_rows: self.heights.len() as u64,
+            nonce_rows: self.nonces.len() as u64,
+        };
+        SealedIndex { rows, summary }
+    }
+}
+
+/// An index file that is yet to be written.
+pub(crate) struct SealedIndex {
+    rows: Vec<u8>,
+    summary: Summary,
+}
+
+impl SealedIndex {
+    pub(crate) fn write(self, disk: &dyn Disk) -> io::Result<Summary> {
+        let mut file = BlockWriter::create(disk, Name::Index(self.summary.number))?;
+        file.pending = self.rows;
+        file.finish(disk, &self.summary)?;
+        Ok(self.summary)
+    }
+}
+
+/// Enough about a full segment to know whether it is worth opening, and whether it may be pruned.
+#[derive(Debug)]
+pub(crate) struct Summary {
+    pub number: u64,
+    pub segment_bytes: u64,
+    /// Of its vertices.
+    pub highest_round: Round,
+    /// The collection round of its highest height.
+    pub collected: Round,
+    pub heights: Vec<Run>,
+    first_position: Position,
+    next_position: Position,
+    /// Each venue's lowest and highest nonce, in order of venue.
+    pub venues: Vec<(VenueId, Run)>,
+    height_rows: u64,
+    nonce_rows: u64,
+}
+wire_struct!(Summary {
+    number,
+    segment_bytes,
+    highest_round,
+    collected,
+    heights,
+    first_position,
+    next_position,
+    venues,
+    height_rows,
+    nonce_rows,
+});
+
+impl Summary {
+    pub(crate) fn load(disk: &dyn Disk, number: u64) -> Option<Self> {
+        let summary: Self = BlockReader::open(disk, Name::Index(number)).ok()?.footer()?;
+        (summary.number == number).then_some(summary)
+    }
+
+    pub(crate) fn highest_height(&self) -> Height {
+        Height(self.heights.last().map_or(0, |run| run.last))
+    }
+
+    /// The size of the segment and its index, near enough.
+    pub(crate) fn disk_bytes(&self) -> u64 {
+        const FOOTER_BYTES: u64 = 3 * crate::disk::PAGE_BYTES as u64;
+        let rows = self.height_rows.saturating_add(self.nonce_rows).saturating_mul(ROW_BYTES + 1);
+        self.segment_bytes.saturating_add(rows).saturating_add(FOOTER_BYTES)
+    }
+
+    pub(crate) fn may_hold(&self, key: Key) -> bool {
+        match key {
+            Key::Height(height) => self.heights.iter().any(|run| run.contains(height.0)),
+            Key::Position(at) => (self.first_position..self.next_position).contains(&at),
+            Key::Nonces(venue, wanted) => (self.venues.binary_search_by_key(&venue, |row| row.0))
+                .is_ok_and(|at| self.venues[at].1.overlaps(wanted)),
+        }
+    }
+
+    pub(crate) fn span(&self, disk: &dyn Disk, height: Height) -> Option<Span> {
+        let [found, _, _, offset, len] =
+            self.first_row(disk, 0, self.height_rows, |row| row[0] >= height.0)?;
+        (found == height.0).then_some(Span { offset, len })
+    }
+
+    pub(crate) fn find(&self, disk: &dyn Disk, key: Key) -> Option<Height> {
+        match key {
+            Key::Height(height) => self.span(disk, height).map(|_| height),
+            Key::Position(Position(position)) => {
+                let [height, first, ..] =
+                    self.first_row(disk, 0, self.height_rows, |row| row[2] > position)?;
+                (first <= position).then_some(Height(height))
+            }
+            Key::Nonces(venue, nonces) => {
+                let wanted = (u64::from(venue.0), nonces.first);
+                let reached = |row: &Row| (row[0], row[1]) >= wanted;
+                let [venue, _, first, height, _] =
+                    self.first_row(disk, self.height_rows, self.nonce_rows, reached)?;
+                (venue == wanted.0 && first <= nonces.last).then_some(Height(height))
+            }
+        }
+    }
+
+    /// Bisects the `count` rows from `start` for the first that has `reached` the key.
+    fn first_row(
+        &self,
+        disk: &dyn Disk,
+        start: u64,
+        count: u64,
+        reached: impl Fn(&Row) -> bool,
+    ) -> Option<Row> {
+        let file = BlockReader::open(disk, Name::Index(self.number)).ok()?;
+        let (mut low, mut high, mut found) = (start, start.checked_add(count)?, None);
+        while low < high {
+            let middle = low.midpoint(high);
+            let bytes =
+                file.read(Span { offset: middle.checked_mul(ROW_BYTES)?, len: ROW_BYTES })?;
+            let row = std::array::from_fn(|at| u64::from_le_bytes(bytes.as_chunks().0[at]));
+            if reached(&row) {
+                (high, found) = (middle, Some(row));
+            } else {
+                low = middle + 1;
+            }
+        }
+        found
+    }
+}

@@ -1,0 +1,177 @@
+//! Appending to the log.
+//!
+//! A batch is written once, inside the vertex that carries it, and its height points there.
+
+use std::collections::HashMap;
+use std::io;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use tidewater_types::{HeightRecord, Round, Wire};
+use tidewater_validator::{Hinted, Log, Memory, Record};
+
+use crate::blocks::{BlockWriter, Span};
+use crate::catalogue::Shared;
+use crate::entry::{Kind, LoggedHeight, Owner, Place, Start};
+use crate::index::Index;
+use crate::name::Name;
+use crate::tail::Watermark;
+use crate::{Disk, File, Retention};
+
+/// Appends wait in memory until a sync, or until there are this many bytes of them.
+const WRITE_BYTES: usize = 256 << 10;
+
+/// Appends to the log. Any call may block on the disk, and any error must stop the validator.
+pub struct LogWriter {
+    shared: Arc<Shared>,
+    owner: Owner,
+    retention: Retention,
+    memory: Memory,
+    number: u64,
+    segment: BlockWriter,
+    watermark: Box<dyn File>,
+    highest_round: Round,
+    /// The open segment's batches that no height has ordered yet, by the end of their signature.
+    unordered: HashMap<[u8; 16], Unordered>,
+}
+
+struct Unordered {
+    bytes: Bytes,
+    offset: u64,
+    /// The highest round of the vertices that carry it, and how many they are.
+    round: Round,
+    copies: usize,
+}
+
+/// Makes a segment that holds only its first entry, durably.
+pub(crate) fn start_segment(
+    disk: &dyn Disk,
+    number: u64,
+    owner: Owner,
+    memory: &Memory,
+) -> io::Result<BlockWriter> {
+    let mut segment = BlockWriter::create(disk, Name::Segment(number))?;
+    Kind::Start.push(&mut segment, |out| Start::new(owner, memory).put(out));
+    segment.publish(disk)?;
+    Ok(segment)
+}
+
+impl LogWriter {
+    /// Starts the segment that the catalogue names as open.
+    pub(crate) fn start(
+        shared: Arc<Shared>,
+        owner: Owner,
+        retention: Retention,
+        memory: Memory,
+    ) -> io::Result<Self> {
+        let number = shared.catalogue.lock().open_number;
+        let log = Self {
+            segment: start_segment(&*shared.disk, number, owner, &memory)?,
+            watermark: Watermark::file(&*shared.disk)?,
+            shared,
+            owner,
+            retention,
+            memory,
+            number,
+            highest_round: Round(0),
+            unordered: HashMap::new(),
+        };
+        log.note_synced()?;
+        Ok(log)
+    }
+
+    /// Takes a record. It is durable after the next [`Log::sync`], and a height is readable at once.
+    pub fn append(&mut self, record: Record) -> io::Result<()> {
+        if self.segment.file_bytes() >= self.retention.segment_bytes() {
+            self.roll()?;
+        }
+        match record {
+            Record::Accepted(vertex) => self.push_vertex(Kind::Accepted, &vertex),
+            Record::Signed(vertex) => {
+                self.push_vertex(Kind::Signed, &vertex);
+                self.memory = Memory::LastSigned(vertex);
+            }
+            Record::Forgotten => {
+                Kind::Forgotten.push(&mut self.segment, |_| ());
+                self.memory = Memory::Forgotten;
+            }
+            Record::Height { record, collected } => self.push_height(record, collected),
+        }
+        if self.segment.pending.len() >= WRITE_BYTES { self.segment.write() } else { Ok(()) }
+    }
+
+    fn push_vertex(&mut self, kind: Kind, hinted: &Hinted) {
+        let round = hinted.vertex.round();
+        self.highest_round = self.highest_round.max(round);
+        let span = kind.push(&mut self.segment, |out| {
+            round.put(out);
+            hinted.put(out);
+        });
+
+        // A vertex's encoding ends with its batches, each after its length.
+        let mut end = span.end();
+        for bytes in hinted.vertex.payload().iter().rev() {
+            let offset = end - bytes.len() as u64;
+            end = offset - u64::from(bytes.len().max(1).ilog2() / 7 + 1);
+            let Some(&key) = bytes.last_chunk() else { continue };
+            let first_copy = || Unordered { bytes: bytes.clone(), offset, round, copies: 0 };
+            let batch = self.unordered.entry(key).or_insert_with(first_copy);
+            batch.round = batch.round.max(round);
+            batch.copies += 1;
+        }
+    }
+
+    fn push_height(&mut self, record: Arc<HeightRecord>, collected: Round) {
+        let places = record.batches.iter().map(|batch| self.place(batch.bytes())).collect();
+        self.unordered.retain(|_, batch| batch.copies > 0 && batch.round > collected);
+        let span = Kind::Height
+            .push(&mut self.segment, |out| LoggedHeight::put(&record, collected, &places, out));
+
+        let mut catalogue = self.shared.catalogue.lock();
+        catalogue.open_index.add_height(record.header(), &record.results, collected, span);
+        catalogue.add_height(record, span, self.segment.written_offset());
+    }
+
+    fn place(&mut self, bytes: &Bytes) -> Place {
+        match bytes.last_chunk().and_then(|key| self.unordered.get_mut(key)) {
+            Some(batch) if std::ptr::eq(&*batch.bytes, &**bytes) || batch.bytes == bytes => {
+                batch.copies = batch.copies.saturating_sub(1);
+                Place::Logged(Span { offset: batch.offset, len: bytes.len() as u64 })
+            }
+            _ => Place::Inline(bytes.clone()),
+        }
+    }
+
+    /// Seals the open segment and starts the next. Only the last segment can have a torn tail.
+    fn roll(&mut self) -> io::Result<()> {
+        let disk = &*self.shared.disk;
+        self.segment.sync()?;
+        let index = {
+            let index = &mut self.shared.catalogue.lock().open_index;
+            index.add_round(self.highest_round);
+            index.seal(self.number, self.segment.file_bytes())
+        };
+        let summary = index.write(disk)?;
+        self.segment = start_segment(disk, self.number + 1, self.owner, &self.memory)?;
+        self.number += 1;
+        self.highest_round = Round(0);
+        self.unordered.clear();
+        {
+            let mut catalogue = self.shared.catalogue.lock();
+            catalogue.add_sealed(summary);
+            (catalogue.open_number, catalogue.open_index) = (self.number, Index::default());
+        }
+        self.retention.enforce(&self.shared)
+    }
+
+    fn note_synced(&self) -> io::Result<()> {
+        Watermark { segment: self.number, blocks: self.segment.blocks() }.write(&*self.watermark)
+    }
+}
+
+impl Log for LogWriter {
+    fn sync(&mut self) -> io::Result<()> {
+        self.segment.sync()?;
+        self.note_synced()
+    }
+}

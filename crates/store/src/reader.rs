@@ -1,0 +1,103 @@
+//! Reading committed history, from any thread.
+//!
+//! A height can be read as soon as [`crate::LogWriter::append`] has returned for it. `None` always
+//! means "not held" (not yet reached, pruned, skipped by a checkpoint, or damaged) and never "not
+//! committed". Any call may read the disk, except for the last few heights.
+
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use tidewater_types::{Height, HeightRecord, Nonce, Position, Round, VenueId};
+use tidewater_validator::History;
+
+use crate::blocks::{BlockReader, Span};
+use crate::catalogue::Shared;
+use crate::checkpoint::Checkpoint;
+use crate::entry::LoggedHeight;
+use crate::index::{Key, Run, Summary};
+use crate::name::Name;
+
+/// A handle on the committed history. Clones are cheap.
+#[derive(Clone)]
+pub struct StoreReader(pub(crate) Arc<Shared>);
+
+impl StoreReader {
+    /// The unbroken run of logged heights that ends at the highest.
+    pub fn retained(&self) -> Option<RangeInclusive<Height>> {
+        self.0.catalogue.lock().retained.map(|run| Height(run.first)..=Height(run.last))
+    }
+
+    /// A height at which one of these nonces was used. Asking about nonces above all of the
+    /// venue's used ones reads no file.
+    pub fn height_of_nonces(
+        &self,
+        venue: VenueId,
+        nonces: RangeInclusive<Nonce>,
+    ) -> Option<Height> {
+        self.find(Key::Nonces(venue, Run { first: nonces.start().0, last: nonces.end().0 }))
+    }
+
+    /// The height of the transaction at a position.
+    pub fn height_of_position(&self, position: Position) -> Option<Height> {
+        self.find(Key::Position(position))
+    }
+
+    /// About how much the full segments, their indexes and the checkpoints take.
+    pub fn disk_bytes(&self) -> u64 {
+        self.0.catalogue.lock().disk_bytes()
+    }
+
+    fn find(&self, key: Key) -> Option<Height> {
+        let in_open_segment = self.0.catalogue.lock().open_index.find(key);
+        in_open_segment
+            .or_else(|| self.candidates(key).iter().find_map(|full| full.find(&*self.0.disk, key)))
+    }
+
+    fn candidates(&self, key: Key) -> Vec<Arc<Summary>> {
+        self.0.catalogue.lock().candidates(key)
+    }
+
+    /// A height from the disk, with its collection round.
+    pub(crate) fn logged(&self, height: Height) -> Option<(HeightRecord, Round)> {
+        let catalogue = self.0.catalogue.lock();
+        let (open_number, span) = (catalogue.open_number, catalogue.open_index.span(height));
+        drop(catalogue);
+        span.and_then(|span| self.read(open_number, span)).or_else(|| {
+            let read =
+                |full: &Arc<Summary>| self.read(full.number, full.span(&*self.0.disk, height)?);
+            self.candidates(Key::Height(height)).iter().find_map(read)
+        })
+    }
+
+    fn read(&self, segment: u64, span: Span) -> Option<(HeightRecord, Round)> {
+        let file = BlockReader::open(&*self.0.disk, Name::Segment(segment)).ok()?;
+        let found = file.read(span).as_ref().and_then(LoggedHeight::decode).and_then(|logged| {
+            let collected = logged.collected;
+            Some((logged.resolve(&file)?, collected))
+        });
+        if found.is_none() {
+            tracing::warn!(file = %Name::Segment(segment), "a height in the log is damaged");
+        }
+        found
+    }
+
+    pub(crate) fn checkpoints(&self) -> Vec<Arc<Checkpoint>> {
+        self.0.catalogue.lock().checkpoints.clone()
+    }
+}
+
+impl History for StoreReader {
+    fn height(&self, height: Height) -> Option<Arc<HeightRecord>> {
+        let recent = self.0.catalogue.lock().recent(height);
+        recent.or_else(|| self.logged(height).map(|(record, _)| Arc::new(record)))
+    }
+
+    fn checkpoint(&self) -> Option<(Arc<HeightRecord>, Bytes)> {
+        self.checkpoints().iter().rev().find_map(|checkpoint| checkpoint.head())
+    }
+
+    fn piece(&self, height: Height, index: u32) -> Option<Bytes> {
+        self.checkpoints().iter().find(|checkpoint| checkpoint.height == height)?.piece(index)
+    }
+}

@@ -1,0 +1,158 @@
+//! Setting a data folder up, and starting from one.
+//!
+//! Starting reads each full segment's summary, the newest good checkpoint and the log since. It can
+//! be cut short at any point and run again, and everything that it returns has been synced.
+
+use std::collections::BTreeSet;
+use std::io;
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use tidewater_types::{Chain, Round, ValidatorId};
+use tidewater_validator::{Hinted, Memory, Recovered};
+
+use crate::blocks::BlockReader;
+use crate::catalogue::{Catalogue, Shared};
+use crate::checkpoint::Checkpoint;
+use crate::entry::{self, Owner, Start};
+use crate::index::{Index, Summary};
+use crate::name::{Name, UNFINISHED};
+use crate::tail::{self, Watermark};
+use crate::{CheckpointWriter, Disk, LogWriter, Retention, StoreError, StoreReader, log};
+
+/// How to open a data folder.
+#[derive(Clone, Debug)]
+pub struct Options {
+    /// The chain that it must belong to.
+    pub chain: Arc<Chain>,
+    /// The validator that it must belong to.
+    pub validator: ValidatorId,
+    /// How much history to keep.
+    pub retention: Retention,
+    /// How many threads execute transactions.
+    pub threads: usize,
+}
+
+/// An open data folder. It stays locked until the three handles are all dropped.
+pub struct Store {
+    /// For the thread that appends and syncs.
+    pub log: LogWriter,
+    /// For the thread that writes checkpoints.
+    pub checkpoints: CheckpointWriter,
+    /// For whoever answers peers and venues.
+    pub reader: StoreReader,
+    /// What the validator starts from.
+    pub recovered: Recovered,
+}
+
+/// Records that a validator has never signed a vertex on this chain.
+///
+/// This is for set-up only. A validator that has lost its folder must start on an empty one, and so
+/// know that it has forgotten.
+pub fn initialise(
+    disk: &dyn Disk,
+    chain: &Chain,
+    validator: ValidatorId,
+) -> Result<(), StoreError> {
+    if !list(disk)?.is_empty() {
+        return Err(StoreError::NotEmpty);
+    }
+    log::start_segment(disk, 1, Owner { chain: chain.id(), validator }, &Memory::NeverSigned)?;
+    Ok(())
+}
+
+/// Recovers a data folder. An empty one gives [`Memory::Forgotten`].
+pub fn open(disk: Arc<dyn Disk>, options: &Options) -> Result<Store, StoreError> {
+    let owner = Owner { chain: options.chain.id(), validator: options.validator };
+    let (shared, memory) = survey(disk, owner)?;
+    let reader = StoreReader(shared.clone());
+    let vertices = vertices_above(&shared, Round(0))?;
+    options.retention.enforce(&shared)?;
+    Ok(Store {
+        log: LogWriter::start(shared.clone(), owner, options.retention, memory.clone())?,
+        checkpoints: CheckpointWriter::new(shared),
+        reader,
+        recovered: Recovered { memory, height: None, vertices },
+    })
+}
+
+fn list(disk: &dyn Disk) -> io::Result<BTreeSet<Name>> {
+    Ok(disk.list()?.iter().filter_map(|name| Name::parse(name)).collect())
+}
+
+/// Tidies the folder, indexes all its segments, and finds what it remembers.
+pub(crate) fn survey(
+    disk: Arc<dyn Disk>,
+    owner: Owner,
+) -> Result<(Arc<Shared>, Memory), StoreError> {
+    let names = list(&*disk)?;
+    let segments: Vec<u64> = (names.iter())
+        .filter_map(|name| if let Name::Segment(number) = name { Some(*number) } else { None })
+        .collect();
+    check_owner(&*disk, &segments, owner)?;
+    for name in disk.list()?.iter().filter(|name| name.ends_with(UNFINISHED)) {
+        disk.remove(name)?;
+    }
+    // A killed process may have named a file without syncing the folder.
+    disk.sync()?;
+
+    let (watermark, last) = (Watermark::read(&*disk), segments.last().copied());
+    let memory =
+        last.map_or(Ok(Memory::Forgotten), |last| tail::recover(&*disk, last, watermark))?;
+
+    let mut catalogue = Catalogue::default();
+    catalogue.open_number = last.unwrap_or(0).max(watermark.segment).saturating_add(1);
+    for &name in &names {
+        match name {
+            Name::Segment(number) => {
+                let summary = summarise(&*disk, number, Some(number) == last)?;
+                catalogue.add_sealed(summary);
+            }
+            Name::Index(number) if names.contains(&Name::Segment(number)) => {}
+            Name::Index(_) => disk.remove(&name.to_string())?,
+            Name::Checkpoint(height) => match Checkpoint::open(&*disk, height)? {
+                Some(checkpoint) => catalogue.checkpoints.push(Arc::new(checkpoint)),
+                None => discard(&*disk, name)?,
+            },
+        }
+    }
+    catalogue.recount_retained();
+    Ok((Arc::new(Shared { disk, catalogue: Mutex::new(catalogue) }), memory))
+}
+
+fn check_owner(disk: &dyn Disk, segments: &[u64], owner: Owner) -> Result<(), StoreError> {
+    let owner_of = |&number| Start::owner_of(&BlockReader::open(disk, Name::Segment(number)).ok()?);
+    match segments.iter().rev().find_map(owner_of) {
+        Some(found) if found.chain != owner.chain => Err(StoreError::WrongChain(found.chain)),
+        Some(found) if found != owner => Err(StoreError::WrongValidator(found.validator)),
+        _ => Ok(()),
+    }
+}
+
+/// Loads a segment's summary, first rebuilding its index if that is damaged or may be out of date.
+fn summarise(disk: &dyn Disk, number: u64, is_last: bool) -> io::Result<Summary> {
+    if !is_last && let Some(summary) = Summary::load(disk, number) {
+        return Ok(summary);
+    }
+    let segment = BlockReader::open(disk, Name::Segment(number))?;
+    Index::rebuild(&segment).seal(number, segment.file_bytes()).write(disk)
+}
+
+pub(crate) fn discard(disk: &dyn Disk, name: Name) -> io::Result<()> {
+    tracing::warn!(file = %name, "discarding a damaged file");
+    disk.remove(&name.to_string())
+}
+
+/// The logged vertices above a round, in the log's order.
+pub(crate) fn vertices_above(shared: &Shared, collected: Round) -> io::Result<Vec<Hinted>> {
+    let sealed = shared.catalogue.lock().sealed.clone();
+    let mut vertices = Vec::new();
+    for summary in sealed.iter().filter(|summary| summary.highest_round > collected) {
+        let segment = BlockReader::open(&*shared.disk, Name::Segment(summary.number))?;
+        entry::scan(&segment, segment.blocks(), |entry| {
+            let wanted = entry.filter(|entry| entry.round().is_some_and(|round| round > collected));
+            vertices.extend(wanted.and_then(|entry| entry.vertex()));
+        });
+    }
+    Ok(vertices)
+}
