@@ -1,1 +1,30 @@
 //! The ledger's rules, its state tree and the serial reference.
+//!
+//! A [`Block`] meets the [`State`] in two steps. [`State::admit`] drops batches or gives them
+//! positions, and then the [`rules`] give each transaction its outcome. The [`reference`](mod@reference)
+//! does that one transaction at a time; any other executor must land on the same state.
+//!
+//! `docs/ledger.md` states the rules, and `docs/state-tree.md` the hashing.
+
+mod balances;
+mod block;
+mod hashing;
+mod opening;
+mod prefetch;
+mod profiles;
+pub mod reference;
+mod restore;
+pub mod rules;
+mod snapshot;
+mod state;
+mod tally;
+mod tree;
+mod venues;
+
+pub use balances::{Balances, Partition, SHARD_ACCOUNTS};
+pub use block::{Block, Executed};
+pub use hashing::Hasher;
+pub use prefetch::{Lookahead, prefetch};
+pub use profiles::Profiles;
+pub use restore::{Restore, RestoreError};
+pub use state::State;

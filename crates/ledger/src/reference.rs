@@ -1,0 +1,45 @@
+//! The serial reference: one transaction at a time, in place. It defines the right answer.
+
+use tidewater_types::state::Profile;
+use tidewater_types::{AccountId, Outcome, TransactionRef, VenueId};
+
+use crate::rules::{self, View};
+use crate::{Block, Executed, Lookahead, State};
+
+/// Runs `block` on `state`.
+pub fn execute(state: &mut State, block: Block<'_>) -> Executed {
+    let (batches, mut executed) = state.admit(block);
+    for (batch, result) in batches.into_iter().zip(&mut executed.results) {
+        let mut lookahead = Lookahead::new(batch, 0);
+        for (index, transaction) in batch.transactions().enumerate() {
+            lookahead.advance(index, |account| {
+                state.balances.prefetch(account);
+                state.profiles.prefetch(account);
+            });
+            result.outcomes[index] = run(state, result.venue, transaction);
+        }
+    }
+    executed
+}
+
+#[inline]
+fn run(state: &mut State, signer: VenueId, transaction: TransactionRef) -> Outcome {
+    rules::amend(state, signer, transaction).unwrap_or_else(|| {
+        let outcome = rules::decide(&mut &*state, signer, transaction);
+        let mut balances = state.balances.whole();
+        rules::for_each_movement(transaction, &outcome, |account, by| balances.add(account, by));
+        outcome
+    })
+}
+
+impl<'a> View<'a> for &'a State {
+    #[inline]
+    fn profile(&mut self, account: AccountId) -> Option<&'a Profile> {
+        self.profiles.get(account)
+    }
+
+    #[inline]
+    fn balance(&mut self, account: AccountId) -> u64 {
+        self.balances.get(account)
+    }
+}

@@ -1,0 +1,101 @@
+//! Writing out the state as it was at one root, a piece at a time, while blocks go on running.
+//!
+//! There is a piece for each shard of accounts, and then one for every eight venues. The bytes follow
+//! from the state alone, so every validator makes the same ones.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use tidewater_types::state::VenueState;
+use tidewater_types::state::layout::{ARITY, PAGE_ACCOUNTS};
+use tidewater_types::{Digest, Wire, wire_struct};
+
+use crate::profiles::Page;
+use crate::{SHARD_ACCOUNTS, State};
+
+pub(crate) const SHARD_PAGES: usize = SHARD_ACCOUNTS / PAGE_ACCOUNTS;
+/// The level of the profile tree at which a node covers one shard.
+pub(crate) const SHARD_PAGE_DEPTH: usize = SHARD_PAGES.ilog(ARITY) as usize;
+/// Eight venues with every run of nonces that they may have come to 650 KB.
+pub(crate) const PIECE_VENUES: usize = 8;
+
+/// Enough to recompute the state root, and to check each piece by itself.
+pub(crate) struct Manifest {
+    pub accounts: u32,
+    /// For each shard, its node in the balance tree and its node in the profile tree.
+    pub shards: Vec<(Digest, Digest)>,
+    /// The leaves of the venue tree.
+    pub venues: Vec<Digest>,
+}
+wire_struct!(Manifest { accounts, shards, venues });
+
+/// The accounts of one shard, when there are `count` in all.
+pub(crate) fn shard_accounts(shard: usize, count: u32) -> Range<usize> {
+    shard * SHARD_ACCOUNTS..(count as usize).min((shard + 1) * SHARD_ACCOUNTS)
+}
+
+/// A snapshot in progress. The balances keep their own part of it.
+pub(crate) struct Snapshot {
+    accounts: u32,
+    pages: Vec<Arc<Page>>,
+    venues: Vec<VenueState>,
+    next_piece: usize,
+    balances: Vec<u64>,
+    opening_balances: Vec<u64>,
+}
+
+impl State {
+    /// Starts a snapshot, abandoning any earlier one, and returns its manifest. No block may have run
+    /// since the last root.
+    pub fn begin_snapshot(&mut self) -> Bytes {
+        let accounts = self.fresh_summary().accounts;
+        let nodes = |shard| {
+            (self.balances.shard_root(shard), self.profiles.tree().node(SHARD_PAGE_DEPTH, shard))
+        };
+        let shards = (0..self.balances.shard_count()).map(nodes).collect();
+        let venues = (0..self.opening.venues).map(|at| self.venues.tree().node(0, at)).collect();
+        self.balances.freeze();
+        self.snapshot = Some(Snapshot {
+            accounts,
+            pages: self.profiles.pages().to_vec(),
+            venues: self.venues.all().to_vec(),
+            next_piece: 0,
+            balances: Vec::new(),
+            opening_balances: Vec::new(),
+        });
+        Manifest { accounts, shards, venues }.encode()
+    }
+
+    /// The next piece of the state as it was at [`State::begin_snapshot`], with its number.
+    pub fn next_piece(&mut self) -> Option<(u32, Bytes)> {
+        let mut snapshot = self.snapshot.take()?;
+        let index = snapshot.next_piece;
+        let shards = snapshot.pages.len().div_ceil(SHARD_PAGES);
+        let mut piece = Vec::new();
+        if let Some(pages) = snapshot.pages.chunks(SHARD_PAGES).nth(index) {
+            pages.iter().for_each(|page| page.runs().put(&mut piece));
+            let accounts = shard_accounts(index, snapshot.accounts);
+            self.opening.balances(accounts.clone(), &mut snapshot.opening_balances);
+            self.balances.thaw(accounts, &mut snapshot.balances);
+            put_differences(&snapshot.balances, &snapshot.opening_balances, &mut piece);
+        } else {
+            let venues = snapshot.venues.chunks(PIECE_VENUES).nth(index - shards)?;
+            venues.iter().for_each(|venue| venue.put(&mut piece));
+        }
+        snapshot.next_piece += 1;
+        self.snapshot = Some(snapshot);
+        Some((index as u32, piece.into()))
+    }
+}
+
+/// For each account that differs from its opening balance: how many were skipped, and by how much.
+fn put_differences(balances: &[u64], opening: &[u64], out: &mut Vec<u8>) {
+    let mut skipped = 0usize;
+    for (balance, opening) in balances.iter().zip(opening) {
+        match balance.wrapping_sub(*opening) as i64 {
+            0 => skipped += 1,
+            difference => (std::mem::take(&mut skipped), difference).put(out),
+        }
+    }
+}

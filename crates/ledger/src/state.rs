@@ -1,0 +1,130 @@
+//! The whole state of the ledger, its root, and proofs under that root.
+
+use tidewater_types::state::{AccountLeaves, Profile, StateSummary, VenueSet, VenueState};
+use tidewater_types::{
+    Account, AccountId, AccountProof, Digest, Genesis, Mandates, NonceProof, UsedNonces, VenueId,
+};
+
+use crate::opening::Opening;
+use crate::snapshot::Snapshot;
+use crate::venues::Venues;
+use crate::{Balances, Hasher, Profiles};
+
+/// Every account and venue. The same contents have the same root, however they came about.
+pub struct State {
+    pub(crate) opening: Opening,
+    pub(crate) balances: Balances,
+    pub(crate) profiles: Profiles,
+    pub(crate) venues: Venues,
+    /// Present while nothing has changed since the last root.
+    pub(crate) summary: Option<StateSummary>,
+    pub(crate) snapshot: Option<Snapshot>,
+}
+
+impl State {
+    /// The state at height 0, with its root fresh. [`tidewater_types::Chain`] has checked `genesis`.
+    pub fn genesis(genesis: &Genesis) -> Self {
+        let opening = Opening::new(genesis);
+        let mut balances = Balances::reserve(opening.capacity(), opening.accounts());
+        let mut profiles = Profiles::from_pages(Vec::new());
+        let everyone: VenueSet = (0..opening.venues).map(|venue| VenueId(venue as u16)).collect();
+        for range in &genesis.accounts {
+            let mandates = match &range.mandates {
+                None => VenueSet::default(),
+                Some(Mandates::All) => everyone.clone(),
+                Some(Mandates::Venues(venues)) => venues.iter().copied().collect(),
+            };
+            let profile =
+                Profile { asset: range.asset, venue: range.venue, funder: range.funder, mandates };
+            profiles.extend(range.count as usize, &profile);
+            balances.extend(range.count as usize, range.balance);
+        }
+        let venues = Venues::new(vec![VenueState::default(); opening.venues]);
+        Self::assemble(opening, balances, profiles, venues)
+    }
+
+    pub(crate) fn assemble(
+        opening: Opening,
+        balances: Balances,
+        profiles: Profiles,
+        venues: Venues,
+    ) -> Self {
+        let mut state = Self { opening, balances, profiles, venues, summary: None, snapshot: None };
+        state.root();
+        state
+    }
+
+    /// How many accounts there are. They are numbered from 0.
+    pub fn account_count(&self) -> u32 {
+        self.profiles.count()
+    }
+
+    /// An account, if it exists.
+    pub fn account(&self, id: AccountId) -> Option<Account> {
+        Some(self.profiles.get(id)?.with_balance(self.balances.get(id)))
+    }
+
+    /// A venue's used nonces, if it exists.
+    pub fn used_nonces(&self, venue: VenueId) -> Option<&UsedNonces> {
+        self.venues.get(venue).map(|venue| &venue.used)
+    }
+
+    /// The profiles alone.
+    pub fn profiles(&self) -> &Profiles {
+        &self.profiles
+    }
+
+    /// What an executor needs to run transfers.
+    pub fn accounts_mut(&mut self) -> (&mut Balances, &Profiles) {
+        self.summary = None;
+        (&mut self.balances, &self.profiles)
+    }
+
+    /// The state root. It hashes only what has changed since the last call, however long ago.
+    pub fn root(&mut self) -> Digest {
+        self.root_with(|balances| balances.whole().rehash(Hasher::fastest()))
+    }
+
+    /// The state root, given a way to call [`crate::Partition::rehash`] on every shard.
+    pub fn root_with(&mut self, rehash: impl FnOnce(&mut Balances)) -> Digest {
+        let summary = self.summary.get_or_insert_with(|| {
+            rehash(&mut self.balances);
+            StateSummary {
+                accounts: self.profiles.count(),
+                balances: self.balances.root(),
+                profiles: self.profiles.root(),
+                venues: self.venues.root(),
+            }
+        });
+        summary.root()
+    }
+
+    /// Proves an account, or its absence. No block may have run since the last root.
+    pub fn prove_account(&self, id: AccountId) -> AccountProof {
+        let summary = self.fresh_summary();
+        let leaves = (id.0 < summary.accounts).then(|| {
+            let (balances, balance_path) = self.balances.prove(id);
+            let (profiles, profile_path) = self.profiles.prove(id);
+            AccountLeaves { balances, balance_path, profiles, profile_path }
+        });
+        AccountProof { summary, leaves }
+    }
+
+    /// Proves a venue's used nonces, if it exists. No block may have run since the last root.
+    pub fn prove_nonces(&self, venue: VenueId) -> Option<NonceProof> {
+        let leaf = self.venues.get(venue)?.clone();
+        let path = self.venues.tree().path(venue.index()).collect();
+        Some(NonceProof { summary: self.fresh_summary(), leaf, path })
+    }
+
+    pub(crate) fn fresh_summary(&self) -> StateSummary {
+        self.summary.expect("a block has run since the last root")
+    }
+}
+
+impl std::fmt::Debug for State {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        let root = self.summary.map(|summary| summary.root());
+        write!(f, "State({} accounts, root {root:?})", self.account_count())
+    }
+}

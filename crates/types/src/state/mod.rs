@@ -1,0 +1,13 @@
+//! The ledger's state as a venue sees it: accounts, used nonces, and proofs of both.
+//!
+//! The hashing [`layout`] lives here, so that a venue verifies a read without the ledger's crate.
+//! `docs/state-tree.md` gives the bytes.
+
+mod account;
+pub mod layout;
+mod nonces;
+mod proof;
+
+pub use account::{Account, Profile, ProfileRun, VenueSet};
+pub use nonces::{MAX_NONCE_RUNS, UsedNonces, VenueState};
+pub use proof::{AccountLeaves, AccountProof, NonceProof, StateSummary};

@@ -1,0 +1,99 @@
+//! A venue's used nonces, as runs of consecutive numbers.
+//!
+//! Runs are in rising order and never touch, so a set of nonces has exactly one form.
+
+use std::ops::RangeInclusive;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{DecodeError, DropReason, Nonce, Reader, Wire, wire_struct};
+
+/// The most runs that a venue's used nonces may be in.
+pub const MAX_NONCE_RUNS: usize = 4096;
+
+/// What the ledger holds about one venue.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct VenueState {
+    /// How many accounts it has opened.
+    pub opened: u64,
+    /// The nonces of its committed transactions.
+    pub used: UsedNonces,
+}
+wire_struct!(VenueState { opened, used });
+
+/// A set of nonces. In JSON it is a list of runs, each `[first, last]`.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(try_from = "Vec<(Nonce, Nonce)>")]
+pub struct UsedNonces(Vec<(Nonce, Nonce)>);
+
+impl UsedNonces {
+    /// Whether `nonce` is used.
+    pub fn contains(&self, nonce: Nonce) -> bool {
+        self.overlaps(nonce..=nonce)
+    }
+
+    /// Whether every one of `nonces` is used.
+    pub fn contains_all(&self, nonces: RangeInclusive<Nonce>) -> bool {
+        let covers =
+            |(first, last): &(Nonce, Nonce)| first <= nonces.start() && nonces.end() <= last;
+        nonces.is_empty() || self.0.get(self.runs_below(*nonces.start())).is_some_and(covers)
+    }
+
+    /// Whether any of `nonces` is used.
+    pub fn overlaps(&self, nonces: RangeInclusive<Nonce>) -> bool {
+        let next = self.0.get(self.runs_below(*nonces.start()));
+        !nonces.is_empty() && next.is_some_and(|(first, _)| first <= nonces.end())
+    }
+
+    /// The runs, in rising order.
+    pub fn runs(
+        &self,
+    ) -> impl ExactSizeIterator<Item = RangeInclusive<Nonce>> + DoubleEndedIterator {
+        self.0.iter().map(|&(first, last)| first..=last)
+    }
+
+    /// Uses up one or more `nonces`, or changes nothing and says why not.
+    pub fn insert(&mut self, nonces: RangeInclusive<Nonce>) -> Result<(), DropReason> {
+        assert!(!nonces.is_empty());
+        if self.overlaps(nonces.clone()) {
+            return Err(DropReason::NonceUsed);
+        }
+        let (first, last) = nonces.into_inner();
+        let at = self.runs_below(first);
+        let joins_below = at > 0 && first.since(self.0[at - 1].1) == 1;
+        let joins_above = self.0.get(at).is_some_and(|(above, _)| above.since(last) == 1);
+        match (joins_below, joins_above) {
+            (true, true) => self.0[at - 1].1 = self.0.remove(at).1,
+            (true, false) => self.0[at - 1].1 = last,
+            (false, true) => self.0[at].0 = first,
+            (false, false) if self.0.len() < MAX_NONCE_RUNS => self.0.insert(at, (first, last)),
+            (false, false) => return Err(DropReason::TooManyRuns),
+        }
+        Ok(())
+    }
+
+    fn runs_below(&self, nonce: Nonce) -> usize {
+        self.0.partition_point(|&(_, last)| last < nonce)
+    }
+}
+
+impl TryFrom<Vec<(Nonce, Nonce)>> for UsedNonces {
+    type Error = DecodeError;
+
+    fn try_from(runs: Vec<(Nonce, Nonce)>) -> Result<Self, DecodeError> {
+        let canonical = runs.len() <= MAX_NONCE_RUNS
+            && runs.iter().all(|(first, last)| first <= last)
+            && runs.is_sorted_by(|below, above| above.0.since(below.1) > 1);
+        if canonical { Ok(Self(runs)) } else { Err(DecodeError::Invalid("runs of nonces")) }
+    }
+}
+
+impl Wire for UsedNonces {
+    fn put(&self, out: &mut Vec<u8>) {
+        self.0.put(out);
+    }
+
+    fn take(reader: &mut Reader<'_>) -> Result<Self, DecodeError> {
+        reader.list(MAX_NONCE_RUNS, "runs of nonces")?.try_into()
+    }
+}

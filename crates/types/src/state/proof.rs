@@ -1,0 +1,112 @@
+//! Proofs of one account, or of one venue's used nonces, under a header's state root.
+//!
+//! A proof names no account or venue: the verifier's own question picks the way up the tree.
+
+use serde::{Deserialize, Serialize};
+
+use crate::state::layout::{self, LEAF_ACCOUNTS, PAGE_ACCOUNTS};
+use crate::state::{Account, ProfileRun, UsedNonces, VenueState};
+use crate::{AccountId, Digest, ProofError, VenueId, wire_struct};
+
+/// What the state root is the digest of.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StateSummary {
+    /// How many accounts there are.
+    pub accounts: u32,
+    /// The root of the balance tree.
+    pub balances: Digest,
+    /// The root of the profile tree.
+    pub profiles: Digest,
+    /// The root of the venue tree.
+    pub venues: Digest,
+}
+wire_struct!(StateSummary { accounts, balances, profiles, venues });
+
+impl StateSummary {
+    /// The state root.
+    pub fn root(&self) -> Digest {
+        layout::SUMMARY.hash_value(self)
+    }
+}
+
+/// Shows what an account holds, or that it does not exist.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AccountProof {
+    /// Its count of accounts is enough to prove absence.
+    pub summary: StateSummary,
+    /// Present exactly when the account exists.
+    pub leaves: Option<AccountLeaves>,
+}
+wire_struct!(AccountProof { summary, leaves });
+
+/// The two leaves that hold an account, and their paths.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AccountLeaves {
+    /// The leaf of balances, as it is hashed.
+    #[serde(with = "hex")]
+    pub balances: [u8; 8 * LEAF_ACCOUNTS],
+    /// Its siblings, lowest first, and left to right in each level.
+    pub balance_path: Vec<Digest>,
+    /// The page of profiles.
+    pub profiles: Vec<ProfileRun>,
+    /// Its siblings, in the same order.
+    pub profile_path: Vec<Digest>,
+}
+wire_struct!(AccountLeaves { balances, balance_path, profiles, profile_path });
+
+impl AccountProof {
+    /// Account `id` in the state that has `state_root`, or `None` if it had not been opened.
+    pub fn verify(&self, state_root: Digest, id: AccountId) -> Result<Option<Account>, ProofError> {
+        require(self.summary.root() == state_root, "state summary")?;
+        require(self.leaves.is_some() == (id.0 < self.summary.accounts), "account's existence")?;
+        self.leaves.as_ref().map(|leaves| leaves.verify(&self.summary, id.index())).transpose()
+    }
+}
+
+impl AccountLeaves {
+    fn verify(&self, summary: &StateSummary, account: usize) -> Result<Account, ProofError> {
+        let leaf = layout::BALANCES.hash(&self.balances);
+        let root =
+            layout::climb(leaf, account / LEAF_ACCOUNTS, &self.balance_path, layout::BALANCE_DEPTH);
+        require(root == Some(summary.balances), "balance")?;
+        let balance = u64::from_le_bytes(self.balances.as_chunks().0[account % LEAF_ACCOUNTS]);
+
+        let page = layout::page_digest(&self.profiles);
+        let root =
+            layout::climb(page, account / PAGE_ACCOUNTS, &self.profile_path, layout::PROFILE_DEPTH);
+        require(root == Some(summary.profiles), "profile")?;
+        let mut end = 0;
+        let run = self.profiles.iter().find(|run| {
+            end += usize::from(run.count);
+            account % PAGE_ACCOUNTS < end
+        });
+        Ok(run.ok_or(ProofError::Mismatch("profile"))?.profile.with_balance(balance))
+    }
+}
+
+/// Shows exactly which nonces a venue has used.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NonceProof {
+    /// What the state root is the digest of.
+    pub summary: StateSummary,
+    /// The venue's leaf.
+    pub leaf: VenueState,
+    /// Its siblings, lowest first, and left to right in each level.
+    pub path: Vec<Digest>,
+}
+wire_struct!(NonceProof { summary, leaf, path });
+
+impl NonceProof {
+    /// The nonces that `venue` has used in the state that has `state_root`.
+    pub fn verify(&self, state_root: Digest, venue: VenueId) -> Result<UsedNonces, ProofError> {
+        require(self.summary.root() == state_root, "state summary")?;
+        let leaf = layout::venue_digest(&self.leaf);
+        let root = layout::climb(leaf, venue.index(), &self.path, layout::VENUE_DEPTH);
+        require(root == Some(self.summary.venues), "set of used nonces")?;
+        Ok(self.leaf.used.clone())
+    }
+}
+
+fn require(matches: bool, what: &'static str) -> Result<(), ProofError> {
+    if matches { Ok(()) } else { Err(ProofError::Mismatch(what)) }
+}
