@@ -1,0 +1,63 @@
+//! Sets of vertices within one round.
+//!
+//! The first vertex accepted in a slot is known by its author, so a set is nearly always just a
+//! bitmap. Twins that came later are numbered. These names are local, and never leave the graph.
+
+use std::collections::BTreeSet;
+
+use tidewater_types::{ValidatorId, ValidatorSet};
+
+/// One vertex of a round.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Place {
+    First(ValidatorId),
+    Later(usize),
+}
+
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Selection {
+    pub(crate) firsts: ValidatorSet,
+    later: BTreeSet<usize>,
+}
+
+impl Selection {
+    pub(crate) fn of_firsts(firsts: ValidatorSet) -> Self {
+        Self { firsts, later: BTreeSet::new() }
+    }
+
+    pub(crate) fn insert(&mut self, place: Place) {
+        match place {
+            Place::First(author) => self.firsts.insert(author),
+            Place::Later(number) => self.later.insert(number),
+        };
+    }
+
+    pub(crate) fn contains(&self, place: Place) -> bool {
+        match place {
+            Place::First(author) => self.firsts.contains(author),
+            Place::Later(number) => self.later.contains(&number),
+        }
+    }
+
+    pub(crate) fn add_all(&mut self, other: &Self) {
+        self.firsts |= other.firsts;
+        self.later.extend(&other.later);
+    }
+
+    /// How many vertices are in both sets.
+    pub(crate) fn overlap(&self, other: &Self) -> usize {
+        (self.firsts & other.firsts).len() + self.later.intersection(&other.later).count()
+    }
+
+    pub(crate) fn iter(&self) -> impl Iterator<Item = Place> {
+        self.firsts.iter().map(Place::First).chain(self.later.iter().copied().map(Place::Later))
+    }
+}
+
+impl FromIterator<Place> for Selection {
+    fn from_iter<I: IntoIterator<Item = Place>>(places: I) -> Self {
+        let mut selection = Self::default();
+        places.into_iter().for_each(|place| selection.insert(place));
+        selection
+    }
+}

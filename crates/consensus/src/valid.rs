@@ -1,0 +1,87 @@
+//! Checking vertices, many at once.
+//!
+//! Validity depends on the vertex and the genesis alone: never on a clock, a reputation or what
+//! has been collected. So an invalid vertex is in no honest graph, and convicts its author anywhere.
+
+use std::ops::Range;
+
+use tidewater_types::{Batch, BatchError, Chain, Claim, Verified};
+
+use crate::{Vertex, VertexError};
+
+/// A vertex whose signature, shape and batches have been checked. Its parents may be missing.
+#[derive(Clone, Debug)]
+pub struct Valid {
+    vertex: Vertex,
+    batches: Vec<Batch>,
+}
+
+/// Why a vertex is not valid.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Rejection {
+    /// Its author did not sign it. That is the fault of whoever sent it.
+    Unsigned,
+    /// Its author signed it, and should not have.
+    Forged(VertexError),
+}
+
+impl Valid {
+    /// Checks each vertex, with all their signatures and those of their batches checked together.
+    pub fn check_each(vertices: &[Vertex], chain: &Chain) -> Vec<Result<Self, Rejection>> {
+        let mut claims = Vec::with_capacity(vertices.len());
+        let stated: Vec<_> =
+            vertices.iter().map(|vertex| state_claims(vertex, chain, &mut claims)).collect();
+        let holds = Claim::which_hold(&claims);
+
+        let judge = |(vertex, (span, batches)): (&Vertex, Stated)| {
+            let Some((true, signed_batches)) = holds[span].split_first() else {
+                return Err(Rejection::Unsigned);
+            };
+            let batches = batches.map_err(Rejection::Forged)?;
+            match signed_batches.iter().position(|holds| !holds) {
+                None => Ok(Self { vertex: vertex.clone(), batches }),
+                Some(bad) => Err(BatchError::BadSignature(batches[bad].terms().venue))
+                    .map_err(|error| Rejection::Forged(error.into())),
+            }
+        };
+        vertices.iter().zip(stated).map(judge).collect()
+    }
+
+    /// A vertex that this validator has just built and signed around `batches`.
+    pub fn own(vertex: Vertex, batches: Vec<Verified<Batch>>) -> Self {
+        Self { vertex, batches: batches.into_iter().map(Verified::into_inner).collect() }
+    }
+
+    /// A vertex from this validator's own log, whose signatures were checked before it was written.
+    pub fn logged(vertex: Vertex, chain: &Chain) -> Result<Self, VertexError> {
+        vertex.open(chain).map(|batches| Self { vertex, batches })
+    }
+
+    /// The vertex.
+    pub fn vertex(&self) -> &Vertex {
+        &self.vertex
+    }
+
+    /// Its batches.
+    pub fn batches(&self) -> &[Batch] {
+        &self.batches
+    }
+}
+
+/// Where a vertex's claims lie in the list, its own first, and its batches if they parse.
+type Stated = (Range<usize>, Result<Vec<Batch>, VertexError>);
+
+fn state_claims<'a>(vertex: &Vertex, chain: &'a Chain, claims: &mut Vec<Claim<'a>>) -> Stated {
+    let start = claims.len();
+    let Some(claim) = vertex.claim(chain) else {
+        return (start..start, Ok(Vec::new()));
+    };
+    claims.push(claim);
+    let batches = vertex.open(chain).and_then(|batches| {
+        for batch in &batches {
+            claims.push(batch.claim(chain)?);
+        }
+        Ok(batches)
+    });
+    (start..claims.len(), batches)
+}
