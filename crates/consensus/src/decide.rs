@@ -47,8 +47,9 @@ pub fn decide(
     // Downwards, since an indirect decision rests on later ones.
     for at in (0..decisions.len()).rev() {
         let Decision { slot, verdict: None, .. } = decisions[at] else { continue };
-        let judge = (decisions[at..].iter())
-            .find(|later| later.slot.round >= slot.round + 3 && later.verdict != Some(Verdict::Skip));
+        let judge = (decisions[at..].iter()).find(|later| {
+            later.slot.round >= slot.round + 3 && later.verdict != Some(Verdict::Skip)
+        });
         if let Some(&Decision { verdict: Some(Verdict::Commit(judge)), .. }) = judge {
             let verdict = Some(indirectly(graph, slot, judge));
             decisions[at] = Decision { slot, verdict, direct: false };

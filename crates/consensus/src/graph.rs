@@ -209,7 +209,8 @@ impl Graph {
             let twinned = self.twinned(layer.round) & layer.authors;
             if !twinned.is_empty() {
                 let parents = self.parents(of.citation(), layer.round).into_iter();
-                hints.extend(parents.filter(|p| twinned.contains(p.author())).map(Vertex::citation));
+                hints
+                    .extend(parents.filter(|p| twinned.contains(p.author())).map(Vertex::citation));
             }
         }
         hints

@@ -163,15 +163,19 @@ fn patience(graph: &Graph, orderer: &Orderer, company: Company, round: Round) ->
         return grace + GRACE_TO_AVOID_SHUNNED;
     }
     let lacks_anchor = !((orderer.anchors(round - 1) & expected) - held).is_empty();
-    let lacks_votes = slots(orderer, round - 2).any(|slot| {
-        !committee.is_quorum(abstainers(graph, slot)) && !has_votes(graph, slot, held)
-    });
+    let lacks_votes = slots(orderer, round - 2)
+        .any(|slot| !committee.is_quorum(abstainers(graph, slot)) && !has_votes(graph, slot, held));
     let more_may_come = !(expected - held).is_empty();
     if lacks_anchor || (lacks_votes && more_may_come) { grace } else { Duration::ZERO }
 }
 
 /// Leaves out the shunned, but never an anchor, the quorum, or the votes that were waited for.
-fn previous_round(graph: &Graph, orderer: &Orderer, company: Company, round: Round) -> ValidatorSet {
+fn previous_round(
+    graph: &Graph,
+    orderer: &Orderer,
+    company: Company,
+    round: Round,
+) -> ValidatorSet {
     let held = graph.authors(round - 1);
     let welcome = held - (company.shunned - orderer.anchors(round - 1));
     let enough = welcome == held

@@ -141,7 +141,10 @@ impl Parking {
 
     /// The vertices that are parked in one slot.
     pub fn in_slot(&self, slot: Slot) -> impl Iterator<Item = &Vertex> {
-        let span = Citation { slot, digest: Digest([0; 32]) }..=Citation { slot, digest: Digest([255; 32]) };
+        let span = Citation { slot, digest: Digest([0; 32]) }..=Citation {
+            slot,
+            digest: Digest([255; 32]),
+        };
         self.parked.range(span).map(|(_, entry)| entry.vertex())
     }
 

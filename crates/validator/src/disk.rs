@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use tidewater_consensus::Vertex;
-use tidewater_types::{Height, HeightRecord};
+use tidewater_types::{Height, HeightRecord, Round};
 
 use crate::Hinted;
 
@@ -27,7 +27,7 @@ pub enum Record {
         /// The height.
         record: Arc<HeightRecord>,
         /// Vertices at or below this round are not needed to go on from this height.
-        collected: tidewater_types::Round,
+        collected: Round,
     },
 }
 
@@ -60,7 +60,7 @@ pub enum CheckpointWrite {
         /// The height.
         record: Arc<HeightRecord>,
         /// Vertices at or below this round are not needed to go on from it.
-        collected: tidewater_types::Round,
+        collected: Round,
         /// Names the pieces, under the header's state root.
         manifest: Bytes,
     },

@@ -8,7 +8,7 @@ use tidewater_types::{
     Chain, Digest, DropReason, Height, HeightRecord, SecretKey, Timestamp, ValidatorId,
 };
 
-use crate::{Record, Request, Unsent};
+use crate::{Job, Record, Request, Unsent};
 
 /// One validator's own settings. Nothing in the committed order depends on them.
 #[derive(Clone, Debug)]
@@ -61,6 +61,8 @@ pub enum Effect {
     Append(Record),
     /// After every earlier append, call [`Unsent::sync`] and hand the result back.
     Sync(Unsent),
+    /// Give to [`crate::Execution::run`], and hand its reports back.
+    Execute(Job),
     /// Answer a peer with [`crate::serve`], away from the thread that orders.
     Serve(ValidatorId, Request),
     /// A height is final. Heights rise by one, except across a checkpoint taken from peers.

@@ -1,8 +1,8 @@
 //! What a validator shows its operator. None of it is certified, and none of it is a read.
 
 use serde::Serialize;
-use tidewater_consensus::Vertex;
-use tidewater_types::{Height, Round, Timestamp, ValidatorId, ValidatorSet};
+use tidewater_consensus::{Rejection, Valid, Vertex};
+use tidewater_types::{Chain, Height, Round, Timestamp, ValidatorId, ValidatorSet};
 
 /// A snapshot of one validator's view.
 #[derive(Clone, Debug, Default, Serialize)]
@@ -123,6 +123,21 @@ pub struct Evidence {
 }
 
 impl Evidence {
+    /// Whether it does convict its author.
+    pub fn holds(&self, chain: &Chain) -> bool {
+        let signed = |vertex: &Vertex| vertex.claim(chain).is_some_and(|claim| claim.holds());
+        match &self.second {
+            Some(second) => {
+                let twins = second.slot() == self.first.slot() && *second != self.first;
+                twins && signed(&self.first) && signed(second)
+            }
+            None => {
+                let verdicts = Valid::check_each(std::slice::from_ref(&self.first), chain);
+                matches!(verdicts[..], [Err(Rejection::Forged(_))])
+            }
+        }
+    }
+
     /// What it proves.
     pub fn offence(&self) -> Offence {
         if self.second.is_some() { Offence::Equivocation } else { Offence::Forgery }

@@ -1,0 +1,106 @@
+//! Catching up by ranges of certified heights, from many peers at once.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use tidewater_types::{Chain, Height, HeightRecord, Reader};
+
+use super::requests::Requests;
+use crate::Query;
+use crate::history::SLICE_BYTES;
+use crate::peers::Peers;
+
+/// No more is asked for while this much waits to be executed, except what is needed next.
+const MAX_READY_BYTES: usize = 48 << 20;
+const MAX_SPAN: usize = 256;
+
+pub(super) struct Heights {
+    /// Verified, with their sizes.
+    ready: BTreeMap<Height, (Arc<HeightRecord>, usize)>,
+    ready_bytes: usize,
+    /// How many heights to ask for at once: about what has lately fitted a slice.
+    span: u64,
+}
+
+impl Heights {
+    pub(super) fn new() -> Self {
+        Self { ready: BTreeMap::new(), ready_bytes: 0, span: 8 }
+    }
+
+    pub(super) fn holds(&self, height: Height) -> bool {
+        self.ready.contains_key(&height)
+    }
+
+    /// Asks for the heights in `next..=last` that are neither here nor on their way.
+    pub(super) fn ask(
+        &mut self,
+        next: Height,
+        last: Height,
+        requests: &mut Requests,
+        peers: &mut Peers,
+        now: Duration,
+    ) {
+        let mut covered: BTreeMap<_, _> = self.ready.keys().map(|height| (*height, 1)).collect();
+        for query in requests.under_way() {
+            if let Query::Heights { from, count } = query {
+                covered.insert(from, u64::from(count));
+            }
+        }
+        let mut from = next;
+        for (start, count) in covered.into_iter().chain([(last + 1, 0)]) {
+            while from < start.min(last + 1) {
+                let count = start.since(from).min(self.span);
+                let query = Query::Heights { from, count: count as u16 };
+                let has_room = from == next || self.ready_bytes < MAX_READY_BYTES;
+                if !has_room || !requests.ask(query, peers, |_, peer| peer.height >= from, now) {
+                    return;
+                }
+                from = from + count;
+            }
+            from = from.max(start + count);
+        }
+    }
+
+    /// Keeps the records of an answer. Returns `None` on meeting a false one.
+    pub(super) fn receive(
+        &mut self,
+        from: Height,
+        count: u16,
+        answer: &Bytes,
+        chain: &Chain,
+    ) -> Option<()> {
+        let mut reader = Reader::new(answer);
+        let mut height = from;
+        while !reader.is_empty() {
+            let start = reader.offset();
+            let record: HeightRecord = reader.take().ok()?;
+            let asked_for = record.height() == height && height < from + u64::from(count);
+            if !asked_for || record.verify(chain).is_err() {
+                return None;
+            }
+            let size = reader.offset() - start;
+            self.ready.entry(height).or_insert_with(|| {
+                self.ready_bytes += size;
+                (Arc::new(record), size)
+            });
+            height = height + 1;
+        }
+        let mean_bytes = answer.len() / height.since(from).max(1) as usize;
+        self.span = (SLICE_BYTES * 3 / 4 / mean_bytes.max(1)).clamp(1, MAX_SPAN) as u64;
+        Some(())
+    }
+
+    /// Takes out `height`, and forgets everything below it.
+    pub(super) fn take(&mut self, height: Height) -> Option<Arc<HeightRecord>> {
+        while let Some(entry) = self.ready.first_entry().filter(|entry| *entry.key() <= height) {
+            let (record, size) = entry.remove();
+            self.ready_bytes -= size;
+            if record.height() == height {
+                return Some(record);
+            }
+        }
+        None
+    }
+}

@@ -1,0 +1,202 @@
+//! Gathering the `f + 1` signatures that make a header final.
+//!
+//! Heights are certified in order. One that lacks signatures of its own is certified by the hash
+//! chain to a later one that has them. If the network certifies something other than what this
+//! validator computed, it must stop.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+
+use tidewater_types::{
+    Certificate, CertifiedHeader, Claim, Digest, DropReason, Header, Height, HeightRecord, Kind,
+    Signature, ValidatorId,
+};
+
+use crate::execution::Computed;
+use crate::{Config, Halt, HeaderSignature};
+
+/// Signatures are kept, and heights are ordered, at most this far past the last certified one.
+pub(crate) const MAX_UNCERTIFIED: u64 = 64;
+
+/// A height that has just become final.
+pub(crate) struct Final {
+    pub(crate) record: Arc<HeightRecord>,
+    pub(crate) dropped: Vec<(Digest, DropReason)>,
+}
+
+/// The signatures for one height, unchecked until there are enough on one digest.
+#[derive(Default)]
+struct Tally {
+    signatures: BTreeMap<ValidatorId, (Digest, Signature)>,
+    /// Whether any came since the last count.
+    changed: bool,
+}
+
+pub(crate) struct Certifier {
+    config: Config,
+    /// The last certified header.
+    tip: Option<Header>,
+    /// The heights after the tip that have been executed, each with our signature.
+    computed: VecDeque<(Computed, HeaderSignature)>,
+    tallies: BTreeMap<Height, Tally>,
+    /// Our signature on the highest certified header that we signed, which peers may yet need.
+    last_signature: Option<HeaderSignature>,
+}
+
+impl Certifier {
+    pub(crate) fn new(config: Config, tip: Option<Header>) -> Self {
+        Self {
+            config,
+            tip,
+            computed: VecDeque::new(),
+            tallies: BTreeMap::new(),
+            last_signature: None,
+        }
+    }
+
+    pub(crate) fn tip(&self) -> Option<&Header> {
+        self.tip.as_ref()
+    }
+
+    pub(crate) fn height(&self) -> Height {
+        self.tip.map(|header| header.height).unwrap_or_default()
+    }
+
+    /// Whether the height after the tip has been executed here.
+    pub(crate) fn has_computed_next(&self) -> bool {
+        !self.computed.is_empty()
+    }
+
+    /// What a peer that has just connected may have missed.
+    pub(crate) fn own_signatures(&self) -> impl Iterator<Item = HeaderSignature> {
+        self.last_signature.into_iter().chain(self.computed.iter().map(|(_, signature)| *signature))
+    }
+
+    /// Signs the next executed height. One that a checkpoint has overtaken is ignored.
+    pub(crate) fn sign(&mut self, computed: Computed) -> Option<HeaderSignature> {
+        let height = computed.header.height;
+        if height <= self.height() {
+            return None;
+        }
+        assert_eq!(height, self.height() + self.computed.len() as u64 + 1);
+        let digest = computed.header.digest();
+        let signature = self.config.key.sign(Kind::Header, &self.config.chain, digest);
+        let signature = HeaderSignature { height, digest, signature };
+        self.computed.push_back((computed, signature));
+        self.add(self.config.id, signature);
+        Some(signature)
+    }
+
+    pub(crate) fn add(&mut self, signer: ValidatorId, signed: HeaderSignature) {
+        if (1..=MAX_UNCERTIFIED).contains(&signed.height.since(self.height())) {
+            let tally = self.tallies.entry(signed.height).or_default();
+            tally.signatures.entry(signer).or_insert((signed.digest, signed.signature));
+            tally.changed = true;
+        }
+    }
+
+    /// Certifies what the signatures allow. Signers of false ones are added to `forgers`.
+    pub(crate) fn certify(&mut self, forgers: &mut Vec<ValidatorId>) -> Result<Vec<Final>, Halt> {
+        let mut finals = Vec::new();
+        let first = self.height() + 1;
+        for height in (0..self.computed.len() as u64).map(|step| first + step) {
+            let Some((digest, signatures)) = self.count(height, forgers) else { continue };
+            let count = height.since(self.height()) as usize;
+            if self.computed[count - 1].1.digest != digest {
+                return Err(Halt { height, part: "header" });
+            }
+            let headers: Vec<_> = self.computed.iter().take(count).map(|(c, _)| c.header).collect();
+            for (at, &header) in headers.iter().enumerate() {
+                let descendants = headers[at + 1..].to_vec();
+                let certificate = Certificate { descendants, signatures: signatures.clone() };
+                finals.push(self.finish_next(Arc::new(CertifiedHeader { header, certificate })));
+            }
+        }
+        Ok(finals)
+    }
+
+    /// Takes the height after the tip from a peer, verified, and compares it with our own if any.
+    pub(crate) fn adopt(&mut self, record: Arc<HeightRecord>) -> Result<Final, Halt> {
+        let theirs = record.header();
+        assert_eq!(theirs.height, self.height() + 1);
+        match self.computed.front() {
+            Some((ours, _)) => {
+                compare(&ours.header, theirs)?;
+                Ok(self.finish_next(record.certified.clone()))
+            }
+            None => {
+                self.advance(*theirs);
+                Ok(Final { record, dropped: Vec::new() })
+            }
+        }
+    }
+
+    /// Moves to a checkpoint beyond everything that was computed.
+    pub(crate) fn jump(&mut self, header: Header) {
+        self.computed.clear();
+        self.advance(header);
+    }
+
+    /// `f + 1` good signatures on one digest, if the height has them.
+    fn count(
+        &mut self,
+        height: Height,
+        forgers: &mut Vec<ValidatorId>,
+    ) -> Option<(Digest, Vec<(ValidatorId, Signature)>)> {
+        let chain = &self.config.chain;
+        let needed = chain.committee().one_honest();
+        let tally = self.tallies.get_mut(&height)?;
+        while std::mem::take(&mut tally.changed) && tally.signatures.len() >= needed {
+            let mut by_digest: BTreeMap<_, Vec<_>> = BTreeMap::new();
+            for (&signer, &(digest, signature)) in &tally.signatures {
+                by_digest.entry(digest).or_default().push((signer, signature));
+            }
+            let (digest, mut signatures) =
+                by_digest.into_iter().find(|(_, on)| on.len() >= needed)?;
+            signatures.truncate(needed);
+
+            let claim = |(signer, signature): &(ValidatorId, Signature)| {
+                let key = chain.validator_key(*signer).expect("a peer is a validator");
+                Claim::new(Kind::Header, chain, digest, key, signature)
+            };
+            let holds = Claim::which_hold(&signatures.iter().map(claim).collect::<Vec<_>>());
+            if !holds.contains(&false) {
+                return Some((digest, signatures));
+            }
+            for ((signer, _), _) in signatures.iter().zip(holds).filter(|(_, holds)| !holds) {
+                tally.signatures.remove(signer);
+                forgers.push(*signer);
+            }
+            tally.changed = true;
+        }
+        None
+    }
+
+    fn finish_next(&mut self, certified: Arc<CertifiedHeader>) -> Final {
+        let (computed, signature) = self.computed.pop_front().expect("the next height is computed");
+        let Computed { header, resume, batches, executed } = computed;
+        self.last_signature = Some(signature);
+        self.advance(header);
+        let record = HeightRecord { certified, resume, batches, results: executed.results };
+        Final { record: Arc::new(record), dropped: executed.dropped }
+    }
+
+    fn advance(&mut self, header: Header) {
+        self.tallies = self.tallies.split_off(&(header.height + 1));
+        self.tip = Some(header);
+    }
+}
+
+/// Names the first part in which a computed header differs from a certified one.
+fn compare(ours: &Header, certified: &Header) -> Result<(), Halt> {
+    let parts = [
+        ("order of batches", ours.order == certified.order),
+        ("list of results", ours.results == certified.results),
+        ("state root", ours.state == certified.state),
+        ("header", ours == certified),
+    ];
+    match parts.into_iter().find(|(_, same)| !same) {
+        Some((part, _)) => Err(Halt { height: certified.height, part }),
+        None => Ok(()),
+    }
+}

@@ -1,0 +1,300 @@
+//! The ledger's side of a validator: executing heights, checkpoints, and reads.
+//!
+//! It runs beside ordering, on its own thread, taking [`Job`]s in order and giving [`Report`]s back.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use tidewater_executor::Executor;
+use tidewater_ledger::{Block, Executed, Restore, State};
+use tidewater_types::{
+    Batch, Chain, Digest, Header, Height, HeightRecord, Protocol, Round, Timestamp,
+};
+
+use crate::{CheckpointWrite, Halt};
+
+/// Work for an [`Execution`].
+#[derive(Debug)]
+pub struct Job(pub(crate) Task);
+
+/// What an [`Execution`] has to tell its validator.
+#[derive(Debug)]
+pub struct Report(pub(crate) Finding);
+
+/// What a job gives.
+#[derive(Debug)]
+pub enum Output {
+    /// For [`crate::Validator::executed`].
+    Report(Report),
+    /// For the checkpoint writer.
+    Checkpoint(CheckpointWrite),
+}
+
+#[derive(Debug)]
+pub(crate) enum Task {
+    /// Execute a height that was ordered here. `opens_reads` if it orders a vertex that was signed
+    /// since this start: such a height is later than any that was served before.
+    Execute {
+        timestamp: Timestamp,
+        batches: Vec<Batch>,
+        resume: Bytes,
+        opens_reads: bool,
+    },
+    /// Execute a certified height that came from a peer.
+    Replay(Arc<HeightRecord>),
+    /// A checkpoint height is certified, so its snapshot may be written.
+    Publish {
+        record: Arc<HeightRecord>,
+        collected: Round,
+    },
+    /// Start on a peer's checkpoint.
+    Restore {
+        record: Arc<HeightRecord>,
+        collected: Round,
+        manifest: Bytes,
+    },
+    Piece {
+        height: Height,
+        index: u32,
+        bytes: Bytes,
+    },
+    /// Every piece is in: the restored state replaces ours.
+    Install,
+    Abandon,
+}
+
+#[derive(Debug)]
+pub(crate) enum Finding {
+    Computed(Box<Computed>),
+    Replayed,
+    /// How many pieces a checkpoint has, or `None` if its manifest is false.
+    Manifest {
+        height: Height,
+        pieces: Option<u32>,
+    },
+    Piece {
+        height: Height,
+        index: u32,
+        good: bool,
+    },
+    Diverged(Halt),
+}
+
+/// A height that has been executed here, and is not yet certified.
+#[derive(Debug)]
+pub(crate) struct Computed {
+    pub(crate) header: Header,
+    pub(crate) resume: Bytes,
+    pub(crate) batches: Vec<Batch>,
+    pub(crate) executed: Executed,
+}
+
+/// All validators checkpoint the same heights, so that pieces can come from many of them.
+pub(crate) fn is_checkpoint(header: &Header, protocol: &Protocol) -> bool {
+    let lap = |position: u64| position / protocol.checkpoint_transactions;
+    header.height.0.is_multiple_of(protocol.checkpoint_heights)
+        || lap(header.first_position.0) != lap(header.next_position().0)
+}
+
+/// The one checkpoint that may be under way.
+enum Checkpoint {
+    Idle,
+    /// A snapshot of our own is held until its height is certified.
+    Held {
+        height: Height,
+        manifest: Bytes,
+    },
+    Writing(Height),
+    Restoring {
+        header: Box<Header>,
+        restore: Box<Restore>,
+    },
+}
+
+/// Owns the ledger's state.
+pub struct Execution {
+    chain: Arc<Chain>,
+    executor: Executor,
+    state: State,
+    /// The header that the state stands at, or `None` at the genesis.
+    header: Option<Header>,
+    /// Whether the state's root has been computed since the last replayed height.
+    settled: bool,
+    serves_reads: bool,
+    checkpoint: Checkpoint,
+}
+
+impl Execution {
+    /// Starts from `state`, which stands at `header`, or at the genesis if there is none.
+    pub fn new(chain: Arc<Chain>, threads: usize, state: State, header: Option<Header>) -> Self {
+        let (executor, checkpoint) = (Executor::new(threads), Checkpoint::Idle);
+        Self { chain, executor, state, header, settled: false, serves_reads: false, checkpoint }
+    }
+
+    /// Executes the next height and checks its results, leaving the root for [`Execution::settle`].
+    pub fn replay(&mut self, record: &HeightRecord) -> Result<(), Halt> {
+        let header = *record.header();
+        let diverged = |part| Err(Halt { height: header.height, part });
+        if header.previous != self.previous() {
+            return diverged("previous header");
+        }
+        let Header { timestamp, first_position, .. } = header;
+        let block = Block { timestamp, first_position, batches: &record.batches };
+        let executed = self.executor.execute(&mut self.state, block);
+        self.header = Some(header);
+        self.settled = false;
+        if executed.results == record.results { Ok(()) } else { diverged("list of results") }
+    }
+
+    /// Computes the root after replayed heights, and checks it against the last one's header.
+    pub fn settle(&mut self) -> Result<(), Halt> {
+        if !self.settled {
+            let root = self.executor.root(&mut self.state);
+            if let Some(header) = self.header.filter(|header| header.state != root) {
+                return Err(Halt { height: header.height, part: "state root" });
+            }
+            self.settled = true;
+        }
+        Ok(())
+    }
+
+    /// Does one job.
+    pub fn run(&mut self, job: Job) -> Vec<Output> {
+        let report = |finding| Output::Report(Report(finding));
+        match self.work(job.0) {
+            Ok((finding, write)) => {
+                write.map(Output::Checkpoint).into_iter().chain(finding.map(report)).collect()
+            }
+            Err(halt) => {
+                self.serves_reads = false;
+                vec![report(Finding::Diverged(halt))]
+            }
+        }
+    }
+
+    /// The next step of writing this validator's own checkpoint, if one is being written.
+    pub fn checkpoint_step(&mut self) -> Option<CheckpointWrite> {
+        let Checkpoint::Writing(height) = self.checkpoint else { return None };
+        Some(match self.state.next_piece() {
+            Some((index, bytes)) => CheckpointWrite::Piece { index, bytes },
+            None => {
+                self.checkpoint = Checkpoint::Idle;
+                CheckpointWrite::Finish(height)
+            }
+        })
+    }
+
+    /// Reads the state at the last executed height, or gives `None` if that could go backwards.
+    ///
+    /// The answer must be held until that height is certified.
+    pub fn read<T>(&mut self, read: impl FnOnce(&State) -> T) -> Option<(Height, T)> {
+        let height = self.header.filter(|_| self.serves_reads)?.height;
+        self.settle().ok()?;
+        Some((height, read(&self.state)))
+    }
+
+    fn work(&mut self, task: Task) -> Result<(Option<Finding>, Option<CheckpointWrite>), Halt> {
+        Ok(match task {
+            Task::Execute { timestamp, batches, resume, opens_reads } => {
+                self.settle()?;
+                let computed = self.execute(timestamp, batches, resume);
+                self.serves_reads |= opens_reads;
+                self.snapshot_if_due()?;
+                (Some(Finding::Computed(Box::new(computed))), None)
+            }
+            Task::Replay(record) => {
+                self.replay(&record)?;
+                self.snapshot_if_due()?;
+                (Some(Finding::Replayed), None)
+            }
+            Task::Publish { record, collected } => (None, self.publish(record, collected)),
+            Task::Restore { record, collected, manifest } => {
+                let height = record.height();
+                let pieces = self.begin_restore(record.header(), &manifest);
+                let begin = pieces.map(|_| CheckpointWrite::Begin { record, collected, manifest });
+                (Some(Finding::Manifest { height, pieces }), begin)
+            }
+            Task::Piece { height, index, bytes } => {
+                let good = self.add_piece(height, index, &bytes);
+                let write = good.then_some(CheckpointWrite::Piece { index, bytes });
+                (Some(Finding::Piece { height, index, good }), write)
+            }
+            Task::Install => (None, Some(CheckpointWrite::Finish(self.install()?))),
+            Task::Abandon => {
+                if matches!(self.checkpoint, Checkpoint::Restoring { .. }) {
+                    self.checkpoint = Checkpoint::Idle;
+                }
+                (None, None)
+            }
+        })
+    }
+
+    fn previous(&self) -> Digest {
+        self.header.map_or(self.chain.id(), |header| header.digest())
+    }
+
+    fn execute(&mut self, timestamp: Timestamp, batches: Vec<Batch>, resume: Bytes) -> Computed {
+        let first_position = self.header.map(|last| last.next_position()).unwrap_or_default();
+        let block = Block { timestamp, first_position, batches: &batches };
+        let executed = self.executor.execute(&mut self.state, block);
+        let header = Header {
+            height: self.header.map(|last| last.height).unwrap_or_default() + 1,
+            previous: self.previous(),
+            timestamp,
+            first_position,
+            transactions: executed.results.iter().map(|result| result.outcomes.len() as u64).sum(),
+            order: Batch::order_digest(&batches),
+            results: HeightRecord::results_tree(&executed.results).root(),
+            state: self.executor.root(&mut self.state),
+            resume: Header::resume_digest(&resume),
+        };
+        self.header = Some(header);
+        Computed { header, resume, batches, executed }
+    }
+
+    /// A checkpoint that is still being written is left to finish, or a slow disk would finish none.
+    fn snapshot_if_due(&mut self) -> Result<(), Halt> {
+        let due = self.header.filter(|header| is_checkpoint(header, self.chain.protocol()));
+        if let (Some(header), Checkpoint::Idle) = (due, &self.checkpoint) {
+            self.settle()?;
+            let manifest = self.state.begin_snapshot();
+            self.checkpoint = Checkpoint::Held { height: header.height, manifest };
+        }
+        Ok(())
+    }
+
+    fn publish(&mut self, record: Arc<HeightRecord>, collected: Round) -> Option<CheckpointWrite> {
+        let Checkpoint::Held { height, manifest } = &self.checkpoint else { return None };
+        let (height, manifest) = (*height, manifest.clone());
+        (height == record.height()).then(|| {
+            self.checkpoint = Checkpoint::Writing(height);
+            CheckpointWrite::Begin { record, collected, manifest }
+        })
+    }
+
+    fn begin_restore(&mut self, header: &Header, manifest: &Bytes) -> Option<u32> {
+        let restore = Restore::new(self.chain.genesis(), header.state, manifest).ok()?;
+        let pieces = restore.piece_count();
+        self.checkpoint =
+            Checkpoint::Restoring { header: Box::new(*header), restore: Box::new(restore) };
+        Some(pieces)
+    }
+
+    fn add_piece(&mut self, height: Height, index: u32, bytes: &Bytes) -> bool {
+        let Checkpoint::Restoring { header, restore } = &mut self.checkpoint else { return false };
+        header.height == height && restore.add(index, bytes).is_ok()
+    }
+
+    fn install(&mut self) -> Result<Height, Halt> {
+        let Checkpoint::Restoring { header, restore } =
+            std::mem::replace(&mut self.checkpoint, Checkpoint::Idle)
+        else {
+            unreachable!("a checkpoint is installed only after all its pieces were reported good");
+        };
+        let height = header.height;
+        self.state = restore.finish().map_err(|_| Halt { height, part: "restored state" })?;
+        self.header = Some(*header);
+        self.settled = false;
+        self.settle().map(|()| height)
+    }
+}

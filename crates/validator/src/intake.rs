@@ -1,0 +1,242 @@
+//! The way of a peer's vertex into the graph: screening, checking, parking, and evidence.
+//!
+//! Screening comes first and costs little, so that a liar cannot buy signature checks or memory
+//! with vertices that are stale, far ahead, repeated, unasked for, or one twin too many.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use tidewater_consensus::{Citation, Graph, Parking, Rejection, Slot, Valid, Vertex};
+use tidewater_types::{Chain, ValidatorId};
+
+use crate::outbox::Outbox;
+use crate::peers::Peers;
+use crate::{Effect, Evidence, Hinted, Message, Record};
+
+/// Vertices further past the graph than this are dropped. Their rounds are fetched in order later.
+const HORIZON_ROUNDS: u64 = 64;
+/// Two vertices in a slot make evidence. More are taken only on request, and charged for.
+const FREE_TWINS: usize = 2;
+const BYTES_FOR_A_TWIN: usize = 1024;
+/// Evidence can be a megabyte, so it goes to a few peers, who pass it on. Complaints reach all.
+const EVIDENCE_FANOUT: usize = 4;
+
+/// How a vertex came.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Via {
+    /// From its author, unasked.
+    Proposal,
+    /// In answer to a request.
+    Relay,
+}
+
+struct Arrival {
+    hinted: Hinted,
+    from: ValidatorId,
+    via: Via,
+}
+
+/// The graph, and all that is on its way in.
+pub(crate) struct Intake {
+    chain: Arc<Chain>,
+    pub(crate) graph: Graph,
+    pub(crate) parking: Parking,
+    /// Screened, and waiting to be checked together. Keyed by sender too: the signature is not
+    /// under the digest, so a liar's spoiled copy must not displace a good one.
+    unchecked: BTreeMap<(Citation, ValidatorId), Arrival>,
+    /// Each author's highest correctly signed vertex, kept through collection to answer challenges.
+    latest: Vec<Option<Vertex>>,
+    /// How many current vertices have come from someone other than their author.
+    pub(crate) fetched: u64,
+}
+
+impl Intake {
+    pub(crate) fn new(chain: Arc<Chain>) -> Self {
+        let committee = chain.committee();
+        Self {
+            chain,
+            graph: Graph::new(committee),
+            parking: Parking::new(committee),
+            unchecked: BTreeMap::new(),
+            latest: vec![None; committee.size()],
+            fetched: 0,
+        }
+    }
+
+    pub(crate) fn latest(&self, author: ValidatorId) -> Option<&Vertex> {
+        self.latest[author.index()].as_ref()
+    }
+
+    /// Adds a vertex that needs no check and is already in the log: our own, or a recovered one.
+    pub(crate) fn add_logged(&mut self, valid: Valid, hinted: &Hinted, now: Duration) {
+        self.note_latest(&hinted.vertex);
+        if hinted.vertex.round() > self.graph.collected() {
+            self.parking.admit(&mut self.graph, valid, &hinted.hints, hinted.vertex.author(), now);
+        }
+    }
+
+    /// Queues a peer's vertex to be checked, unless it is not worth that.
+    pub(crate) fn screen(
+        &mut self,
+        hinted: Hinted,
+        from: ValidatorId,
+        via: Via,
+        peers: &mut Peers,
+        now: Duration,
+    ) {
+        let (vertex, citation) = (&hinted.vertex, hinted.vertex.citation());
+        let round = vertex.round();
+        match via {
+            Via::Proposal if vertex.author() != from => {
+                return peers.mute(from, "proposed another's vertex", now);
+            }
+            Via::Proposal => peers.note_delivered(from, round),
+            Via::Relay if now > peers.get(from).asked_until => return,
+            Via::Relay => {}
+        }
+        if self.parking.contains(citation) {
+            return self.parking.hint(citation, &hinted.hints);
+        }
+        let in_reach = round > self.graph.collected() && round <= self.graph.top() + HORIZON_ROUNDS;
+        // A peer whose parking is full can still bring the vertices that would empty it.
+        let has_room = round <= self.graph.top() + 1 || self.parking.has_room(from);
+        if !in_reach || !has_room || self.graph.get(citation).is_some() {
+            return;
+        }
+        if self.occupancy(vertex.slot(), from) >= FREE_TWINS {
+            let budget = &mut peers.get_mut(from).twins;
+            if via == Via::Proposal || !budget.allows(now) {
+                return;
+            }
+            budget.spend(BYTES_FOR_A_TWIN + vertex.payload_bytes(), now);
+        }
+        self.unchecked.insert((citation, from), Arrival { hinted, from, via });
+    }
+
+    /// Checks what was screened, logs what can be accepted, and returns that, parents first.
+    pub(crate) fn admit(
+        &mut self,
+        peers: &mut Peers,
+        outbox: &mut Outbox,
+        now: Duration,
+    ) -> Vec<Valid> {
+        let arrivals: Vec<_> = std::mem::take(&mut self.unchecked).into_values().collect();
+        let vertices: Vec<_> =
+            arrivals.iter().map(|arrival| arrival.hinted.vertex.clone()).collect();
+        let verdicts = Valid::check_each(&vertices, &self.chain);
+
+        let mut accepted = Vec::new();
+        for (arrival, verdict) in arrivals.into_iter().zip(verdicts) {
+            match verdict {
+                Ok(valid) => accepted.extend(self.place(valid, &arrival, peers, outbox, now)),
+                Err(rejection) => {
+                    peers.mute(arrival.from, "sent an invalid vertex", now);
+                    if let Rejection::Forged(_) = rejection {
+                        let evidence = Evidence { first: arrival.hinted.vertex, second: None };
+                        convict(evidence, peers, outbox, now);
+                    }
+                }
+            }
+        }
+        accepted.extend(self.parking.release(&mut self.graph));
+        for vertex in accepted.iter().map(Valid::vertex) {
+            let hinted = Hinted { hints: self.graph.hints(vertex), vertex: vertex.clone() };
+            outbox.push(Effect::Append(Record::Accepted(hinted)));
+        }
+        accepted
+    }
+
+    /// Checks a peer's evidence, if it would be news.
+    pub(crate) fn hear_evidence(
+        &self,
+        evidence: Evidence,
+        from: ValidatorId,
+        peers: &mut Peers,
+        outbox: &mut Outbox,
+        now: Duration,
+    ) {
+        let Slot { round, author } = evidence.first.slot();
+        if self.chain.committee().contains(author) && !peers.wants_evidence(author, round) {
+            return;
+        }
+        if evidence.holds(&self.chain) {
+            convict(evidence, peers, outbox, now);
+        } else {
+            peers.mute(from, "sent false evidence", now);
+        }
+    }
+
+    /// Returns the vertex if it is newly accepted.
+    fn place(
+        &mut self,
+        valid: Valid,
+        arrival: &Arrival,
+        peers: &mut Peers,
+        outbox: &mut Outbox,
+        now: Duration,
+    ) -> Option<Valid> {
+        let vertex = &arrival.hinted.vertex;
+        if vertex.round() <= self.graph.collected() || self.graph.get(vertex.citation()).is_some() {
+            return None;
+        }
+        self.note_latest(vertex);
+        let twin = self.held_in(vertex.slot()).find(|held| *held != vertex).cloned();
+        if let Some(first) = twin {
+            convict(Evidence { first, second: Some(vertex.clone()) }, peers, outbox, now);
+        } else if arrival.via == Via::Relay
+            && arrival.from != vertex.author()
+            && self.is_current(vertex, peers)
+        {
+            self.fetched += 1;
+            peers.note_fetched(vertex.author(), vertex.round(), now);
+        }
+        let hints = &arrival.hinted.hints;
+        self.parking
+            .admit(&mut self.graph, valid.clone(), hints, arrival.from, now)
+            .then_some(valid)
+    }
+
+    /// A validator that is behind fetches everything, and should blame nobody for it.
+    fn is_current(&self, vertex: &Vertex, peers: &Peers) -> bool {
+        const SLACK_ROUNDS: u64 = 3;
+        peers
+            .vouched(|peer| peer.round)
+            .is_some_and(|round| vertex.round().min(self.graph.top()) + SLACK_ROUNDS >= round)
+    }
+
+    fn held_in(&self, slot: Slot) -> impl Iterator<Item = &Vertex> {
+        self.graph.in_slot(slot).chain(self.parking.in_slot(slot))
+    }
+
+    /// How many vertices a slot has, counting those from `sender` that are not yet checked.
+    fn occupancy(&self, slot: Slot, sender: ValidatorId) -> usize {
+        let from_slot = (Citation { slot, digest: Default::default() }, ValidatorId(0))..;
+        let unchecked = (self.unchecked.range(from_slot))
+            .take_while(|((citation, _), _)| citation.slot == slot)
+            .filter(|(_, arrival)| arrival.from == sender);
+        self.held_in(slot).take(FREE_TWINS).count() + unchecked.take(FREE_TWINS).count()
+    }
+
+    fn note_latest(&mut self, vertex: &Vertex) {
+        let latest = &mut self.latest[vertex.author().index()];
+        if latest.as_ref().is_none_or(|held| held.round() < vertex.round()) {
+            *latest = Some(vertex.clone());
+        }
+    }
+}
+
+fn convict(evidence: Evidence, peers: &mut Peers, outbox: &mut Outbox, now: Duration) {
+    let Slot { round, author } = evidence.first.slot();
+    if !peers.wants_evidence(author, round) {
+        return;
+    }
+    peers.convict(evidence.clone(), now);
+    let message = Message::Evidence { first: evidence.first, second: evidence.second };
+    let mut told = vec![author];
+    for _ in 0..EVIDENCE_FANOUT {
+        let Some(peer) = peers.choose(|peer, _| !told.contains(&peer)) else { break };
+        outbox.send(peer, &message);
+        told.push(peer);
+    }
+}

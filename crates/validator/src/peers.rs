@@ -1,0 +1,239 @@
+//! What this validator thinks of each peer, and how much it will do for it.
+//!
+//! All of this is local opinion. It changes whom we cite, wait for, ask and serve, and never what
+//! is valid or committed. Every penalty expires, because honest validators earn them too, after a
+//! partition or a rollback.
+
+use std::time::Duration;
+
+use tidewater_consensus::Company;
+use tidewater_types::{Committee, Height, Round, ValidatorId, ValidatorSet};
+
+use crate::Evidence;
+use crate::budget::Budget;
+use crate::history::SLICE_BYTES;
+
+/// What all peers together may be relayed, be served, make us hold in twins, and be answered.
+const RELAY_BYTES_PER_S: usize = 32 << 20;
+const HISTORY_BYTES_PER_S: usize = 256 << 20;
+const TWIN_BYTES_PER_S: usize = 16 << 20;
+const ANSWER_BYTES_PER_S: usize = 4 << 20;
+const BURST_BYTES: usize = 1 << 20;
+
+const SHUN_FOR_WITHHOLDING: Duration = Duration::from_secs(10);
+const SHUN_FOR_OFFENCE: Duration = Duration::from_secs(60);
+const MAX_SHUN: Duration = Duration::from_secs(3600);
+/// A peer that sends what no honest validator would is not listened to for this long.
+const MUTE: Duration = Duration::from_secs(5);
+/// An author is withholding if its vertices have to be fetched twice within this many rounds.
+const WITHHOLDING_ROUNDS: u64 = 8;
+/// A link this young may have missed vertices through nobody's fault.
+const YOUNG_LINK: Duration = Duration::from_secs(1);
+
+pub(crate) struct Peer {
+    /// The latest height and round that it claims to have reached.
+    pub(crate) height: Height,
+    pub(crate) round: Round,
+    /// Its relays are welcome until then.
+    pub(crate) asked_until: Duration,
+    pub(crate) relays: Budget,
+    pub(crate) history: Budget,
+    pub(crate) twins: Budget,
+    pub(crate) answers: Budget,
+    pub(crate) evidence: Option<Evidence>,
+    connected_at: Duration,
+    muted_until: Duration,
+    shunned_until: Duration,
+    times_shunned: u32,
+    last_fetched: Option<Round>,
+    complaints: ValidatorSet,
+}
+
+pub(crate) struct Peers {
+    me: ValidatorId,
+    committee: Committee,
+    peers: Vec<Peer>,
+    connected: ValidatorSet,
+    /// Shunned for what we saw ourselves.
+    accused: ValidatorSet,
+    /// How many peers complain of each validator.
+    complaint_counts: Vec<usize>,
+    /// Shunned because `f + 1` peers complain.
+    denounced: ValidatorSet,
+    /// Where the next choice of a peer starts, so that requests are spread.
+    turn: usize,
+}
+
+impl Peers {
+    pub(crate) fn new(committee: Committee, me: ValidatorId) -> Self {
+        let share = |total| total / committee.size();
+        let peer = |_| Peer {
+            height: Height(0),
+            round: Round(0),
+            asked_until: Duration::ZERO,
+            relays: Budget::new(
+                share(RELAY_BYTES_PER_S),
+                BURST_BYTES.max(share(RELAY_BYTES_PER_S)),
+            ),
+            history: Self::history_budget(committee, 4),
+            twins: Budget::new(share(TWIN_BYTES_PER_S), BURST_BYTES),
+            answers: Budget::new(share(ANSWER_BYTES_PER_S), BURST_BYTES / 16),
+            evidence: None,
+            connected_at: Duration::ZERO,
+            muted_until: Duration::ZERO,
+            shunned_until: Duration::ZERO,
+            times_shunned: 0,
+            last_fetched: None,
+            complaints: ValidatorSet::default(),
+        };
+        Self {
+            me,
+            committee,
+            peers: committee.members().map(peer).collect(),
+            connected: ValidatorSet::default(),
+            accused: ValidatorSet::default(),
+            complaint_counts: vec![0; committee.size()],
+            denounced: ValidatorSet::default(),
+            turn: me.index(),
+        }
+    }
+
+    /// The rate at which one validator serves history to another, with a burst of some slices.
+    pub(crate) fn history_budget(committee: Committee, slices: usize) -> Budget {
+        Budget::new(HISTORY_BYTES_PER_S / committee.size(), slices * SLICE_BYTES)
+    }
+
+    pub(crate) fn get(&self, id: ValidatorId) -> &Peer {
+        &self.peers[id.index()]
+    }
+
+    pub(crate) fn get_mut(&mut self, id: ValidatorId) -> &mut Peer {
+        &mut self.peers[id.index()]
+    }
+
+    pub(crate) fn connect(&mut self, id: ValidatorId, now: Duration) {
+        self.connected.insert(id);
+        self.get_mut(id).connected_at = now;
+    }
+
+    /// What the peer claimed goes with the link: it may come back with less.
+    pub(crate) fn disconnect(&mut self, id: ValidatorId) {
+        self.connected.remove(id);
+        self.hear_complaints(id, ValidatorSet::default());
+        let peer = self.get_mut(id);
+        (peer.height, peer.round) = (Height(0), Round(0));
+    }
+
+    pub(crate) fn connected(&self) -> ValidatorSet {
+        self.connected
+    }
+
+    pub(crate) fn shunned(&self) -> ValidatorSet {
+        let mut shunned = self.accused | self.denounced;
+        shunned.remove(self.me);
+        shunned
+    }
+
+    pub(crate) fn accused(&self) -> ValidatorSet {
+        self.accused
+    }
+
+    pub(crate) fn company(&self) -> Company {
+        let mut connected = self.connected;
+        connected.insert(self.me);
+        Company { connected, shunned: self.shunned() }
+    }
+
+    /// The highest value that an honest peer claims too, if `f + 1` are connected.
+    pub(crate) fn vouched<T: Ord + Copy>(&self, claim: impl Fn(&Peer) -> T) -> Option<T> {
+        let mut claims: Vec<_> = self.connected.iter().map(|id| claim(self.get(id))).collect();
+        let rank = claims.len().checked_sub(self.committee.one_honest())?;
+        Some(*claims.select_nth_unstable(rank).1)
+    }
+
+    /// The next connected peer in turn that `suits`, passing over the shunned if another does.
+    pub(crate) fn choose(
+        &mut self,
+        suits: impl Fn(ValidatorId, &Peer) -> bool,
+    ) -> Option<ValidatorId> {
+        let size = self.committee.size();
+        let in_turn = (1..=size).map(|step| ValidatorId(((self.turn + step) % size) as u16));
+        let find = |among: ValidatorSet| {
+            in_turn.clone().find(|id| among.contains(*id) && suits(*id, self.get(*id)))
+        };
+        let chosen = find(self.connected - self.shunned()).or_else(|| find(self.connected))?;
+        self.turn = chosen.index();
+        Some(chosen)
+    }
+
+    pub(crate) fn mute(&mut self, id: ValidatorId, why: &str, now: Duration) {
+        tracing::debug!(peer = %id, why, "ignoring a peer for a while");
+        self.get_mut(id).muted_until = now + MUTE;
+    }
+
+    pub(crate) fn is_muted(&self, id: ValidatorId, now: Duration) -> bool {
+        now < self.get(id).muted_until
+    }
+
+    /// Whether evidence from `round` against `author` would change anything.
+    pub(crate) fn wants_evidence(&self, author: ValidatorId, round: Round) -> bool {
+        match &self.get(author).evidence {
+            None => true,
+            Some(held) => !self.accused.contains(author) && round > held.first.round(),
+        }
+    }
+
+    pub(crate) fn convict(&mut self, evidence: Evidence, now: Duration) {
+        let (author, offence) = (evidence.first.author(), evidence.offence());
+        tracing::warn!(%author, round = %evidence.first.round(), ?offence, "a validator is convicted");
+        self.get_mut(author).evidence = Some(evidence);
+        self.shun(author, SHUN_FOR_OFFENCE, now);
+    }
+
+    /// Notes that a current vertex came from someone other than its author.
+    pub(crate) fn note_fetched(&mut self, author: ValidatorId, round: Round, now: Duration) {
+        let linked = self.connected.contains(author) && !self.accused.contains(author);
+        let peer = self.get_mut(author);
+        if !linked || now < peer.connected_at + YOUNG_LINK {
+            return;
+        }
+        let earlier = peer.last_fetched.replace(round);
+        if earlier.is_some_and(|at| (1..=WITHHOLDING_ROUNDS).contains(&round.0.abs_diff(at.0))) {
+            tracing::info!(%author, "shunning a validator whose vertices keep having to be fetched");
+            self.shun(author, SHUN_FOR_WITHHOLDING, now);
+        }
+    }
+
+    /// Notes that an author sent its vertex itself. If that was fetched first, it was only slow.
+    pub(crate) fn note_delivered(&mut self, author: ValidatorId, round: Round) {
+        self.get_mut(author).last_fetched.take_if(|fetched| *fetched == round);
+    }
+
+    /// Takes a peer's latest complaints. They are how the few that a withholder does serve learn
+    /// to stop citing it.
+    pub(crate) fn hear_complaints(&mut self, from: ValidatorId, authors: ValidatorSet) {
+        let earlier = std::mem::replace(&mut self.get_mut(from).complaints, authors);
+        for author in self.committee.members() {
+            let count = &mut self.complaint_counts[author.index()];
+            *count = *count + usize::from(authors.contains(author))
+                - usize::from(earlier.contains(author));
+            if *count >= self.committee.one_honest() {
+                self.denounced.insert(author);
+            } else {
+                self.denounced.remove(author);
+            }
+        }
+    }
+
+    pub(crate) fn forgive(&mut self, now: Duration) {
+        let still = |id: &ValidatorId| now < self.get(*id).shunned_until;
+        self.accused = self.accused.iter().filter(still).collect();
+    }
+
+    fn shun(&mut self, author: ValidatorId, first_time: Duration, now: Duration) {
+        let peer = self.get_mut(author);
+        peer.shunned_until = now + MAX_SHUN.min(first_time * 4u32.pow(peer.times_shunned.min(5)));
+        peer.times_shunned += 1;
+        self.accused.insert(author);
+    }
+}

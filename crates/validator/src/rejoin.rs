@@ -1,0 +1,111 @@
+//! Deciding, at every start, from which round it is safe to sign.
+//!
+//! A validator cannot tell an old disk from a current one, so it asks. If nobody in a quorum has
+//! seen a later vertex of its own, it goes on from its disk. Otherwise it has *forgotten*. To have
+//! signed in round `r` it saw a quorum in `r - 1`, and any `n - f - 1` others include an honest one
+//! of those. So two rounds above the latest vertex of that many is above anything that it signed.
+
+use std::collections::BTreeMap;
+
+use tidewater_consensus::{Citation, Graph};
+use tidewater_types::{Committee, Round, ValidatorId, ValidatorSet};
+
+/// One peer's answer to this start's challenge.
+#[derive(Clone, Copy)]
+pub(crate) struct Answer {
+    pub(crate) forgotten: bool,
+    pub(crate) latest: Option<Citation>,
+}
+
+pub(crate) struct Rejoin {
+    committee: Committee,
+    trust_forgotten_peers: bool,
+    /// True from finding out until signing again.
+    forgotten: bool,
+    /// Every vertex of ours that we know of or have allowed for is at or below this round.
+    accounted_for: Round,
+    answers: BTreeMap<ValidatorId, Answer>,
+    cleared: bool,
+}
+
+impl Rejoin {
+    /// `last_signed` is what the disk says, or `None` if it has forgotten.
+    pub(crate) fn new(
+        committee: Committee,
+        last_signed: Option<Round>,
+        trust_forgotten_peers: bool,
+    ) -> Self {
+        Self {
+            committee,
+            trust_forgotten_peers,
+            forgotten: last_signed.is_none(),
+            accounted_for: last_signed.unwrap_or_default(),
+            answers: BTreeMap::new(),
+            cleared: false,
+        }
+    }
+
+    pub(crate) fn is_cleared(&self) -> bool {
+        self.cleared
+    }
+
+    pub(crate) fn has_forgotten(&self) -> bool {
+        self.forgotten
+    }
+
+    /// The peers whose answers count so far. The rest are challenged again.
+    pub(crate) fn counted(&self, graph: &Graph) -> ValidatorSet {
+        self.countable(graph).map(|(peer, _)| peer).collect()
+    }
+
+    pub(crate) fn answered(&mut self, peer: ValidatorId, answer: Answer) {
+        self.answers.insert(peer, answer);
+    }
+
+    /// Whether a vertex of our own in `round` would show that we have forgotten some.
+    pub(crate) fn is_news(&self, round: Round) -> bool {
+        round > self.accounted_for
+    }
+
+    /// Takes such a vertex. Nothing more may be signed until the validator is cleared again.
+    pub(crate) fn forget(&mut self, round: Round) {
+        self.accounted_for = round;
+        self.forgotten = true;
+        self.cleared = false;
+    }
+
+    pub(crate) fn signed(&mut self, round: Round) {
+        self.accounted_for = round;
+        self.forgotten = false;
+    }
+
+    /// The lowest round that may be signed, at the moment that this becomes known.
+    pub(crate) fn try_clear(&mut self, graph: &Graph) -> Option<Round> {
+        if self.cleared || self.countable(graph).count() + 1 < self.committee.quorum() {
+            return None;
+        }
+        if self.forgotten && !self.trust_forgotten_peers {
+            let latest = self.countable(graph).filter_map(|(_, answer)| answer.latest);
+            let highest = latest.map(|vertex| vertex.slot.round).max().unwrap_or_default();
+            self.accounted_for = self.accounted_for.max(highest + 1);
+        }
+        self.cleared = true;
+        Some(self.accounted_for + 1)
+    }
+
+    /// After forgetting, a round counts only once it is known to be real. Otherwise one liar could
+    /// name a far round and keep this validator from ever signing.
+    fn countable(&self, graph: &Graph) -> impl Iterator<Item = (ValidatorId, Answer)> {
+        let is_real = |vertex: Citation| {
+            vertex.slot.round <= graph.collected() || graph.get(vertex).is_some()
+        };
+        let counts = move |answer: &Answer| {
+            let trusted = !answer.forgotten || self.trust_forgotten_peers;
+            !self.forgotten || trusted && answer.latest.is_none_or(is_real)
+        };
+        self.answers
+            .iter()
+            .filter(move |(_, answer)| counts(answer))
+            .map(|(id, answer)| (*id, *answer))
+    }
+}

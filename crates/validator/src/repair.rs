@@ -1,0 +1,233 @@
+//! Fetching the parts of the graph that did not arrive by themselves, and serving such fetches.
+//!
+//! An empty slot is asked for by name, once for all the vertices that cite it. If that fails, or
+//! the trouble is a twin, the citer is shown our guess and sends what differs. A validator that is
+//! whole rounds behind asks for them in bulk, oldest first.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use tidewater_consensus::{Citation, Graph, Obstacle, Parked, Parking, Slot, Vertex};
+use tidewater_types::{Digest, Round, ValidatorId, Wire};
+
+use crate::outbox::Outbox;
+use crate::peers::Peers;
+use crate::{Effect, Hinted, Message};
+
+/// A parent whose author is connected is probably on its way.
+const WAIT_FOR_AUTHOR: Duration = Duration::from_millis(40);
+const FIRST_RETRY: Duration = Duration::from_millis(200);
+const MAX_RETRY: Duration = Duration::from_secs(4);
+/// How long after a request its peer's relays are welcome.
+const WELCOME: Duration = Duration::from_secs(10);
+/// How many citers are asked for one slot before the first has had time to answer.
+const ASKED_AT_ONCE: usize = 2;
+/// Parked vertices further past the graph than this wait for whole rounds to be fetched.
+const REPAIRED_AHEAD: u64 = 3;
+const ROUNDS_TIMEOUT: Duration = Duration::from_millis(700);
+
+/// What a request costs its sender's budget even if nothing is sent, and what a refusal costs.
+const BYTES_FOR_A_REQUEST: usize = 512;
+const FINE_BYTES: usize = 16 << 10;
+const MAX_SLOTS_IN_A_FETCH: usize = 1024;
+
+#[derive(Clone, Copy)]
+struct RoundsRequest {
+    peer: ValidatorId,
+    /// The graph's top when it was made.
+    top: Round,
+    answered: bool,
+    timeout: Duration,
+}
+
+#[derive(Default)]
+pub(crate) struct Repair {
+    /// The slots asked for lately: when first, and of how many peers.
+    asked: BTreeMap<Slot, (Duration, usize)>,
+    rounds: Option<RoundsRequest>,
+    deadline: Option<Duration>,
+}
+
+impl Repair {
+    pub(crate) fn deadline(&self) -> Option<Duration> {
+        self.deadline
+    }
+
+    /// Asks for the history of each parked vertex that has waited long enough.
+    /// `stalled` says that the round is blocked, so that several peers are worth asking.
+    pub(crate) fn ask_for_parents(
+        &mut self,
+        graph: &Graph,
+        parking: &mut Parking,
+        peers: &mut Peers,
+        stalled: bool,
+        outbox: &mut Outbox,
+        now: Duration,
+    ) {
+        self.deadline = None;
+        self.asked.retain(|_, (at, _)| now < *at + FIRST_RETRY);
+        let mut fetches: BTreeMap<ValidatorId, Vec<Slot>> = BTreeMap::new();
+        let mut attempted = Vec::new();
+        for parked in parking.through(graph.top() + REPAIRED_AHEAD) {
+            let due = parked.waiting_since + wait(parked, graph, peers);
+            if now < due {
+                self.deadline = Some(self.deadline.map_or(due, |earliest| earliest.min(due)));
+                continue;
+            }
+            attempted.push(parked.vertex().citation());
+
+            let source = Some(parked.source).filter(|source| peers.connected().contains(*source));
+            let widen = source.is_none() || (stalled && parked.attempts > 0);
+            let other = widen.then(|| peers.choose(|peer, _| peer != parked.source)).flatten();
+            for peer in source.into_iter().chain(other) {
+                peers.get_mut(peer).asked_until = now + WELCOME;
+                // A vertex parked in an empty slot may be the wrong twin, so a retry asks anyway.
+                let wanted =
+                    |slot: &Slot| parked.attempts > 0 || parking.in_slot(*slot).next().is_none();
+                let slots = graph.missing(parked.vertex()).filter(wanted);
+                fetches
+                    .entry(peer)
+                    .or_default()
+                    .extend(slots.filter(|slot| self.may_ask(*slot, now)));
+                if let Some(request) = explanation(parked, graph) {
+                    outbox.send(peer, &request);
+                }
+            }
+        }
+        attempted.into_iter().for_each(|citation| parking.note_attempt(citation, now));
+        for (peer, slots) in fetches {
+            for chunk in slots.chunks(MAX_SLOTS_IN_A_FETCH) {
+                outbox.send(peer, &Message::Fetch(chunk.to_vec()));
+            }
+        }
+    }
+
+    /// Asks one peer at a time for whole rounds, while others are clearly ahead.
+    pub(crate) fn ask_for_rounds(
+        &mut self,
+        graph: &Graph,
+        peers: &mut Peers,
+        stalled: bool,
+        outbox: &mut Outbox,
+        now: Duration,
+    ) {
+        let top = graph.top();
+        let behind =
+            peers.vouched(|peer| peer.round).is_some_and(|round| round > top + REPAIRED_AHEAD);
+        // An answer that did not help earns no prompt second request.
+        let pending =
+            |last: RoundsRequest| now < last.timeout && !(last.answered && top > last.top);
+        if !(behind || stalled) || self.rounds.is_some_and(pending) {
+            return;
+        }
+        if let Some(peer) = peers.choose(|_, peer| peer.round > top) {
+            peers.get_mut(peer).asked_until = now + WELCOME;
+            outbox.send(peer, &Message::FetchRounds(top.max(graph.collected() + 1)));
+            self.rounds =
+                Some(RoundsRequest { peer, top, answered: false, timeout: now + ROUNDS_TIMEOUT });
+        }
+    }
+
+    /// A peer ends its answer to a request for rounds by saying how far it has come.
+    pub(crate) fn heard_progress(&mut self, from: ValidatorId) {
+        if let Some(request) = &mut self.rounds {
+            request.answered |= request.peer == from;
+        }
+    }
+
+    fn may_ask(&mut self, slot: Slot, now: Duration) -> bool {
+        let (_, peers) = self.asked.entry(slot).or_insert((now, 0));
+        *peers += 1;
+        *peers <= ASKED_AT_ONCE
+    }
+}
+
+fn wait(parked: &Parked, graph: &Graph, peers: &Peers) -> Duration {
+    if parked.attempts > 0 {
+        return MAX_RETRY.min(FIRST_RETRY * (1 << (parked.attempts - 1).min(8)));
+    }
+    let expected = peers.connected() - peers.shunned();
+    let on_its_way = parked.obstacle() == Obstacle::Missing
+        && graph.missing(parked.vertex()).all(|slot| expected.contains(slot.author));
+    if on_its_way { WAIT_FOR_AUTHOR } else { Duration::ZERO }
+}
+
+fn explanation(parked: &Parked, graph: &Graph) -> Option<Message> {
+    let Obstacle::Mismatch(round) = parked.obstacle() else { return None };
+    let layer = parked.vertex().layers().iter().find(|layer| layer.round == round)?;
+    let guess = graph.guess(layer, parked.hints());
+    Some(Message::Explain { vertex: parked.vertex().citation(), round, guess })
+}
+
+/// Answers one peer's requests for vertices, as far as its budget goes.
+pub(crate) struct Relayer<'a> {
+    graph: &'a Graph,
+    to: ValidatorId,
+    peers: &'a mut Peers,
+    outbox: &'a mut Outbox,
+    now: Duration,
+}
+
+impl<'a> Relayer<'a> {
+    /// `None` if the peer has asked for too much lately.
+    pub(crate) fn new(
+        graph: &'a Graph,
+        to: ValidatorId,
+        peers: &'a mut Peers,
+        outbox: &'a mut Outbox,
+        now: Duration,
+    ) -> Option<Self> {
+        let budget = &mut peers.get_mut(to).relays;
+        if !budget.allows(now) {
+            budget.fine(FINE_BYTES, now);
+            return None;
+        }
+        budget.spend(BYTES_FOR_A_REQUEST, now);
+        Some(Self { graph, to, peers, outbox, now })
+    }
+
+    /// Returns whether every slot was held.
+    pub(crate) fn slots(mut self, slots: &[Slot]) -> bool {
+        let graph = self.graph;
+        let slots = &slots[..slots.len().min(MAX_SLOTS_IN_A_FETCH)];
+        let held: Vec<_> = slots.iter().filter_map(|slot| graph.in_slot(*slot).next()).collect();
+        self.relay_all(held.iter().copied());
+        held.len() == slots.len()
+    }
+
+    pub(crate) fn rounds(mut self, from: Round) {
+        let graph = self.graph;
+        self.relay_all(graph.upwards_from(from));
+    }
+
+    /// Sends the parents that differ from the guess, then the vertex with hints at them.
+    /// Returns whether they were held.
+    pub(crate) fn explain(mut self, of: Citation, round: Round, guess: &[Digest]) -> bool {
+        let graph = self.graph;
+        let parents = graph.parents(of, round);
+        let Some(vertex) = graph.get(of).filter(|_| !parents.is_empty()) else { return false };
+        let differing: Vec<_> = (parents.into_iter().zip(guess))
+            .filter_map(|(parent, guessed)| (parent.digest() != *guessed).then_some(parent))
+            .collect();
+        self.relay_all(differing.iter().copied());
+        let mut hints = graph.hints(vertex);
+        hints.extend(differing.iter().map(|parent| parent.citation()));
+        self.relay(Hinted { hints, vertex: vertex.clone() });
+        true
+    }
+
+    fn relay_all<'v>(&mut self, vertices: impl Iterator<Item = &'v Vertex>) {
+        for vertex in vertices {
+            if !self.peers.get(self.to).relays.allows(self.now) {
+                return;
+            }
+            self.relay(Hinted { hints: self.graph.hints(vertex), vertex: vertex.clone() });
+        }
+    }
+
+    fn relay(&mut self, hinted: Hinted) {
+        let message = Message::Relay(hinted).encode();
+        self.peers.get_mut(self.to).relays.spend(message.len(), self.now);
+        self.outbox.push(Effect::Send(self.to, message));
+    }
+}

@@ -1,0 +1,113 @@
+//! Putting together a validator's [`Status`].
+
+use std::collections::VecDeque;
+
+use tidewater_consensus::{Commit, Decision, Verdict};
+use tidewater_types::{Round, ValidatorId};
+
+use super::Validator;
+use crate::{Evidence, PeerStatus, Phase, RoundStatus, Status};
+
+const ROUNDS_SHOWN: u64 = 24;
+
+/// What has happened since this start. It is shown, and decides nothing.
+#[derive(Default)]
+pub(super) struct Tallies {
+    committed: u64,
+    skipped: u64,
+    indirect: u64,
+    serves_reads: bool,
+    recent: VecDeque<Decision>,
+    pub(super) heights_fetched: u64,
+    pub(super) checkpoints_fetched: u64,
+}
+
+impl Tallies {
+    pub(super) fn count(&mut self, commit: &Commit, opens_reads: bool) {
+        self.serves_reads |= opens_reads;
+        for decision in &commit.decisions {
+            let skipped = decision.verdict == Some(Verdict::Skip);
+            self.skipped += u64::from(skipped);
+            self.committed += u64::from(!skipped);
+            self.indirect += u64::from(!decision.direct);
+            let oldest = decision.slot.round - ROUNDS_SHOWN;
+            while self.recent.pop_front_if(|shown| shown.slot.round < oldest).is_some() {}
+            self.recent.push_back(*decision);
+        }
+    }
+}
+
+impl Validator {
+    /// A snapshot for the operator.
+    pub fn status(&self) -> Status {
+        let members = || self.config.chain.committee().members();
+        let top = self.intake.graph.top();
+        let shown = (top - ROUNDS_SHOWN).0 + 1..=top.0 + 1;
+        Status {
+            validator: self.config.id,
+            phase: self.phase(),
+            round: top,
+            proposed_round: self.proposer.last_round,
+            ordered_height: self.orderer.height(),
+            certified_height: self.certifier.height(),
+            certified_timestamp: self.certifier.tip().map(|tip| tip.timestamp).unwrap_or_default(),
+            network_height: self.peers.vouched(|peer| peer.height).unwrap_or_default(),
+            serves_reads: self.tallies.serves_reads,
+            queued_bytes: self.mempool.bytes(),
+            parked_bytes: self.intake.parking.bytes(),
+            proposals: self.proposer.proposals,
+            proposal_overhead_bytes: self.proposer.overhead_bytes,
+            anchors_committed: self.tallies.committed,
+            anchors_skipped: self.tallies.skipped,
+            anchors_indirect: self.tallies.indirect,
+            vertices_fetched: self.intake.fetched,
+            heights_fetched: self.tallies.heights_fetched,
+            checkpoints_fetched: self.tallies.checkpoints_fetched,
+            peers: members().map(|id| self.peer_status(id)).collect(),
+            graph: shown.map(|round| self.round_status(Round(round))).collect(),
+            evidence: members().filter_map(|id| self.peers.get(id).evidence.clone()).collect(),
+        }
+    }
+
+    fn phase(&self) -> Phase {
+        if self.catch_up.is_behind() {
+            Phase::CatchingUp
+        } else if self.rejoin.has_forgotten() {
+            Phase::Forgotten
+        } else if self.rejoin.is_cleared() {
+            Phase::Running
+        } else {
+            Phase::Starting
+        }
+    }
+
+    fn peer_status(&self, id: ValidatorId) -> PeerStatus {
+        let reputation = self.orderer.reputations()[id.index()];
+        PeerStatus {
+            validator: id,
+            connected: self.peers.company().connected.contains(id),
+            round: self.intake.graph.latest(id),
+            shunned: self.peers.shunned().contains(id),
+            score: reputation.score,
+            set_aside: reputation.aside_until > self.orderer.round(),
+            offence: self.peers.get(id).evidence.as_ref().map(Evidence::offence),
+        }
+    }
+
+    fn round_status(&self, round: Round) -> RoundStatus {
+        let graph = &self.intake.graph;
+        let decided = |skipped: bool| {
+            (self.tallies.recent.iter())
+                .filter(|d| d.slot.round == round && (d.verdict == Some(Verdict::Skip)) == skipped)
+                .map(|decision| decision.slot.author)
+                .collect()
+        };
+        RoundStatus {
+            round,
+            authors: graph.authors(round),
+            twins: graph.twinned(round),
+            committed: decided(false),
+            skipped: decided(true),
+        }
+    }
+}
