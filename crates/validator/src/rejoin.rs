@@ -20,7 +20,7 @@ pub(crate) struct Answer {
 pub(crate) struct Rejoin {
     committee: Committee,
     trust_forgotten_peers: bool,
-    /// True from finding out until signing again.
+    /// True from finding out until a new vertex is sent.
     forgotten: bool,
     /// Every vertex of ours that we know of or have allowed for is at or below this round.
     accounted_for: Round,
@@ -76,7 +76,11 @@ impl Rejoin {
 
     pub(crate) fn signed(&mut self, round: Round) {
         self.accounted_for = round;
-        self.forgotten = false;
+    }
+
+    /// Only once its new vertex is sent can a validator that forgot give a true answer again.
+    pub(crate) fn sent(&mut self, round: Round) {
+        self.forgotten &= round < self.accounted_for;
     }
 
     /// The lowest round that may be signed, at the moment that this becomes known.

@@ -211,6 +211,7 @@ impl Validator {
             Input::Message(peer, bytes) => self.hear(peer, &bytes),
             Input::Synced(synced) => {
                 if let Some((valid, hinted)) = self.proposer.synced(synced, &mut self.outbox) {
+                    self.rejoin.sent(hinted.vertex.round());
                     self.intake.add_logged(valid, &hinted, now);
                 }
             }
@@ -281,7 +282,7 @@ impl Validator {
     /// Takes a correctly signed vertex of our own, which may show that the disk is an old one.
     fn saw_own(&mut self, round: Round) {
         if self.rejoin.is_news(round) {
-            if !self.rejoin.has_forgotten() {
+            if self.rejoin.is_cleared() || !self.rejoin.has_forgotten() {
                 self.mark_forgotten();
             }
             self.rejoin.forget(round);
