@@ -84,6 +84,9 @@ pub enum ProofError {
     /// The named part does not hash to what the certified header says.
     #[error("the {0} does not match the certified header")]
     Mismatch(&'static str),
+    /// It may be true, but it does not answer the question.
+    #[error("the proof {0}")]
+    Irrelevant(&'static str),
 }
 
 /// Signatures on a header, or on a later header that chains back to it.

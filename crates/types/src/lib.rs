@@ -3,6 +3,7 @@
 //! Everything here is a value with one canonical encoding ([`Wire`]). Nothing touches a socket, a
 //! file or a clock. `docs/formats.md` gives the bytes.
 
+pub mod api;
 mod batch;
 mod chain;
 mod digest;

@@ -54,6 +54,11 @@ impl HeightRecord {
     /// Checks the certificate, and every part against the header.
     pub fn verify(&self, chain: &Chain) -> Result<(), ProofError> {
         self.certified.verify(chain)?;
+        self.verify_parts()
+    }
+
+    /// Checks every part against the header, for one who has already verified that header.
+    pub fn verify_parts(&self) -> Result<(), ProofError> {
         let header = self.header();
         if Batch::order_digest(&self.batches) != header.order {
             Err(ProofError::Mismatch("order of batches"))

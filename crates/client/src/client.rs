@@ -1,0 +1,189 @@
+//! The client: its links, what it knows of each validator, and reads that get past bad ones.
+
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::Duration;
+
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
+use tidewater_types::api::{Code, Lookup};
+use tidewater_types::{
+    Account, AccountId, CertifiedHeader, Chain, Height, Nonce, ProofError, UsedNonces, ValidatorId,
+    ValidatorSet, VenueId,
+};
+use tokio::time::{Instant, sleep_until};
+
+use crate::certificates::Certificates;
+use crate::link::Link;
+use crate::ranking::{Order, Ranking};
+use crate::{Error, Fault, Log, LogStart, Observation, Options, Proved, Remote, survey};
+
+/// A read that has had no answer for this long is put to one more validator.
+const READ_PATIENCE: Duration = Duration::from_millis(500);
+/// The pause before validators that have all failed a read are asked again.
+const READ_PAUSE: Duration = Duration::from_millis(200);
+
+/// A connection to a chain. Clones share it.
+///
+/// Its reads never go back behind a height that it has verified, whichever validator answers, so
+/// a venue sees its own receipts in its balances.
+#[derive(Clone)]
+pub struct Client(pub(crate) Arc<Shared>);
+
+pub(crate) struct Shared {
+    chain: Arc<Chain>,
+    options: Options,
+    links: Vec<Link>,
+    ranking: Mutex<Ranking>,
+    certificates: Certificates,
+    verified_height: AtomicU64,
+}
+
+impl Client {
+    /// Measures the way to every validator, and keeps connections to the nearest.
+    ///
+    /// Validators that are down are not an error. They are tried again in the background.
+    pub async fn connect(chain: Arc<Chain>, options: Options) -> Result<Self, Error> {
+        let link = |id: ValidatorId| {
+            let url = &chain.genesis().validators[id.index()].api;
+            let delay = options.delays.get(id.index()).copied().unwrap_or_default();
+            Link::new(url, delay).ok_or_else(|| Error::BadUrl(id, url.clone()))
+        };
+        let links: Vec<_> = chain.committee().members().map(link).collect::<Result<_, _>>()?;
+        let client = Self(Arc::new(Shared {
+            ranking: Mutex::new(Ranking::new(links.iter().map(|_| rand::random()))),
+            chain,
+            options,
+            links,
+            certificates: Certificates::default(),
+            verified_height: AtomicU64::new(0),
+        }));
+        survey::first_survey(&client).await;
+        tokio::spawn(survey::keep_surveying(Arc::downgrade(&client.0)));
+        Ok(client)
+    }
+
+    /// The chain.
+    pub fn chain(&self) -> &Arc<Chain> {
+        &self.0.chain
+    }
+
+    /// One validator of the committee, for asking it and no other.
+    pub fn validator(&self, id: ValidatorId) -> Remote {
+        assert!(self.chain().committee().contains(id), "there is no validator {id}");
+        Remote::new(self.clone(), id)
+    }
+
+    /// The measured round trip to a validator of the committee, if it has ever answered.
+    pub fn round_trip(&self, id: ValidatorId) -> Option<Duration> {
+        self.ranking().round_trip(id)
+    }
+
+    /// The highest height whose certificate this client has verified.
+    pub fn verified_height(&self) -> Height {
+        Height(self.0.verified_height.load(Ordering::Relaxed))
+    }
+
+    /// An account, or `None` if it has not been opened.
+    pub async fn account(&self, id: AccountId) -> Result<Proved<Option<Account>>, Error> {
+        self.ask(|remote| async move { remote.account(id).await }).await
+    }
+
+    /// The nonces that a venue has used.
+    pub async fn used_nonces(&self, venue: VenueId) -> Result<Proved<UsedNonces>, Error> {
+        self.ask(|remote| async move { remote.used_nonces(venue).await }).await
+    }
+
+    /// The receipt of the batch that used a nonce, or proof that none has yet.
+    pub async fn lookup(&self, venue: VenueId, nonce: Nonce) -> Result<Lookup, Error> {
+        self.ask(|remote| async move { remote.lookup(venue, nonce).await }).await
+    }
+
+    /// The header of one height.
+    pub async fn header(&self, height: Height) -> Result<Arc<CertifiedHeader>, Error> {
+        self.ask(|remote| async move { remote.header(height).await }).await
+    }
+
+    /// The latest header of some validator.
+    pub async fn latest_header(&self) -> Result<Arc<CertifiedHeader>, Error> {
+        self.ask(|remote| async move { remote.latest_header().await }).await
+    }
+
+    /// The committed log from `start` on, for ever.
+    pub fn log(&self, start: LogStart) -> Log {
+        Log::new(self.clone(), start)
+    }
+
+    /// Puts a question to one validator after another, without waiting long for any.
+    async fn ask<T, F>(&self, question: impl Fn(Remote) -> F) -> Result<T, Error>
+    where
+        F: Future<Output = Result<T, Fault>>,
+    {
+        let (floor, mut next_at) = (self.verified_height(), Instant::now());
+        let deadline = next_at + self.options().read_timeout;
+        let order = self.order().validators;
+        let mut last = (order[0], Fault::TimedOut);
+        let (mut asked, mut lacking) = (0, ValidatorSet::default());
+        let mut pending = FuturesUnordered::new();
+        loop {
+            tokio::select! {
+                () = sleep_until(next_at) => {
+                    let id = order[asked % order.len()];
+                    let answer = question(self.validator(id).at_least(floor));
+                    pending.push(async move { (id, answer.await) });
+                    (asked, next_at) = (asked + 1, Instant::now() + READ_PATIENCE);
+                }
+                Some((id, answer)) = pending.next() => {
+                    let fault = match answer {
+                        Ok(answer) => return Ok(answer),
+                        Err(fault) => fault,
+                    };
+                    self.ranking().failed(id, &fault, Instant::now());
+                    if fault.code() == Some(Code::NotHeld) {
+                        lacking.insert(id);
+                    }
+                    if asked >= order.len() && self.chain().committee().is_quorum(lacking) {
+                        return Err(Error::NotHeld);
+                    }
+                    last = (id, fault);
+                    let pause = if asked < order.len() { Duration::ZERO } else { READ_PAUSE };
+                    next_at = next_at.min(Instant::now() + pause);
+                }
+                () = sleep_until(deadline) => {
+                    return Err(Error::Unanswered { validator: last.0, fault: last.1 });
+                }
+            }
+        }
+    }
+
+    /// Checks that a header is final. See [`Certificates::verify`].
+    pub(crate) fn verify(&self, certified: &mut Arc<CertifiedHeader>) -> Result<(), ProofError> {
+        self.0.certificates.verify(self.chain(), certified)?;
+        self.0.verified_height.fetch_max(certified.header.height.0, Ordering::Relaxed);
+        Ok(())
+    }
+
+    pub(crate) fn order(&self) -> Order {
+        let members = self.chain().committee().members();
+        let broken = members.filter(|&id| self.link(id).is_broken()).collect();
+        self.ranking().order(broken, Instant::now())
+    }
+
+    pub(crate) fn observe(&self, observation: Observation<'_>) {
+        if let Some(observer) = &self.options().observer {
+            observer.observe(observation);
+        }
+    }
+
+    pub(crate) fn options(&self) -> &Options {
+        &self.0.options
+    }
+
+    pub(crate) fn link(&self, id: ValidatorId) -> &Link {
+        &self.0.links[id.index()]
+    }
+
+    pub(crate) fn ranking(&self) -> MutexGuard<'_, Ranking> {
+        self.0.ranking.lock().expect("no panic under the lock")
+    }
+}

@@ -1,0 +1,118 @@
+//! A cycle, and how it is cut into batches.
+
+use std::ops::Range;
+use std::time::Instant;
+
+use tidewater_types::api::Answer;
+use tidewater_types::{
+    Batch, MAX_BATCH_BYTES, MAX_BATCH_TRANSACTIONS, Nonce, Receipt, Transaction, ValidatorId, Wire,
+    wire_struct,
+};
+
+use crate::Error;
+
+/// The most that a batch's terms, count and signature take.
+const ENVELOPE_BYTES: usize = 32 + 3 + 10 + 10 + 11 + 2 + 64;
+
+/// What a venue hands in at one instant.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Cycle {
+    /// The transactions. They take consecutive nonces, in this order.
+    pub transactions: Vec<Transaction>,
+    /// Chains the batches with `after`, so that they commit in order.
+    pub ordered: bool,
+    /// The most transactions under one signature, if fewer than 1,024.
+    pub max_batch: Option<usize>,
+    /// Uses these nonces, and leaves the venue's own counter alone.
+    pub first_nonce: Option<Nonce>,
+    /// Has all of these validators propose every batch, in place of the client's first choice.
+    pub via: Vec<ValidatorId>,
+}
+wire_struct!(Cycle { transactions, ordered, max_batch, first_nonce, via });
+
+impl Cycle {
+    /// A cycle whose batches may commit in any order.
+    pub fn new(transactions: Vec<Transaction>) -> Self {
+        Self { transactions, ..Self::default() }
+    }
+
+    /// Checks the transactions, and cuts them into batches that are as full as they can be.
+    pub(crate) fn cut(&self) -> Result<Vec<Range<usize>>, Error> {
+        let max_count = self.max_batch.unwrap_or(usize::MAX).min(MAX_BATCH_TRANSACTIONS);
+        if max_count == 0 {
+            return Err(Error::BadCycle("max_batch must be 1 or more"));
+        }
+        let mut cuts: Vec<Range<usize>> = Vec::new();
+        let (mut encoded, mut bytes) = (Vec::new(), 0);
+        for (index, transaction) in self.transactions.iter().enumerate() {
+            transaction.as_ref().check().map_err(|why| Error::Malformed(index, why))?;
+            encoded.clear();
+            transaction.put(&mut encoded);
+            bytes += encoded.len();
+            match cuts.last_mut() {
+                Some(cut) if cut.len() < max_count && bytes <= MAX_BATCH_BYTES => cut.end += 1,
+                _ => {
+                    cuts.push(index..index + 1);
+                    bytes = ENVELOPE_BYTES + encoded.len();
+                }
+            }
+        }
+        Ok(cuts)
+    }
+}
+
+/// One batch of a cycle, with its verified final answer.
+#[derive(Clone, Debug)]
+pub struct Settled {
+    /// The batch, as last signed.
+    pub batch: Batch,
+    /// Its answer. It is `Expired` only where signing again could not have helped.
+    pub answer: Answer,
+    /// Who gave the answer.
+    pub validator: ValidatorId,
+    /// When the answer had been verified.
+    pub verified_at: Instant,
+}
+
+impl Settled {
+    /// The batch's receipt, if it committed.
+    pub fn receipt(&self) -> Option<&Receipt> {
+        match &self.answer {
+            Answer::Committed(receipt) => Some(receipt),
+            Answer::Superseded(_) | Answer::Expired(_) => None,
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tidewater_types::{AccountId, MAX_POSTINGS, Posting};
+
+    use super::*;
+
+    fn noops(count: usize) -> Cycle {
+        Cycle::new(vec![Transaction::Noop {}; count])
+    }
+
+    #[test]
+    fn batches_are_full_and_in_order() {
+        assert_eq!(noops(2049).cut().unwrap(), [0..1024, 1024..2048, 2048..2049]);
+        assert_eq!(Cycle { max_batch: Some(2), ..noops(3) }.cut().unwrap(), [0..2, 2..3]);
+        assert_eq!(noops(0).cut().unwrap(), []);
+    }
+
+    #[test]
+    fn the_largest_transaction_gets_a_batch_to_itself() {
+        let posting = |n| Posting { account: AccountId(u32::MAX - n as u32), delta: i64::MAX };
+        let largest = Transaction::Settle((0..MAX_POSTINGS).map(posting).collect());
+        assert!(ENVELOPE_BYTES + largest.encode().len() <= MAX_BATCH_BYTES);
+        assert_eq!(Cycle::new(vec![largest; 2]).cut().unwrap(), [0..1, 1..2]);
+    }
+
+    #[test]
+    fn a_malformed_transaction_is_named() {
+        let mut cycle = noops(3);
+        cycle.transactions[2] = Transaction::Settle(Vec::new());
+        assert!(matches!(cycle.cut(), Err(Error::Malformed(2, _))));
+    }
+}

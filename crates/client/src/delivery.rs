@@ -1,0 +1,306 @@
+//! Gets a verified final answer for every batch of one parcel, whatever validators do.
+//!
+//! Sending a batch again is always safe, so the only question is when it is worth the bytes. It
+//! goes to one more validator at once when one fails, after a pause when failures repeat, and on a
+//! timer while nothing is heard. The first good answer wins, and the other requests are dropped.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use futures_util::future::{AbortHandle, Abortable, BoxFuture};
+use futures_util::stream::FuturesUnordered;
+use futures_util::{FutureExt, StreamExt};
+use tidewater_types::api::{Answer, ApiError, Code, Progress, Reply};
+use tidewater_types::{Batch, DropReason, ValidatorId, ValidatorSet};
+use tokio::time::{Instant, sleep_until};
+
+use crate::{Client, Error, Escape, Fault, Observation, Replies, Settled};
+
+/// How long each validator is asked to wait for the answers.
+const WAIT: Duration = Duration::from_secs(10);
+/// The hold that means "now, unless it is already in the graph".
+const UNLESS_SEEN: Duration = Duration::from_millis(1);
+/// Beyond this many open requests, the oldest is dropped.
+const MAX_OPEN: usize = 12;
+/// How many failures are made good at once, before pauses begin.
+const PROMPT_FAILURES: u32 = 6;
+const FIRST_PAUSE: Duration = Duration::from_millis(25);
+const MAX_PAUSE: Duration = Duration::from_secs(1);
+/// The gap between widenings starts here, and grows by half once the parcel is overdue.
+const FIRST_GAP: Duration = Duration::from_millis(250);
+const MAX_GAP: Duration = Duration::from_secs(3);
+/// A parcel is overdue at one and a half times the usual wait, but never before this.
+const MIN_OVERDUE: Duration = Duration::from_millis(750);
+/// Whoever should have proposed this long before the parcel seems to have been is suspected.
+const SUSPICIOUS: Duration = Duration::from_millis(150);
+
+/// What became of a parcel.
+pub(crate) struct Delivered {
+    /// One for each batch, in order.
+    pub settled: Vec<Settled>,
+    /// Whether some validator said that the venue's nonces are in too many runs.
+    pub too_many_runs: bool,
+}
+
+/// One request to one validator.
+struct Attempt {
+    number: usize,
+    validator: ValidatorId,
+    hold: Duration,
+    /// The place in the parcel of each batch of the request.
+    places: Vec<usize>,
+}
+
+/// An attempt's next reply and the rest of its response, or `None` if that has ended.
+type Heard = Result<Option<(Replies, (usize, Reply))>, Fault>;
+
+pub(crate) struct Delivery {
+    client: Client,
+    batches: Vec<Batch>,
+    settled: Vec<Option<Settled>>,
+    unanswered: usize,
+    started: Instant,
+    listening: FuturesUnordered<Abortable<BoxFuture<'static, (Attempt, Heard)>>>,
+    /// The attempts in `listening`, oldest first.
+    open: VecDeque<(usize, AbortHandle)>,
+    /// For each attempt so far, its validator and how far into the delivery it was due to propose.
+    asked: Vec<(ValidatorId, Duration)>,
+    /// Who has been asked since everyone last had been.
+    tried: ValidatorSet,
+    lacking: ValidatorSet,
+    failures: u32,
+    /// When to send again, and with what hold.
+    resend: Option<(Instant, Duration)>,
+    too_many_runs: bool,
+}
+
+impl Delivery {
+    pub fn new(client: Client, batches: Vec<Batch>) -> Self {
+        Self {
+            client,
+            settled: vec![None; batches.len()],
+            unanswered: batches.len(),
+            batches,
+            started: Instant::now(),
+            listening: FuturesUnordered::new(),
+            open: VecDeque::new(),
+            asked: Vec::new(),
+            tried: ValidatorSet::default(),
+            lacking: ValidatorSet::default(),
+            failures: 0,
+            resend: None,
+            too_many_runs: false,
+        }
+    }
+
+    /// Sends the parcel to `recipients`, and then to whoever it takes.
+    pub async fn run(mut self, recipients: &[(ValidatorId, Duration)]) -> Result<Delivered, Error> {
+        recipients.iter().for_each(|&(validator, hold)| self.send(validator, hold));
+        let usual = self.client.ranking().usual_wait();
+        let (first_widening, overdue) = self.timetable(usual.unwrap_or(MIN_OVERDUE));
+        let (mut widen_at, mut gap, mut afield) = (self.started + first_widening, FIRST_GAP, false);
+
+        while self.unanswered > 0 {
+            let resend_at = self.resend.map_or(widen_at, |(at, _)| at);
+            tokio::select! {
+                biased;
+                Some(heard) = self.listening.next() => {
+                    if let Ok((attempt, heard)) = heard {
+                        self.hear(attempt, heard)?;
+                    }
+                }
+                () = sleep_until(widen_at) => {
+                    // Being seen in the graph is no promise of being ordered, so an overdue parcel
+                    // is proposed again regardless.
+                    let is_overdue = self.started.elapsed() >= overdue;
+                    self.send_to_another(if is_overdue { Duration::ZERO } else { UNLESS_SEEN }, afield);
+                    afield = !afield;
+                    widen_at = Instant::now() + gap;
+                    if is_overdue {
+                        gap = MAX_GAP.min(gap + gap / 2);
+                    } else {
+                        widen_at = widen_at.min(self.started + overdue);
+                    }
+                }
+                () = sleep_until(resend_at) => {
+                    if let Some((_, hold)) = self.resend.take() {
+                        self.send_to_another(hold, false);
+                    }
+                }
+            }
+        }
+        self.learn(usual);
+        let settled = self.settled.into_iter().flatten().collect();
+        Ok(Delivered { settled, too_many_runs: self.too_many_runs })
+    }
+
+    /// When silence first sends the parcel further, and when the parcel is overdue.
+    fn timetable(&self, usual: Duration) -> (Duration, Duration) {
+        let overdue = (usual + usual / 2).clamp(MIN_OVERDUE, WAIT);
+        match &self.client.options().escape {
+            Escape::Wait(timeout) => (*timeout, *timeout),
+            Escape::Twice => (overdue, overdue),
+            Escape::Evidence(holds) => {
+                let last_hold = holds.iter().max().copied().unwrap_or_default();
+                (overdue.min(last_hold + FIRST_GAP / 2), overdue)
+            }
+        }
+    }
+
+    /// Sends to the best validator that has not been asked, or the best of those that are not near.
+    fn send_to_another(&mut self, hold: Duration, afield: bool) {
+        let order = self.client.order();
+        if self.tried.len() == order.validators.len() {
+            self.tried = ValidatorSet::default();
+        }
+        let (near, far) = order.validators.split_at(if afield { order.near } else { 0 });
+        if let Some(&validator) = far.iter().chain(near).find(|&&id| !self.tried.contains(id)) {
+            self.send(validator, hold);
+        }
+    }
+
+    /// Sends every batch that has no answer, in order.
+    fn send(&mut self, validator: ValidatorId, hold: Duration) {
+        let places: Vec<_> =
+            (0..self.batches.len()).filter(|&place| self.settled[place].is_none()).collect();
+        let batches: Vec<_> = places.iter().map(|&place| self.batches[place].clone()).collect();
+        self.client.observe(Observation::Sent { validator, batches: &batches, hold });
+        let attempt = Attempt { number: self.asked.len(), validator, hold, places };
+        self.asked.push((validator, self.started.elapsed() + hold));
+        self.tried.insert(validator);
+
+        let remote = self.client.validator(validator);
+        self.listen(attempt, async move { remote.submit(batches, hold, WAIT).await });
+        if self.open.len() > MAX_OPEN
+            && let Some((_, oldest)) = self.open.pop_front()
+        {
+            oldest.abort();
+        }
+    }
+
+    fn listen(
+        &mut self,
+        attempt: Attempt,
+        replies: impl Future<Output = Result<Replies, Fault>> + Send + 'static,
+    ) {
+        let (handle, registration) = AbortHandle::new_pair();
+        self.open.push_back((attempt.number, handle));
+        let heard = async move {
+            let mut replies = replies.await?;
+            Ok(replies.next_unverified().await?.map(|reply| (replies, reply)))
+        };
+        let heard = heard.map(|heard| (attempt, heard)).boxed();
+        self.listening.push(Abortable::new(heard, registration));
+    }
+
+    fn hear(&mut self, attempt: Attempt, heard: Heard) -> Result<(), Error> {
+        self.open.retain(|(number, _)| *number != attempt.number);
+        match heard.and_then(|heard| heard.map(|heard| self.read(&attempt, heard)).transpose()) {
+            Ok(Some(replies)) => self.listen(attempt, async { Ok(replies) }),
+            Ok(None) if self.open.is_empty() => self.send_again(UNLESS_SEEN),
+            Ok(None) => {}
+            Err(fault) => {
+                let validator = attempt.validator;
+                self.client.observe(Observation::Failed { validator, fault: &fault });
+                self.client.ranking().failed(validator, &fault, Instant::now());
+                // It may have proposed the parcel before it failed.
+                let hold = attempt.hold.saturating_sub(self.started.elapsed()).max(UNLESS_SEEN);
+                if self.unanswered > 0 && self.failures < PROMPT_FAILURES {
+                    self.failures += 1;
+                    self.send_to_another(hold, false);
+                } else {
+                    self.send_again(hold);
+                }
+            }
+        }
+        let committee = self.client.chain().committee();
+        let all_asked = self.asked.len() > committee.size();
+        if self.unanswered > 0 && all_asked && committee.is_quorum(self.lacking) {
+            return Err(Error::NotHeld);
+        }
+        Ok(())
+    }
+
+    /// Takes in every reply of an attempt that has arrived.
+    fn read(
+        &mut self,
+        attempt: &Attempt,
+        (mut replies, first): (Replies, (usize, Reply)),
+    ) -> Result<Replies, Fault> {
+        let mut next = Some(first);
+        while let Some((index, reply)) = next {
+            let place = attempt.places[index];
+            match reply {
+                _ if self.settled[place].is_some() => {}
+                Reply::Final(answer) => self.answered(attempt.validator, place, answer)?,
+                Reply::NotFinal(progress) => self.told(attempt.validator, place, progress),
+            }
+            next = replies.arrived_unverified()?;
+        }
+        Ok(replies)
+    }
+
+    fn answered(
+        &mut self,
+        validator: ValidatorId,
+        place: usize,
+        mut answer: Answer,
+    ) -> Result<(), Fault> {
+        let batch = &self.batches[place];
+        let verdict =
+            self.client.verify(answer.certified_mut()).and_then(|()| answer.verify_path(batch));
+        self.client.observe(Observation::Answered { validator, batch, answer: &answer, verdict });
+        verdict?;
+        let verified_at = std::time::Instant::now();
+        self.settled[place] =
+            Some(Settled { batch: batch.clone(), answer, validator, verified_at });
+        self.unanswered -= 1;
+        Ok(())
+    }
+
+    fn told(&mut self, validator: ValidatorId, place: usize, progress: Progress) {
+        self.client.observe(Observation::Told { validator, batch: &self.batches[place], progress });
+        match progress {
+            Progress::Pending => {}
+            Progress::Dropped(reason) => {
+                self.too_many_runs |= reason == DropReason::TooManyRuns;
+                self.send_again(Duration::ZERO);
+            }
+            Progress::RetryLater => {
+                let busy = ApiError::new(Code::RetryLater, "").into();
+                self.client.ranking().failed(validator, &busy, Instant::now());
+                self.send_again(UNLESS_SEEN);
+            }
+            Progress::NotHeld => {
+                self.lacking.insert(validator);
+                self.resend.get_or_insert((Instant::now() + FIRST_PAUSE, UNLESS_SEEN));
+            }
+        }
+    }
+
+    /// Sends to another validator after a pause, which doubles each time. Calls during it merge.
+    fn send_again(&mut self, hold: Duration) {
+        if let Some((_, pending_hold)) = &mut self.resend {
+            *pending_hold = hold.min(*pending_hold);
+            return;
+        }
+        let doublings = self.failures.saturating_sub(PROMPT_FAILURES).min(8);
+        let pause = MAX_PAUSE.min(FIRST_PAUSE * (1 << doublings));
+        self.failures = self.failures.saturating_add(1);
+        self.resend = Some((Instant::now() + pause.mul_f64(rand::random_range(0.5..1.0)), hold));
+    }
+
+    /// A validator that sits on a batch still returns the receipt that a standby earned, so only
+    /// the lateness gives it away. A wrong suspicion costs nothing but a change of neighbour.
+    fn learn(&self, usual: Option<Duration>) {
+        let wait = self.started.elapsed();
+        let mut ranking = self.client.ranking();
+        ranking.waited(wait);
+        let lateness = wait.saturating_sub(usual.unwrap_or(wait));
+        let first_asked =
+            self.asked.iter().take(1 + self.client.options().escape.standby_holds().len());
+        for &(validator, _) in first_asked.filter(|(_, due)| *due + SUSPICIOUS < lateness) {
+            ranking.suspect(validator, Instant::now());
+        }
+    }
+}

@@ -1,0 +1,88 @@
+//! What can go wrong: with one validator, which the client gets round, or with the whole job.
+
+use std::io;
+use std::path::PathBuf;
+
+use tidewater_types::api::{ApiError, Code};
+use tidewater_types::{BatchError, DecodeError, Malformed, ProofError, ValidatorId, VenueId};
+
+/// Why one validator did not give a good answer.
+#[derive(Clone, Debug, thiserror::Error)]
+pub enum Fault {
+    /// The connection failed or broke.
+    #[error("it cannot be reached: {0}")]
+    Unreachable(String),
+    /// It took too long.
+    #[error("it did not answer in time")]
+    TimedOut,
+    /// It said no.
+    #[error("it refused: {0}")]
+    Refused(#[from] ApiError),
+    /// Its answer cannot be read.
+    #[error("its answer is garbled: {0}")]
+    Garbled(#[from] DecodeError),
+    /// Its answer does not verify.
+    #[error("its answer is false: {0}")]
+    False(#[from] ProofError),
+}
+
+impl Fault {
+    /// The validator's reason, if it refused.
+    pub fn code(&self) -> Option<Code> {
+        match self {
+            Self::Refused(refusal) => Some(refusal.code),
+            _ => None,
+        }
+    }
+}
+
+impl From<h2::Error> for Fault {
+    fn from(error: h2::Error) -> Self {
+        Self::Unreachable(error.to_string())
+    }
+}
+
+impl From<io::Error> for Fault {
+    fn from(error: io::Error) -> Self {
+        Self::Unreachable(error.to_string())
+    }
+}
+
+/// Why the client cannot do what it was asked.
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    /// The genesis gives a validator an API that the client cannot call.
+    #[error("the API of validator {0} is {1:?}; the genesis must give it as http://host:port")]
+    BadUrl(ValidatorId, String),
+    /// The key is not the one that the genesis gives the venue.
+    #[error("this is not the key of venue {0} on this chain; check the key file and the genesis")]
+    WrongKey(VenueId),
+    /// A transaction is malformed. Nothing of its cycle was sent.
+    #[error("transaction {0} of the cycle is malformed: {1}")]
+    Malformed(usize, Malformed),
+    /// The cycle cannot be sent as it is. Nothing of it was sent.
+    #[error("the cycle cannot be sent: {0}")]
+    BadCycle(&'static str),
+    /// A batch cannot be signed.
+    #[error(transparent)]
+    BadBatch(#[from] BatchError),
+    /// The journal cannot be read or written.
+    #[error("the journal {} cannot be used: {source}", path.display())]
+    Journal {
+        /// Its file.
+        path: PathBuf,
+        /// What went wrong.
+        source: io::Error,
+    },
+    /// No validator that answered holds that part of history. It may well have committed.
+    #[error("no validator that answered holds that part of history; ask an archive validator")]
+    NotHeld,
+    /// No validator gave a good answer in time.
+    #[error("no validator gave a good answer; the last to be asked was {validator}, and {fault}")]
+    Unanswered {
+        /// The last that was asked.
+        validator: ValidatorId,
+        /// What it did.
+        fault: Fault,
+    },
+}

@@ -1,0 +1,91 @@
+//! A client's settings. The defaults suit a venue on a wide-area network.
+
+use std::str::FromStr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use tidewater_types::api::MAX_HOLD_MS;
+
+use crate::Observer;
+
+/// How a [`crate::Client`] behaves.
+#[derive(Clone)]
+pub struct Options {
+    /// How to get past a validator that sits on a batch.
+    pub escape: Escape,
+    /// How long a batch stays valid. Only after that can it be proved expired, and signed again.
+    pub valid_for: Duration,
+    /// How long a read keeps trying validators before it gives up. Cycles never give up.
+    pub read_timeout: Duration,
+    /// For test networks: a one-way delay to add in both directions, for each validator in order.
+    /// Only the sockets know of it. The client still has to find out who is near.
+    pub delays: Vec<Duration>,
+    /// Who is told of everything that is sent and got for a cycle.
+    pub observer: Option<Arc<dyn Observer>>,
+}
+
+impl Default for Options {
+    fn default() -> Self {
+        Self {
+            escape: Escape::default(),
+            valid_for: Duration::from_secs(20),
+            read_timeout: Duration::from_secs(20),
+            delays: Vec::new(),
+            observer: None,
+        }
+    }
+}
+
+/// How a venue gets past a validator that takes a batch and never proposes it.
+///
+/// Under each, a batch that is overdue goes to more and more validators.
+/// As text: `wait`, `wait:1500`, `twice`, `evidence` or `evidence:150,250`, in milliseconds.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Escape {
+    /// Send to one validator, and to another after this long.
+    Wait(Duration),
+    /// Also send at once to one standby for each of these holds. A standby proposes the batch only
+    /// if it has not seen it in the graph within its hold.
+    Evidence(Vec<Duration>),
+    /// Have two validators propose every batch.
+    Twice,
+}
+
+impl Default for Escape {
+    fn default() -> Self {
+        Self::Evidence([200, 300, 400].map(Duration::from_millis).into())
+    }
+}
+
+impl Escape {
+    /// The holds of those who get a batch beside its first proposer.
+    pub(crate) fn standby_holds(&self) -> &[Duration] {
+        match self {
+            Self::Wait(_) => &[],
+            Self::Evidence(holds) => holds,
+            Self::Twice => &[Duration::ZERO],
+        }
+    }
+}
+
+impl FromStr for Escape {
+    type Err = String;
+
+    fn from_str(text: &str) -> Result<Self, String> {
+        let millis = |text: &str| {
+            let millis = text.parse().ok().filter(|&millis| millis <= MAX_HOLD_MS);
+            millis.map(Duration::from_millis)
+        };
+        let escape = match (text, text.split_once(':')) {
+            ("wait", _) => Some(Self::Wait(Duration::from_secs(1))),
+            ("evidence", _) => Some(Self::default()),
+            ("twice", _) => Some(Self::Twice),
+            (_, Some(("wait", timeout))) => millis(timeout).map(Self::Wait),
+            (_, Some(("evidence", holds))) => {
+                holds.split(',').map(millis).collect::<Option<_>>().map(Self::Evidence)
+            }
+            _ => None,
+        };
+        escape.ok_or_else(|| format!("{text:?} is not wait[:MS], evidence[:MS,MS,...] or twice"))
+    }
+}

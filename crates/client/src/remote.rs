@@ -1,0 +1,239 @@
+//! One validator's API, with every answer verified and no second try.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use tidewater_types::api::{AccountRead, Frames, Lookup, NonceRead, Reply, ReplyDecoder};
+use tidewater_types::{
+    Account, AccountId, Batch, CertifiedHeader, DecodeError, Height, HeightRecord, Nonce,
+    ProofError, UsedNonces, ValidatorId, VenueId, Wire, wire,
+};
+use tokio::time::{Instant, timeout, timeout_at};
+
+use crate::link::Body;
+use crate::{Client, Fault, LogStart};
+
+/// How long a request may take, beyond any wait that it asks for.
+const GRACE: Duration = Duration::from_secs(5);
+/// A height may order a full vertex from every validator, for several rounds.
+const MAX_RECORD_BYTES: usize = 1 << 30;
+
+/// A value that has been proved to hold at one height.
+#[derive(Clone, Debug)]
+pub struct Proved<T> {
+    /// The value.
+    pub value: T,
+    /// The height's header.
+    pub certified: Arc<CertifiedHeader>,
+}
+
+impl<T> Proved<T> {
+    /// The height.
+    pub fn height(&self) -> Height {
+        self.certified.header.height
+    }
+}
+
+/// One validator.
+#[derive(Clone)]
+pub struct Remote {
+    client: Client,
+    id: ValidatorId,
+    floor: Height,
+}
+
+impl Remote {
+    pub(crate) fn new(client: Client, id: ValidatorId) -> Self {
+        Self { client, id, floor: Height(0) }
+    }
+
+    /// Makes reads wait for this height, and refuses answers from below it.
+    pub fn at_least(self, floor: Height) -> Self {
+        Self { floor, ..self }
+    }
+
+    /// Succeeds if it says that it is neither behind nor stuck.
+    pub async fn health(&self) -> Result<(), Fault> {
+        self.get("/health").await.map(drop)
+    }
+
+    /// What it says of itself. None of it is certified.
+    pub async fn status(&self) -> Result<serde_json::Value, Fault> {
+        let status = serde_json::from_slice(&self.get("/v1/status").await?);
+        status.map_err(|_| DecodeError::Invalid("status").into())
+    }
+
+    /// An account, or `None` if it has not been opened.
+    pub async fn account(&self, id: AccountId) -> Result<Proved<Option<Account>>, Fault> {
+        let mut read: AccountRead = self.read(&format!("/v1/accounts/{id}")).await?;
+        self.verify_fresh(&mut read.certified)?;
+        Ok(Proved { value: read.verify_path(id)?, certified: read.certified })
+    }
+
+    /// The nonces that a venue has used.
+    pub async fn used_nonces(&self, venue: VenueId) -> Result<Proved<UsedNonces>, Fault> {
+        let mut read: NonceRead = self.read(&format!("/v1/venues/{venue}/nonces")).await?;
+        self.verify_fresh(&mut read.certified)?;
+        Ok(Proved { value: read.verify_path(venue)?, certified: read.certified })
+    }
+
+    /// The receipt of the batch that used a nonce, or proof that none has yet.
+    pub async fn lookup(&self, venue: VenueId, nonce: Nonce) -> Result<Lookup, Fault> {
+        let mut lookup = self.read(&format!("/v1/venues/{venue}/nonces/{nonce}")).await?;
+        match &mut lookup {
+            Lookup::Committed(receipt) => self.client.verify(&mut receipt.certified)?,
+            Lookup::Unused(read) => self.verify_fresh(&mut read.certified)?,
+        }
+        lookup.verify_path(venue, nonce)?;
+        Ok(lookup)
+    }
+
+    /// The header of one height.
+    pub async fn header(&self, height: Height) -> Result<Arc<CertifiedHeader>, Fault> {
+        let mut certified = Wire::decode(&self.get(&format!("/v1/headers/{height}")).await?)?;
+        self.client.verify(&mut certified)?;
+        if certified.header.height != height {
+            return Err(ProofError::Irrelevant("is of another height").into());
+        }
+        Ok(certified)
+    }
+
+    /// The header of the height at which it now serves reads.
+    pub async fn latest_header(&self) -> Result<Arc<CertifiedHeader>, Fault> {
+        let mut certified = self.read("/v1/headers/latest").await?;
+        self.verify_fresh(&mut certified)?;
+        Ok(certified)
+    }
+
+    /// Its log from `start` on: what it holds, and what it certifies within `wait`.
+    pub async fn log(&self, start: LogStart, wait: Duration) -> Result<Heights, Fault> {
+        let from = match start {
+            LogStart::Height(height) => format!("from_height={height}"),
+            LogStart::Position(position) => format!("from_position={position}"),
+        };
+        let path = format!("/v1/log?{from}&wait_ms={}", wait.as_millis());
+        Ok(Heights {
+            body: self.open(&path, None, wait + GRACE).await?,
+            client: self.client.clone(),
+            frames: Frames::new(MAX_RECORD_BYTES),
+            next: start,
+            patience: wait + GRACE,
+        })
+    }
+
+    /// Hands over batches, to be proposed unless they are seen in the graph within `hold`, and
+    /// asks for their answers within `wait`.
+    pub async fn submit(
+        &self,
+        batches: Vec<Batch>,
+        hold: Duration,
+        wait: Duration,
+    ) -> Result<Replies, Fault> {
+        let mut body = Vec::with_capacity(batches.iter().map(|b| b.bytes().len() + 8).sum());
+        wire::put_list(&batches, &mut body);
+        let path = format!("/v1/batches?hold_ms={}&wait_ms={}", hold.as_millis(), wait.as_millis());
+        Ok(Replies {
+            deadline: Instant::now() + wait + GRACE,
+            body: self.open(&path, Some(body.into()), GRACE).await?,
+            client: self.client.clone(),
+            decoder: ReplyDecoder::new(batches),
+        })
+    }
+
+    fn verify_fresh(&self, certified: &mut Arc<CertifiedHeader>) -> Result<(), ProofError> {
+        if certified.header.height < self.floor {
+            return Err(ProofError::Irrelevant("is of a height below the one asked for"));
+        }
+        self.client.verify(certified)
+    }
+
+    async fn read<T: Wire>(&self, path: &str) -> Result<T, Fault> {
+        Ok(T::decode(&self.get(&format!("{path}?min_height={}", self.floor)).await?)?)
+    }
+
+    async fn get(&self, path: &str) -> Result<Bytes, Fault> {
+        let whole = async { self.client.link(self.id).request(path, None).await?.whole().await };
+        timeout(GRACE, whole).await.map_err(|_| Fault::TimedOut)?
+    }
+
+    async fn open(&self, path: &str, body: Option<Bytes>, within: Duration) -> Result<Body, Fault> {
+        let response = self.client.link(self.id).request(path, body);
+        timeout(within, response).await.map_err(|_| Fault::TimedOut)?
+    }
+}
+
+/// The replies to one submission, as they come. Dropping it does not take the batches back.
+pub struct Replies {
+    client: Client,
+    body: Body,
+    decoder: ReplyDecoder,
+    deadline: Instant,
+}
+
+impl Replies {
+    /// The next reply, verified if it is final, and the index of its batch.
+    pub async fn next(&mut self) -> Result<Option<(usize, Reply)>, Fault> {
+        let Some((index, mut reply)) = self.next_unverified().await? else { return Ok(None) };
+        if let Reply::Final(answer) = &mut reply {
+            self.client.verify(answer.certified_mut())?;
+            answer.verify_path(&self.decoder.batches()[index])?;
+        }
+        Ok(Some((index, reply)))
+    }
+
+    pub(crate) async fn next_unverified(&mut self) -> Result<Option<(usize, Reply)>, Fault> {
+        loop {
+            if let Some(reply) = self.arrived_unverified()? {
+                return Ok(Some(reply));
+            }
+            let chunk = timeout_at(self.deadline, self.body.chunk()).await;
+            match chunk.map_err(|_| Fault::TimedOut)?? {
+                Some(chunk) => self.decoder.push(&chunk),
+                None => return Ok(None),
+            }
+        }
+    }
+
+    /// The next reply, if it is already here.
+    pub(crate) fn arrived_unverified(&mut self) -> Result<Option<(usize, Reply)>, Fault> {
+        Ok(self.decoder.pop()?)
+    }
+}
+
+/// Consecutive heights from one validator, each verified.
+pub struct Heights {
+    client: Client,
+    body: Body,
+    frames: Frames,
+    next: LogStart,
+    patience: Duration,
+}
+
+impl Heights {
+    /// The next height, or `None` when the response ends. Ask again for more.
+    pub async fn next(&mut self) -> Result<Option<HeightRecord>, Fault> {
+        let record =
+            timeout(self.patience, self.receive()).await.map_err(|_| Fault::TimedOut)??;
+        let Some(mut record) = record else { return Ok(None) };
+        if !self.next.is_in(record.header()) {
+            return Err(ProofError::Irrelevant("is not of the next height").into());
+        }
+        self.client.verify(&mut record.certified)?;
+        record.verify_parts()?;
+        self.next = LogStart::Height(record.height() + 1);
+        Ok(Some(record))
+    }
+
+    async fn receive(&mut self) -> Result<Option<HeightRecord>, Fault> {
+        loop {
+            if let Some(record) = self.frames.pop()? {
+                return Ok(Some(record));
+            }
+            match self.body.chunk().await? {
+                Some(chunk) => self.frames.push(&chunk),
+                None => return Ok(None),
+            }
+        }
+    }
+}

@@ -1,0 +1,103 @@
+//! What a venue is told about a batch, and which of those things are final.
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+use super::NonceRead;
+use crate::{Batch, CertifiedHeader, Chain, DropReason, ProofError, Receipt, wire_enum};
+
+/// The last word on a batch: its receipt, or proof that it never will commit.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Answer {
+    /// The batch's own receipt.
+    Committed(Receipt),
+    /// The receipt of another batch, which took one of its nonces.
+    Superseded(Receipt),
+    /// One of its nonces was unused at a height past its `valid_until`.
+    Expired(NonceRead),
+}
+
+impl Answer {
+    /// What `receipt` means for `batch`, if their nonces overlap.
+    pub fn from_receipt(receipt: Receipt, batch: &Batch) -> Self {
+        if receipt.result.batch == batch.digest() {
+            Self::Committed(receipt)
+        } else {
+            Self::Superseded(receipt)
+        }
+    }
+
+    /// The header on which it rests.
+    pub fn certified(&self) -> &Arc<CertifiedHeader> {
+        match self {
+            Self::Committed(receipt) | Self::Superseded(receipt) => &receipt.certified,
+            Self::Expired(read) => &read.certified,
+        }
+    }
+
+    /// The same, so that a certificate that has been checked can replace one that has not.
+    pub fn certified_mut(&mut self) -> &mut Arc<CertifiedHeader> {
+        match self {
+            Self::Committed(receipt) | Self::Superseded(receipt) => &mut receipt.certified,
+            Self::Expired(read) => &mut read.certified,
+        }
+    }
+
+    /// Checks that this is the final answer for `batch`.
+    pub fn verify(&self, chain: &Chain, batch: &Batch) -> Result<(), ProofError> {
+        self.certified().verify(chain)?;
+        self.verify_path(batch)
+    }
+
+    /// The same, for one who has already verified the header.
+    pub fn verify_path(&self, batch: &Batch) -> Result<(), ProofError> {
+        let require = |holds, or| if holds { Ok(()) } else { Err(ProofError::Irrelevant(or)) };
+        let terms = batch.terms();
+        match self {
+            Self::Committed(receipt) => {
+                require(receipt.result.batch == batch.digest(), "is another batch's receipt")?;
+                receipt.verify_path()
+            }
+            Self::Superseded(receipt) => {
+                let (ours, theirs) = (batch.nonces(), receipt.result.nonces());
+                let overlap = ours.start() <= theirs.end() && theirs.start() <= ours.end();
+                require(receipt.result.batch != batch.digest(), "is this batch's own receipt")?;
+                require(receipt.result.venue == terms.venue && overlap, "shares no nonce")?;
+                receipt.verify_path()
+            }
+            Self::Expired(read) => {
+                let late = read.certified.header.timestamp > terms.valid_until;
+                require(late, "is of a height at which the batch had not expired")?;
+                let used = read.verify_path(terms.venue)?;
+                require(!used.contains_all(batch.nonces()), "shows every nonce used")
+            }
+        }
+    }
+}
+
+/// One validator's word on a batch. It proves nothing, and the batch may be sent again.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Progress {
+    /// The validator has taken the batch, and the wait ended before its answer was final.
+    Pending,
+    /// The batch was ordered but took no position.
+    Dropped(DropReason),
+    /// The validator's queue is full, and it has not taken the batch.
+    RetryLater,
+    /// A nonce of the batch is used, at a height that the validator lacks.
+    NotHeld,
+}
+wire_enum!(Progress { 0 => Pending, 1 => Dropped(reason), 2 => RetryLater, 3 => NotHeld });
+
+/// What one response says of one batch. Each batch of a request gets exactly one.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Reply {
+    /// An answer, to be verified.
+    Final(Answer),
+    /// No answer yet.
+    NotFinal(Progress),
+}

@@ -1,0 +1,66 @@
+//! Refusals: a code for programs, and a message for people.
+
+use serde::{Deserialize, Serialize};
+
+use crate::BatchError;
+
+/// Why a request was refused. The names will not change.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Code {
+    /// The path, the query or the body cannot be read.
+    BadRequest,
+    /// The body is too long, or holds too many batches.
+    OversizedRequest,
+    /// The body is neither JSON nor binary.
+    UnsupportedMediaType,
+    /// There is no such path.
+    UnknownPath,
+    /// The path does not take this method.
+    MethodNotAllowed,
+    /// A batch breaks a rule that needs no state.
+    MalformedBatch,
+    /// A batch is over 256 KiB.
+    OversizedBatch,
+    /// A batch names another chain.
+    WrongChain,
+    /// The venue is not in the genesis.
+    UnknownVenue,
+    /// A batch's signature is not its venue's.
+    BadSignature,
+    /// The validator has no room now. Another may.
+    RetryLater,
+    /// The validator lacks that part of history. It may well have committed.
+    NotHeld,
+    /// The validator is starting, behind or stuck, and serves no reads.
+    NotReady,
+}
+
+/// The body of every refusal. It is always JSON.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[error("{message}")]
+pub struct ApiError {
+    /// What kind of refusal.
+    pub code: Code,
+    /// What happened, and what to do about it.
+    pub message: String,
+}
+
+impl ApiError {
+    /// A refusal.
+    pub fn new(code: Code, message: impl ToString) -> Self {
+        Self { code, message: message.to_string() }
+    }
+
+    /// The refusal of a request whose batch at `index` can never commit.
+    pub fn bad_batch(index: usize, error: BatchError) -> Self {
+        let code = match error {
+            BatchError::Undecodable(_) | BatchError::Malformed(..) => Code::MalformedBatch,
+            BatchError::Oversized(_) => Code::OversizedBatch,
+            BatchError::WrongChain(_) => Code::WrongChain,
+            BatchError::UnknownVenue(_) => Code::UnknownVenue,
+            BatchError::BadSignature(_) => Code::BadSignature,
+        };
+        Self::new(code, format!("no batch was taken, because of batch {index}: {error}"))
+    }
+}

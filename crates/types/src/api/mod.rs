@@ -1,0 +1,28 @@
+//! What venues and validators say to each other, and how a venue checks what it is told.
+//!
+//! Every answer rests on a certified header, so it does not matter which validator gave it. Each
+//! has a `verify` that needs only the genesis, and a `verify_path` for one who has already verified
+//! the header. `docs/api.md` lists the requests.
+
+mod answer;
+mod batch_json;
+mod error;
+mod read;
+mod stream;
+
+pub use answer::{Answer, Progress, Reply};
+pub use batch_json::BatchJson;
+pub use error::{ApiError, Code};
+pub use read::{AccountRead, Lookup, NonceRead};
+pub use stream::{Frames, ReplyDecoder, ReplyEncoder, put_frame};
+
+/// The media type of every binary request and response.
+pub const BINARY: &str = "application/octet-stream";
+/// The largest body of a request.
+pub const MAX_REQUEST_BYTES: usize = 4 << 20;
+/// The most batches in one request.
+pub const MAX_REQUEST_BATCHES: usize = 8192;
+/// The longest that a request may ask a validator to wait.
+pub const MAX_WAIT_MS: u64 = 30_000;
+/// The longest that a request may ask a validator to stand by.
+pub const MAX_HOLD_MS: u64 = 10_000;

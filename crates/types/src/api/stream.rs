@@ -1,0 +1,179 @@
+//! Binary responses that arrive piece by piece: the replies to a submission, and the log.
+//!
+//! Each is a run of frames: a 32-bit little-endian length, and one encoded value.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use bytes::{Buf, BytesMut};
+
+use super::{Answer, NonceRead, Progress, Reply};
+use crate::{
+    Batch, BatchResult, CertifiedHeader, DecodeError, Height, MerklePath, NonceProof, Receipt,
+    Wire, wire_enum,
+};
+
+const LENGTH_BYTES: usize = 4;
+
+/// Appends `value` as one frame.
+pub fn put_frame(value: &impl Wire, out: &mut Vec<u8>) {
+    let start = out.len();
+    out.extend_from_slice(&[0; LENGTH_BYTES]);
+    value.put(out);
+    let length = (out.len() - start - LENGTH_BYTES) as u32;
+    out[start..start + LENGTH_BYTES].copy_from_slice(&length.to_le_bytes());
+}
+
+/// Puts frames together again, however they were cut on the way.
+#[derive(Debug)]
+pub struct Frames {
+    buffer: BytesMut,
+    max_frame_bytes: usize,
+}
+
+impl Frames {
+    /// Starts a stream in which a longer frame is an error.
+    pub fn new(max_frame_bytes: usize) -> Self {
+        Self { buffer: BytesMut::new(), max_frame_bytes }
+    }
+
+    /// Adds the stream's next bytes.
+    pub fn push(&mut self, bytes: &[u8]) {
+        self.buffer.extend_from_slice(bytes);
+    }
+
+    /// The next frame's value, if all of it has arrived.
+    pub fn pop<T: Wire>(&mut self) -> Result<Option<T>, DecodeError> {
+        let Some(&length) = self.buffer.first_chunk() else { return Ok(None) };
+        let length = u32::from_le_bytes(length) as usize;
+        if length > self.max_frame_bytes {
+            return Err(DecodeError::Invalid("length of frame"));
+        }
+        if self.buffer.len() < LENGTH_BYTES + length {
+            return Ok(None);
+        }
+        self.buffer.advance(LENGTH_BYTES);
+        T::decode(&self.buffer.split_to(length).freeze()).map(Some)
+    }
+}
+
+/// A [`Reply`] to the batch at `index`, less the certificate, which goes ahead once for all.
+enum Frame {
+    Header(Arc<CertifiedHeader>),
+    Receipt { index: usize, height: Height, result: BatchResult, path: MerklePath },
+    Expired { index: usize, height: Height, proof: NonceProof },
+    NotFinal { index: usize, progress: Progress },
+}
+wire_enum!(Frame {
+    0 => Header(certified),
+    1 => Receipt { index, height, result, path },
+    2 => Expired { index, height, proof },
+    3 => NotFinal { index, progress },
+});
+
+/// Writes the replies of one response.
+#[derive(Debug, Default)]
+pub struct ReplyEncoder {
+    sent: BTreeSet<Height>,
+}
+
+impl ReplyEncoder {
+    /// Appends the reply to the batch at `index`, after its header if that has not been sent.
+    pub fn put(&mut self, index: usize, reply: Reply, out: &mut Vec<u8>) {
+        let frame = match reply {
+            Reply::NotFinal(progress) => Frame::NotFinal { index, progress },
+            Reply::Final(answer) => {
+                let height = answer.certified().header.height;
+                if self.sent.insert(height) {
+                    put_frame(&Frame::Header(answer.certified().clone()), out);
+                }
+                match answer {
+                    Answer::Committed(Receipt { result, path, .. })
+                    | Answer::Superseded(Receipt { result, path, .. }) => {
+                        Frame::Receipt { index, height, result, path }
+                    }
+                    Answer::Expired(NonceRead { proof, .. }) => {
+                        Frame::Expired { index, height, proof }
+                    }
+                }
+            }
+        };
+        put_frame(&frame, out);
+    }
+}
+
+/// Reads the replies of one response. It verifies nothing, but bounds what a liar can make it hold.
+#[derive(Debug)]
+pub struct ReplyDecoder {
+    frames: Frames,
+    batches: Vec<Batch>,
+    replied: Vec<bool>,
+    headers: BTreeMap<Height, Arc<CertifiedHeader>>,
+    /// Whether the last frame was a header, which an honest validator follows with a reply.
+    owed_a_reply: bool,
+}
+
+impl ReplyDecoder {
+    /// Room for a batch in which every posting draws on a funder.
+    const MAX_FRAME_BYTES: usize = 4 << 20;
+
+    /// Starts on the response to a request of these batches.
+    pub fn new(batches: Vec<Batch>) -> Self {
+        Self {
+            frames: Frames::new(Self::MAX_FRAME_BYTES),
+            replied: vec![false; batches.len()],
+            batches,
+            headers: BTreeMap::new(),
+            owed_a_reply: false,
+        }
+    }
+
+    /// The batches of the request.
+    pub fn batches(&self) -> &[Batch] {
+        &self.batches
+    }
+
+    /// Adds the response's next bytes.
+    pub fn push(&mut self, bytes: &[u8]) {
+        self.frames.push(bytes);
+    }
+
+    /// The next reply and the index of its batch, if all of it has arrived.
+    pub fn pop(&mut self) -> Result<Option<(usize, Reply)>, DecodeError> {
+        while let Some(frame) = self.frames.pop()? {
+            let (index, reply) = match frame {
+                Frame::Header(certified) => {
+                    if std::mem::replace(&mut self.owed_a_reply, true) {
+                        return Err(DecodeError::Invalid("header, which no reply uses"));
+                    }
+                    self.headers.insert(certified.header.height, certified);
+                    continue;
+                }
+                Frame::Receipt { index, height, result, path } => {
+                    let receipt = Receipt { certified: self.header(height)?, result, path };
+                    (index, Reply::Final(Answer::from_receipt(receipt, self.batch(index)?)))
+                }
+                Frame::Expired { index, height, proof } => {
+                    let read = NonceRead { certified: self.header(height)?, proof };
+                    (index, Reply::Final(Answer::Expired(read)))
+                }
+                Frame::NotFinal { index, progress } => (index, Reply::NotFinal(progress)),
+            };
+            self.batch(index)?;
+            if std::mem::replace(&mut self.replied[index], true) {
+                return Err(DecodeError::Invalid("second reply to one batch"));
+            }
+            self.owed_a_reply = false;
+            return Ok(Some((index, reply)));
+        }
+        Ok(None)
+    }
+
+    fn batch(&self, index: usize) -> Result<&Batch, DecodeError> {
+        self.batches.get(index).ok_or(DecodeError::Invalid("index of batch"))
+    }
+
+    fn header(&self, height: Height) -> Result<Arc<CertifiedHeader>, DecodeError> {
+        self.headers.get(&height).cloned().ok_or(DecodeError::Invalid("height, with no header"))
+    }
+}
