@@ -1,0 +1,29 @@
+//! One test for each figure in `tests/graphs`.
+
+use crate::notation::Figure;
+
+macro_rules! figures {
+    ($($name:ident),+ $(,)?) => {$(
+        #[test]
+        fn $name() {
+            Figure::run(include_str!(concat!("../graphs/", stringify!($name), ".txt")));
+        }
+    )+};
+}
+
+figures!(
+    direct_commit,
+    direct_skip,
+    indirect_commit,
+    indirect_skip,
+    indirect_past_a_skipped_judge,
+    indirect_waits_for_an_undecided_judge,
+    twin_anchors_split_the_votes,
+    later_twin_wins_the_votes,
+    twin_voters_count_once,
+    twin_is_ordered_once,
+    late_vertex_is_ordered,
+    collected_vertex_is_not_ordered,
+    heights_wait_for_open_slots,
+    committee_of_six,
+);

@@ -1,0 +1,8 @@
+//! Tests of the commit rule, the schedule and the pacemaker.
+
+mod agreement;
+mod figures;
+mod fixture;
+mod notation;
+mod pacing;
+mod validity;

@@ -1,0 +1,135 @@
+//! A notation for graphs, so that a test of the commit rule reads like a figure in a paper.
+//!
+//! ```text
+//! validators a b c d          one letter each
+//! collection depth 4
+//! round 2: a b cite all; d cites b c d; a' cites a b d1
+//! rounds 3-5: all cite all
+//! expect a1 committed directly
+//! next height orders a1 b1 a2
+//! no next height
+//! ```
+//!
+//! `a'` is a twin of `a`. A parent is in the previous round unless it has a number, and `all` is
+//! the first vertex of each author there. For `expect`, one anchor rotates: a1, b2, c3 and so on.
+//! For heights, the real schedule runs with every validator an anchor.
+
+use std::collections::BTreeMap;
+
+use tidewater_consensus::{Graph, Orderer, Slot, Verdict, Vertex, decide};
+use tidewater_types::{Round, ValidatorId};
+
+use crate::fixture::{Fixture, all_anchors, slot};
+
+pub struct Figure {
+    pub fixture: Fixture,
+    pub graph: Graph,
+    pub orderer: Orderer,
+    vertices: BTreeMap<(Slot, u8), Vertex>,
+}
+
+impl Figure {
+    /// Builds the graph that `script` describes, and panics at the first line that does not hold.
+    pub fn run(script: &str) -> Self {
+        let mut figure = Self::new(4, 32);
+        figure.extend(script);
+        figure
+    }
+
+    pub fn extend(&mut self, script: &str) {
+        for line in script.lines().map(str::trim).filter(|l| !l.is_empty() && !l.starts_with('#')) {
+            println!("{line}");
+            self.line(line);
+        }
+    }
+
+    fn new(size: usize, depth: u64) -> Self {
+        let fixture = Fixture::new(size, all_anchors(depth));
+        let committee = fixture.chain.committee();
+        let orderer = Orderer::genesis(committee, all_anchors(depth));
+        Self { fixture, graph: Graph::new(committee), orderer, vertices: BTreeMap::new() }
+    }
+
+    fn size(&self) -> usize {
+        self.graph.committee().size()
+    }
+
+    fn line(&mut self, line: &str) {
+        match line.split_whitespace().collect::<Vec<_>>()[..] {
+            ["validators", ref names @ ..] => *self = Self::new(names.len(), 32),
+            ["collection", "depth", depth] => {
+                *self = Self::new(self.size(), depth.parse().unwrap())
+            }
+            ["round" | "rounds", span, ..] => {
+                let mut ends =
+                    span.trim_end_matches(':').split('-').map(|end| end.parse().unwrap());
+                let first: u64 = ends.next().unwrap();
+                for round in first..=ends.next().unwrap_or(first) {
+                    let clauses = line.split_once(':').unwrap().1.split(';');
+                    clauses.for_each(|clause| self.add(round, clause));
+                }
+            }
+            ["expect", name, ref expected @ ..] => {
+                assert_eq!(self.decision(name), expected.join(" "))
+            }
+            ["next", "height", "orders", ref names @ ..] => assert_eq!(self.next().unwrap(), names),
+            ["no", "next", "height"] => assert_eq!(self.next(), None),
+            ["order", "all", "heights"] => while self.next().is_some() {},
+            _ => panic!("not in the notation"),
+        }
+    }
+
+    fn add(&mut self, round: u64, clause: &str) {
+        let (authors, parents) = clause.split_once(" cite").unwrap();
+        let parents: Vec<_> = match parents.trim_start_matches('s').trim() {
+            "all" => (0..self.size())
+                .filter_map(|author| self.vertices.get(&(slot(round - 1, author), 0)).cloned())
+                .collect(),
+            names => (names.split_whitespace())
+                .map(|name| self.vertices[&parse(name, round - 1)].clone())
+                .collect(),
+        };
+        let authors: Vec<_> = match authors.trim() {
+            "all" => (0..self.size()).map(|author| (slot(round, author), 0)).collect(),
+            names => names.split_whitespace().map(|name| parse(name, round)).collect(),
+        };
+        for (slot, twin) in authors {
+            let built = self.fixture.build(slot, twin, parents.clone());
+            assert!(built.accept(&mut self.graph));
+            self.vertices.insert((slot, twin), built.vertex().clone());
+        }
+    }
+
+    fn decision(&self, name: &str) -> String {
+        let (slot, twin) = parse(name, 0);
+        let rotating = |round: Round| {
+            [ValidatorId(((round.0 - 1) % self.size() as u64) as u16)].into_iter().collect()
+        };
+        let decision = decide(&self.graph, slot.round, slot.round + 20, rotating)[0];
+        assert_eq!(decision.slot, slot, "{name} is not an anchor");
+        let how = if decision.direct { "directly" } else { "indirectly" };
+        match decision.verdict {
+            None => "undecided".into(),
+            Some(Verdict::Skip) => format!("skipped {how}"),
+            Some(Verdict::Commit(anchor)) if anchor == self.vertices[&(slot, twin)].citation() => {
+                format!("committed {how}")
+            }
+            Some(Verdict::Commit(_)) => "passed over for its twin".into(),
+        }
+    }
+
+    fn next(&mut self) -> Option<Vec<String>> {
+        let commit = self.orderer.next(&self.graph)?;
+        self.graph.collect(self.orderer.collected());
+        let name = |vertex: &Vertex| {
+            let letter = char::from(b'a' + vertex.author().0 as u8);
+            format!("{letter}{}{}", "'".repeat(vertex.salt()[0].into()), vertex.round())
+        };
+        Some(commit.vertices.iter().map(name).collect())
+    }
+}
+
+fn parse(name: &str, usual_round: u64) -> (Slot, u8) {
+    let round = name[1..].trim_start_matches('\'').parse().unwrap_or(usual_round);
+    (slot(round, usize::from(name.as_bytes()[0] - b'a')), name.matches('\'').count() as u8)
+}
