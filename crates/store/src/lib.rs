@@ -23,6 +23,7 @@ mod log;
 mod name;
 mod reader;
 mod recovery;
+mod replay;
 mod retention;
 mod tail;
 

@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use tidewater_types::{Chain, Round, ValidatorId};
-use tidewater_validator::{Hinted, Memory, Recovered};
+use tidewater_validator::{Execution, Hinted, Memory, Recovered};
 
 use crate::blocks::BlockReader;
 use crate::catalogue::{Catalogue, Shared};
@@ -17,6 +17,7 @@ use crate::checkpoint::Checkpoint;
 use crate::entry::{self, Owner, Start};
 use crate::index::{Index, Summary};
 use crate::name::{Name, UNFINISHED};
+use crate::replay::replay;
 use crate::tail::{self, Watermark};
 use crate::{CheckpointWriter, Disk, LogWriter, Retention, StoreError, StoreReader, log};
 
@@ -41,6 +42,8 @@ pub struct Store {
     pub checkpoints: CheckpointWriter,
     /// For whoever answers peers and venues.
     pub reader: StoreReader,
+    /// The ledger, at the height that `recovered` names.
+    pub execution: Execution,
     /// What the validator starts from.
     pub recovered: Recovered,
 }
@@ -66,13 +69,16 @@ pub fn open(disk: Arc<dyn Disk>, options: &Options) -> Result<Store, StoreError>
     let owner = Owner { chain: options.chain.id(), validator: options.validator };
     let (shared, memory) = survey(disk, owner)?;
     let reader = StoreReader(shared.clone());
-    let vertices = vertices_above(&shared, Round(0))?;
+    let (execution, reached) = replay(&reader, options)?;
+    let (height, collected) = reached.unzip();
+    let vertices = uncollected(&shared, collected.unwrap_or_default())?;
     options.retention.enforce(&shared)?;
     Ok(Store {
         log: LogWriter::start(shared.clone(), owner, options.retention, memory.clone())?,
         checkpoints: CheckpointWriter::new(shared),
         reader,
-        recovered: Recovered { memory, height: None, vertices },
+        execution,
+        recovered: Recovered { memory, height, vertices },
     })
 }
 
@@ -81,10 +87,7 @@ fn list(disk: &dyn Disk) -> io::Result<BTreeSet<Name>> {
 }
 
 /// Tidies the folder, indexes all its segments, and finds what it remembers.
-pub(crate) fn survey(
-    disk: Arc<dyn Disk>,
-    owner: Owner,
-) -> Result<(Arc<Shared>, Memory), StoreError> {
+fn survey(disk: Arc<dyn Disk>, owner: Owner) -> Result<(Arc<Shared>, Memory), StoreError> {
     let names = list(&*disk)?;
     let segments: Vec<u64> = (names.iter())
         .filter_map(|name| if let Name::Segment(number) = name { Some(*number) } else { None })
@@ -143,9 +146,12 @@ pub(crate) fn discard(disk: &dyn Disk, name: Name) -> io::Result<()> {
     disk.remove(&name.to_string())
 }
 
-/// The logged vertices above a round, in the log's order.
-pub(crate) fn vertices_above(shared: &Shared, collected: Round) -> io::Result<Vec<Hinted>> {
+/// The logged vertices above the collection round, in the log's order.
+fn uncollected(shared: &Shared, collected: Round) -> io::Result<Vec<Hinted>> {
     let sealed = shared.catalogue.lock().sealed.clone();
+    // If damage stopped the replay early, the heights after it are fetched and not ordered again,
+    // and loading all their vertices would take memory without bound.
+    let collected = sealed.iter().map(|summary| summary.collected).fold(collected, Round::max);
     let mut vertices = Vec::new();
     for summary in sealed.iter().filter(|summary| summary.highest_round > collected) {
         let segment = BlockReader::open(&*shared.disk, Name::Segment(summary.number))?;

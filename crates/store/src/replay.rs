@@ -1,0 +1,57 @@
+//! Rebuilding the ledger at start: the newest good checkpoint, and then the log.
+//!
+//! Damage is never fatal here. It only makes the result older, and peers supply the rest.
+
+use std::io;
+use std::sync::Arc;
+
+use tidewater_ledger::{Restore, State};
+use tidewater_types::{Chain, Height, HeightRecord, Round};
+use tidewater_validator::Execution;
+
+use crate::checkpoint::Checkpoint;
+use crate::name::Name;
+use crate::recovery::discard;
+use crate::{Options, StoreError, StoreReader};
+
+/// A height that the state stands at, and its collection round. `None` is the genesis.
+type Reached = Option<(Arc<HeightRecord>, Round)>;
+
+/// Executes logged heights for as long as they follow one another.
+pub(crate) fn replay(
+    reader: &StoreReader,
+    options: &Options,
+) -> Result<(Execution, Reached), StoreError> {
+    let (state, mut reached) = restore_newest(reader, &options.chain)?;
+    let header = reached.as_ref().map(|(record, _)| *record.header());
+    let mut execution = Execution::new(options.chain.clone(), options.threads, state, header);
+    let mut next = header.map_or(Height(1), |header| header.height + 1);
+    while let Some((record, collected)) = reader.logged(next) {
+        execution.replay(&record)?;
+        (reached, next) = (Some((Arc::new(record), collected)), next + 1);
+    }
+    execution.settle()?;
+    Ok((execution, reached))
+}
+
+fn restore_newest(reader: &StoreReader, chain: &Chain) -> io::Result<(State, Reached)> {
+    for checkpoint in reader.checkpoints().iter().rev() {
+        if let Some((state, record)) = restore(checkpoint, chain) {
+            return Ok((state, Some((record, checkpoint.collected()))));
+        }
+        // It must not stay, or the log that it seems to replace could be pruned.
+        reader.0.catalogue.lock().checkpoints.pop();
+        discard(&*reader.0.disk, Name::Checkpoint(checkpoint.height))?;
+    }
+    Ok((State::genesis(chain.genesis()), None))
+}
+
+fn restore(checkpoint: &Checkpoint, chain: &Chain) -> Option<(State, Arc<HeightRecord>)> {
+    let (record, manifest) = checkpoint.head()?;
+    record.verify(chain).ok()?;
+    let mut restore = Restore::new(chain.genesis(), record.header().state, &manifest).ok()?;
+    for index in 0..restore.piece_count() {
+        restore.add(index, &checkpoint.piece(index)?).ok()?;
+    }
+    Some((restore.finish().ok()?, record))
+}

@@ -1,0 +1,45 @@
+//! A real folder: its lock, its owner, and the way through a real file system.
+
+use std::path::Path;
+use std::sync::Arc;
+
+use tidewater_store::{Folder, Options, Store, StoreError, initialise, open};
+use tidewater_types::ValidatorId;
+
+use crate::script::*;
+
+fn open_at(path: &Path, options: &Options) -> Result<Store, StoreError> {
+    open(Arc::new(Folder::lock(path)?), options)
+}
+
+#[test]
+fn a_folder_is_set_up_written_pruned_and_recovered() {
+    let parent = tempfile::tempdir().unwrap();
+    let path = parent.path().join("validator/data");
+    initialise(&Folder::lock(&path).unwrap(), &SCRIPT.chain, ME).unwrap();
+    let mut store = open_at(&path, &options(TIGHT)).unwrap();
+    assert_eq!(last_signed(&store), Some(0));
+    assert_eq!(play(&mut store, 1..=70), 70);
+    drop(store);
+
+    let store = open_at(&path, &options(TIGHT)).unwrap();
+    assert_eq!((last_signed(&store), replayed(&store)), (Some(70), 69));
+}
+
+#[test]
+fn a_folder_has_one_user_one_chain_and_one_validator() {
+    let folder = tempfile::tempdir().unwrap();
+    let refusal = |options| open_at(folder.path(), &options).err().map(|error| error.code());
+
+    let store = open_at(folder.path(), &options(TIGHT)).unwrap();
+    assert_eq!(refusal(options(TIGHT)), Some("data_folder_locked"));
+    drop(store);
+
+    let other_chain = Options { chain: chain("another"), ..options(TIGHT) };
+    assert_eq!(refusal(other_chain), Some("data_folder_wrong_chain"));
+    let other_validator = Options { validator: ValidatorId(1), ..options(TIGHT) };
+    assert_eq!(refusal(other_validator), Some("data_folder_wrong_validator"));
+    let set_up_again = initialise(&Folder::lock(folder.path()).unwrap(), &SCRIPT.chain, ME);
+    assert_eq!(set_up_again.unwrap_err().code(), "data_folder_not_empty");
+    assert_eq!(refusal(options(TIGHT)), None);
+}

@@ -1,0 +1,151 @@
+//! What can be read back when nothing goes wrong.
+
+use tidewater_store::{Disk, Retention};
+use tidewater_types::{Height, Nonce, Position, VenueId};
+use tidewater_validator::{History, Log};
+
+use crate::script::*;
+
+/// Small segments, and room for all of them.
+const ROOMY: Retention = Retention::Bytes(4 << 20);
+
+fn files(disk: &impl Disk, kind: &str) -> Vec<String> {
+    disk.list().unwrap().into_iter().filter(|name| name.starts_with(kind)).collect()
+}
+
+#[test]
+fn a_height_is_readable_as_soon_as_it_is_appended() {
+    let mut store = start(&new_disk(), Retention::Archive);
+    for round in 1..=ROUNDS {
+        SCRIPT.scene(round).append_height(&mut store).unwrap();
+        assert_eq!(store.reader.height(Height(round)).unwrap(), SCRIPT.scene(round).height);
+        assert_eq!(store.reader.retained(), Some(Height(1)..=Height(round)));
+    }
+}
+
+#[test]
+fn every_height_position_and_nonce_is_found_before_and_after_a_restart() {
+    let disk = new_disk();
+    let mut store = start(&disk, ROOMY);
+    play(&mut store, 1..=ROUNDS);
+    store.log.sync().unwrap();
+    assert!(files(&disk, "index").len() > 3);
+
+    for reader in [store.reader, start(&disk.copy(), ROOMY).reader] {
+        for round in 1..=ROUNDS {
+            let (height, record) = (Some(Height(round)), &SCRIPT.scene(round).height);
+            assert_eq!(&reader.height(Height(round)).unwrap(), record);
+            assert_eq!(reader.height_of_position(record.header().first_position), height);
+            assert_eq!(reader.height_of_position(record.header().next_position() - 1), height);
+            for nonce in [(round - 1) * ROUND_NONCES, round * ROUND_NONCES - 1].map(Nonce) {
+                assert_eq!(reader.height_of_nonces(VenueId(1), nonce..=nonce), height);
+            }
+        }
+        let unused = Nonce(ROUNDS * ROUND_NONCES);
+        assert_eq!(
+            reader.height_of_nonces(VenueId(0), unused - 1..=unused + 9),
+            Some(Height(ROUNDS))
+        );
+        assert_eq!(reader.height_of_nonces(VenueId(0), unused..=Nonce(u64::MAX)), None);
+        assert_eq!(reader.height_of_nonces(VenueId(2), Nonce(0)..=unused), None);
+        assert_eq!(reader.height_of_position(Position(2 * unused.0)), None);
+        assert_eq!(reader.height(Height(ROUNDS + 1)), None);
+    }
+}
+
+#[test]
+fn a_height_does_not_write_its_batches_again() {
+    let size = |with_heights| {
+        let disk = new_disk();
+        let mut store = start(&disk, Retention::Archive);
+        for scene in (1..=ROUNDS).map(|round| SCRIPT.scene(round)) {
+            scene.append_vertices(&mut store).unwrap();
+            if with_heights {
+                scene.append_height(&mut store).unwrap();
+            }
+        }
+        store.log.sync().unwrap();
+        disk.used_bytes()
+    };
+    let batches = (1..=ROUNDS).flat_map(|round| &SCRIPT.scene(round).height.batches);
+    let batch_bytes: usize = batches.map(|batch| batch.bytes().len()).sum();
+    assert!(size(true) - size(false) < batch_bytes as u64 * 2 / 3);
+}
+
+#[test]
+fn a_restart_returns_the_height_the_last_vertex_and_the_uncollected_graph() {
+    let store = start(&disk_after(40, TIGHT), TIGHT);
+    assert_eq!((replayed(&store), last_signed(&store)), (40, Some(40)));
+    let uncollected = (41 - COLLECTION_DEPTH..=40).flat_map(|at| SCRIPT.scene(at).vertices.clone());
+    assert_eq!(store.recovered.vertices, uncollected.collect::<Vec<_>>());
+}
+
+#[test]
+fn the_folder_stays_within_its_size_and_says_what_it_no_longer_holds() {
+    let (disk, limit) = (new_disk(), 1 << 20);
+    let mut store = start(&disk, Retention::Bytes(limit));
+    for round in 1..=ROUNDS {
+        play(&mut store, round..=round);
+        assert!(disk.used_bytes() <= limit, "{} bytes in round {round}", disk.used_bytes());
+    }
+    let first = *store.reader.retained().unwrap().start();
+    assert!(first > Height(1) && store.reader.height(first).is_some());
+    assert_eq!(store.reader.height(first - 1), None);
+    assert_eq!(store.reader.height_of_nonces(VenueId(0), Nonce(0)..=Nonce(0)), None);
+    assert_eq!(files(&disk, "index").len() + 1, files(&disk, "log").len());
+}
+
+#[test]
+fn no_size_is_small_enough_to_prune_what_a_restart_needs() {
+    for rounds in [10, 32, 47, 100] {
+        let disk = disk_after(rounds, Retention::Bytes(0));
+        start(&disk, Retention::Bytes(0));
+        let store = start(&disk, Retention::Bytes(0));
+        assert_eq!((replayed(&store), last_signed(&store)), (rounds, Some(rounds)));
+        assert_eq!(store.recovered.vertices.len() as u64, 4 * COLLECTION_DEPTH);
+    }
+}
+
+#[test]
+fn the_last_own_vertex_outlives_its_segment() {
+    let disk = disk_after(3, TIGHT);
+    let mut store = start(&disk, TIGHT);
+    for scene in (4..=ROUNDS).map(|round| SCRIPT.scene(round)) {
+        scene.append_height(&mut store).unwrap();
+        scene.write_checkpoint(&mut store).unwrap();
+        store.log.sync().unwrap();
+    }
+    assert_eq!(store.reader.height(Height(3)), None);
+    assert_eq!(last_signed(&start(&disk, TIGHT)), Some(3));
+}
+
+#[test]
+fn the_two_newest_checkpoints_are_served() {
+    let reader = start(&disk_after(50, Retention::Archive), Retention::Archive).reader;
+    assert_eq!(reader.checkpoint().unwrap().0.height(), Height(48));
+    let held = [16, 32, 48].map(|height| reader.piece(Height(height), 0).is_some());
+    assert_eq!(held, [false, true, true]);
+}
+
+#[test]
+fn a_checkpoint_from_peers_lets_the_log_skip_heights() {
+    let disk = disk_after(5, ROOMY);
+    let mut store = start(&disk, ROOMY);
+    SCRIPT.scene(64).write_checkpoint(&mut store).unwrap();
+    play(&mut store, 65..=70);
+    store.log.sync().unwrap();
+    let store = start(&disk, ROOMY);
+    assert_eq!((replayed(&store), store.reader.retained()), (70, Some(Height(65)..=Height(70))));
+}
+
+#[test]
+fn an_unfinished_checkpoint_is_discarded() {
+    let disk = disk_after(15, ROOMY);
+    let mut store = start(&disk, ROOMY);
+    for step in SCRIPT.scene(16).checkpoint.split_last().unwrap().1 {
+        store.checkpoints.write(step.clone()).unwrap();
+    }
+    assert_eq!(files(&disk, "checkpoint").len(), 1);
+    assert_eq!(replayed(&start(&disk, ROOMY)), 15);
+    assert!(files(&disk, "checkpoint").is_empty());
+}

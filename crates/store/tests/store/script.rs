@@ -1,0 +1,215 @@
+//! A made-up past for validator 0 of four, with real heights and checkpoints, to write and read back.
+
+use std::io;
+use std::sync::{Arc, LazyLock};
+
+use tidewater_consensus::{Slot, Vertex};
+use tidewater_ledger::{Block, State, reference};
+use tidewater_store::{Options, Retention, SimulatedDisk, Store, initialise, open};
+use tidewater_types::*;
+use tidewater_validator::{CheckpointWrite, Hinted, Log, Memory, Record};
+
+pub const ME: ValidatorId = ValidatorId(0);
+pub const ROUNDS: u64 = 120;
+pub const COLLECTION_DEPTH: u64 = 6;
+pub const CHECKPOINT_HEIGHTS: u64 = 16;
+/// Each round, each of two venues uses this many nonces, in two batches.
+pub const ROUND_NONCES: u64 = 300;
+/// Small enough that segments are sealed every few rounds, and soon pruned.
+pub const TIGHT: Retention = Retention::Bytes(600 << 10);
+
+pub static SCRIPT: LazyLock<Script> = LazyLock::new(Script::new);
+
+pub struct Script {
+    pub chain: Arc<Chain>,
+    rounds: Vec<Scene>,
+}
+
+/// Round `r` brings four vertices, the last one ours, and height `r`, which orders their batches.
+pub struct Scene {
+    pub vertices: Vec<Hinted>,
+    pub height: Arc<HeightRecord>,
+    pub checkpoint: Vec<CheckpointWrite>,
+}
+
+fn key(number: u16) -> SecretKey {
+    SecretKey::from_seed([number as u8; 32])
+}
+
+pub fn chain(name: &str) -> Arc<Chain> {
+    let entry = |id| ValidatorEntry { key: key(id).public(), address: "".into(), api: "".into() };
+    let (asset, venue) = (AssetId(0), VenueId(0));
+    let accounts =
+        AccountRange { count: 9, asset, venue, balance: 900, mandates: None, funder: None };
+    let genesis = Genesis {
+        name: name.into(),
+        test: true,
+        open_quota: 10,
+        assets: vec!["USD".into()],
+        venues: vec![key(0).public(), key(1).public()],
+        protocol: Protocol::default(),
+        validators: (0..4).map(entry).collect(),
+        accounts: vec![accounts],
+    };
+    Arc::new(Chain::new(genesis).unwrap())
+}
+
+fn batch(chain: &Chain, round: u64, author: u16) -> Batch {
+    let (venue, half) = (author / 2, u64::from(author % 2));
+    let first_nonce = Nonce((round - 1) * ROUND_NONCES + half * ROUND_NONCES / 2);
+    let payment = |at: u64| {
+        let posting =
+            |account: u64, delta| Posting { account: AccountId(account as u32 % 9), delta };
+        Transaction::Settle(vec![posting(at + round, -7), posting(at + round + 1, 7)])
+    };
+    let terms = BatchTerms {
+        chain: chain.id(),
+        venue: VenueId(venue),
+        first_nonce,
+        valid_until: Timestamp(u64::MAX),
+        after: None,
+    };
+    let transactions: Vec<_> = (0..ROUND_NONCES / 2).map(payment).collect();
+    Batch::sign(chain, &key(venue), terms, &transactions).unwrap()
+}
+
+fn vertex(chain: &Chain, round: u64, author: u16, batch: &Batch) -> Hinted {
+    let slot = Slot { round: Round(round), author: ValidatorId(author) };
+    let payload = vec![batch.bytes().clone()];
+    let vertex = Vertex::sign(chain, &key(author), slot, Timestamp(0), [0; 8], Vec::new(), payload);
+    Hinted { hints: Vec::new(), vertex }
+}
+
+fn execute(
+    chain: &Chain,
+    state: &mut State,
+    last: Option<Header>,
+    batches: Vec<Batch>,
+) -> HeightRecord {
+    let first_position = last.map(|header| header.next_position()).unwrap_or_default();
+    let block = Block { timestamp: Timestamp(0), first_position, batches: &batches };
+    let results = reference::execute(state, block).results;
+    let header = Header {
+        height: last.map_or(Height(1), |header| header.height + 1),
+        previous: last.map_or(chain.id(), |header| header.digest()),
+        timestamp: Timestamp(0),
+        first_position,
+        transactions: 2 * ROUND_NONCES,
+        order: Batch::order_digest(&batches),
+        results: HeightRecord::results_tree(&results).root(),
+        state: state.root(),
+        resume: Header::resume_digest(b"resume"),
+    };
+    let sign = |id| (ValidatorId(id), key(id).sign(Kind::Header, chain, header.digest()));
+    let certificate = Certificate { descendants: Vec::new(), signatures: vec![sign(0), sign(1)] };
+    let certified = Arc::new(CertifiedHeader { header, certificate });
+    HeightRecord { certified, resume: b"resume"[..].into(), batches, results }
+}
+
+fn checkpoint(state: &mut State, record: &Arc<HeightRecord>) -> Vec<CheckpointWrite> {
+    let (height, manifest) = (record.height(), state.begin_snapshot());
+    let begin =
+        CheckpointWrite::Begin { record: record.clone(), collected: collected(height), manifest };
+    let pieces = std::iter::from_fn(|| state.next_piece());
+    let mut steps = vec![CheckpointWrite::Finish(height)];
+    steps.extend(pieces.map(|(index, bytes)| CheckpointWrite::Piece { index, bytes }));
+    steps.push(begin);
+    steps.reverse();
+    steps
+}
+
+pub fn collected(height: Height) -> Round {
+    Round(height.0) - COLLECTION_DEPTH
+}
+
+impl Script {
+    fn new() -> Self {
+        let chain = chain("store");
+        let mut state = State::genesis(chain.genesis());
+        let mut rounds: Vec<Scene> = Vec::new();
+        for round in 1..=ROUNDS {
+            let batches: Vec<_> = (0..4).map(|author| batch(&chain, round, author)).collect();
+            let vertices = (0..4).rev().map(|by| vertex(&chain, round, by, &batches[by as usize]));
+            let vertices = vertices.collect();
+            let last = rounds.last().map(|scene| *scene.height.header());
+            let height = Arc::new(execute(&chain, &mut state, last, batches));
+            let due = round % CHECKPOINT_HEIGHTS == 0;
+            let checkpoint = if due { checkpoint(&mut state, &height) } else { Vec::new() };
+            rounds.push(Scene { vertices, height, checkpoint });
+        }
+        Self { chain, rounds }
+    }
+
+    pub fn scene(&self, round: u64) -> &Scene {
+        &self.rounds[round as usize - 1]
+    }
+}
+
+impl Scene {
+    pub fn append_vertices(&self, store: &mut Store) -> io::Result<()> {
+        let (mine, others) = self.vertices.split_last().unwrap();
+        others.iter().try_for_each(|vertex| store.log.append(Record::Accepted(vertex.clone())))?;
+        store.log.append(Record::Signed(mine.clone()))
+    }
+
+    pub fn append_height(&self, store: &mut Store) -> io::Result<()> {
+        let (record, collected) = (self.height.clone(), collected(self.height.height()));
+        store.log.append(Record::Height { record, collected })
+    }
+
+    pub fn write_checkpoint(&self, store: &mut Store) -> io::Result<()> {
+        self.checkpoint.iter().try_for_each(|step| store.checkpoints.write(step.clone()))
+    }
+}
+
+/// Plays rounds until the disk fails, and returns the last whose vertex was synced and so sent.
+pub fn play(store: &mut Store, rounds: std::ops::RangeInclusive<u64>) -> u64 {
+    let mut sent = rounds.start() - 1;
+    for round in rounds {
+        let scene = SCRIPT.scene(round);
+        if scene.append_vertices(store).and_then(|()| store.log.sync()).is_err() {
+            break;
+        }
+        sent = round;
+        if scene.append_height(store).and_then(|()| scene.write_checkpoint(store)).is_err() {
+            break;
+        }
+    }
+    sent
+}
+
+pub fn options(retention: Retention) -> Options {
+    Options { chain: SCRIPT.chain.clone(), validator: ME, retention, threads: 1 }
+}
+
+pub fn new_disk() -> SimulatedDisk {
+    let disk = SimulatedDisk::default();
+    initialise(&disk, &SCRIPT.chain, ME).unwrap();
+    disk
+}
+
+pub fn start(disk: &SimulatedDisk, retention: Retention) -> Store {
+    open(Arc::new(disk.clone()), &options(retention)).unwrap()
+}
+
+/// A disk that has seen the first `rounds` rounds, all synced.
+pub fn disk_after(rounds: u64, retention: Retention) -> SimulatedDisk {
+    let disk = new_disk();
+    let mut store = start(&disk, retention);
+    assert_eq!(play(&mut store, 1..=rounds), rounds);
+    store.log.sync().unwrap();
+    disk
+}
+
+/// The round of the last own vertex, 0 if there was none, or `None` if it is forgotten.
+pub fn last_signed(store: &Store) -> Option<u64> {
+    match &store.recovered.memory {
+        Memory::NeverSigned => Some(0),
+        Memory::LastSigned(hinted) => Some(hinted.vertex.round().0),
+        Memory::Forgotten => None,
+    }
+}
+
+pub fn replayed(store: &Store) -> u64 {
+    store.recovered.height.as_ref().map_or(0, |record| record.height().0)
+}
