@@ -1,7 +1,27 @@
 //! A validator's sockets, threads, clocks and HTTP API.
+//!
+//! [`Node::start`] reads a [`NodeConfig`], recovers the data folder and starts the threads. The
+//! validator's logic is in `tidewater-validator`: this crate carries its inputs and its effects.
 
+pub mod api;
+mod clock;
+mod error;
+mod handle;
+mod logging;
+mod metrics;
+mod node;
+mod participant;
+mod port;
 mod settings;
+mod threads;
+mod transport;
 
+pub use clock::wall_clock;
+pub use error::NodeError;
+pub use handle::{Certified, Handle, Stopped};
+pub use logging::start_logging;
+pub use node::Node;
+pub use participant::Participant;
 pub use settings::{
     DelayProfile, Emulation, FileError, KeyFile, KeyUse, NodeConfig, Partition, Partitions,
     load_chain, save_genesis,

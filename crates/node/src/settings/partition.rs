@@ -40,6 +40,12 @@ impl Partitions {
         FileKind::Partitions.save(path, self)
     }
 
+    /// When a partition next begins or heals.
+    pub fn next_change(&self, now: Timestamp) -> Option<Timestamp> {
+        let changes = self.partitions.iter().flat_map(|each| [Some(each.from), each.until]);
+        changes.flatten().filter(|&at| at > now).min()
+    }
+
     /// Whether nothing passes between two validators at `now`.
     pub fn separate(&self, a: ValidatorId, b: ValidatorId, now: Timestamp) -> bool {
         self.partitions.iter().any(|Partition { from, until, validators }| {

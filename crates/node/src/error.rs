@@ -1,0 +1,65 @@
+//! Why a node cannot start, or had to stop.
+
+use std::io;
+use std::net::SocketAddr;
+
+use tidewater_store::StoreError;
+use tidewater_types::PublicKey;
+use tidewater_validator::Halt;
+
+use crate::FileError;
+
+/// Why a node cannot start, or had to stop.
+#[derive(Debug, thiserror::Error)]
+pub enum NodeError {
+    /// The config, the genesis or the key cannot be used.
+    #[error(transparent)]
+    File(#[from] FileError),
+    /// The key is no validator's.
+    #[error("the key {0} is not a validator's in this genesis; check `key_file` and `genesis`")]
+    NotAValidator(Box<PublicKey>),
+    /// The config imitates a network on a real chain.
+    #[error("`[emulation]` works on a test chain only; remove it from the config file")]
+    EmulationOnRealChain,
+    /// An address cannot be listened on.
+    #[error("cannot listen on {address} ({source}); free that address, or change `{setting}`")]
+    Listen {
+        /// The setting that names it.
+        setting: &'static str,
+        /// The address.
+        address: SocketAddr,
+        /// What the system said.
+        source: io::Error,
+    },
+    /// The data folder cannot be used.
+    #[error(transparent)]
+    Store(#[from] StoreError),
+    /// The validator's own result differs from a certified one.
+    #[error(transparent)]
+    Diverged(#[from] Halt),
+    /// The system refused a thread, a poller or the like.
+    #[error("the system refused a resource ({0}); check the limits on threads, files and memory")]
+    System(io::Error),
+    /// A thread panicked.
+    #[error("the {0} thread died; this is a bug, so please report the message above")]
+    ThreadDied(&'static str),
+}
+
+impl NodeError {
+    /// A name for the error that will not change.
+    pub fn code(&self) -> &'static str {
+        match self {
+            Self::File(error) => error.code(),
+            Self::NotAValidator(_) => "bad_key",
+            Self::EmulationOnRealChain => "bad_config",
+            Self::Listen { source, .. } if source.kind() == io::ErrorKind::AddrInUse => {
+                "port_in_use"
+            }
+            Self::Listen { .. } => "cannot_listen",
+            Self::Store(error) => error.code(),
+            Self::Diverged(_) => "diverged",
+            Self::System(_) => "system",
+            Self::ThreadDied(_) => "thread_died",
+        }
+    }
+}

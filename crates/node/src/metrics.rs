@@ -1,0 +1,117 @@
+//! What `/metrics` shows. Nothing is counted here for each message: a scrape reads totals.
+
+use std::fs;
+use std::sync::Mutex;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
+use prometheus_client::encoding::text;
+use prometheus_client::metrics::counter::ConstCounter;
+use prometheus_client::metrics::gauge::ConstGauge;
+use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
+use prometheus_client::registry::Registry;
+use tidewater_store::StoreReader;
+use tidewater_validator::{PeerStatus, Phase, Status};
+
+use crate::transport::Traffic;
+
+/// What the node's threads measure.
+pub(crate) struct Metrics {
+    pub fsync_seconds: Histogram,
+    pub execution_seconds: Histogram,
+    pub steps: AtomicU64,
+    pub bulk_microseconds: AtomicU64,
+    pub transactions: AtomicU64,
+    /// Copied from the transport whenever the status is.
+    pub traffic: Mutex<Traffic>,
+}
+
+impl Metrics {
+    pub fn new() -> Self {
+        let seconds = || Histogram::new(exponential_buckets(0.000_25, 2.0, 14));
+        Self {
+            fsync_seconds: seconds(),
+            execution_seconds: seconds(),
+            steps: AtomicU64::default(),
+            bulk_microseconds: AtomicU64::default(),
+            transactions: AtomicU64::default(),
+            traffic: Mutex::default(),
+        }
+    }
+
+    pub fn encode(&self, status: &Status, store: &StoreReader) -> String {
+        let mut registry = Registry::with_prefix("tidewater");
+        for (name, help, value) in self.counters(status) {
+            registry.register(name, help, ConstCounter::new(value));
+        }
+        for (name, help, value) in self.gauges(status, store) {
+            registry.register(name, help, ConstGauge::new(value));
+        }
+        registry.register("fsync_seconds", "Syncs of the log", self.fsync_seconds.clone());
+        registry.register("execution_seconds", "Jobs of execution", self.execution_seconds.clone());
+        let mut out = String::new();
+        text::encode(&mut out, &registry).expect("writing to a string cannot fail");
+        out
+    }
+
+    fn counters(&self, status: &Status) -> Vec<(&'static str, &'static str, u64)> {
+        let traffic = self.traffic.lock().map(|traffic| *traffic).unwrap_or_default();
+        let overhead = status.proposal_overhead_bytes;
+        vec![
+            ("transactions", "Transactions certified", self.transactions.load(Relaxed)),
+            ("proposals", "Vertices proposed", status.proposals),
+            ("proposal_overhead_bytes", "Size of proposals, less their batches", overhead),
+            ("anchors_committed", "Anchors committed", status.anchors_committed),
+            ("anchors_skipped", "Anchor slots skipped", status.anchors_skipped),
+            ("anchors_indirect", "Slots decided by a later anchor", status.anchors_indirect),
+            ("vertices_fetched", "Vertices that had to be fetched", status.vertices_fetched),
+            ("heights_fetched", "Heights taken from peers", status.heights_fetched),
+            ("checkpoints_fetched", "Checkpoints taken from peers", status.checkpoints_fetched),
+            ("sent_bytes", "Bytes sent to validators", traffic.sent_bytes),
+            ("received_bytes", "Bytes received from validators", traffic.received_bytes),
+            ("received_messages", "Messages received from validators", traffic.received_messages),
+            ("socket_writes", "Writes to validators' sockets", traffic.writes),
+            ("links_lost", "Links to validators that ended", traffic.links_lost),
+            ("steps", "Steps of the ordering thread", self.steps.load(Relaxed)),
+            ("disk_written_bytes", "Bytes written to storage", disk_written_bytes().unwrap_or(0)),
+        ]
+    }
+
+    fn gauges(
+        &self,
+        status: &Status,
+        store: &StoreReader,
+    ) -> Vec<(&'static str, &'static str, f64)> {
+        let peers = |is: fn(&PeerStatus) -> bool| {
+            status
+                .peers
+                .iter()
+                .filter(|peer| peer.validator != status.validator && is(peer))
+                .count()
+        };
+        let certified_s = status.certified_timestamp.0 as f64 / 1e3;
+        let bulk_s = self.bulk_microseconds.load(Relaxed) as f64 / 1e6;
+        vec![
+            ("running", "1 while proposing", f64::from(status.phase == Phase::Running)),
+            ("serves_reads", "1 while serving reads", f64::from(status.serves_reads)),
+            ("round", "Highest round with a quorum", status.round.0 as f64),
+            ("proposed_round", "Last round proposed in", status.proposed_round.0 as f64),
+            ("ordered_height", "Last height ordered", status.ordered_height.0 as f64),
+            ("certified_height", "Last height certified", status.certified_height.0 as f64),
+            ("certified_timestamp_seconds", "That height's timestamp", certified_s),
+            ("network_height", "Height that f + 1 peers report", status.network_height.0 as f64),
+            ("queued_bytes", "Batches waiting to be ordered", status.queued_bytes as f64),
+            ("parked_bytes", "Vertices waiting for parents", status.parked_bytes as f64),
+            ("store_bytes", "Full segments and checkpoints on disk", store.disk_bytes() as f64),
+            ("peers_connected", "Peers with a link", peers(|peer| peer.connected) as f64),
+            ("peers_shunned", "Peers left uncited", peers(|peer| peer.shunned) as f64),
+            ("peers_convicted", "Peers proved to lie", peers(|peer| peer.offence.is_some()) as f64),
+            ("bulk_seconds", "How long messages now wait to be handled together", bulk_s),
+        ]
+    }
+}
+
+/// As the kernel counts it, in whole pages. Only Linux says.
+fn disk_written_bytes() -> Option<u64> {
+    let counts = fs::read_to_string("/proc/self/io").ok()?;
+    counts.lines().find_map(|line| line.strip_prefix("write_bytes: "))?.parse().ok()
+}

@@ -1,0 +1,197 @@
+//! Starting a validator from its config, and stopping it.
+
+use std::net::{SocketAddr, TcpListener};
+use std::sync::{Arc, mpsc};
+use std::time::Duration;
+use std::{io, thread};
+
+use axum::Router;
+use axum::serve::ListenerExt;
+use signal_hook::consts::{SIGINT, SIGTERM};
+use signal_hook::iterator::Signals;
+use tidewater_store::{Folder, Retention, Store, StoreError};
+use tidewater_validator::{Config, Validator};
+use tokio::sync::{broadcast, oneshot};
+
+use crate::clock::Clock;
+use crate::handle::Parts;
+use crate::metrics::Metrics;
+use crate::port::{Port, raise_file_limit};
+use crate::threads::log::LogQueue;
+use crate::threads::ordering::{Driver, Outlets};
+use crate::threads::{Inbox, Input, Supervisor, execution, history, log};
+use crate::transport::{Emulator, Mesh};
+use crate::{Handle, KeyFile, NodeConfig, NodeError, Participant, api, load_chain};
+
+/// How many certified heights a subscriber may fall behind before it misses some.
+const CERTIFIED_BACKLOG: usize = 1024;
+
+/// A running validator, with its threads.
+pub struct Node {
+    handle: Handle,
+    api_address: SocketAddr,
+    ordering: Inbox,
+    supervisor: Supervisor,
+}
+
+impl Node {
+    /// Recovers the data folder, and starts the validator and its API.
+    pub fn start(config: &NodeConfig) -> Result<Self, NodeError> {
+        Self::start_wrapped(config, |validator, _| validator, |router, _| router)
+    }
+
+    /// Like [`Node::start`], with something wrapped around the validator and around its API.
+    pub fn start_wrapped<P: Participant + Send + 'static>(
+        config: &NodeConfig,
+        wrap_validator: impl FnOnce(Validator, &Config) -> P,
+        wrap_api: impl FnOnce(Router, &Handle) -> Router + Send + 'static,
+    ) -> Result<Self, NodeError> {
+        let settings = validator_settings(config)?;
+        let (chain, id) = (settings.chain.clone(), settings.id);
+        let emulator = Emulator::new(&config.emulation)?;
+        let folder = Folder::lock(&config.data_dir)?;
+        let peer_port = Port::claim("peer_listen", config.peer_listen)?;
+        let api_port = Port::claim("api_listen", config.api_listen)?;
+        raise_file_limit();
+
+        let store = open_store(folder, config, &settings)?;
+        let mesh = Mesh::new(&chain, id, &settings.key, peer_port.listen()?, emulator)
+            .map_err(NodeError::System)?;
+        let listener = api_port.listen()?;
+        let api_address = listener.local_addr().map_err(NodeError::System)?;
+        let clock = Clock::start();
+        let validator = Validator::new(settings.clone(), store.recovered, clock.now());
+        let validator = wrap_validator(validator, &settings);
+
+        let (ordering, inputs) = Inbox::new(mesh.waker().map_err(NodeError::System)?);
+        let (log, parcels) = LogQueue::new();
+        let (execution, tasks) = mpsc::channel();
+        let (checkpoints, writes) = mpsc::channel();
+        let (history, asked) = history::queue();
+        let certified = broadcast::Sender::new(CERTIFIED_BACKLOG);
+        let (running, stopped) = oneshot::channel::<()>();
+        let metrics = Arc::new(Metrics::new());
+        let handle = Handle::new(Parts {
+            chain: chain.clone(),
+            id,
+            store: store.reader.clone(),
+            ordering: ordering.clone(),
+            execution: execution.clone(),
+            certified: certified.downgrade(),
+            metrics: metrics.clone(),
+        });
+        let outlets = Outlets { mesh, log, execution, history, certified, metrics };
+
+        let mut supervisor = Supervisor::new();
+        let (inbox, metrics) = (ordering.clone(), outlets.metrics.clone());
+        supervisor.spawn("log", move || {
+            log::run(store.log, &parcels, &inbox, &metrics).map_err(disk_error)
+        })?;
+        let (inbox, metrics) = (ordering.clone(), outlets.metrics.clone());
+        supervisor.spawn("execution", move || {
+            execution::run(store.execution, &tasks, &checkpoints, &inbox, &metrics);
+            Ok(())
+        })?;
+        let execution = outlets.execution.clone();
+        supervisor.spawn("checkpoints", move || {
+            execution::write_checkpoints(store.checkpoints, &writes, &execution).map_err(disk_error)
+        })?;
+        let inbox = ordering.clone();
+        supervisor.spawn("history", move || {
+            history::run(&store.reader, &asked, &inbox);
+            Ok(())
+        })?;
+        let api = handle.clone();
+        supervisor.spawn("api", move || {
+            let router = || wrap_api(api::router(api.clone()), &api);
+            serve(listener, router, stopped).map_err(NodeError::System)
+        })?;
+        let max_bulk = Duration::from_millis(config.max_bulk_ms);
+        supervisor.spawn("ordering", move || {
+            let _running = running;
+            Driver::new(validator, clock, inputs, outlets, max_bulk).run()
+        })?;
+
+        tracing::info!(validator = %id, peers = %config.peer_listen, api = %api_address, "started");
+        Ok(Self { handle, api_address, ordering, supervisor })
+    }
+
+    /// The validator, as its API reaches it.
+    pub fn handle(&self) -> &Handle {
+        &self.handle
+    }
+
+    /// Where the API is served.
+    pub fn api_address(&self) -> SocketAddr {
+        self.api_address
+    }
+
+    /// Syncs the log and ends every thread.
+    pub fn stop(self) -> Result<(), NodeError> {
+        self.ordering.send(Input::Stop);
+        self.supervisor.wait()
+    }
+
+    /// Runs until SIGTERM or SIGINT, and then stops. After an error the process must exit.
+    pub fn run_until_signalled(self) -> Result<(), NodeError> {
+        let mut signals = Signals::new([SIGTERM, SIGINT]).map_err(NodeError::System)?;
+        let watch = move || signals.forever().for_each(|_| self.ordering.send(Input::Stop));
+        thread::Builder::new().name("signals".into()).spawn(watch).map_err(NodeError::System)?;
+        self.supervisor.wait()?;
+        tracing::info!("stopped");
+        Ok(())
+    }
+}
+
+fn validator_settings(config: &NodeConfig) -> Result<Config, NodeError> {
+    let chain = Arc::new(load_chain(&config.genesis)?);
+    if !config.emulation.is_off() && !chain.genesis().test {
+        return Err(NodeError::EmulationOnRealChain);
+    }
+    let key = KeyFile::load_for(&config.key_file, &chain)?;
+    let public = key.public();
+    let id = (chain.committee().members())
+        .find(|&id| chain.validator_key(id) == Some(&public))
+        .ok_or_else(|| NodeError::NotAValidator(public.into()))?;
+    Ok(Config {
+        chain,
+        id,
+        key,
+        salt: rand::random(),
+        min_round: Duration::from_millis(config.min_round_ms),
+        queue_bytes: config.queue_mb << 20,
+        trust_forgotten_peers: config.trust_forgotten_peers,
+    })
+}
+
+fn open_store(folder: Folder, config: &NodeConfig, settings: &Config) -> Result<Store, StoreError> {
+    let limited = Retention::Bytes(config.retention_mb << 20);
+    let options = tidewater_store::Options {
+        chain: settings.chain.clone(),
+        validator: settings.id,
+        retention: if config.archive { Retention::Archive } else { limited },
+        threads: config.execution_threads,
+    };
+    tidewater_store::open(Arc::new(folder), &options)
+}
+
+fn disk_error(error: io::Error) -> NodeError {
+    StoreError::from(error).into()
+}
+
+/// Serves the API on this thread until the ordering thread has stopped.
+fn serve(
+    listener: TcpListener,
+    router: impl FnOnce() -> Router,
+    stopped: oneshot::Receiver<()>,
+) -> io::Result<()> {
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    runtime.block_on(async {
+        let listener = tokio::net::TcpListener::from_std(listener)?
+            .tap_io(|socket| _ = socket.set_nodelay(true));
+        tokio::select! {
+            served = axum::serve(listener, router()).into_future() => served,
+            _ = stopped => Ok(()),
+        }
+    })
+}

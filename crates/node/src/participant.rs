@@ -1,0 +1,67 @@
+//! The seam between a node and the validator that it drives.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use tidewater_types::{Batch, ValidatorId, Verified};
+use tidewater_validator::{Effect, Now, QueueFull, Report, Status, Synced, Validator};
+
+/// What the ordering thread drives: a [`Validator`], or something wrapped around one.
+pub trait Participant {
+    /// See [`Validator::connected`].
+    fn connected(&mut self, peer: ValidatorId);
+    /// See [`Validator::disconnected`].
+    fn disconnected(&mut self, peer: ValidatorId);
+    /// See [`Validator::receive`].
+    fn receive(&mut self, peer: ValidatorId, message: Bytes);
+    /// See [`Validator::synced`].
+    fn synced(&mut self, synced: Synced);
+    /// See [`Validator::executed`].
+    fn executed(&mut self, report: Report);
+    /// See [`Validator::submit`].
+    fn submit(&mut self, batch: Verified<Batch>, hold: Duration) -> Result<(), QueueFull>;
+    /// See [`Validator::step`].
+    fn step(&mut self, now: Now) -> Vec<Effect>;
+    /// See [`Validator::deadline`].
+    fn deadline(&self) -> Duration;
+    /// See [`Validator::status`].
+    fn status(&self) -> Status;
+}
+
+impl Participant for Validator {
+    fn connected(&mut self, peer: ValidatorId) {
+        self.connected(peer);
+    }
+
+    fn disconnected(&mut self, peer: ValidatorId) {
+        self.disconnected(peer);
+    }
+
+    fn receive(&mut self, peer: ValidatorId, message: Bytes) {
+        self.receive(peer, message);
+    }
+
+    fn synced(&mut self, synced: Synced) {
+        self.synced(synced);
+    }
+
+    fn executed(&mut self, report: Report) {
+        self.executed(report);
+    }
+
+    fn submit(&mut self, batch: Verified<Batch>, hold: Duration) -> Result<(), QueueFull> {
+        self.submit(batch, hold)
+    }
+
+    fn step(&mut self, now: Now) -> Vec<Effect> {
+        self.step(now)
+    }
+
+    fn deadline(&self) -> Duration {
+        self.deadline()
+    }
+
+    fn status(&self) -> Status {
+        self.status()
+    }
+}

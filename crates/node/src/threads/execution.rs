@@ -1,0 +1,74 @@
+//! The thread that owns the state, and the one that writes its checkpoints.
+
+use std::io;
+use std::sync::mpsc::{Receiver, Sender};
+use std::time::Instant;
+
+use tidewater_store::CheckpointWriter;
+use tidewater_validator::{CheckpointWrite, Execution, Job, Output};
+
+use super::{Inbox, Input};
+use crate::metrics::Metrics;
+
+/// Enough to keep the disk busy, without copying the state into the queue.
+const PIECES_IN_FLIGHT: usize = 2;
+
+/// Work for the execution thread. The validator bounds its jobs, and the API's permits its reads.
+pub(crate) enum Task {
+    Run(Job),
+    Read(Box<dyn FnOnce(&mut Execution) + Send>),
+    /// The checkpoint thread has taken one step.
+    Written,
+    Stop,
+}
+
+pub(crate) fn run(
+    mut execution: Execution,
+    tasks: &Receiver<Task>,
+    checkpoints: &Sender<CheckpointWrite>,
+    ordering: &Inbox,
+    metrics: &Metrics,
+) {
+    let mut unwritten = 0;
+    for task in tasks {
+        let mut writes = Vec::new();
+        match task {
+            Task::Run(job) => {
+                let started = Instant::now();
+                for output in execution.run(job) {
+                    match output {
+                        Output::Report(report) => ordering.send(Input::Executed(report)),
+                        Output::Checkpoint(write) => writes.push(write),
+                    }
+                }
+                metrics.execution_seconds.observe(started.elapsed().as_secs_f64());
+            }
+            Task::Read(read) => read(&mut execution),
+            Task::Written => unwritten -= 1,
+            Task::Stop => break,
+        }
+        while unwritten + writes.len() < PIECES_IN_FLIGHT
+            && let Some(write) = execution.checkpoint_step()
+        {
+            writes.push(write);
+        }
+        unwritten += writes.len();
+        for write in writes {
+            // If the checkpoint thread has failed, it has said why.
+            let _ = checkpoints.send(write);
+        }
+    }
+}
+
+pub(crate) fn write_checkpoints(
+    mut writer: CheckpointWriter,
+    writes: &Receiver<CheckpointWrite>,
+    execution: &Sender<Task>,
+) -> io::Result<()> {
+    super::lower_priority();
+    for write in writes {
+        writer.write(write)?;
+        let _ = execution.send(Task::Written);
+    }
+    Ok(())
+}

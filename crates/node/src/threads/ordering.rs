@@ -1,0 +1,219 @@
+//! The thread that drives the links and the validator.
+//!
+//! One turn takes everything that has arrived, steps the validator once, hands work to the other
+//! threads, and only then writes to sockets. It never waits for a disk or a peer.
+
+use std::ops::ControlFlow;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::mpsc::{Sender, SyncSender};
+use std::time::{Duration, Instant};
+
+use tidewater_validator::{Effect, Halt, Status, Urgency};
+use tokio::sync::broadcast;
+
+use super::history::Asked;
+use super::inbox::Inputs;
+use super::log::LogQueue;
+use super::pace::Pace;
+use super::{Input, Task};
+use crate::clock::Clock;
+use crate::metrics::Metrics;
+use crate::transport::{Event, Lane, Mesh};
+use crate::{Certified, NodeError, Participant};
+
+const STATUS_LIFETIME: Duration = Duration::from_millis(50);
+/// A peer that has this much unread is sent no more history, which leaves room for its vertices.
+const HISTORY_BACKLOG_BYTES: usize = 10 << 20;
+
+/// Where the validator's effects go.
+pub(crate) struct Outlets {
+    pub mesh: Mesh,
+    pub log: LogQueue,
+    pub execution: Sender<Task>,
+    pub history: SyncSender<Asked>,
+    pub certified: broadcast::Sender<Certified>,
+    pub metrics: Arc<Metrics>,
+}
+
+impl Drop for Outlets {
+    fn drop(&mut self) {
+        let _ = self.execution.send(Task::Stop);
+    }
+}
+
+pub(crate) struct Driver<P> {
+    validator: P,
+    clock: Clock,
+    inputs: Inputs,
+    outlets: Outlets,
+    pace: Pace,
+    /// When the validator must next be stepped.
+    deadline: Option<Instant>,
+    status: Option<(Instant, Arc<Status>)>,
+}
+
+/// How a sleep ended.
+enum Wake {
+    /// Only to write: there is nothing for the validator.
+    Flush,
+    /// For a turn, with an input or with how long to wait on the sockets first.
+    Turn(Option<Input>, Duration),
+}
+
+impl<P: Participant> Driver<P> {
+    pub fn new(
+        validator: P,
+        clock: Clock,
+        inputs: Inputs,
+        outlets: Outlets,
+        max_bulk: Duration,
+    ) -> Self {
+        let now = Instant::now();
+        let pace = Pace::new(max_bulk, now);
+        Self { validator, clock, inputs, outlets, pace, deadline: Some(now), status: None }
+    }
+
+    /// Runs until it is told to stop, or the validator halts.
+    pub fn run(mut self) -> Result<(), NodeError> {
+        loop {
+            let now = Instant::now();
+            self.outlets.log.flush(now);
+            self.outlets.mesh.flush(now);
+            if let Wake::Turn(input, patience) = self.sleep()
+                && self.turn(input, patience)?.is_break()
+            {
+                return Ok(());
+            }
+        }
+    }
+
+    /// Sleeps through whatever time the sockets need not be watched.
+    fn sleep(&mut self) -> Wake {
+        let (now, Outlets { mesh, log, .. }) = (Instant::now(), &self.outlets);
+        let next_turn = self.deadline.into_iter().fold(mesh.next_receive(now), Instant::min);
+        let next_timer =
+            mesh.next_flush().into_iter().chain(log.due()).fold(next_turn, Instant::min);
+        let gathered = self.pace.gathers_until();
+
+        // The poller counts in milliseconds, so the last fraction of one is slept here.
+        let whole_ms = Duration::from_millis((next_timer - now).as_millis() as u64);
+        if gathered <= now && !whole_ms.is_zero() {
+            return match self.inputs.arm() {
+                None => Wake::Turn(None, whole_ms),
+                input => Wake::Turn(input, Duration::ZERO),
+            };
+        }
+        let until = if gathered > now { next_timer.min(gathered) } else { next_timer };
+        if until > now {
+            if let Some(input) = self.inputs.wait(until - now) {
+                return Wake::Turn(Some(input), Duration::ZERO);
+            }
+            self.pace.woke(until.elapsed());
+        }
+        // Being awake already, take a turn a little early rather than wake again for it.
+        if Instant::now() < next_turn.min(gathered - self.pace.interval() / 4) {
+            Wake::Flush
+        } else {
+            Wake::Turn(None, Duration::ZERO)
+        }
+    }
+
+    fn turn(
+        &mut self,
+        mut input: Option<Input>,
+        patience: Duration,
+    ) -> Result<ControlFlow<()>, NodeError> {
+        let events = self.outlets.mesh.receive(patience).map_err(NodeError::System)?;
+        self.inputs.disarm();
+        let now = Instant::now();
+        self.pace.handled(events.len(), now);
+        if events.len() > 0 {
+            self.deadline = Some(now);
+        }
+        for event in events {
+            match event {
+                Event::Connected(peer) => self.validator.connected(peer),
+                Event::Disconnected(peer) => self.validator.disconnected(peer),
+                Event::Message(peer, message) => self.validator.receive(peer, message),
+            }
+        }
+        while let Some(input) = input.take().or_else(|| self.inputs.next()) {
+            if self.take(input, now).is_break() {
+                return Ok(ControlFlow::Break(()));
+            }
+        }
+
+        if self.deadline.is_some_and(|deadline| deadline <= now) {
+            // What fell due while we waited should not also wait for the step.
+            self.outlets.mesh.flush(now);
+            let effects = self.validator.step(self.clock.now());
+            self.deadline = self.clock.instant(self.validator.deadline());
+            self.outlets.metrics.steps.fetch_add(1, Relaxed);
+            let now = Instant::now();
+            effects.into_iter().try_for_each(|effect| self.outlets.apply(effect, now))?;
+        }
+        Ok(ControlFlow::Continue(()))
+    }
+
+    fn take(&mut self, input: Input, now: Instant) -> ControlFlow<()> {
+        if !matches!(input, Input::Served(..) | Input::Status(_)) {
+            self.deadline = Some(now);
+        }
+        match input {
+            Input::Synced(synced) => self.validator.synced(synced),
+            Input::Executed(report) => self.validator.executed(report),
+            Input::Submit { batches, hold, reply } => {
+                let submit = |batch| self.validator.submit(batch, hold);
+                reply.send(batches.into_iter().map(submit).collect());
+            }
+            Input::Served(peer, answer) => {
+                if self.outlets.mesh.queued_bytes(peer) < HISTORY_BACKLOG_BYTES {
+                    self.outlets.mesh.send(peer, answer, Lane::History, now);
+                }
+            }
+            Input::Status(reply) => reply.send(self.status(now)),
+            Input::Stop => return ControlFlow::Break(()),
+        }
+        ControlFlow::Continue(())
+    }
+
+    /// However often it is asked for, it is gathered at most twenty times a second.
+    fn status(&mut self, now: Instant) -> Arc<Status> {
+        self.status.take_if(|(taken, _)| now > *taken + STATUS_LIFETIME);
+        let (_, status) = self.status.get_or_insert_with(|| {
+            let Outlets { mesh, metrics, .. } = &self.outlets;
+            metrics.bulk_microseconds.store(self.pace.interval().as_micros() as u64, Relaxed);
+            if let Ok(mut traffic) = metrics.traffic.lock() {
+                *traffic = mesh.traffic();
+            }
+            (now, Arc::new(self.validator.status()))
+        });
+        status.clone()
+    }
+}
+
+impl Outlets {
+    /// A thread that has failed has said why, so a send that finds it gone is let pass.
+    fn apply(&mut self, effect: Effect, now: Instant) -> Result<(), Halt> {
+        match effect {
+            Effect::Send(peer, message) => self.mesh.send(peer, message, Lane::Prompt, now),
+            Effect::Broadcast(message, Urgency::Now) => {
+                self.mesh.broadcast(&message, Lane::Prompt, now);
+            }
+            Effect::Broadcast(message, Urgency::Enclosed) => {
+                self.mesh.broadcast(&message, Lane::Enclosed, now);
+            }
+            Effect::Append(record) => self.log.append(record, now),
+            Effect::Sync(unsent) => self.log.sync(unsent),
+            Effect::Execute(job) => _ = self.execution.send(Task::Run(job)),
+            Effect::Serve(peer, request) => _ = self.history.try_send((peer, request)),
+            Effect::Certified { record, dropped } => {
+                self.metrics.transactions.fetch_add(record.header().transactions, Relaxed);
+                _ = self.certified.send(Certified { record, dropped: dropped.into() });
+            }
+            Effect::Halt(halt) => return Err(halt),
+        }
+        Ok(())
+    }
+}

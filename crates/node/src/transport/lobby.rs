@@ -1,0 +1,187 @@
+//! Connections whose other end has not yet proved who it is.
+//!
+//! Anyone can open one, so their number, their rate, their length and their bytes are all bounded.
+
+use std::collections::HashMap;
+use std::io::{self, ErrorKind};
+use std::net::{IpAddr, SocketAddr};
+use std::time::{Duration, Instant};
+
+use mio::net::{TcpListener, TcpStream};
+use mio::{Interest, Registry, Token};
+use tidewater_types::{MAX_VALIDATORS, ValidatorId};
+
+use super::LinkError;
+use super::budget::Budget;
+use super::tls::Tls;
+
+/// The lobby's tokens follow the links', and are never used twice.
+pub(super) const LISTENER: Token = Token(MAX_VALIDATORS);
+/// Room for every peer at once, as when this validator has just started, and as many strangers.
+pub(super) const MAX_CALLERS: usize = 2 * MAX_VALIDATORS;
+const CALLERS_PER_SECOND: usize = 1000;
+const PATIENCE: Duration = Duration::from_secs(4);
+const MAX_HANDSHAKE_BYTES: usize = 16 << 10;
+/// How much the kernel may hold unsent. Any more would be history queued ahead of vertices.
+#[cfg(target_os = "linux")]
+const UNSENT_BYTES: u32 = 256 << 10;
+
+struct Handshake {
+    socket: TcpStream,
+    address: IpAddr,
+    /// Whom we dialled, unless they called us.
+    dialled: Option<ValidatorId>,
+    /// Made only once the socket is connected, so that dialling a dead peer costs no cryptography.
+    session: Option<rustls::Connection>,
+    received_bytes: usize,
+    expires: Instant,
+}
+
+/// A finished handshake.
+pub(super) struct Arrival {
+    pub peer: ValidatorId,
+    pub dialled: bool,
+    pub socket: TcpStream,
+    pub session: rustls::Connection,
+}
+
+pub(super) struct Lobby {
+    tls: Tls,
+    listener: TcpListener,
+    budget: Budget,
+    handshakes: HashMap<Token, Handshake>,
+    last_token: Token,
+}
+
+impl Lobby {
+    pub fn new(tls: Tls, mut listener: TcpListener, registry: &Registry) -> io::Result<Self> {
+        registry.register(&mut listener, LISTENER, Interest::READABLE)?;
+        let budget = Budget::new(CALLERS_PER_SECOND, MAX_VALIDATORS, Instant::now());
+        Ok(Self { tls, listener, budget, handshakes: HashMap::new(), last_token: LISTENER })
+    }
+
+    /// Takes in those who are calling. Any beyond the budget wait in the kernel for the next call.
+    pub fn accept(&mut self, registry: &Registry, now: Instant) {
+        while self.budget.allows(now)
+            && let Ok((socket, address)) = self.listener.accept()
+        {
+            self.budget.spend(1, now);
+            self.make_room();
+            if let Err(error) = self.begin(socket, address, None, registry, now) {
+                tracing::debug!(%address, %error, "could not take a connection");
+            }
+        }
+    }
+
+    pub fn dial(
+        &mut self,
+        peer: ValidatorId,
+        address: SocketAddr,
+        registry: &Registry,
+        now: Instant,
+    ) -> io::Result<()> {
+        self.begin(TcpStream::connect(address)?, address, Some(peer), registry, now)
+    }
+
+    /// The peers that we have dialled, and are waiting for.
+    pub fn awaited(&self) -> impl Iterator<Item = ValidatorId> {
+        self.handshakes.values().filter_map(|handshake| handshake.dialled)
+    }
+
+    pub fn expire(&mut self, now: Instant) {
+        self.handshakes.retain(|_, handshake| handshake.expires > now);
+    }
+
+    /// Goes on with the handshake whose socket is ready.
+    pub fn advance(&mut self, token: Token) -> Option<Arrival> {
+        let mut handshake = self.handshakes.remove(&token)?;
+        match handshake.advance(&self.tls) {
+            Ok(Some(peer)) => Some(Arrival {
+                peer,
+                dialled: handshake.dialled.is_some(),
+                socket: handshake.socket,
+                session: handshake.session?,
+            }),
+            Ok(None) => {
+                self.handshakes.insert(token, handshake);
+                None
+            }
+            Err(error) => {
+                tracing::debug!(address = %handshake.address, %error, "a handshake failed");
+                None
+            }
+        }
+    }
+
+    fn begin(
+        &mut self,
+        mut socket: TcpStream,
+        address: SocketAddr,
+        dialled: Option<ValidatorId>,
+        registry: &Registry,
+        now: Instant,
+    ) -> io::Result<()> {
+        socket.set_nodelay(true)?;
+        #[cfg(target_os = "linux")]
+        socket2::SockRef::from(&socket).set_tcp_notsent_lowat(UNSENT_BYTES)?;
+        self.last_token.0 += 1;
+        registry.register(&mut socket, self.last_token, Interest::READABLE | Interest::WRITABLE)?;
+        let (address, expires) = (address.ip(), now + PATIENCE);
+        let handshake =
+            Handshake { socket, address, dialled, session: None, received_bytes: 0, expires };
+        self.handshakes.insert(self.last_token, handshake);
+        Ok(())
+    }
+
+    /// Turns out the oldest caller from the address that has the most, so that one host's flood
+    /// displaces only its own connections.
+    fn make_room(&mut self) {
+        let callers = || self.handshakes.iter().filter(|(_, caller)| caller.dialled.is_none());
+        if callers().count() < MAX_CALLERS {
+            return;
+        }
+        let mut crowds = HashMap::<IpAddr, usize>::new();
+        for (_, caller) in callers() {
+            *crowds.entry(caller.address).or_default() += 1;
+        }
+        let oldest = callers()
+            .min_by_key(|(token, caller)| (std::cmp::Reverse(crowds[&caller.address]), **token));
+        if let Some((&token, _)) = oldest {
+            self.handshakes.remove(&token);
+        }
+    }
+}
+
+impl Handshake {
+    /// Returns the peer once it has proved itself.
+    fn advance(&mut self, tls: &Tls) -> Result<Option<ValidatorId>, LinkError> {
+        if let Some(error) = self.socket.take_error()? {
+            return Err(error.into());
+        }
+        let session = match &mut self.session {
+            Some(session) => session,
+            None if self.socket.peer_addr().is_err() => return Ok(None),
+            None if self.dialled.is_some() => self.session.insert(tls.dial(self.address)?),
+            None => self.session.insert(tls.answer()?),
+        };
+        loop {
+            let progress = if session.wants_write() {
+                session.write_tls(&mut self.socket)
+            } else if !session.is_handshaking() {
+                let peer = tls.peer(session)?;
+                let expected = self.dialled.is_none_or(|dialled| dialled == peer);
+                return if expected { Ok(Some(peer)) } else { Err(LinkError::WrongPeer(peer)) };
+            } else if self.received_bytes > MAX_HANDSHAKE_BYTES {
+                return Err(LinkError::BadFrame);
+            } else {
+                session.read_tls(&mut self.socket).inspect(|len| self.received_bytes += len)
+            };
+            match progress {
+                Ok(0) => return Err(LinkError::Closed),
+                Ok(_) => session.process_new_packets()?,
+                Err(error) if error.kind() == ErrorKind::WouldBlock => return Ok(None),
+                Err(error) => return Err(error.into()),
+            };
+        }
+    }
+}
