@@ -9,25 +9,15 @@ use std::time::Duration;
 
 use tidewater_ledger::State;
 use tidewater_store::StoreReader;
-use tidewater_types::{
-    Batch, Chain, Digest, DropReason, Height, HeightRecord, ValidatorId, Verified,
-};
+use tidewater_types::{Batch, Chain, Height, ValidatorId, Verified};
 use tidewater_validator::{Execution, QueueFull, Status};
-use tokio::sync::{OwnedSemaphorePermit, Semaphore, broadcast, oneshot};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
 
+use crate::Recent;
 use crate::metrics::Metrics;
 use crate::threads::{Inbox, Input, Task};
 
 const CALLS_IN_FLIGHT: usize = 64;
-
-/// A height that has become final. The store has it a moment later.
-#[derive(Clone, Debug)]
-pub struct Certified {
-    /// The height.
-    pub record: Arc<HeightRecord>,
-    /// The ordered batches that took no position. Empty for a height taken from peers.
-    pub dropped: Arc<[(Digest, DropReason)]>,
-}
 
 /// The validator is no longer running.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -64,7 +54,7 @@ pub(crate) struct Parts {
     pub store: StoreReader,
     pub ordering: Inbox,
     pub execution: Sender<Task>,
-    pub certified: broadcast::WeakSender<Certified>,
+    pub recent: Recent,
     pub metrics: Arc<Metrics>,
 }
 
@@ -89,10 +79,9 @@ impl Handle {
         &self.0.parts.store
     }
 
-    /// Every height that becomes final from now on. It closes when the validator stops.
-    pub fn certified(&self) -> broadcast::Receiver<Certified> {
-        let running = self.0.parts.certified.upgrade();
-        running.unwrap_or_else(|| broadcast::Sender::new(1)).subscribe()
+    /// The latest certified heights. The store has each a moment later.
+    pub fn recent(&self) -> &Recent {
+        &self.0.parts.recent
     }
 
     /// Queues batches in the order given, and says for each whether there was room.

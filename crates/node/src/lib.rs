@@ -12,16 +12,18 @@ mod metrics;
 mod node;
 mod participant;
 mod port;
+mod recent;
 mod settings;
 mod threads;
 mod transport;
 
 pub use clock::wall_clock;
 pub use error::NodeError;
-pub use handle::{Certified, Handle, Stopped};
+pub use handle::{Handle, Stopped};
 pub use logging::start_logging;
 pub use node::Node;
 pub use participant::Participant;
+pub use recent::{Certified, Recent};
 pub use settings::{
     DelayProfile, Emulation, FileError, KeyFile, KeyUse, NodeConfig, Partition, Partitions,
     load_chain, save_genesis,

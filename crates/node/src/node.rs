@@ -6,12 +6,11 @@ use std::time::Duration;
 use std::{io, thread};
 
 use axum::Router;
-use axum::serve::ListenerExt;
 use signal_hook::consts::{SIGINT, SIGTERM};
 use signal_hook::iterator::Signals;
 use tidewater_store::{Folder, Retention, Store, StoreError};
 use tidewater_validator::{Config, Validator};
-use tokio::sync::{broadcast, oneshot};
+use tokio::sync::oneshot;
 
 use crate::clock::Clock;
 use crate::handle::Parts;
@@ -21,10 +20,7 @@ use crate::threads::log::LogQueue;
 use crate::threads::ordering::{Driver, Outlets};
 use crate::threads::{Inbox, Input, Supervisor, execution, history, log};
 use crate::transport::{Emulator, Mesh};
-use crate::{Handle, KeyFile, NodeConfig, NodeError, Participant, api, load_chain};
-
-/// How many certified heights a subscriber may fall behind before it misses some.
-const CERTIFIED_BACKLOG: usize = 1024;
+use crate::{Handle, KeyFile, NodeConfig, NodeError, Participant, Recent, api, load_chain};
 
 /// A running validator, with its threads.
 pub struct Node {
@@ -68,7 +64,7 @@ impl Node {
         let (execution, tasks) = mpsc::channel();
         let (checkpoints, writes) = mpsc::channel();
         let (history, asked) = history::queue();
-        let certified = broadcast::Sender::new(CERTIFIED_BACKLOG);
+        let recent = Recent::default();
         let (running, stopped) = oneshot::channel::<()>();
         let metrics = Arc::new(Metrics::new());
         let handle = Handle::new(Parts {
@@ -77,10 +73,10 @@ impl Node {
             store: store.reader.clone(),
             ordering: ordering.clone(),
             execution: execution.clone(),
-            certified: certified.downgrade(),
+            recent: recent.clone(),
             metrics: metrics.clone(),
         });
-        let outlets = Outlets { mesh, log, execution, history, certified, metrics };
+        let outlets = Outlets { mesh, log, execution, history, recent, metrics };
 
         let mut supervisor = Supervisor::new();
         let (inbox, metrics) = (ordering.clone(), outlets.metrics.clone());
@@ -187,10 +183,9 @@ fn serve(
 ) -> io::Result<()> {
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     runtime.block_on(async {
-        let listener = tokio::net::TcpListener::from_std(listener)?
-            .tap_io(|socket| _ = socket.set_nodelay(true));
+        let listener = tokio::net::TcpListener::from_std(listener)?;
         tokio::select! {
-            served = axum::serve(listener, router()).into_future() => served,
+            () = api::serve(listener, router()) => Ok(()),
             _ = stopped => Ok(()),
         }
     })

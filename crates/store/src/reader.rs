@@ -38,6 +38,13 @@ impl StoreReader {
         self.find(Key::Nonces(venue, Run { first: nonces.start().0, last: nonces.end().0 }))
     }
 
+    /// `false` if [`StoreReader::height_of_nonces`] would find nothing. It never reads a file.
+    pub fn may_hold_nonces(&self, venue: VenueId, nonces: RangeInclusive<Nonce>) -> bool {
+        let key = Key::Nonces(venue, Run { first: nonces.start().0, last: nonces.end().0 });
+        let catalogue = self.0.catalogue.lock();
+        catalogue.open_index.find(key).is_some() || !catalogue.candidates(key).is_empty()
+    }
+
     /// The height of the transaction at a position.
     pub fn height_of_position(&self, position: Position) -> Option<Height> {
         self.find(Key::Position(position))

@@ -10,7 +10,6 @@ use std::sync::mpsc::{Sender, SyncSender};
 use std::time::{Duration, Instant};
 
 use tidewater_validator::{Effect, Halt, Status, Urgency};
-use tokio::sync::broadcast;
 
 use super::history::Asked;
 use super::inbox::Inputs;
@@ -20,7 +19,7 @@ use super::{Input, Task};
 use crate::clock::Clock;
 use crate::metrics::Metrics;
 use crate::transport::{Event, Lane, Mesh};
-use crate::{Certified, NodeError, Participant};
+use crate::{Certified, NodeError, Participant, Recent};
 
 const STATUS_LIFETIME: Duration = Duration::from_millis(50);
 /// A peer that has this much unread is sent no more history, which leaves room for its vertices.
@@ -32,7 +31,7 @@ pub(crate) struct Outlets {
     pub log: LogQueue,
     pub execution: Sender<Task>,
     pub history: SyncSender<Asked>,
-    pub certified: broadcast::Sender<Certified>,
+    pub recent: Recent,
     pub metrics: Arc<Metrics>,
 }
 
@@ -210,7 +209,7 @@ impl Outlets {
             Effect::Serve(peer, request) => _ = self.history.try_send((peer, request)),
             Effect::Certified { record, dropped } => {
                 self.metrics.transactions.fetch_add(record.header().transactions, Relaxed);
-                _ = self.certified.send(Certified { record, dropped: dropped.into() });
+                self.recent.push(Certified::new(record, dropped));
             }
             Effect::Halt(halt) => return Err(halt),
         }

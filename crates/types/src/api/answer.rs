@@ -5,7 +5,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use super::NonceRead;
-use crate::{Batch, CertifiedHeader, Chain, DropReason, ProofError, Receipt, wire_enum};
+use crate::{Batch, CertifiedHeader, Chain, Digest, DropReason, ProofError, Receipt, wire_enum};
 
 /// The last word on a batch: its receipt, or proof that it never will commit.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -20,9 +20,9 @@ pub enum Answer {
 }
 
 impl Answer {
-    /// What `receipt` means for `batch`, if their nonces overlap.
-    pub fn from_receipt(receipt: Receipt, batch: &Batch) -> Self {
-        if receipt.result.batch == batch.digest() {
+    /// What `receipt` means for the batch with this digest, if their nonces overlap.
+    pub fn from_receipt(receipt: Receipt, batch: Digest) -> Self {
+        if receipt.result.batch == batch {
             Self::Committed(receipt)
         } else {
             Self::Superseded(receipt)

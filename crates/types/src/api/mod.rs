@@ -22,6 +22,8 @@ pub const BINARY: &str = "application/octet-stream";
 pub const MAX_REQUEST_BYTES: usize = 4 << 20;
 /// The most batches in one request.
 pub const MAX_REQUEST_BATCHES: usize = 8192;
+/// The most if the response is to be JSON, which repeats the certificate in every receipt.
+pub const MAX_JSON_BATCHES: usize = 1024;
 /// The longest that a request may ask a validator to wait.
 pub const MAX_WAIT_MS: u64 = 30_000;
 /// The longest that a request may ask a validator to stand by.

@@ -151,7 +151,10 @@ impl ReplyDecoder {
                 }
                 Frame::Receipt { index, height, result, path } => {
                     let receipt = Receipt { certified: self.header(height)?, result, path };
-                    (index, Reply::Final(Answer::from_receipt(receipt, self.batch(index)?)))
+                    (
+                        index,
+                        Reply::Final(Answer::from_receipt(receipt, self.batch(index)?.digest())),
+                    )
                 }
                 Frame::Expired { index, height, proof } => {
                     let read = NonceRead { certified: self.header(height)?, proof };

@@ -1,0 +1,109 @@
+//! Reading a request's parts, and writing a response in the form that it asked for.
+
+use std::convert::Infallible;
+use std::time::Duration;
+
+use axum::body::Body;
+use axum::extract::{self, FromRequestParts};
+use axum::http::header::{ACCEPT, CONTENT_TYPE};
+use axum::http::request::Parts;
+use axum::response::{IntoResponse, Json, Response};
+use bytes::Bytes;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use tidewater_types::Wire;
+use tidewater_types::api::{BINARY, Code};
+use tokio::sync::mpsc;
+use tokio::time::{Instant, timeout_at};
+
+use super::Refusal;
+
+/// The values in a path.
+pub(super) struct Path<T>(pub T);
+
+impl<T: DeserializeOwned + Send, S: Sync + Send> FromRequestParts<S> for Path<T> {
+    type Rejection = Refusal;
+
+    async fn from_request_parts(parts: &mut Parts, state: &S) -> Result<Self, Refusal> {
+        let path = extract::Path::from_request_parts(parts, state).await;
+        path.map(|path| Self(path.0)).map_err(|why| Refusal::new(Code::BadRequest, why))
+    }
+}
+
+/// The values in a query.
+pub(super) struct Query<T>(pub T);
+
+impl<T: DeserializeOwned, S: Sync> FromRequestParts<S> for Query<T> {
+    type Rejection = Refusal;
+
+    async fn from_request_parts(parts: &mut Parts, _: &S) -> Result<Self, Refusal> {
+        let query = extract::Query::try_from_uri(&parts.uri);
+        query.map(|query| Self(query.0)).map_err(|why| Refusal::new(Code::BadRequest, why))
+    }
+}
+
+/// A parameter in milliseconds, which may be at most `max`.
+pub(super) fn millis(name: &str, value: u64, max: u64) -> Result<Duration, Refusal> {
+    if value > max {
+        return Err(Refusal::new(Code::BadRequest, format!("{name} may be at most {max}")));
+    }
+    Ok(Duration::from_millis(value))
+}
+
+/// The form of a response: JSON, unless the request accepts binary by name.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Format {
+    Json,
+    Binary,
+}
+
+impl<S: Sync> FromRequestParts<S> for Format {
+    type Rejection = Infallible;
+
+    async fn from_request_parts(parts: &mut Parts, _: &S) -> Result<Self, Infallible> {
+        let accept = parts.headers.get(ACCEPT).and_then(|accept| accept.to_str().ok());
+        Ok(if accept.is_some_and(|all| all.contains(BINARY)) { Self::Binary } else { Self::Json })
+    }
+}
+
+impl Format {
+    pub fn respond(self, value: impl Wire + Serialize) -> Response {
+        match self {
+            Self::Json => Json(value).into_response(),
+            Self::Binary => binary(value.encode()),
+        }
+    }
+}
+
+pub(super) fn binary(body: impl Into<Body>) -> Response {
+    ([(CONTENT_TYPE, BINARY)], body.into()).into_response()
+}
+
+/// The writing end of a streamed response. It holds one chunk, so a slow reader slows its writer.
+pub(super) struct Chunks(mpsc::Sender<Bytes>);
+
+impl Chunks {
+    /// Sends a chunk, or returns `None` if the reader has gone.
+    pub async fn send(&self, chunk: Vec<u8>) -> Option<()> {
+        self.0.send(chunk.into()).await.ok()
+    }
+}
+
+/// A binary response that `write` fills, until it returns, the reader goes, or `limit` passes.
+pub(super) fn stream<F>(limit: Instant, write: impl FnOnce(Chunks) -> F) -> Response
+where
+    F: Future<Output = Option<()>> + Send + 'static,
+{
+    let (sender, mut receiver) = mpsc::channel(1);
+    let writing = timeout_at(limit, write(Chunks(sender.clone())));
+    tokio::spawn(async move {
+        tokio::select! {
+            _ = writing => {}
+            () = sender.closed() => {}
+        }
+    });
+    let chunks = futures_util::stream::poll_fn(move |context| {
+        receiver.poll_recv(context).map(|chunk| chunk.map(Ok::<_, Infallible>))
+    });
+    binary(Body::from_stream(chunks))
+}

@@ -1,0 +1,56 @@
+//! How much all venues together can make a validator hold or do.
+
+use std::sync::Arc;
+
+use tidewater_types::api::Code;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+
+use super::Refusal;
+
+pub(super) struct Limits {
+    /// Bytes of requests that have been received and not yet queued or refused.
+    pub body_bytes: Budget,
+    /// Batches whose answers are awaited.
+    pub waiting_batches: Budget,
+    /// Reads of the state or of history in progress.
+    pub reads: Budget,
+    /// Responses that follow the log.
+    pub log_streams: Budget,
+    /// Threads that read the disk for the API. Requests queue for these, within their own budget.
+    pub disk_readers: Arc<Semaphore>,
+}
+
+impl Limits {
+    pub fn new() -> Self {
+        Self {
+            body_bytes: Budget::new(32 << 20, "bytes of requests"),
+            waiting_batches: Budget::new(128 << 10, "waiting batches"),
+            reads: Budget::new(1024, "reads"),
+            log_streams: Budget::new(64, "readers of the log"),
+            disk_readers: Arc::new(Semaphore::new(2)),
+        }
+    }
+}
+
+pub(super) struct Budget {
+    left: Arc<Semaphore>,
+    what: &'static str,
+}
+
+/// A part of a budget, which returns to it when dropped.
+pub(super) type Share = OwnedSemaphorePermit;
+
+impl Budget {
+    fn new(total: usize, what: &'static str) -> Self {
+        Self { left: Arc::new(Semaphore::new(total)), what }
+    }
+
+    /// Takes `amount` now, or refuses.
+    pub fn take(&self, amount: usize) -> Result<Share, Refusal> {
+        let amount = u32::try_from(amount).unwrap_or(u32::MAX);
+        self.left.clone().try_acquire_many_owned(amount).map_err(|_| {
+            let problem = format!("this validator has too many {}", self.what);
+            Refusal::new(Code::RetryLater, format!("{problem}; retry later, or ask another"))
+        })
+    }
+}

@@ -1,0 +1,324 @@
+//! The shapes of the JSON. The values themselves live in crates that know nothing of HTTP, so each
+//! has a likeness here, and the tests check real responses against these.
+
+#![expect(dead_code, clippy::large_enum_variant, reason = "these types only describe")]
+
+use utoipa::ToSchema;
+
+/// Bytes in the encoding of docs/formats.md.
+#[derive(ToSchema)]
+#[schema(value_type = String, format = Binary)]
+pub struct Binary(String);
+
+/// A BLAKE3 digest.
+#[derive(ToSchema)]
+#[schema(pattern = "^[0-9a-fA-F]{64}$")]
+pub struct Digest(String);
+
+/// An Ed25519 signature.
+#[derive(ToSchema)]
+#[schema(pattern = "^[0-9a-fA-F]{128}$")]
+pub struct Signature(String);
+
+/// An amount. It is always returned as a string.
+#[derive(ToSchema)]
+#[serde(untagged)]
+pub enum Amount {
+    Digits(Digits),
+    Number(i64),
+}
+
+/// An integer of any size.
+#[derive(ToSchema)]
+#[schema(pattern = "^-?[0-9]+$")]
+pub struct Digits(String);
+
+/// A refusal.
+#[derive(ToSchema)]
+pub struct Error {
+    code: Code,
+    /// What happened, and what to do about it.
+    message: String,
+}
+
+/// What kind of refusal. These names will not change.
+#[derive(ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum Code {
+    BadRequest,
+    OversizedRequest,
+    UnsupportedMediaType,
+    UnknownPath,
+    MethodNotAllowed,
+    MalformedBatch,
+    OversizedBatch,
+    WrongChain,
+    UnknownVenue,
+    BadSignature,
+    RetryLater,
+    NotHeld,
+    NotReady,
+}
+
+/// One all-or-nothing change to the ledger. See docs/ledger.md.
+#[derive(ToSchema)]
+#[serde(rename_all = "snake_case", deny_unknown_fields)]
+pub enum Transaction {
+    /// Postings, each an account and a delta.
+    Settle(Vec<(u64, Amount)>),
+    Sweep {
+        from: u64,
+        to: u64,
+        keep: Amount,
+    },
+    Open {
+        asset: u16,
+    },
+    Mandate {
+        account: u64,
+        venue: u16,
+        allow: bool,
+    },
+    Funder {
+        account: u64,
+        #[schema(required)]
+        from: Option<u64>,
+    },
+    Noop {},
+}
+
+/// A signed batch. The signature is over the binary encoding.
+#[derive(ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Batch {
+    chain: Digest,
+    venue: u16,
+    first_nonce: u64,
+    /// Milliseconds since the Unix epoch.
+    valid_until: u64,
+    /// The batch is dropped unless this nonce is already used.
+    after: Option<u64>,
+    #[schema(min_items = 1, max_items = 1024)]
+    txs: Vec<Transaction>,
+    signature: Signature,
+}
+
+/// What one response says of one batch.
+#[derive(ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum Reply {
+    Final(Answer),
+    NotFinal(Progress),
+}
+
+/// The batch's receipt; or the receipt of another that took one of its nonces; or proof that one of
+/// its nonces was unused after it expired.
+#[derive(ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum Answer {
+    Committed(Receipt),
+    Superseded(Receipt),
+    Expired(NonceRead),
+}
+
+/// One validator's word, which proves nothing. Send the batch again.
+#[derive(ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum Progress {
+    Pending,
+    Dropped(DropReason),
+    RetryLater,
+    NotHeld,
+}
+
+#[derive(ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum DropReason {
+    AfterUnused,
+    TooManyRuns,
+}
+
+/// The receipt of the batch that used a nonce, or proof that none had.
+#[derive(ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum Lookup {
+    Committed(Receipt),
+    Unused(NonceRead),
+}
+
+/// A certified header, and a path from its results root to one batch's result.
+#[derive(ToSchema)]
+pub struct Receipt {
+    certified: CertifiedHeader,
+    result: BatchResult,
+    path: MerklePath,
+}
+
+#[derive(ToSchema)]
+pub struct MerklePath {
+    /// Bit `i` is set when sibling `i` is on the left.
+    sides: u64,
+    siblings: Vec<Digest>,
+}
+
+/// What a committed batch did.
+#[derive(ToSchema)]
+pub struct BatchResult {
+    batch: Digest,
+    venue: u16,
+    first_nonce: u64,
+    first_position: u64,
+    outcomes: Vec<Outcome>,
+}
+
+/// One transaction's outcome and effects. All but `failed` are `ok`.
+#[derive(ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum Outcome {
+    Ok,
+    Opened(u64),
+    Swept(Amount),
+    Drew(Vec<Draw>),
+    Failed(Failure),
+}
+
+/// A shortfall that a funder covered.
+#[derive(ToSchema)]
+pub struct Draw {
+    account: u64,
+    funder: u64,
+    amount: Amount,
+}
+
+#[derive(ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum Failure {
+    UnknownAccount,
+    Unbalanced,
+    NotAuthorised,
+    /// The account that was short.
+    InsufficientFunds(u64),
+    AssetMismatch,
+    UnknownAsset,
+    QuotaExceeded,
+    UnknownVenue,
+}
+
+/// The summary of one height.
+#[derive(ToSchema)]
+pub struct Header {
+    height: u64,
+    previous: Digest,
+    /// Milliseconds since the Unix epoch.
+    timestamp: u64,
+    first_position: u64,
+    transactions: u64,
+    order: Digest,
+    results: Digest,
+    state: Digest,
+    resume: Digest,
+}
+
+/// Signatures of `f + 1` validators, on the header or on the last of its descendants.
+#[derive(ToSchema)]
+pub struct Certificate {
+    descendants: Vec<Header>,
+    signatures: Vec<(u16, Signature)>,
+}
+
+#[derive(ToSchema)]
+pub struct CertifiedHeader {
+    header: Header,
+    certificate: Certificate,
+}
+
+#[derive(ToSchema)]
+pub struct LogPage {
+    heights: Vec<HeightRecord>,
+}
+
+/// One height, with everything that its header commits to but the state.
+#[derive(ToSchema)]
+pub struct HeightRecord {
+    certified: CertifiedHeader,
+    /// The ordering state, in hexadecimal.
+    resume: String,
+    /// The ordered batches, dropped ones included.
+    batches: Vec<Batch>,
+    /// The results of those that committed.
+    results: Vec<BatchResult>,
+}
+
+#[derive(ToSchema)]
+pub struct Account {
+    balance: Amount,
+    asset: u16,
+    /// Who keeps it.
+    venue: u16,
+    funder: Option<u64>,
+    mandates: Vec<u16>,
+}
+
+#[derive(ToSchema)]
+pub struct AccountAnswer {
+    height: u64,
+    #[schema(required)]
+    account: Option<Account>,
+    certified: Option<CertifiedHeader>,
+    /// See docs/state-tree.md.
+    #[schema(value_type = Option<Object>)]
+    proof: (),
+}
+
+#[derive(ToSchema)]
+pub struct NoncesAnswer {
+    height: u64,
+    /// Runs of nonces, each its first and its last.
+    used: Vec<(u64, u64)>,
+    certified: Option<CertifiedHeader>,
+    /// See docs/state-tree.md.
+    #[schema(value_type = Option<Object>)]
+    proof: (),
+}
+
+/// A venue's used nonces, under a certified header.
+#[derive(ToSchema)]
+pub struct NonceRead {
+    certified: CertifiedHeader,
+    /// See docs/state-tree.md.
+    #[schema(value_type = Object)]
+    proof: (),
+}
+
+/// A validator's own view. Its other fields are for its page, and may change.
+#[derive(ToSchema)]
+pub struct Status {
+    chain: Digest,
+    validator: u16,
+    /// `starting`, `forgotten`, `catching_up` or `running`.
+    phase: String,
+    round: u64,
+    /// The oldest height from which its log is unbroken.
+    oldest_height: Option<u64>,
+    certified_height: u64,
+    /// The height that `f + 1` peers say they have reached.
+    network_height: u64,
+    serves_reads: bool,
+}
+
+/// Signed vertices that convict their author.
+#[derive(ToSchema)]
+pub struct Evidence {
+    validator: u16,
+    round: u64,
+    /// `equivocation` (two vertices) or `forgery` (one).
+    offence: String,
+    /// In hexadecimal.
+    vertices: Vec<String>,
+}
+
+#[derive(ToSchema)]
+pub struct Health {
+    /// The last certified height.
+    height: u64,
+}

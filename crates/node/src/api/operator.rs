@@ -1,0 +1,139 @@
+//! What a validator says of itself. None of it is certified, and none of it is a read.
+
+use std::time::Duration;
+
+use axum::extract::State;
+use axum::http::header::CONTENT_TYPE;
+use axum::response::{IntoResponse, Json, Response};
+use serde::Serialize;
+use tidewater_types::{Digest, Height, Round, ValidatorId, Wire};
+use tidewater_validator::{Evidence, Offence, Phase, Status};
+use tokio::time::timeout;
+
+use super::openapi::schema;
+use super::{Api, Refusal};
+
+/// A validator is stuck if it certifies nothing for this long...
+const STUCK_AFTER: Duration = Duration::from_secs(5);
+/// ...and behind if its peers are this many heights ahead.
+const BEHIND_BY: u64 = 64;
+/// Even a busy ordering thread answers well within this.
+const STATUS_TIME: Duration = Duration::from_secs(3);
+const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
+
+#[derive(Serialize)]
+struct StatusJson<'a> {
+    chain: Digest,
+    /// The oldest height from which the log is held without a break.
+    oldest_height: Option<Height>,
+    #[serde(flatten)]
+    status: &'a Status,
+}
+
+#[derive(Serialize)]
+struct EvidenceJson {
+    validator: ValidatorId,
+    round: Round,
+    offence: Offence,
+    vertices: Vec<String>,
+}
+
+#[derive(Serialize)]
+struct Health {
+    height: Height,
+}
+
+/// Read this validator's status
+#[utoipa::path(
+    get,
+    path = "/v1/status",
+    tag = "operators",
+    responses(
+        (status = OK, description = "Its own view, which proves nothing", body = schema::Status),
+        (status = SERVICE_UNAVAILABLE, description = "`not_ready`", body = schema::Error),
+    ),
+)]
+pub(super) async fn status(State(api): State<Api>) -> Result<Response, Refusal> {
+    let (chain, status) = (api.node.chain().id(), &*in_time(api.node.status()).await?);
+    let oldest_height = api.node.store().retained().map(|held| *held.start());
+    Ok(Json(StatusJson { chain, oldest_height, status }).into_response())
+}
+
+/// List proofs of misbehaviour
+#[utoipa::path(
+    get,
+    path = "/v1/evidence",
+    tag = "operators",
+    responses(
+        (status = OK, description = "The latest against each offender", body = Vec<schema::Evidence>),
+        (status = SERVICE_UNAVAILABLE, description = "`not_ready`", body = schema::Error),
+    ),
+)]
+pub(super) async fn evidence(State(api): State<Api>) -> Result<Response, Refusal> {
+    let spell_out = |evidence: &Evidence| EvidenceJson {
+        validator: evidence.first.author(),
+        round: evidence.first.round(),
+        offence: evidence.offence(),
+        vertices: (std::iter::once(&evidence.first).chain(&evidence.second))
+            .map(|vertex| hex::encode(vertex.encode()))
+            .collect(),
+    };
+    let status = in_time(api.node.status()).await?;
+    Ok(Json(status.evidence.iter().map(spell_out).collect::<Vec<_>>()).into_response())
+}
+
+/// Check this validator's health
+///
+/// Fails while it is starting, behind its peers, or has certified nothing for 5 s.
+#[utoipa::path(
+    get,
+    path = "/health",
+    tag = "operators",
+    responses(
+        (status = OK, description = "It proposes, certifies and serves reads", body = schema::Health),
+        (status = SERVICE_UNAVAILABLE, description = "`not_ready`, and why", body = schema::Error),
+    ),
+)]
+pub(super) async fn health(State(api): State<Api>) -> Result<Response, Refusal> {
+    let status = in_time(api.node.status()).await?;
+    let quiet_for = api.node.recent().grew_at().map(|grew_at| grew_at.elapsed());
+    match ailment(&status, quiet_for) {
+        Some(ailment) => Err(Refusal::not_ready(ailment)),
+        None => Ok(Json(Health { height: status.certified_height }).into_response()),
+    }
+}
+
+fn ailment(status: &Status, quiet_for: Option<Duration>) -> Option<String> {
+    let behind = status.network_height.since(status.certified_height);
+    Some(match (status.phase, quiet_for) {
+        (Phase::Starting, _) => "is waiting for a quorum to say what it last signed".into(),
+        (Phase::Forgotten, _) => "has forgotten what it signed, and may not sign yet".into(),
+        (Phase::CatchingUp, _) => format!("is catching up, {behind} heights behind"),
+        _ if behind > BEHIND_BY => format!("is {behind} heights behind"),
+        (_, Some(quiet)) if quiet > STUCK_AFTER => {
+            format!("has certified nothing for {} s", quiet.as_secs())
+        }
+        (_, Some(_)) if status.serves_reads => return None,
+        _ => "has not had a vertex ordered since it started".into(),
+    })
+}
+
+/// Read the metrics
+#[utoipa::path(
+    get,
+    path = "/metrics",
+    tag = "operators",
+    responses(
+        (status = OK, description = "For Prometheus", body = String, content_type = "application/openmetrics-text"),
+        (status = SERVICE_UNAVAILABLE, description = "`not_ready`", body = schema::Error),
+    ),
+)]
+pub(super) async fn metrics(State(api): State<Api>) -> Result<Response, Refusal> {
+    Ok(([(CONTENT_TYPE, OPEN_METRICS)], in_time(api.node.metrics()).await?).into_response())
+}
+
+async fn in_time<T>(call: impl Future<Output = Result<T, crate::Stopped>>) -> Result<T, Refusal> {
+    Ok(timeout(STATUS_TIME, call)
+        .await
+        .map_err(|_| Refusal::not_ready("has stopped ordering"))??)
+}

@@ -1,0 +1,50 @@
+//! Every failure leaves as the same JSON, under the HTTP status that its code calls for.
+
+use axum::Json;
+use axum::http::StatusCode;
+use axum::response::{IntoResponse, Response};
+use tidewater_types::api::{ApiError, Code};
+
+use crate::Stopped;
+
+#[derive(Debug)]
+pub(super) struct Refusal(pub ApiError);
+
+impl Refusal {
+    pub fn new(code: Code, message: impl ToString) -> Self {
+        Self(ApiError::new(code, message))
+    }
+
+    pub fn not_held(what: impl std::fmt::Display) -> Self {
+        let advice = "that says nothing of what committed; ask another, or an archive validator";
+        Self::new(Code::NotHeld, format!("this validator does not hold {what}; {advice}"))
+    }
+
+    pub fn not_ready(why: impl std::fmt::Display) -> Self {
+        Self::new(Code::NotReady, format!("this validator {why}; ask another, or retry later"))
+    }
+}
+
+impl From<Stopped> for Refusal {
+    fn from(stopped: Stopped) -> Self {
+        Self::new(Code::NotReady, stopped)
+    }
+}
+
+impl IntoResponse for Refusal {
+    fn into_response(self) -> Response {
+        let status = match self.0.code {
+            Code::BadRequest => StatusCode::BAD_REQUEST,
+            Code::UnknownPath | Code::NotHeld => StatusCode::NOT_FOUND,
+            Code::MethodNotAllowed => StatusCode::METHOD_NOT_ALLOWED,
+            Code::OversizedRequest | Code::OversizedBatch => StatusCode::PAYLOAD_TOO_LARGE,
+            Code::UnsupportedMediaType => StatusCode::UNSUPPORTED_MEDIA_TYPE,
+            Code::MalformedBatch | Code::WrongChain | Code::UnknownVenue | Code::BadSignature => {
+                StatusCode::UNPROCESSABLE_ENTITY
+            }
+            Code::RetryLater => StatusCode::TOO_MANY_REQUESTS,
+            Code::NotReady => StatusCode::SERVICE_UNAVAILABLE,
+        };
+        (status, Json(self.0)).into_response()
+    }
+}

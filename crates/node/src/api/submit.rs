@@ -1,0 +1,212 @@
+//! Taking batches in. A request with any bad batch is refused whole; after that, each batch has
+//! its own fate and its own reply.
+
+use std::time::Duration;
+
+use axum::body::Body;
+use axum::extract::State;
+use axum::http::HeaderMap;
+use axum::http::header::CONTENT_TYPE;
+use axum::response::{IntoResponse, Json, Response};
+use bytes::Bytes;
+use futures_util::StreamExt;
+use serde::{Deserialize, Serialize};
+use tidewater_types::api::{
+    ApiError, BINARY, BatchJson, Code, MAX_HOLD_MS, MAX_JSON_BATCHES, MAX_REQUEST_BATCHES,
+    MAX_REQUEST_BYTES, MAX_WAIT_MS, Reply, ReplyEncoder,
+};
+use tidewater_types::{Batch, Chain, DecodeError, Reader, Verified};
+use tidewater_validator::QueueFull;
+use tokio::time::{Instant, timeout};
+use utoipa::{IntoParams, ToSchema};
+
+use super::extract::{Format, Query, millis, stream};
+use super::limits::Share;
+use super::openapi::{Refusals, schema};
+use super::waiting::Waiting;
+use super::{Api, Refusal};
+
+/// How long a body may take to arrive, and the last replies to leave.
+const TRANSFER_TIME: Duration = Duration::from_secs(10);
+/// Signatures are checked this many together, and other requests get a turn in between.
+const CHECKED_TOGETHER: usize = 512;
+/// A waiting request counts as at least this many batches.
+const LEAST_SHARE: usize = 32;
+
+#[derive(Default, Deserialize, IntoParams)]
+#[serde(default, deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub(super) struct Options {
+    /// How long to wait for final answers. With 0, only those that exist already are given.
+    #[param(maximum = 30_000, required = false)]
+    wait_ms: u64,
+    /// Stand by: propose a batch only if it has not been seen in the graph within this time.
+    #[param(maximum = 10_000, required = false)]
+    hold_ms: u64,
+}
+
+/// Signed batches.
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+struct Submission {
+    #[schema(value_type = Vec<schema::Batch>, max_items = 1024)]
+    batches: Vec<BatchJson>,
+}
+
+/// One reply for each batch, in the order of the request.
+#[derive(Serialize, ToSchema)]
+struct Replies {
+    #[schema(value_type = Vec<schema::Reply>)]
+    replies: Vec<Reply>,
+}
+
+/// Submit batches
+///
+/// Sending a batch again, to any validator, is always safe and gives the same result. In binary,
+/// each reply is sent as soon as it is known.
+#[utoipa::path(
+    post,
+    path = "/v1/batches",
+    tag = "venues",
+    params(Options),
+    request_body(content((Submission = "application/json"), (schema::Binary = "application/octet-stream"))),
+    responses(
+        (status = OK, description = "A reply for each batch", content(
+            (Replies = "application/json"), (schema::Binary = "application/octet-stream"))),
+        (status = PAYLOAD_TOO_LARGE, description = "`oversized_request`, `oversized_batch`", body = schema::Error),
+        (status = UNSUPPORTED_MEDIA_TYPE, description = "`unsupported_media_type`", body = schema::Error),
+        Refusals,
+    ),
+)]
+pub(super) async fn submit(
+    State(api): State<Api>,
+    Query(options): Query<Options>,
+    format: Format,
+    headers: HeaderMap,
+    body: Body,
+) -> Result<Response, Refusal> {
+    let wait = millis("wait_ms", options.wait_ms, MAX_WAIT_MS)?;
+    let hold = millis("hold_ms", options.hold_ms, MAX_HOLD_MS)?;
+    let too_slow = |_| Refusal::new(Code::BadRequest, "the body took too long to arrive");
+    let (body, _held) = timeout(TRANSFER_TIME, receive(&api, body)).await.map_err(too_slow)??;
+    let most = if format == Format::Json { MAX_JSON_BATCHES } else { MAX_REQUEST_BATCHES };
+    let batches = parse(&headers, &body, most)?;
+    let share = api.limits.waiting_batches.take(batches.len().max(LEAST_SHARE))?;
+    let batches = verify(batches, api.node.chain()).await?;
+    let deadline = Instant::now() + wait;
+    let mut waiting = enqueue(&api, batches, hold).await?;
+
+    if format == Format::Json {
+        let mut replies = Vec::new();
+        while let Some(more) = waiting.next(deadline).await {
+            replies.extend(more);
+        }
+        replies.sort_by_key(|(index, _)| *index);
+        let replies = replies.into_iter().map(|(_, reply)| reply).collect();
+        return Ok(Json(Replies { replies }).into_response());
+    }
+    Ok(stream(deadline + TRANSFER_TIME, |chunks| async move {
+        let (mut encoder, _share) = (ReplyEncoder::default(), share);
+        loop {
+            let mut chunk = Vec::new();
+            for (index, reply) in waiting.next(deadline).await? {
+                encoder.put(index, reply, &mut chunk);
+            }
+            chunks.send(chunk).await?;
+        }
+    }))
+}
+
+/// The whole body, charged to the budget as it arrives.
+async fn receive(api: &Api, body: Body) -> Result<(Bytes, Share), Refusal> {
+    let (mut chunks, mut whole) = (body.into_data_stream(), Vec::new());
+    let mut share = api.limits.body_bytes.take(0)?;
+    while let Some(chunk) = chunks.next().await {
+        let chunk = chunk.map_err(|why| Refusal::new(Code::BadRequest, why))?;
+        if whole.len() + chunk.len() > MAX_REQUEST_BYTES {
+            let message = format!("a request may be {MAX_REQUEST_BYTES} bytes; cut it in two");
+            return Err(Refusal::new(Code::OversizedRequest, message));
+        }
+        share.merge(api.limits.body_bytes.take(chunk.len())?);
+        whole.extend_from_slice(&chunk);
+    }
+    Ok((whole.into(), share))
+}
+
+fn parse(headers: &HeaderMap, body: &Bytes, most: usize) -> Result<Vec<Batch>, Refusal> {
+    let media_type = headers.get(CONTENT_TYPE).and_then(|value| value.to_str().ok());
+    let few_enough = |count| {
+        let message = || format!("this request may hold {most} batches, not {count}");
+        if count <= most { Ok(()) } else { Err(Refusal::new(Code::OversizedRequest, message())) }
+    };
+    let bad_batch = |index, error| Refusal(ApiError::bad_batch(index, error));
+    match media_type.and_then(|value| value.split(';').next()).map(str::trim) {
+        Some(BINARY) => {
+            let garbled =
+                |why| Refusal::new(Code::BadRequest, format!("no list of batches: {why}"));
+            let mut reader = Reader::new(body);
+            let count = reader.length(usize::MAX, "number of batches").map_err(garbled)?;
+            few_enough(count)?;
+            let take = |index| {
+                Batch::parse(reader.take().map_err(garbled)?).map_err(|why| bad_batch(index, why))
+            };
+            let batches = (0..count).map(take).collect::<Result<_, _>>()?;
+            if reader.is_empty() { Ok(batches) } else { Err(garbled(DecodeError::Trailing)) }
+        }
+        Some("application/json") => {
+            let Submission { batches } = serde_json::from_slice(body).map_err(|why| {
+                Refusal::new(
+                    if why.is_data() { Code::MalformedBatch } else { Code::BadRequest },
+                    why,
+                )
+            })?;
+            few_enough(batches.len())?;
+            let convert =
+                |(index, json)| Batch::try_from(json).map_err(|why| bad_batch(index, why));
+            batches.into_iter().enumerate().map(convert).collect()
+        }
+        _ => {
+            let message = format!("set Content-Type to application/json or {BINARY}");
+            Err(Refusal::new(Code::UnsupportedMediaType, message))
+        }
+    }
+}
+
+async fn verify(batches: Vec<Batch>, chain: &Chain) -> Result<Vec<Verified<Batch>>, Refusal> {
+    let mut verified = Vec::with_capacity(batches.len());
+    for some in batches.chunks(CHECKED_TOGETHER) {
+        if !verified.is_empty() {
+            tokio::task::yield_now().await;
+        }
+        for verdict in Batch::verify_each(some.to_vec(), chain) {
+            let batch = verdict.map_err(|why| Refusal(ApiError::bad_batch(verified.len(), why)))?;
+            verified.push(batch);
+        }
+    }
+    Ok(verified)
+}
+
+/// Queues the batches that can still commit. The others need only their answers.
+async fn enqueue(
+    api: &Api,
+    batches: Vec<Verified<Batch>>,
+    hold: Duration,
+) -> Result<Waiting, Refusal> {
+    let mut waiting = Waiting::new(api.clone(), &batches).await;
+    let latest = api.node.recent().latest();
+    let now = latest.map(|latest| latest.record.header().timestamp).unwrap_or_default();
+    let (indexes, live): (Vec<_>, Vec<_>) = (batches.iter().cloned().enumerate())
+        .filter(|(index, batch)| waiting.wants(*index, batch) && batch.terms().valid_until >= now)
+        .unzip();
+    if live.is_empty() {
+        return Ok(waiting);
+    }
+    let queued = api.node.submit(live, hold).await?;
+    if queued.iter().filter(|queued| queued.is_err()).count() == batches.len() {
+        return Err(Refusal::new(Code::RetryLater, QueueFull));
+    }
+    for (index, _) in indexes.into_iter().zip(queued).filter(|(_, queued)| queued.is_err()) {
+        waiting.turn_away(index, &batches[index]);
+    }
+    Ok(waiting)
+}
