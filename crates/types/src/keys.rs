@@ -13,6 +13,7 @@ use rand::SeedableRng;
 use rand_chacha::ChaCha20Rng;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
+use crate::verdicts::{self, REMEMBERS_VERDICTS, Transcript};
 use crate::{Chain, DecodeError, Digest, Domain, Reader, Wire};
 
 /// Membership is fixed at genesis for now, so there is one epoch.
@@ -78,7 +79,12 @@ impl SecretKey {
     /// Signs a digest of the given kind, for one chain.
     pub fn sign(&self, kind: Kind, chain: &Chain, digest: Digest) -> Signature {
         let signature = self.key.sign(kind.namespace(), &statement(chain.id(), digest));
-        Signature(signature.as_ref().try_into().expect("a signature is 64 bytes"))
+        let signature = Signature(signature.as_ref().try_into().expect("a signature is 64 bytes"));
+        if REMEMBERS_VERDICTS {
+            let key = self.public();
+            verdicts::remember_good(Claim::new(kind, chain, digest, &key, &signature).transcript());
+        }
+        signature
     }
 }
 
@@ -176,26 +182,35 @@ impl<'a> Claim<'a> {
 
     /// Checks this claim alone.
     pub fn holds(&self) -> bool {
-        self.key.0.verify(self.kind.namespace(), &self.statement, &self.signature)
+        if REMEMBERS_VERDICTS && verdicts::is_known_good(&self.transcript()) {
+            return true;
+        }
+        let holds = self.key.0.verify(self.kind.namespace(), &self.statement, &self.signature);
+        if REMEMBERS_VERDICTS && holds {
+            verdicts::remember_good(self.transcript());
+        }
+        holds
+    }
+
+    fn transcript(&self) -> Transcript {
+        let mut transcript = [self.kind as u8; _];
+        transcript[1..33].copy_from_slice(&self.key.0);
+        transcript[33..105].copy_from_slice(&self.statement);
+        transcript[105..].copy_from_slice(&self.signature);
+        transcript
     }
 
     /// Checks claims together, at about a third of the cost of checking each.
     pub fn all_hold(claims: &[Self]) -> bool {
         const WORTH_COMBINING: usize = 3;
-        if claims.len() < WORTH_COMBINING {
+        if claims.len() < WORTH_COMBINING || REMEMBERS_VERDICTS {
             return claims.iter().all(Self::holds);
         }
         // The weights of the combined equation must be unknown to whoever chose the signatures.
         // Deriving them from all the claims does that without a source of randomness.
-        let mut transcript = Vec::with_capacity(claims.len() * 169);
-        for claim in claims {
-            transcript.push(claim.kind as u8);
-            transcript.extend_from_slice(&claim.key.0);
-            transcript.extend_from_slice(&claim.statement);
-            transcript.extend_from_slice(&claim.signature);
-        }
+        let transcripts: Vec<_> = claims.iter().map(Self::transcript).collect();
         ed25519::VerifyingKey::verify_batch(
-            &mut ChaCha20Rng::from_seed(WEIGHTS.hash(&transcript).0),
+            &mut ChaCha20Rng::from_seed(WEIGHTS.hash(transcripts.as_flattened()).0),
             claims,
             |_, claim| BatchEntry {
                 namespace: claim.kind.namespace(),

@@ -19,6 +19,7 @@ mod record;
 pub mod state;
 mod transaction;
 mod validator_set;
+mod verdicts;
 pub mod wire;
 
 pub use batch::{
@@ -40,4 +41,5 @@ pub use record::HeightRecord;
 pub use state::{Account, AccountProof, NonceProof, UsedNonces};
 pub use transaction::{MAX_POSTINGS, Malformed, Posting, Transaction, TransactionRef, amount};
 pub use validator_set::{MAX_VALIDATORS, ValidatorSet};
+pub use verdicts::REMEMBERS_VERDICTS;
 pub use wire::{DecodeError, Reader, Wire};
