@@ -6,6 +6,9 @@ use std::process::ExitCode;
 
 use clap::Parser;
 
+const _: () =
+    assert!(!tidewater_types::REMEMBERS_VERDICTS, "that feature is for the simulator only");
+
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 

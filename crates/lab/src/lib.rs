@@ -1,4 +1,5 @@
 //! What measures and attacks Tidewater: workloads, liars, the simulator and the checker.
 
 pub mod generate;
+pub mod sim;
 pub mod workload;

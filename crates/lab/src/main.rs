@@ -4,7 +4,7 @@
 use std::process::ExitCode;
 
 use clap::Parser;
-use tidewater_lab::generate;
+use tidewater_lab::{generate, sim};
 
 /// Measures and attacks Tidewater.
 #[derive(Parser)]
@@ -12,11 +12,14 @@ use tidewater_lab::generate;
 enum Command {
     /// Writes a named workload.
     Generate(generate::Options),
+    /// Runs the deterministic simulator.
+    Sim(sim::Options),
 }
 
 fn main() -> ExitCode {
     let passed = match Command::parse() {
         Command::Generate(options) => generate::generate(&options).map(|()| true),
+        Command::Sim(options) => sim::run(&options),
     };
     match passed {
         Ok(true) => ExitCode::SUCCESS,

@@ -1,0 +1,260 @@
+//! Holding everything that is seen against the promises.
+//!
+//! The judge keeps the one log that all must agree on, and runs it through the serial reference. It
+//! counts quorums and nonces by itself, so that a mistake in the product's counting is not shared.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use serde::Serialize;
+use tidewater_consensus::{Slot, Vertex};
+use tidewater_ledger::{Block, State, reference};
+use tidewater_types::{
+    AccountId, AccountProof, Batch, Chain, Digest, Height, HeightRecord, Round, ValidatorId,
+    ValidatorSet, VenueId,
+};
+use tidewater_validator::{HeaderSignature, Memory};
+
+/// What must hold in every run. The first five are the brief's.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Promise {
+    /// Committed logs are prefixes of one another, with the same state roots.
+    OneLog,
+    /// Committed state is that of a serial run of the committed order.
+    SerialState,
+    /// A receipt is true for ever.
+    FinalReceipts,
+    /// Each nonce commits at most once, and nothing commits without a quorum.
+    RightCommits,
+    /// Reads are true at the height that they name, which never falls on one validator.
+    MonotonicReads,
+    /// An honest validator signs one vertex a round, and its disk knows what it has sent.
+    NoTwins,
+    /// No validator halts, panics or spins.
+    NoHalt,
+    /// Once the faults end, every batch is answered and every honest validator takes part.
+    Progress,
+}
+
+/// A broken promise.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+pub struct Violation {
+    /// Which.
+    pub promise: Promise,
+    /// What shows it.
+    pub evidence: String,
+}
+
+pub(super) type Verdict = Result<(), Violation>;
+
+impl Promise {
+    pub(super) fn broken(self, evidence: String) -> Violation {
+        Violation { promise: self, evidence }
+    }
+
+    pub(super) fn holds_if(self, holds: bool, evidence: impl FnOnce() -> String) -> Verdict {
+        if holds { Ok(()) } else { Err(self.broken(evidence())) }
+    }
+}
+
+/// A validator's answer about one account.
+pub(super) struct Read {
+    pub height: Height,
+    pub account: AccountId,
+    pub proof: AccountProof,
+}
+
+pub(super) struct Judge {
+    chain: Arc<Chain>,
+    log: Vec<Arc<HeightRecord>>,
+    reference: State,
+    used_nonces: BTreeSet<(VenueId, u64)>,
+    /// When each batch left its venue for the first time.
+    first_sent: BTreeMap<Digest, Duration>,
+    /// Since when no quorum has been up and connected.
+    pub stalled_since: Option<Duration>,
+    signed_headers: BTreeMap<Height, (ValidatorId, Digest)>,
+    sent_vertices: BTreeMap<Slot, Digest>,
+    last_sent: Vec<Round>,
+    last_read: Vec<Height>,
+    /// Those whose disks have been harmed since they last proposed.
+    pub forgetful: ValidatorSet,
+    /// Those that have started on a disk that was old and did not know it. They may sign twins.
+    pub rolled_back: ValidatorSet,
+}
+
+/// `f`, as the brief defines it.
+pub(super) fn tolerated(size: usize) -> usize {
+    (size - 1) / 3
+}
+
+impl Judge {
+    pub(super) fn new(chain: Arc<Chain>) -> Self {
+        let size = chain.committee().size();
+        Self {
+            reference: State::genesis(chain.genesis()),
+            chain,
+            log: Vec::new(),
+            used_nonces: BTreeSet::new(),
+            first_sent: BTreeMap::new(),
+            stalled_since: None,
+            signed_headers: BTreeMap::new(),
+            sent_vertices: BTreeMap::new(),
+            last_sent: vec![Round(0); size],
+            last_read: vec![Height(0); size],
+            forgetful: ValidatorSet::default(),
+            rolled_back: ValidatorSet::default(),
+        }
+    }
+
+    pub(super) fn log(&self) -> &[Arc<HeightRecord>] {
+        &self.log
+    }
+
+    pub(super) fn height(&self) -> Height {
+        Height(self.log.len() as u64)
+    }
+
+    pub(super) fn last_read(&self, validator: ValidatorId) -> Height {
+        self.last_read[validator.index()]
+    }
+
+    /// Whether any of a batch's nonces has committed.
+    pub(super) fn is_used(&self, batch: &Batch) -> bool {
+        let (venue, nonces) = (batch.terms().venue, batch.nonces());
+        self.used_nonces.range((venue, nonces.start().0)..=(venue, nonces.end().0)).next().is_some()
+    }
+
+    pub(super) fn venue_sent(&mut self, batch: &Batch, now: Duration) {
+        self.first_sent.entry(batch.digest()).or_insert(now);
+    }
+
+    /// An honest validator has opened its disk.
+    pub(super) fn started(&mut self, validator: ValidatorId, memory: &Memory) -> Verdict {
+        let sent = self.last_sent[validator.index()];
+        let remembered = match memory {
+            Memory::NeverSigned => Some(Round(0)),
+            Memory::LastSigned(hinted) => Some(hinted.vertex.round()),
+            Memory::Forgotten => None,
+        };
+        let harmed = (self.forgetful | self.rolled_back).contains(validator);
+        if harmed && remembered.is_some_and(|round| round < sent) {
+            self.rolled_back.insert(validator);
+        }
+        Promise::NoTwins.holds_if(harmed || remembered >= Some(sent), || {
+            format!(
+                "validator {validator} sent round {sent}, and its sound disk says {remembered:?}"
+            )
+        })
+    }
+
+    /// An honest validator has let a vertex of its own out. `is_new` if it has just signed it.
+    pub(super) fn sent_vertex(&mut self, vertex: &Vertex, is_new: bool) -> Verdict {
+        let Slot { round, author } = vertex.slot();
+        if is_new {
+            self.forgetful.remove(author);
+        }
+        self.last_sent[author.index()] = self.last_sent[author.index()].max(round);
+        let first = *self.sent_vertices.entry(vertex.slot()).or_insert(vertex.digest());
+        Promise::NoTwins
+            .holds_if(first == vertex.digest() || self.rolled_back.contains(author), || {
+                format!("honest validator {author} sent two vertices for round {round}")
+            })
+    }
+
+    /// An honest validator has signed a header. That is final, certified or not.
+    pub(super) fn signed_header(&mut self, by: ValidatorId, signed: &HeaderSignature) -> Verdict {
+        self.agree(by, signed.height, signed.digest)
+    }
+
+    fn agree(&mut self, by: ValidatorId, height: Height, digest: Digest) -> Verdict {
+        let (first, agreed) = *self.signed_headers.entry(height).or_insert((by, digest));
+        Promise::OneLog.holds_if(agreed == digest, || {
+            format!("at height {height} validator {first} had {agreed:?}, and {by} has {digest:?}")
+        })
+    }
+
+    /// A validator holds a height as final. Returns whether it is the first to.
+    pub(super) fn certified(
+        &mut self,
+        by: ValidatorId,
+        record: &Arc<HeightRecord>,
+    ) -> Result<bool, Violation> {
+        let height = record.height();
+        self.agree(by, height, record.header().digest())?;
+        let Some(known) = self.log.get(height.0 as usize - 1) else {
+            self.extend(record)?;
+            return Ok(true);
+        };
+        let same = (&known.batches, &known.results, &known.resume)
+            == (&record.batches, &record.results, &record.resume);
+        Promise::OneLog
+            .holds_if(same, || format!("validator {by} holds a false height {height}"))?;
+        Ok(false)
+    }
+
+    fn extend(&mut self, record: &Arc<HeightRecord>) -> Verdict {
+        let (header, last) = (record.header(), self.log.last().map(|last| last.header()));
+        let height = header.height;
+        let follows = height == self.height() + 1
+            && header.previous == last.map_or(self.chain.id(), |last| last.digest())
+            && header.first_position == last.map(|last| last.next_position()).unwrap_or_default()
+            && last.is_none_or(|last| last.timestamp <= header.timestamp);
+        Promise::OneLog
+            .holds_if(follows, || format!("height {height} does not follow the last"))?;
+
+        let signers = record.certified.certificate.signatures.len();
+        let proved =
+            signers > tolerated(self.last_sent.len()) && record.verify(&self.chain).is_ok();
+        Promise::FinalReceipts.holds_if(proved, || {
+            format!("height {height} is taken as final on {signers} signatures")
+        })?;
+
+        self.check_batches(record)?;
+        let block = Block {
+            timestamp: header.timestamp,
+            first_position: header.first_position,
+            batches: &record.batches,
+        };
+        let results = reference::execute(&mut self.reference, block).results;
+        let same = results == record.results && self.reference.root() == header.state;
+        Promise::SerialState
+            .holds_if(same, || format!("height {height} differs from the reference"))?;
+        self.log.push(record.clone());
+        Ok(())
+    }
+
+    fn check_batches(&mut self, record: &HeightRecord) -> Verdict {
+        let wrong =
+            |what| Err(Promise::RightCommits.broken(format!("height {} {what}", record.height())));
+        for result in &record.results {
+            let Some(&sent) = self.first_sent.get(&result.batch) else {
+                return wrong("commits a batch that no venue sent".into());
+            };
+            if self.stalled_since.is_some_and(|since| since < sent) {
+                return wrong("commits a batch that has never met a quorum".into());
+            }
+            for nonce in result.nonces().start().0..=result.nonces().end().0 {
+                if !self.used_nonces.insert((result.venue, nonce)) {
+                    return wrong(format!("commits nonce {nonce} of venue {} again", result.venue));
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// An honest validator has answered a read, at a height that it holds as final.
+    pub(super) fn served(&mut self, by: ValidatorId, read: &Read) -> Verdict {
+        let Read { height, account, proof } = read;
+        let last = std::mem::replace(&mut self.last_read[by.index()], *height);
+        Promise::MonotonicReads.holds_if(last <= *height, || {
+            format!("validator {by} served height {last}, and then height {height}")
+        })?;
+        let root = self.log[height.0 as usize - 1].header().state;
+        Promise::MonotonicReads.holds_if(proof.verify(root, *account).is_ok(), || {
+            format!("validator {by} served a false account {account} at height {height}")
+        })
+    }
+}

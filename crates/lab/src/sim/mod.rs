@@ -1,0 +1,160 @@
+//! `tidewater-lab sim`: whole networks on one thread, in simulated time, under attack.
+//!
+//! The validator, its execution and its store are the real ones. Only the network, the disk and the
+//! clocks are simulated, and every choice follows from the seed, so a failure replays exactly.
+//!
+//! A seed draws a [`Plan`]: a committee, up to `f` traitors, and some incidents. The `World` plays
+//! it while `Venues` send batches, and the `Judge` holds all that it sees against the promises. Once
+//! the last incident is over, every batch must get its answer and every honest validator must work.
+
+mod agenda;
+mod judge;
+mod network;
+mod plan;
+mod process;
+mod tally;
+mod venues;
+mod world;
+
+use std::cell::Cell;
+use std::ops::Range;
+use std::panic::{self, AssertUnwindSafe};
+use std::time::{Duration, Instant};
+
+use rayon::prelude::*;
+use serde::Serialize;
+
+pub use judge::{Promise, Violation};
+pub use plan::{Crash, Fault, Harm, Incident, Moment, Plan, Traitor};
+pub use tally::{Count, Tally};
+pub use world::Outcome;
+
+/// The command line of `sim`.
+#[derive(Debug, clap::Args)]
+pub struct Options {
+    /// The committee's size, or sizes to take in turn, such as `4..=16`.
+    #[arg(long, value_parser = numbers, default_value = "4..=16")]
+    validators: Range<u64>,
+    /// One seed, or `A..B` for those from A up to but not including B.
+    #[arg(long, value_parser = numbers, default_value = "0..100")]
+    seeds: Range<u64>,
+    /// How many seeds to run at once. By default, one for each core.
+    #[arg(long)]
+    threads: Option<usize>,
+    /// Start no seed after this many seconds. The summary says which were left.
+    #[arg(long)]
+    stop_after_s: Option<u64>,
+    /// Print the plan, and all that happens, to standard error. For one seed.
+    #[arg(long)]
+    trace: bool,
+}
+
+fn numbers(text: &str) -> Result<Range<u64>, String> {
+    let number = |text: &str| text.parse::<u64>().map_err(|error| format!("{text:?}: {error}"));
+    let range = match (text.split_once("..="), text.split_once("..")) {
+        (Some((first, last)), _) => number(first)?..number(last)?.saturating_add(1),
+        (None, Some((first, end))) => number(first)?..number(end)?,
+        (None, None) => number(text)?..number(text)?.saturating_add(1),
+    };
+    if range.is_empty() { Err("the range is empty".into()) } else { Ok(range) }
+}
+
+/// What a sweep of seeds came to.
+#[derive(Debug, Default, Serialize)]
+pub struct Summary {
+    /// How many seeds ran.
+    pub seeds: u64,
+    /// The first seed that did not run, if time ran out.
+    pub next_seed: Option<u64>,
+    /// Their simulated time.
+    pub simulated_s: f64,
+    /// The heights that they certified.
+    pub commits: u64,
+    /// The longest that any took to recover once its last incident was over.
+    pub slowest_recovery_s: f64,
+    /// What happened in them, so that a sweep in which nothing did cannot pass for a test.
+    pub tally: Tally,
+    /// The first broken promise of each seed that has one.
+    pub violations: Vec<Failure>,
+}
+
+/// A seed that broke a promise.
+#[derive(Debug, Serialize)]
+pub struct Failure {
+    /// The arguments of `sim` that replay it.
+    pub replay: String,
+    /// What went wrong.
+    #[serde(flatten)]
+    pub violation: Violation,
+}
+
+thread_local! {
+    /// The size and seed that this thread is running.
+    static RUNNING: Cell<(u64, u64)> = const { Cell::new((0, 0)) };
+}
+
+fn replay_arguments((size, seed): (u64, u64)) -> String {
+    format!("--validators {size} --seeds {seed}")
+}
+
+/// Runs the sweep, prints its summary, and says whether every promise held.
+pub fn run(options: &Options) -> anyhow::Result<bool> {
+    let sizes = &options.validators;
+    let largest = tidewater_types::MAX_VALIDATORS as u64;
+    anyhow::ensure!(sizes.start > 0 && sizes.end <= largest + 1, "a committee has 1 to {largest}");
+
+    // A release build ends at a panic, so this may be the only chance to name the seed.
+    let report_panic = panic::take_hook();
+    panic::set_hook(Box::new(move |info| {
+        eprintln!("a panic; replay it with sim {}", replay_arguments(RUNNING.get()));
+        report_panic(info);
+    }));
+    if options.trace {
+        let logs = tracing_subscriber::fmt().without_time().with_target(false).with_ansi(false);
+        logs.with_max_level(tracing::Level::TRACE).with_writer(std::io::stderr).init();
+    }
+
+    let pool = rayon::ThreadPoolBuilder::new().num_threads(options.threads.unwrap_or(0)).build()?;
+    let limit = options.stop_after_s.map(Duration::from_secs);
+    let summary = pool.install(|| sweep(sizes.clone(), options.seeds.clone(), limit));
+    println!("{}", serde_json::to_string(&summary)?);
+    Ok(summary.violations.is_empty())
+}
+
+/// Runs seeds in parallel, starting none after `limit`. Seed `s` has the `s`th of the sizes, cyclically.
+pub fn sweep(sizes: Range<u64>, seeds: Range<u64>, limit: Option<Duration>) -> Summary {
+    let began = Instant::now();
+    let in_time = |_: &u64| limit.is_none_or(|limit| began.elapsed() < limit);
+    let play = |seed| {
+        let size = sizes.start + seed % (sizes.end - sizes.start);
+        RUNNING.set((size, seed));
+        (seed, size, simulate(&Plan::draw(size as usize, seed)))
+    };
+    let mut outcomes: Vec<_> = seeds.clone().take_while(in_time).par_bridge().map(play).collect();
+    outcomes.sort_by_key(|&(seed, ..)| seed);
+
+    let mut summary = Summary::default();
+    for (seed, size, outcome) in outcomes {
+        summary.seeds += 1;
+        summary.simulated_s += outcome.simulated.as_secs_f64();
+        summary.commits += outcome.commits;
+        summary.slowest_recovery_s = summary.slowest_recovery_s.max(outcome.recovery.as_secs_f64());
+        summary.tally.merge(&outcome.tally);
+        let failure = |violation| Failure { replay: replay_arguments((size, seed)), violation };
+        summary.violations.extend(outcome.violation.map(failure));
+    }
+    summary.next_seed = Some(seeds.start + summary.seeds).filter(|next| seeds.contains(next));
+    summary
+}
+
+/// Plays one plan, to its end or to its first broken promise.
+pub fn simulate(plan: &Plan) -> Outcome {
+    tracing::info!("{plan:#?}");
+    let mut world = world::World::new(plan);
+    let played = panic::catch_unwind(AssertUnwindSafe(|| world.play())).unwrap_or_else(|panic| {
+        let text = panic.downcast_ref::<String>().map(String::as_str);
+        let text = text.or(panic.downcast_ref::<&str>().copied()).unwrap_or("no message");
+        Err(Promise::NoHalt.broken(format!("a panic: {text}")))
+    });
+    world.outcome(played.err())
+}

@@ -1,0 +1,70 @@
+//! Counting what happened, so that a test can show that it reached what it meant to.
+
+use std::collections::BTreeMap;
+
+use serde::Serialize;
+use tidewater_validator::Status;
+
+/// Something worth counting.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Count {
+    /// Messages that arrived.
+    Messages,
+    /// Receipts that venues hold.
+    Receipts,
+    /// Ordered batches that took no position.
+    DroppedBatches,
+    /// Account reads that were answered.
+    Reads,
+    /// Processes that stopped.
+    Crashes,
+    /// Of those, how many lost power.
+    PowerCuts,
+    /// Of those, how many were catching up.
+    CrashesInCatchUp,
+    /// Disks that were damaged, rolled back or wiped.
+    DisksHarmed,
+    /// Times that an honest validator found that it had forgotten what it signed.
+    Forgettings,
+    /// Anchor slots that were skipped, summed over honest validators like all below.
+    AnchorsSkipped,
+    /// Slots that were decided through a later anchor.
+    AnchorsIndirect,
+    /// Heights that were taken from peers.
+    HeightsFetched,
+    /// Checkpoints that were taken from peers.
+    CheckpointsFetched,
+    /// Validators that were proved to have lied.
+    Convictions,
+    /// Requests for vertices in the last second of a run.
+    FinalFetches,
+}
+
+/// How often each thing happened.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize)]
+pub struct Tally(BTreeMap<Count, u64>);
+
+impl Tally {
+    /// One count.
+    pub fn of(&self, count: Count) -> u64 {
+        self.0.get(&count).copied().unwrap_or(0)
+    }
+
+    pub(super) fn add(&mut self, count: Count, times: u64) {
+        *self.0.entry(count).or_default() += times;
+    }
+
+    pub(super) fn merge(&mut self, other: &Self) {
+        other.0.iter().for_each(|(&count, &times)| self.add(count, times));
+    }
+
+    /// Takes the last status of an honest validator's process.
+    pub(super) fn add_status(&mut self, status: &Status) {
+        self.add(Count::AnchorsSkipped, status.anchors_skipped);
+        self.add(Count::AnchorsIndirect, status.anchors_indirect);
+        self.add(Count::HeightsFetched, status.heights_fetched);
+        self.add(Count::CheckpointsFetched, status.checkpoints_fetched);
+        self.add(Count::Convictions, status.evidence.len() as u64);
+    }
+}

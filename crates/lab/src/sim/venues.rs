@@ -1,0 +1,239 @@
+//! The ledger of a run, and the venues that use it.
+//!
+//! Accounts are few and funds scarce, so that the order shows in the outcomes. Beside plain batches
+//! the venues send replays, rivals for the same nonces, chains, and batches that expire on the way.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use rand::{Rng, RngExt};
+use tidewater_store::StoreReader;
+use tidewater_types::{
+    AccountId, AccountRange, AssetId, Batch, BatchTerms, Certificate, CertifiedHeader, Chain,
+    Digest, Genesis, Header, HeightRecord, Kind, Mandates, Nonce, Posting, Receipt, SecretKey,
+    Timestamp, Transaction, ValidatorEntry, ValidatorId, VenueId,
+};
+use tidewater_validator::History;
+
+use super::judge::{Judge, Promise, Verdict, tolerated};
+use super::plan::{Plan, pick};
+
+const VENUES: u16 = 3;
+/// Two past the last account at genesis, so that some transactions name one that is not yet open.
+pub(super) const ACCOUNTS: u32 = 14;
+const RESEND_AFTER: Duration = Duration::from_millis(1500);
+const NEVER: Timestamp = Timestamp(u64::MAX);
+
+pub(super) fn validator_key(id: ValidatorId) -> SecretKey {
+    key(0, id.0)
+}
+
+fn key(role: u8, number: u16) -> SecretKey {
+    let mut seed = [role; 32];
+    seed[..2].copy_from_slice(&number.to_le_bytes());
+    SecretKey::from_seed(seed)
+}
+
+pub(super) fn chain(plan: &Plan) -> Arc<Chain> {
+    let validator = |id| {
+        let key = validator_key(ValidatorId(id)).public();
+        ValidatorEntry { key, address: String::new(), api: String::new() }
+    };
+    let range = |count, venue, balance, mandates, funder| AccountRange {
+        count,
+        asset: AssetId(0),
+        venue: VenueId(venue),
+        balance,
+        mandates,
+        funder,
+    };
+    let genesis = Genesis {
+        name: format!("simulation {}", plan.seed),
+        test: true,
+        open_quota: 2,
+        assets: vec!["USD".into(), "GILT".into()],
+        venues: (0..VENUES).map(|venue| key(1, venue).public()).collect(),
+        protocol: plan.protocol,
+        validators: (0..plan.size as u16).map(validator).collect(),
+        accounts: vec![
+            range(1, 0, 1 << 62, None, None),
+            range(6, 1, 100, Some(Mandates::All), None),
+            range(4, 2, 10, Some(Mandates::All), Some(AccountId(1))),
+            AccountRange { asset: AssetId(1), ..range(1, 0, 50, None, None) },
+        ],
+    };
+    Arc::new(Chain::new(genesis).expect("a plan's parameters are valid"))
+}
+
+pub(super) struct Venues {
+    chain: Arc<Chain>,
+    keys: Vec<SecretKey>,
+    next_nonces: Vec<Nonce>,
+    signed: Vec<Batch>,
+    /// Batches with no final answer, and when to send each again.
+    outstanding: BTreeMap<Digest, (Batch, Duration)>,
+    receipts: Vec<Receipt>,
+}
+
+impl Venues {
+    pub(super) fn new(chain: Arc<Chain>) -> Self {
+        Self {
+            chain,
+            keys: (0..VENUES).map(|venue| key(1, venue)).collect(),
+            next_nonces: vec![Nonce(0); VENUES.into()],
+            signed: Vec::new(),
+            outstanding: BTreeMap::new(),
+            receipts: Vec::new(),
+        }
+    }
+
+    pub(super) fn outstanding(&self) -> impl Iterator<Item = &Batch> {
+        self.outstanding.values().map(|(batch, _)| batch)
+    }
+
+    pub(super) fn receipts(&self) -> usize {
+        self.receipts.len()
+    }
+
+    /// A batch to send, by a venue whose clock says `clock`.
+    pub(super) fn draw(&mut self, clock: Timestamp, now: Duration, rng: &mut impl Rng) -> Batch {
+        let recent = self.signed.len().saturating_sub(pick(rng, &[2, 1000]));
+        let earlier = self.signed.get(rng.random_range(recent..=self.signed.len())).cloned();
+        let mut terms = self.terms(VenueId(rng.random_range(0..VENUES)));
+        match (rng.random_range(0..10), earlier) {
+            (0, Some(replayed)) => return replayed,
+            (1, Some(rival)) => {
+                terms = BatchTerms { first_nonce: *rival.nonces().end(), ..*rival.terms() }
+            }
+            (2, Some(before)) => {
+                let after = Some(*before.nonces().end());
+                terms = BatchTerms {
+                    after,
+                    valid_until: clock + 3000,
+                    ..self.terms(before.terms().venue)
+                };
+            }
+            (3, _) => terms.valid_until = clock + rng.random_range(0..600),
+            _ => {}
+        }
+        let count = if rng.random_ratio(1, 40) { 300 } else { rng.random_range(1..6) };
+        let transactions: Vec<_> = (0..count).map(|_| transaction(rng)).collect();
+        self.sign(terms, &transactions, now + RESEND_AFTER)
+    }
+
+    /// A batch that is sent once, to one validator, and must commit all the same.
+    pub(super) fn probe(&mut self) -> Batch {
+        self.sign(self.terms(VenueId(0)), &[Transaction::Noop {}], Duration::MAX)
+    }
+
+    /// The batches that have waited long enough to be sent again.
+    pub(super) fn overdue(&mut self, now: Duration) -> Vec<Batch> {
+        let overdue = self.outstanding.values_mut().filter(|(_, resend_at)| *resend_at <= now);
+        let postpone = |(batch, resend_at): &mut (Batch, Duration)| {
+            *resend_at = now + RESEND_AFTER;
+            batch.clone()
+        };
+        overdue.map(postpone).collect()
+    }
+
+    fn terms(&self, venue: VenueId) -> BatchTerms {
+        let first_nonce = self.next_nonces[venue.index()];
+        BatchTerms { chain: self.chain.id(), venue, first_nonce, valid_until: NEVER, after: None }
+    }
+
+    fn sign(
+        &mut self,
+        terms: BatchTerms,
+        transactions: &[Transaction],
+        resend_at: Duration,
+    ) -> Batch {
+        let batch = Batch::sign(&self.chain, &self.keys[terms.venue.index()], terms, transactions)
+            .expect("the transactions are well-formed");
+        let next = &mut self.next_nonces[terms.venue.index()];
+        *next = (*batch.nonces().end() + 1).max(*next);
+        self.signed.push(batch.clone());
+        self.outstanding.insert(batch.digest(), (batch.clone(), resend_at));
+        batch
+    }
+
+    /// Takes the receipts of a new height, and gives up on the batches that now never will commit.
+    pub(super) fn settle(&mut self, record: &HeightRecord, judge: &Judge) -> Verdict {
+        let tree = HeightRecord::results_tree(&record.results);
+        for receipt in (0..record.results.len()).map(|index| record.receipt(&tree, index)) {
+            Promise::FinalReceipts.holds_if(receipt.verify_path().is_ok(), || {
+                format!("a receipt of height {} does not verify", record.height())
+            })?;
+            self.receipts.push(receipt);
+        }
+        let timestamp = record.header().timestamp;
+        self.outstanding.retain(|_, (batch, _)| {
+            !judge.is_used(batch) && timestamp <= batch.terms().valid_until
+        });
+        Ok(())
+    }
+
+    /// Asks a validator again for every receipt. It may no longer hold one, but may not change it,
+    /// and if its disk is `sound` it holds all that it says it does.
+    pub(super) fn audit(
+        &self,
+        validator: ValidatorId,
+        reader: &StoreReader,
+        sound: bool,
+    ) -> Verdict {
+        for receipts in self.receipts.chunk_by(|a, b| a.certified.header == b.certified.header) {
+            let height = receipts[0].certified.header.height;
+            let promised = sound && reader.retained().is_some_and(|held| held.contains(&height));
+            let record = reader.height(height);
+            for Receipt { result, .. } in receipts {
+                let indexed = reader.height_of_nonces(result.venue, result.nonces());
+                let is_true = indexed.map_or(!promised, |found| found == height)
+                    && record.as_ref().map_or(!promised, |record| record.results.contains(result));
+                Promise::FinalReceipts.holds_if(is_true, || {
+                    format!("validator {validator} denies a receipt of height {height}")
+                })?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Has `f` validators vouch for a receipt at a false position, which a venue must refuse.
+    pub(super) fn refuse_forgery(&self) -> Verdict {
+        let Some(genuine) = self.receipts.last() else { return Ok(()) };
+        let mut forged = genuine.clone();
+        forged.result.first_position = forged.result.first_position + 1;
+        let results = forged.path.root(forged.result.digest());
+        let header = Header { results, ..genuine.certified.header };
+        let sign = |id| (id, validator_key(id).sign(Kind::Header, &self.chain, header.digest()));
+        let committee = self.chain.committee();
+        let signatures = committee.members().take(tolerated(committee.size())).map(sign).collect();
+        let certificate = Certificate { descendants: Vec::new(), signatures };
+        forged.certified = Arc::new(CertifiedHeader { header, certificate });
+        Promise::FinalReceipts.holds_if(forged.verify(&self.chain).is_err(), || {
+            "a venue accepts a false receipt that only f validators signed".into()
+        })
+    }
+}
+
+fn transaction(rng: &mut impl Rng) -> Transaction {
+    let from = rng.random_range(0..ACCOUNTS);
+    let to = AccountId((from + rng.random_range(1..ACCOUNTS)) % ACCOUNTS);
+    let from = AccountId(from);
+    let modest = rng.random_range(1..120);
+    let amount = pick(rng, &[modest, modest, modest, modest, 1 << 62, i64::MAX]);
+    match rng.random_range(0..16) {
+        0 => Transaction::Open { asset: AssetId(rng.random_range(0..3)) },
+        1 => Transaction::Mandate {
+            account: from,
+            venue: VenueId(rng.random_range(0..=VENUES)),
+            allow: rng.random(),
+        },
+        2 => Transaction::Funder { account: from, from: rng.random_bool(0.8).then_some(to) },
+        3 => Transaction::Noop {},
+        4..6 => Transaction::Sweep { from, to, keep: amount },
+        _ => Transaction::Settle(vec![
+            Posting { account: from, delta: -amount },
+            Posting { account: to, delta: amount },
+        ]),
+    }
+}
