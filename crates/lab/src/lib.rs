@@ -2,4 +2,5 @@
 
 pub mod generate;
 pub mod sim;
+pub mod liar;
 pub mod workload;

@@ -4,7 +4,10 @@
 use std::process::ExitCode;
 
 use clap::Parser;
-use tidewater_lab::{generate, sim};
+use tidewater_lab::{generate, liar, sim};
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 /// Measures and attacks Tidewater.
 #[derive(Parser)]
@@ -14,12 +17,16 @@ enum Command {
     Generate(generate::Options),
     /// Runs the deterministic simulator.
     Sim(sim::Options),
+    /// Runs one validator that lies. `run` starts these.
+    #[command(hide = true)]
+    Liar(liar::Options),
 }
 
 fn main() -> ExitCode {
     let passed = match Command::parse() {
         Command::Generate(options) => generate::generate(&options).map(|()| true),
         Command::Sim(options) => sim::run(&options),
+        Command::Liar(options) => liar::run(&options).map(|()| true),
     };
     match passed {
         Ok(true) => ExitCode::SUCCESS,

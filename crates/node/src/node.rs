@@ -8,7 +8,7 @@ use std::{io, thread};
 use axum::Router;
 use signal_hook::consts::{SIGINT, SIGTERM};
 use signal_hook::iterator::Signals;
-use tidewater_store::{Folder, Retention, Store, StoreError};
+use tidewater_store::{Folder, Retention, Store, StoreError, StoreReader};
 use tidewater_validator::{Config, Validator};
 use tokio::sync::oneshot;
 
@@ -33,13 +33,13 @@ pub struct Node {
 impl Node {
     /// Recovers the data folder, and starts the validator and its API.
     pub fn start(config: &NodeConfig) -> Result<Self, NodeError> {
-        Self::start_wrapped(config, |validator, _| validator, |router, _| router)
+        Self::start_wrapped(config, |validator, _, _| validator, |router, _| router)
     }
 
     /// Like [`Node::start`], with something wrapped around the validator and around its API.
     pub fn start_wrapped<P: Participant + Send + 'static>(
         config: &NodeConfig,
-        wrap_validator: impl FnOnce(Validator, &Config) -> P,
+        wrap_validator: impl FnOnce(Validator, &Config, &StoreReader) -> P,
         wrap_api: impl FnOnce(Router, &Handle) -> Router + Send + 'static,
     ) -> Result<Self, NodeError> {
         let settings = validator_settings(config)?;
@@ -57,7 +57,7 @@ impl Node {
         let api_address = listener.local_addr().map_err(NodeError::System)?;
         let clock = Clock::start();
         let validator = Validator::new(settings.clone(), store.recovered, clock.now());
-        let validator = wrap_validator(validator, &settings);
+        let validator = wrap_validator(validator, &settings, &store.reader);
 
         let (ordering, inputs) = Inbox::new(mesh.waker().map_err(NodeError::System)?);
         let (log, parcels) = LogQueue::new();

@@ -1,0 +1,97 @@
+//! False headers, results, heights and batches, each as close to passing as one key can make it.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use rand::{Rng, RngExt};
+use tidewater_types::{
+    Batch, BatchResult, BatchTerms, Certificate, CertifiedHeader, Digest, Failure, Header,
+    HeightRecord, Kind, Nonce, Outcome, Timestamp, Transaction, VenueId,
+};
+use tidewater_validator::Config;
+
+/// A certificate for a header that no honest validator signed. Each kind fails a different check.
+pub(super) fn certify(
+    header: Header,
+    liar: &Config,
+    random: &mut impl Rng,
+) -> Arc<CertifiedHeader> {
+    let committee = liar.chain.committee();
+    let signature = liar.key.sign(Kind::Header, &liar.chain, header.digest());
+    let signers = match random.random_range(0..3) {
+        0 => vec![liar.id],
+        1 => vec![liar.id; committee.one_honest()],
+        _ => committee.members().take(committee.one_honest()).collect(),
+    };
+    let signatures = signers.into_iter().map(|signer| (signer, signature)).collect();
+    let certificate = Certificate { descendants: Vec::new(), signatures };
+    Arc::new(CertifiedHeader { header, certificate })
+}
+
+/// Changes one bit. Accomplices all change the same one, so that their false signatures add up.
+pub(super) fn digest(mut digest: Digest) -> Digest {
+    digest.0[0] ^= 1;
+    digest
+}
+
+/// Turns the first transaction's success into failure, or its failure into success.
+pub(super) fn result(result: &mut BatchResult) {
+    if let Some(outcome) = result.outcomes.first_mut() {
+        let failed = matches!(outcome, Outcome::Failed(_));
+        *outcome = if failed { Outcome::Ok } else { Outcome::Failed(Failure::NotAuthorised) };
+    }
+}
+
+/// Alters a height: under its true certificate, or under a header that is made to fit.
+pub(super) fn height(
+    mut record: HeightRecord,
+    liar: &Config,
+    random: &mut impl Rng,
+) -> HeightRecord {
+    match (random.random_range(0..3), record.results.first_mut()) {
+        (0, Some(first)) => result(first),
+        (1, Some(_)) => drop(record.batches.pop()),
+        _ => record.resume = spoil(&record.resume, random),
+    }
+    if random.random() {
+        let header = Header {
+            order: Batch::order_digest(&record.batches),
+            results: HeightRecord::results_tree(&record.results).root(),
+            resume: Header::resume_digest(&record.resume),
+            ..*record.header()
+        };
+        record.certified = certify(header, liar, random);
+    }
+    record
+}
+
+/// The bytes of a batch that no venue of this chain signed.
+pub(super) fn batch(liar: &Config, random: &mut impl Rng) -> Bytes {
+    let mut terms = BatchTerms {
+        chain: liar.chain.id(),
+        venue: VenueId(0),
+        first_nonce: Nonce(random.random::<u32>().into()),
+        valid_until: Timestamp(u64::MAX),
+        after: None,
+    };
+    let kind = random.random_range(0..4);
+    match kind {
+        0 => terms.chain = digest(terms.chain),
+        1 => terms.venue = VenueId(u16::MAX),
+        _ => {}
+    }
+    let open = Transaction::Open { asset: Default::default() };
+    let forged = Batch::sign(&liar.chain, &liar.key, terms, &[open]).expect("it is well-formed");
+    let cut = if kind == 2 { random.random_range(1..forged.bytes().len()) } else { 0 };
+    forged.bytes().slice(..forged.bytes().len() - cut)
+}
+
+/// The same bytes, but for one bit.
+pub(super) fn spoil(bytes: &[u8], random: &mut impl Rng) -> Bytes {
+    let mut bytes = bytes.to_vec();
+    let at = random.random_range(0..bytes.len().max(1));
+    if let Some(byte) = bytes.get_mut(at) {
+        *byte ^= 1;
+    }
+    bytes.into()
+}

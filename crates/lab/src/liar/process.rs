@@ -1,0 +1,110 @@
+//! `tidewater-lab liar`: a real node, with a [`Liar`] around its validator and its API.
+
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, mpsc};
+use std::time::Duration;
+use std::{fs, io, thread};
+
+use anyhow::{Context, ensure};
+use serde::{Deserialize, Serialize};
+use tidewater_node::{Node, NodeConfig, start_logging, wall_clock};
+use tidewater_types::{MAX_VALIDATORS, Timestamp, ValidatorId};
+
+use super::{Liar, Role, api};
+use crate::workload::Behaviour;
+
+const CUE_INTERVAL: Duration = Duration::from_millis(50);
+const CUES_FOR_A_TALLY: u64 = 10;
+
+/// How one lying validator is run.
+#[derive(Clone, Debug, clap::Args)]
+pub struct Options {
+    /// The validator's config file.
+    #[arg(long, value_name = "FILE")]
+    pub config: PathBuf,
+    /// How to lie. Give several, each with its `--from-file`, and the latest to start wins.
+    #[arg(long, required = true)]
+    pub behaviour: Vec<Behaviour>,
+    /// A file that holds, once it exists, when to start: milliseconds since the Unix epoch.
+    #[arg(long, value_name = "FILE", required = true)]
+    pub from_file: Vec<PathBuf>,
+    /// The other liars.
+    #[arg(long, value_delimiter = ',', value_parser = clap::value_parser!(u16).range(..MAX_VALIDATORS as i64))]
+    pub accomplices: Vec<u16>,
+    /// Where to keep the count of lies, as JSON.
+    #[arg(long, value_name = "FILE")]
+    pub tally: PathBuf,
+}
+
+/// What a liar's `--tally` file holds.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Tally {
+    /// See [`Role::lies`].
+    pub lies: u64,
+}
+
+impl Tally {
+    /// Reads a tally. A liar that has not written one has told no lies.
+    pub fn read(path: &Path) -> Self {
+        fs::read(path).ok().and_then(|json| serde_json::from_slice(&json).ok()).unwrap_or_default()
+    }
+
+    fn write(self, path: &Path) -> io::Result<()> {
+        let draft = path.with_added_extension("draft");
+        fs::write(&draft, serde_json::to_vec(&self)?)?;
+        fs::rename(draft, path)
+    }
+}
+
+/// Runs the liar until it is signalled.
+pub fn run(options: &Options) -> anyhow::Result<()> {
+    ensure!(
+        options.behaviour.len() == options.from_file.len(),
+        "give one --from-file for each --behaviour"
+    );
+    start_logging();
+    let role = Arc::new(Role::default());
+    // A liar that is restarted goes on counting.
+    role.count(Tally::read(&options.tally).lies as usize);
+    let (directed, script) = (role.clone(), options.clone());
+    thread::Builder::new().name("role".into()).spawn(move || direct(&directed, &script))?;
+
+    let accomplices = options.accomplices.iter().copied().map(ValidatorId).collect();
+    // The API forges with the validator's key, which is known once the node has read it.
+    let ((lend, borrow), api_role) = (mpsc::channel(), role.clone());
+    let node = Node::start_wrapped(
+        &NodeConfig::load(&options.config)?,
+        |validator, config, store| {
+            lend.send(config.clone()).expect("the API has yet to start");
+            Liar::new(validator, config, store.clone(), accomplices, role.clone())
+        },
+        move |router, node| {
+            let config = borrow.recv().expect("the validator is wrapped first");
+            api::wrap(router, config, node.clone(), api_role)
+        },
+    )?;
+    node.run_until_signalled()?;
+    Tally { lies: role.lies() }.write(&options.tally).context("cannot write the tally")
+}
+
+/// Follows the cues and keeps the tally, for as long as the process lives.
+fn direct(role: &Role, options: &Options) {
+    let mut starts: Vec<Option<Timestamp>> = vec![None; options.from_file.len()];
+    for turn in 0u64.. {
+        for (start, path) in starts.iter_mut().zip(&options.from_file) {
+            *start =
+                start.or_else(|| fs::read_to_string(path).ok()?.trim().parse().ok().map(Timestamp));
+        }
+        let now = wall_clock();
+        let cues = starts.iter().zip(&options.behaviour);
+        if let Some((_, &behaviour)) = cues.filter(|(at, _)| at.is_some_and(|at| at <= now)).max() {
+            role.assume(behaviour);
+        }
+        if turn % CUES_FOR_A_TALLY == 0
+            && let Err(error) = (Tally { lies: role.lies() }).write(&options.tally)
+        {
+            tracing::warn!(%error, "cannot write the tally");
+        }
+        thread::sleep(CUE_INTERVAL);
+    }
+}
