@@ -1,6 +1,6 @@
 //! What measures and attacks Tidewater: workloads, liars, the simulator and the checker.
 
 pub mod generate;
-pub mod sim;
 pub mod liar;
+pub mod sim;
 pub mod workload;
