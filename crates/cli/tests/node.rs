@@ -1,0 +1,220 @@
+//! `tidewater node` as an operator meets it: what stops it from starting, and how it stops.
+
+use std::fs;
+use std::io::{Read, Write};
+use std::net::{SocketAddr, TcpListener, TcpStream};
+use std::os::unix::fs::PermissionsExt;
+use std::path::PathBuf;
+use std::process::{Child, Command, Stdio};
+use std::time::{Duration, Instant};
+
+use tempfile::TempDir;
+use tidewater_node::{KeyFile, KeyUse, NodeConfig, load_chain, save_genesis};
+use tidewater_store::Folder;
+use tidewater_types::{Genesis, Protocol, ValidatorEntry, ValidatorId};
+
+/// Only a hang takes this long.
+const PATIENCE: Duration = Duration::from_secs(60);
+
+/// The files of a chain with one validator.
+struct Site {
+    folder: TempDir,
+    genesis: Genesis,
+    config: NodeConfig,
+    key: KeyFile,
+}
+
+/// Killed if a test ends while it runs.
+struct Process(Child);
+
+impl Drop for Process {
+    fn drop(&mut self) {
+        let _ = self.0.kill();
+        let _ = self.0.wait();
+    }
+}
+
+impl Site {
+    fn new() -> Self {
+        let key = KeyFile::generate(KeyUse::Real);
+        let entry =
+            ValidatorEntry { key: key.key.public(), address: "127.0.0.1:1".into(), api: "".into() };
+        let genesis = Genesis {
+            name: "one".into(),
+            test: false,
+            open_quota: 0,
+            assets: vec!["USD".into()],
+            venues: vec![key.key.public()],
+            protocol: Protocol::default(),
+            validators: vec![entry],
+            accounts: Vec::new(),
+        };
+        let any_port = ([127, 0, 0, 1], 0).into();
+        let config =
+            NodeConfig { peer_listen: any_port, api_listen: any_port, ..Default::default() };
+        let site = Self { folder: TempDir::new().unwrap(), genesis, config, key };
+        site.save();
+        let chain = load_chain(&site.path("genesis.toml")).unwrap();
+        let data = Folder::lock(&site.path("data")).unwrap();
+        tidewater_store::initialise(&data, &chain, ValidatorId(0)).unwrap();
+        site
+    }
+
+    fn path(&self, name: &str) -> PathBuf {
+        self.folder.path().join(name)
+    }
+
+    fn save(&self) {
+        let _ = fs::remove_file(self.path("validator.key"));
+        self.key.save(&self.path("validator.key")).unwrap();
+        self.config.save(&self.path("node.toml")).unwrap();
+        save_genesis(&self.path("genesis.toml"), &self.genesis).unwrap();
+    }
+
+    fn rewrite(&self, name: &str, change: impl FnOnce(String) -> String) {
+        fs::write(self.path(name), change(fs::read_to_string(self.path(name)).unwrap())).unwrap();
+    }
+
+    /// Runs `prelude` in a shell, and then the validator in that shell's place.
+    fn spawn(&self, prelude: &str) -> Process {
+        let mut command = Command::new("sh");
+        command.args(["-c", &format!("{prelude} exec \"$0\" node --config \"$1\"")]);
+        command.arg(env!("CARGO_BIN_EXE_tidewater")).arg(self.path("node.toml"));
+        Process(command.env_remove("TIDEWATER_LOG").stderr(Stdio::piped()).spawn().unwrap())
+    }
+
+    /// Starts the validator, and returns it with the address of its API.
+    fn start(&self) -> (Process, SocketAddr) {
+        let mut process = self.spawn("");
+        let mut log = String::new();
+        while !(log.ends_with('\n') && log.contains("api=")) {
+            let mut byte = [0];
+            process.0.stderr.as_mut().unwrap().read_exact(&mut byte).expect(&log);
+            log.push(byte[0].into());
+        }
+        (process, log.rsplit("api=").next().unwrap().trim().parse().unwrap())
+    }
+
+    /// Expects the validator to exit with this code, and returns what it said.
+    fn fails(&self, code: &str) -> String {
+        let (clean, said) = self.spawn("").ending();
+        assert!(!clean && said.contains(&format!("error[{code}]")), "{said}");
+        said
+    }
+}
+
+impl Process {
+    fn ending(mut self) -> (bool, String) {
+        eventually(|| self.0.try_wait().unwrap().is_some());
+        let mut said = String::new();
+        self.0.stderr.take().unwrap().read_to_string(&mut said).unwrap();
+        (self.0.wait().unwrap().success(), said)
+    }
+}
+
+fn eventually(mut holds: impl FnMut() -> bool) {
+    let started = Instant::now();
+    while !holds() {
+        assert!(started.elapsed() < PATIENCE, "gave up waiting");
+        std::thread::sleep(Duration::from_millis(10));
+    }
+}
+
+fn metric(api: SocketAddr, name: &str) -> f64 {
+    let (mut socket, mut response) = (TcpStream::connect(api).unwrap(), String::new());
+    socket.write_all(b"GET /metrics HTTP/1.0\r\n\r\n").unwrap();
+    socket.read_to_string(&mut response).unwrap();
+    let prefix = format!("tidewater_{name} ");
+    response.lines().find_map(|line| line.strip_prefix(&prefix)).unwrap().parse().unwrap()
+}
+
+#[test]
+fn it_stops_cleanly_on_sigterm_and_goes_on_from_there() {
+    let site = Site::new();
+    let (process, api) = site.start();
+    eventually(|| metric(api, "certified_height") >= 5.0);
+    assert!(metric(api, "fsync_seconds_count") >= 5.0);
+    Command::new("kill").arg(process.0.id().to_string()).status().unwrap();
+    let (clean, said) = process.ending();
+    assert!(clean && said.contains("stopped"), "{said}");
+
+    let (_process, api) = site.start();
+    let resumed = metric(api, "certified_height");
+    assert!(resumed >= 5.0);
+    eventually(|| metric(api, "certified_height") > resumed + 5.0);
+}
+
+#[test]
+fn a_disk_that_takes_no_more_stops_it_until_the_cause_is_gone() {
+    let site = Site::new();
+    let (clean, said) = site.spawn("trap '' XFSZ; ulimit -f 64;").ending();
+    assert!(!clean && said.contains("error[disk_"), "{said}");
+    let (_process, api) = site.start();
+    eventually(|| metric(api, "serves_reads") == 1.0);
+}
+
+#[test]
+fn a_bad_config_is_refused_by_name() {
+    let mut site = Site::new();
+    site.rewrite("node.toml", |text| text + "retension_mb = 5\n");
+    assert!(site.fails("bad_config").contains("retension_mb"));
+
+    site.config.execution_threads = 0;
+    site.save();
+    assert!(site.fails("bad_config").contains("execution_threads"));
+
+    site.config.execution_threads = 1;
+    site.config.emulation.network = Some("world".into());
+    site.save();
+    assert!(site.fails("bad_config").contains("test chain only"));
+}
+
+#[test]
+fn a_bad_genesis_is_refused() {
+    let mut site = Site::new();
+    site.genesis.assets.clear();
+    site.save();
+    assert!(site.fails("bad_genesis").contains("assets"));
+    fs::remove_file(site.path("genesis.toml")).unwrap();
+    site.fails("bad_genesis");
+}
+
+#[test]
+fn a_bad_key_is_refused_and_never_shown() {
+    let mut site = Site::new();
+    let secret: String = site.key.key.expose_seed().map(|byte| format!("{byte:02x}")).concat();
+    site.rewrite("validator.key", |text| text.replace(&secret, &format!("{secret}x")));
+    assert!(!site.fails("bad_key").contains(&secret));
+
+    site.save();
+    fs::set_permissions(site.path("validator.key"), fs::Permissions::from_mode(0o644)).unwrap();
+    assert!(site.fails("bad_key").contains("chmod 600"));
+
+    site.key.usage = KeyUse::Test;
+    site.save();
+    assert!(site.fails("bad_key").contains("test key"));
+
+    site.key = KeyFile::generate(KeyUse::Real);
+    site.save();
+    assert!(site.fails("bad_key").contains("not a validator's"));
+}
+
+#[test]
+fn a_port_in_use_is_named() {
+    let (mut site, taken) = (Site::new(), TcpListener::bind("127.0.0.1:0").unwrap());
+    site.config.api_listen = taken.local_addr().unwrap();
+    site.save();
+    assert!(site.fails("port_in_use").contains("api_listen"));
+}
+
+#[test]
+fn a_data_folder_that_is_open_or_of_another_chain_is_left_alone() {
+    let mut site = Site::new();
+    let running = site.start();
+    site.fails("data_folder_locked");
+    drop(running);
+
+    site.genesis.name = "another".into();
+    site.save();
+    site.fails("data_folder_wrong_chain");
+}
