@@ -1,6 +1,8 @@
 //! `tidewater`: what operators and venues run. It holds no code that lies.
 
 mod node;
+mod operator;
+mod output;
 
 use std::process::ExitCode;
 
@@ -18,10 +20,24 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 enum Command {
     /// Runs one validator, until SIGTERM or SIGINT.
     Node(node::Options),
+    /// Makes a validator's or a venue's key.
+    #[command(subcommand)]
+    Keygen(operator::keygen::Role),
+    /// Assembles or confirms a genesis file.
+    #[command(subcommand)]
+    Genesis(operator::genesis::Step),
+    /// Writes a validator's config, and prepares its data folder.
+    Setup(operator::setup::Options),
+    /// Replays an archive validator's log on one thread, and names the first difference.
+    Audit(operator::audit::Options),
 }
 
 fn main() -> ExitCode {
     match Command::parse() {
         Command::Node(options) => node::run(&options),
+        Command::Keygen(role) => operator::keygen::run(role),
+        Command::Genesis(step) => operator::genesis::run(&step),
+        Command::Setup(options) => operator::setup::run(&options),
+        Command::Audit(options) => operator::audit::run(&options),
     }
 }

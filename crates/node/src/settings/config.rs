@@ -108,7 +108,8 @@ impl NodeConfig {
         }
     }
 
-    fn resolve(&mut self, folder: &Path) {
+    /// Takes its relative paths as relative to `folder`.
+    pub fn resolve(&mut self, folder: &Path) {
         let files = [&mut self.genesis, &mut self.key_file, &mut self.data_dir];
         for path in files.into_iter().chain(&mut self.emulation.partitions) {
             *path = folder.join(&path);

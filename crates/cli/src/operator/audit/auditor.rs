@@ -1,0 +1,103 @@
+//! Holding each height of a log against the serial reference.
+//!
+//! This shares the ledger's rules with a validator, and nothing of its executor or its store.
+
+use std::fmt;
+
+use tidewater_ledger::{Block, State, reference};
+use tidewater_types::{Batch, BatchResult, Chain, Header, Height, HeightRecord};
+
+/// The first thing in a log that is not as it should be.
+#[derive(Debug)]
+pub struct Difference {
+    pub height: Height,
+    pub what: String,
+}
+
+impl fmt::Display for Difference {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "the first difference is at height {}: {}", self.height, self.what)
+    }
+}
+
+pub struct Auditor<'a> {
+    chain: &'a Chain,
+    state: State,
+    last: Option<Header>,
+}
+
+impl<'a> Auditor<'a> {
+    pub fn new(chain: &'a Chain) -> Self {
+        Self { chain, state: State::genesis(chain.genesis()), last: None }
+    }
+
+    /// The last header that passed.
+    pub fn last(&self) -> Option<&Header> {
+        self.last.as_ref()
+    }
+
+    pub fn next_height(&self) -> Height {
+        self.last.map(|last| last.height).unwrap_or_default() + 1
+    }
+
+    /// Checks the next height, which has passed [`HeightRecord::verify`]. After a difference, the
+    /// auditor is of no more use.
+    pub fn check(&mut self, record: &HeightRecord) -> Result<(), Difference> {
+        let checked = self.check_link(record.header()).and_then(|()| self.replay(record));
+        checked.map_err(|what| Difference { height: self.next_height(), what })?;
+        self.last = Some(*record.header());
+        Ok(())
+    }
+
+    fn check_link(&self, header: &Header) -> Result<(), String> {
+        let previous = self.last.map_or(self.chain.id(), |last| last.digest());
+        let position = self.last.map(|last| last.next_position()).unwrap_or_default();
+        same("the height", header.height, self.next_height())?;
+        same("the previous header", header.previous, previous)?;
+        same("the first position", header.first_position, position)?;
+        match self.last.filter(|last| header.timestamp < last.timestamp) {
+            Some(last) => {
+                Err(format!("the time falls from {} to {}", last.timestamp, header.timestamp))
+            }
+            None => Ok(()),
+        }
+    }
+
+    fn replay(&mut self, record: &HeightRecord) -> Result<(), String> {
+        let verdicts = Batch::verify_each(record.batches.clone(), self.chain);
+        for (batch, verdict) in record.batches.iter().zip(verdicts) {
+            verdict.map_err(|error| format!("batch {} is false: {error}", batch.digest()))?;
+        }
+        let Header { timestamp, first_position, transactions, state, .. } = *record.header();
+        let block = Block { timestamp, first_position, batches: &record.batches };
+        let results = reference::execute(&mut self.state, block).results;
+
+        record.results.iter().zip(&results).try_for_each(|(logged, ours)| compare(logged, ours))?;
+        same("the number of committed batches", record.results.len(), results.len())?;
+        let committed = results.iter().map(|result| result.outcomes.len() as u64).sum();
+        same("the number of transactions", transactions, committed)?;
+        same("the state root", state, self.state.root())
+    }
+}
+
+fn compare(logged: &BatchResult, ours: &BatchResult) -> Result<(), String> {
+    if logged == ours {
+        return Ok(());
+    }
+    let BatchResult { batch, venue, first_nonce, first_position, .. } = *ours;
+    same(&format!("the batch at position {first_position}"), logged.batch, batch)?;
+    for (index, (logged, ours)) in (0..).zip(logged.outcomes.iter().zip(&ours.outcomes)) {
+        let (position, nonce) = (first_position + index, first_nonce + index);
+        let what = format!("the outcome at position {position} (venue {venue}, nonce {nonce})");
+        same(&what, format!("{logged:?}"), format!("{ours:?}"))?;
+    }
+    Err(format!("the result of batch {batch} misstates its venue, nonces or positions"))
+}
+
+fn same<T: PartialEq + fmt::Display>(what: &str, logged: T, ours: T) -> Result<(), String> {
+    if logged == ours {
+        Ok(())
+    } else {
+        Err(format!("{what} is {logged} in the log, and {ours} by the replay"))
+    }
+}

@@ -1,0 +1,157 @@
+//! `tidewater audit`: replays one validator's whole log on one thread, and checks all of it.
+//!
+//! The log comes through the API, so anyone can audit a validator while it runs. The client checks
+//! each height's certificate, and its parts against its header. The [`Auditor`] checks the rest.
+
+mod auditor;
+#[cfg(test)]
+mod tests;
+
+use std::fmt;
+use std::path::PathBuf;
+use std::process::ExitCode;
+use std::sync::Arc;
+use std::time::Duration;
+
+use indicatif::{ProgressBar, ProgressStyle};
+use serde::Serialize;
+use tidewater_client::{Client, Fault, LogStart, Remote};
+use tidewater_node::load_chain;
+use tidewater_types::api::Code;
+use tidewater_types::{Digest, Height, Timestamp, ValidatorId};
+
+use self::auditor::{Auditor, Difference};
+use crate::output::{Failure, Format};
+
+/// How many requests in a row may bring no height before the audit gives up.
+const ATTEMPTS: usize = 3;
+const PAUSE: Duration = Duration::from_secs(1);
+
+#[derive(clap::Args)]
+pub struct Options {
+    /// The genesis file.
+    #[arg(long, value_name = "FILE", default_value = "genesis.toml")]
+    genesis: PathBuf,
+    /// The validator whose log to read. It must hold every height, as an archive validator does.
+    #[arg(long, value_name = "NUMBER")]
+    validator: u16,
+    /// The last height to check. By default, the last that the validator now holds.
+    #[arg(long, value_name = "HEIGHT", value_parser = clap::value_parser!(u64).range(1..))]
+    to_height: Option<u64>,
+    #[command(flatten)]
+    format: Format,
+}
+
+#[derive(Serialize)]
+struct Passed {
+    heights: Height,
+    transactions: u64,
+    timestamp: Timestamp,
+    header: Digest,
+    state_root: Digest,
+}
+
+impl fmt::Display for Passed {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        writeln!(f, "No difference in heights 1 to {}.", self.heights)?;
+        writeln!(f, "Transactions  {}", self.transactions)?;
+        writeln!(f, "Last header   {}", self.header)?;
+        write!(f, "State root    {}", self.state_root)
+    }
+}
+
+impl From<Difference> for Failure {
+    fn from(difference: Difference) -> Self {
+        Self::new("audit_difference", difference)
+    }
+}
+
+pub fn run(options: &Options) -> ExitCode {
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build();
+    let runtime = runtime.map_err(|error| Failure::new("system", error));
+    options.format.finish(runtime.and_then(|runtime| runtime.block_on(audit(options))))
+}
+
+async fn audit(options: &Options) -> Result<Passed, Failure> {
+    let (chain, id) = (Arc::new(load_chain(&options.genesis)?), ValidatorId(options.validator));
+    if !chain.committee().contains(id) {
+        let last = chain.committee().size() - 1;
+        let message = format!("there is no validator {id}; they are numbered 0 to {last}");
+        return Err(Failure::new("not_in_genesis", message));
+    }
+    let mut auditor = Auditor::new(&chain);
+    let client = Client::connect(chain.clone(), tidewater_client::Options::default()).await;
+    let remote = client.map_err(|error| Failure::new("bad_genesis", error))?.validator(id);
+    let last = match options.to_height {
+        Some(height) => Height(height),
+        None => held_height(&remote).await.map_err(|fault| explain(fault, id, Height(1)))?,
+    };
+
+    let progress = progress_bar(last);
+    let mut attempts = 0;
+    while auditor.next_height() <= last {
+        let from = auditor.next_height();
+        let Err(fault) = follow(&remote, &mut auditor, last, &progress).await? else { continue };
+        attempts = if auditor.next_height() > from { 1 } else { attempts + 1 };
+        if attempts == ATTEMPTS || matches!(fault, Fault::False(_) | Fault::Garbled(_)) {
+            return Err(explain(fault, id, auditor.next_height()));
+        }
+        tokio::time::sleep(PAUSE).await;
+    }
+    let header = auditor.last().expect("at least one height was asked for");
+    Ok(Passed {
+        heights: header.height,
+        transactions: header.next_position().0,
+        timestamp: header.timestamp,
+        header: header.digest(),
+        state_root: header.state,
+    })
+}
+
+/// Taken from its status, which it gives even while the chain is stalled.
+async fn held_height(remote: &Remote) -> Result<Height, Fault> {
+    let height = remote.status().await?["certified_height"].as_u64();
+    Ok(Height(height.unwrap_or_default().max(1)))
+}
+
+/// Checks the heights of one response. The inner error is worth another request, and the outer not.
+async fn follow(
+    remote: &Remote,
+    auditor: &mut Auditor<'_>,
+    last: Height,
+    progress: &ProgressBar,
+) -> Result<Result<(), Fault>, Difference> {
+    let from = auditor.next_height();
+    let mut heights = match remote.log(LogStart::Height(from), PAUSE).await {
+        Ok(heights) => heights,
+        Err(fault) => return Ok(Err(fault)),
+    };
+    while auditor.next_height() <= last {
+        match heights.next().await {
+            Ok(Some(record)) => auditor.check(&record)?,
+            Ok(None) if auditor.next_height() > from => break,
+            Ok(None) => return Ok(Err(Fault::TimedOut)),
+            Err(fault) => return Ok(Err(fault)),
+        }
+        progress.inc(1);
+    }
+    Ok(Ok(()))
+}
+
+fn explain(fault: Fault, id: ValidatorId, height: Height) -> Failure {
+    match fault {
+        Fault::False(error) => Difference { height, what: error.to_string() }.into(),
+        Fault::Garbled(error) => Difference { height, what: error.to_string() }.into(),
+        _ if fault.code() == Some(Code::NotHeld) => Failure::new(
+            "not_held",
+            format!("validator {id} does not hold height {height}; audit an archive validator"),
+        ),
+        _ => Failure::new("unanswered", format!("validator {id} gave no height {height}: {fault}")),
+    }
+}
+
+/// It draws on standard error, and only if that is a terminal.
+fn progress_bar(last: Height) -> ProgressBar {
+    let style = ProgressStyle::with_template("{wide_bar} height {pos} of {len}, {eta} left");
+    ProgressBar::new(last.0).with_style(style.expect("the template is valid"))
+}

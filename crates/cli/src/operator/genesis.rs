@@ -1,0 +1,185 @@
+//! `tidewater genesis`: the ceremony.
+//!
+//! Whoever assembles the genesis need not be trusted. Each member checks its own entry, reads what
+//! the ledger starts with, and compares the chain id with the others'.
+
+use std::collections::BTreeSet;
+use std::fmt;
+use std::io::ErrorKind;
+use std::path::PathBuf;
+use std::process::ExitCode;
+
+use serde::Serialize;
+use tidewater_node::{KeyUse, load_chain, save_genesis};
+use tidewater_types::{Chain, Digest, Genesis, LedgerFile, ValidatorEntry, amount};
+
+use super::contribution::{Contribution, refuse};
+use super::{cannot_write, read_toml};
+use crate::output::{Failure, Format};
+
+#[derive(clap::Subcommand)]
+pub enum Step {
+    /// Writes a genesis file from the members' contributions and the opening balances.
+    Assemble(Assemble),
+    /// Checks a genesis file, and shows its chain id and what it holds.
+    Confirm(Confirm),
+}
+
+#[derive(clap::Args)]
+pub struct Assemble {
+    /// The contributions. Validators and venues are each numbered from 0, in this order.
+    #[arg(required = true, value_name = "CONTRIBUTION")]
+    contributions: Vec<PathBuf>,
+    /// The chain's name.
+    #[arg(long)]
+    name: String,
+    /// The assets and opening balances.
+    #[arg(long, value_name = "FILE")]
+    ledger: PathBuf,
+    /// The file to write.
+    #[arg(long, value_name = "FILE", default_value = "genesis.toml")]
+    out: PathBuf,
+    /// Make a test chain, the only kind that takes test keys.
+    #[arg(long)]
+    test: bool,
+    #[command(flatten)]
+    format: Format,
+}
+
+#[derive(clap::Args)]
+pub struct Confirm {
+    /// The genesis file.
+    genesis: PathBuf,
+    /// Your own contribution, which must be in it unchanged.
+    #[arg(long, value_name = "FILE")]
+    contribution: Option<PathBuf>,
+    #[command(flatten)]
+    format: Format,
+}
+
+pub fn run(step: &Step) -> ExitCode {
+    match step {
+        Step::Assemble(options) => options.format.finish(assemble(options)),
+        Step::Confirm(options) => options.format.finish(confirm(options)),
+    }
+}
+
+fn assemble(options: &Assemble) -> Result<Summary, Failure> {
+    let ledger: LedgerFile = read_toml(&options.ledger, "bad_ledger")?;
+    let (mut validators, mut venues) = (Vec::new(), Vec::new());
+    let (mut keys, mut addresses) = (BTreeSet::new(), BTreeSet::new());
+    for path in &options.contributions {
+        let contribution = Contribution::load(path)?;
+        if contribution.usage() == KeyUse::Test && !options.test {
+            return Err(refuse(path, "it is of a test key; ask for a real one, or pass --test"));
+        }
+        if !keys.insert(contribution.key().clone()) {
+            return Err(refuse(path, "an earlier contribution has the same key"));
+        }
+        match contribution {
+            Contribution::Validator { address, .. } if !addresses.insert(address.clone()) => {
+                return Err(refuse(path, "an earlier contribution has the same address"));
+            }
+            Contribution::Validator { key, address, api, .. } => {
+                validators.push(ValidatorEntry { key, address, api })
+            }
+            Contribution::Venue { key, .. } => venues.push(key),
+        }
+    }
+    if venues.len() != ledger.venues {
+        let (path, listed, given) = (options.ledger.display(), ledger.venues, venues.len());
+        let message = format!("{path} says `venues = {listed}`, but {given} contributed");
+        return Err(Failure::new("bad_ledger", message));
+    }
+
+    let draft = ledger.test_genesis(&options.name, venues, validators);
+    let chain = Chain::new(Genesis { test: options.test, ..draft })
+        .map_err(|error| Failure::new("bad_genesis", error))?;
+    if options.out.exists() {
+        return Err(cannot_write(&options.out, ErrorKind::AlreadyExists.into()));
+    }
+    save_genesis(&options.out, chain.genesis())?;
+    Ok(Summary::new(&chain, None))
+}
+
+fn confirm(options: &Confirm) -> Result<Summary, Failure> {
+    let chain = load_chain(&options.genesis)?;
+    let Some(path) = &options.contribution else { return Ok(Summary::new(&chain, None)) };
+    let (contribution, genesis) = (Contribution::load(path)?, chain.genesis());
+    let number = match &contribution {
+        Contribution::Validator { key, address, api, .. } => (genesis.validators.iter())
+            .position(|entry| (&entry.key, &entry.address, &entry.api) == (key, address, api)),
+        Contribution::Venue { key, .. } => genesis.venues.iter().position(|k| k == key),
+    };
+    let number = number.ok_or_else(|| {
+        let problem = "is missing from this genesis, or was changed; do not accept it";
+        Failure::new("not_in_genesis", format!("{} {problem}", path.display()))
+    })?;
+    Ok(Summary::new(&chain, Some(Member { role: contribution.role(), number })))
+}
+
+#[derive(Serialize)]
+struct Summary {
+    chain_id: Digest,
+    name: String,
+    test: bool,
+    validators: usize,
+    max_faulty: usize,
+    venues: usize,
+    accounts: u64,
+    assets: Vec<Asset>,
+    you: Option<Member>,
+}
+
+#[derive(Serialize)]
+struct Asset {
+    name: String,
+    #[serde(with = "amount")]
+    supply: u64,
+}
+
+#[derive(Serialize)]
+struct Member {
+    role: &'static str,
+    number: usize,
+}
+
+impl Summary {
+    fn new(chain: &Chain, you: Option<Member>) -> Self {
+        let genesis = chain.genesis();
+        let asset = |name: &String| Asset { name: name.clone(), supply: 0 };
+        let mut assets: Vec<_> = genesis.assets.iter().map(asset).collect();
+        for range in &genesis.accounts {
+            assets[range.asset.index()].supply += u64::from(range.count) * range.balance;
+        }
+        Self {
+            chain_id: chain.id(),
+            name: genesis.name.clone(),
+            test: genesis.test,
+            validators: chain.committee().size(),
+            max_faulty: chain.committee().max_faulty(),
+            venues: genesis.venues.len(),
+            accounts: genesis.account_count(),
+            assets,
+            you,
+        }
+    }
+}
+
+/// Names are escaped, or an assembler could draw a false chain id on the terminal.
+impl fmt::Display for Summary {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let kind = if self.test { "a TEST chain" } else { "a real chain" };
+        writeln!(f, "Name        {:?}, {kind}", self.name)?;
+        writeln!(f, "Validators  {}, of which {} may fail", self.validators, self.max_faulty)?;
+        writeln!(f, "Venues      {}", self.venues)?;
+        writeln!(f, "Accounts    {}", self.accounts)?;
+        for Asset { name, supply } in &self.assets {
+            writeln!(f, "Supply      {supply} {}", name.escape_debug())?;
+        }
+        if let Some(Member { role, number }) = &self.you {
+            writeln!(f, "You are     {role} {number}")?;
+        }
+        write!(f, "Chain id    {}", self.chain_id)
+    }
+}

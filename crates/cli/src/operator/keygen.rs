@@ -1,0 +1,99 @@
+//! `tidewater keygen`: a new private key, and the public contribution that goes with it.
+
+use std::fmt;
+use std::fs::DirBuilder;
+use std::io::ErrorKind;
+use std::os::unix::fs::DirBuilderExt;
+use std::path::PathBuf;
+use std::process::ExitCode;
+
+use serde::Serialize;
+use tidewater_node::{KeyFile, KeyUse, NodeConfig};
+use tidewater_types::PublicKey;
+
+use super::contribution::{Contribution, api_url, peer_address};
+use super::{cannot_write, ticket};
+use crate::output::{Failure, Format};
+
+#[derive(clap::Subcommand)]
+pub enum Role {
+    /// Makes a validator's folder, with its key and its contribution to the genesis.
+    Validator {
+        /// Where other validators will connect.
+        #[arg(long, value_name = "HOST:PORT", value_parser = peer_address)]
+        address: String,
+        /// Where venues will reach the API, as http://HOST:PORT.
+        #[arg(long, value_name = "URL", value_parser = api_url)]
+        api: String,
+        #[command(flatten)]
+        options: Options,
+    },
+    /// Makes a venue's folder, with its key and its contribution to the genesis.
+    Venue(Options),
+}
+
+#[derive(clap::Args)]
+pub struct Options {
+    /// The folder. It is made if there is none.
+    dir: PathBuf,
+    /// Mark the key as a test key, which a real chain refuses.
+    #[arg(long)]
+    test: bool,
+    #[command(flatten)]
+    format: Format,
+}
+
+#[derive(Serialize)]
+struct Generated {
+    public_key: PublicKey,
+    key_file: PathBuf,
+    contribution: PathBuf,
+}
+
+impl fmt::Display for Generated {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        writeln!(f, "Public key   {}", self.public_key)?;
+        writeln!(
+            f,
+            "Keep secret  {} (back it up: it cannot be replaced)",
+            self.key_file.display()
+        )?;
+        write!(f, "Hand over    {}", self.contribution.display())
+    }
+}
+
+pub fn run(role: Role) -> ExitCode {
+    match role {
+        Role::Validator { address, api, options } => {
+            let describe = |usage, key| Contribution::Validator { usage, key, address, api };
+            options.format.finish(generate(&options, describe))
+        }
+        Role::Venue(options) => {
+            let describe = |usage, key| Contribution::Venue { usage, key };
+            options.format.finish(generate(&options, describe))
+        }
+    }
+}
+
+fn generate(
+    Options { dir, test, .. }: &Options,
+    describe: impl FnOnce(KeyUse, PublicKey) -> Contribution,
+) -> Result<Generated, Failure> {
+    let secret = KeyFile::generate(if *test { KeyUse::Test } else { KeyUse::Real });
+    let public_key = secret.key.public();
+    let public = describe(secret.usage, public_key.clone());
+    let key_file = dir.join(public.role()).with_extension("key");
+    let contribution = key_file.with_extension("toml");
+    if let Some(taken) = [&key_file, &contribution].into_iter().find(|path| path.exists()) {
+        return Err(cannot_write(taken, ErrorKind::AlreadyExists.into()));
+    }
+
+    (DirBuilder::new().recursive(true).mode(0o700).create(dir))
+        .map_err(|error| cannot_write(dir, error))?;
+    secret.save(&key_file)?;
+    if let Contribution::Validator { .. } = public {
+        ticket::issue(&dir.join(NodeConfig::default().data_dir), &public_key)?;
+    }
+    public.save(&contribution)?;
+    Ok(Generated { public_key, key_file, contribution })
+}

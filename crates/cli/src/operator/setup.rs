@@ -1,0 +1,179 @@
+//! `tidewater setup`: turns a validator's folder into one that `tidewater node` can run.
+//!
+//! It is safe to run at any time. It keeps a config and a log that are there, and writes "never
+//! signed" only in exchange for the key's [`ticket`].
+
+use std::fmt;
+use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
+use std::path::{Path, PathBuf};
+use std::process::ExitCode;
+
+use serde::Serialize;
+use tidewater_node::{KeyFile, NodeConfig, load_chain, save_genesis};
+use tidewater_store::{Disk, Folder, StoreError};
+use tidewater_types::{Chain, Digest, PublicKey, ValidatorEntry, ValidatorId};
+
+use super::contribution::{api_host_and_port, host_and_port};
+use super::{ticket, write_new};
+use crate::output::{Failure, Format};
+
+const EXAMPLE_CONFIG: &str = include_str!("../../../../deploy/config.toml");
+
+#[derive(clap::Args)]
+pub struct Options {
+    /// The folder that holds validator.key.
+    dir: PathBuf,
+    /// The genesis file. A copy is put in the folder.
+    #[arg(long, value_name = "FILE")]
+    genesis: PathBuf,
+    /// The chain id, as the other members have confirmed it.
+    #[arg(long, value_name = "ID")]
+    chain_id: String,
+    /// Keep all history.
+    #[arg(long)]
+    archive: bool,
+    #[command(flatten)]
+    format: Format,
+}
+
+/// What the data folder now holds.
+#[derive(Serialize)]
+#[serde(rename_all = "snake_case")]
+enum Data {
+    NeverSigned,
+    Empty,
+    Kept,
+}
+
+#[derive(Serialize)]
+struct Ready {
+    chain_id: Digest,
+    validator: ValidatorId,
+    config: PathBuf,
+    data: Data,
+}
+
+impl fmt::Display for Ready {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        writeln!(f, "This is validator {} of chain {}.", self.validator, self.chain_id)?;
+        f.write_str(match self.data {
+            Data::NeverSigned => "Its key is new, and its data folder now says so.",
+            Data::Empty => {
+                "Its key may have signed before, so its data folder is left empty. It will catch \
+                 up from the others, and sign once that is safe."
+            }
+            Data::Kept => "Its data folder is in use, and is left as it is.",
+        })?;
+        write!(f, "\nStart it with: tidewater node --config {}", self.config.display())
+    }
+}
+
+pub fn run(options: &Options) -> ExitCode {
+    options.format.finish(set_up(options))
+}
+
+fn set_up(options: &Options) -> Result<Ready, Failure> {
+    let config_file = options.dir.join("config.toml");
+    let has_config = config_file.exists();
+    let config = if has_config { NodeConfig::load(&config_file)? } else { defaults(&options.dir) };
+    let chain = load_confirmed(&options.genesis, &options.chain_id)?;
+    if config.genesis.exists() {
+        load_confirmed(&config.genesis, &options.chain_id)?;
+    }
+    let key = KeyFile::load_for(&config.key_file, &chain)?.public();
+    let validator = (chain.committee().members())
+        .find(|&id| chain.validator_key(id) == Some(&key))
+        .ok_or_else(|| {
+            Failure::new("not_in_genesis", format!("no validator of this genesis has key {key}"))
+        })?;
+
+    let data = prepare(&config.data_dir, &chain, validator, &key)?;
+    save_genesis(&config.genesis, chain.genesis())?;
+    if !has_config {
+        let entry = &chain.genesis().validators[validator.index()];
+        write_new(&config_file, &config_text(entry, options.archive))?;
+    }
+    Ok(Ready { chain_id: chain.id(), validator, config: config_file, data })
+}
+
+fn defaults(dir: &Path) -> NodeConfig {
+    let mut config = NodeConfig::default();
+    config.resolve(dir);
+    config
+}
+
+fn load_confirmed(path: &Path, chain_id: &str) -> Result<Chain, Failure> {
+    let chain = load_chain(path)?;
+    if chain.id().to_string().eq_ignore_ascii_case(chain_id) {
+        return Ok(chain);
+    }
+    let (path, found) = (path.display(), chain.id());
+    let message = format!("{path} is the genesis of chain {found}, not of {chain_id}");
+    Err(Failure::new("wrong_chain", message))
+}
+
+fn prepare(dir: &Path, chain: &Chain, id: ValidatorId, key: &PublicKey) -> Result<Data, Failure> {
+    let folder = Folder::lock(dir)?;
+    if ticket::redeem(dir, key)? {
+        tidewater_store::initialise(&folder, chain, id)?;
+        return Ok(Data::NeverSigned);
+    }
+    let files = folder.list().map_err(StoreError::from)?;
+    Ok(if files.iter().all(|name| name == "lost+found") { Data::Empty } else { Data::Kept })
+}
+
+/// The example config, listening where the genesis says that this validator is.
+fn config_text(entry: &ValidatorEntry, archive: bool) -> String {
+    let example = NodeConfig::default();
+    let peer = host_and_port(&entry.address).map_or(example.peer_listen, listen_address);
+    let api = api_host_and_port(&entry.api).map_or(example.api_listen, listen_address);
+    EXAMPLE_CONFIG
+        .replace(
+            &format!("peer_listen = \"{}", example.peer_listen),
+            &format!("peer_listen = \"{peer}"),
+        )
+        .replace(
+            &format!("api_listen = \"{}", example.api_listen),
+            &format!("api_listen = \"{api}"),
+        )
+        .replace("archive = false", &format!("archive = {archive}"))
+}
+
+/// A public name or address may belong to a router, so only a loopback one is bound as it is.
+fn listen_address((host, port): (&str, u16)) -> SocketAddr {
+    match format!("{host}:{port}").parse::<SocketAddr>() {
+        Ok(address) if address.ip().is_loopback() => address,
+        Ok(SocketAddr::V6(_)) => (Ipv6Addr::UNSPECIFIED, port).into(),
+        _ if host == "localhost" => (Ipv4Addr::LOCALHOST, port).into(),
+        _ => (Ipv4Addr::UNSPECIFIED, port).into(),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_example_config_shows_the_defaults() {
+        assert_eq!(toml::from_str(EXAMPLE_CONFIG), Ok(NodeConfig::default()));
+        let uncommented = EXAMPLE_CONFIG.lines().map(|line| match line.strip_prefix("# ") {
+            Some(setting) if setting.contains(" = ") => setting,
+            _ => line,
+        });
+        let uncommented = uncommented.collect::<Vec<_>>().join("\n");
+        assert_eq!(toml::from_str(&uncommented), Ok(NodeConfig::default()));
+    }
+
+    #[test]
+    fn the_config_listens_where_the_genesis_says() {
+        let entry = ValidatorEntry {
+            key: PublicKey::from_bytes([0; 32]),
+            address: "alder.example:9000".into(),
+            api: "http://localhost:9001".into(),
+        };
+        let config: NodeConfig = toml::from_str(&config_text(&entry, true)).unwrap();
+        assert_eq!(config.peer_listen.to_string(), "0.0.0.0:9000");
+        assert_eq!(config.api_listen.to_string(), "127.0.0.1:9001");
+        assert!(config.archive);
+    }
+}

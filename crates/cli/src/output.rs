@@ -1,0 +1,64 @@
+//! How a command ends: with a report for people or for programs, or with a coded failure.
+
+use std::fmt::Display;
+use std::io::{self, Write};
+use std::process::ExitCode;
+
+use serde::Serialize;
+use tidewater_node::FileError;
+use tidewater_store::StoreError;
+
+/// The choice between text and JSON.
+#[derive(Clone, Copy, clap::Args)]
+pub struct Format {
+    /// Print one JSON object: the result, or {"error": {"code", "message"}}.
+    #[arg(long)]
+    pub json: bool,
+}
+
+/// Why a command could not do its job.
+#[derive(Debug, Serialize)]
+pub struct Failure {
+    /// A name that will not change.
+    pub code: &'static str,
+    /// What happened, and what to do about it.
+    pub message: String,
+}
+
+impl Failure {
+    pub fn new(code: &'static str, message: impl ToString) -> Self {
+        Self { code, message: message.to_string() }
+    }
+}
+
+impl From<FileError> for Failure {
+    fn from(error: FileError) -> Self {
+        Self::new(error.code(), error)
+    }
+}
+
+impl From<StoreError> for Failure {
+    fn from(error: StoreError) -> Self {
+        Self::new(error.code(), error)
+    }
+}
+
+impl Format {
+    /// Prints the report or the failure. In text, only a report goes to standard output.
+    pub fn finish(self, ending: Result<impl Serialize + Display, Failure>) -> ExitCode {
+        let mut out = io::stdout();
+        let printed = match (&ending, self.json) {
+            (Ok(report), false) => writeln!(out, "{report}"),
+            (Ok(report), true) => writeln!(out, "{}", json(report)),
+            (Err(Failure { code, message }), false) => {
+                writeln!(io::stderr(), "error[{code}]: {message}")
+            }
+            (Err(failure), true) => writeln!(out, r#"{{"error":{}}}"#, json(failure)),
+        };
+        if ending.is_ok() && printed.is_ok() { ExitCode::SUCCESS } else { ExitCode::FAILURE }
+    }
+}
+
+fn json(value: &impl Serialize) -> String {
+    serde_json::to_string(value).expect("reports hold only text, numbers and lists")
+}

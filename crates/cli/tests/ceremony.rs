@@ -1,0 +1,133 @@
+//! The ceremony and set-up refuse what would hurt later. `docs/operations.md` runs the whole way.
+
+use std::fs;
+use std::os::unix::fs::PermissionsExt;
+use std::path::PathBuf;
+use std::process::Command;
+
+use serde_json::Value;
+use tempfile::TempDir;
+
+const ASSEMBLE: &str = "genesis assemble --name harbour --ledger ledger.toml";
+const MEMBERS: &str = "alder/validator.toml birch/validator.toml north/venue.toml";
+
+/// A folder in which two validators and a venue have made their keys.
+struct Ceremony(TempDir);
+
+impl Ceremony {
+    fn new() -> Self {
+        let ceremony = Self(TempDir::new().unwrap());
+        ceremony.write("ledger.toml", "venues = 1\nassets = ['USD']");
+        ceremony.run("keygen validator alder --address alder:7400 --api http://alder:7401");
+        ceremony.run("keygen validator birch --address birch:7400 --api http://birch:7401");
+        ceremony.run("keygen venue north");
+        ceremony
+    }
+
+    /// Assembles the genesis, and gives the command that sets `alder` up.
+    fn assemble(&self) -> String {
+        let chain_id = self.run(&format!("{ASSEMBLE} {MEMBERS}"))["chain_id"].take();
+        format!("setup alder --genesis genesis.toml --chain-id {}", chain_id.as_str().unwrap())
+    }
+
+    fn run(&self, arguments: &str) -> Value {
+        let mut command = Command::new(env!("CARGO_BIN_EXE_tidewater"));
+        command.current_dir(&self.0).args(arguments.split(' ')).arg("--json");
+        let output = command.output().unwrap();
+        let printed: Value = serde_json::from_slice(&output.stdout).unwrap();
+        assert_eq!(output.status.success(), printed["error"].is_null(), "{printed}");
+        printed
+    }
+
+    fn code(&self, arguments: &str) -> Value {
+        self.run(arguments)["error"]["code"].take()
+    }
+
+    fn path(&self, name: &str) -> PathBuf {
+        self.0.path().join(name)
+    }
+
+    fn read(&self, name: &str) -> String {
+        fs::read_to_string(self.path(name)).unwrap()
+    }
+
+    fn write(&self, name: &str, text: &str) {
+        fs::write(self.path(name), text).unwrap();
+    }
+}
+
+#[test]
+fn only_a_new_key_is_ever_set_up_as_never_signed() {
+    let ceremony = Ceremony::new();
+    let setup = ceremony.assemble();
+    assert_eq!(ceremony.run(&setup)["data"], "never_signed");
+    assert_eq!(ceremony.run(&setup)["data"], "kept");
+
+    let key = ceremony.read("alder/validator.key");
+    fs::remove_dir_all(ceremony.path("alder")).unwrap();
+    fs::create_dir(ceremony.path("alder")).unwrap();
+    ceremony.write("alder/validator.key", &key);
+    assert_eq!(ceremony.code(&setup), "bad_key", "others can read the restored key");
+    let private = fs::Permissions::from_mode(0o600);
+    fs::set_permissions(ceremony.path("alder/validator.key"), private).unwrap();
+    assert_eq!(ceremony.run(&setup)["data"], "empty");
+    assert_eq!(fs::read_dir(ceremony.path("alder/data")).unwrap().count(), 0);
+
+    fs::copy(ceremony.path("birch/data/unused-key"), ceremony.path("alder/data/unused-key"))
+        .unwrap();
+    assert_ne!(ceremony.run(&setup)["data"], "never_signed", "that is another key's ticket");
+}
+
+#[test]
+fn set_up_takes_only_the_confirmed_genesis() {
+    let ceremony = Ceremony::new();
+    let (setup, genesis) = (ceremony.assemble(), ceremony.read("genesis.toml"));
+    ceremony.write("genesis.toml", &genesis.replace("USD", "EUR"));
+    assert_eq!(ceremony.code(&setup), "wrong_chain");
+    ceremony.write("genesis.toml", &genesis);
+    assert_eq!(ceremony.run(&setup)["data"], "never_signed");
+}
+
+#[test]
+fn a_member_notices_a_changed_address() {
+    let ceremony = Ceremony::new();
+    ceremony.assemble();
+    let confirm = "genesis confirm genesis.toml --contribution birch/validator.toml";
+    assert_eq!(ceremony.run(confirm)["you"]["number"], 1);
+    ceremony.write("genesis.toml", &ceremony.read("genesis.toml").replace("birch:", "thorn:"));
+    assert_eq!(ceremony.code(confirm), "not_in_genesis");
+}
+
+#[test]
+fn a_genesis_is_not_assembled_from_bad_parts() {
+    let ceremony = Ceremony::new();
+    let with = |members: &str| ceremony.code(&format!("{ASSEMBLE} {members}"));
+    ceremony.run("keygen venue toy --test");
+    assert_eq!(with("alder/validator.toml toy/venue.toml"), "bad_contribution");
+    assert_eq!(with(&format!("{MEMBERS} alder/validator.toml")), "bad_contribution");
+    assert_eq!(with("alder/validator.toml"), "bad_ledger");
+    assert_eq!(with("north/venue.toml"), "bad_genesis");
+    assert_eq!(with("alder/validator.toml toy/venue.toml --test"), Value::Null);
+    assert_eq!(with(MEMBERS), "file_exists");
+}
+
+#[test]
+fn a_key_is_private_and_is_never_replaced_or_quoted() {
+    let ceremony = Ceremony::new();
+    let key = ceremony.read("north/venue.key");
+    let mode = fs::metadata(ceremony.path("north/venue.key")).unwrap().permissions().mode();
+    assert_eq!(mode & 0o777, 0o600);
+    assert_eq!(ceremony.code("keygen venue north"), "file_exists");
+    assert_eq!(ceremony.read("north/venue.key"), key);
+
+    let secret = key.parse::<toml::Table>().unwrap()["secret"].as_str().unwrap().to_owned();
+    assert!(!ceremony.read("north/venue.toml").contains(&secret));
+    for misuse in [
+        &format!("{ASSEMBLE} north/venue.key"),
+        "genesis assemble --name harbour --ledger north/venue.key north/venue.toml",
+        "genesis confirm north/venue.key",
+    ] {
+        let refusal = ceremony.run(misuse)["error"].to_string();
+        assert!(refusal.contains("north/venue.key") && !refusal.contains(&secret), "{refusal}");
+    }
+}
