@@ -36,6 +36,7 @@ mod options;
 mod ranking;
 mod remote;
 mod route;
+mod statement;
 mod survey;
 mod venue;
 
@@ -46,4 +47,5 @@ pub use log::{Log, LogStart};
 pub use observer::{Observation, Observer};
 pub use options::{Escape, Options};
 pub use remote::{Heights, Proved, Remote, Replies};
+pub use statement::{Cause, Movement, Page, Statement};
 pub use venue::{Settlement, Venue};

@@ -1,0 +1,176 @@
+//! A venue's statement: every movement on the accounts that it keeps, whoever signed for it.
+//!
+//! It is worked out here from the whole verified log. A validator that filtered the log for us
+//! could leave a credit out, and nothing would show.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+
+use serde::Serialize;
+use tidewater_types::{
+    AccountId, CertifiedHeader, Height, HeightRecord, Nonce, Outcome, Position, Transaction,
+    TransactionRef, VenueId, amount,
+};
+
+use crate::{Client, Error, Log, LogStart};
+
+/// How many keepers of opened accounts are remembered before starting afresh.
+const REMEMBERED_KEEPERS: usize = 1 << 20;
+
+/// One change to one balance.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+pub struct Movement {
+    /// The position of its transaction.
+    pub position: Position,
+    /// The venue that signed the transaction.
+    pub signer: VenueId,
+    /// The signer's nonce.
+    pub nonce: Nonce,
+    /// Whose balance.
+    pub account: AccountId,
+    /// Negative for a debit.
+    #[serde(serialize_with = "amount::serialize")]
+    pub delta: i128,
+    /// What moved it.
+    pub cause: Cause,
+}
+
+/// What moved a balance.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Cause {
+    /// A posting of a `settle`.
+    Posting,
+    /// A funder covered a shortfall.
+    Draw,
+    /// A `sweep`.
+    Sweep,
+}
+
+/// The movements of one height.
+#[derive(Clone, Debug)]
+pub struct Page {
+    /// The header that they were verified against.
+    pub certified: Arc<CertifiedHeader>,
+    /// The movements, in order. There may be none.
+    pub movements: Vec<Movement>,
+}
+
+impl Page {
+    /// Where to start a [`Statement`] that goes on after this page.
+    pub fn cursor(&self) -> Height {
+        self.certified.header.height + 1
+    }
+}
+
+/// A page for each height, for ever, from whichever validator will serve it.
+pub struct Statement {
+    client: Client,
+    venue: VenueId,
+    log: Log,
+    /// A height that has been taken from the log and not yet returned.
+    current: Option<HeightRecord>,
+    /// Where each of the genesis's ranges of accounts ends.
+    genesis_ends: Vec<u32>,
+    opened_by: HashMap<AccountId, VenueId>,
+}
+
+impl Client {
+    /// The statement of `venue`, from the height `cursor` on.
+    pub fn statement(&self, venue: VenueId, cursor: Height) -> Statement {
+        let counts = self.chain().genesis().accounts.iter().map(|range| range.count);
+        let genesis_ends = counts.scan(0, |end, count| {
+            *end += count;
+            Some(*end)
+        });
+        Statement {
+            client: self.clone(),
+            venue,
+            log: self.log(LogStart::Height(cursor)),
+            current: None,
+            genesis_ends: genesis_ends.collect(),
+            opened_by: HashMap::new(),
+        }
+    }
+}
+
+impl Statement {
+    /// The next height's page. Nothing is lost if it fails, or if the future is dropped.
+    pub async fn next(&mut self) -> Result<Page, Error> {
+        let record = match &self.current {
+            Some(record) => record,
+            None => self.current.insert(self.log.next().await?),
+        };
+        let (certified, all) = (record.certified.clone(), movements(record));
+        if self.opened_by.len() > REMEMBERED_KEEPERS {
+            self.opened_by.clear();
+        }
+        for result in &record.results {
+            self.opened_by.extend(result.outcomes.iter().filter_map(|outcome| match outcome {
+                Outcome::Opened(account) => Some((*account, result.venue)),
+                _ => None,
+            }));
+        }
+        let mut movements = Vec::new();
+        for movement in all {
+            if self.keeper(movement.account).await? == Some(self.venue) {
+                movements.push(movement);
+            }
+        }
+        self.current = None;
+        Ok(Page { certified, movements })
+    }
+
+    /// An account's keeper never changes, so a read at any later height will do.
+    async fn keeper(&mut self, account: AccountId) -> Result<Option<VenueId>, Error> {
+        let range = self.genesis_ends.partition_point(|&end| end <= account.0);
+        let from_genesis = self.client.chain().genesis().accounts.get(range).map(|one| one.venue);
+        if let Some(keeper) = from_genesis.or_else(|| self.opened_by.get(&account).copied()) {
+            return Ok(Some(keeper));
+        }
+        let keeper = self.client.account(account).await?.value.map(|found| found.venue);
+        self.opened_by.extend(keeper.map(|keeper| (account, keeper)));
+        Ok(keeper)
+    }
+}
+
+/// Every movement of a verified height, in order.
+fn movements(record: &HeightRecord) -> Vec<Movement> {
+    let batches: HashMap<_, _> = record.batches.iter().map(|one| (one.digest(), one)).collect();
+    let mut all = Vec::new();
+    for result in &record.results {
+        let transactions =
+            batches.get(&result.batch).into_iter().flat_map(|one| one.transactions());
+        for (index, (transaction, outcome)) in (0..).zip(transactions.zip(&result.outcomes)) {
+            let (position, nonce) = (result.first_position + index, result.first_nonce + index);
+            moves(transaction, outcome, |account, delta, cause| {
+                all.push(Movement { position, signer: result.venue, nonce, account, delta, cause });
+            });
+        }
+    }
+    all
+}
+
+fn moves(
+    transaction: TransactionRef<'_>,
+    outcome: &Outcome,
+    mut moved: impl FnMut(AccountId, i128, Cause),
+) {
+    match (transaction, outcome) {
+        (Transaction::Settle(postings), Outcome::Ok | Outcome::Drew(_)) => {
+            for posting in postings {
+                moved(posting.account, posting.delta.into(), Cause::Posting);
+            }
+            let Outcome::Drew(draws) = outcome else { return };
+            for draw in draws {
+                moved(draw.funder, -i128::from(draw.amount), Cause::Draw);
+                moved(draw.account, draw.amount.into(), Cause::Draw);
+            }
+        }
+        (Transaction::Sweep { from, to, .. }, &Outcome::Swept(amount @ 1..)) => {
+            moved(from, -i128::from(amount), Cause::Sweep);
+            moved(to, amount.into(), Cause::Sweep);
+        }
+        _ => {}
+    }
+}

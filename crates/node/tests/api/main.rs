@@ -1,0 +1,7 @@
+//! The HTTP API and the client library, against real validators in this process.
+
+mod answers;
+mod bad_input;
+mod network;
+mod reads;
+mod venue;

@@ -1,0 +1,254 @@
+//! Four validators on loopback, any of which can be stopped or made to mistreat venues.
+
+use std::net::{Ipv4Addr, SocketAddr, TcpListener};
+use std::path::Path;
+use std::sync::atomic::{AtomicU16, Ordering};
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use axum::body::{Body, to_bytes};
+use axum::extract::{Request, State};
+use axum::middleware::{Next, from_fn_with_state};
+use axum::response::Response;
+use serde_json::Value;
+use tempfile::TempDir;
+use tidewater_client::{Client, Options, Venue};
+use tidewater_node::{KeyFile, Node, NodeConfig, save_genesis, wall_clock};
+use tidewater_store::Folder;
+use tidewater_types::api::{BINARY, Reply};
+use tidewater_types::*;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
+
+pub const VALIDATORS: u16 = 4;
+/// Venue 0 keeps accounts 0 to 9, and venue 1 the next ten. Each starts with this much.
+pub const BALANCE: u64 = 1000;
+/// Far longer than anything takes. It only keeps a broken test from hanging.
+pub const PATIENCE: Duration = Duration::from_secs(60);
+pub const WAIT: Duration = Duration::from_secs(30);
+
+/// How a validator treats venues. Among validators it is always honest.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Manner {
+    Honest,
+    /// Takes batches, and does nothing with them.
+    Sits,
+    /// Changes the last byte of every proof.
+    Lies,
+}
+
+pub struct Network {
+    pub chain: Arc<Chain>,
+    folder: TempDir,
+    configs: Vec<NodeConfig>,
+    nodes: Vec<Option<Node>>,
+    manners: Vec<Arc<Mutex<Manner>>>,
+}
+
+pub fn venue_key(venue: u16) -> SecretKey {
+    SecretKey::from_seed([100 + venue as u8; 32])
+}
+
+pub fn pay(from: u32, to: u32, amount: i64) -> Transaction {
+    let posting = |account, delta| Posting { account: AccountId(account), delta };
+    Transaction::Settle(vec![posting(from, -amount), posting(to, amount)])
+}
+
+pub async fn eventually(mut holds: impl AsyncFnMut() -> bool) {
+    let poll = async {
+        while !holds().await {
+            tokio::time::sleep(Duration::from_millis(20)).await;
+        }
+    };
+    tokio::time::timeout(PATIENCE, poll).await.expect("it never came to hold");
+}
+
+/// A free port below the range that outgoing connections use, and that no other test here has.
+fn free_address() -> SocketAddr {
+    static TAKEN: AtomicU16 = AtomicU16::new(0);
+    let first = 10_000 + (std::process::id() % 20) as u16 * 400;
+    let next =
+        || SocketAddr::from((Ipv4Addr::LOCALHOST, first + TAKEN.fetch_add(1, Ordering::Relaxed)));
+    std::iter::repeat_with(next).find(|address| TcpListener::bind(address).is_ok()).unwrap()
+}
+
+impl Network {
+    pub async fn start() -> Self {
+        Self::start_with(|_| {}).await
+    }
+
+    pub async fn start_with(adjust: impl Fn(&mut NodeConfig)) -> Self {
+        let folder = tempfile::tempdir().unwrap();
+        let key = |id: u16| SecretKey::from_seed([id as u8; 32]);
+        let config = |id: u16| {
+            let mut config = NodeConfig {
+                genesis: folder.path().join("genesis.toml"),
+                key_file: folder.path().join(format!("{id}.key")),
+                data_dir: folder.path().join(format!("{id}")),
+                peer_listen: free_address(),
+                api_listen: free_address(),
+                ..NodeConfig::default()
+            };
+            adjust(&mut config);
+            KeyFile::test(key(id)).save(&config.key_file).unwrap();
+            config
+        };
+        let configs: Vec<_> = (0..VALIDATORS).map(config).collect();
+        let entry = |(id, config): (u16, &NodeConfig)| ValidatorEntry {
+            key: key(id).public(),
+            address: config.peer_listen.to_string(),
+            api: format!("http://{}", config.api_listen),
+        };
+        let accounts = |venue| AccountRange {
+            count: 10,
+            asset: AssetId(0),
+            venue: VenueId(venue),
+            balance: BALANCE,
+            mandates: None,
+            funder: None,
+        };
+        let genesis = Genesis {
+            name: folder.path().display().to_string(),
+            test: true,
+            open_quota: 100,
+            assets: vec!["USD".into()],
+            venues: vec![venue_key(0).public(), venue_key(1).public()],
+            protocol: Protocol::default(),
+            validators: (0..).zip(&configs).map(entry).collect(),
+            accounts: vec![accounts(0), accounts(1)],
+        };
+        save_genesis(&configs[0].genesis, &genesis).unwrap();
+        let mut network = Self {
+            chain: Arc::new(Chain::new(genesis).unwrap()),
+            folder,
+            nodes: configs.iter().map(|_| None).collect(),
+            manners: configs.iter().map(|_| Arc::new(Mutex::new(Manner::Honest))).collect(),
+            configs,
+        };
+        for id in 0..VALIDATORS {
+            let data = Folder::lock(&network.configs[id as usize].data_dir).unwrap();
+            tidewater_store::initialise(&data, &network.chain, ValidatorId(id)).unwrap();
+            drop(data);
+            network.restart(id);
+        }
+        for id in 0..VALIDATORS {
+            network.until_healthy(id).await;
+        }
+        network
+    }
+
+    pub fn folder(&self) -> &Path {
+        self.folder.path()
+    }
+
+    pub fn stop(&mut self, id: u16) {
+        if let Some(node) = self.nodes[id as usize].take() {
+            node.stop().unwrap();
+        }
+    }
+
+    pub fn restart(&mut self, id: u16) {
+        self.stop(id);
+        let layer = from_fn_with_state(self.manners[id as usize].clone(), behave);
+        let config = &self.configs[id as usize];
+        let node = Node::start_wrapped(config, |validator, _| validator, |api, _| api.layer(layer));
+        self.nodes[id as usize] = Some(node.unwrap());
+    }
+
+    pub fn set_manner(&self, id: u16, manner: Manner) {
+        *self.manners[id as usize].lock().unwrap() = manner;
+    }
+
+    pub async fn until_healthy(&self, id: u16) {
+        eventually(async || self.get(id, "/health").await.0 == 200).await;
+    }
+
+    pub async fn client(&self) -> Client {
+        self.client_with(Options::default()).await
+    }
+
+    pub async fn client_with(&self, options: Options) -> Client {
+        Client::connect(self.chain.clone(), options).await.unwrap()
+    }
+
+    pub async fn venue(&self, id: u16, options: Options) -> Venue {
+        Venue::new(self.client_with(options).await, VenueId(id), venue_key(id), Nonce(0)).unwrap()
+    }
+
+    /// Terms for venue 0 that will not expire during a test.
+    pub fn terms(&self, first_nonce: u64) -> BatchTerms {
+        BatchTerms {
+            chain: self.chain.id(),
+            venue: VenueId(0),
+            first_nonce: Nonce(first_nonce),
+            valid_until: wall_clock() + 600_000,
+            after: None,
+        }
+    }
+
+    pub fn sign(&self, terms: BatchTerms, transactions: &[Transaction]) -> Batch {
+        Batch::sign(&self.chain, &venue_key(0), terms, transactions).unwrap()
+    }
+
+    /// One validator's verified replies, in the order of the batches.
+    pub async fn submit(&self, id: u16, batches: &[Batch], wait: Duration) -> Vec<Reply> {
+        let remote = self.client().await.validator(ValidatorId(id));
+        let mut stream = remote.submit(batches.to_vec(), Duration::ZERO, wait).await.unwrap();
+        let mut replies = Vec::new();
+        while let Some(reply) = stream.next().await.unwrap() {
+            replies.push(reply);
+        }
+        replies.sort_by_key(|(index, _)| *index);
+        assert_eq!(replies.len(), batches.len());
+        replies.into_iter().map(|(_, reply)| reply).collect()
+    }
+
+    pub async fn get(&self, id: u16, path: &str) -> (u16, Value) {
+        self.http(id, &format!("GET {path}"), "", &[]).await
+    }
+
+    pub async fn post_json(&self, path: &str, body: &Value) -> (u16, Value) {
+        self.http(0, &format!("POST {path}"), "application/json", body.to_string().as_bytes()).await
+    }
+
+    pub async fn post_binary(&self, body: &[u8]) -> (u16, Value) {
+        self.http(0, "POST /v1/batches", BINARY, body).await
+    }
+
+    /// A request written by hand, so that it can be as wrong as a test likes.
+    pub async fn http(&self, id: u16, line: &str, media_type: &str, body: &[u8]) -> (u16, Value) {
+        let mut socket = TcpStream::connect(self.configs[id as usize].api_listen).await.unwrap();
+        let length = body.len();
+        let head =
+            format!("{line} HTTP/1.0\r\nContent-Type: {media_type}\r\nContent-Length: {length}");
+        socket.write_all(&[head.as_bytes(), b"\r\n\r\n", body].concat()).await.unwrap();
+        let mut response = String::new();
+        socket.read_to_string(&mut response).await.unwrap();
+        let (head, body) = response.split_once("\r\n\r\n").unwrap();
+        (head[9..12].parse().unwrap(), serde_json::from_str(body).unwrap_or(body.into()))
+    }
+}
+
+impl Drop for Network {
+    fn drop(&mut self) {
+        self.nodes.drain(..).flatten().for_each(|node| drop(node.stop()));
+    }
+}
+
+async fn behave(
+    State(manner): State<Arc<Mutex<Manner>>>,
+    request: Request,
+    next: Next,
+) -> Response {
+    let manner = *manner.lock().unwrap();
+    match (manner, request.uri().path()) {
+        (Manner::Sits, "/v1/batches") => std::future::pending().await,
+        (Manner::Lies, path) if path != "/health" => {
+            let (head, body) = next.run(request).await.into_parts();
+            let mut body = to_bytes(body, usize::MAX).await.unwrap().to_vec();
+            body.last_mut().into_iter().for_each(|byte| *byte ^= 1);
+            Response::from_parts(head, Body::from(body))
+        }
+        _ => next.run(request).await,
+    }
+}
