@@ -3,6 +3,7 @@
 mod node;
 mod operator;
 mod output;
+mod venue;
 
 use std::process::ExitCode;
 
@@ -18,6 +19,16 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 #[derive(Parser)]
 #[command(name = "tidewater", version)]
 enum Command {
+    /// Settles a cycle from a JSON Lines file, and verifies its receipts.
+    Submit(venue::submit::Options),
+    /// Reads an account, with proof.
+    Account(venue::read::AccountOptions),
+    /// Looks up what became of a venue's nonce.
+    Nonce(venue::read::NonceOptions),
+    /// Verifies a saved receipt against the genesis file, offline.
+    Verify(venue::receipt::Options),
+    /// Lists every movement on a venue's accounts, from the verified log.
+    Statement(venue::statement::Options),
     /// Runs one validator, until SIGTERM or SIGINT.
     Node(node::Options),
     /// Makes a validator's or a venue's key.
@@ -34,6 +45,11 @@ enum Command {
 
 fn main() -> ExitCode {
     match Command::parse() {
+        Command::Submit(options) => venue::submit::run(&options),
+        Command::Account(options) => venue::read::account(&options),
+        Command::Nonce(options) => venue::read::nonce(&options),
+        Command::Verify(options) => venue::receipt::run(&options),
+        Command::Statement(options) => venue::statement::run(&options),
         Command::Node(options) => node::run(&options),
         Command::Keygen(role) => operator::keygen::run(role),
         Command::Genesis(step) => operator::genesis::run(&step),

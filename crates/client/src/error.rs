@@ -86,3 +86,19 @@ pub enum Error {
         fault: Fault,
     },
 }
+
+impl Error {
+    /// A name for the error that will not change.
+    pub fn code(&self) -> &'static str {
+        match self {
+            Self::BadUrl(..) => "bad_genesis",
+            Self::WrongKey(_) => "wrong_key",
+            Self::Malformed(..) => "malformed_transaction",
+            Self::BadCycle(_) => "bad_cycle",
+            Self::BadBatch(error) => error.code(),
+            Self::Journal { .. } => "bad_journal",
+            Self::NotHeld => "not_held",
+            Self::Unanswered { .. } => "unanswered",
+        }
+    }
+}

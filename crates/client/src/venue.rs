@@ -39,6 +39,7 @@ struct Shared {
 #[must_use = "a cycle is not sent until it is awaited"]
 pub struct Settlement {
     number: u64,
+    first_nonce: Nonce,
     answers: BoxFuture<'static, Result<Vec<Settled>, Error>>,
 }
 
@@ -46,6 +47,11 @@ impl Settlement {
     /// How many cycles the venue had begun before this one.
     pub fn number(&self) -> u64 {
         self.number
+    }
+
+    /// The nonce of its first transaction.
+    pub fn first_nonce(&self) -> Nonce {
+        self.first_nonce
     }
 }
 
@@ -110,9 +116,9 @@ impl Venue {
     pub fn resume(&self) -> Vec<Settlement> {
         let unfinished = std::mem::take(&mut self.book().unfinished);
         let resume = |begun: Arc<Begun>| {
-            let (venue, number) = (self.clone(), begun.number);
+            let (venue, number, first_nonce) = (self.clone(), begun.number, begun.first_nonce);
             let answers = async move { venue.finish(begun.cycle.cut()?, begun, None).await };
-            Settlement { number, answers: answers.boxed() }
+            Settlement { number, first_nonce, answers: answers.boxed() }
         };
         unfinished.into_values().map(resume).collect()
     }
@@ -135,7 +141,11 @@ impl Venue {
         book.count(&begun);
         // Queued under the lock, so that the journal has every earlier cycle if it has this one.
         let synced = self.0.journal.as_ref().map(|journal| journal.begin(begun.clone()));
-        Ok(Settlement { number, answers: self.clone().finish(cuts, begun, synced).boxed() })
+        Ok(Settlement {
+            number,
+            first_nonce,
+            answers: self.clone().finish(cuts, begun, synced).boxed(),
+        })
     }
 
     async fn finish(

@@ -1,0 +1,59 @@
+//! A venue's commands. Each believes only what it has verified against the genesis file.
+
+pub mod read;
+pub mod receipt;
+pub mod statement;
+pub mod submit;
+
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::{fmt, io};
+
+use tidewater_client::{Client, Error, Options};
+use tidewater_node::load_chain;
+use tidewater_types::{Chain, VenueId};
+
+use crate::output::Failure;
+
+/// Which chain.
+#[derive(clap::Args)]
+pub struct Genesis {
+    /// The chain's genesis file, which names the validators and their keys.
+    #[arg(long, value_name = "FILE", default_value = "genesis.toml")]
+    genesis: PathBuf,
+}
+
+impl Genesis {
+    fn load(&self) -> Result<Arc<Chain>, Failure> {
+        Ok(Arc::new(load_chain(&self.genesis)?))
+    }
+}
+
+/// Connects to the chain, and does one job with the client.
+fn with_client<T>(
+    chain: Arc<Chain>,
+    job: impl AsyncFnOnce(Client) -> Result<T, Failure>,
+) -> Result<T, Failure> {
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build();
+    let runtime = runtime.map_err(|error| Failure::new("system", error))?;
+    runtime.block_on(async { job(Client::connect(chain, Options::default()).await?).await })
+}
+
+fn known_venue(chain: &Chain, venue: u16) -> Result<VenueId, Failure> {
+    let unknown = || Failure::new("unknown_venue", format!("venue {venue} is not in the genesis"));
+    chain.venue_key(VenueId(venue)).map(|_| VenueId(venue)).ok_or_else(unknown)
+}
+
+fn unreadable(path: &Path, why: impl fmt::Display) -> Failure {
+    Failure::new("unreadable_file", format!("cannot read {}: {why}", path.display()))
+}
+
+fn unwritable(path: &Path, why: io::Error) -> Failure {
+    Failure::new("unwritable_file", format!("cannot write {}: {why}", path.display()))
+}
+
+impl From<Error> for Failure {
+    fn from(error: Error) -> Self {
+        Self::new(error.code(), error)
+    }
+}

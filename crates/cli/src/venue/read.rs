@@ -1,0 +1,117 @@
+//! `tidewater account` and `tidewater nonce`: one verified read each.
+
+use std::fmt;
+use std::path::PathBuf;
+use std::process::ExitCode;
+
+use serde::Serialize;
+use tidewater_types::api::Lookup;
+use tidewater_types::{Account, AccountId, Height, Nonce, Position};
+
+use super::receipt::{self, Summary};
+use super::{Genesis, known_venue, with_client};
+use crate::output::{Failure, Format};
+
+#[derive(clap::Args)]
+pub struct AccountOptions {
+    /// The account's number.
+    account: u32,
+    #[command(flatten)]
+    genesis: Genesis,
+    #[command(flatten)]
+    format: Format,
+}
+
+#[derive(clap::Args)]
+pub struct NonceOptions {
+    /// The venue's number.
+    venue: u16,
+    /// The nonce.
+    nonce: u64,
+    #[command(flatten)]
+    genesis: Genesis,
+    /// Saves the receipt, if there is one, for `tidewater verify`.
+    #[arg(long, value_name = "FILE")]
+    save: Option<PathBuf>,
+    #[command(flatten)]
+    format: Format,
+}
+
+#[derive(Serialize)]
+struct AccountReport {
+    id: AccountId,
+    height: Height,
+    account: Option<Account>,
+    #[serde(skip)]
+    assets: Vec<String>,
+}
+
+#[derive(Serialize)]
+#[serde(tag = "answer", rename_all = "snake_case")]
+enum NonceReport {
+    Committed { nonce: Nonce, position: Position, outcome: &'static str, receipt: Summary },
+    Unused { nonce: Nonce, height: Height },
+}
+
+pub fn account(options: &AccountOptions) -> ExitCode {
+    options.format.finish(read_account(options))
+}
+
+pub fn nonce(options: &NonceOptions) -> ExitCode {
+    options.format.finish(look_up(options))
+}
+
+fn read_account(options: &AccountOptions) -> Result<AccountReport, Failure> {
+    let (chain, id) = (options.genesis.load()?, AccountId(options.account));
+    let assets = chain.genesis().assets.clone();
+    let read = with_client(chain, async |client| Ok(client.account(id).await?))?;
+    Ok(AccountReport { id, height: read.height(), account: read.value, assets })
+}
+
+fn look_up(options: &NonceOptions) -> Result<NonceReport, Failure> {
+    let chain = options.genesis.load()?;
+    let (venue, nonce) = (known_venue(&chain, options.venue)?, Nonce(options.nonce));
+    Ok(match with_client(chain, async |client| Ok(client.lookup(venue, nonce).await?))? {
+        Lookup::Committed(receipt) => {
+            if let Some(path) = &options.save {
+                receipt::save(path, &receipt, None)?;
+            }
+            let index = nonce.since(receipt.result.first_nonce);
+            let position = receipt.result.first_position + index;
+            let outcome = receipt.result.outcomes[index as usize].code();
+            NonceReport::Committed { nonce, position, outcome, receipt: (&receipt).into() }
+        }
+        Lookup::Unused(read) => NonceReport::Unused { nonce, height: read.certified.header.height },
+    })
+}
+
+impl fmt::Display for AccountReport {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "account {} at height {} (verified): ", self.id, self.height)?;
+        let Some(Account { balance, asset, venue, funder, mandates }) = &self.account else {
+            return write!(f, "not opened");
+        };
+        write!(f, "{balance} {}, kept by venue {venue}", self.assets[asset.index()])?;
+        if let Some(funder) = funder {
+            write!(f, "\n  funder: account {funder}")?;
+        }
+        if !mandates.is_empty() {
+            let venues: Vec<_> = mandates.iter().map(ToString::to_string).collect();
+            write!(f, "\n  mandates: venues {}", venues.join(", "))?;
+        }
+        Ok(())
+    }
+}
+
+impl fmt::Display for NonceReport {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Committed { nonce, position, outcome, receipt } => {
+                write!(f, "nonce {nonce}: {outcome}, at position {position}\n{receipt}")
+            }
+            Self::Unused { nonce, height } => {
+                write!(f, "nonce {nonce}: unused at height {height} (verified)")
+            }
+        }
+    }
+}
