@@ -1,5 +1,7 @@
 //! `tidewater`: what operators and venues run. It holds no code that lies.
 
+mod demo;
+mod localnet;
 mod node;
 mod operator;
 mod output;
@@ -8,6 +10,8 @@ mod venue;
 use std::process::ExitCode;
 
 use clap::Parser;
+use tidewater_cli::testnet;
+use tidewater_node::FileError;
 
 const _: () =
     assert!(!tidewater_types::REMEMBERS_VERDICTS, "that feature is for the simulator only");
@@ -19,6 +23,10 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 #[derive(Parser)]
 #[command(name = "tidewater", version)]
 enum Command {
+    /// Settles cycles on a small local network, then stops it.
+    Demo(demo::Options),
+    /// Runs a network of validators on this machine, until SIGTERM or SIGINT.
+    Localnet(localnet::Options),
     /// Settles a cycle from a JSON Lines file, and verifies its receipts.
     Submit(venue::submit::Options),
     /// Reads an account, with proof.
@@ -45,6 +53,8 @@ enum Command {
 
 fn main() -> ExitCode {
     match Command::parse() {
+        Command::Demo(options) => with_local_network(demo::run(&options)),
+        Command::Localnet(options) => with_local_network(localnet::run(&options)),
         Command::Submit(options) => venue::submit::run(&options),
         Command::Account(options) => venue::read::account(&options),
         Command::Nonce(options) => venue::read::nonce(&options),
@@ -56,4 +66,12 @@ fn main() -> ExitCode {
         Command::Setup(options) => operator::setup::run(&options),
         Command::Audit(options) => operator::audit::run(&options),
     }
+}
+
+/// Runs a command that starts validators. A signal drops it, and that stops them.
+fn with_local_network(command: impl Future<Output = anyhow::Result<()>>) -> ExitCode {
+    let Err(error) = testnet::until_interrupted(command) else { return ExitCode::SUCCESS };
+    let code = error.downcast_ref().map_or("local_network_failed", FileError::code);
+    eprintln!("error[{code}]: {error:#}");
+    ExitCode::FAILURE
 }

@@ -44,23 +44,29 @@ impl Client {
     ///
     /// Validators that are down are not an error. They are tried again in the background.
     pub async fn connect(chain: Arc<Chain>, options: Options) -> Result<Self, Error> {
+        let client = Self::unsurveyed(chain, options)?;
+        survey::first_survey(&client).await;
+        tokio::spawn(survey::keep_surveying(Arc::downgrade(&client.0)));
+        Ok(client)
+    }
+
+    /// A client that measures nothing and dials only when asked: for one who names each
+    /// [`Client::validator`] itself, as a monitor does.
+    pub fn unsurveyed(chain: Arc<Chain>, options: Options) -> Result<Self, Error> {
         let link = |id: ValidatorId| {
             let url = &chain.genesis().validators[id.index()].api;
             let delay = options.delays.get(id.index()).copied().unwrap_or_default();
             Link::new(url, delay).ok_or_else(|| Error::BadUrl(id, url.clone()))
         };
         let links: Vec<_> = chain.committee().members().map(link).collect::<Result<_, _>>()?;
-        let client = Self(Arc::new(Shared {
+        Ok(Self(Arc::new(Shared {
             ranking: Mutex::new(Ranking::new(links.iter().map(|_| rand::random()))),
             chain,
             options,
             links,
             certificates: Certificates::default(),
             verified_height: AtomicU64::new(0),
-        }));
-        survey::first_survey(&client).await;
-        tokio::spawn(survey::keep_surveying(Arc::downgrade(&client.0)));
-        Ok(client)
+        })))
     }
 
     /// The chain.

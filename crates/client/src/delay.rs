@@ -13,7 +13,7 @@ const CHUNK_BYTES: usize = 64 << 10;
 const CHUNKS_IN_FLIGHT: usize = 256;
 
 /// `socket`, as if its other end were `one_way` further off.
-pub(crate) async fn delayed(socket: TcpStream, one_way: Duration) -> DuplexStream {
+pub async fn delayed(socket: TcpStream, one_way: Duration) -> DuplexStream {
     // The TCP handshake would have taken a round trip.
     sleep(2 * one_way).await;
     let (ours, theirs) = tokio::io::duplex(4 * CHUNK_BYTES);

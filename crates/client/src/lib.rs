@@ -42,6 +42,7 @@ mod venue;
 
 pub use client::Client;
 pub use cycle::{Cycle, Settled};
+pub use delay::delayed;
 pub use error::{Error, Fault};
 pub use log::{Log, LogStart};
 pub use observer::{Observation, Observer};

@@ -4,7 +4,7 @@
 use std::process::ExitCode;
 
 use clap::Parser;
-use tidewater_lab::{generate, liar, sim};
+use tidewater_lab::{generate, liar, report, run, sim};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -20,6 +20,10 @@ enum Command {
     /// Runs one validator that lies. `run` starts these.
     #[command(hide = true)]
     Liar(liar::Options),
+    /// Runs a workload on real processes, checks every promise, and reports.
+    Run(Box<run::Options>),
+    /// Makes the report of a run on several machines from their records.
+    Merge(report::MergeOptions),
 }
 
 fn main() -> ExitCode {
@@ -27,6 +31,8 @@ fn main() -> ExitCode {
         Command::Generate(options) => generate::generate(&options).map(|()| true),
         Command::Sim(options) => sim::run(&options),
         Command::Liar(options) => liar::run(&options).map(|()| true),
+        Command::Run(options) => run::run(&options),
+        Command::Merge(options) => report::merge(&options),
     };
     match passed {
         Ok(true) => ExitCode::SUCCESS,

@@ -1,16 +1,17 @@
 //! Workloads: a ledger, a trace of what venues send, and a scenario. `docs/lab.md` gives the files.
 
 mod scenario;
+mod timetable;
 mod trace;
 
-use std::fs;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
-use serde::de::DeserializeOwned;
+use tidewater_cli::testnet::read_toml;
 use tidewater_types::{Genesis, LedgerFile, SecretKey, ValidatorEntry};
 
 pub use scenario::{Action, Behaviour, Fault, Liars, Scenario};
+pub use timetable::{Blackout, Standing};
 pub use trace::{Line, Trace, timed_until_ms};
 
 /// A workload's folder, with its two small files read and checked.
@@ -62,9 +63,4 @@ impl Workload {
         let only = ValidatorEntry { key: key.public(), address: String::new(), api: String::new() };
         self.ledger.test_genesis("offline", vec![key.public(); self.ledger.venues], vec![only])
     }
-}
-
-fn read_toml<T: DeserializeOwned>(path: &Path) -> Result<T> {
-    let context = || format!("reading {}", path.display());
-    toml::from_str(&fs::read_to_string(path).with_context(context)?).with_context(context)
 }

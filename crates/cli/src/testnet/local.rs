@@ -1,0 +1,87 @@
+//! A whole test network on this machine's loopback.
+
+use std::fs::File;
+use std::path::Path;
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail, ensure};
+use tidewater_node::{Emulation, NodeConfig, load_chain};
+use tidewater_types::{LedgerFile, MAX_VALIDATORS, Protocol};
+
+use super::{Fleet, Ports, Testnet, execution_threads, portable_profile, ready};
+
+/// Validators that have all committed. Dropping this kills them.
+#[derive(Debug)]
+pub struct LocalNetwork {
+    /// Their processes.
+    pub fleet: Fleet,
+    /// Their chain and their files.
+    pub testnet: Testnet,
+    _ports: Ports,
+    _lock: File,
+}
+
+impl LocalNetwork {
+    /// Starts `validators` processes of `program` in `dir`, on the data there if there is any.
+    pub async fn start(
+        program: &Path,
+        dir: &Path,
+        validators: usize,
+        ledger: &LedgerFile,
+        profile: &str,
+    ) -> Result<Self> {
+        ensure!(
+            (1..=MAX_VALIDATORS).contains(&validators),
+            "--validators must be 1 to {MAX_VALIDATORS}"
+        );
+        let settings = NodeConfig {
+            execution_threads: execution_threads(validators),
+            emulation: Emulation { network: Some(portable_profile(profile)?), partitions: None },
+            ..NodeConfig::default()
+        };
+        let lock = (std::fs::create_dir_all(dir).and_then(|()| File::open(dir)))
+            .with_context(|| format!("creating {}", dir.display()))?;
+        ensure!(
+            lock.try_lock().is_ok(),
+            "a network is running in {}; stop it, or choose another folder",
+            dir.display()
+        );
+        // One left by a network that was killed would pass for this one's.
+        std::fs::remove_file(dir.join("localnet.json")).ok();
+        let name = match load_chain(&dir.join("genesis.toml")) {
+            Ok(earlier) => earlier.genesis().name.clone(),
+            Err(_) => format!("localnet-{:016x}", rand::random::<u64>()),
+        };
+
+        let ports = Ports::claim(validators)?;
+        let testnet = Testnet::create(dir, &name, ledger, Protocol::default(), ports.seats())?;
+        let mut fleet = Fleet::new()?;
+        for id in testnet.chain().committee().members() {
+            testnet.install(id, &settings)?;
+            fleet.start(
+                id,
+                &testnet.node_command(program, id),
+                &testnet.home(id).join("log.txt"),
+            )?;
+        }
+        fleet.until_ready(ready(testnet.chain())).await?;
+        Ok(Self { fleet, testnet, _ports: ports, _lock: lock })
+    }
+}
+
+impl Fleet {
+    /// Waits for `ready`, unless a validator stops first or start-up takes absurdly long.
+    pub async fn until_ready(&mut self, ready: impl Future<Output = Result<()>>) -> Result<()> {
+        const LIMIT: Duration = Duration::from_secs(300);
+        let mut ready = std::pin::pin!(tokio::time::timeout(LIMIT, ready));
+        loop {
+            tokio::select! {
+                ready = &mut ready => return ready.context("the validators did not commit; see their logs")?,
+                () = tokio::time::sleep(Duration::from_millis(200)) => {}
+            }
+            if let Some(exit) = self.exits().first() {
+                bail!("{exit}");
+            }
+        }
+    }
+}

@@ -1,0 +1,224 @@
+//! Test networks of real validator processes: what `localnet`, `demo` and the lab set up alike.
+//!
+//! Every key follows from the network's name, so machines that are told the same name, ledger and
+//! seats arrive at the same chain without copying a file. Such keys work on test chains only.
+
+mod fleet;
+mod local;
+mod ports;
+mod scratch;
+
+use std::fs;
+use std::io;
+use std::net::IpAddr;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use serde::de::DeserializeOwned;
+use tidewater_client::{Client, Options, Venue};
+use tidewater_node::{DelayProfile, KeyFile, NodeConfig, load_chain, save_genesis};
+use tidewater_store::Folder;
+use tidewater_types::{
+    Chain, Domain, LedgerFile, Nonce, Protocol, SecretKey, ValidatorEntry, ValidatorId, VenueId,
+};
+
+pub use fleet::{Exit, Fleet, Signal, until_interrupted};
+pub use local::LocalNetwork;
+pub use ports::Ports;
+pub use scratch::Scratch;
+
+const TEST_KEY: Domain = Domain::new("tidewater/test-key");
+
+/// Where one validator listens.
+#[derive(Clone, Debug)]
+pub struct Seat {
+    /// The name or address by which others reach it.
+    pub host: String,
+    /// The address that it binds.
+    pub listen: IpAddr,
+    /// Its port for other validators. The API is on the next one.
+    pub port: u16,
+}
+
+/// A test chain, and the folder that holds its files on this machine.
+#[derive(Clone, Debug)]
+pub struct Testnet {
+    chain: Arc<Chain>,
+    seats: Vec<Seat>,
+    dir: PathBuf,
+}
+
+impl Testnet {
+    /// Derives the chain, and writes its genesis in `dir`.
+    pub fn create(
+        dir: &Path,
+        name: &str,
+        ledger: &LedgerFile,
+        protocol: Protocol,
+        seats: Vec<Seat>,
+    ) -> Result<Self> {
+        let entry = |(number, Seat { host, port, .. }): (usize, &Seat)| ValidatorEntry {
+            key: test_key(name, "validator", number).public(),
+            address: format!("{host}:{port}"),
+            api: format!("http://{host}:{}", port + 1),
+        };
+        let validators = seats.iter().enumerate().map(entry).collect();
+        let venues = (0..ledger.venues).map(|number| test_key(name, "venue", number).public());
+        let mut genesis = ledger.test_genesis(name, venues.collect(), validators);
+        genesis.protocol = protocol;
+        let chain = Arc::new(Chain::new(genesis)?);
+
+        let dir = (fs::create_dir_all(dir).and_then(|()| dir.canonicalize()))
+            .with_context(|| format!("creating {}", dir.display()))?;
+        let testnet = Self { chain, seats, dir };
+        ensure!(
+            load_chain(&testnet.genesis_file())
+                .ok()
+                .is_none_or(|old| old.id() == testnet.chain.id()),
+            "{} holds a network with other validators or another ledger; choose another folder",
+            testnet.dir.display()
+        );
+        save_genesis(&testnet.genesis_file(), testnet.chain.genesis())?;
+        Ok(testnet)
+    }
+
+    /// The chain.
+    pub fn chain(&self) -> &Arc<Chain> {
+        &self.chain
+    }
+
+    /// The folder, as an absolute path.
+    pub fn dir(&self) -> &Path {
+        &self.dir
+    }
+
+    /// The genesis file.
+    pub fn genesis_file(&self) -> PathBuf {
+        self.dir.join("genesis.toml")
+    }
+
+    /// The folder that holds one validator's config, key and data.
+    pub fn home(&self, id: ValidatorId) -> PathBuf {
+        self.dir.join(format!("validator-{id}"))
+    }
+
+    /// One validator's config file.
+    pub fn config_file(&self, id: ValidatorId) -> PathBuf {
+        self.home(id).join("config.toml")
+    }
+
+    /// One validator's data folder.
+    pub fn data_dir(&self, id: ValidatorId) -> PathBuf {
+        self.home(id).join("data")
+    }
+
+    /// A venue's key.
+    pub fn venue_key(&self, venue: VenueId) -> SecretKey {
+        test_key(&self.chain.genesis().name, "venue", venue.index())
+    }
+
+    /// Connects a venue from its place in `delays`. It numbers its nonces from 0.
+    pub async fn connect_venue(
+        &self,
+        id: VenueId,
+        delays: &DelayProfile,
+        options: Options,
+    ) -> Result<Venue> {
+        let delays = (0..self.seats.len()).map(|validator| delays.one_way(id.index(), validator));
+        let options = Options { delays: delays.collect(), ..options };
+        let client = Client::connect(self.chain.clone(), options).await?;
+        Ok(Venue::new(client, id, self.venue_key(id), Nonce(0))?)
+    }
+
+    /// Writes a venue's key file, and says where.
+    pub fn save_venue_key(&self, venue: VenueId) -> Result<PathBuf> {
+        let path = self.dir.join("venues").join(format!("venue-{venue}.key"));
+        replace_key(&path, self.venue_key(venue))?;
+        Ok(path)
+    }
+
+    /// Writes a validator's key, and a config that is `settings` but for paths and addresses.
+    ///
+    /// A data folder that is already there is left alone: calling a used disk new could make its
+    /// validator sign twice.
+    pub fn install(&self, id: ValidatorId, settings: &NodeConfig) -> Result<()> {
+        let Seat { listen, port, .. } = self.seats[id.index()];
+        let config = NodeConfig {
+            genesis: self.genesis_file(),
+            key_file: self.home(id).join("validator.key"),
+            data_dir: self.data_dir(id),
+            peer_listen: (listen, port).into(),
+            api_listen: (listen, port + 1).into(),
+            ..settings.clone()
+        };
+        replace_key(
+            &config.key_file,
+            test_key(&self.chain.genesis().name, "validator", id.index()),
+        )?;
+        config.save(&self.config_file(id))?;
+        if !config.data_dir.exists() {
+            tidewater_store::initialise(&Folder::lock(&config.data_dir)?, &self.chain, id)?;
+        }
+        Ok(())
+    }
+
+    /// The argument list that starts a validator, given the `tidewater` program.
+    pub fn node_command(&self, program: &Path, id: ValidatorId) -> Vec<String> {
+        let config = self.config_file(id).display().to_string();
+        vec![program.display().to_string(), "node".into(), "--config".into(), config]
+    }
+}
+
+/// Waits until every validator has committed a vertex of its own, and so serves reads.
+pub async fn ready(chain: &Arc<Chain>) -> Result<()> {
+    let client = Client::unsurveyed(chain.clone(), Options::default())?;
+    for validator in chain.committee().members().map(|id| client.validator(id)) {
+        while validator.latest_header().await.is_err() {
+            tokio::time::sleep(Duration::from_millis(50)).await;
+        }
+    }
+    Ok(())
+}
+
+/// How many threads should execute in each of `validators` that share this machine. One core of
+/// each one's share is left for ordering.
+pub fn execution_threads(validators: usize) -> usize {
+    const MOST_USEFUL: usize = 8;
+    (cores() / validators.max(1)).saturating_sub(1).clamp(1, MOST_USEFUL)
+}
+
+/// How many cores this process may use.
+pub fn cores() -> usize {
+    std::thread::available_parallelism().map_or(1, usize::from)
+}
+
+/// A delay profile's name in a form that means the same from any folder.
+pub fn portable_profile(name: &str) -> Result<String> {
+    DelayProfile::named(name)?;
+    Ok(if DelayProfile::is_built_in(name) {
+        name.into()
+    } else {
+        std::path::absolute(name)?.display().to_string()
+    })
+}
+
+/// Reads a TOML file.
+pub fn read_toml<T: DeserializeOwned>(path: &Path) -> Result<T> {
+    let context = || format!("reading {}", path.display());
+    toml::from_str(&fs::read_to_string(path).with_context(context)?).with_context(context)
+}
+
+fn test_key(network: &str, role: &str, number: usize) -> SecretKey {
+    SecretKey::from_seed(TEST_KEY.hash(format!("{role} {number} of {network}").as_bytes()).0)
+}
+
+fn replace_key(path: &Path, key: SecretKey) -> Result<()> {
+    let make_room = || -> io::Result<()> {
+        fs::create_dir_all(path.parent().expect("a key file is in a folder"))?;
+        if path.exists() { fs::remove_file(path) } else { Ok(()) }
+    };
+    make_room().with_context(|| format!("writing {}", path.display()))?;
+    Ok(KeyFile::test(key).save(path)?)
+}

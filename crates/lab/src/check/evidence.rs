@@ -1,0 +1,158 @@
+//! What venues and readers were told, and whether the replayed log bears it out.
+
+use std::collections::HashMap;
+
+use tidewater_types::{
+    Account, AccountId, BatchResult, Digest, Header, Height, Nonce, Position, ValidatorId, VenueId,
+};
+
+use super::{Promise, Replay, Violation, Violations};
+
+/// Everything that one machine's clients were told.
+#[derive(Clone, Debug, Default)]
+pub struct Evidence {
+    /// Every receipt that a venue verified.
+    pub receipts: Vec<HeldReceipt>,
+    /// Every batch that was proved never to commit.
+    pub denials: Vec<Digest>,
+    /// Every read of an honest validator. One validator's are in the order in which they were made,
+    /// each asked after the one before was answered.
+    pub reads: Vec<Read>,
+    /// Receipts that honest validators were asked for again, at the end.
+    pub lookups: Vec<Lookup>,
+    /// What was plainly wrong when it came, such as an honest validator's proof that does not hold.
+    pub caught: Vec<Violation>,
+    /// Whether the network was there to supply the whole log. If so, what lies beyond it is lost.
+    pub log_is_whole: bool,
+}
+
+impl Evidence {
+    /// Adds what other clients were told.
+    pub fn absorb(&mut self, other: Self) {
+        self.receipts.extend(other.receipts);
+        self.denials.extend(other.denials);
+        self.reads.extend(other.reads);
+        self.lookups.extend(other.lookups);
+        self.caught.extend(other.caught);
+    }
+}
+
+/// What a receipt says, in brief.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct HeldReceipt {
+    /// The batch's digest.
+    pub batch: Digest,
+    /// Its signer.
+    pub venue: VenueId,
+    /// Its first nonce.
+    pub first_nonce: Nonce,
+    /// Its first position.
+    pub first_position: Position,
+    /// The digest of its whole result, outcomes included.
+    pub result: Digest,
+    /// Where it committed.
+    pub height: Height,
+    /// The digest of that height's header.
+    pub header: Digest,
+}
+
+impl HeldReceipt {
+    /// What the receipt for `result` under `header` says.
+    pub fn of(header: &Header, result: &BatchResult) -> Self {
+        Self {
+            batch: result.batch,
+            venue: result.venue,
+            first_nonce: result.first_nonce,
+            first_position: result.first_position,
+            result: result.digest(),
+            height: header.height,
+            header: header.digest(),
+        }
+    }
+}
+
+/// One answer to a read of an account.
+#[derive(Clone, Debug)]
+pub struct Read {
+    /// Who answered.
+    pub validator: ValidatorId,
+    /// When the answer came.
+    pub at_ms: u64,
+    /// The height that it named.
+    pub height: Height,
+    /// The digest of the header that came with it.
+    pub header: Digest,
+    /// Which account.
+    pub id: AccountId,
+    /// What it said of the account.
+    pub account: Option<Account>,
+}
+
+/// What a validator that had reached a receipt's height said of it at the end of the run.
+#[derive(Clone, Copy, Debug)]
+pub struct Lookup {
+    /// Who was asked.
+    pub validator: ValidatorId,
+    /// What the venue holds.
+    pub held: HeldReceipt,
+    /// What the validator gave, or `None` if it said that the nonce has not committed.
+    pub found: Option<HeldReceipt>,
+}
+
+/// Every promise that the evidence or the log itself breaks.
+pub fn check(evidence: &Evidence, replay: &Replay) -> Violations {
+    let mut violations = replay.violations().clone();
+    violations.extend(evidence.caught.iter().cloned());
+    check_answers(evidence, replay, &mut violations);
+    check_reads(evidence, replay, &mut violations);
+    violations
+}
+
+fn check_answers(evidence: &Evidence, replay: &Replay, violations: &mut Violations) {
+    let mut broken = |evidence| violations.add(Promise::AnswersHold, evidence);
+    for held in &evidence.receipts {
+        let logged = replay.receipt(held.batch);
+        if logged != Some(held) && (held.height <= replay.height() || evidence.log_is_whole) {
+            let end = replay.height();
+            broken(format!("a venue holds {held:?}, but the log to height {end} has {logged:?}"));
+        }
+    }
+    for logged in evidence.denials.iter().filter_map(|&batch| replay.receipt(batch)) {
+        broken(format!("a venue holds proof that a batch never commits; the log has {logged:?}"));
+    }
+    for Lookup { validator, held, found } in &evidence.lookups {
+        if found.as_ref() != Some(held) {
+            broken(format!(
+                "a venue holds {held:?}, but validator {validator} now gives {found:?}"
+            ));
+        }
+    }
+}
+
+fn check_reads(evidence: &Evidence, replay: &Replay, violations: &mut Violations) {
+    let mut highest: HashMap<ValidatorId, &Read> = HashMap::new();
+    for read in &evidence.reads {
+        let Read { validator, at_ms, height, header, id, account } = read;
+        let mut broken = |promise, what: String| {
+            let read = format!("at {at_ms} ms validator {validator} read account {id}");
+            violations.add(promise, format!("{read} at height {height}, {what}"));
+        };
+
+        let before = highest.entry(*validator).or_insert(read);
+        if *height < before.height {
+            broken(
+                Promise::Reads,
+                format!("after height {} at {} ms", before.height, before.at_ms),
+            );
+        } else {
+            *before = read;
+        }
+        let logged = replay.header(*height);
+        if logged != Some(*header) && (logged.is_some() || evidence.log_is_whole) {
+            broken(Promise::OneLog, format!("under header {header:?}; the log has {logged:?}"));
+        }
+        if let Some(serial) = replay.account_at(*id, *height).filter(|serial| *serial != account) {
+            broken(Promise::Reads, format!("as {account:?}; serially it is {serial:?}"));
+        }
+    }
+}

@@ -1,0 +1,70 @@
+//! `--export`: the committed log and the final balances, as plain text for outside checkers.
+
+use std::collections::HashMap;
+use std::fs::File;
+use std::io::{self, BufWriter, Write};
+use std::path::Path;
+
+use serde::Serialize;
+use tidewater_ledger::State;
+use tidewater_types::{AccountId, Height, HeightRecord, Nonce, Position, TransactionRef, VenueId};
+
+const BUFFER_BYTES: usize = 1 << 20;
+
+/// `log.jsonl` and `balances.csv`, being written.
+pub struct Export {
+    log: BufWriter<File>,
+    balances: BufWriter<File>,
+}
+
+#[derive(Serialize)]
+struct Entry<'a> {
+    height: Height,
+    position: Position,
+    venue: VenueId,
+    nonce: Nonce,
+    tx: TransactionRef<'a>,
+    outcome: &'static str,
+}
+
+impl Export {
+    /// Creates both files in `out`.
+    pub fn create(out: &Path) -> io::Result<Self> {
+        let create =
+            |name| File::create(out.join(name)).map(|f| BufWriter::with_capacity(BUFFER_BYTES, f));
+        Ok(Self { log: create("log.jsonl")?, balances: create("balances.csv")? })
+    }
+
+    /// Writes a line for each transaction of a height, with the outcome that the validators gave.
+    pub fn add(&mut self, record: &HeightRecord) -> io::Result<()> {
+        let batches: HashMap<_, _> =
+            record.batches.iter().map(|batch| (batch.digest(), batch)).collect();
+        for result in &record.results {
+            let transactions =
+                batches.get(&result.batch).into_iter().flat_map(|b| b.transactions());
+            for ((tx, outcome), index) in transactions.zip(&result.outcomes).zip(0..) {
+                let entry = Entry {
+                    height: record.height(),
+                    position: result.first_position + index,
+                    venue: result.venue,
+                    nonce: result.first_nonce + index,
+                    tx,
+                    outcome: outcome.code(),
+                };
+                serde_json::to_writer(&mut self.log, &entry)?;
+                self.log.write_all(b"\n")?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Writes the balances of `state`, whose root the validators certified at the last height.
+    pub fn finish(mut self, state: &State) -> io::Result<()> {
+        writeln!(self.balances, "account,balance")?;
+        for (number, account) in (0..).map_while(|n| Some((n, state.account(AccountId(n))?))) {
+            writeln!(self.balances, "{number},{}", account.balance)?;
+        }
+        self.balances.flush()?;
+        self.log.flush()
+    }
+}

@@ -1,0 +1,305 @@
+//! One machine's validators: starts them, and does to them what the scenario says, by the clock.
+
+mod disk;
+pub mod meter;
+mod os;
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::sync::mpsc::{self, RecvTimeoutError};
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::thread::{self, JoinHandle};
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result};
+use tidewater_cli::testnet::{self, Fleet, Signal, Testnet};
+use tidewater_node::{Partition, Partitions};
+use tidewater_types::ValidatorId;
+
+use crate::check::{Promise, Violation};
+use crate::clock::{Clock, to_ms};
+use crate::liar::Tally;
+use crate::record::ValidatorsRecord;
+use crate::workload::{Action, Fault, Scenario};
+use disk::Disk;
+use meter::{Roster, Stint};
+
+/// How often to look for validators that have stopped by themselves, and to count lies.
+const ROUNDS_EVERY: Duration = Duration::from_millis(500);
+
+/// The programs that validators run.
+#[derive(Clone, Debug)]
+pub struct Programs {
+    /// `tidewater`, for honest validators.
+    pub node: PathBuf,
+    /// `tidewater-lab`, for liars.
+    pub lab: PathBuf,
+}
+
+/// The file from which a test network's validators read when they are cut off.
+pub fn partitions_file(testnet: &Testnet) -> PathBuf {
+    testnet.dir().join("partitions.toml")
+}
+
+/// The validators of one machine. Dropping this kills them.
+pub struct Validators {
+    // Declared first, so that the processes are gone before anything else is dropped.
+    fleet: Fleet,
+    disks: BTreeMap<ValidatorId, Disk>,
+    testnet: Testnet,
+    scenario: Scenario,
+    programs: Programs,
+    logs: PathBuf,
+    roster: Roster,
+    lies_counted: BTreeMap<ValidatorId, u64>,
+    record: Arc<Mutex<ValidatorsRecord>>,
+}
+
+impl Validators {
+    /// Takes charge of `ids`, whose files are installed in `testnet`. None is started yet.
+    pub fn new(
+        testnet: &Testnet,
+        scenario: &Scenario,
+        ids: &[ValidatorId],
+        programs: Programs,
+        logs: &Path,
+    ) -> Result<Self> {
+        fs::create_dir_all(logs).with_context(|| format!("creating {}", logs.display()))?;
+        Ok(Self {
+            fleet: Fleet::new()?,
+            disks: ids.iter().map(|&id| (id, Disk::new(testnet.data_dir(id)))).collect(),
+            testnet: testnet.clone(),
+            scenario: scenario.clone(),
+            programs,
+            logs: logs.into(),
+            roster: Roster::default(),
+            lies_counted: BTreeMap::new(),
+            record: Arc::default(),
+        })
+    }
+
+    /// Who is running, kept up to date.
+    pub fn roster(&self) -> Roster {
+        self.roster.clone()
+    }
+
+    /// Starts those of `ids` that are on this machine.
+    pub fn start(&mut self, ids: &[ValidatorId]) -> Result<()> {
+        for id in self.ours(ids) {
+            self.disk(id).finish()?;
+            let (command, log) = (self.command(id), self.logs.join(format!("validator-{id}.log")));
+            let pid = self.fleet.start(id, &command, &log)?;
+            self.running().insert(id, Stint { pid, since: Instant::now(), fresh: true });
+        }
+        Ok(())
+    }
+
+    /// Waits until the whole network commits, unless a validator stops first.
+    pub async fn until_ready(&mut self) -> Result<()> {
+        self.fleet.until_ready(testnet::ready(self.testnet.chain())).await
+    }
+
+    /// Tells the validators when they are cut off, and the liars when to begin.
+    pub fn publish_timetable(&self, clock: &Clock) -> Result<()> {
+        let mut partitions = Vec::<Partition>::new();
+        for fault in &self.scenario.faults {
+            let (at, validators) = (clock.timestamp(fault.at_ms()), fault.validators.clone());
+            match fault.action {
+                Action::Partition => {
+                    partitions.push(Partition { from: at, until: None, validators })
+                }
+                Action::Heal => {
+                    partitions.iter_mut().for_each(|cut| cut.until = cut.until.or(Some(at)))
+                }
+                _ => {}
+            }
+        }
+        Partitions { partitions }.save(&partitions_file(&self.testnet))?;
+        for (entry, liars) in self.scenario.liars.iter().enumerate() {
+            let (path, from) = (self.lie_from_file(entry), clock.timestamp(to_ms(liars.at_s)));
+            let draft = path.with_extension("draft");
+            (fs::write(&draft, from.to_string()).and_then(|()| fs::rename(&draft, &path)))
+                .with_context(|| format!("writing {}", path.display()))?;
+        }
+        Ok(())
+    }
+
+    /// Applies the faults that are due from `from_ms` on, on a thread of its own.
+    pub fn follow_scenario(mut self, clock: Clock, from_ms: u64) -> Supervisor {
+        let (stop, stopped) = mpsc::channel::<()>();
+        let record = self.record.clone();
+        let supervise = move || {
+            let faults = self.scenario.faults.clone();
+            let mut faults = faults
+                .iter()
+                .enumerate()
+                .skip_while(|(_, fault)| fault.at_ms() < from_ms)
+                .peekable();
+            loop {
+                let next =
+                    faults.peek().map_or(ROUNDS_EVERY, |(_, fault)| clock.until(fault.at_ms()));
+                let go_on =
+                    stopped.recv_timeout(next.min(ROUNDS_EVERY)) == Err(RecvTimeoutError::Timeout);
+                while let Some((index, fault)) =
+                    faults.next_if(|(_, fault)| clock.until(fault.at_ms()).is_zero())
+                {
+                    self.apply_and_record(index, fault, &clock);
+                }
+                self.do_rounds(&clock);
+                if !go_on {
+                    return;
+                }
+            }
+        };
+        Supervisor { stop: Some(stop), thread: Some(thread::spawn(supervise)), record }
+    }
+
+    fn apply_and_record(&mut self, index: usize, fault: &Fault, clock: &Clock) {
+        let applied = self.apply(fault);
+        let mut record = self.record.lock().expect("no holder panics");
+        record.faults_done_ms.insert(index, clock.now_ms().ceil() as u64);
+        if let Err(error) = applied {
+            record.warnings.push(format!("{} at {} s failed: {error:#}", fault.action, fault.at_s));
+        }
+    }
+
+    fn apply(&mut self, fault: &Fault) -> Result<()> {
+        let ids = self.ours(&fault.validators);
+        if matches!(fault.action, Action::Kill | Action::Wipe | Action::Rollback | Action::Restart)
+        {
+            self.running().retain(|id, _| !ids.contains(id));
+            self.fleet.kill(&ids);
+        }
+        match fault.action {
+            Action::Restart => self.start(&ids)?,
+            Action::Wipe => ids.iter().for_each(|&id| self.disk(id).wipe()),
+            Action::Rollback => ids.iter().for_each(|&id| self.disk(id).roll_back()),
+            Action::Snapshot => ids.iter().try_for_each(|&id| self.snapshot(id))?,
+            Action::Pause => {
+                self.running().retain(|id, _| !ids.contains(id));
+                self.fleet.signal(&ids, Signal::STOP);
+            }
+            Action::Resume => {
+                self.fleet.signal(&ids, Signal::CONT);
+                for (id, pid) in ids.iter().filter_map(|&id| Some((id, self.fleet.pid(id)?))) {
+                    let resumed = Stint { pid, since: Instant::now(), fresh: false };
+                    self.running().entry(id).or_insert(resumed);
+                }
+            }
+            // Validators follow the published timetable of partitions by themselves.
+            Action::Kill | Action::Partition | Action::Heal => {}
+        }
+        Ok(())
+    }
+
+    /// Holds a running validator still for the moment that its files take to open.
+    fn snapshot(&mut self, id: ValidatorId) -> Result<()> {
+        self.disk(id).finish()?;
+        let running = Vec::from_iter(self.running().contains_key(&id).then_some(id));
+        self.fleet.signal(&running, Signal::STOP);
+        let taken = self.disk(id).snapshot();
+        self.fleet.signal(&running, Signal::CONT);
+        taken
+    }
+
+    fn do_rounds(&mut self, clock: &Clock) {
+        let mut record = self.record.lock().expect("no holder panics");
+        for exit in self.fleet.exits() {
+            self.running().remove(&exit.validator);
+            let evidence = format!("at {:.1} s, {exit}", clock.now_ms() / 1000.0);
+            if self.scenario.liars().contains(exit.validator) {
+                record.warnings.push(evidence);
+            } else {
+                record.violations.push(Violation { promise: Promise::KeepsRunning, evidence });
+            }
+        }
+        drop(record);
+        self.count_lies(clock);
+    }
+
+    /// Puts each liar's new lies down to the behaviour that it has now.
+    fn count_lies(&mut self, clock: &Clock) {
+        let mut record = self.record.lock().expect("no holder panics");
+        for &id in self.disks.keys() {
+            let roles =
+                || self.scenario.liars.iter().filter(|liars| liars.validators.contains(&id));
+            roles().for_each(|liars| _ = record.lies.entry(liars.behaviour).or_default());
+            let begun = roles().filter(|liars| clock.until(to_ms(liars.at_s)).is_zero());
+            if let Some(liars) = begun.max_by_key(|liars| (to_ms(liars.at_s), liars.behaviour)) {
+                let told = Tally::read(&self.tally_file(id)).lies;
+                let counted = self.lies_counted.insert(id, told).unwrap_or(0);
+                *record.lies.entry(liars.behaviour).or_default() += told.saturating_sub(counted);
+            }
+        }
+    }
+
+    fn command(&self, id: ValidatorId) -> Vec<String> {
+        if !self.scenario.liars().contains(id) {
+            return self.testnet.node_command(&self.programs.node, id);
+        }
+        let accomplices: Vec<_> = self.scenario.liars().iter().map(|id| id.to_string()).collect();
+        let mut command = vec![
+            self.programs.lab.display().to_string(),
+            "liar".into(),
+            format!("--config={}", self.testnet.config_file(id).display()),
+            format!("--accomplices={}", accomplices.join(",")),
+            format!("--tally={}", self.tally_file(id).display()),
+        ];
+        for (entry, liars) in self.scenario.liars.iter().enumerate() {
+            if liars.validators.contains(&id) {
+                command.push(format!("--behaviour={}", liars.behaviour));
+                command.push(format!("--from-file={}", self.lie_from_file(entry).display()));
+            }
+        }
+        command
+    }
+
+    fn tally_file(&self, id: ValidatorId) -> PathBuf {
+        self.testnet.home(id).join("lies.json")
+    }
+
+    fn lie_from_file(&self, entry: usize) -> PathBuf {
+        self.testnet.dir().join(format!("liars-{entry}-from"))
+    }
+
+    fn ours(&self, ids: &[ValidatorId]) -> Vec<ValidatorId> {
+        self.disks.keys().copied().filter(|id| ids.contains(id)).collect()
+    }
+
+    fn disk(&mut self, id: ValidatorId) -> &mut Disk {
+        self.disks.get_mut(&id).expect("only this machine's validators are acted on")
+    }
+
+    fn running(&self) -> MutexGuard<'_, BTreeMap<ValidatorId, Stint>> {
+        self.roster.lock().expect("no holder panics")
+    }
+}
+
+/// Validators that are following their scenario. Dropping this kills them.
+pub struct Supervisor {
+    stop: Option<mpsc::Sender<()>>,
+    thread: Option<JoinHandle<()>>,
+    record: Arc<Mutex<ValidatorsRecord>>,
+}
+
+impl Supervisor {
+    /// What has happened so far.
+    pub fn record(&self) -> ValidatorsRecord {
+        self.record.lock().expect("no holder panics").clone()
+    }
+
+    /// Kills the validators, and waits until they are gone.
+    pub fn stop(&mut self) {
+        self.stop = None;
+        if let Some(thread) = self.thread.take() {
+            thread.join().ok();
+        }
+    }
+}
+
+impl Drop for Supervisor {
+    fn drop(&mut self) {
+        self.stop();
+    }
+}

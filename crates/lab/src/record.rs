@@ -1,0 +1,206 @@
+//! What each machine of a run writes down. The report is made from these alone.
+//!
+//! A record grows with the lines and the seconds of a run, never with its transactions, so that it
+//! is small enough to copy back from anywhere. Times are milliseconds from the start of the trace.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::{AddAssign, Range};
+
+use serde::{Deserialize, Serialize};
+use tidewater_types::{Digest, Height, ValidatorId, VenueId};
+
+use crate::check::Violation;
+use crate::clock::to_ms;
+use crate::workload::{Behaviour, Scenario};
+
+/// What all the machines of one run agree on.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Run {
+    /// The chain id, which no two runs share.
+    pub chain: Digest,
+    /// The network and its faults.
+    pub scenario: Scenario,
+    /// How many accounts there are at genesis.
+    pub accounts: u64,
+    /// When the timed part ends.
+    pub end_ms: u64,
+    /// How many machines take part.
+    pub hosts: usize,
+}
+
+impl Run {
+    /// The timed part. It is empty if every line is in the warm-up.
+    pub fn timed(&self) -> Range<u64> {
+        to_ms(self.scenario.warmup_s).min(self.end_ms)..self.end_ms
+    }
+
+    /// When the last line is due and the last fault has happened.
+    pub fn script_end_ms(&self) -> u64 {
+        self.end_ms.max(self.scenario.last_event_ms())
+    }
+}
+
+/// One machine's part. A machine that loses power and resumes leaves two.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct HostRecord {
+    /// Which run.
+    pub run: Run,
+    /// Which machine.
+    pub host: usize,
+    /// How many cores it has.
+    pub cores: usize,
+    /// What its OS counted in the timed part.
+    pub usage: HostUsage,
+    /// What became of its validators.
+    pub validators: ValidatorsRecord,
+    /// What its venues sent and got, if it has any.
+    pub venues: Option<VenuesRecord>,
+}
+
+/// An amount, and the time for which it was counted.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Tally {
+    /// How much.
+    pub amount: f64,
+    /// Over how long.
+    pub seconds: f64,
+}
+
+impl Tally {
+    /// The amount a second, or zero if nothing was counted.
+    pub fn rate(self) -> f64 {
+        if self.seconds > 0.0 { self.amount / self.seconds } else { 0.0 }
+    }
+}
+
+impl AddAssign for Tally {
+    fn add_assign(&mut self, other: Self) {
+        self.amount += other.amount;
+        self.seconds += other.seconds;
+    }
+}
+
+/// What one machine used in the timed part.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct HostUsage {
+    /// CPU seconds of everything on the machine.
+    pub machine_cpu_s: Tally,
+    /// CPU seconds of the lab itself, venues included.
+    pub lab_cpu_s: Tally,
+    /// Each validator's use, counted only while it was running.
+    pub validators: BTreeMap<ValidatorId, Usage>,
+}
+
+/// What one validator used.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Usage {
+    /// User plus system time, in seconds.
+    pub cpu_s: Tally,
+    /// The system time within that.
+    pub system_s: Tally,
+    /// Bytes that it caused to be written to disk.
+    pub disk_bytes: Tally,
+    /// Bytes that it sent over TCP, to validators and venues.
+    pub sent_bytes: Tally,
+    /// The most memory that it had resident, start-up included.
+    pub peak_rss_bytes: u64,
+}
+
+impl Usage {
+    /// Adds another stretch of time, or another validator.
+    pub fn add(&mut self, more: &Self) {
+        self.cpu_s += more.cpu_s;
+        self.system_s += more.system_s;
+        self.disk_bytes += more.disk_bytes;
+        self.sent_bytes += more.sent_bytes;
+        self.peak_rss_bytes = self.peak_rss_bytes.max(more.peak_rss_bytes);
+    }
+}
+
+/// What was done to one machine's validators, and what they did.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct ValidatorsRecord {
+    /// When each fault, by its index in the scenario, had taken effect here.
+    pub faults_done_ms: BTreeMap<usize, u64>,
+    /// How many lies the liars of each behaviour told.
+    pub lies: BTreeMap<Behaviour, u64>,
+    /// Honest validators that stopped by themselves.
+    pub violations: Vec<Violation>,
+    /// What went wrong without breaking a promise.
+    pub warnings: Vec<String>,
+}
+
+/// What one machine's venues sent and got, and what its checker made of that.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct VenuesRecord {
+    /// Every line.
+    pub lines: Vec<LineRecord>,
+    /// For timed lines, how many transactions waited each number of milliseconds for a receipt.
+    pub tx_waits: BTreeMap<u64, u64>,
+    /// How many transactions of timed lines got no final answer.
+    pub tx_unanswered: u64,
+    /// How many transactions had their receipts verified in each millisecond.
+    pub committed: BTreeMap<u64, u64>,
+    /// For each stage of a timed batch's wait, how many took each number of milliseconds.
+    pub stages: BTreeMap<String, BTreeMap<u64, u64>>,
+    /// What the clients counted, by name.
+    pub client: BTreeMap<String, u64>,
+    /// What the checker counted, by name.
+    pub checked: BTreeMap<String, u64>,
+    /// What honest validators counted in the timed part, by name, summed over them.
+    pub protocol: BTreeMap<String, Tally>,
+    /// How long each validator that came back took to be current.
+    pub catch_ups: Vec<CatchUp>,
+    /// Some of the headers that were replayed, to compare with other machines'.
+    pub milestones: BTreeSet<(Height, Digest)>,
+    /// When the run stopped waiting for answers.
+    pub ended_ms: u64,
+    /// Broken promises.
+    pub violations: Vec<Violation>,
+    /// What went wrong without breaking a promise.
+    pub warnings: Vec<String>,
+}
+
+/// What became of one line.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct LineRecord {
+    /// Who sent it.
+    pub venue: VenueId,
+    /// When it was due.
+    pub due_ms: u64,
+    /// How many transactions it has.
+    pub txs: u64,
+    /// How its nonces were chosen, if it got any.
+    pub kind: LineKind,
+    /// When any of its batches was first known to have committed.
+    pub first_commit_ms: Option<u64>,
+    /// From when it was due until its last answer was verified.
+    pub cycle_ms: Option<f64>,
+}
+
+/// Which lines are timed: only ordinary ones.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum LineKind {
+    /// The client numbered it.
+    Ordinary,
+    /// The trace forced its nonces, so it may rightly never commit.
+    Forced,
+    /// It has no transactions, or a malformed one, so there was nothing to sign.
+    Refused,
+}
+
+/// One validator's return.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct CatchUp {
+    /// Which validator.
+    pub validator: ValidatorId,
+    /// When it was restarted or resumed.
+    pub returned_ms: u64,
+    /// How long it took to be current, if it ever was.
+    pub seconds: Option<f64>,
+    /// How many heights it had fetched from peers by then.
+    pub heights_fetched: u64,
+    /// How many checkpoints it had fetched from peers by then.
+    pub checkpoints_fetched: u64,
+}

@@ -1,0 +1,317 @@
+//! The report of a run, made from its machines' records. `docs/lab.md` defines every key.
+
+mod html;
+mod merge;
+mod waits;
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result};
+use serde::Serialize;
+use tidewater_types::VenueId;
+
+use crate::check::Violation;
+use crate::record::{CatchUp, HostRecord, LineKind, LineRecord, Usage};
+use crate::workload::{Action, Behaviour, Scenario};
+use merge::Merged;
+pub use merge::RECORD_SUFFIX;
+pub use waits::Waits;
+use waits::{longest_stall_ms, round};
+
+const SLOWEST_LINES: usize = 20;
+
+/// Which records to merge.
+#[derive(Clone, Debug, clap::Args)]
+pub struct MergeOptions {
+    /// The hosts' records, or folders that hold them.
+    #[arg(required = true)]
+    pub records: Vec<PathBuf>,
+    /// The folder for report.json and report.html.
+    #[arg(long)]
+    pub out: PathBuf,
+}
+
+/// Writes the report of a run on several machines, and says whether it passed.
+pub fn merge(options: &MergeOptions) -> Result<bool> {
+    publish(merge::read_records(&options.records)?, &options.out)
+}
+
+/// Writes `report.json` and `report.html`, prints the JSON, and says whether the run passed.
+pub fn publish(records: Vec<HostRecord>, out: &Path) -> Result<bool> {
+    let merged = Merged::new(records)?;
+    let report = Report::new(&merged);
+    let write = || -> Result<()> {
+        fs::create_dir_all(out)?;
+        fs::write(out.join("report.json"), serde_json::to_string_pretty(&report)? + "\n")?;
+        Ok(fs::write(out.join("report.html"), html::page(&report, &merged.run))?)
+    };
+    write().with_context(|| format!("writing the report in {}", out.display()))?;
+    for (name, value) in report.headlines() {
+        eprintln!("{name:>28}  {value}");
+    }
+    for problem in report.problems() {
+        eprintln!("{problem}");
+    }
+    println!("{}", serde_json::to_string(&report)?);
+    Ok(report.passed)
+}
+
+#[derive(Debug, Serialize)]
+struct Report {
+    passed: bool,
+    validators: usize,
+    accounts: u64,
+    cores: usize,
+    offered_tps: f64,
+    committed_tps: f64,
+    cycle_ms: Waits,
+    tx_ms: Waits,
+    worst_venue_p99_ms: f64,
+    longest_stall_ms: u64,
+    unanswered: usize,
+    cpu_us_per_tx: f64,
+    peak_rss_mb: f64,
+    sent_kb_s: f64,
+    disk_kb_s: f64,
+    vertex_overhead_bytes: f64,
+    catch_up_s: Vec<Option<f64>>,
+    violations: Vec<Violation>,
+
+    warnings: Vec<String>,
+    timed_s: f64,
+    lines: BTreeMap<&'static str, usize>,
+    lies: BTreeMap<Behaviour, u64>,
+    recovery_ms: Vec<Option<u64>>,
+    catch_ups: Vec<CatchUp>,
+    cpu_cores: BTreeMap<&'static str, f64>,
+    per_second: BTreeMap<String, f64>,
+    stages_ms: BTreeMap<String, Waits>,
+    client: BTreeMap<String, u64>,
+    checked: BTreeMap<String, u64>,
+    slowest_lines: Vec<LineRecord>,
+    timeline: Vec<Second>,
+}
+
+/// The lines that fell due in one second, and the receipts that were verified in it.
+#[derive(Debug, Serialize)]
+struct Second {
+    s: u64,
+    lines: usize,
+    #[serde(flatten)]
+    cycle_ms: Waits,
+    offered: u64,
+    committed: u64,
+}
+
+impl Report {
+    fn new(merged: &Merged) -> Self {
+        let Merged { run, venues, validators, .. } = merged;
+        let (timed_ms, scenario) = (run.timed(), &run.scenario);
+        let timed_s = (timed_ms.end - timed_ms.start) as f64 / 1000.0;
+        let per_timed_s = |count: u64| if timed_s > 0.0 { count as f64 / timed_s } else { 0.0 };
+
+        let due = || venues.lines.iter().filter(|line| timed_ms.contains(&line.due_ms));
+        let timed: Vec<_> = due().filter(|line| line.kind == LineKind::Ordinary).copied().collect();
+        let committed_tps =
+            per_timed_s(venues.committed.range(timed_ms.clone()).map(|(_, n)| n).sum());
+        let (honest, liars) = usage_by_honesty(merged);
+        let protocol = |name: &str| venues.protocol.get(name).copied().unwrap_or_default();
+        let lines = count_lines(&venues.lines);
+        let violations = merged.violations.clone().into_vec();
+        let lied = scenario.liars().is_empty() || validators.lies.values().any(|&lies| lies > 0);
+
+        Self {
+            passed: violations.is_empty() && lines["unanswered"] == 0 && lied,
+            validators: scenario.validators,
+            accounts: run.accounts,
+            cores: merged.cores,
+            offered_tps: round(per_timed_s(due().map(|line| line.txs).sum()), 1),
+            committed_tps: round(committed_tps, 1),
+            cycle_ms: cycle_waits(&timed),
+            tx_ms: Waits::of_counts(&venues.tx_waits, venues.tx_unanswered),
+            worst_venue_p99_ms: worst_venue_p99_ms(&timed),
+            longest_stall_ms: longest_stall_ms(
+                outstanding(merged),
+                &venues.committed,
+                timed_ms.start,
+            ),
+            unanswered: lines["unanswered"],
+            cpu_us_per_tx: round(honest.cpu_s.rate() * 1e6 / committed_tps, 3),
+            peak_rss_mb: round(honest.peak_rss_bytes as f64 / 1e6, 1),
+            sent_kb_s: round(honest.sent_bytes.rate() / 1e3, 1),
+            disk_kb_s: round(honest.disk_bytes.rate() / 1e3, 1),
+            vertex_overhead_bytes: round(
+                protocol("proposal_overhead_bytes").amount / protocol("proposals").amount.max(1.0),
+                1,
+            ),
+            catch_up_s: venues.catch_ups.iter().map(|catch_up| catch_up.seconds).collect(),
+            violations,
+
+            warnings: warnings(merged),
+            timed_s,
+            lines,
+            lies: validators.lies.clone(),
+            recovery_ms: recovery_ms(scenario, &venues.committed),
+            catch_ups: venues.catch_ups.clone(),
+            cpu_cores: [
+                ("machines", merged.busy_cores),
+                ("lab", merged.lab_cores),
+                ("mean_validator", honest.cpu_s.rate()),
+                ("mean_validator_system", honest.system_s.rate()),
+                ("mean_liar", liars.cpu_s.rate()),
+            ]
+            .map(|(name, cores)| (name, round(cores, 3)))
+            .into(),
+            per_second: (venues.protocol.iter())
+                .map(|(name, tally)| (name.clone(), round(tally.rate(), 2)))
+                .collect(),
+            stages_ms: (venues.stages.iter())
+                .map(|(stage, counts)| (stage.clone(), Waits::of_counts(counts, 0)))
+                .collect(),
+            client: venues.client.clone(),
+            checked: venues.checked.clone(),
+            slowest_lines: slowest(timed),
+            timeline: timeline(merged),
+        }
+    }
+
+    /// The main figures, for people.
+    fn headlines(&self) -> Vec<(&'static str, String)> {
+        let Self { validators, accounts, cores, committed_tps, offered_tps, .. } = self;
+        let waits =
+            |Waits { p50, p99, max }| format!("p50 {p50:.0}, p99 {p99:.0}, max {max:.0} ms");
+        let mut headlines = vec![
+            ("Result", if self.passed { "passed" } else { "FAILED" }.into()),
+            ("Size", format!("{validators} validators, {accounts} accounts, {cores} cores")),
+            ("Committed", format!("{committed_tps:.0} tx/s of {offered_tps:.0} offered")),
+            ("Cycle time", waits(self.cycle_ms)),
+            ("Wait by transaction", waits(self.tx_ms)),
+            ("Worst venue's p99", format!("{:.0} ms", self.worst_venue_p99_ms)),
+            ("Longest stall", format!("{} ms", self.longest_stall_ms)),
+            ("Unanswered lines", format!("{} of {}", self.unanswered, self.lines["all"])),
+            ("CPU of the mean validator", format!("{:.2} µs a transaction", self.cpu_us_per_tx)),
+            (
+                "Busy cores",
+                format!(
+                    "{:.1}, of which the lab {:.1}",
+                    self.cpu_cores["machines"], self.cpu_cores["lab"]
+                ),
+            ),
+            ("Largest validator", format!("{:.0} MB", self.peak_rss_mb)),
+            (
+                "Sent, and written to disk",
+                format!("{:.0} and {:.0} kB/s", self.sent_kb_s, self.disk_kb_s),
+            ),
+            ("Overhead of a vertex", format!("{:.0} bytes", self.vertex_overhead_bytes)),
+        ];
+        if !self.catch_up_s.is_empty() {
+            let Waits { p50, max, .. } = Waits::of(self.catch_up_s.iter().copied());
+            headlines.push(("Catching up", format!("p50 {p50}, max {max} s")));
+        }
+        if !self.recovery_ms.is_empty() {
+            let worst = Waits::of(self.recovery_ms.iter().map(|ms| ms.map(|ms| ms as f64))).max;
+            headlines.push(("First receipt after a heal", format!("{worst} ms at worst")));
+        }
+        if !self.lies.is_empty() {
+            let each: Vec<_> =
+                self.lies.iter().map(|(how, lies)| format!("{how} {lies}")).collect();
+            headlines.push(("Lies", each.join(", ")));
+        }
+        headlines
+    }
+
+    fn problems(&self) -> impl Iterator<Item = String> {
+        let broken =
+            self.violations.iter().map(|v| format!("violation of {:?}: {}", v.promise, v.evidence));
+        broken.chain(self.warnings.iter().map(|warning| format!("warning: {warning}")))
+    }
+}
+
+/// The use of all the honest validators together, and of all the liars.
+fn usage_by_honesty(merged: &Merged) -> (Usage, Usage) {
+    let liars = merged.run.scenario.liars();
+    let mut sums = (Usage::default(), Usage::default());
+    for (&id, usage) in &merged.usage {
+        if liars.contains(id) { &mut sums.1 } else { &mut sums.0 }.add(usage);
+    }
+    sums
+}
+
+fn count_lines(lines: &[LineRecord]) -> BTreeMap<&'static str, usize> {
+    let of = |kind| lines.iter().filter(move |line| line.kind == kind);
+    let unanswered = |kind| of(kind).filter(|line| line.cycle_ms.is_none()).count();
+    BTreeMap::from([
+        ("all", lines.len()),
+        ("unanswered", unanswered(LineKind::Ordinary)),
+        ("forced", of(LineKind::Forced).count()),
+        ("forced_unanswered", unanswered(LineKind::Forced)),
+        ("refused", of(LineKind::Refused).count()),
+    ])
+}
+
+fn cycle_waits(lines: &[LineRecord]) -> Waits {
+    Waits::of(lines.iter().map(|line| line.cycle_ms))
+}
+
+fn worst_venue_p99_ms(timed: &[LineRecord]) -> f64 {
+    let mut by_venue = BTreeMap::<VenueId, Vec<_>>::new();
+    for line in timed {
+        by_venue.entry(line.venue).or_default().push(*line);
+    }
+    by_venue.values().map(|lines| cycle_waits(lines).p99).fold(0.0, f64::max)
+}
+
+fn outstanding(Merged { venues, .. }: &Merged) -> Vec<(u64, u64)> {
+    let wait = |line: &LineRecord| {
+        let end_ms = line.cycle_ms.map_or(venues.ended_ms, |ms| line.due_ms + ms as u64);
+        (line.due_ms, end_ms.max(line.due_ms))
+    };
+    venues.lines.iter().filter(|line| line.kind == LineKind::Ordinary).map(wait).collect()
+}
+
+/// From each heal, and each other end of a blackout, to the next receipt.
+fn recovery_ms(scenario: &Scenario, receipts: &BTreeMap<u64, u64>) -> Vec<Option<u64>> {
+    let heals = scenario.faults.iter().filter(|fault| fault.action == Action::Heal);
+    let mut times: Vec<_> = heals.map(|fault| fault.at_ms()).collect();
+    times.extend(scenario.blackouts().iter().filter_map(|blackout| blackout.until_ms));
+    times.sort_unstable();
+    times.dedup();
+    times
+        .into_iter()
+        .map(|at_ms| receipts.range(at_ms..).next().map(|(ms, _)| ms - at_ms))
+        .collect()
+}
+
+fn warnings(merged: &Merged) -> Vec<String> {
+    let truthful = merged.validators.lies.iter().filter(|(_, lies)| **lies == 0);
+    let truthful = truthful.map(|(behaviour, _)| format!("the `{behaviour}` liars told no lie"));
+    merged.warnings.iter().cloned().chain(truthful).collect()
+}
+
+fn slowest(mut timed: Vec<LineRecord>) -> Vec<LineRecord> {
+    let wait = |line: &LineRecord| line.cycle_ms.unwrap_or(f64::INFINITY);
+    timed.sort_by(|a, b| wait(b).total_cmp(&wait(a)));
+    timed.truncate(SLOWEST_LINES);
+    timed
+}
+
+fn timeline(Merged { run, venues, .. }: &Merged) -> Vec<Second> {
+    let last_receipt_ms = venues.committed.last_key_value().map_or(0, |(&ms, _)| ms);
+    let mut due = vec![Vec::new(); run.end_ms.max(last_receipt_ms + 1).div_ceil(1000) as usize];
+    for line in &venues.lines {
+        due[(line.due_ms / 1000) as usize].push(*line);
+    }
+    let second = |(lines, s): (Vec<LineRecord>, u64)| {
+        let ordinary = lines.iter().filter(|line| line.kind == LineKind::Ordinary);
+        Second {
+            s,
+            lines: lines.len(),
+            cycle_ms: Waits::of(ordinary.map(|line| line.cycle_ms)),
+            offered: lines.iter().map(|line| line.txs).sum(),
+            committed: venues.committed.range(s * 1000..(s + 1) * 1000).map(|(_, txs)| txs).sum(),
+        }
+    };
+    due.into_iter().zip(0..).map(second).collect()
+}

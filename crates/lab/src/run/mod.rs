@@ -1,0 +1,238 @@
+//! `tidewater-lab run`: a workload on real processes, on one machine or as one of several.
+//!
+//! A machine holds validators ([`crate::host`]), plays venues ([`crate::venues`]), or does both.
+//! Either way it ends with a [`HostRecord`], and the report is made from those.
+
+mod hosts;
+mod options;
+
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use rayon::prelude::*;
+use tidewater_cli::testnet::{self, Ports, Scratch, Seat, Testnet};
+use tidewater_node::{DelayProfile, Emulation, wall_clock};
+use tidewater_types::{Timestamp, ValidatorId};
+
+use crate::clock::Clock;
+use crate::host::{self, Programs, Supervisor, Validators, meter};
+use crate::record::{HostRecord, HostUsage, Run, VenuesRecord};
+use crate::report;
+use crate::venues::Venues;
+use crate::workload::{Action, Trace, Workload};
+pub use hosts::{Hosts, Share};
+pub use options::Options;
+
+/// From when the network is ready until the trace starts: time to read the timetable.
+const LEAD_MS: u64 = 300;
+/// A machine that holds validators may lose power, so it saves its record this often.
+const SAVE_EVERY: Duration = Duration::from_secs(2);
+
+/// Runs a workload, or this machine's part of one, and says whether it passed.
+pub fn run(options: &Options) -> Result<bool> {
+    options.hosts.check()?;
+    let workload = Workload::open(&options.dir)?;
+    let trace = workload.trace()?;
+    fs::create_dir_all(&options.out)
+        .with_context(|| format!("creating {}", options.out.display()))?;
+
+    let passed = testnet::until_interrupted(async {
+        match options.hosts.start_at {
+            None => run_alone(options, &workload, trace).await,
+            Some(start_s) => run_part(options, &workload, trace, Timestamp(start_s * 1000)).await,
+        }
+    });
+    passed?.context("the run was interrupted")
+}
+
+/// Everything on this machine.
+async fn run_alone(options: &Options, workload: &Workload, trace: Trace) -> Result<bool> {
+    let name = format!("lab-{}-{}", wall_clock(), std::process::id());
+    let ports = Ports::claim(workload.scenario.validators)?;
+    let dir = options.data.as_ref().unwrap_or(&options.out).join(&name);
+    let scratch = Scratch::new(&dir)?;
+    let site = Site::new(options, workload, &trace, &dir, &name, ports.seats())?;
+    fs::remove_dir_all(site.logs()).ok();
+
+    let mut validators = site.validators()?;
+    validators.start(&site.ours)?;
+    let venues = site.venues(trace, Share { part: 0, parts: 1 })?;
+    eprintln!("waiting for {} validators to commit", site.ours.len());
+    validators.until_ready().await?;
+    let players = venues.connect().await?;
+
+    let clock = Clock::starting_at(wall_clock() + LEAD_MS);
+    validators.publish_timetable(&clock)?;
+    let metering = site.meter(clock, validators.roster());
+    let mut supervisor = validators.follow_scenario(clock, 0);
+    let played = venues.play(players, clock).await?;
+    metering.await?;
+    supervisor.stop();
+    drop(scratch);
+
+    let passed = report::publish(vec![site.record(Some(&supervisor), Some(played))], &options.out)?;
+    if passed && !options.keep_logs {
+        fs::remove_dir_all(site.logs()).ok();
+    }
+    Ok(passed)
+}
+
+/// One machine of several. Run again after a loss of power, it carries on with the data it finds.
+async fn run_part(
+    options: &Options,
+    workload: &Workload,
+    trace: Trace,
+    start: Timestamp,
+) -> Result<bool> {
+    let (hosts, clock) = (&options.hosts, Clock::starting_at(start));
+    let (name, index) = (format!("lab-{start}"), hosts.index.unwrap_or(0));
+    let dir = options.data.as_ref().unwrap_or(&options.out).join(format!("{name}-host-{index}"));
+    // No sweeper here: the data must outlive a crash of this program, and only an orderly end
+    // deletes it.
+    let _tidy = Tidy(dir.clone());
+    let seats = hosts.seats(workload.scenario.committee());
+    let site = Site::new(options, workload, &trace, &dir, &name, seats)?;
+    let path = options.out.join(format!("host-{index}-{}{}", wall_clock(), report::RECORD_SUFFIX));
+    match hosts.share() {
+        Some(share) => play_venues(&site, site.venues(trace, share)?, clock, &path).await,
+        None => {
+            drop(trace);
+            hold_validators(&site, clock, &path).await
+        }
+    }
+}
+
+async fn play_venues(site: &Site<'_>, venues: Venues, clock: Clock, path: &Path) -> Result<bool> {
+    let ready = tokio::time::timeout(clock.until(0), testnet::ready(site.testnet.chain())).await;
+    let players = venues.connect().await?;
+    let late = ready.ok().transpose()?.is_none() || clock.until(0).is_zero();
+    let metering = site.meter(clock, meter::Roster::default());
+    let mut played = venues.play(players, clock).await?;
+    metering.await?;
+    if late {
+        played.warnings.push("the network was not ready at --start-at; set it later".into());
+    }
+    let passed = played.violations.is_empty();
+    save(&site.record(None, Some(played)), path)?;
+    eprintln!("wrote {}; give every host's record to `tidewater-lab merge`", path.display());
+    Ok(passed)
+}
+
+async fn hold_validators(site: &Site<'_>, clock: Clock, path: &Path) -> Result<bool> {
+    let mut validators = site.validators()?;
+    validators.publish_timetable(&clock)?;
+    // Faults that fell due while this machine was down are over, but the dead stay dead.
+    let next_ms = clock.now_ms().max(0.0).ceil() as u64;
+    let dead =
+        next_ms.checked_sub(1).map(|ms| site.run.scenario.standing(ms).dead).unwrap_or_default();
+    validators
+        .start(&Vec::from_iter(site.ours.iter().copied().filter(|&id| !dead.contains(id))))?;
+
+    site.meter(clock, validators.roster());
+    let supervisor = validators.follow_scenario(clock, next_ms);
+    let stop_ms = site.run.script_end_ms() + site.options.hosts.linger_s * 1000;
+    while !clock.until(stop_ms).is_zero() {
+        tokio::time::sleep(SAVE_EVERY.min(clock.until(stop_ms))).await;
+        save(&site.record(Some(&supervisor), None), path)?;
+    }
+    Ok(supervisor.record().violations.is_empty())
+}
+
+fn save(record: &HostRecord, path: &Path) -> Result<()> {
+    let draft = path.with_extension("draft");
+    (fs::write(&draft, serde_json::to_vec(record)?).and_then(|()| fs::rename(&draft, path)))
+        .with_context(|| format!("writing {}", path.display()))
+}
+
+/// Deletes a folder when dropped.
+struct Tidy(PathBuf);
+
+impl Drop for Tidy {
+    fn drop(&mut self) {
+        fs::remove_dir_all(&self.0).ok();
+    }
+}
+
+/// This machine's view of a run.
+struct Site<'a> {
+    options: &'a Options,
+    run: Run,
+    testnet: Testnet,
+    /// The delay profile.
+    network: String,
+    ours: Vec<ValidatorId>,
+    usage: Arc<Mutex<HostUsage>>,
+}
+
+impl<'a> Site<'a> {
+    fn new(
+        options: &'a Options,
+        workload: &Workload,
+        trace: &Trace,
+        dir: &Path,
+        name: &str,
+        seats: Vec<Seat>,
+    ) -> Result<Self> {
+        let testnet = Testnet::create(dir, name, &workload.ledger, options.protocol()?, seats)?;
+        let run = Run {
+            chain: testnet.chain().id(),
+            scenario: workload.scenario.clone(),
+            accounts: workload.ledger.account_count(),
+            end_ms: trace.end_ms(),
+            hosts: options.hosts.hosts.len().max(1),
+        };
+        Ok(Self {
+            options,
+            network: testnet::portable_profile(&workload.network())?,
+            ours: options.hosts.validators(run.scenario.committee()),
+            run,
+            testnet,
+            usage: Arc::default(),
+        })
+    }
+
+    fn logs(&self) -> PathBuf {
+        self.options.out.join("logs")
+    }
+
+    /// Installs this machine's validators, ready to start.
+    fn validators(&self) -> Result<Validators> {
+        let lab = std::env::current_exe()?;
+        let node = self.options.node_program.clone().unwrap_or(lab.with_file_name("tidewater"));
+        ensure!(node.is_file(), "there is no {}; build the whole workspace", node.display());
+
+        let scenario = &self.run.scenario;
+        let has_partitions = scenario.faults.iter().any(|fault| fault.action == Action::Partition);
+        let emulation = Emulation {
+            network: Some(self.network.clone()),
+            partitions: has_partitions.then(|| host::partitions_file(&self.testnet)),
+        };
+        let config = self.options.node_config(emulation, self.ours.len(), self.testnet.dir())?;
+        self.ours.par_iter().try_for_each(|&id| self.testnet.install(id, &config))?;
+        Validators::new(&self.testnet, scenario, &self.ours, Programs { node, lab }, &self.logs())
+    }
+
+    fn venues(&self, trace: Trace, share: Share) -> Result<Venues> {
+        let delays = DelayProfile::named(&self.network)?;
+        let export = self.options.export.then_some(self.options.out.as_path());
+        Venues::new(&self.testnet, &self.run, trace, share, delays, &self.options.venues, export)
+    }
+
+    fn meter(&self, clock: Clock, roster: meter::Roster) -> tokio::task::JoinHandle<()> {
+        tokio::spawn(meter::run(clock, self.run.timed(), roster, self.usage.clone()))
+    }
+
+    fn record(&self, supervisor: Option<&Supervisor>, venues: Option<VenuesRecord>) -> HostRecord {
+        HostRecord {
+            run: self.run.clone(),
+            host: self.options.hosts.index.unwrap_or(0),
+            cores: testnet::cores(),
+            usage: self.usage.lock().expect("no holder panics").clone(),
+            validators: supervisor.map(Supervisor::record).unwrap_or_default(),
+            venues,
+        }
+    }
+}

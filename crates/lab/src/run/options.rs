@@ -1,0 +1,102 @@
+//! The flags of `run`, and the settings that follow from them.
+
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use tidewater_cli::testnet::execution_threads;
+use tidewater_node::{Emulation, NodeConfig};
+use tidewater_types::Protocol;
+
+use super::hosts::Hosts;
+use crate::venues::VenueOptions;
+
+/// The part of the free disk that the validators' history may fill.
+const DISK_SHARE_PERCENT: u64 = 70;
+const LEAST_RETENTION_MB: u64 = 64;
+
+/// What to run, and how.
+#[derive(Clone, Debug, clap::Args)]
+pub struct Options {
+    /// The workload's folder.
+    pub dir: PathBuf,
+    /// The folder for the report.
+    #[arg(long)]
+    pub out: PathBuf,
+    /// Also write the committed log and the final balances.
+    #[arg(long)]
+    pub export: bool,
+    /// Keep the validators' logs in OUT/logs even if the run passes.
+    #[arg(long)]
+    pub keep_logs: bool,
+    /// The folder under which validators keep their data during the run [default: OUT].
+    #[arg(long, value_name = "DIR")]
+    pub data: Option<PathBuf>,
+    /// The program that honest validators run [default: the `tidewater` beside this program].
+    #[arg(long, value_name = "FILE")]
+    pub node_program: Option<PathBuf>,
+    /// Sets a key of every validator's config, such as min_round_ms=80 or retention_mb=256.
+    #[arg(long, value_name = "KEY=VALUE")]
+    pub node_set: Vec<String>,
+    /// Sets a parameter of the protocol, such as anchors_per_round=8 or checkpoint_heights=512.
+    #[arg(long, value_name = "KEY=VALUE")]
+    pub protocol_set: Vec<String>,
+    /// How the venues behave.
+    #[command(flatten)]
+    pub venues: VenueOptions,
+    /// The machines, if there are several.
+    #[command(flatten)]
+    pub hosts: Hosts,
+}
+
+impl Options {
+    pub(super) fn protocol(&self) -> Result<Protocol> {
+        overridden(&Protocol::default(), &self.protocol_set).context("in --protocol-set")
+    }
+
+    /// The config of each of `sharing` validators that keep their data under `dir`.
+    pub(super) fn node_config(
+        &self,
+        emulation: Emulation,
+        sharing: usize,
+        dir: &Path,
+    ) -> Result<NodeConfig> {
+        let disk =
+            rustix::fs::statvfs(dir).with_context(|| format!("measuring {}", dir.display()))?;
+        let share_mb = ((disk.f_bavail * disk.f_frsize) >> 20) * DISK_SHARE_PERCENT
+            / 100
+            / sharing.max(1) as u64;
+        let usual = NodeConfig::default();
+        let fitted = NodeConfig {
+            retention_mb: share_mb.clamp(LEAST_RETENTION_MB, usual.retention_mb),
+            execution_threads: execution_threads(sharing),
+            emulation,
+            ..usual
+        };
+        overridden(&fitted, &self.node_set).context("in --node-set")
+    }
+}
+
+/// `settings` with some of its keys set, as if the assignments were lines of its TOML file.
+fn overridden<T: Serialize + DeserializeOwned>(settings: &T, assignments: &[String]) -> Result<T> {
+    let mut table = toml::Table::try_from(settings)?;
+    for assignment in assignments {
+        let (key, value) = assignment.split_once('=').context("write each as KEY=VALUE")?;
+        table.insert(key.trim().into(), value.parse().unwrap_or_else(|_| value.into()));
+    }
+    Ok(table.try_into()?)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_override_must_name_a_real_setting() {
+        let set = |assignment: &str| overridden(&Protocol::default(), &[assignment.into()]);
+        assert_eq!(set("anchors_per_round=9").unwrap().anchors_per_round, 9);
+        assert!(set("anchors=9").is_err());
+        assert!(set("anchors_per_round=many").is_err());
+    }
+}

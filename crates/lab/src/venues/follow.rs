@@ -1,0 +1,115 @@
+//! Follows the committed log as it grows, and replays it on a thread of its own.
+//!
+//! Validators prune, and may lose their disks, so the log is not left to be fetched at the end.
+//! Having it first also means that what they serve after a restart must chain on to it.
+
+use std::io;
+use std::sync::Arc;
+use std::thread::{self, JoinHandle};
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use rand::seq::IndexedRandom;
+use tidewater_client::{Fault, LogStart, Remote};
+use tidewater_types::{AccountId, Chain, Height, HeightRecord};
+use tokio::sync::{mpsc, watch};
+use tokio::task::JoinSet;
+
+use super::Outlook;
+use crate::check::{Export, Replay};
+
+/// How long each request follows the log. Changing source spreads the work over all validators.
+const FOLLOW_FOR: Duration = Duration::from_secs(1);
+const QUEUED_HEIGHTS: usize = 64;
+
+/// The thread that replays, and the way to it.
+pub struct Replayer {
+    heights: mpsc::Sender<HeightRecord>,
+    thread: JoinHandle<io::Result<Replay>>,
+}
+
+impl Replayer {
+    /// Starts on the genesis state at once, so that it is built before anything is timed.
+    pub fn start(chain: Arc<Chain>, watched: Vec<AccountId>, mut export: Option<Export>) -> Self {
+        let (heights, mut queue) = mpsc::channel::<HeightRecord>(QUEUED_HEIGHTS);
+        let thread = thread::spawn(move || {
+            let mut replay = Replay::new(chain, &watched);
+            while let Some(record) = queue.blocking_recv() {
+                replay.add(&record);
+                export.as_mut().map(|export| export.add(&record)).transpose()?;
+            }
+            export.map(|export| export.finish(replay.state())).transpose()?;
+            Ok(replay)
+        });
+        Self { heights, thread }
+    }
+
+    /// Feeds the thread from the honest validators.
+    pub fn follow(self, outlook: Arc<Outlook>) -> Follower {
+        let (fetched, progress) = watch::channel(Height(0));
+        let mut fetching = JoinSet::new();
+        fetching.spawn(fetch(outlook, self.heights, fetched));
+        Follower { fetching, progress, thread: self.thread }
+    }
+}
+
+/// A replay that is keeping up with the chain.
+pub struct Follower {
+    fetching: JoinSet<()>,
+    progress: watch::Receiver<Height>,
+    thread: JoinHandle<io::Result<Replay>>,
+}
+
+impl Follower {
+    /// Goes on to `target`, or until no height has come for `patience`.
+    pub async fn finish(mut self, target: Height, patience: Duration) -> Result<Replay> {
+        while *self.progress.borrow_and_update() < target {
+            if !matches!(tokio::time::timeout(patience, self.progress.changed()).await, Ok(Ok(())))
+            {
+                break;
+            }
+        }
+        self.fetching.shutdown().await;
+        let replay = tokio::task::spawn_blocking(|| self.thread.join()).await?;
+        replay.expect("the replay does not panic").context("writing the export")
+    }
+}
+
+async fn fetch(
+    outlook: Arc<Outlook>,
+    heights: mpsc::Sender<HeightRecord>,
+    fetched: watch::Sender<Height>,
+) {
+    while !heights.is_closed() {
+        let source = outlook.best_sources().choose(&mut rand::rng()).copied();
+        let before = *fetched.borrow();
+        if let Some(id) = source
+            && let Err(fault) =
+                fetch_from(outlook.validator(id), &outlook, &heights, &fetched).await
+        {
+            outlook.note_fault(id, "the log", &fault);
+        }
+        if *fetched.borrow() == before {
+            tokio::time::sleep(Duration::from_millis(50)).await;
+        }
+    }
+}
+
+async fn fetch_from(
+    source: Remote,
+    outlook: &Outlook,
+    heights: &mpsc::Sender<HeightRecord>,
+    fetched: &watch::Sender<Height>,
+) -> Result<(), Fault> {
+    let next = *fetched.borrow() + 1;
+    let mut log = source.log(LogStart::Height(next), FOLLOW_FOR).await?;
+    while let Some(record) = log.next().await? {
+        let height = record.height();
+        outlook.saw(record.header());
+        if heights.send(record).await.is_err() {
+            break;
+        }
+        fetched.send_replace(height);
+    }
+    Ok(())
+}

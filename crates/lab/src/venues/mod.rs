@@ -1,0 +1,226 @@
+//! One machine's venues: they play the trace through the client library, while probes read from
+//! every honest validator and a follower replays the log. Then the checker has its say.
+//!
+//! All of it goes through the validators' public API, so they may be on any machine.
+
+mod follow;
+mod outlook;
+mod play;
+mod probe;
+mod tally;
+mod tap;
+
+use std::collections::BTreeSet;
+use std::path::Path;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result};
+use tidewater_cli::testnet::Testnet;
+use tidewater_client::{Escape, Options, Venue};
+use tidewater_node::DelayProfile;
+use tidewater_types::{AccountId, Height, Transaction, VenueId};
+use tokio::sync::watch;
+use tokio::task::JoinSet;
+
+use crate::check::{self, Evidence, Export, Replay};
+use crate::clock::Clock;
+use crate::record::{Run, VenuesRecord};
+use crate::run::Share;
+use crate::workload::{Line, Trace};
+use follow::Replayer;
+use outlook::Outlook;
+use play::Played;
+use probe::{Ending, Findings, Probe};
+use tap::Tap;
+
+/// When the scenario ends with no quorum, only answers that are already on their way can come.
+const HOPELESS_PATIENCE: Duration = Duration::from_secs(3);
+const WATCHED_ACCOUNTS: usize = 32;
+const MILESTONE_EVERY: usize = 256;
+
+/// How the venues behave.
+#[derive(Clone, Debug, clap::Args)]
+pub struct VenueOptions {
+    /// How a venue gets past a validator that sits on its batch: wait[:MS], twice, or
+    /// evidence[:MS,MS,...] [default: the client library's].
+    #[arg(long)]
+    pub escape: Option<Escape>,
+    /// After the trace and the faults, give up once nothing has come for this long.
+    #[arg(long, default_value_t = 60, value_name = "S")]
+    pub patience_s: u64,
+}
+
+/// This machine's venues and their lines, ready to play.
+pub struct Venues {
+    testnet: Testnet,
+    run: Run,
+    share: Share,
+    delays: DelayProfile,
+    options: VenueOptions,
+    lines: Arc<[Played]>,
+    watched: Arc<[AccountId]>,
+    replayer: Replayer,
+}
+
+/// Venues whose clients have found their nearest validators.
+pub struct Players(Vec<(VenueId, Venue)>);
+
+impl Venues {
+    /// Keeps this machine's share of the trace. With `export`, the log is written in that folder.
+    pub fn new(
+        testnet: &Testnet,
+        run: &Run,
+        trace: Trace,
+        share: Share,
+        delays: DelayProfile,
+        options: &VenueOptions,
+        export: Option<&Path>,
+    ) -> Result<Self> {
+        let watched = accounts_to_watch(&trace.lines, run.accounts);
+        let export = export.map(Export::create).transpose().context("starting the export")?;
+        let ours = trace.lines.into_iter().filter(|line| share.plays(line.venue));
+        Ok(Self {
+            testnet: testnet.clone(),
+            run: run.clone(),
+            share,
+            delays,
+            options: options.clone(),
+            lines: ours.map(|line| Played { line, log: Default::default() }).collect(),
+            watched: watched.as_slice().into(),
+            replayer: Replayer::start(testnet.chain().clone(), watched, export),
+        })
+    }
+
+    /// Gives each venue that has a line a client of its own. None is told who lies.
+    pub async fn connect(&self) -> Result<Players> {
+        let options = Options {
+            escape: self.options.escape.clone().unwrap_or_default(),
+            observer: Some(Arc::new(Tap { liars: self.run.scenario.liars() })),
+            ..Options::default()
+        };
+        let ids: BTreeSet<_> = self.lines.iter().map(|played| played.line.venue).collect();
+        let connect = |id| {
+            let (testnet, delays, options) =
+                (self.testnet.clone(), self.delays.clone(), options.clone());
+            async move { Ok((id, testnet.connect_venue(id, &delays, options).await?)) }
+        };
+        let connected = ids.into_iter().map(connect).collect::<JoinSet<_>>().join_all().await;
+        Ok(Players(connected.into_iter().collect::<Result<_>>()?))
+    }
+
+    /// Plays the trace by `clock`, waits for the answers, and checks them.
+    pub async fn play(self, Players(players): Players, clock: Clock) -> Result<VenuesRecord> {
+        let (scenario, lines) = (&self.run.scenario, &self.lines);
+        let outlook =
+            Arc::new(Outlook::new(self.testnet.chain().clone(), self.run.clone(), clock)?);
+        let follower = self.replayer.follow(outlook.clone());
+        let (end, ending) = watch::channel(None);
+        let (mut probes, mut counters) = (JoinSet::new(), JoinSet::new());
+        for id in scenario.committee().members().filter(|&id| self.share.watches(id)) {
+            if !scenario.liars().contains(id) {
+                probes.spawn(
+                    Probe::new(id, outlook.clone(), self.watched.clone()).run(ending.clone()),
+                );
+                counters.spawn(probe::counters(id, outlook.clone()));
+            }
+        }
+        let mut playing: JoinSet<_> = players
+            .into_iter()
+            .map(|(id, venue)| play::play(id, venue, lines.clone(), clock))
+            .collect();
+
+        eprintln!("playing {} lines over {} s", lines.len(), self.run.script_end_ms() / 1000);
+        clock.reach(self.run.script_end_ms()).await;
+        let has_quorum = !scenario.standing(u64::MAX).with_quorum(scenario.committee()).is_empty();
+        let patience = Duration::from_secs(self.options.patience_s);
+        let patience = if has_quorum { patience } else { HOPELESS_PATIENCE };
+        play::await_answers(lines, patience).await;
+        playing.shutdown().await;
+
+        let mut record = VenuesRecord { ended_ms: outlook.now_ms(), ..VenuesRecord::default() };
+        let mut evidence = Evidence { log_is_whole: has_quorum, ..Evidence::default() };
+        for Played { line, log } in lines.iter() {
+            tally::add_line(
+                line,
+                std::mem::take(&mut log.lock()),
+                &outlook,
+                &mut record,
+                &mut evidence,
+            );
+        }
+        for (name, tally) in counters.join_all().await.into_iter().flatten().flatten() {
+            *record.protocol.entry(name).or_default() += tally;
+        }
+
+        eprintln!("checking {} receipts", evidence.receipts.len());
+        let height = evidence.receipts.iter().map(|held| held.height).max().unwrap_or_default();
+        let (receipts, deadline) = (evidence.receipts.clone(), Instant::now() + patience);
+        end.send_replace(Some(Arc::new(Ending { receipts, height, deadline })));
+        add_findings(probes.join_all().await, &mut record, &mut evidence);
+        let highest = evidence.reads.iter().map(|read| read.height).fold(height, Height::max);
+        let replay = follower.finish(highest, patience).await?;
+        evidence.caught.extend(outlook.caught().into_vec());
+        judge(&evidence, &replay, highest, &mut record);
+        Ok(record)
+    }
+}
+
+fn add_findings(findings: Vec<Findings>, record: &mut VenuesRecord, evidence: &mut Evidence) {
+    let mut left_behind = BTreeSet::new();
+    for found in findings {
+        evidence.absorb(found.evidence);
+        record.catch_ups.extend(found.catch_ups);
+        left_behind.extend(found.left_behind.map(|id| id.0));
+    }
+    record.catch_ups.sort_by_key(|catch_up| (catch_up.returned_ms, catch_up.validator));
+    if !left_behind.is_empty() {
+        record.warnings.push(format!("validators {left_behind:?} were not current at the end"));
+    }
+}
+
+fn judge(evidence: &Evidence, replay: &Replay, highest: Height, record: &mut VenuesRecord) {
+    record.violations = check::check(evidence, replay).into_vec();
+    let replayed = replay.height();
+    if replayed < highest {
+        let warning = format!("no validator gave the log from height {replayed} to {highest}");
+        record.warnings.push(warning);
+    }
+    let milestones = (1..=replayed.0).step_by(MILESTONE_EVERY).map(Height);
+    record.milestones =
+        milestones.filter_map(|height| Some((height, replay.header(height)?))).collect();
+    record.checked = [
+        ("heights_replayed", replayed.0),
+        ("transactions_replayed", replay.transactions().0),
+        ("receipts", evidence.receipts.len() as u64),
+        ("proofs_of_no_commit", evidence.denials.len() as u64),
+        ("reads", evidence.reads.len() as u64),
+        ("receipts_looked_up_again", evidence.lookups.len() as u64),
+    ]
+    .map(|(what, count)| (what.to_owned(), count))
+    .into();
+}
+
+/// Accounts that the trace really changes, so that a stale read would show, and the first that
+/// may be opened.
+fn accounts_to_watch(lines: &[Line], accounts: u64) -> Vec<AccountId> {
+    let mut uses = std::collections::BTreeMap::<AccountId, usize>::new();
+    let sample = lines.iter().step_by(lines.len().div_ceil(WATCHED_ACCOUNTS).max(1));
+    for transaction in sample.flat_map(|line| line.transactions().unwrap_or_default()) {
+        let named = match transaction {
+            Transaction::Settle(postings) => {
+                postings.iter().map(|posting| posting.account).collect()
+            }
+            Transaction::Sweep { from, to, .. } => vec![from, to],
+            Transaction::Mandate { account, .. } | Transaction::Funder { account, .. } => {
+                vec![account]
+            }
+            Transaction::Open { .. } | Transaction::Noop {} => Vec::new(),
+        };
+        named.into_iter().for_each(|account| *uses.entry(account).or_default() += 1);
+    }
+    let mut busiest: Vec<_> = uses.into_iter().collect();
+    busiest.sort_by_key(|&(_, uses)| std::cmp::Reverse(uses));
+    let busiest = busiest.into_iter().take(WATCHED_ACCOUNTS).map(|(account, _)| account);
+    busiest.chain([AccountId(accounts as u32)]).collect()
+}

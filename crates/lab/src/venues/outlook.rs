@@ -1,0 +1,93 @@
+//! What the tasks that watch the validators share: a way to each, and the chain's tip.
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, Mutex, MutexGuard};
+
+use anyhow::Result;
+use tidewater_client::{Client, Fault, Options, Remote};
+use tidewater_types::{Chain, Header, Height, Timestamp, ValidatorId};
+
+use crate::check::{Promise, Violations};
+use crate::clock::Clock;
+use crate::record::Run;
+
+/// The checker's view of a run. It reaches validators without the venues' injected delays.
+pub struct Outlook {
+    pub run: Run,
+    pub clock: Clock,
+    client: Client,
+    seen: Mutex<Seen>,
+}
+
+#[derive(Default)]
+struct Seen {
+    /// When each height that was the highest so far was first seen.
+    tips_ms: BTreeMap<Height, u64>,
+    tip_timestamp: Timestamp,
+    caught: Violations,
+}
+
+impl Outlook {
+    pub fn new(chain: Arc<Chain>, run: Run, clock: Clock) -> Result<Self> {
+        let client = Client::unsurveyed(chain, Options::default())?;
+        Ok(Self { run, clock, client, seen: Mutex::default() })
+    }
+
+    pub fn validator(&self, id: ValidatorId) -> Remote {
+        self.client.validator(id)
+    }
+
+    /// The run's time, which is zero until the trace starts.
+    pub fn now_ms(&self) -> u64 {
+        self.clock.now_ms() as u64
+    }
+
+    /// The honest validators that the scenario leaves with a quorum now, or else those running.
+    pub fn best_sources(&self) -> Vec<ValidatorId> {
+        let scenario = &self.run.scenario;
+        let (committee, standing) = (scenario.committee(), scenario.standing(self.now_ms()));
+        let mut sources = standing.with_quorum(committee) - scenario.liars();
+        if sources.is_empty() {
+            sources = committee.members().filter(|&id| standing.is_running(id)).collect();
+        }
+        sources.iter().collect()
+    }
+
+    /// Notes a certified header.
+    pub fn saw(&self, header: &Header) {
+        let mut seen = self.seen();
+        if seen.tips_ms.last_key_value().is_none_or(|(&tip, _)| tip < header.height) {
+            seen.tips_ms.insert(header.height, self.now_ms());
+            seen.tip_timestamp = header.timestamp;
+        }
+    }
+
+    /// The committed time of the highest height seen.
+    pub fn tip_timestamp(&self) -> Timestamp {
+        self.seen().tip_timestamp
+    }
+
+    /// When `height` was first known to have committed.
+    pub fn first_seen_ms(&self, height: Height) -> Option<u64> {
+        self.seen().tips_ms.range(height..).next().map(|(_, &ms)| ms)
+    }
+
+    /// A validator may be down or behind at any time, but an honest one never says what is false.
+    pub fn note_fault(&self, id: ValidatorId, asked_for: &str, fault: &Fault) {
+        if matches!(fault, Fault::False(_)) && !self.run.scenario.liars().contains(id) {
+            let at_ms = self.now_ms();
+            let evidence =
+                format!("at {at_ms} ms validator {id} was asked for {asked_for}, and {fault}");
+            self.seen().caught.add(Promise::Reads, evidence);
+        }
+    }
+
+    /// The false answers so far.
+    pub fn caught(&self) -> Violations {
+        self.seen().caught.clone()
+    }
+
+    fn seen(&self) -> MutexGuard<'_, Seen> {
+        self.seen.lock().expect("no holder panics")
+    }
+}

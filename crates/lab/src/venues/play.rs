@@ -1,0 +1,103 @@
+//! Plays a trace open-loop: each line goes to its venue's client when it is due, come what may.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use tidewater_client::{Cycle, Settled, Settlement, Venue};
+use tidewater_types::VenueId;
+use tokio::task::JoinSet;
+
+use super::tap::SharedLog;
+use crate::check::{Promise, Violation};
+use crate::clock::Clock;
+use crate::workload::Line;
+
+/// A line is expanded this long before it is due. A real venue already holds its transactions, so
+/// that is not part of its wait. Cutting and signing are.
+const EXPAND_AHEAD_MS: u64 = 100;
+const LOOK_EVERY: Duration = Duration::from_millis(50);
+/// A forced line that cannot commit is answered only once it has expired.
+const FORCED_PATIENCE: Duration = Duration::from_secs(30);
+
+/// A line, and what has become of it.
+pub struct Played {
+    pub line: Line,
+    pub log: SharedLog,
+}
+
+/// Plays one venue's lines. Dropping the future abandons those that have no answer yet.
+pub async fn play(id: VenueId, venue: Venue, lines: Arc<[Played]>, clock: Clock) {
+    let mut settling = JoinSet::new();
+    for (index, Played { line, log }) in lines.iter().enumerate() {
+        if line.venue != id {
+            continue;
+        }
+        clock.reach(line.at_ms.saturating_sub(EXPAND_AHEAD_MS)).await;
+        let cycle = cycle_of(line);
+        clock.reach(line.at_ms).await;
+        match cycle.and_then(|cycle| venue.settle(cycle).ok()) {
+            Some(settlement) => _ = settling.spawn(settle(settlement, lines.clone(), index)),
+            None => log.lock().refused = true,
+        }
+    }
+    settling.join_all().await;
+}
+
+fn cycle_of(line: &Line) -> Option<Cycle> {
+    Some(Cycle {
+        transactions: line.transactions().ok().filter(|transactions| !transactions.is_empty())?,
+        ordered: line.ordered,
+        max_batch: line.max_batch,
+        first_nonce: line.first_nonce,
+        via: line.via.clone(),
+    })
+}
+
+async fn settle(settlement: Settlement, lines: Arc<[Played]>, index: usize) {
+    let Played { line, log } = &lines[index];
+    match log.records(settlement).await {
+        Ok(settled) => {
+            let finished = Instant::now();
+            let faithful = is_faithful(line, &settled);
+            let mut log = log.lock();
+            log.finished = Some(finished);
+            if !faithful {
+                let (venue, at_ms) = (line.venue, line.at_ms);
+                let evidence =
+                    format!("venue {venue}'s answers are not for its line of {at_ms} ms");
+                log.caught.push(Violation { promise: Promise::AnswersHold, evidence });
+            }
+        }
+        Err(error) => log.lock().error = Some(error.to_string()),
+    }
+}
+
+/// Whether the answered batches hold just the line's transactions, in order, on consecutive nonces.
+fn is_faithful(line: &Line, settled: &[Settled]) -> bool {
+    let batches = || settled.iter().map(|settled| &settled.batch);
+    let consecutive = (batches().zip(batches().skip(1)))
+        .all(|(batch, next)| *batch.nonces().end() + 1 == next.terms().first_nonce);
+    let sent = line.transactions().unwrap_or_default();
+    let signed = batches().flat_map(|batch| batch.transactions());
+    consecutive && signed.eq(sent.iter().map(|transaction| transaction.as_ref()))
+}
+
+/// Waits until every line has its answer, or until nothing has come for `patience`.
+pub async fn await_answers(lines: &[Played], patience: Duration) {
+    let mut open: Vec<_> = lines.iter().collect();
+    let mut last_news = Instant::now();
+    loop {
+        open.retain(|Played { log, .. }| {
+            let log = log.lock();
+            let news = log.finished.or(log.receipts.last().map(|receipt| receipt.verified));
+            last_news = last_news.max(news.unwrap_or(last_news));
+            log.finished.is_none() && log.error.is_none() && !log.refused
+        });
+        let only_forced = open.iter().all(|played| played.line.first_nonce.is_some());
+        let patience = if only_forced { patience.min(FORCED_PATIENCE) } else { patience };
+        if open.is_empty() || last_news.elapsed() >= patience {
+            return;
+        }
+        tokio::time::sleep(LOOK_EVERY).await;
+    }
+}

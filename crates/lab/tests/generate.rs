@@ -1,0 +1,192 @@
+//! The named workloads are what `docs/lab.md` says they are, as the serial reference sees them.
+
+use std::collections::{BTreeMap, HashMap};
+use std::path::Path;
+
+use clap::ValueEnum;
+use tidewater_lab::generate::{Name, Options, generate};
+use tidewater_lab::workload::{Action, Workload};
+use tidewater_ledger::{Block, State, reference};
+use tidewater_types::*;
+
+const MAKER: AccountId = AccountId(0);
+
+fn options(name: Name, dir: &Path) -> Options {
+    let (dir, network) = (dir.into(), "world".into());
+    Options {
+        name,
+        dir,
+        validators: 150,
+        accounts: 200_000,
+        rate: 5000,
+        seconds: None,
+        seed: 3,
+        network,
+    }
+}
+
+fn generated(options: &Options) -> Workload {
+    generate(options).unwrap();
+    Workload::open(&options.dir).unwrap()
+}
+
+/// Every transaction of a workload, with its outcome.
+fn executed(workload: &Workload) -> Vec<(Transaction, Outcome)> {
+    let key = SecretKey::from_seed([1; 32]);
+    let chain = Chain::new(workload.offline_genesis(&key)).unwrap();
+    let (mut state, mut log) = (State::genesis(chain.genesis()), Vec::new());
+    let mut nonces = HashMap::<VenueId, Nonce>::new();
+    for line in workload.trace().unwrap().lines {
+        for transactions in line.transactions().unwrap().chunks(MAX_BATCH_TRANSACTIONS) {
+            let (venue, timestamp) = (line.venue, Timestamp(0));
+            let first_nonce = nonces.get(&venue).copied().unwrap_or_default();
+            nonces.insert(venue, first_nonce + transactions.len() as u64);
+            let terms = BatchTerms {
+                chain: chain.id(),
+                venue,
+                first_nonce,
+                valid_until: timestamp,
+                after: None,
+            };
+            let batches = [Batch::sign(&chain, &key, terms, transactions).unwrap()];
+            let block =
+                Block { timestamp, first_position: Position(log.len() as u64), batches: &batches };
+            let result = reference::execute(&mut state, block).results.remove(0);
+            log.extend(transactions.iter().cloned().zip(result.outcomes));
+        }
+    }
+    log
+}
+
+fn percent<T>(items: &[T], counts: impl Fn(&T) -> bool) -> f64 {
+    100.0 * items.iter().filter(|item| counts(item)).count() as f64 / items.len() as f64
+}
+
+#[track_caller]
+fn assert_near(what: &str, found: f64, expected: f64, tolerance: f64) {
+    assert!(
+        (found - expected).abs() <= tolerance,
+        "{what} is {found}, not {expected} ± {tolerance}"
+    );
+}
+
+fn postings(transaction: &Transaction) -> &[Posting] {
+    match transaction {
+        Transaction::Settle(postings) => postings,
+        _ => &[],
+    }
+}
+
+fn maker_delta(transaction: &Transaction) -> i64 {
+    postings(transaction).iter().find(|posting| posting.account == MAKER).map_or(0, |p| p.delta)
+}
+
+fn failed((_, outcome): &(Transaction, Outcome)) -> bool {
+    matches!(outcome, Outcome::Failed(_))
+}
+
+#[test]
+fn standard_has_the_stated_mix() {
+    let dir = tempfile::tempdir().unwrap();
+    let workload = generated(&options(Name::Standard, dir.path()));
+    assert_eq!(workload.ledger.account_count(), 200_000);
+    let log = executed(&workload);
+    let with_postings = |count| percent(&log, |(tx, _)| postings(tx).len() == count);
+    assert_near("payments, with or without a funder", with_postings(2), 46.0, 0.5);
+    assert_near("deliveries", with_postings(4), 50.0, 0.5);
+    assert_near("sweeps", with_postings(0), 3.0, 0.2);
+    assert_near("nets", with_postings(16), 1.0, 0.1);
+    assert_near("the maker's debits", percent(&log, |(tx, _)| maker_delta(tx) < 0), 15.0, 0.3);
+    assert_near("the maker's credits", percent(&log, |(tx, _)| maker_delta(tx) > 0), 15.0, 0.3);
+    assert_near(
+        "draws",
+        percent(&log, |(_, outcome)| matches!(outcome, Outcome::Drew(_))),
+        2.5,
+        1.5,
+    );
+    assert_near(
+        "sweeps that move",
+        percent(&log, |(_, o)| matches!(o, Outcome::Swept(1..))),
+        1.5,
+        1.0,
+    );
+    for tenth in log.chunks(log.len().div_ceil(10)) {
+        assert_near("failures", percent(tenth, failed), 1.0, 0.25);
+    }
+}
+
+#[test]
+fn about_half_of_a_short_makers_debits_fail() {
+    let dir = tempfile::tempdir().unwrap();
+    let mut log = executed(&generated(&options(Name::ShortMaker, dir.path())));
+    assert!(log.iter().any(|(tx, _)| matches!(tx, Transaction::Sweep { from: MAKER, .. })));
+    log.retain(|(tx, _)| maker_delta(tx) < 0);
+    for half in log.chunks(log.len().div_ceil(2)) {
+        assert_near("failed debits", percent(half, failed), 50.0, 3.0);
+    }
+}
+
+#[test]
+fn venues_offer_the_rate_by_rank_every_few_seconds() {
+    for name in [Name::Standard, Name::Aligned] {
+        let dir = tempfile::tempdir().unwrap();
+        let trace = generated(&options(name, dir.path())).trace().unwrap();
+        let mut timed = BTreeMap::<VenueId, Vec<_>>::new();
+        for line in trace.lines.iter().filter(|line| line.at_ms >= 10_000) {
+            timed.entry(line.venue).or_default().push((line.at_ms, line.count as f64));
+        }
+        let harmonic: f64 = (1..=60).map(|rank| 1.0 / f64::from(rank)).sum();
+        let volumes: Vec<f64> =
+            timed.values().map(|lines| lines.iter().map(|line| line.1).sum()).collect();
+        assert_near("the rate", volumes.iter().sum::<f64>() / 60.0, 5000.0, 1.0);
+        for ((lines, volume), rank) in timed.values().zip(volumes).zip(1..=60) {
+            assert_near(
+                "a venue's share",
+                volume / 300_000.0 * harmonic * f64::from(rank),
+                1.0,
+                0.1,
+            );
+            assert!(lines.windows(2).all(|pair| (2000..=4000).contains(&(pair[1].0 - pair[0].0))));
+        }
+    }
+}
+
+#[test]
+fn a_seed_gives_the_same_files_and_another_seed_others() {
+    let trace = |seed| {
+        let dir = tempfile::tempdir().unwrap();
+        generate(&Options { seed, rate: 100, ..options(Name::Standard, dir.path()) }).unwrap();
+        std::fs::read(dir.path().join("trace.jsonl")).unwrap()
+    };
+    assert!(trace(1) == trace(1) && trace(1) != trace(2));
+}
+
+#[test]
+fn trouble_comes_to_f_validators_at_the_stated_times() {
+    let scenario = |name| {
+        let dir = tempfile::tempdir().unwrap();
+        generated(&Options { rate: 1, ..options(name, dir.path()) }).scenario
+    };
+    let crash = &scenario(Name::Crash).faults[0];
+    assert_eq!((crash.at_s, crash.action, crash.validators.len()), (30.0, Action::Kill, 49));
+    let liars = scenario(Name::Liars);
+    assert_eq!((liars.liars[0].at_s, liars.liars.len(), liars.liars().len()), (30.0, 8, 49));
+    let outage: Vec<_> = scenario(Name::Outage).faults.iter().map(|f| (f.at_s, f.action)).collect();
+    assert_eq!(outage, [(30.0, Action::Kill), (30.0, Action::Wipe), (630.0, Action::Restart)]);
+    assert_eq!(scenario(Name::Partition).blackouts().len(), 2);
+}
+
+#[test]
+fn every_workload_can_be_as_small_as_its_venues_allow() {
+    for &name in Name::value_variants() {
+        let dir = tempfile::tempdir().unwrap();
+        let tiny = Options {
+            validators: 1,
+            accounts: 661,
+            rate: 50,
+            seconds: Some(1),
+            ..options(name, dir.path())
+        };
+        assert_eq!(executed(&generated(&tiny)).len(), 50);
+    }
+}
