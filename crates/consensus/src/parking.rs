@@ -1,8 +1,11 @@
 //! Valid vertices that wait for their history.
 //!
-//! Each is charged to the peer that sent it, so that a liar can fill only its own share.
+//! Each peer that sends a vertex has its own copy here, with its own hints, charged to its own
+//! share. So a liar that sends a vertex first, or last, cannot keep an honest holder from being
+//! asked or heard. A full share gives up its highest rounds, since the lowest are what can empty it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use tidewater_types::{Committee, Digest, Round, ValidatorId};
@@ -13,7 +16,7 @@ const BYTES_FOR_EACH_PEER: usize = 4 << 20;
 /// Charged on top of a vertex's batches. It keeps a peer to a few hundred vertices.
 const BYTES_FOR_A_VERTEX: usize = 16 << 10;
 
-/// A vertex that cannot be accepted yet.
+/// One peer's copy of a vertex that cannot be accepted yet.
 #[derive(Debug)]
 pub struct Parked {
     valid: Valid,
@@ -30,6 +33,20 @@ pub struct Parked {
 }
 
 impl Parked {
+    fn new(valid: Valid, hints: &[Hint], source: ValidatorId, now: Duration) -> Self {
+        let mut entry = Self {
+            valid,
+            hints: Vec::new(),
+            obstacle: Obstacle::Missing,
+            tried_with: 0,
+            source,
+            waiting_since: now,
+            attempts: 0,
+        };
+        entry.add_hints(hints);
+        entry
+    }
+
     /// The vertex.
     pub fn vertex(&self) -> &Vertex {
         self.valid.vertex()
@@ -79,16 +96,23 @@ impl Parked {
     }
 }
 
+/// What one peer has parked.
+#[derive(Clone, Default)]
+struct Share {
+    bytes: usize,
+    vertices: BTreeSet<Citation>,
+}
+
 /// The vertices that wait.
 pub struct Parking {
-    parked: BTreeMap<Citation, Parked>,
-    charged: Vec<usize>,
+    parked: BTreeMap<(Citation, ValidatorId), Parked>,
+    shares: Vec<Share>,
 }
 
 impl Parking {
     /// An empty parking.
     pub fn new(committee: Committee) -> Self {
-        Self { parked: BTreeMap::new(), charged: vec![0; committee.size()] }
+        Self { parked: BTreeMap::new(), shares: vec![Share::default(); committee.size()] }
     }
 
     /// Accepts a vertex into the graph and returns true, or else parks it if `source` has room.
@@ -100,80 +124,71 @@ impl Parking {
         source: ValidatorId,
         now: Duration,
     ) -> bool {
-        let citation = valid.vertex().citation();
-        let mut entry = Parked {
-            valid,
-            hints: Vec::new(),
-            obstacle: Obstacle::Missing,
-            tried_with: 0,
-            source,
-            waiting_since: now,
-            attempts: 0,
+        let mut entry = Parked::new(valid, hints, source, now);
+        let accepted = entry.try_accept(graph);
+        if accepted {
+            self.remove_copies(entry.vertex().citation());
+        } else {
+            self.park(entry);
+        }
+        accepted
+    }
+
+    /// Takes another copy of a vertex, which needs no check, and returns true if it is parked.
+    pub fn admit_again(
+        &mut self,
+        citation: Citation,
+        hints: &[Hint],
+        source: ValidatorId,
+        now: Duration,
+    ) -> bool {
+        let Some((_, held)) = self.parked.range(copies(citation, citation)).next() else {
+            return false;
         };
-        entry.add_hints(hints);
-        if entry.try_accept(graph) {
-            self.remove(citation);
-            return true;
-        }
-        if !self.contains(citation) && self.has_room(source) {
-            self.charged[source.index()] += entry.charge();
-            self.parked.insert(citation, entry);
-        }
-        false
+        self.park(Parked::new(held.valid.clone(), hints, source, now));
+        true
     }
 
-    /// Whether `source` may park another vertex.
-    pub fn has_room(&self, source: ValidatorId) -> bool {
-        self.charged[source.index()] < BYTES_FOR_EACH_PEER
+    /// Whether `source` may park a vertex of `round`, if need be in place of a later one.
+    pub fn has_room(&self, source: ValidatorId, round: Round) -> bool {
+        let Share { bytes, vertices } = &self.shares[source.index()];
+        *bytes < BYTES_FOR_EACH_PEER || vertices.last().is_some_and(|last| last.slot.round > round)
     }
 
-    /// Whether the vertex is parked.
-    pub fn contains(&self, citation: Citation) -> bool {
-        self.parked.contains_key(&citation)
-    }
-
-    /// Tells a parked vertex which twins it cites.
-    pub fn hint(&mut self, citation: Citation, hints: &[Hint]) {
-        if let Some(entry) = self.parked.get_mut(&citation) {
-            entry.add_hints(hints);
-        }
-    }
-
-    /// The vertices that are parked in one slot.
+    /// The vertices that are parked in one slot, each once.
     pub fn in_slot(&self, slot: Slot) -> impl Iterator<Item = &Vertex> {
-        let span = Citation { slot, digest: Digest([0; 32]) }..=Citation {
-            slot,
-            digest: Digest([255; 32]),
-        };
-        self.parked.range(span).map(|(_, entry)| entry.vertex())
+        let [first, last] = [0, 255].map(|byte| Citation { slot, digest: Digest([byte; 32]) });
+        let mut previous = None;
+        (self.parked.range(copies(first, last)).map(|(_, entry)| entry.vertex()))
+            .filter(move |vertex| previous.replace(*vertex) != Some(*vertex))
     }
 
     /// Accepts every vertex whose history is now there, and returns them, parents first.
     /// Forgets those that have been collected.
     pub fn release(&mut self, graph: &mut Graph) -> Vec<Valid> {
         let (mut accepted, mut gone) = (Vec::new(), Vec::new());
-        for (citation, entry) in &mut self.parked {
+        for ((citation, _), entry) in &mut self.parked {
             if citation.slot.round > graph.top() + 1 {
                 break;
             } else if citation.slot.round <= graph.collected() {
                 gone.push(*citation);
-            } else if entry.try_accept(graph) {
+            } else if gone.last() != Some(citation) && entry.try_accept(graph) {
                 gone.push(*citation);
                 accepted.push(entry.valid.clone());
             }
         }
-        gone.into_iter().for_each(|citation| self.remove(citation));
+        gone.into_iter().for_each(|citation| self.remove_copies(citation));
         accepted
     }
 
-    /// The vertices that are parked up to round `last`, lowest first.
+    /// The copies that are parked up to round `last`, lowest first.
     pub fn through(&self, last: Round) -> impl Iterator<Item = &Parked> {
         self.parked.values().take_while(move |entry| entry.vertex().round() <= last)
     }
 
-    /// Notes that the history of a parked vertex has been asked for.
-    pub fn note_attempt(&mut self, citation: Citation, now: Duration) {
-        if let Some(entry) = self.parked.get_mut(&citation) {
+    /// Notes that the history of one peer's copy has been asked for.
+    pub fn note_attempt(&mut self, citation: Citation, source: ValidatorId, now: Duration) {
+        if let Some(entry) = self.parked.get_mut(&(citation, source)) {
             entry.waiting_since = now;
             entry.attempts += 1;
         }
@@ -181,12 +196,44 @@ impl Parking {
 
     /// What all peers are charged for.
     pub fn bytes(&self) -> usize {
-        self.charged.iter().sum()
+        self.shares.iter().map(|share| share.bytes).sum()
     }
 
-    fn remove(&mut self, citation: Citation) {
-        if let Some(entry) = self.parked.remove(&citation) {
-            self.charged[entry.source.index()] -= entry.charge();
+    fn park(&mut self, entry: Parked) {
+        let (citation, source) = (entry.vertex().citation(), entry.source);
+        if let Some(held) = self.parked.get_mut(&(citation, source)) {
+            return held.add_hints(&entry.hints);
+        }
+        while self.has_room(source, citation.slot.round) {
+            let share = &mut self.shares[source.index()];
+            match share.vertices.last() {
+                Some(&last) if share.bytes >= BYTES_FOR_EACH_PEER => self.remove(last, source),
+                _ => {
+                    share.bytes += entry.charge();
+                    share.vertices.insert(citation);
+                    self.parked.insert((citation, source), entry);
+                    return;
+                }
+            }
         }
     }
+
+    fn remove_copies(&mut self, citation: Citation) {
+        while let Some((&(_, source), _)) = self.parked.range(copies(citation, citation)).next() {
+            self.remove(citation, source);
+        }
+    }
+
+    fn remove(&mut self, citation: Citation, source: ValidatorId) {
+        if let Some(entry) = self.parked.remove(&(citation, source)) {
+            let share = &mut self.shares[source.index()];
+            share.bytes -= entry.charge();
+            share.vertices.remove(&citation);
+        }
+    }
+}
+
+/// The keys of every peer's copies of the vertices from `first` to `last`.
+fn copies(first: Citation, last: Citation) -> RangeInclusive<(Citation, ValidatorId)> {
+    (first, ValidatorId(0))..=(last, ValidatorId(u16::MAX))
 }

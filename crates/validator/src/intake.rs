@@ -23,7 +23,7 @@ const BYTES_FOR_A_TWIN: usize = 1024;
 const EVIDENCE_FANOUT: usize = 4;
 
 /// How a vertex came.
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Via {
     /// From its author, unasked.
     Proposal,
@@ -95,13 +95,11 @@ impl Intake {
             Via::Relay if now > peers.get(from).asked_until => return,
             Via::Relay => {}
         }
-        if self.parking.contains(citation) {
-            return self.parking.hint(citation, &hinted.hints);
+        if self.parking.admit_again(citation, &hinted.hints, from, now) {
+            return;
         }
         let in_reach = round > self.graph.collected() && round <= self.graph.top() + HORIZON_ROUNDS;
-        // A peer whose parking is full can still bring the vertices that would empty it.
-        let has_room = round <= self.graph.top() + 1 || self.parking.has_room(from);
-        if !in_reach || !has_room || self.graph.get(citation).is_some() {
+        if !in_reach || !self.parking.has_room(from, round) || self.graph.get(citation).is_some() {
             return;
         }
         if self.occupancy(vertex.slot(), from) >= FREE_TWINS {
@@ -121,7 +119,9 @@ impl Intake {
         outbox: &mut Outbox,
         now: Duration,
     ) -> Vec<Valid> {
-        let arrivals: Vec<_> = std::mem::take(&mut self.unchecked).into_values().collect();
+        let mut arrivals: Vec<_> = std::mem::take(&mut self.unchecked).into_values().collect();
+        // An author's own copy goes first, so that a relay beside it does not count as a fetch.
+        arrivals.sort_by_key(|arrival| (arrival.hinted.vertex.slot(), arrival.via));
         let vertices: Vec<_> =
             arrivals.iter().map(|arrival| arrival.hinted.vertex.clone()).collect();
         let verdicts = Valid::check_each(&vertices, &self.chain);
@@ -134,7 +134,7 @@ impl Intake {
                     peers.mute(arrival.from, "sent an invalid vertex", now);
                     if let Rejection::Forged(_) = rejection {
                         let evidence = Evidence { first: arrival.hinted.vertex, second: None };
-                        convict(evidence, peers, outbox, now);
+                        self.convict(evidence, peers, outbox, now);
                     }
                 }
             }
@@ -161,7 +161,7 @@ impl Intake {
             return;
         }
         if evidence.holds(&self.chain) {
-            convict(evidence, peers, outbox, now);
+            self.convict(evidence, peers, outbox, now);
         } else {
             peers.mute(from, "sent false evidence", now);
         }
@@ -180,10 +180,14 @@ impl Intake {
         if vertex.round() <= self.graph.collected() || self.graph.get(vertex.citation()).is_some() {
             return None;
         }
+        let hints = &arrival.hinted.hints;
+        if self.parking.admit_again(vertex.citation(), hints, arrival.from, now) {
+            return None;
+        }
         self.note_latest(vertex);
         let twin = self.held_in(vertex.slot()).find(|held| *held != vertex).cloned();
         if let Some(first) = twin {
-            convict(Evidence { first, second: Some(vertex.clone()) }, peers, outbox, now);
+            self.convict(Evidence { first, second: Some(vertex.clone()) }, peers, outbox, now);
         } else if arrival.via == Via::Relay
             && arrival.from != vertex.author()
             && self.is_current(vertex, peers)
@@ -191,7 +195,6 @@ impl Intake {
             self.fetched += 1;
             peers.note_fetched(vertex.author(), vertex.round(), now);
         }
-        let hints = &arrival.hinted.hints;
         self.parking
             .admit(&mut self.graph, valid.clone(), hints, arrival.from, now)
             .then_some(valid)
@@ -224,19 +227,21 @@ impl Intake {
             *latest = Some(vertex.clone());
         }
     }
-}
 
-fn convict(evidence: Evidence, peers: &mut Peers, outbox: &mut Outbox, now: Duration) {
-    let Slot { round, author } = evidence.first.slot();
-    if !peers.wants_evidence(author, round) {
-        return;
-    }
-    peers.convict(evidence.clone(), now);
-    let message = Message::Evidence { first: evidence.first, second: evidence.second };
-    let mut told = vec![author];
-    for _ in 0..EVIDENCE_FANOUT {
-        let Some(peer) = peers.choose(|peer, _| !told.contains(&peer)) else { break };
-        outbox.send(peer, &message);
-        told.push(peer);
+    fn convict(&self, evidence: Evidence, peers: &mut Peers, outbox: &mut Outbox, now: Duration) {
+        let Slot { round, author } = evidence.first.slot();
+        if !peers.wants_evidence(author, round) {
+            return;
+        }
+        // Evidence from a round that the chain will never reach must not cover all the rounds before it.
+        let through = round.min(self.graph.top() + HORIZON_ROUNDS);
+        peers.convict(evidence.clone(), through, now);
+        let message = Message::Evidence { first: evidence.first, second: evidence.second };
+        let mut told = vec![author];
+        for _ in 0..EVIDENCE_FANOUT {
+            let Some(peer) = peers.choose(|peer, _| !told.contains(&peer)) else { break };
+            outbox.send(peer, &message);
+            told.push(peer);
+        }
     }
 }

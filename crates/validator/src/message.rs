@@ -2,7 +2,10 @@
 
 use bytes::Bytes;
 use tidewater_consensus::{Citation, Hint, Slot, Vertex};
-use tidewater_types::{Digest, Height, Round, Signature, ValidatorSet, wire_enum, wire_struct};
+use tidewater_types::{
+    DecodeError, Digest, Height, MAX_VALIDATORS, Reader, Round, Signature, ValidatorSet, Wire,
+    wire_enum, wire_struct,
+};
 
 use crate::Request;
 
@@ -17,7 +20,18 @@ pub struct Hinted {
     /// The vertex.
     pub vertex: Vertex,
 }
-wire_struct!(Hinted { hints, vertex });
+
+/// Hints are bounded because a vertex keeps the whole message that it came in.
+impl Wire for Hinted {
+    fn put(&self, out: &mut Vec<u8>) {
+        self.hints.put(out);
+        self.vertex.put(out);
+    }
+
+    fn take(reader: &mut Reader<'_>) -> Result<Self, DecodeError> {
+        Ok(Self { hints: reader.list(MAX_VALIDATORS, "number of hints")?, vertex: reader.take()? })
+    }
+}
 
 /// The sender's signature on a header that it has computed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -49,8 +63,13 @@ pub enum Message {
         /// The sender's guess for each author of that layer, or zeros where it has none.
         guess: Vec<Digest>,
     },
-    /// Asks for whole rounds, from this one upwards.
-    FetchRounds(Round),
+    /// Asks for whole rounds, oldest first.
+    FetchRounds {
+        /// The first.
+        from: Round,
+        /// The authors that the sender already has in that round, and in the next.
+        held: (ValidatorSet, ValidatorSet),
+    },
     /// A vertex that was asked for.
     Relay(Hinted),
     /// How far the sender has come. It is believed only as a reason to ask.
@@ -99,7 +118,7 @@ wire_enum!(Message {
     1 => Signature(signature),
     2 => Fetch(slots),
     3 => Explain { vertex, round, guess },
-    4 => FetchRounds(from),
+    4 => FetchRounds { from, held },
     5 => Relay(vertex),
     6 => Progress { height, round },
     7 => Challenge(challenge),

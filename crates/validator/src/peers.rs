@@ -41,6 +41,8 @@ pub(crate) struct Peer {
     pub(crate) twins: Budget,
     pub(crate) answers: Budget,
     pub(crate) evidence: Option<Evidence>,
+    /// Offences up to this round have been paid for.
+    convicted_through: Round,
     connected_at: Duration,
     muted_until: Duration,
     shunned_until: Duration,
@@ -79,6 +81,7 @@ impl Peers {
             twins: Budget::new(share(TWIN_BYTES_PER_S), BURST_BYTES),
             answers: Budget::new(share(ANSWER_BYTES_PER_S), BURST_BYTES / 16),
             evidence: None,
+            convicted_through: Round(0),
             connected_at: Duration::ZERO,
             muted_until: Duration::ZERO,
             shunned_until: Duration::ZERO,
@@ -177,16 +180,15 @@ impl Peers {
 
     /// Whether evidence from `round` against `author` would change anything.
     pub(crate) fn wants_evidence(&self, author: ValidatorId, round: Round) -> bool {
-        match &self.get(author).evidence {
-            None => true,
-            Some(held) => !self.accused.contains(author) && round > held.first.round(),
-        }
+        let peer = self.get(author);
+        peer.evidence.is_none() || !self.accused.contains(author) && round > peer.convicted_through
     }
 
-    pub(crate) fn convict(&mut self, evidence: Evidence, now: Duration) {
+    pub(crate) fn convict(&mut self, evidence: Evidence, through: Round, now: Duration) {
         let (author, offence) = (evidence.first.author(), evidence.offence());
         tracing::warn!(%author, round = %evidence.first.round(), ?offence, "a validator is convicted");
-        self.get_mut(author).evidence = Some(evidence);
+        let peer = self.get_mut(author);
+        (peer.evidence, peer.convicted_through) = (Some(evidence), through);
         self.shun(author, SHUN_FOR_OFFENCE, now);
     }
 

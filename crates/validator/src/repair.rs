@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use tidewater_consensus::{Citation, Graph, Obstacle, Parked, Parking, Slot, Vertex};
-use tidewater_types::{Digest, Round, ValidatorId, Wire};
+use tidewater_types::{Digest, Round, ValidatorId, ValidatorSet, Wire};
 
 use crate::outbox::Outbox;
 use crate::peers::Peers;
@@ -20,7 +20,8 @@ const FIRST_RETRY: Duration = Duration::from_millis(200);
 const MAX_RETRY: Duration = Duration::from_secs(4);
 /// How long after a request its peer's relays are welcome.
 const WELCOME: Duration = Duration::from_secs(10);
-/// How many citers are asked for one slot before the first has had time to answer.
+/// How many citers are asked for one slot before the first has had time to answer. Each retry
+/// allows four times as many, so that liars who cite the slot cannot take every turn.
 const ASKED_AT_ONCE: usize = 2;
 /// Parked vertices further past the graph than this wait for whole rounds to be fetched.
 const REPAIRED_AHEAD: u64 = 3;
@@ -34,16 +35,16 @@ const MAX_SLOTS_IN_A_FETCH: usize = 1024;
 #[derive(Clone, Copy)]
 struct RoundsRequest {
     peer: ValidatorId,
-    /// The graph's top when it was made.
-    top: Round,
+    /// The graph's top when it was made, and how many authors the next round had.
+    reach: (Round, usize),
     answered: bool,
     timeout: Duration,
 }
 
 #[derive(Default)]
 pub(crate) struct Repair {
-    /// The slots asked for lately: when first, and of how many peers.
-    asked: BTreeMap<Slot, (Duration, usize)>,
+    /// The slots asked for lately: when first, and of whom.
+    asked: BTreeMap<Slot, (Duration, ValidatorSet)>,
     rounds: Option<RoundsRequest>,
     deadline: Option<Duration>,
 }
@@ -74,7 +75,7 @@ impl Repair {
                 self.deadline = Some(self.deadline.map_or(due, |earliest| earliest.min(due)));
                 continue;
             }
-            attempted.push(parked.vertex().citation());
+            attempted.push((parked.vertex().citation(), parked.source));
 
             let source = Some(parked.source).filter(|source| peers.connected().contains(*source));
             let widen = source.is_none() || (stalled && parked.attempts > 0);
@@ -88,13 +89,15 @@ impl Repair {
                 fetches
                     .entry(peer)
                     .or_default()
-                    .extend(slots.filter(|slot| self.may_ask(*slot, now)));
+                    .extend(slots.filter(|slot| self.may_ask(*slot, peer, parked.attempts, now)));
                 if let Some(request) = explanation(parked, graph) {
                     outbox.send(peer, &request);
                 }
             }
         }
-        attempted.into_iter().for_each(|citation| parking.note_attempt(citation, now));
+        attempted
+            .into_iter()
+            .for_each(|(vertex, source)| parking.note_attempt(vertex, source, now));
         for (peer, slots) in fetches {
             for chunk in slots.chunks(MAX_SLOTS_IN_A_FETCH) {
                 outbox.send(peer, &Message::Fetch(chunk.to_vec()));
@@ -114,17 +117,20 @@ impl Repair {
         let top = graph.top();
         let behind =
             peers.vouched(|peer| peer.round).is_some_and(|round| round > top + REPAIRED_AHEAD);
+        let reach = (top, graph.authors(top + 1).len());
         // An answer that did not help earns no prompt second request.
         let pending =
-            |last: RoundsRequest| now < last.timeout && !(last.answered && top > last.top);
+            |last: RoundsRequest| now < last.timeout && !(last.answered && reach > last.reach);
         if !(behind || stalled) || self.rounds.is_some_and(pending) {
             return;
         }
         if let Some(peer) = peers.choose(|_, peer| peer.round > top) {
             peers.get_mut(peer).asked_until = now + WELCOME;
-            outbox.send(peer, &Message::FetchRounds(top.max(graph.collected() + 1)));
+            let from = top.max(graph.collected() + 1);
+            let held = (graph.authors(from), graph.authors(from + 1));
+            outbox.send(peer, &Message::FetchRounds { from, held });
             self.rounds =
-                Some(RoundsRequest { peer, top, answered: false, timeout: now + ROUNDS_TIMEOUT });
+                Some(RoundsRequest { peer, reach, answered: false, timeout: now + ROUNDS_TIMEOUT });
         }
     }
 
@@ -135,10 +141,9 @@ impl Repair {
         }
     }
 
-    fn may_ask(&mut self, slot: Slot, now: Duration) -> bool {
-        let (_, peers) = self.asked.entry(slot).or_insert((now, 0));
-        *peers += 1;
-        *peers <= ASKED_AT_ONCE
+    fn may_ask(&mut self, slot: Slot, peer: ValidatorId, retries: u32, now: Duration) -> bool {
+        let (_, asked) = self.asked.entry(slot).or_insert((now, ValidatorSet::default()));
+        asked.len() < ASKED_AT_ONCE << (2 * retries.min(4)) && asked.insert(peer)
     }
 }
 
@@ -195,9 +200,16 @@ impl<'a> Relayer<'a> {
         held.len() == slots.len()
     }
 
-    pub(crate) fn rounds(mut self, from: Round) {
+    /// Leaves out what is `held`, or a round that is larger than the budget would never be passed.
+    pub(crate) fn rounds(mut self, from: Round, held: (ValidatorSet, ValidatorSet)) {
         let graph = self.graph;
-        self.relay_all(graph.upwards_from(from));
+        self.relay_all(graph.upwards_from(from).filter(
+            |vertex| match vertex.round().since(from) {
+                0 => !held.0.contains(vertex.author()),
+                1 => !held.1.contains(vertex.author()),
+                _ => true,
+            },
+        ));
     }
 
     /// Sends the parents that differ from the guess, then the vertex with hints at them.
@@ -212,6 +224,8 @@ impl<'a> Relayer<'a> {
         self.relay_all(differing.iter().copied());
         let mut hints = graph.hints(vertex);
         hints.extend(differing.iter().map(|parent| parent.citation()));
+        hints.sort_unstable();
+        hints.dedup();
         self.relay(Hinted { hints, vertex: vertex.clone() });
         true
     }

@@ -84,7 +84,8 @@ fn a_wrong_guess_between_twins_is_parked_until_it_is_repaired() {
     assert!(twin.accept(&mut graph));
     assert!(parking.release(&mut graph).is_empty());
 
-    parking.hint(child.vertex().citation(), &[twin.vertex().citation()]);
+    let hints = [twin.vertex().citation()];
+    assert!(parking.admit_again(child.vertex().citation(), &hints, ValidatorId(0), Duration::ZERO));
     assert_eq!(parking.release(&mut graph).len(), 1);
     assert_eq!(graph.hints(child.vertex()), [twin.vertex().citation()]);
     assert_eq!(parking.bytes(), 0);
@@ -113,6 +114,22 @@ fn a_liar_can_fill_only_its_own_share_of_the_parking() {
         parking.admit(&mut graph, valid, &[], ValidatorId(3), Duration::ZERO);
     }
     assert!(parking.bytes() <= 4 << 20);
-    assert!(!parking.has_room(ValidatorId(3)));
-    assert!(parking.has_room(ValidatorId(2)));
+    assert!(!parking.has_room(ValidatorId(3), Round(1000)));
+    assert!(parking.has_room(ValidatorId(2), Round(1000)));
+}
+
+#[test]
+fn a_full_share_makes_room_for_a_lower_round() {
+    let fixture = Fixture::new(4, all_anchors(8));
+    let mut graph = Graph::new(fixture.chain.committee());
+    let mut parking = Parking::new(fixture.chain.committee());
+    let absent = layers(&vertices(&first_round(&fixture)))[0];
+    for round in (3..1000).chain([2]) {
+        let layer = Layer { round: Round(round - 1), ..absent };
+        let vertex = fixture.sign(slot(round, 3), 0, vec![layer], Vec::new());
+        let valid = Valid::logged(vertex, &fixture.chain).unwrap();
+        parking.admit(&mut graph, valid, &[], ValidatorId(3), Duration::ZERO);
+    }
+    assert!(parking.bytes() <= 4 << 20);
+    assert_eq!(parking.through(Round(2)).count(), 1);
 }

@@ -67,7 +67,7 @@ impl Download {
             self.lacking = ValidatorSet::default();
         }
         let height = self.height();
-        let under_way: Vec<_> = requests.under_way().collect();
+        let under_way: Vec<_> = requests.under_way(now).collect();
         let wanted = (self.missing.iter().flatten())
             .filter(|index| !self.being_checked.contains_key(index))
             .map(|&index| Query::Piece { height, index })

@@ -43,7 +43,7 @@ impl Heights {
         now: Duration,
     ) {
         let mut covered: BTreeMap<_, _> = self.ready.keys().map(|height| (*height, 1)).collect();
-        for query in requests.under_way() {
+        for query in requests.under_way(now) {
             if let Query::Heights { from, count } = query {
                 covered.insert(from, u64::from(count));
             }

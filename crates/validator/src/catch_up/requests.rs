@@ -13,6 +13,8 @@ use crate::peers::{Peer, Peers};
 use crate::{Message, Query, Request};
 
 const MAX_UNDER_WAY: usize = 16;
+/// An answer is still welcome after this long, but is no longer counted on: another peer is asked.
+const OVERDUE: Duration = Duration::from_secs(1);
 /// A height larger than this is passed by way of a checkpoint.
 const MAX_ANSWER_BYTES: u64 = 64 << 20;
 const FIRST_TIMEOUT: Duration = Duration::from_millis(1500);
@@ -24,6 +26,7 @@ const REST_AFTER_FAILING: Duration = Duration::from_secs(5);
 struct Flight {
     id: u64,
     query: Query,
+    asked_at: Duration,
     received: Vec<u8>,
     /// `None` while the next slice waits for the peer's budget.
     timeout: Option<Duration>,
@@ -55,8 +58,10 @@ impl Requests {
         Self { flights: BTreeMap::new(), sources, next_id: first_id }
     }
 
-    pub(super) fn under_way(&self) -> impl Iterator<Item = Query> {
-        self.flights.values().map(|flight| flight.query)
+    /// The queries that are not yet overdue.
+    pub(super) fn under_way(&self, now: Duration) -> impl Iterator<Item = Query> {
+        let prompt = self.flights.values().filter(move |flight| now < flight.asked_at + OVERDUE);
+        prompt.map(|flight| flight.query)
     }
 
     /// Asks the next idle peer that `suits`. Returns false if there is none.
@@ -73,12 +78,13 @@ impl Requests {
                 && now >= source.resting_until
                 && source.budget.allows(now)
         };
-        let has_room = self.flights.len() < MAX_UNDER_WAY;
+        let has_room = self.under_way(now).count() < MAX_UNDER_WAY;
         let Some(peer) = peers.choose(|id, peer| has_room && idle(id) && suits(id, peer)) else {
             return false;
         };
         self.next_id = self.next_id.wrapping_add(1);
-        let flight = Flight { id: self.next_id, query, received: Vec::new(), timeout: None };
+        let flight =
+            Flight { id: self.next_id, query, asked_at: now, received: Vec::new(), timeout: None };
         self.flights.insert(peer, flight);
         true
     }
@@ -122,11 +128,13 @@ impl Requests {
         bytes: Bytes,
         now: Duration,
     ) -> Option<(Query, Bytes)> {
+        let partial = self.flights.values().filter(|flight| !flight.received.is_empty()).count();
         let flight = self.flights.get_mut(&from).filter(|flight| flight.id == id)?;
         flight.timeout.take()?;
         let length = (flight.received.len() + bytes.len()) as u64;
         let usable = total > 0 && total <= MAX_ANSWER_BYTES;
-        if usable && length < total && bytes.len() == SLICE_BYTES {
+        let has_room = partial < MAX_UNDER_WAY || !flight.received.is_empty();
+        if usable && has_room && length < total && bytes.len() == SLICE_BYTES {
             flight.received.extend_from_slice(&bytes);
             return None;
         }

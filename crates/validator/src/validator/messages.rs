@@ -34,8 +34,8 @@ impl Validator {
             Message::Explain { vertex, round, guess } => {
                 self.relay(from, |relayer| relayer.explain(vertex, round, &guess));
             }
-            Message::FetchRounds(round) => self.relay(from, |relayer| {
-                relayer.rounds(round);
+            Message::FetchRounds { from: round, held } => self.relay(from, |relayer| {
+                relayer.rounds(round, held);
                 false
             }),
             Message::Progress { height, round } => {

@@ -217,7 +217,7 @@ impl World<'_> {
                 self.judge.sent_vertex(&hinted.vertex, false)
             }
             Ok(Message::Signature(signature)) => self.judge.signed_header(id, &signature),
-            Ok(Message::Fetch(_) | Message::FetchRounds(_) | Message::Explain { .. }) => {
+            Ok(Message::Fetch(_) | Message::FetchRounds { .. } | Message::Explain { .. }) => {
                 self.fetches.push(self.agenda.now());
                 Ok(())
             }

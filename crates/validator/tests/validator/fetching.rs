@@ -1,0 +1,110 @@
+//! Whatever liars do, a validator gets the history of an honest peer's vertex from that peer.
+//!
+//! In the committees of seven, 0 is under attack, 1 is the honest peer, and 5 and 6 lie.
+
+use tidewater_consensus::{Citation, Vertex};
+use tidewater_types::{
+    AccountId, Batch, BatchTerms, Digest, Nonce, Posting, Timestamp, Transaction, VenueId, Wire,
+};
+use tidewater_validator::{Hinted, Message};
+
+use crate::network::{Network, plain, venue_key};
+
+fn with(vertices: &[Vertex], more: &[&Vertex]) -> Vec<Vertex> {
+    vertices.iter().chain(more.iter().copied()).cloned().collect()
+}
+
+#[test]
+fn a_liars_vertex_is_repaired_by_the_honest_peer_that_cites_it() {
+    let mut network = Network::of(7);
+    let first = network.round(1, 0..5, &[]);
+    let second = network.round(2, 0..5, &first);
+    let hidden = network.vertex(1, 6, 0, &[]);
+    let bait = network.vertex(2, 5, 0, &with(&first, &[&hidden]));
+    let honest = network.vertex(3, 1, 0, &with(&second, &[&bait]));
+    let common = [first, second].concat();
+    network.start_holding(0, &common);
+    network.start_holding(1, &with(&common, &[&hidden, &bait, &honest]));
+
+    network.say(5, 0, Message::Proposal(plain(&bait)));
+    network.say(1, 0, Message::Proposal(plain(&honest)));
+    network.run_ms(500);
+    assert!(network.has_accepted(0, &honest));
+}
+
+#[test]
+fn a_liars_hints_do_not_spoil_an_honest_peers() {
+    let mut network = Network::of(7);
+    let first = network.round(1, 0..5, &[]);
+    let second = network.round(2, 0..5, &first);
+    let [ours, theirs] = [0, 1].map(|twin| network.vertex(1, 6, twin, &[]));
+    let bait = network.vertex(2, 5, 0, &with(&first, &[&theirs]));
+    let honest = network.vertex(3, 1, 0, &with(&second, &[&bait]));
+    let common = [first, second].concat();
+    network.start_holding(0, &with(&common, &[&ours]));
+    network.start_holding(1, &with(&common, &[&theirs, &bait, &honest]));
+
+    let poisoned = Hinted { hints: vec![ours.citation()], vertex: bait };
+    network.say(1, 0, Message::Proposal(plain(&honest)));
+    network.run_ms_with(10_000, |network| network.say(5, 0, Message::Proposal(poisoned.clone())));
+    assert!(network.has_accepted(0, &honest));
+}
+
+#[test]
+fn a_liar_cannot_use_up_the_requests_for_a_slot() {
+    let mut network = Network::of(7);
+    let first = network.round(1, 0..5, &[]);
+    let hidden = network.vertex(1, 6, 0, &[]);
+    let all = with(&first, &[&hidden]);
+    let honest = network.vertex(2, 1, 0, &all);
+    network.start_holding(0, &first);
+    network.start_holding(1, &with(&all, &[&honest]));
+
+    let mut twin = 0;
+    let mut cite_and_never_answer = |network: &mut Network| {
+        for message in [Message::Proposal, Message::Relay, Message::Relay] {
+            twin += 1;
+            network.say(5, 0, message(plain(&network.vertex(2, 5, twin, &all))));
+        }
+    };
+    network.run_ms_with(100, &mut cite_and_never_answer);
+    network.say(1, 0, Message::Proposal(plain(&honest)));
+    network.run_ms_with(400, &mut cite_and_never_answer);
+    assert!(network.has_accepted(0, &honest));
+}
+
+#[test]
+fn a_round_larger_than_one_answer_is_fetched_in_several() {
+    let mut network = Network::of(34);
+    let terms = BatchTerms {
+        chain: network.chain.id(),
+        venue: VenueId(0),
+        first_nonce: Nonce(0),
+        valid_until: Timestamp(0),
+        after: None,
+    };
+    let postings = (0..16_000).map(|account| Posting { account: AccountId(account), delta: 1 });
+    let net = [Transaction::Settle(postings.collect())];
+    let batch = Batch::sign(&network.chain, &venue_key(), terms, &net).unwrap();
+    let load = vec![batch.bytes().clone(); 10];
+
+    let loaded = |author| network.loaded_vertex(1, author, 0, &[], load.clone());
+    let mut rounds =
+        vec![(0..4).map(loaded).chain(network.round(1, 4..33, &[])).collect::<Vec<_>>()];
+    for round in 2..=8 {
+        rounds.push(network.round(round, 0..33, rounds.last().unwrap()));
+    }
+    network.start_holding(0, &rounds.concat());
+    network.start_holding(33, &[]);
+    network.run_ms(10_000);
+    assert_eq!(network.status(33).round.0, 8);
+}
+
+/// A vertex keeps its whole message in memory, and is charged only for its batches.
+#[test]
+fn a_vertex_cannot_be_padded_with_hints() {
+    let vertex = Network::of(4).vertex(1, 0, 0, &[]);
+    let hint = Citation { slot: vertex.slot(), digest: Digest::default() };
+    let padded = Message::Proposal(Hinted { hints: vec![hint; 50_000], vertex });
+    assert!(Message::decode(&padded.encode()).is_err());
+}

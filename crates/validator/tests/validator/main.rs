@@ -1,0 +1,6 @@
+//! Attacks on real validators, one short script each. Random faults are the simulator's job.
+
+mod catching_up;
+mod fetching;
+mod network;
+mod shunning;
