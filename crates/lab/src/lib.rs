@@ -2,6 +2,7 @@
 
 pub mod check;
 mod clock;
+pub mod exec;
 pub mod generate;
 mod host;
 pub mod liar;

@@ -4,7 +4,7 @@
 use std::process::ExitCode;
 
 use clap::Parser;
-use tidewater_lab::{generate, liar, report, run, sim};
+use tidewater_lab::{exec, generate, liar, report, run, sim};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -15,6 +15,8 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 enum Command {
     /// Writes a named workload.
     Generate(generate::Options),
+    /// Compares the parallel executor with the serial reference, on a workload's trace.
+    Exec(exec::Options),
     /// Runs the deterministic simulator.
     Sim(sim::Options),
     /// Runs one validator that lies. `run` starts these.
@@ -29,6 +31,7 @@ enum Command {
 fn main() -> ExitCode {
     let passed = match Command::parse() {
         Command::Generate(options) => generate::generate(&options).map(|()| true),
+        Command::Exec(options) => exec::exec(&options),
         Command::Sim(options) => sim::run(&options),
         Command::Liar(options) => liar::run(&options).map(|()| true),
         Command::Run(options) => run::run(&options),

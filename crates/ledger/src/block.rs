@@ -4,7 +4,7 @@ use tidewater_types::{
     Batch, BatchResult, Digest, DropReason, Outcome, Position, Timestamp, UsedNonces,
 };
 
-use crate::State;
+use crate::{Place, State};
 
 /// What one height orders. Each batch's signature, chain and venue have been checked.
 #[derive(Clone, Copy, Debug)]
@@ -24,6 +24,14 @@ pub struct Executed {
     pub results: Vec<BatchResult>,
     /// Those that took no position.
     pub dropped: Vec<(Digest, DropReason)>,
+}
+
+impl Executed {
+    /// The outcome of the transaction at `place`.
+    #[inline]
+    pub fn outcome_mut(&mut self, place: Place) -> &mut Outcome {
+        &mut self.results[place.batch as usize].outcomes[place.index as usize]
+    }
 }
 
 impl State {

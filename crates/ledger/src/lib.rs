@@ -8,6 +8,7 @@
 
 mod balances;
 mod block;
+mod cursor;
 mod hashing;
 mod opening;
 mod prefetch;
@@ -23,8 +24,9 @@ mod venues;
 
 pub use balances::{Balances, Partition, SHARD_ACCOUNTS};
 pub use block::{Block, Executed};
+pub use cursor::{Cursor, Lookahead, Place};
 pub use hashing::Hasher;
-pub use prefetch::{Lookahead, prefetch};
+pub use prefetch::prefetch;
 pub use profiles::Profiles;
 pub use restore::{Restore, RestoreError};
 pub use state::State;

@@ -4,20 +4,19 @@ use tidewater_types::state::Profile;
 use tidewater_types::{AccountId, Outcome, TransactionRef, VenueId};
 
 use crate::rules::{self, View};
-use crate::{Block, Executed, Lookahead, State};
+use crate::{Block, Cursor, Executed, Lookahead, State};
 
 /// Runs `block` on `state`.
 pub fn execute(state: &mut State, block: Block<'_>) -> Executed {
     let (batches, mut executed) = state.admit(block);
-    for (batch, result) in batches.into_iter().zip(&mut executed.results) {
-        let mut lookahead = Lookahead::new(batch, 0);
-        for (index, transaction) in batch.transactions().enumerate() {
-            lookahead.advance(index, |account| {
-                state.balances.prefetch(account);
-                state.profiles.prefetch(account);
-            });
-            result.outcomes[index] = run(state, result.venue, transaction);
-        }
+    let transactions = Cursor::new(&batches);
+    let mut lookahead = Lookahead::new(transactions.clone());
+    for (place, signer, transaction) in transactions {
+        lookahead.advance(|account| {
+            state.balances.prefetch(account);
+            state.profiles.prefetch(account);
+        });
+        *executed.outcome_mut(place) = run(state, signer, transaction);
     }
     executed
 }

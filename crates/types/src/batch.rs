@@ -102,6 +102,7 @@ struct Parsed {
     /// Each `settle` holds a span of `postings`, so that a batch takes two allocations, not 1,024.
     transactions: Vec<Transaction<(u32, u32)>>,
     postings: Vec<Posting>,
+    has_amendments: bool,
 }
 
 impl Batch {
@@ -155,7 +156,8 @@ impl Batch {
         if !reader.is_empty() {
             return Err(DecodeError::Trailing.into());
         }
-        Ok(Self(Arc::new(Parsed { bytes, digest, terms, transactions, postings })))
+        let has_amendments = transactions.iter().any(Transaction::is_amendment);
+        Ok(Self(Arc::new(Parsed { bytes, digest, terms, transactions, postings, has_amendments })))
     }
 
     /// The signed bytes, as [`Batch::parse`] reads them.
@@ -169,6 +171,7 @@ impl Batch {
     }
 
     /// What was signed beside the transactions.
+    #[inline]
     pub fn terms(&self) -> &BatchTerms {
         &self.0.terms
     }
@@ -179,6 +182,7 @@ impl Batch {
     }
 
     /// How many transactions it has: one or more.
+    #[inline]
     pub fn count(&self) -> usize {
         self.0.transactions.len()
     }
@@ -198,6 +202,11 @@ impl Batch {
     /// The transactions, in order.
     pub fn transactions(&self) -> impl ExactSizeIterator<Item = TransactionRef<'_>> + Clone {
         self.0.transactions.iter().map(|transaction| view(transaction, &self.0.postings))
+    }
+
+    /// Whether any transaction [is an amendment](Transaction::is_amendment).
+    pub fn has_amendments(&self) -> bool {
+        self.0.has_amendments
     }
 
     /// Every posting of every `settle`, in order.

@@ -87,6 +87,12 @@ pub type TransactionRef<'a> = Transaction<&'a [Posting]>;
 pub struct Malformed(pub &'static str);
 
 impl<P> Transaction<P> {
+    /// Whether it changes what accounts there are or who may use them, and never a balance.
+    #[inline]
+    pub fn is_amendment(&self) -> bool {
+        matches!(self, Self::Open { .. } | Self::Mandate { .. } | Self::Funder { .. })
+    }
+
     /// The same transaction, with its postings held another way.
     #[inline]
     pub fn map_postings<'a, Q>(&'a self, convert: impl FnOnce(&'a P) -> Q) -> Transaction<Q> {

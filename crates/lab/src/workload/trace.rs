@@ -84,6 +84,11 @@ impl Line {
         }
     }
 
+    /// Whether every transaction is well-formed, so that the line can be signed.
+    pub fn is_well_formed(&self) -> bool {
+        self.encoded.is_ok()
+    }
+
     /// The transactions, or why the line is malformed and cannot be signed.
     pub fn transactions(&self) -> Result<Vec<Transaction>, &str> {
         let mut reader = Reader::new(self.encoded.as_ref().map_err(String::as_str)?);

@@ -1,0 +1,82 @@
+//! The versions of profiles within one block.
+//!
+//! No amendment depends on a balance, so all of a block's are carried out first, in order, and what
+//! they replaced is kept. A transfer then reads the version of its own place, and is never wrong.
+
+use tidewater_ledger::{Executed, Place, Profiles, State, rules};
+use tidewater_types::state::Profile;
+use tidewater_types::{AccountId, Batch, Outcome, Transaction};
+
+/// What one block's amendments changed, and where.
+#[derive(Default)]
+pub(crate) struct Amendments {
+    /// How many ran, whatever their outcome.
+    pub count: usize,
+    first_opened: usize,
+    /// Where each account from `first_opened` on was opened.
+    opened: Vec<Place>,
+    /// The profile that an account had until a place, sorted by both.
+    replaced: Vec<(AccountId, Place, Profile)>,
+}
+
+impl Amendments {
+    /// Forgets the last block's amendments, and carries out those of `batches`.
+    pub fn run(&mut self, state: &mut State, batches: &[&Batch], executed: &mut Executed) {
+        self.count = 0;
+        self.first_opened = state.account_count() as usize;
+        self.opened.clear();
+        self.replaced.clear();
+        for (batch, number) in batches.iter().zip(0..).filter(|(batch, _)| batch.has_amendments()) {
+            for (transaction, index) in batch.transactions().zip(0..) {
+                let place = Place { batch: number, index };
+                if let Transaction::Mandate { account, .. } | Transaction::Funder { account, .. } =
+                    transaction
+                    && let Some(profile) = state.profiles().get(account)
+                {
+                    self.replaced.push((account, place, profile.clone()));
+                }
+                if let Some(outcome) = rules::amend(state, batch.terms().venue, transaction) {
+                    if let Outcome::Opened(_) = outcome {
+                        self.opened.push(place);
+                    }
+                    *executed.outcome_mut(place) = outcome;
+                    self.count += 1;
+                }
+            }
+        }
+        self.replaced.sort_unstable_by_key(|&(account, place, _)| (account, place));
+    }
+}
+
+/// Every version of every profile in one block.
+#[derive(Clone, Copy)]
+pub(crate) struct ProfileVersions<'a> {
+    pub latest: &'a Profiles,
+    pub amendments: &'a Amendments,
+}
+
+impl<'a> ProfileVersions<'a> {
+    /// The profile of `account` just before the transaction at `place`, if it existed then.
+    #[inline]
+    pub fn get(self, account: AccountId, place: Place) -> Option<&'a Profile> {
+        if self.amendments.count == 0 {
+            self.latest.get(account)
+        } else {
+            self.past(account, place)
+        }
+    }
+
+    fn past(self, account: AccountId, place: Place) -> Option<&'a Profile> {
+        let Amendments { first_opened, opened, replaced, .. } = self.amendments;
+        if let Some(nth) = account.index().checked_sub(*first_opened)
+            && *opened.get(nth)? > place
+        {
+            return None;
+        }
+        let next = replaced.partition_point(|&(of, until, _)| (of, until) < (account, place));
+        match replaced.get(next) {
+            Some((of, _, profile)) if *of == account => Some(profile),
+            _ => self.latest.get(account),
+        }
+    }
+}

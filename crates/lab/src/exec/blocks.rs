@@ -1,0 +1,81 @@
+//! Cutting a trace into signed batches, as the venues would, and those into blocks of one size.
+
+use anyhow::Result;
+use rayon::prelude::*;
+use tidewater_types::{
+    Batch, BatchError, BatchTerms, Chain, MAX_BATCH_TRANSACTIONS, Nonce, SecretKey, Timestamp,
+    Transaction,
+};
+
+use crate::workload::{Line, Trace};
+
+/// The trace's well-formed lines, in blocks of `block_size` transactions. The last may be smaller.
+pub fn cut(
+    trace: &Trace,
+    block_size: usize,
+    chain: &Chain,
+    key: &SecretKey,
+) -> Result<Vec<Vec<Batch>>> {
+    let mut next_nonces = vec![Nonce(0); chain.genesis().venues.len()];
+    let mut total = 0;
+    let mut cutters = Vec::new();
+    for line in trace.lines.iter().filter(|line| line.is_well_formed()) {
+        let next_nonce = &mut next_nonces[line.venue.index()];
+        let first_nonce = line
+            .first_nonce
+            .unwrap_or_else(|| std::mem::replace(next_nonce, *next_nonce + line.count as u64));
+        cutters.push(Cutter { line, first_nonce, offset: total, block_size, chain, key });
+        total += line.count;
+    }
+    let lines = cutters.par_iter().map(Cutter::batches).collect::<Result<Vec<_>>>()?;
+    let mut blocks = vec![Vec::new(); total.div_ceil(block_size)];
+    for (block, batch) in lines.into_iter().flatten() {
+        blocks[block].push(batch);
+    }
+    Ok(blocks)
+}
+
+struct Cutter<'a> {
+    line: &'a Line,
+    first_nonce: Nonce,
+    /// How many transactions of the trace come before the line.
+    offset: usize,
+    block_size: usize,
+    chain: &'a Chain,
+    key: &'a SecretKey,
+}
+
+impl Cutter<'_> {
+    /// The line's batches, each with the number of its block.
+    fn batches(&self) -> Result<Vec<(usize, Batch)>> {
+        let transactions = self.line.transactions().unwrap_or_default();
+        let cap = self.line.max_batch.unwrap_or(usize::MAX).clamp(1, MAX_BATCH_TRANSACTIONS);
+        let (mut batches, mut done) = (Vec::new(), 0);
+        while done < transactions.len() {
+            let room = self.block_size - (self.offset + done) % self.block_size;
+            let end = transactions.len().min(done + cap.min(room));
+            let batch = self.sign_what_fits(done, &transactions[done..end])?;
+            let count = batch.count();
+            batches.push(((self.offset + done) / self.block_size, batch));
+            done += count;
+        }
+        Ok(batches)
+    }
+
+    fn sign_what_fits(&self, done: usize, transactions: &[Transaction]) -> Result<Batch> {
+        let first_nonce = self.first_nonce + done as u64;
+        let terms = BatchTerms {
+            chain: self.chain.id(),
+            venue: self.line.venue,
+            first_nonce,
+            valid_until: Timestamp(u64::MAX),
+            after: (self.line.ordered && done > 0).then(|| first_nonce - 1),
+        };
+        match Batch::sign(self.chain, self.key, terms, transactions) {
+            Err(BatchError::Oversized(_)) if transactions.len() > 1 => {
+                self.sign_what_fits(done, &transactions[..transactions.len() / 2])
+            }
+            signed => Ok(signed?),
+        }
+    }
+}

@@ -1,0 +1,172 @@
+//! `exec`: runs a trace from memory through the serial reference and the parallel executor, compares
+//! every outcome and root, and times both.
+
+mod blocks;
+
+use std::num::NonZero;
+use std::path::PathBuf;
+use std::time::{Duration, Instant};
+
+use anyhow::Result;
+use cpu_time::{ProcessTime, ThreadTime};
+use serde::Serialize;
+use tidewater_executor::Executor;
+use tidewater_ledger::{Block, Executed, State, reference};
+use tidewater_types::{Batch, Chain, Digest, Position, SecretKey, Timestamp};
+
+use crate::workload::Workload;
+
+/// Which workload to execute, and how.
+#[derive(Clone, Debug, clap::Args)]
+pub struct Options {
+    /// The workload's folder.
+    pub dir: PathBuf,
+    /// The executor's threads. The reference always has one.
+    #[arg(long)]
+    pub threads: NonZero<usize>,
+    /// Transactions in a block.
+    #[arg(long, default_value = "5000")]
+    pub block: NonZero<usize>,
+    /// An untimed pause before each block, in which workers fall asleep as they do in a validator.
+    #[arg(long, default_value_t = 0)]
+    pub pause_ms: u64,
+}
+
+/// What one side took for each transaction.
+#[derive(Clone, Copy, Debug, Serialize)]
+pub struct Cost {
+    /// Wall time of execution.
+    pub execute_ns: f64,
+    /// Wall time of the state root, which is taken after every block.
+    pub root_ns: f64,
+    /// CPU time of both, on all threads.
+    pub cpu_ns: f64,
+}
+
+/// The result of a comparison.
+#[derive(Clone, Copy, Debug, Serialize)]
+pub struct Report {
+    /// How many transactions committed.
+    pub transactions: u64,
+    /// The serial reference.
+    pub serial: Cost,
+    /// The parallel executor.
+    pub parallel: Cost,
+    /// How often the executor ran a transaction, on average.
+    pub executions_per_tx: f64,
+    /// The most that it ran any one.
+    pub max_executions: u32,
+    /// The share of transactions whose last run had no other beside it.
+    pub serial_finish_share: f64,
+    /// Whether every block's outcomes, effects, drops and root were the same on both sides.
+    pub equal: bool,
+}
+
+/// Runs the comparison and prints its report. Returns whether the two sides agreed.
+pub fn exec(options: &Options) -> Result<bool> {
+    let report = compare(options)?;
+    println!("{}", serde_json::to_string(&report)?);
+    Ok(report.equal)
+}
+
+/// Runs the whole trace on one side and then on the other, each from its own genesis.
+pub fn compare(options: &Options) -> Result<Report> {
+    let workload = Workload::open(&options.dir)?;
+    let key = SecretKey::from_seed([1; 32]);
+    let chain = Chain::new(workload.offline_genesis(&key))?;
+    let blocks = blocks::cut(&workload.trace()?, options.block.get(), &chain, &key)?;
+    let run =
+        Run { chain: &chain, blocks: &blocks, pause: Duration::from_millis(options.pause_ms) };
+
+    // Keeping a copy lets the reference reuse its buffers, as the executor will.
+    let mut expected = Vec::new();
+    let serial = run.time(&mut Reference, |executed, root| expected.push((executed.clone(), root)));
+
+    let mut executor = Executor::new(options.threads.get());
+    let (mut expected, mut equal) = (expected.iter().enumerate(), true);
+    let parallel = run.time(&mut executor, |executed, root| {
+        let (block, expected) = expected.next().expect("both sides run every block");
+        if equal && (executed, root) != (&expected.0, expected.1) {
+            eprintln!("the executor differs from the reference, first in block {block}");
+            equal = false;
+        }
+    });
+
+    let stats = executor.stats();
+    let share = |count: u64| round(count as f64 / stats.transactions.max(1) as f64, 4);
+    Ok(Report {
+        transactions: stats.transactions,
+        serial,
+        parallel,
+        executions_per_tx: share(stats.executions),
+        max_executions: stats.max_executions,
+        serial_finish_share: share(stats.finished_serially),
+        equal,
+    })
+}
+
+trait Side {
+    fn execute(&mut self, state: &mut State, block: Block<'_>) -> Executed;
+    fn root(&mut self, state: &mut State) -> Digest;
+}
+
+struct Reference;
+
+impl Side for Reference {
+    fn execute(&mut self, state: &mut State, block: Block<'_>) -> Executed {
+        reference::execute(state, block)
+    }
+
+    fn root(&mut self, state: &mut State) -> Digest {
+        state.root()
+    }
+}
+
+impl Side for Executor {
+    fn execute(&mut self, state: &mut State, block: Block<'_>) -> Executed {
+        Executor::execute(self, state, block)
+    }
+
+    fn root(&mut self, state: &mut State) -> Digest {
+        Executor::root(self, state)
+    }
+}
+
+struct Run<'a> {
+    chain: &'a Chain,
+    blocks: &'a [Vec<Batch>],
+    pause: Duration,
+}
+
+impl Run<'_> {
+    /// Runs every block. What `inspect` does with each result is not counted.
+    fn time(&self, side: &mut impl Side, mut inspect: impl FnMut(&Executed, Digest)) -> Cost {
+        let mut state = State::genesis(self.chain.genesis());
+        let [mut execution, mut hashing, mut uncounted] = [Duration::ZERO; 3];
+        let mut position = Position(0);
+        let cpu = ProcessTime::now();
+        for batches in self.blocks {
+            let block = Block { timestamp: Timestamp(0), first_position: position, batches };
+            let start = Instant::now();
+            let executed = side.execute(&mut state, block);
+            let middle = Instant::now();
+            let root = side.root(&mut state);
+            hashing += middle.elapsed();
+            execution += middle - start;
+
+            let aside = ThreadTime::now();
+            position = executed.results.iter().fold(position, |at, r| at + r.outcomes.len() as u64);
+            inspect(&executed, root);
+            std::thread::sleep(self.pause);
+            uncounted += aside.elapsed();
+        }
+        let each = |time: Duration| round(time.as_nanos() as f64 / position.0.max(1) as f64, 1);
+        let cpu_ns = each(cpu.elapsed().saturating_sub(uncounted));
+        Cost { execute_ns: each(execution), root_ns: each(hashing), cpu_ns }
+    }
+}
+
+fn round(value: f64, decimals: i32) -> f64 {
+    let scale = 10f64.powi(decimals);
+    (value * scale).round() / scale
+}

@@ -1,0 +1,112 @@
+//! Walking through the transactions of a block's admitted batches, in order.
+
+use tidewater_types::{AccountId, Batch, Transaction, TransactionRef, VenueId};
+
+/// Where a transaction is in its block. Places compare in the committed order.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Place {
+    /// Which of the admitted batches.
+    pub batch: u32,
+    /// Which transaction of that batch.
+    pub index: u32,
+}
+
+/// Consecutive transactions, each with its place and its signer.
+#[derive(Clone)]
+pub struct Cursor<'a> {
+    batches: &'a [&'a Batch],
+    next: Place,
+    left: usize,
+}
+
+impl<'a> Cursor<'a> {
+    /// Every transaction of `batches`.
+    pub fn new(batches: &'a [&'a Batch]) -> Self {
+        let left = batches.iter().map(|batch| batch.count()).sum();
+        Self { batches, next: Place::default(), left }
+    }
+
+    /// Takes off the first `count` transactions, or all that are left.
+    pub fn split_off_front(&mut self, count: usize) -> Self {
+        let front = Self { left: count.min(self.left), ..*self };
+        let mut index = self.next.index as usize + front.left;
+        while let Some(batch) = self.batches.get(self.next.batch as usize)
+            && index >= batch.count()
+        {
+            index -= batch.count();
+            self.next.batch += 1;
+        }
+        self.next.index = index as u32;
+        self.left -= front.left;
+        front
+    }
+
+    /// The signer and the transaction at any place in the block.
+    #[inline]
+    pub fn at(&self, place: Place) -> (VenueId, TransactionRef<'a>) {
+        let batch = self.batches[place.batch as usize];
+        (batch.terms().venue, batch.transaction(place.index as usize))
+    }
+
+    /// How many transactions come before `place`, which is one of this cursor's.
+    pub fn count_before(&self, place: Place) -> usize {
+        let batches = &self.batches[self.next.batch as usize..place.batch as usize];
+        let passed: usize = batches.iter().map(|batch| batch.count()).sum();
+        passed + place.index as usize - self.next.index as usize
+    }
+}
+
+impl<'a> Iterator for Cursor<'a> {
+    type Item = (Place, VenueId, TransactionRef<'a>);
+
+    #[inline(always)]
+    fn next(&mut self) -> Option<Self::Item> {
+        self.left = self.left.checked_sub(1)?;
+        let place = self.next;
+        let (signer, transaction) = self.at(place);
+        self.next.index += 1;
+        if self.next.index as usize == self.batches[place.batch as usize].count() {
+            self.next = Place { batch: place.batch + 1, index: 0 };
+        }
+        Some((place, signer, transaction))
+    }
+
+    fn size_hint(&self) -> (usize, Option<usize>) {
+        (self.left, Some(self.left))
+    }
+}
+
+impl ExactSizeIterator for Cursor<'_> {}
+
+/// Names the accounts of transactions a little before they run, so that they can be prefetched.
+pub struct Lookahead<'a> {
+    ahead: Cursor<'a>,
+    owed: usize,
+}
+
+impl<'a> Lookahead<'a> {
+    /// Transactions between a prefetch and its use: they take longer than one trip to memory.
+    const DISTANCE: usize = 12;
+
+    /// Looks ahead of `transactions`.
+    pub fn new(transactions: Cursor<'a>) -> Self {
+        Self { ahead: transactions, owed: Self::DISTANCE }
+    }
+
+    /// Calls `warm` with the accounts that come into view. To be called before each transaction.
+    #[inline(always)]
+    pub fn advance(&mut self, warm: impl Fn(AccountId)) {
+        for _ in 0..std::mem::replace(&mut self.owed, 1) {
+            match self.ahead.next() {
+                Some((_, _, Transaction::Settle(postings))) => {
+                    postings.iter().for_each(|posting| warm(posting.account));
+                }
+                Some((_, _, Transaction::Sweep { from, to, .. })) => {
+                    warm(from);
+                    warm(to);
+                }
+                _ => {}
+            }
+        }
+    }
+}
