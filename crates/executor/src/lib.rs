@@ -1,77 +1,81 @@
-//! Runs blocks, and hashes the state on many threads.
+//! Optimistic parallel execution: Block-STM's idea, at a grain that suits cheap transactions.
+//!
+//! A block's `amendments` run first. Its transfers then go through three steps, a window at a time:
+//!
+//! 1. `speculation`: each thread decides a run of consecutive transactions against the balances as
+//!    they were before the window. It publishes writes as deltas, and reads as predicates.
+//! 2. `validation`: each thread takes one partition of the accounts, applies its `versions` in
+//!    order, and notes what every read would have seen.
+//! 3. `repair`: one thread runs again, in order, the transactions whose reads do not hold. If there
+//!    are too many, it gives up, and the rest of the block is finished serially.
+//!
+//! So no transaction runs more than [`MAX_EXECUTIONS`] times, and no result depends on threads or
+//! timing. Threads share nothing while they write, and meet only between steps.
 
 mod amendments;
+mod crew;
+mod repair;
+mod serial;
+mod speculation;
 mod stats;
-mod textbook;
+mod validation;
+mod versions;
+mod window;
 
-use rayon::prelude::*;
-use rayon::{ThreadPool, ThreadPoolBuilder};
-use tidewater_ledger::{Block, Cursor, Executed, Hasher, State, rules};
+use tidewater_ledger::{Block, Cursor, Executed, Hasher, State};
 use tidewater_types::Digest;
 
 use crate::amendments::{Amendments, ProfileVersions};
+use crate::crew::Crew;
 pub use crate::stats::Stats;
-use crate::textbook::Textbook;
+use crate::window::Windows;
 
-/// Runs blocks. Its results never depend on its number of threads.
+/// The most times that a transaction runs: once on a guess, and once on the truth.
+pub const MAX_EXECUTIONS: u32 = 2;
+
+/// Runs blocks. It keeps its buffers from one to the next, and its threads sleep in between.
 pub struct Executor {
-    pool: Option<ThreadPool>,
+    crew: Crew,
     amendments: Amendments,
+    windows: Windows,
     stats: Stats,
 }
 
 impl Executor {
-    /// An executor on `threads` threads. With one, it works on its caller's.
+    /// An executor on `threads` threads. With one, it takes the same steps on its caller's.
     pub fn new(threads: usize) -> Self {
-        let pool = (threads > 1).then(|| ThreadPoolBuilder::new().num_threads(threads).build());
-        Self {
-            pool: pool.and_then(Result::ok),
-            amendments: Amendments::default(),
-            stats: Stats::default(),
-        }
+        let crew = Crew::new(threads);
+        let windows = Windows::new(crew.size());
+        Self { crew, amendments: Amendments::default(), windows, stats: Stats::default() }
     }
 
-    /// Runs `block` on `state`.
+    /// Runs `block` on `state`, exactly as [`tidewater_ledger::reference::execute`] would.
     pub fn execute(&mut self, state: &mut State, block: Block<'_>) -> Executed {
-        let (batches, mut executed) = state.admit(block);
-        self.amendments.run(state, &batches, &mut executed);
-        let (balances, latest) = state.accounts_mut();
-        let profiles = ProfileVersions { latest, amendments: &self.amendments };
-        let transactions = Cursor::new(&batches);
-        let textbook = Textbook::new(transactions.clone(), balances, profiles);
-        match &self.pool {
-            Some(pool) => drop(pool.broadcast(|_| textbook.work())),
-            None => textbook.work(),
-        }
-        let finished = textbook.finish();
-        let mut balances = balances.whole();
-        for (place, outcome, executions) in finished {
-            let (_, transaction) = transactions.at(place);
-            rules::for_each_movement(transaction, &outcome, |account, by| {
-                balances.add(account, by)
-            });
-            if !transaction.is_amendment() {
-                *executed.outcome_mut(place) = outcome;
-            }
-            self.stats.transactions += 1;
-            self.stats.executions += u64::from(executions);
-            self.stats.max_executions = self.stats.max_executions.max(executions);
-        }
-        executed
+        let Self { crew, amendments, windows, stats } = self;
+        crew.lead(|| {
+            let (batches, mut executed) = state.admit(block);
+            amendments.run(state, &batches, &mut executed);
+            let (balances, latest) = state.accounts_mut();
+            let profiles = ProfileVersions { latest, amendments };
+            let transactions = Cursor::new(&batches);
+            stats.count_block(transactions.len(), amendments.count);
+            windows.run(crew, transactions, balances, profiles, &mut executed, stats);
+            executed
+        })
+    }
+
+    /// [`State::root`], with each partition hashed on a thread of its own.
+    pub fn root(&mut self, state: &mut State) -> Digest {
+        let crew = &self.crew;
+        state.root_with(|balances| {
+            let shards_each = balances.shard_count().div_ceil(crew.size()).max(1);
+            let mut partitions: Vec<_> = balances.partitions(shards_each).collect();
+            crew.lead(|| crew.each(&mut partitions, |_, part| part.rehash(Hasher::fastest())));
+        })
     }
 
     /// Counts over every block so far.
     pub fn stats(&self) -> Stats {
         self.stats
-    }
-
-    /// The state root.
-    pub fn root(&mut self, state: &mut State) -> Digest {
-        let Some(pool) = &self.pool else { return state.root() };
-        state.root_with(|balances| {
-            let shards_each = balances.shard_count().div_ceil(pool.current_num_threads()).max(1);
-            let mut partitions: Vec<_> = balances.partitions(shards_each).collect();
-            pool.install(|| partitions.par_iter_mut().for_each(|p| p.rehash(Hasher::fastest())));
-        })
     }
 }

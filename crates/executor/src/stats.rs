@@ -12,3 +12,21 @@ pub struct Stats {
     /// Transactions whose last run had no other beside it.
     pub finished_serially: u64,
 }
+
+impl Stats {
+    pub(crate) fn count_block(&mut self, transactions: usize, amendments: usize) {
+        self.transactions += transactions as u64;
+        self.executions += transactions as u64;
+        self.max_executions = self.max_executions.max(u32::from(transactions > 0));
+        self.finished_serially += amendments as u64;
+    }
+
+    /// Counts transfers that ran alone, of which `again` had already run on a guess.
+    pub(crate) fn count_serial(&mut self, transfers: usize, again: usize) {
+        self.finished_serially += transfers as u64;
+        self.executions += again as u64;
+        if again > 0 {
+            self.max_executions = crate::MAX_EXECUTIONS;
+        }
+    }
+}

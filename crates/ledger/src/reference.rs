@@ -26,7 +26,9 @@ fn run(state: &mut State, signer: VenueId, transaction: TransactionRef) -> Outco
     rules::amend(state, signer, transaction).unwrap_or_else(|| {
         let outcome = rules::decide(&mut &*state, signer, transaction);
         let mut balances = state.balances.whole();
-        rules::for_each_movement(transaction, &outcome, |account, by| balances.add(account, by));
+        rules::for_each_movement(transaction, &outcome, |account, delta| {
+            balances.add(account, delta);
+        });
         outcome
     })
 }

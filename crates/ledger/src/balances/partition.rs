@@ -7,7 +7,7 @@ use super::shard::{self, CELLS, Changes, SHARD_ACCOUNTS};
 use crate::hashing::{Cell, Hasher, LANES};
 use crate::prefetch;
 
-/// The balances of consecutive shards. Every account given to it must be one of theirs.
+/// The balances of consecutive shards. Every account that it reads or writes must be one of theirs.
 pub struct Partition<'a> {
     pub(super) first_account: usize,
     pub(super) cells: &'a mut [Cell],
@@ -20,33 +20,34 @@ impl Partition<'_> {
     /// The balance of `account`.
     #[inline]
     pub fn get(&self, account: AccountId) -> u64 {
-        u64::from_le_bytes(*self.word(account))
+        let word = shard::word(account.index() - self.first_account);
+        u64::from_le_bytes(self.cells.as_flattened().as_chunks().0[word])
     }
 
     /// Starts loading the balance of `account`.
     #[inline]
     pub fn prefetch(&self, account: AccountId) {
-        prefetch(self.word(account));
+        let word = shard::word(account.index() - self.first_account);
+        if let Some(word) = self.cells.as_flattened().as_chunks::<8>().0.get(word) {
+            prefetch(word);
+        }
     }
 
-    /// Adds `delta` modulo 2^64, so that a wrong guess can always be taken back exactly.
+    /// Adds `delta` modulo 2^64, so that a wrong guess can always be taken back exactly. Returns
+    /// the balance before.
     #[inline]
-    pub fn add(&mut self, account: AccountId, delta: i64) {
+    pub fn add(&mut self, account: AccountId, delta: i64) -> u64 {
         let index = account.index() - self.first_account;
         let word = &mut self.cells.as_flattened_mut().as_chunks_mut().0[shard::word(index)];
         let before = u64::from_le_bytes(*word);
         *word = before.wrapping_add_signed(delta).to_le_bytes();
 
         let changes = &mut self.changes[index / SHARD_ACCOUNTS];
-        changes.mark(index);
+        changes.mark_if(delta != 0, index);
         if let Some(overwritten) = &mut changes.overwritten {
             overwritten.entry(account).or_insert(before);
         }
-    }
-
-    #[inline]
-    fn word(&self, account: AccountId) -> &[u8; 8] {
-        &self.cells.as_flattened().as_chunks().0[shard::word(account.index() - self.first_account)]
+        before
     }
 
     /// Hashes every written leaf and the nodes above it, up to its shard's root.

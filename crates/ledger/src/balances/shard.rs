@@ -47,10 +47,15 @@ impl Changes {
         Self { root: Digest::default(), dirty: [0; _], overwritten: None }
     }
 
-    #[inline]
     pub fn mark(&mut self, account: usize) {
+        self.mark_if(true, account);
+    }
+
+    /// Reads and writes come mixed, in no order that a branch could predict.
+    #[inline]
+    pub fn mark_if(&mut self, written: bool, account: usize) {
         let leaf = account / LEAF_ACCOUNTS % LEAVES;
-        self.dirty[leaf / 64] |= 1 << (leaf % 64);
+        self.dirty[leaf / 64] |= u64::from(written) << (leaf % 64);
     }
 
     /// Calls `visit` with each dirty leaf's cell, in rising order, and leaves them clean.

@@ -1,0 +1,64 @@
+//! The bound on retries: when guessing does not pay, the rest of the block runs in place, in order.
+
+use tidewater_ledger::rules::{self, View};
+use tidewater_ledger::{Cursor, Executed, Lookahead, Partition, Place};
+use tidewater_types::AccountId;
+use tidewater_types::state::Profile;
+
+use crate::amendments::ProfileVersions;
+
+/// Takes back what the transfers among `guessed` did to the balances. Returns how many there are.
+pub(crate) fn retract(guessed: Cursor, balances: &mut Partition, executed: &mut Executed) -> usize {
+    let mut transfers = 0;
+    for (place, _, transaction) in guessed {
+        rules::for_each_movement(transaction, executed.outcome_mut(place), |account, delta| {
+            balances.add(account, -delta);
+        });
+        transfers += usize::from(!transaction.is_amendment());
+    }
+    transfers
+}
+
+/// Runs the transfers among `rest`, one at a time. Returns how many there are.
+pub(crate) fn finish(
+    rest: Cursor<'_>,
+    balances: Partition<'_>,
+    profiles: ProfileVersions<'_>,
+    executed: &mut Executed,
+) -> usize {
+    let mut transfers = 0;
+    let mut lookahead = Lookahead::new(rest.clone());
+    let mut view = InPlace { place: Place::default(), balances, profiles };
+    for (place, signer, transaction) in rest {
+        lookahead.advance(|account| view.balances.prefetch(account));
+        if transaction.is_amendment() {
+            continue;
+        }
+        view.place = place;
+        let outcome = rules::decide(&mut view, signer, transaction);
+        rules::for_each_movement(transaction, &outcome, |account, delta| {
+            view.balances.add(account, delta);
+        });
+        *executed.outcome_mut(place) = outcome;
+        transfers += 1;
+    }
+    transfers
+}
+
+struct InPlace<'a, 'b> {
+    place: Place,
+    balances: Partition<'b>,
+    profiles: ProfileVersions<'a>,
+}
+
+impl<'a> View<'a> for InPlace<'a, '_> {
+    #[inline]
+    fn profile(&mut self, account: AccountId) -> Option<&'a Profile> {
+        self.profiles.get(account, self.place)
+    }
+
+    #[inline]
+    fn balance(&mut self, account: AccountId) -> u64 {
+        self.balances.get(account)
+    }
+}
