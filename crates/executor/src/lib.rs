@@ -18,6 +18,7 @@ mod repair;
 mod serial;
 mod speculation;
 mod stats;
+mod sync;
 mod validation;
 mod versions;
 mod window;
@@ -52,25 +53,23 @@ impl Executor {
     /// Runs `block` on `state`, exactly as [`tidewater_ledger::reference::execute`] would.
     pub fn execute(&mut self, state: &mut State, block: Block<'_>) -> Executed {
         let Self { crew, amendments, windows, stats } = self;
-        crew.lead(|| {
-            let (batches, mut executed) = state.admit(block);
-            amendments.run(state, &batches, &mut executed);
-            let (balances, latest) = state.accounts_mut();
-            let profiles = ProfileVersions { latest, amendments };
-            let transactions = Cursor::new(&batches);
-            stats.count_block(transactions.len(), amendments.count);
-            windows.run(crew, transactions, balances, profiles, &mut executed, stats);
-            executed
-        })
+        let (batches, mut executed) = state.admit(block);
+        amendments.run(state, &batches, &mut executed);
+        let (balances, latest) = state.accounts_mut();
+        let profiles = ProfileVersions { latest, amendments };
+        let transactions = Cursor::new(&batches);
+        stats.count_block(transactions.len(), amendments.count);
+        windows.run(crew, transactions, balances, profiles, &mut executed, stats);
+        executed
     }
 
     /// [`State::root`], with each partition hashed on a thread of its own.
     pub fn root(&mut self, state: &mut State) -> Digest {
-        let crew = &self.crew;
+        let crew = &mut self.crew;
         state.root_with(|balances| {
             let shards_each = balances.shard_count().div_ceil(crew.size()).max(1);
             let mut partitions: Vec<_> = balances.partitions(shards_each).collect();
-            crew.lead(|| crew.each(&mut partitions, |_, part| part.rehash(Hasher::fastest())));
+            crew.each(&mut partitions, |_, partition| partition.rehash(Hasher::fastest()));
         })
     }
 

@@ -41,7 +41,7 @@ impl Windows {
     /// Runs every transfer among `rest`.
     pub fn run(
         &mut self,
-        crew: &Crew,
+        crew: &mut Crew,
         mut rest: Cursor<'_>,
         balances: &mut Balances,
         profiles: ProfileVersions<'_>,
@@ -68,7 +68,7 @@ impl Windows {
 
     fn run_one(
         &mut self,
-        crew: &Crew,
+        crew: &mut Crew,
         transactions: Cursor<'_>,
         balances: &mut Balances,
         profiles: ProfileVersions<'_>,
