@@ -23,7 +23,7 @@ mod validation;
 mod versions;
 mod window;
 
-use tidewater_ledger::{Block, Cursor, Executed, Hasher, State};
+use tidewater_ledger::{Block, Cursor, Executed, Hasher, Partitioning, State};
 use tidewater_types::Digest;
 
 use crate::amendments::{Amendments, ProfileVersions};
@@ -45,7 +45,7 @@ pub struct Executor {
 impl Executor {
     /// An executor on `threads` threads. With one, it takes the same steps on its caller's.
     pub fn new(threads: usize) -> Self {
-        let crew = Crew::new(threads);
+        let crew = Crew::new(threads.min(Partitioning::MAX));
         let windows = Windows::new(crew.size());
         Self { crew, amendments: Amendments::default(), windows, stats: Stats::default() }
     }
@@ -66,10 +66,8 @@ impl Executor {
     /// [`State::root`], with each partition hashed on a thread of its own.
     pub fn root(&mut self, state: &mut State) -> Digest {
         let crew = &mut self.crew;
-        state.root_with(|balances| {
-            let shards_each = balances.shard_count().div_ceil(crew.size()).max(1);
-            let mut partitions: Vec<_> = balances.partitions(shards_each).collect();
-            crew.each(&mut partitions, |_, partition| partition.rehash(Hasher::fastest()));
+        state.root_with(Partitioning::new(crew.size()), |partitions| {
+            crew.each(partitions, |_, partition| partition.rehash(Hasher::fastest()));
         })
     }
 

@@ -6,13 +6,13 @@
 
 use foldhash::HashMap;
 use tidewater_ledger::rules::{self, View};
-use tidewater_ledger::{Cursor, Executed, Partition, Place};
+use tidewater_ledger::{Balances, Cursor, Executed, Partitioning, Place};
 use tidewater_types::AccountId;
 use tidewater_types::state::Profile;
 
 use crate::amendments::ProfileVersions;
 use crate::speculation::{Read, Run};
-use crate::versions::{Partitioning, Version};
+use crate::versions::Version;
 
 /// A second execution costs several plain ones. Repair gives up when it has run this many, and more
 /// than one in [`TOLERATED_ONE_IN`] of the transactions that it has passed.
@@ -54,7 +54,7 @@ impl Repair {
     pub fn run(
         &mut self,
         window: &Window<'_>,
-        balances: &mut Partition<'_>,
+        balances: &mut Balances,
         executed: &mut Executed,
     ) -> Repaired {
         let repaired = self.walk(window, balances, executed);
@@ -66,7 +66,7 @@ impl Repair {
     fn walk(
         &mut self,
         window: &Window<'_>,
-        balances: &mut Partition<'_>,
+        balances: &mut Balances,
         executed: &mut Executed,
     ) -> Repaired {
         let mut repaired = Repaired { settled: window.transactions.len(), ran_again: 0 };
@@ -109,7 +109,7 @@ impl Repair {
         &mut self,
         place: Place,
         window: &Window<'_>,
-        balances: &mut Partition<'_>,
+        balances: &mut Balances,
         executed: &mut Executed,
     ) {
         let (signer, transaction) = window.transactions.at(place);

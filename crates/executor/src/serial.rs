@@ -1,14 +1,14 @@
 //! The bound on retries: when guessing does not pay, the rest of the block runs in place, in order.
 
 use tidewater_ledger::rules::{self, View};
-use tidewater_ledger::{Cursor, Executed, Lookahead, Partition, Place};
+use tidewater_ledger::{Balances, Cursor, Executed, Lookahead, Place};
 use tidewater_types::AccountId;
 use tidewater_types::state::Profile;
 
 use crate::amendments::ProfileVersions;
 
 /// Takes back what the transfers among `guessed` did to the balances. Returns how many there are.
-pub(crate) fn retract(guessed: Cursor, balances: &mut Partition, executed: &mut Executed) -> usize {
+pub(crate) fn retract(guessed: Cursor, balances: &mut Balances, executed: &mut Executed) -> usize {
     let mut transfers = 0;
     for (place, _, transaction) in guessed {
         rules::for_each_movement(transaction, executed.outcome_mut(place), |account, delta| {
@@ -22,7 +22,7 @@ pub(crate) fn retract(guessed: Cursor, balances: &mut Partition, executed: &mut 
 /// Runs the transfers among `rest`, one at a time. Returns how many there are.
 pub(crate) fn finish(
     rest: Cursor<'_>,
-    balances: Partition<'_>,
+    balances: &mut Balances,
     profiles: ProfileVersions<'_>,
     executed: &mut Executed,
 ) -> usize {
@@ -47,7 +47,7 @@ pub(crate) fn finish(
 
 struct InPlace<'a, 'b> {
     place: Place,
-    balances: Partition<'b>,
+    balances: &'b mut Balances,
     profiles: ProfileVersions<'a>,
 }
 

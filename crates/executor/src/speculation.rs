@@ -4,12 +4,12 @@
 //! Balances are only read here, so runs need nothing from one another.
 
 use tidewater_ledger::rules::{self, View};
-use tidewater_ledger::{Balances, Cursor, Lookahead, Place};
+use tidewater_ledger::{Balances, Cursor, Lookahead, Partitioning, Place};
 use tidewater_types::state::Profile;
 use tidewater_types::{AccountId, Outcome};
 
 use crate::amendments::ProfileVersions;
-use crate::versions::{Partitioning, Predicate, Version};
+use crate::versions::{Predicate, Version};
 
 /// What one thread made of consecutive transactions. Aligned, so that no two share a cache line.
 #[repr(align(128))]

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 /// How long a worker stays awake with nothing to do. It outlasts the serial steps within a block,
 /// after which waking the crew again would cost as much as the next step.
-const LINGER: Duration = Duration::from_micros(300);
+const LINGER: Duration = Duration::from_micros(400);
 /// Polls between offers of the core to another thread, which matter when threads outnumber cores.
 const POLLS: usize = 64;
 

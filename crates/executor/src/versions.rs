@@ -6,7 +6,6 @@
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 
-use tidewater_ledger::SHARD_ACCOUNTS;
 use tidewater_types::AccountId;
 
 /// Which balances a read allows, compared with its operand. A mask of less, equal and greater.
@@ -61,44 +60,5 @@ impl Version {
     #[inline]
     pub fn seen(&self) -> u64 {
         self.seen.load(Relaxed)
-    }
-}
-
-/// How accounts are dealt to partitions: in equal spans of shards.
-#[derive(Clone, Copy)]
-pub(crate) struct Partitioning {
-    pub shards_each: usize,
-    /// 2^32 / `shards_each`, rounded up: exact for 16-bit shard numbers, and cheaper than dividing.
-    reciprocal: u64,
-}
-
-impl Partitioning {
-    /// At most `count` partitions of `shards`.
-    pub fn new(shards: usize, count: usize) -> Self {
-        let shards_each = shards.div_ceil(count).max(1);
-        Self { shards_each, reciprocal: (1u64 << 32).div_ceil(shards_each as u64) }
-    }
-
-    #[inline]
-    pub fn of(self, account: AccountId) -> usize {
-        (((account.index() / SHARD_ACCOUNTS) as u64 * self.reciprocal) >> 32) as usize
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn the_reciprocal_divides_exactly() {
-        for count in [1, 2, 3, 7, 32, 255, 65_536] {
-            for shards in [1usize, 306, 65_535, 65_536] {
-                let partitioning = Partitioning::new(shards, count);
-                for shard in 0..shards {
-                    let account = AccountId(((shard + 1) * SHARD_ACCOUNTS - 1) as u32);
-                    assert_eq!(partitioning.of(account), shard / partitioning.shards_each);
-                }
-            }
-        }
     }
 }

@@ -3,14 +3,13 @@
 //! Between windows the balances are true. A short window guesses better and stays in the cache; a
 //! long one makes the threads meet less often.
 
-use tidewater_ledger::{Balances, Cursor, Executed};
+use tidewater_ledger::{Balances, Cursor, Executed, Partitioning};
 use tidewater_types::AccountId;
 
 use crate::amendments::ProfileVersions;
 use crate::crew::Crew;
 use crate::repair::{Repair, Repaired, Window};
 use crate::speculation::Run;
-use crate::versions::Partitioning;
 use crate::{Stats, serial, validation};
 
 /// The most transactions that one thread speculates on in one window.
@@ -58,9 +57,9 @@ impl Windows {
             window.split_off_front(settled);
             self.wary = window.len() > 0;
             if self.wary {
-                let again = serial::retract(window.clone(), &mut balances.whole(), executed);
-                serial::finish(window, balances.whole(), profiles, executed);
-                let unguessed = serial::finish(rest, balances.whole(), profiles, executed);
+                let again = serial::retract(window.clone(), balances, executed);
+                serial::finish(window, balances, profiles, executed);
+                let unguessed = serial::finish(rest, balances, profiles, executed);
                 return stats.count_serial(again + unguessed, again);
             }
         }
@@ -75,7 +74,7 @@ impl Windows {
         executed: &mut Executed,
     ) -> Repaired {
         let width = transactions.len().div_ceil(SHORTEST_RUN).min(crew.size());
-        let partitioning = Partitioning::new(balances.shard_count(), width);
+        let partitioning = Partitioning::new(width);
         let runs = &mut self.runs[..width];
 
         let run_length = transactions.len().div_ceil(width);
@@ -86,7 +85,7 @@ impl Windows {
         });
 
         let mut partitions: Vec<_> =
-            balances.partitions(partitioning.shards_each).zip(&mut self.doubted).collect();
+            balances.partitions(partitioning).into_iter().zip(&mut self.doubted).collect();
         crew.each(&mut partitions, |index, (partition, doubted)| {
             runs.iter().for_each(|run| validation::validate(&run.lanes[index], partition, doubted));
         });
@@ -101,6 +100,6 @@ impl Windows {
             self.repair.doubt(account);
         }
         let window = Window { transactions, runs, profiles, partitioning };
-        self.repair.run(&window, &mut balances.whole(), executed)
+        self.repair.run(&window, balances, executed)
     }
 }

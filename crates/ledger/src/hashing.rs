@@ -39,17 +39,28 @@ impl Hasher {
 
     /// The digests of up to [`LANES`] cells.
     #[inline]
-    pub(crate) fn hash(self, domain: Domain, cells: &[&Cell]) -> [[u8; 32]; LANES] {
+    pub(crate) fn hash<'a>(
+        self,
+        domain: Domain,
+        cells: impl ExactSizeIterator<Item = &'a Cell>,
+    ) -> [[u8; 32]; LANES] {
+        // BLAKE3 takes leftover lanes in ever narrower calls, so it is quicker to pad them.
+        let lanes = match cells.len() {
+            few @ 0..=2 => few,
+            many => many.next_multiple_of(self.0.simd_degree()).min(LANES),
+        };
+        let mut inputs = [&[0; _]; LANES];
+        inputs.iter_mut().zip(cells).for_each(|(input, cell)| *input = cell);
         let mut digests = [[0; 32]; LANES];
         self.0.hash_many(
-            cells,
+            &inputs[..lanes],
             &words_from_le_bytes_32(domain.key()),
             0,
             IncrementCounter::No,
             KEYED_HASH,
             CHUNK_START,
             CHUNK_END | ROOT,
-            digests[..cells.len()].as_flattened_mut(),
+            digests[..lanes].as_flattened_mut(),
         );
         digests
     }
@@ -66,7 +77,7 @@ mod tests {
             std::array::from_fn(|cell| std::array::from_fn(|byte| (cell * 31 + byte) as u8));
         for hasher in Hasher::available() {
             for count in 0..=LANES {
-                let digests = hasher.hash(domain, &cells.each_ref()[..count]);
+                let digests = hasher.hash(domain, cells[..count].iter());
                 for (cell, digest) in cells[..count].iter().zip(digests) {
                     assert_eq!(digest, domain.hash(cell).0, "{hasher:?}, {count} at once");
                 }

@@ -22,7 +22,7 @@ mod tally;
 mod tree;
 mod venues;
 
-pub use balances::{Balances, Partition, SHARD_ACCOUNTS};
+pub use balances::{Balances, Partition, Partitioning, SHARD_ACCOUNTS};
 pub use block::{Block, Executed};
 pub use cursor::{Cursor, Lookahead, Place};
 pub use hashing::Hasher;

@@ -25,9 +25,8 @@ pub fn execute(state: &mut State, block: Block<'_>) -> Executed {
 fn run(state: &mut State, signer: VenueId, transaction: TransactionRef) -> Outcome {
     rules::amend(state, signer, transaction).unwrap_or_else(|| {
         let outcome = rules::decide(&mut &*state, signer, transaction);
-        let mut balances = state.balances.whole();
         rules::for_each_movement(transaction, &outcome, |account, delta| {
-            balances.add(account, delta);
+            state.balances.add(account, delta);
         });
         outcome
     })

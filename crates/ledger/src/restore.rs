@@ -10,13 +10,14 @@ use tidewater_types::state::layout::{self, PAGE_ACCOUNTS, PROFILE_DEPTH, VENUE_D
 use tidewater_types::state::{ProfileRun, StateSummary, VenueState};
 use tidewater_types::{DecodeError, Digest, Genesis, Reader, Wire};
 
-use crate::balances::TOP_DEPTH;
 use crate::opening::Opening;
 use crate::profiles::{Page, push_page};
-use crate::snapshot::{Manifest, PIECE_VENUES, SHARD_PAGE_DEPTH, shard_accounts};
+use crate::snapshot::{
+    Manifest, PIECE_ACCOUNTS, PIECE_PAGE_LEVEL, PIECE_SHARD_LEVEL, PIECE_VENUES, piece_accounts,
+};
 use crate::tree::Tree;
 use crate::venues::Venues;
-use crate::{Balances, Hasher, Profiles, SHARD_ACCOUNTS, State};
+use crate::{Balances, Hasher, Partitioning, Profiles, State};
 
 /// Why part of a snapshot was refused.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -41,10 +42,10 @@ pub struct Restore {
     manifest: Manifest,
     added: Vec<bool>,
     balances: Balances,
-    /// Each shard's pages.
+    /// Each piece's pages.
     pages: Vec<Vec<Arc<Page>>>,
     venues: Vec<VenueState>,
-    /// Where a shard is decoded and hashed before it is believed.
+    /// Where a piece's balances are decoded, and where they are hashed, before they are believed.
     decoded: Vec<u64>,
     quarantine: Balances,
 }
@@ -58,22 +59,20 @@ impl Restore {
     ) -> Result<Self, RestoreError> {
         let opening = Opening::new(genesis);
         let manifest = Manifest::decode(manifest)?;
-        let (accounts, shards) = (manifest.accounts as usize, manifest.shards.len());
+        let (accounts, pieces) = (manifest.accounts as usize, manifest.nodes.len());
         let fits = (opening.accounts()..=opening.capacity()).contains(&accounts)
-            && shards == accounts.div_ceil(SHARD_ACCOUNTS)
+            && pieces == accounts.div_ceil(PIECE_ACCOUNTS)
             && manifest.venues.len() == opening.venues;
         if !fits || summary(&manifest).root() != state_root {
             return Err(RestoreError::FalseManifest);
         }
-        let mut balances = Balances::reserve(opening.capacity(), accounts);
-        balances.expect(accounts);
         Ok(Self {
-            added: vec![false; shards + opening.venues.div_ceil(PIECE_VENUES)],
-            balances,
-            pages: vec![Vec::new(); shards],
+            added: vec![false; pieces + opening.venues.div_ceil(PIECE_VENUES)],
+            balances: Balances::reserve(opening.capacity(), accounts),
+            pages: vec![Vec::new(); pieces],
             venues: vec![VenueState::default(); opening.venues],
             decoded: Vec::new(),
-            quarantine: Balances::reserve(SHARD_ACCOUNTS, 0),
+            quarantine: Balances::reserve(PIECE_ACCOUNTS, 0),
             opening,
             manifest,
         })
@@ -88,7 +87,7 @@ impl Restore {
     pub fn add(&mut self, index: u32, piece: &Bytes) -> Result<(), RestoreError> {
         let reader = Reader::new(piece);
         let genuine = match (index as usize).checked_sub(self.pages.len()) {
-            None => self.add_shard(index as usize, reader)?,
+            None => self.add_accounts(index as usize, reader)?,
             Some(group) => index < self.piece_count() && self.add_venues(group, reader)?,
         };
         if !genuine {
@@ -107,8 +106,8 @@ impl Restore {
         Ok(State::assemble(self.opening, self.balances, profiles, Venues::new(self.venues)))
     }
 
-    fn add_shard(&mut self, shard: usize, mut reader: Reader<'_>) -> Result<bool, DecodeError> {
-        let accounts = shard_accounts(shard, self.manifest.accounts);
+    fn add_accounts(&mut self, piece: usize, mut reader: Reader<'_>) -> Result<bool, DecodeError> {
+        let accounts = piece_accounts(piece, self.manifest.accounts);
         let (mut pages, mut digests) = (Vec::new(), Vec::new());
         for _ in 0..accounts.len().div_ceil(PAGE_ACCOUNTS) {
             let runs: Vec<ProfileRun> = reader.list(PAGE_ACCOUNTS, "page of profiles")?;
@@ -116,18 +115,26 @@ impl Restore {
             let page = Page::from_runs(runs).ok_or(DecodeError::Invalid("page of profiles"))?;
             push_page(&mut pages, page);
         }
-        self.opening.balances(accounts, &mut self.decoded);
+        self.opening.balances(accounts.clone(), &mut self.decoded);
         take_differences(&mut reader, &mut self.decoded)?;
-        self.quarantine.load(&self.decoded);
-        self.quarantine.whole().rehash(Hasher::fastest());
 
-        let nodes = (self.quarantine.shard_root(0), Tree::root_of(SHARD_PAGE_DEPTH, digests));
-        let genuine = nodes == self.manifest.shards[shard];
+        let nodes = (self.hash_decoded(), Tree::root_of(PIECE_PAGE_LEVEL, digests));
+        let genuine = nodes == self.manifest.nodes[piece];
         if genuine {
-            self.balances.copy_shard(shard, &self.quarantine);
-            self.pages[shard] = pages;
+            self.balances.load(accounts.start, &self.decoded);
+            self.pages[piece] = pages;
         }
         Ok(genuine)
+    }
+
+    fn hash_decoded(&mut self) -> Digest {
+        if self.decoded.len() < PIECE_ACCOUNTS {
+            // The last piece is short, and must not be hashed with what a full one left behind.
+            self.quarantine = Balances::reserve(PIECE_ACCOUNTS, 0);
+        }
+        self.quarantine.load(0, &self.decoded);
+        self.quarantine.root(Partitioning::new(1), |whole| whole[0].rehash(Hasher::fastest()));
+        self.quarantine.top().node(PIECE_SHARD_LEVEL, 0)
     }
 
     fn add_venues(&mut self, group: usize, mut reader: Reader<'_>) -> Result<bool, DecodeError> {
@@ -146,11 +153,11 @@ impl Restore {
 }
 
 fn summary(manifest: &Manifest) -> StateSummary {
-    let shards = manifest.shards.iter();
+    let (nodes, depth) = (manifest.nodes.iter(), PROFILE_DEPTH - PIECE_PAGE_LEVEL);
     StateSummary {
         accounts: manifest.accounts,
-        balances: Tree::root_of(TOP_DEPTH, shards.clone().map(|nodes| nodes.0)),
-        profiles: Tree::root_of(PROFILE_DEPTH - SHARD_PAGE_DEPTH, shards.map(|nodes| nodes.1)),
+        balances: Tree::root_of(depth, nodes.clone().map(|nodes| nodes.0)),
+        profiles: Tree::root_of(depth, nodes.map(|nodes| nodes.1)),
         venues: Tree::root_of(VENUE_DEPTH, manifest.venues.iter().copied()),
     }
 }

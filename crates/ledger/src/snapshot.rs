@@ -1,6 +1,6 @@
 //! Writing out the state as it was at one root, a piece at a time, while blocks go on running.
 //!
-//! There is a piece for each shard of accounts, and then one for every eight venues. The bytes follow
+//! There is a piece for every 65,536 accounts, and then one for every eight venues. The bytes follow
 //! from the state alone, so every validator makes the same ones.
 
 use std::ops::Range;
@@ -14,25 +14,28 @@ use tidewater_types::{Digest, Wire, wire_struct};
 use crate::profiles::Page;
 use crate::{SHARD_ACCOUNTS, State};
 
-pub(crate) const SHARD_PAGES: usize = SHARD_ACCOUNTS / PAGE_ACCOUNTS;
-/// The level of the profile tree at which a node covers one shard.
-pub(crate) const SHARD_PAGE_DEPTH: usize = SHARD_PAGES.ilog(ARITY) as usize;
+pub(crate) const PIECE_ACCOUNTS: usize = 1 << 16;
+const PIECE_PAGES: usize = PIECE_ACCOUNTS / PAGE_ACCOUNTS;
+/// The level above the pages at which one node covers one piece.
+pub(crate) const PIECE_PAGE_LEVEL: usize = PIECE_PAGES.ilog(ARITY) as usize;
+/// The level above the shards at which one node covers one piece.
+pub(crate) const PIECE_SHARD_LEVEL: usize = (PIECE_ACCOUNTS / SHARD_ACCOUNTS).ilog(ARITY) as usize;
 /// Eight venues with every run of nonces that they may have come to 650 KB.
 pub(crate) const PIECE_VENUES: usize = 8;
 
 /// Enough to recompute the state root, and to check each piece by itself.
 pub(crate) struct Manifest {
     pub accounts: u32,
-    /// For each shard, its node in the balance tree and its node in the profile tree.
-    pub shards: Vec<(Digest, Digest)>,
+    /// For each piece of accounts, its node in the balance tree and its node in the profile tree.
+    pub nodes: Vec<(Digest, Digest)>,
     /// The leaves of the venue tree.
     pub venues: Vec<Digest>,
 }
-wire_struct!(Manifest { accounts, shards, venues });
+wire_struct!(Manifest { accounts, nodes, venues });
 
-/// The accounts of one shard, when there are `count` in all.
-pub(crate) fn shard_accounts(shard: usize, count: u32) -> Range<usize> {
-    shard * SHARD_ACCOUNTS..(count as usize).min((shard + 1) * SHARD_ACCOUNTS)
+/// The accounts of one piece, when there are `count` in all.
+pub(crate) fn piece_accounts(piece: usize, count: u32) -> Range<usize> {
+    piece * PIECE_ACCOUNTS..(count as usize).min((piece + 1) * PIECE_ACCOUNTS)
 }
 
 /// A snapshot in progress. The balances keep their own part of it.
@@ -50,10 +53,10 @@ impl State {
     /// since the last root.
     pub fn begin_snapshot(&mut self) -> Bytes {
         let accounts = self.fresh_summary().accounts;
-        let nodes = |shard| {
-            (self.balances.shard_root(shard), self.profiles.tree().node(SHARD_PAGE_DEPTH, shard))
-        };
-        let shards = (0..self.balances.shard_count()).map(nodes).collect();
+        let (balances, profiles) = (self.balances.top(), self.profiles.tree());
+        let nodes = (0..(accounts as usize).div_ceil(PIECE_ACCOUNTS))
+            .map(|at| (balances.node(PIECE_SHARD_LEVEL, at), profiles.node(PIECE_PAGE_LEVEL, at)))
+            .collect();
         let venues = (0..self.opening.venues).map(|at| self.venues.tree().node(0, at)).collect();
         self.balances.freeze();
         self.snapshot = Some(Snapshot {
@@ -64,23 +67,23 @@ impl State {
             balances: Vec::new(),
             opening_balances: Vec::new(),
         });
-        Manifest { accounts, shards, venues }.encode()
+        Manifest { accounts, nodes, venues }.encode()
     }
 
     /// The next piece of the state as it was at [`State::begin_snapshot`], with its number.
     pub fn next_piece(&mut self) -> Option<(u32, Bytes)> {
         let mut snapshot = self.snapshot.take()?;
         let index = snapshot.next_piece;
-        let shards = snapshot.pages.len().div_ceil(SHARD_PAGES);
+        let account_pieces = snapshot.pages.len().div_ceil(PIECE_PAGES);
         let mut piece = Vec::new();
-        if let Some(pages) = snapshot.pages.chunks(SHARD_PAGES).nth(index) {
+        if let Some(pages) = snapshot.pages.chunks(PIECE_PAGES).nth(index) {
             pages.iter().for_each(|page| page.runs().put(&mut piece));
-            let accounts = shard_accounts(index, snapshot.accounts);
+            let accounts = piece_accounts(index, snapshot.accounts);
             self.opening.balances(accounts.clone(), &mut snapshot.opening_balances);
             self.balances.thaw(accounts, &mut snapshot.balances);
             put_differences(&snapshot.balances, &snapshot.opening_balances, &mut piece);
         } else {
-            let venues = snapshot.venues.chunks(PIECE_VENUES).nth(index - shards)?;
+            let venues = snapshot.venues.chunks(PIECE_VENUES).nth(index - account_pieces)?;
             venues.iter().for_each(|venue| venue.put(&mut piece));
         }
         snapshot.next_piece += 1;

@@ -9,13 +9,15 @@ use crate::hashing::{Cell, Hasher, LANES};
 pub(crate) struct Tree {
     /// Leaves first. Each cell is four siblings, and the last level's holds the root alone.
     levels: Vec<Vec<Cell>>,
-    /// Cells of leaves that changed since the last root. Repeats are allowed.
-    changed: Vec<usize>,
+    /// A bit for each cell of leaves that changed since the last root.
+    changed: Vec<u64>,
+    /// The cells of one level that are to be hashed, in rising order.
+    pending: Vec<usize>,
 }
 
 impl Tree {
     pub fn new(depth: usize) -> Self {
-        Self { levels: vec![Vec::new(); depth + 1], changed: Vec::new() }
+        Self { levels: vec![Vec::new(); depth + 1], changed: Vec::new(), pending: Vec::new() }
     }
 
     /// The root of a tree of `depth` over `leaves`.
@@ -27,27 +29,33 @@ impl Tree {
 
     pub fn set(&mut self, index: usize, leaf: Digest) {
         store(&mut self.levels[0], index, leaf.0);
-        self.changed.push(index / ARITY);
+        let cell = index / ARITY;
+        self.changed.resize(self.changed.len().max(cell / 64 + 1), 0);
+        self.changed[cell / 64] |= 1 << (cell % 64);
     }
 
     /// Hashes the nodes above the changed leaves.
     pub fn root(&mut self) -> Digest {
         let depth = self.levels.len() - 1;
-        self.changed.sort_unstable();
+        for (word, bits) in self.changed.iter_mut().enumerate() {
+            while *bits != 0 {
+                self.pending.push(word * 64 + bits.trailing_zeros() as usize);
+                *bits &= *bits - 1;
+            }
+        }
+        let hasher = Hasher::fastest();
         for level in 0..depth {
             let (below, above) = self.levels.split_at_mut(level + 1);
-            self.changed.dedup();
-            for group in self.changed.chunks(LANES) {
-                let cells: [_; LANES] =
-                    std::array::from_fn(|lane| &below[level][group[lane.min(group.len() - 1)]]);
-                let digests = Hasher::fastest().hash(layout::NODE, &cells[..group.len()]);
+            for group in self.pending.chunks(LANES) {
+                let digests = hasher.hash(layout::NODE, group.iter().map(|&at| &below[level][at]));
                 for (&node, digest) in group.iter().zip(digests) {
                     store(&mut above[0], node, digest);
                 }
             }
-            self.changed.iter_mut().for_each(|node| *node /= ARITY);
+            self.pending.iter_mut().for_each(|node| *node /= ARITY);
+            self.pending.dedup();
         }
-        self.changed.clear();
+        self.pending.clear();
         self.node(depth, 0)
     }
 

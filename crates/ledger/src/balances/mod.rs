@@ -9,181 +9,219 @@ mod shard;
 
 use std::ops::Range;
 
-use foldhash::HashMap;
 use memmap2::{MmapMut, MmapOptions};
+use ndarray::ArrayViewMut2;
 use tidewater_types::state::layout::{BALANCE_DEPTH, LEAF_ACCOUNTS};
 use tidewater_types::{AccountId, Digest};
 
-pub use self::partition::Partition;
+use self::partition::Worklist;
+pub use self::partition::{Partition, Partitioning};
 pub use self::shard::SHARD_ACCOUNTS;
-use self::shard::{CELLS, Changes};
+use self::shard::{Changes, Shard};
 use crate::hashing::Cell;
 use crate::prefetch;
 use crate::tree::{self, Tree};
 
-/// Levels of the balance tree above the shards' roots.
-pub(crate) const TOP_DEPTH: usize = BALANCE_DEPTH - shard::DEPTH;
+/// With fewer accounts than this, huge pages would mostly be waste.
+const WORTH_HUGE_PAGES: usize = 1 << 18;
 
 /// The balances, and their tree.
 pub struct Balances {
-    memory: MmapMut,
+    memory: Memory,
     count: usize,
+    /// One for each shard in use, and perhaps some more.
     changes: Vec<Changes>,
+    /// The tree above the shards' roots.
     top: Tree,
-    /// Each partition's [`Partition::pending`].
-    pending: Vec<Vec<u32>>,
+    /// One for each partition.
+    work: Vec<Worklist>,
+}
+
+struct Memory(MmapMut);
+
+impl Memory {
+    #[inline]
+    fn shards(&self) -> &[Shard] {
+        self.0.as_chunks().0.as_chunks().0
+    }
+
+    #[inline]
+    fn shards_mut(&mut self) -> &mut [Shard] {
+        self.0.as_chunks_mut().0.as_chunks_mut().0
+    }
 }
 
 impl Balances {
     /// No accounts yet, and room for `capacity`. About `expected` will be in use.
     pub(crate) fn reserve(capacity: usize, expected: usize) -> Self {
-        let bytes = capacity.div_ceil(SHARD_ACCOUNTS).max(1) * shard::BYTES;
-        let memory = (MmapOptions::new().len(bytes).no_reserve_swap().map_anon())
+        let shards = capacity.div_ceil(SHARD_ACCOUNTS) + Partitioning::MAX;
+        let memory = (MmapOptions::new().len(shards * size_of::<Shard>()).no_reserve_swap())
+            .map_anon()
             .expect("no address space for the accounts; raise `ulimit -v`, or allow overcommit");
-        if expected > 4 * SHARD_ACCOUNTS {
-            // Without huge pages all is slower, but as right.
+        if expected >= WORTH_HUGE_PAGES {
+            // Without huge pages everything is slower, and just as right.
             #[cfg(target_os = "linux")]
             let _ = memory.advise(memmap2::Advice::HugePage);
         }
-        let top = Tree::new(TOP_DEPTH);
-        Self { memory, count: 0, changes: Vec::new(), top, pending: vec![Vec::new()] }
+        Self {
+            memory: Memory(memory),
+            count: 0,
+            changes: Vec::new(),
+            top: Tree::new(BALANCE_DEPTH - shard::DEPTH),
+            work: vec![Worklist::default()],
+        }
     }
 
     /// The balance of `account`, which exists.
     #[inline]
     pub fn get(&self, account: AccountId) -> u64 {
-        u64::from_le_bytes(self.memory.as_chunks().0[shard::word(account.index())])
+        u64::from_le_bytes(*shard::balance(&self.memory.shards()[shard::number(account)], account))
     }
 
     /// Starts loading the balance of `account`, which need not exist.
     #[inline]
     pub fn prefetch(&self, account: AccountId) {
-        if let Some(word) = self.memory.as_chunks::<8>().0.get(shard::word(account.index())) {
-            prefetch(word);
+        if let Some(shard) = self.memory.shards().get(shard::number(account)) {
+            prefetch(shard::balance(shard, account));
         }
     }
 
-    /// How many shards hold accounts.
-    pub fn shard_count(&self) -> usize {
-        self.changes.len()
-    }
-
-    /// Every shard, as one partition.
+    /// Adds `delta` to `account`, which exists, and returns its balance before. The sum is modulo
+    /// 2^64, so that deltas can be added in any order and a wrong guess can be taken back exactly.
     #[inline]
-    pub fn whole(&mut self) -> Partition<'_> {
-        Partition {
-            first_account: 0,
-            cells: self.memory.as_chunks_mut().0,
-            changes: &mut self.changes,
-            pending: &mut self.pending[0],
+    pub fn add(&mut self, account: AccountId, delta: i64) -> u64 {
+        let number = shard::number(account);
+        let shard = &mut self.memory.shards_mut()[number];
+        self.changes[number].add(shard, account, delta, &mut self.work[0].listed)
+    }
+
+    /// All the balances, in parts that can be written side by side.
+    pub fn partitions(&mut self, partitioning: Partitioning) -> Vec<Partition<'_>> {
+        let count = partitioning.count();
+        let rows = self.count.div_ceil(SHARD_ACCOUNTS).div_ceil(count);
+        grow(&mut self.changes, rows * count);
+        grow(&mut self.work, count);
+        let shards = columns(self.memory.shards_mut(), rows, count);
+        let parts = shards.zip(columns(&mut self.changes, rows, count)).zip(&mut self.work);
+        let partition = |(index, ((shards, changes), work))| Partition {
+            index,
+            partitioning,
+            shards,
+            changes,
+            work,
+        };
+        parts.enumerate().map(partition).collect()
+    }
+
+    /// The root of the balance tree. `rehash` calls [`Partition::rehash`] on every partition.
+    pub(crate) fn root(
+        &mut self,
+        partitioning: Partitioning,
+        rehash: impl FnOnce(&mut [Partition<'_>]),
+    ) -> Digest {
+        self.deal_listed(partitioning);
+        rehash(&mut self.partitions(partitioning));
+        for (shard, root) in self.work.iter_mut().flat_map(|work| work.roots.drain(..)) {
+            self.top.set(shard as usize, root);
+        }
+        self.top.root()
+    }
+
+    /// Moves each listed shard to the list of its partition, however it was dealt when written.
+    fn deal_listed(&mut self, partitioning: Partitioning) {
+        grow(&mut self.work, partitioning.count());
+        for index in 0..self.work.len() {
+            let mut listed = std::mem::take(&mut self.work[index].listed);
+            let owner = |shard: u32| partitioning.deal(shard as usize).0;
+            for stray in listed.extract_if(.., |shard| owner(*shard) != index) {
+                self.work[owner(stray)].listed.push(stray);
+            }
+            self.work[index].listed = listed;
         }
     }
 
-    /// The shards in order, `shards_each` to a partition.
-    pub fn partitions(&mut self, shards_each: usize) -> impl Iterator<Item = Partition<'_>> {
-        let count = self.changes.len().div_ceil(shards_each);
-        self.pending.resize_with(count.max(self.pending.len()), Vec::new);
-        let cells = self.memory.as_chunks_mut().0.chunks_mut(shards_each * CELLS);
-        let parts = cells.zip(self.changes.chunks_mut(shards_each)).zip(&mut self.pending);
-        parts.enumerate().map(move |(index, ((cells, changes), pending))| Partition {
-            first_account: index * shards_each * SHARD_ACCOUNTS,
-            cells,
-            changes,
-            pending,
-        })
+    /// The tree whose leaves are the shards' roots, as of the last root.
+    pub(crate) fn top(&self) -> &Tree {
+        &self.top
+    }
+
+    /// The leaf that holds `account`, and its path.
+    pub(crate) fn prove(&self, account: AccountId) -> (Cell, Vec<Digest>) {
+        let shard = &self.memory.shards()[shard::number(account)];
+        let mut path = Vec::new();
+        let mut cell = shard::leaf(account);
+        while cell > 0 {
+            let (parent, slot) = shard::parent(cell);
+            path.extend(tree::siblings(&shard[parent], slot));
+            cell = parent;
+        }
+        path.extend(self.top.path(shard::number(account)));
+        (shard[shard::leaf(account)], path)
     }
 
     /// Adds `count` accounts that hold `balance` each.
     pub(crate) fn extend(&mut self, count: usize, balance: u64) {
         let mut accounts = self.count..self.count + count;
         self.count = accounts.end;
-        self.changes.resize_with(self.count.div_ceil(SHARD_ACCOUNTS), Changes::new);
+        grow(&mut self.changes, self.count.div_ceil(SHARD_ACCOUNTS));
         while !accounts.is_empty() {
+            let first = AccountId(accounts.start as u32);
             let end = accounts.end.min((accounts.start + 1).next_multiple_of(LEAF_ACCOUNTS));
-            let words = &mut self.memory.as_chunks_mut().0[shard::word(accounts.start)..];
-            words[..end - accounts.start].fill(balance.to_le_bytes());
-            self.changes[accounts.start / SHARD_ACCOUNTS].mark(accounts.start);
+            let balances = shard::balances_mut(&mut self.memory.shards_mut()[shard::number(first)]);
+            balances[first.index() % SHARD_ACCOUNTS..][..end - accounts.start]
+                .fill(balance.to_le_bytes());
+            self.changes[shard::number(first)].mark_if(true, first, &mut self.work[0].listed);
             accounts.start = end;
         }
     }
 
-    /// The root of the balance tree, once every partition has been rehashed.
-    pub(crate) fn root(&mut self) -> Digest {
-        for (shard, changes) in self.changes.iter().enumerate() {
-            if self.top.node(0, shard) != changes.root {
-                self.top.set(shard, changes.root);
-            }
-        }
-        self.top.root()
-    }
-
-    pub(crate) fn shard_root(&self, shard: usize) -> Digest {
-        self.changes[shard].root
-    }
-
-    /// The leaf that holds `account`, and its path.
-    pub(crate) fn prove(&self, account: AccountId) -> (Cell, Vec<Digest>) {
-        let shard = account.index() / SHARD_ACCOUNTS;
-        let cells = &self.memory.as_chunks().0[shard * CELLS..];
-        let leaf = shard::word(account.index() % SHARD_ACCOUNTS) / LEAF_ACCOUNTS;
-        let mut path = Vec::new();
-        let mut cell = leaf;
-        while cell > 0 {
-            let (parent, slot) = shard::parent(cell);
-            path.extend(tree::siblings(&cells[parent], slot));
-            cell = parent;
-        }
-        path.extend(self.top.path(shard));
-        (cells[leaf], path)
-    }
-
     /// From now on, remembers what each account held before its first write.
     pub(crate) fn freeze(&mut self) {
-        for changes in &mut self.changes {
-            changes.overwritten = Some(HashMap::default());
+        for changes in &mut self.changes[..self.count.div_ceil(SHARD_ACCOUNTS)] {
+            changes.frozen = true;
+            changes.overwritten.clear();
         }
     }
 
-    /// Fills `out` with what one shard's `accounts` held when frozen, and stops remembering that.
+    /// Fills `out` with what `accounts`, which begin a shard, held when frozen, and forgets that.
     pub(crate) fn thaw(&mut self, accounts: Range<usize>, out: &mut Vec<u64>) {
-        let words = &self.memory.as_chunks().0[shard::word(accounts.start)..][..accounts.len()];
         out.clear();
-        out.extend(words.iter().copied().map(u64::from_le_bytes));
-        let overwritten = self.changes[accounts.start / SHARD_ACCOUNTS].overwritten.take();
-        for (account, balance) in overwritten.into_iter().flatten() {
-            if let Some(slot) = out.get_mut(account.index() - accounts.start) {
-                *slot = balance;
+        for number in accounts.start / SHARD_ACCOUNTS..accounts.end.div_ceil(SHARD_ACCOUNTS) {
+            let balances = shard::balances(&self.memory.shards()[number]);
+            out.extend(balances.iter().copied().map(u64::from_le_bytes));
+            self.changes[number].frozen = false;
+            for (account, balance) in std::mem::take(&mut self.changes[number].overwritten) {
+                out[account.index() - accounts.start] = balance;
+            }
+        }
+        out.truncate(accounts.len());
+    }
+
+    /// Sets the accounts from `first`, which begins a shard, adding any that are not there yet.
+    pub(crate) fn load(&mut self, first: usize, balances: &[u64]) {
+        self.count = self.count.max(first + balances.len());
+        grow(&mut self.changes, self.count.div_ceil(SHARD_ACCOUNTS));
+        for (balances, number) in balances.chunks(SHARD_ACCOUNTS).zip(first / SHARD_ACCOUNTS..) {
+            let stored = shard::balances_mut(&mut self.memory.shards_mut()[number]);
+            stored.iter_mut().zip(balances).for_each(|(to, from)| *to = from.to_le_bytes());
+            for offset in (0..balances.len()).step_by(LEAF_ACCOUNTS) {
+                let account = AccountId((number * SHARD_ACCOUNTS + offset) as u32);
+                self.changes[number].mark_if(true, account, &mut self.work[0].listed);
             }
         }
     }
+}
 
-    /// Counts `count` accounts as present. Each shard is then to be given by [`Self::copy_shard`].
-    pub(crate) fn expect(&mut self, count: usize) {
-        self.count = count;
-        self.changes.resize_with(count.div_ceil(SHARD_ACCOUNTS), Changes::new);
-    }
+fn grow<T: Default>(items: &mut Vec<T>, len: usize) {
+    items.resize_with(len.max(items.len()), T::default);
+}
 
-    /// Becomes a single shard, not yet hashed, that holds `balances`.
-    pub(crate) fn load(&mut self, balances: &[u64]) {
-        if balances.len() < self.count {
-            self.memory.fill(0);
-        }
-        self.expect(balances.len());
-        let words = &mut self.memory.as_chunks_mut().0[shard::word(0)..];
-        words.iter_mut().zip(balances).for_each(|(word, balance)| *word = balance.to_le_bytes());
-        (0..self.count).step_by(LEAF_ACCOUNTS).for_each(|account| self.changes[0].mark(account));
-    }
-
-    /// Takes the single, hashed shard of `source` as its own shard `shard`.
-    pub(crate) fn copy_shard(&mut self, shard: usize, source: &Self) {
-        const PAGE_BYTES: usize = 4096;
-        let target = self.memory[shard * shard::BYTES..][..shard::BYTES].chunks_mut(PAGE_BYTES);
-        for (target, source) in target.zip(source.memory.chunks(PAGE_BYTES)) {
-            // Writing the zeros of a nearly empty shard would make the kernel supply them.
-            if source.iter().any(|&byte| byte != 0) {
-                target.copy_from_slice(source);
-            }
-        }
-        self.changes[shard].root = source.changes[0].root;
-    }
+/// Every `count`-th item, from each of the first `count`.
+fn columns<T>(
+    items: &mut [T],
+    rows: usize,
+    count: usize,
+) -> impl Iterator<Item = ndarray::ArrayViewMut1<'_, T>> {
+    let table = ArrayViewMut2::from_shape((rows, count), items).expect("there are spare items");
+    table.into_axis_iter_mut(ndarray::Axis(1))
 }

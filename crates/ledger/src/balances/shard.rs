@@ -1,77 +1,118 @@
-//! Where things are in a shard: 65,536 balances, and the six levels of the tree above them.
+//! A shard: 4,096 balances, and the four levels of the tree above them.
 //!
-//! A shard is a heap of 128-byte cells. Cell 0 holds the children of the shard's root, cell `i` holds
-//! the digests of cells `4i + 1` to `4i + 4`, and the last 4,096 cells are the balances themselves,
-//! stored as they are hashed.
+//! It is a heap of 128-byte cells. Cell 0 holds the children of the shard's root, cell `i` holds the
+//! digests of cells `4i + 1` to `4i + 4`, and the last 256 cells are the balances themselves, stored
+//! as they are hashed.
 
-use foldhash::HashMap;
+use std::collections::BTreeMap;
+
+use tidewater_types::AccountId;
 use tidewater_types::state::layout::{ARITY, LEAF_ACCOUNTS};
-use tidewater_types::{AccountId, Digest};
 
 use crate::hashing::Cell;
 
 /// Levels of nodes in a shard, its root included.
-pub(crate) const DEPTH: usize = 6;
-pub(super) const LEAVES: usize = ARITY.pow(DEPTH as u32);
-pub(super) const FIRST_LEAF: usize = (LEAVES - 1) / (ARITY - 1);
-pub(super) const CELLS: usize = FIRST_LEAF + LEAVES;
-pub(super) const BYTES: usize = CELLS * size_of::<Cell>();
+pub(super) const DEPTH: usize = 4;
+const LEAVES: usize = ARITY.pow(DEPTH as u32);
+const FIRST_LEAF: usize = (LEAVES - 1) / (ARITY - 1);
 
-/// Accounts in a shard: the unit of a [`crate::Partition`], and of a snapshot's pieces.
+/// Accounts in a shard: the unit in which they are dealt to [partitions](crate::Partition).
 pub const SHARD_ACCOUNTS: usize = LEAVES * LEAF_ACCOUNTS;
 
-/// Which 8-byte word of the shards' memory holds the balance of the account at `index`.
+pub(super) type Shard = [Cell; FIRST_LEAF + LEAVES];
+
+/// The number of the shard that holds `account`.
 #[inline]
-pub(super) fn word(index: usize) -> usize {
-    (index / SHARD_ACCOUNTS * CELLS + FIRST_LEAF) * LEAF_ACCOUNTS + index % SHARD_ACCOUNTS
+pub(super) fn number(account: AccountId) -> usize {
+    account.index() / SHARD_ACCOUNTS
 }
 
-/// The cell, and the slot in it, that hold the digest of `cell`. Both count within a shard.
+/// The cell of its shard that holds `account`.
+pub(super) fn leaf(account: AccountId) -> usize {
+    FIRST_LEAF + account.index() % SHARD_ACCOUNTS / LEAF_ACCOUNTS
+}
+
+/// The cell, and the slot in it, that hold the digest of `cell`.
 #[inline]
 pub(super) fn parent(cell: usize) -> (usize, usize) {
     ((cell - 1) / ARITY, (cell - 1) % ARITY)
 }
 
-/// What is kept beside a shard's cells.
+#[inline]
+pub(super) fn balances(shard: &Shard) -> &[[u8; 8]] {
+    shard[FIRST_LEAF..].as_flattened().as_chunks().0
+}
+
+#[inline]
+pub(super) fn balances_mut(shard: &mut Shard) -> &mut [[u8; 8]] {
+    shard[FIRST_LEAF..].as_flattened_mut().as_chunks_mut().0
+}
+
+/// The bytes of the balance of `account`, which is in `shard`.
+#[inline]
+pub(super) fn balance(shard: &Shard, account: AccountId) -> &[u8; 8] {
+    &balances(shard)[account.index() % SHARD_ACCOUNTS]
+}
+
+/// What is kept beside a shard. One cache line, so that neighbours can belong to different threads.
+#[derive(Default)]
+#[repr(align(64))]
 pub(super) struct Changes {
-    /// The shard's root, as of the last hashing.
-    pub root: Digest,
-    /// A bit for each leaf that was written since.
+    /// A bit for each leaf that was written since the last root.
     dirty: [u64; LEAVES / 64],
-    /// While a snapshot waits for this shard: what each written account held when it began.
-    pub overwritten: Option<HashMap<AccountId, u64>>,
+    /// Whether the shard is in a list of those to be hashed.
+    listed: bool,
+    /// Whether a snapshot is waiting for this shard.
+    pub frozen: bool,
+    /// What each account that was written while frozen held before.
+    pub overwritten: BTreeMap<AccountId, u64>,
 }
 
 impl Changes {
-    pub fn new() -> Self {
-        Self { root: Digest::default(), dirty: [0; _], overwritten: None }
+    /// Adds `delta` to `account` in `shard` modulo 2^64, and returns its balance before.
+    #[inline(always)]
+    pub fn add(
+        &mut self,
+        shard: &mut Shard,
+        account: AccountId,
+        delta: i64,
+        listed: &mut Vec<u32>,
+    ) -> u64 {
+        let bytes = &mut balances_mut(shard)[account.index() % SHARD_ACCOUNTS];
+        let before = u64::from_le_bytes(*bytes);
+        *bytes = before.wrapping_add_signed(delta).to_le_bytes();
+        self.mark_if(delta != 0, account, listed);
+        if self.frozen {
+            self.remember(account, before);
+        }
+        before
     }
 
-    pub fn mark(&mut self, account: usize) {
-        self.mark_if(true, account);
-    }
-
-    /// Reads and writes come mixed, in no order that a branch could predict.
-    #[inline]
-    pub fn mark_if(&mut self, written: bool, account: usize) {
-        let leaf = account / LEAF_ACCOUNTS % LEAVES;
+    /// An executor's reads and writes come mixed, in no order that a branch could predict.
+    #[inline(always)]
+    pub fn mark_if(&mut self, written: bool, account: AccountId, listed: &mut Vec<u32>) {
+        let leaf = account.index() / LEAF_ACCOUNTS % LEAVES;
         self.dirty[leaf / 64] |= u64::from(written) << (leaf % 64);
+        if !self.listed {
+            self.listed = true;
+            listed.push(number(account) as u32);
+        }
+    }
+
+    #[cold]
+    fn remember(&mut self, account: AccountId, balance: u64) {
+        self.overwritten.entry(account).or_insert(balance);
     }
 
     /// Calls `visit` with each dirty leaf's cell, in rising order, and leaves them clean.
     #[inline]
     pub fn drain(&mut self, mut visit: impl FnMut(usize)) {
-        // Most words are clean, at random: a branch on each would be mispredicted all the time.
-        let mut words = (self.dirty.iter().enumerate())
-            .fold(0, |words, (word, &bits)| words | u64::from(bits != 0) << word);
-        while words != 0 {
-            let word = words.trailing_zeros() as usize;
-            let mut bits = std::mem::take(&mut self.dirty[word]);
+        self.listed = false;
+        for (word, mut bits) in std::mem::take(&mut self.dirty).into_iter().enumerate() {
             while bits != 0 {
                 visit(FIRST_LEAF + word * 64 + bits.trailing_zeros() as usize);
                 bits &= bits - 1;
             }
-            words &= words - 1;
         }
     }
 }
