@@ -6,7 +6,7 @@
 
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 
-use super::sync::{Arc, AtomicBool, AtomicUsize, Mutex, linger, thread};
+use super::sync::{Arc, AtomicBool, AtomicUsize, Condvar, Mutex, MutexGuard, linger, thread};
 
 /// Runs the task of a given number.
 type Step<'a> = &'a (dyn Fn(usize) + Sync);
@@ -27,10 +27,16 @@ struct Table {
 #[derive(Default)]
 #[repr(align(128))]
 struct Seat {
-    task: Mutex<Option<Step<'static>>>,
-    /// Whether `task` is there, for polling. Changed only under its lock.
+    desk: Mutex<Desk>,
+    /// Whether the desk has a task, for polling. Changed only under the desk's lock.
     offered: AtomicBool,
-    sleeper: Mutex<Option<thread::Thread>>,
+    bell: Condvar,
+}
+
+#[derive(Default)]
+struct Desk {
+    task: Option<Step<'static>>,
+    asleep: bool,
 }
 
 impl Crew {
@@ -73,12 +79,16 @@ impl Crew {
         // `unfinished`. This function neither returns nor unwinds until all have been counted off.
         let step = unsafe { std::mem::transmute::<Step<'_>, Step<'static>>(step) };
         table.unfinished.store(tasks, Relaxed);
+        let mut any_asleep = false;
         for seat in seats {
-            let mut task = seat.task.lock().expect(POISONED);
-            *task = Some(step);
+            let mut desk = seat.desk();
+            desk.task = Some(step);
             seat.offered.store(true, Relaxed);
+            any_asleep |= desk.asleep;
         }
-        table.wake_sleepers();
+        if any_asleep {
+            table.wake_sleepers();
+        }
         table.take_tasks(0);
         while !linger(|| table.unfinished.load(Acquire) == 0) {}
     }
@@ -87,8 +97,8 @@ impl Crew {
 impl Drop for Crew {
     fn drop(&mut self) {
         self.table.dismissed.store(true, Relaxed);
+        self.table.seats.iter().for_each(Seat::wake);
         for worker in self.workers.drain(..) {
-            worker.thread().unpark();
             // A worker that panics has aborted the process.
             let _ = worker.join();
         }
@@ -103,20 +113,23 @@ impl Table {
             if linger(|| seat.offered.load(Relaxed)) {
                 self.take_tasks(own);
             } else {
-                // An offer made just now wakes nobody, and is taken by another thread.
-                *seat.sleeper.lock().expect(POISONED) = Some(thread::current());
-                thread::park();
+                self.sleep(seat);
                 self.wake_sleepers();
             }
         }
     }
 
+    fn sleep(&self, seat: &Seat) {
+        let mut desk = seat.desk();
+        desk.asleep = desk.task.is_none() && !self.dismissed.load(Relaxed);
+        while desk.asleep {
+            desk = seat.bell.wait(desk).expect(POISONED);
+        }
+    }
+
     /// Waking a thread costs the waker a system call, so those who wake join in.
     fn wake_sleepers(&self) {
-        for seat in self.seats[1..].iter().filter(|seat| seat.offered.load(Relaxed)) {
-            let sleeper = seat.sleeper.lock().expect(POISONED).take();
-            sleeper.inspect(|sleeper| sleeper.unpark());
-        }
+        self.seats[1..].iter().filter(|seat| seat.offered.load(Relaxed)).for_each(Seat::wake);
     }
 
     /// Runs the task at seat `own`, whose data this core has cached, and then any that are left.
@@ -131,13 +144,24 @@ impl Table {
 }
 
 impl Seat {
+    fn desk(&self) -> MutexGuard<'_, Desk> {
+        self.desk.lock().expect(POISONED)
+    }
+
+    fn wake(&self) {
+        let was_asleep = std::mem::take(&mut self.desk().asleep);
+        if was_asleep {
+            self.bell.notify_one();
+        }
+    }
+
     fn take(&self) -> Option<Step<'static>> {
         if !self.offered.load(Relaxed) {
             return None;
         }
-        let mut task = self.task.lock().expect(POISONED);
+        let mut desk = self.desk();
         self.offered.store(false, Relaxed);
-        task.take()
+        desk.task.take()
     }
 }
 

@@ -1,7 +1,7 @@
 //! What the crew takes from the system. `tests/crew_model.rs` gives it a model checker's instead.
 
 pub(crate) use std::sync::atomic::{AtomicBool, AtomicUsize};
-pub(crate) use std::sync::{Arc, Mutex};
+pub(crate) use std::sync::{Arc, Condvar, Mutex, MutexGuard};
 pub(crate) use std::thread;
 use std::time::{Duration, Instant};
 

@@ -1,0 +1,110 @@
+//! The executor against the serial reference: the same outcomes, effects, drops and roots.
+//!
+//! `TIDEWATER_BLOCKS=100000 cargo test --release -p tidewater-executor --test differential` runs
+//! the full set, of which the default is the first part.
+
+#[path = "../../ledger/tests/common/mod.rs"]
+mod common;
+
+use common::{World, batch, block, genesis, range, terms};
+use rand::RngExt;
+use rand::seq::IndexedRandom;
+use tidewater_executor::{Executor, MAX_EXECUTIONS};
+use tidewater_ledger::{State, reference};
+use tidewater_types::{
+    AccountId, AccountRange, Batch, Genesis, MAX_POSTINGS, Posting, Transaction,
+};
+
+const BLOCKS_A_SEED: u64 = 25;
+
+struct Pair {
+    executor: Executor,
+    state: State,
+    expected: State,
+}
+
+impl Pair {
+    fn new(genesis: &Genesis, threads: usize) -> Self {
+        let [state, expected] = [genesis; 2].map(State::genesis);
+        Self { executor: Executor::new(threads), state, expected }
+    }
+
+    fn results_agree(&mut self, batches: &[Batch]) -> bool {
+        self.executor.execute(&mut self.state, block(batches))
+            == reference::execute(&mut self.expected, block(batches))
+    }
+
+    fn roots_agree(&mut self) -> bool {
+        self.executor.root(&mut self.state) == self.expected.root()
+    }
+}
+
+fn check_seed(seed: u64) {
+    let threads = 1 + seed as usize % 32;
+    let mut world = World::new(seed, [0, 30, 1400][seed as usize % 3]);
+    let mut pair = Pair::new(&world.genesis, threads);
+    assert_eq!(pair.state.begin_snapshot(), pair.expected.begin_snapshot());
+    for number in 0..BLOCKS_A_SEED {
+        let largest = *[4, 40, 40, 400, 400, 400, 2000, 6000].choose(&mut world.rng).unwrap();
+        let size = world.rng.random_range(0..largest);
+        assert!(pair.results_agree(&world.batches(size)), "seed {seed}, block {number}");
+        // Most blocks are followed by a root, but not all, as in a replay.
+        assert!(number % 7 == 3 || pair.roots_agree(), "seed {seed}, root {number}");
+        if number % 8 == 2 {
+            assert_eq!(pair.state.next_piece(), pair.expected.next_piece(), "seed {seed}");
+        }
+    }
+    assert!(pair.executor.stats().max_executions <= MAX_EXECUTIONS);
+}
+
+#[test]
+fn generated_blocks_agree_at_1_to_32_threads() {
+    let blocks = std::env::var("TIDEWATER_BLOCKS").map_or(4800, |blocks| blocks.parse().unwrap());
+    (0..blocks / BLOCKS_A_SEED).for_each(check_seed);
+}
+
+fn pay(from: u32, to: u32, amount: i64) -> [Posting; 2] {
+    [(from, -amount), (to, amount)].map(|(id, delta)| Posting { account: AccountId(id), delta })
+}
+
+fn batches(first_nonce: usize, transactions: &[Transaction]) -> Vec<Batch> {
+    let nonces = (first_nonce as u64..).step_by(1000);
+    transactions.chunks(1000).zip(nonces).map(|(txs, at)| batch(terms(0, at), txs)).collect()
+}
+
+#[test]
+fn a_rich_hot_account_causes_no_second_execution() {
+    let genesis = genesis(1, 1, 0, vec![range(1, 0, 0, 1 << 40), range(50_000, 0, 0, 9)]);
+    let payment = |n: u32| if n.is_multiple_of(2) { pay(0, 9 * n, 5) } else { pay(9 * n, 0, 5) };
+    let payments: Vec<_> = (1..5000).map(|n| Transaction::Settle(payment(n).into())).collect();
+    let mut pair = Pair::new(&genesis, 8);
+    assert!(pair.results_agree(&batches(0, &payments)) && pair.roots_agree());
+    assert_eq!(pair.executor.stats().max_executions, 1);
+}
+
+#[test]
+fn a_chain_of_dependent_payments_is_finished_serially_and_guessing_then_resumes() {
+    let genesis = genesis(1, 1, 0, vec![range(1, 0, 0, 5000), range(5000, 0, 0, 0)]);
+    let chain: Vec<_> =
+        (0..5000).map(|n| Transaction::Settle(pay(n, n + 1, 5000).into())).collect();
+    let spread: Vec<_> = (0..5000).map(|n| Transaction::Settle(pay(5000, n, 1).into())).collect();
+    for threads in [1, 8] {
+        let mut pair = Pair::new(&genesis, threads);
+        assert!(pair.results_agree(&batches(0, &chain)) && pair.roots_agree());
+        assert_eq!(pair.executor.stats().finished_serially, 4999);
+        assert!(pair.results_agree(&batches(5000, &spread)) && pair.roots_agree());
+        assert_eq!(pair.executor.stats().finished_serially, 4999);
+    }
+}
+
+#[test]
+fn the_largest_settle_can_run_again_and_draw_for_every_debit() {
+    let half = MAX_POSTINGS as u32 / 2;
+    let funded = AccountRange { funder: Some(AccountId(1)), ..range(2 * half, 0, 0, 0) };
+    let genesis = genesis(1, 1, 0, vec![range(1, 0, 0, 1 << 20), range(1, 0, 0, 0), funded]);
+    let net = (0..half).flat_map(|n| pay(2 + n, 2 + half + n, 3)).collect();
+    let transactions = [pay(0, 1, 3 * i64::from(half)).into(), net].map(Transaction::Settle);
+    let mut pair = Pair::new(&genesis, 4);
+    assert!(pair.results_agree(&batches(0, &transactions)) && pair.roots_agree());
+    assert_eq!(pair.state.account(AccountId(1)).unwrap().balance, 0);
+}

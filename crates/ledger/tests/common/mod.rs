@@ -1,0 +1,43 @@
+//! Small ledgers, and blocks that are hard on them. The executor's tests use this too.
+#![allow(dead_code, reason = "each test uses a part")]
+
+mod world;
+
+use tidewater_ledger::Block;
+use tidewater_types::{
+    AccountRange, AssetId, Batch, BatchTerms, Digest, Genesis, LedgerFile, Nonce, Position,
+    SecretKey, Timestamp, Transaction, VenueId, Wire, wire,
+};
+#[allow(unused_imports, reason = "each test uses a part")]
+pub use world::World;
+
+/// The time of every block.
+pub const NOW: Timestamp = Timestamp(1000);
+
+pub fn genesis(venues: usize, assets: usize, quota: u64, accounts: Vec<AccountRange>) -> Genesis {
+    let assets = (0..assets).map(|asset| asset.to_string()).collect();
+    let keys = vec![SecretKey::from_seed([1; 32]).public(); venues];
+    LedgerFile { venues, assets, open_quota: Some(quota), accounts }.test_genesis("", keys, vec![])
+}
+
+pub fn range(count: u32, asset: u16, venue: u16, balance: u64) -> AccountRange {
+    let (asset, venue) = (AssetId(asset), VenueId(venue));
+    AccountRange { count, asset, venue, balance, mandates: None, funder: None }
+}
+
+pub fn terms(venue: u16, first_nonce: u64) -> BatchTerms {
+    let (venue, first_nonce) = (VenueId(venue), Nonce(first_nonce));
+    BatchTerms { chain: Digest::default(), venue, first_nonce, valid_until: NOW, after: None }
+}
+
+/// A batch with a blank signature: those are checked before the ledger sees it.
+pub fn batch(terms: BatchTerms, transactions: &[Transaction]) -> Batch {
+    let mut bytes = terms.encode().to_vec();
+    wire::put_list(transactions, &mut bytes);
+    bytes.extend([0; 64]);
+    Batch::parse(bytes.into()).unwrap()
+}
+
+pub fn block(batches: &[Batch]) -> Block<'_> {
+    Block { timestamp: NOW, first_position: Position(7), batches }
+}
