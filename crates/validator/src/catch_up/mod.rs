@@ -94,18 +94,19 @@ impl CatchUp {
 
         let committee = self.chain.committee();
         if self.download.as_ref().is_none_or(|download| download.is_in_trouble(committee, now)) {
-            if self.behind {
-                self.heights.ask(at.next(), network, &mut self.requests, peers, now);
-            } else if at.stalled {
-                let last = network.max(at.next() + 1);
-                self.heights.ask(at.next(), last, &mut self.requests, peers, now);
-            }
+            // This comes first, since there are enough heights to ask for to keep every peer busy.
             let far = network > at.next() + FAR_BEHIND_HEIGHTS;
             if (far || self.is_pruned(at)) && now >= self.next_offer_at {
                 let ahead = |_, peer: &Peer| peer.height > at.ordered;
                 if self.requests.ask(Query::Checkpoint, peers, ahead, now) {
                     self.next_offer_at = now + BETWEEN_OFFERS;
                 }
+            }
+            if self.behind {
+                self.heights.ask(at.next(), network, &mut self.requests, peers, now);
+            } else if at.stalled {
+                let last = network.max(at.next() + 1);
+                self.heights.ask(at.next(), last, &mut self.requests, peers, now);
             }
         }
         if let Some(download) = &mut self.download {
