@@ -127,6 +127,20 @@ impl Venues {
         self.sign(self.terms(VenueId(0)), &[Transaction::Noop {}], Duration::MAX)
     }
 
+    /// Batches to cancel those that wait for an unused nonce and expire only after `horizon`.
+    ///
+    /// Once a majority of clocks has been an hour fast, the chain's time stands still for an hour.
+    /// Nothing expires meanwhile, and taking a batch's nonce is the only way to a final answer.
+    pub(super) fn cancel_stranded(&mut self, horizon: Timestamp, now: Duration) -> Vec<Batch> {
+        let is_stranded = |terms: &BatchTerms| terms.after.is_some() && terms.valid_until > horizon;
+        let stranded: Vec<_> = self.outstanding().map(|b| *b.terms()).filter(is_stranded).collect();
+        let cancel = |terms| {
+            let terms = BatchTerms { valid_until: NEVER, after: None, ..terms };
+            self.sign(terms, &[Transaction::Noop {}], now + RESEND_AFTER)
+        };
+        stranded.into_iter().map(cancel).collect()
+    }
+
     /// The batches that have waited long enough to be sent again.
     pub(super) fn overdue(&mut self, now: Duration) -> Vec<Batch> {
         let overdue = self.outstanding.values_mut().filter(|(_, resend_at)| *resend_at <= now);

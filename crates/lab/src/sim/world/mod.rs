@@ -162,6 +162,11 @@ impl<'a> World<'a> {
                 let probe = self.venues.probe();
                 self.submit(host, &probe, Duration::ZERO);
             }
+            let horizon = self.true_time() + RECOVERY_LIMIT.as_millis() as u64;
+            self.venues
+                .cancel_stranded(horizon, now)
+                .iter()
+                .for_each(|batch| self.send_batch(batch));
         }
         self.venues.overdue(now).iter().for_each(|batch| self.send_batch(batch));
 
@@ -221,6 +226,9 @@ impl<'a> World<'a> {
         for process in self.hosts.iter().flat_map(|host| &host.process) {
             tracing::info!("{:?}", process.validator.status());
         }
+        self.venues
+            .outstanding()
+            .for_each(|batch| tracing::info!("unanswered: {:?}", batch.terms()));
         let describe = |host: &Host| {
             let status = host.process.as_ref().map(|process| process.validator.status());
             (
