@@ -8,6 +8,7 @@ use tidewater_types::ValidatorId;
 
 use super::network::{HostId, Session};
 use super::process::Thread;
+use crate::workload::Behaviour;
 
 pub(super) enum Event {
     /// One of a host's threads has work.
@@ -30,6 +31,8 @@ pub(super) enum Event {
     /// The plan's incident of this number begins, or ends.
     Begin(usize),
     End(usize),
+    /// A liar starts to lie.
+    Defection(HostId, Behaviour),
     /// The venues act, and progress is looked at.
     Tick,
 }

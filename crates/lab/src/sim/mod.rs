@@ -14,6 +14,7 @@ mod plan;
 mod process;
 mod tally;
 mod venues;
+mod witness;
 mod world;
 
 use std::cell::Cell;

@@ -39,6 +39,8 @@ pub struct Plan {
 pub enum Traitor {
     /// It behaves like this from the given time on.
     Liar(Behaviour, Duration),
+    /// It gives false answers to the challenges of validators that are starting.
+    FalseWitness,
     /// Two honest validators run with its key, and each peer is linked to one of them.
     Twin,
     /// Once it has crashed, it stays down.
@@ -193,12 +195,13 @@ impl Plan {
         let most = Committee::of(self.size).max_faulty();
         let some = rng.random_range(0..=most);
         let count = pick(rng, &[0, some, most.saturating_sub(1), most, most]);
-        let mut draw = || match rng.random_range(0..8) {
-            0..4 => {
+        let mut draw = || match rng.random_range(0..10) {
+            0..5 => {
                 let behaviour = pick(rng, <Behaviour as clap::ValueEnum>::value_variants());
                 Traitor::Liar(behaviour, ms(rng.random_range(0..span_ms / 2)))
             }
-            4..7 => Traitor::Twin,
+            5..8 => Traitor::Twin,
+            8 => Traitor::FalseWitness,
             _ => Traitor::Mortal,
         };
         let kinds = [draw(), draw(), draw()];
@@ -208,7 +211,7 @@ impl Plan {
         }
     }
 
-    fn draw_incident(&mut self, kind: u32, at: Duration, lasts: Duration, rng: &mut impl Rng) {
+    fn draw_incident(&mut self, kind: u32, at: Duration, mut lasts: Duration, rng: &mut impl Rng) {
         let most = Committee::of(self.size).max_faulty();
         let some = rng.random_range(1..=self.size);
         let count = pick(rng, &[1, 1, most, most + 1, some, self.size]);
@@ -235,9 +238,13 @@ impl Plan {
                 Fault::Crash(Crash { power_cut: true, ..crash })
             }
             11 => {
+                // An outage that leaves a quorum up, and is long enough for it to prune.
+                (victims, lasts) = (self.any(count.min(most), rng), lasts + ms(2500));
                 let moment = Moment::CatchUp(rng.random_range(0..6));
-                self.add(at + lasts / 2, lasts, victims, Fault::Crash(Crash { moment, ..crash }));
-                Fault::Crash(Crash { moment: Moment::Now, ..crash })
+                let again = Fault::Crash(Crash { moment, ..crash });
+                self.add(at + lasts - ms(1), ms(rng.random_range(500..1500)), victims, again);
+                let harm = pick(rng, &[None, None, Some(Harm::Wipe), Some(Harm::Damage)]);
+                Fault::Crash(Crash { moment: Moment::Now, harm, ..crash })
             }
             12 => {
                 self.add(at.mul_f64(rng.random::<f64>().sqrt()), ms(0), victims, Fault::Backup);

@@ -17,6 +17,8 @@ pub enum Count {
     DroppedBatches,
     /// Account reads that were answered.
     Reads,
+    /// Lies that were told.
+    Lies,
     /// Processes that stopped.
     Crashes,
     /// Of those, how many lost power.

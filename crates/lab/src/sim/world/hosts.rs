@@ -4,11 +4,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use rand::{Rng, RngExt};
+use tidewater_node::Participant;
 use tidewater_store::{Options, SimulatedDisk, Store, StoreError};
 use tidewater_types::{Chain, Height, ValidatorId, ValidatorSet};
 use tidewater_validator::{Config, Now, Validator};
 
 use super::World;
+use crate::liar::{Liar, Role};
 use crate::sim::agenda::Event;
 use crate::sim::judge::{Promise, Verdict, tolerated};
 use crate::sim::network::HostId;
@@ -20,6 +22,7 @@ use crate::sim::venues::validator_key;
 pub(super) struct Host {
     pub id: ValidatorId,
     pub traitor: Option<Traitor>,
+    pub role: Arc<Role>,
     pub disk: SimulatedDisk,
     pub backup: SimulatedDisk,
     pub was_damaged: bool,
@@ -42,6 +45,7 @@ impl Host {
         Self {
             id,
             traitor: plan.traitors.get(&id).copied(),
+            role: Arc::default(),
             backup: disk.copy(),
             disk,
             was_damaged: false,
@@ -104,7 +108,15 @@ impl World<'_> {
             queue_bytes: 64 << 20,
             trust_forgotten_peers: false,
         };
-        let validator = Box::new(Validator::new(config, recovered, self.clocks(host, started)));
+        let validator = Validator::new(config.clone(), recovered, self.clocks(host, started));
+        let liars = self.plan.traitors.iter().filter(|(_, kind)| matches!(kind, Traitor::Liar(..)));
+        let liars: ValidatorSet = liars.map(|(id, _)| *id).collect();
+        let validator: Box<dyn Participant> = if liars.contains(id) {
+            let role = self.hosts[host].role.clone();
+            Box::new(Liar::new(validator, &config, reader.clone(), liars, role))
+        } else {
+            Box::new(validator)
+        };
         let queues = Queues::default();
         self.hosts[host].process = Some(Process {
             validator,

@@ -94,6 +94,11 @@ impl<'a> World<'a> {
             self.agenda.at(incident.at, Event::Begin(number));
             self.agenda.at(incident.at + incident.lasts, Event::End(number));
         }
+        for (id, traitor) in &self.plan.traitors {
+            if let Traitor::Liar(behaviour, from) = *traitor {
+                self.agenda.at(from, Event::Defection(id.index(), behaviour));
+            }
+        }
         self.agenda.after(TICK, Event::Tick);
         (0..self.hosts.len()).try_for_each(|host| self.start(host))?;
         loop {
@@ -112,6 +117,7 @@ impl<'a> World<'a> {
                         self.tell(host, |validator| validator.disconnected(peer));
                     }
                 }
+                Event::Defection(host, behaviour) => self.hosts[host].role.assume(behaviour),
                 Event::Dial => self.dial(),
                 Event::Begin(number) => self.begin(number),
                 Event::End(number) => self.end(number)?,
@@ -125,6 +131,7 @@ impl<'a> World<'a> {
         let now = self.agenda.now();
         let final_fetches = self.fetches.iter().filter(|&&at| at + Duration::from_secs(1) > now);
         self.tally.add(Count::FinalFetches, final_fetches.count() as u64);
+        self.tally.add(Count::Lies, self.hosts.iter().map(|host| host.role.lies()).sum());
         self.tally.add(Count::Messages, self.messages);
         self.tally.add(Count::Receipts, self.venues.receipts() as u64);
         Outcome {

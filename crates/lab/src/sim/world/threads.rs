@@ -13,9 +13,10 @@ use super::World;
 use crate::sim::agenda::Event;
 use crate::sim::judge::{Promise, Verdict};
 use crate::sim::network::HostId;
-use crate::sim::plan::{Crash, Moment};
+use crate::sim::plan::{Crash, Moment, Traitor};
 use crate::sim::process::{LogWork, Process, Thread};
 use crate::sim::tally::Count;
+use crate::sim::witness::perjure;
 
 /// The longest that an enclosed message waits.
 const COURIER: Duration = Duration::from_millis(250);
@@ -130,7 +131,8 @@ impl World<'_> {
         match effect {
             Effect::Send(peer, message) => {
                 self.overhear(host, Some(peer), &message)?;
-                self.send(host, peer, message);
+                let lie = self.false_answer(host, peer, &message);
+                self.send(host, peer, lie.unwrap_or(message));
             }
             Effect::Broadcast(message, urgency) => {
                 self.process(host).queues.enclosed.push(message);
@@ -183,6 +185,14 @@ impl World<'_> {
             self.venues.settle(record, &self.judge)?;
         }
         Ok(())
+    }
+
+    fn false_answer(&mut self, host: HostId, peer: ValidatorId, message: &Bytes) -> Option<Bytes> {
+        let liar =
+            Some(&self.hosts[host]).filter(|it| it.traitor == Some(Traitor::FalseWitness))?;
+        let lie = perjure(&self.chain, (liar.id, peer), message, &mut self.rng)?;
+        self.tally.add(Count::Lies, 1);
+        Some(lie)
     }
 
     fn send(&mut self, host: HostId, peer: ValidatorId, message: Bytes) {

@@ -1,0 +1,31 @@
+//! The simulator's share of the test suite: some drawn seeds, and scripted scenarios.
+
+mod how_others_broke;
+mod regressions;
+mod script;
+
+use tidewater_lab::sim::{Count, Plan, simulate, sweep};
+
+#[test]
+fn a_fixed_share_of_seeds_keeps_every_promise() {
+    let summary = sweep(4..17, 0..52, None);
+    assert!(summary.violations.is_empty(), "{:#?}", summary.violations);
+    for count in [Count::Receipts, Count::Reads, Count::Lies, Count::PowerCuts, Count::Forgettings]
+    {
+        assert!(summary.tally.of(count) > 0, "no {count:?} in the whole sweep");
+    }
+}
+
+#[test]
+fn a_seed_replays_exactly() {
+    for seed in 0..6 {
+        let plan = Plan::draw(7, seed);
+        assert_eq!(simulate(&plan), simulate(&plan));
+    }
+}
+
+#[test]
+fn a_committee_too_small_for_any_traitor_works() {
+    let summary = sweep(1..4, 0..24, None);
+    assert!(summary.violations.is_empty(), "{:#?}", summary.violations);
+}
