@@ -1,0 +1,109 @@
+//! `tidewater demo` and `tidewater localnet`, as a newcomer and a script meet them.
+
+use std::path::Path;
+use std::process::{Child, Command, Stdio};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use rustix::process::{Pid, Signal, kill_process, test_kill_process};
+use serde_json::Value;
+use tidewater_client::{Client, Cycle, Venue};
+use tidewater_node::{KeyFile, load_chain};
+use tidewater_types::api::Lookup;
+use tidewater_types::{Nonce, Transaction, ValidatorId, VenueId};
+
+fn tidewater() -> Command {
+    Command::new(env!("CARGO_BIN_EXE_tidewater"))
+}
+
+/// A process that is killed if the test fails.
+struct Running(Child);
+
+impl Drop for Running {
+    fn drop(&mut self) {
+        self.0.kill().and_then(|()| self.0.wait()).unwrap();
+    }
+}
+
+fn localnet_command(dir: &Path, validators: &str) -> Command {
+    let mut localnet = tidewater();
+    localnet.args(["localnet", "--network", "world", "--validators", validators, "--dir"]).arg(dir);
+    localnet
+}
+
+fn localnet(dir: &Path) -> (Running, Value) {
+    let mut running = Running(localnet_command(dir, "4").stdout(Stdio::null()).spawn().unwrap());
+    loop {
+        assert_eq!(running.0.try_wait().unwrap(), None);
+        if let Ok(manifest) = std::fs::read(dir.join("localnet.json")) {
+            return (running, serde_json::from_slice(&manifest).unwrap());
+        }
+        std::thread::sleep(Duration::from_millis(50));
+    }
+}
+
+fn stop(mut localnet: Running) {
+    kill_process(Pid::from_child(&localnet.0), Signal::TERM).unwrap();
+    assert!(localnet.0.wait().unwrap().success());
+}
+
+fn pid(validator: &Value) -> Pid {
+    Pid::from_raw(validator["pid"].as_i64().unwrap() as i32).unwrap()
+}
+
+/// Venue 0, from its own place in the world.
+async fn venue(manifest: &Value) -> Venue {
+    let file = |key: &str| Path::new(manifest["venues"][0][key].as_str().unwrap());
+    let chain = Arc::new(load_chain(file("genesis")).unwrap());
+    let key = KeyFile::load_for(file("key_file"), &chain).unwrap();
+    let client = Client::connect(chain, Default::default()).await.unwrap();
+    Venue::new(client, VenueId(0), key, Nonce(0)).unwrap()
+}
+
+#[test]
+fn the_demo_settles_cycles_and_leaves_nothing() {
+    let temp = tempfile::tempdir().unwrap();
+    let output =
+        tidewater().args(["demo", "--seconds", "1"]).env("TMPDIR", temp.path()).output().unwrap();
+    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+    assert_eq!(String::from_utf8_lossy(&output.stdout).matches("Receipts verified").count(), 4);
+    assert_eq!(temp.path().read_dir().unwrap().count(), 0);
+}
+
+#[tokio::test]
+async fn a_localnet_serves_venues_and_carries_on_after_it_is_stopped() {
+    let dir = tempfile::tempdir().unwrap();
+    let (first, manifest) = localnet(dir.path());
+    let validators = manifest["validators"].as_array().unwrap();
+    assert!(!localnet_command(dir.path(), "4").output().unwrap().status.success());
+
+    // With two killed there is no quorum, unless the one that is started again takes part.
+    for validator in &validators[..2] {
+        kill_process(pid(validator), Signal::KILL).unwrap();
+        while test_kill_process(pid(validator)).is_ok() {
+            std::thread::sleep(Duration::from_millis(20));
+        }
+    }
+    let command: Vec<String> = serde_json::from_value(validators[0]["command"].clone()).unwrap();
+    let restarted = Running(
+        Command::new(&command[0]).args(&command[1..]).stderr(Stdio::null()).spawn().unwrap(),
+    );
+    let settling = venue(&manifest).await;
+    let settled = settling.settle(Cycle::new(vec![Transaction::Noop {}])).unwrap().await.unwrap();
+
+    let asked = Instant::now();
+    settling.client().validator(ValidatorId(3)).status().await.unwrap();
+    let delays = tidewater_node::DelayProfile::world();
+    assert!(asked.elapsed() >= 2 * delays.one_way(0, 3));
+
+    drop(restarted);
+    stop(first);
+    assert!(validators.iter().all(|validator| test_kill_process(pid(validator)).is_err()));
+    assert!(!localnet_command(dir.path(), "5").output().unwrap().status.success());
+
+    let (_second, manifest) = localnet(dir.path());
+    let found = venue(&manifest).await.client().lookup(VenueId(0), Nonce(0)).await.unwrap();
+    assert!(
+        matches!(found, Lookup::Committed(found) if found.result == settled[0].receipt().unwrap().result)
+    );
+}

@@ -1,0 +1,90 @@
+//! Every fault, under load, with every promise checked.
+
+use serde_json::Value;
+
+use crate::{Bench, count, list, report};
+
+#[track_caller]
+fn assert_all_caught_up(report: &Value, returns: usize) {
+    let catch_ups = list(&report["catch_up_s"]);
+    assert!(catch_ups.len() == returns && catch_ups.iter().all(Value::is_f64), "{catch_ups:?}");
+}
+
+#[test]
+fn the_chain_goes_on_with_f_validators_killed() {
+    Bench::generated("crash", 6).passes(&[]);
+}
+
+#[test]
+fn receipts_hold_after_every_validator_is_killed_and_restarted() {
+    let report = Bench::generated("restart-all", 9).passes(&[]);
+    assert_all_caught_up(&report, 7);
+    assert!(count(&report["checked"]["receipts_looked_up_again"]) > 0);
+}
+
+#[test]
+fn receipts_hold_after_a_restart_in_stages_from_checkpoints() {
+    let checkpoints = ["--protocol-set", "checkpoint_heights=8"];
+    assert_all_caught_up(&Bench::generated("restart-staged", 9).passes(&checkpoints), 7);
+}
+
+#[test]
+fn wiped_validators_come_back() {
+    assert_all_caught_up(&Bench::generated("wipe", 9).passes(&[]), 2);
+}
+
+#[test]
+fn validators_on_an_old_disk_come_back_and_never_read_backwards() {
+    assert_all_caught_up(&Bench::generated("rollback", 9).passes(&[]), 2);
+}
+
+#[test]
+fn paused_validators_come_back() {
+    assert_all_caught_up(&Bench::generated("pause", 9).passes(&[]), 2);
+}
+
+#[test]
+fn nothing_sent_without_a_quorum_commits_before_the_heal() {
+    let report = Bench::generated("partition", 12).passes(&[]);
+    assert!(count(&report["checked"]["lines_sent_without_quorum"]) > 0);
+    assert!(list(&report["recovery_ms"]).iter().all(Value::is_u64));
+}
+
+#[test]
+fn faults_and_liars_may_overlap() {
+    let scenario = r#"
+        validators = 7
+        network = "world"
+        liars = [
+            { at_s = 0, validators = [6], behaviour = "equivocate" },
+            { at_s = 4, validators = [6], behaviour = "forge" },
+        ]
+        faults = [
+            { at_s = 1, action = "snapshot", validators = [0] },
+            { at_s = 2, action = "pause", validators = [1] },
+            { at_s = 3, action = "rollback", validators = [0] },
+            { at_s = 3, action = "partition", validators = [2, 3] },
+            { at_s = 4, action = "kill", validators = [1, 6] },
+            { at_s = 5, action = "restart", validators = [0, 1, 6] },
+            { at_s = 7, action = "heal" },
+        ]
+    "#;
+    Bench::generated("standard", 9).with("scenario.toml", scenario).passes(&[]);
+}
+
+#[test]
+fn a_run_that_ends_without_a_quorum_fails_but_breaks_no_promise() {
+    let scenario = r#"
+        validators = 4
+        faults = [{ at_s = 1, action = "kill", validators = [0, 1] }]
+    "#;
+    let output = Bench::generated("standard", 3)
+        .with("scenario.toml", scenario)
+        .command(&[])
+        .output()
+        .unwrap();
+    let report = report(&output);
+    assert!(!output.status.success() && count(&report["unanswered"]) > 0);
+    assert_eq!(list(&report["violations"]), [] as [Value; 0]);
+    assert_eq!(report["cycle_ms"]["max"], Value::Null);
+}

@@ -1,0 +1,39 @@
+//! Each behaviour on f validators. A run passes only if they really lied.
+
+use crate::{Bench, count, report};
+
+macro_rules! promises_hold_against {
+    ($($test:ident: $behaviour:literal,)*) => {$(
+        #[test]
+        fn $test() {
+            let report = Bench::generated($behaviour, 6).passes(&[]);
+            assert!(count(&report["lies"][$behaviour]) > 0);
+        }
+    )*};
+}
+
+promises_hold_against! {
+    silent: "silent",
+    silent_anchor: "silent-anchor",
+    slow: "slow",
+    equivocate: "equivocate",
+    withhold: "withhold",
+    censor: "censor",
+    forge: "forge",
+    flood: "flood",
+}
+
+#[test]
+fn a_run_in_which_nobody_lied_does_not_pass() {
+    let scenario = r#"
+        validators = 4
+        liars = [{ at_s = 1, validators = [0], behaviour = "forge" }]
+        faults = [{ at_s = 0, action = "kill", validators = [0] }]
+    "#;
+    let output = Bench::generated("standard", 2)
+        .with("scenario.toml", scenario)
+        .command(&[])
+        .output()
+        .unwrap();
+    assert!(!output.status.success() && report(&output)["unanswered"] == 0);
+}

@@ -1,0 +1,56 @@
+//! A run on several machines, rehearsed on loopback.
+
+use std::process::{Child, Stdio};
+use std::thread::sleep;
+use std::time::{Duration, SystemTime};
+
+use serde_json::Value;
+use tidewater_cli::testnet::Ports;
+
+use crate::{Bench, count, eventually, lab, list, passed, processes_in};
+
+/// Ample for a slow machine to start its validators.
+const START_IN_S: u64 = 10;
+
+#[test]
+fn receipts_hold_when_every_machine_with_validators_dies_and_resumes() {
+    let bench = Bench::generated("crash", 9);
+    let ports = Ports::claim(7).unwrap();
+    let start_s = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs() + START_IN_S;
+    let host = |index: usize| {
+        let mut run = bench.command(&[
+            "--hosts",
+            "localhost,localhost,localhost,localhost",
+            "--venue-hosts",
+            "2",
+        ]);
+        run.arg(format!("--first-port={}", ports.seats()[0].port));
+        run.args([format!("--start-at={start_s}"), format!("--index={index}")]);
+        Host(run.stderr(Stdio::null()).spawn().unwrap())
+    };
+
+    let (validators, venues) = ([host(0), host(1)], [host(2), host(3)]);
+    let outage = SystemTime::UNIX_EPOCH + Duration::from_secs(start_s + 6);
+    sleep(outage.duration_since(SystemTime::now()).unwrap_or_default());
+    drop(validators);
+    eventually("only the venues are left", || processes_in(&bench.out()).len() <= 2);
+    let _validators = [host(0), host(1)];
+    for mut host in venues {
+        host.0.wait().unwrap();
+    }
+
+    let report =
+        passed(&lab(["merge", "--out"]).arg(bench.out()).arg(bench.out()).output().unwrap());
+    assert_eq!(report["offered_tps"], 1000.0);
+    assert!(count(&report["checked"]["receipts_looked_up_again"]) > 0);
+    assert_eq!(list(&report["catch_up_s"]), [] as [Value; 0]);
+}
+
+/// One machine's command. Dropping it is that machine's sudden death.
+struct Host(Child);
+
+impl Drop for Host {
+    fn drop(&mut self) {
+        self.0.kill().and_then(|()| self.0.wait()).unwrap();
+    }
+}

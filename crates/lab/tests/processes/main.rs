@@ -1,0 +1,109 @@
+//! Small runs of real validator processes. They check answers, never speed.
+//!
+//! They need the `tidewater` program beside `tidewater-lab`, as `cargo test --workspace` leaves it.
+
+mod export;
+mod faults;
+mod liars;
+mod machines;
+mod tidiness;
+mod traces;
+
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::process::{Command, Output};
+
+use serde_json::Value;
+use tempfile::TempDir;
+
+/// A workload's folder, with room beside it for what runs leave.
+struct Bench(TempDir);
+
+impl Bench {
+    /// A named workload for seven validators, of whom two may be faulty.
+    fn generated(name: &str, seconds: u32) -> Self {
+        let bench = Self(tempfile::tempdir().unwrap());
+        let size = ["--validators", "7", "--accounts", "20000", "--rate", "1000"];
+        let mut generate = lab(["generate", name]);
+        generate.arg(bench.workload()).args(size).args(["--seconds", &seconds.to_string()]);
+        assert!(generate.status().unwrap().success());
+        bench
+    }
+
+    /// Replaces one of the workload's files.
+    fn with(self, file: &str, text: &str) -> Self {
+        fs::write(self.workload().join(file), text).unwrap();
+        self
+    }
+
+    fn workload(&self) -> PathBuf {
+        self.0.path().join("workload")
+    }
+
+    fn out(&self) -> PathBuf {
+        self.0.path().join("out")
+    }
+
+    fn command(&self, flags: &[&str]) -> Command {
+        let mut run = lab(["run"]);
+        run.arg(self.workload()).arg("--out").arg(self.out()).args(flags);
+        run
+    }
+
+    /// Runs the workload, which must pass with no warning, and gives its report.
+    fn passes(&self, flags: &[&str]) -> Value {
+        passed(&self.command(flags).output().unwrap())
+    }
+}
+
+fn lab<const N: usize>(arguments: [&str; N]) -> Command {
+    let mut lab = Command::new(env!("CARGO_BIN_EXE_tidewater-lab"));
+    lab.args(arguments);
+    lab
+}
+
+fn report(output: &Output) -> Value {
+    let last_line =
+        String::from_utf8_lossy(&output.stdout).lines().last().map(serde_json::from_str);
+    last_line.unwrap_or_else(|| panic!("{}", String::from_utf8_lossy(&output.stderr))).unwrap()
+}
+
+fn passed(output: &Output) -> Value {
+    let (report, said) = (report(output), String::from_utf8_lossy(&output.stderr));
+    assert!(output.status.success() && report["passed"] == true, "{said}");
+    assert!(
+        list(&report["violations"]).is_empty() && list(&report["warnings"]).is_empty(),
+        "{said}"
+    );
+    assert!(report["unanswered"] == 0 && count(&report["checked"]["receipts"]) > 0, "{said}");
+    report
+}
+
+fn list(value: &Value) -> &[Value] {
+    value.as_array().unwrap()
+}
+
+fn count(value: &Value) -> u64 {
+    value.as_u64().unwrap_or(0)
+}
+
+/// The processes whose command line names something in `dir`.
+fn processes_in(dir: &Path) -> Vec<i32> {
+    let names_dir = |pid: &i32| {
+        let command = fs::read(format!("/proc/{pid}/cmdline")).unwrap_or_default();
+        String::from_utf8_lossy(&command).contains(dir.to_str().unwrap())
+    };
+    let pids = fs::read_dir("/proc").unwrap().flatten();
+    pids.filter_map(|entry| entry.file_name().to_str()?.parse().ok()).filter(names_dir).collect()
+}
+
+/// Waits for something that must happen sooner or later.
+fn eventually(what: &str, mut holds: impl FnMut() -> bool) {
+    for _ in 0..2400 {
+        if holds() {
+            return;
+        }
+        std::thread::sleep(std::time::Duration::from_millis(50));
+    }
+    panic!("gave up waiting until {what}");
+}
