@@ -5,6 +5,9 @@ use std::process::ExitCode;
 
 use tidewater_node::{Node, NodeConfig, NodeError, start_logging};
 
+/// The exit status that tells a supervisor not to start the validator again.
+const DIVERGED: u8 = 3;
+
 #[derive(clap::Args)]
 pub struct Options {
     /// The validator's config file.
@@ -21,7 +24,7 @@ pub fn run(options: &Options) -> ExitCode {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {
             eprintln!("error[{}]: {error}", error.code());
-            ExitCode::FAILURE
+            if error.code() == "diverged" { DIVERGED.into() } else { ExitCode::FAILURE }
         }
     }
 }

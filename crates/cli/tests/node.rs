@@ -120,11 +120,15 @@ fn eventually(mut holds: impl FnMut() -> bool) {
     }
 }
 
-fn metric(api: SocketAddr, name: &str) -> f64 {
+fn get(api: SocketAddr, path: &str) -> String {
     let (mut socket, mut response) = (TcpStream::connect(api).unwrap(), String::new());
-    socket.write_all(b"GET /metrics HTTP/1.0\r\n\r\n").unwrap();
+    socket.write_all(format!("GET {path} HTTP/1.0\r\n\r\n").as_bytes()).unwrap();
     socket.read_to_string(&mut response).unwrap();
-    let prefix = format!("tidewater_{name} ");
+    response
+}
+
+fn metric(api: SocketAddr, name: &str) -> f64 {
+    let (response, prefix) = (get(api, "/metrics"), format!("tidewater_{name} "));
     response.lines().find_map(|line| line.strip_prefix(&prefix)).unwrap().parse().unwrap()
 }
 
@@ -142,6 +146,35 @@ fn it_stops_cleanly_on_sigterm_and_goes_on_from_there() {
     let resumed = metric(api, "certified_height");
     assert!(resumed >= 5.0);
     eventually(|| metric(api, "certified_height") > resumed + 5.0);
+}
+
+#[test]
+fn the_alerts_use_metrics_that_exist() {
+    let site = Site::new();
+    let (_process, api) = site.start();
+    let (metrics, alerts) = (get(api, "/metrics"), include_str!("../../../deploy/alerts.yml"));
+    let words = alerts.split(|c: char| !c.is_ascii_alphanumeric() && c != '_');
+    for name in words.filter(|word| word.starts_with("tidewater_")) {
+        let is_sample = |line: &str| line.split([' ', '{']).next() == Some(name);
+        assert!(metrics.lines().any(is_sample), "there is no metric {name}");
+    }
+}
+
+#[test]
+fn the_fullest_log_is_json_and_holds_no_key() {
+    let site = Site::new();
+    let log = site.path("log");
+    let prelude = "export TIDEWATER_LOG=trace TIDEWATER_LOG_FORMAT=json;";
+    let process = site.spawn(&format!("{prelude} exec 2>'{}';", log.display()));
+    eventually(|| fs::read_to_string(&log).is_ok_and(|log| log.contains("cleared to sign")));
+    drop(process);
+
+    let (log, seed) = (fs::read_to_string(log).unwrap(), site.key.key.expose_seed());
+    let spellings = [seed.map(|byte| format!("{byte:02x}")).concat(), format!("{seed:?}")];
+    assert!(!spellings.iter().any(|secret| log.contains(secret)));
+    for line in log.split_inclusive('\n').filter(|line| line.ends_with('\n')) {
+        assert!(serde_json::from_str::<serde_json::Value>(line).unwrap()["level"].is_string());
+    }
 }
 
 #[test]

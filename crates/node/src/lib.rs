@@ -10,6 +10,7 @@ mod handle;
 mod logging;
 mod metrics;
 mod node;
+mod page;
 mod participant;
 mod port;
 mod recent;

@@ -1,6 +1,8 @@
 //! What `/metrics` shows. Nothing is counted here for each message: a scrape reads totals.
 
+use std::f64::consts::SQRT_2;
 use std::fs;
+use std::path::PathBuf;
 use std::sync::Mutex;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
@@ -10,9 +12,11 @@ use prometheus_client::metrics::gauge::ConstGauge;
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::Registry;
 use tidewater_store::StoreReader;
+use tidewater_types::{Committee, Header};
 use tidewater_validator::{PeerStatus, Phase, Status};
 
 use crate::transport::Traffic;
+use crate::{NodeConfig, wall_clock};
 
 /// What the node's threads measure.
 pub(crate) struct Metrics {
@@ -20,22 +24,36 @@ pub(crate) struct Metrics {
     pub execution_seconds: Histogram,
     pub steps: AtomicU64,
     pub bulk_microseconds: AtomicU64,
-    pub transactions: AtomicU64,
+    pub batches_refused: AtomicU64,
     /// Copied from the transport whenever the status is.
     pub traffic: Mutex<Traffic>,
+    transactions: AtomicU64,
+    wait_seconds: Histogram,
+    data_dir: PathBuf,
+    trusts_forgotten_peers: bool,
 }
 
 impl Metrics {
-    pub fn new() -> Self {
+    pub fn new(config: &NodeConfig) -> Self {
         let seconds = || Histogram::new(exponential_buckets(0.000_25, 2.0, 14));
         Self {
             fsync_seconds: seconds(),
             execution_seconds: seconds(),
             steps: AtomicU64::default(),
             bulk_microseconds: AtomicU64::default(),
-            transactions: AtomicU64::default(),
+            batches_refused: AtomicU64::default(),
             traffic: Mutex::default(),
+            transactions: AtomicU64::default(),
+            wait_seconds: Histogram::new(exponential_buckets(0.062_5, SQRT_2, 16)),
+            data_dir: config.data_dir.clone(),
+            trusts_forgotten_peers: config.trust_forgotten_peers,
         }
+    }
+
+    /// A height's timestamp is about when the vertices that it orders were proposed.
+    pub fn certified(&self, header: &Header) {
+        self.transactions.fetch_add(header.transactions, Relaxed);
+        self.wait_seconds.observe(wall_clock().since(header.timestamp) as f64 / 1e3);
     }
 
     pub fn encode(&self, status: &Status, store: &StoreReader) -> String {
@@ -48,6 +66,7 @@ impl Metrics {
         }
         registry.register("fsync_seconds", "Syncs of the log", self.fsync_seconds.clone());
         registry.register("execution_seconds", "Jobs of execution", self.execution_seconds.clone());
+        registry.register("wait_seconds", "From proposed to certified", self.wait_seconds.clone());
         let mut out = String::new();
         text::encode(&mut out, &registry).expect("writing to a string cannot fail");
         out
@@ -58,6 +77,7 @@ impl Metrics {
         let overhead = status.proposal_overhead_bytes;
         vec![
             ("transactions", "Transactions certified", self.transactions.load(Relaxed)),
+            ("batches_refused", "Batches told to retry later", self.batches_refused.load(Relaxed)),
             ("proposals", "Vertices proposed", status.proposals),
             ("proposal_overhead_bytes", "Size of proposals, less their batches", overhead),
             ("anchors_committed", "Anchors committed", status.anchors_committed),
@@ -90,7 +110,15 @@ impl Metrics {
         };
         let certified_s = status.certified_timestamp.0 as f64 / 1e3;
         let bulk_s = self.bulk_microseconds.load(Relaxed) as f64 / 1e6;
+        let committee = Committee::of(status.peers.len());
+        let set_aside = status.peers[status.validator.index()].set_aside;
+        let overridden = self.trusts_forgotten_peers;
         vec![
+            ("validators", "Size of the committee", committee.size() as f64),
+            ("quorum", "Validators that must be up", committee.quorum() as f64),
+            ("set_aside", "1 while passed over as an anchor", f64::from(set_aside)),
+            ("trusts_forgotten_peers", "1 while that override is set", f64::from(overridden)),
+            ("disk_free_bytes", "Room left for the data folder", self.disk_free_bytes()),
             ("running", "1 while proposing", f64::from(status.phase == Phase::Running)),
             ("serves_reads", "1 while serving reads", f64::from(status.serves_reads)),
             ("round", "Highest round with a quorum", status.round.0 as f64),
@@ -107,6 +135,11 @@ impl Metrics {
             ("peers_convicted", "Peers proved to lie", peers(|peer| peer.offence.is_some()) as f64),
             ("bulk_seconds", "How long messages now wait to be handled together", bulk_s),
         ]
+    }
+
+    fn disk_free_bytes(&self) -> f64 {
+        let disk = rustix::fs::statvfs(&self.data_dir);
+        disk.map_or(f64::NAN, |disk| disk.f_bavail as f64 * disk.f_frsize as f64)
     }
 }
 

@@ -20,7 +20,7 @@ use crate::threads::log::LogQueue;
 use crate::threads::ordering::{Driver, Outlets};
 use crate::threads::{Inbox, Input, Supervisor, execution, history, log};
 use crate::transport::{Emulator, Mesh};
-use crate::{Handle, KeyFile, NodeConfig, NodeError, Participant, Recent, api, load_chain};
+use crate::{Handle, KeyFile, NodeConfig, NodeError, Participant, Recent, api, load_chain, page};
 
 /// A running validator, with its threads.
 pub struct Node {
@@ -66,7 +66,7 @@ impl Node {
         let (history, asked) = history::queue();
         let recent = Recent::default();
         let (running, stopped) = oneshot::channel::<()>();
-        let metrics = Arc::new(Metrics::new());
+        let metrics = Arc::new(Metrics::new(config));
         let handle = Handle::new(Parts {
             chain: chain.clone(),
             id,
@@ -99,7 +99,8 @@ impl Node {
         })?;
         let api = handle.clone();
         supervisor.spawn("api", move || {
-            let router = || wrap_api(api::router(api.clone()), &api);
+            let router =
+                || wrap_api(api::router(api.clone()).merge(page::router(api.chain())), &api);
             serve(listener, router, stopped).map_err(NodeError::System)
         })?;
         let max_bulk = Duration::from_millis(config.max_bulk_ms);
@@ -108,7 +109,10 @@ impl Node {
             Driver::new(validator, clock, inputs, outlets, max_bulk).run()
         })?;
 
-        tracing::info!(validator = %id, peers = %config.peer_listen, api = %api_address, "started");
+        if config.trust_forgotten_peers {
+            tracing::warn!("`trust_forgotten_peers` is set; remove it once the chain moves again");
+        }
+        tracing::info!(validator = %id, chain = %chain.id(), peers = %config.peer_listen, api = %api_address, "started");
         Ok(Self { handle, api_address, ordering, supervisor })
     }
 
@@ -156,6 +160,7 @@ fn validator_settings(config: &NodeConfig) -> Result<Config, NodeError> {
         salt: rand::random(),
         min_round: Duration::from_millis(config.min_round_ms),
         queue_bytes: config.queue_mb << 20,
+        archive: config.archive,
         trust_forgotten_peers: config.trust_forgotten_peers,
     })
 }

@@ -25,6 +25,8 @@ pub struct Config {
     pub min_round: Duration,
     /// The most bytes of venues' batches to hold until they are ordered.
     pub queue_bytes: usize,
+    /// Catch up by heights alone, however long that takes, so that the log has no gap.
+    pub archive: bool,
     /// The operator's override for when more than `f` validators have forgotten what they signed:
     /// count the answers of those that have forgotten too. See `docs/operations.md`.
     pub trust_forgotten_peers: bool,

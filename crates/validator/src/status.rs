@@ -101,6 +101,8 @@ pub struct RoundStatus {
     pub committed: ValidatorSet,
     /// Anchor slots that were skipped.
     pub skipped: ValidatorSet,
+    /// Whom each author cites in the round before, if the committee is small enough to draw them.
+    pub parents: Option<Vec<ValidatorSet>>,
 }
 
 /// Misbehaviour that can be proved to anyone.

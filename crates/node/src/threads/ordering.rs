@@ -164,7 +164,10 @@ impl<P: Participant> Driver<P> {
             Input::Executed(report) => self.validator.executed(report),
             Input::Submit { batches, hold, reply } => {
                 let submit = |batch| self.validator.submit(batch, hold);
-                reply.send(batches.into_iter().map(submit).collect());
+                let verdicts: Vec<_> = batches.into_iter().map(submit).collect();
+                let refused = verdicts.iter().filter(|verdict| verdict.is_err()).count();
+                self.outlets.metrics.batches_refused.fetch_add(refused as u64, Relaxed);
+                reply.send(verdicts);
             }
             Input::Served(peer, answer) => {
                 if self.outlets.mesh.queued_bytes(peer) < HISTORY_BACKLOG_BYTES {
@@ -208,7 +211,7 @@ impl Outlets {
             Effect::Execute(job) => _ = self.execution.send(Task::Run(job)),
             Effect::Serve(peer, request) => _ = self.history.try_send((peer, request)),
             Effect::Certified { record, dropped } => {
-                self.metrics.transactions.fetch_add(record.header().transactions, Relaxed);
+                self.metrics.certified(record.header());
                 self.recent.push(Certified::new(record, dropped));
             }
             Effect::Halt(halt) => return Err(halt),

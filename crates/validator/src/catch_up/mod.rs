@@ -18,10 +18,10 @@ use tidewater_types::{Chain, Header, Height, HeightRecord, ValidatorId, Validato
 use self::download::Download;
 use self::heights::Heights;
 use self::requests::Requests;
-use crate::Query;
 use crate::execution::Task;
 use crate::outbox::Outbox;
 use crate::peers::{Peer, Peers};
+use crate::{Config, Query};
 
 /// Within this many heights of the others, a validator catches up through the graph.
 const BEHIND_HEIGHTS: u64 = 16;
@@ -51,6 +51,7 @@ impl Standpoint {
 
 pub(crate) struct CatchUp {
     chain: Arc<Chain>,
+    takes_checkpoints: bool,
     requests: Requests,
     heights: Heights,
     download: Option<Download>,
@@ -61,10 +62,11 @@ pub(crate) struct CatchUp {
 }
 
 impl CatchUp {
-    pub(crate) fn new(chain: Arc<Chain>, salt: [u8; 8]) -> Self {
+    pub(crate) fn new(config: &Config) -> Self {
         Self {
-            requests: Requests::new(chain.committee(), u64::from_le_bytes(salt)),
-            chain,
+            chain: config.chain.clone(),
+            takes_checkpoints: !config.archive,
+            requests: Requests::new(config.chain.committee(), u64::from_le_bytes(config.salt)),
             heights: Heights::new(),
             download: None,
             pruned: Default::default(),
@@ -96,7 +98,7 @@ impl CatchUp {
         if self.download.as_ref().is_none_or(|download| download.is_in_trouble(committee, now)) {
             // This comes first, since there are enough heights to ask for to keep every peer busy.
             let far = network > at.next() + FAR_BEHIND_HEIGHTS;
-            if (far || self.is_pruned(at)) && now >= self.next_offer_at {
+            if self.takes_checkpoints && (far || self.is_pruned(at)) && now >= self.next_offer_at {
                 let ahead = |_, peer: &Peer| peer.height > at.ordered;
                 if self.requests.ask(Query::Checkpoint, peers, ahead, now) {
                     self.next_offer_at = now + BETWEEN_OFFERS;

@@ -114,7 +114,7 @@ impl Validator {
             rejoin: Rejoin::new(committee, last_round, config.trust_forgotten_peers),
             proposer: Proposer::new(config.clone(), last_sent),
             certifier: Certifier::new(config.clone(), recovered.height.map(|last| *last.header())),
-            catch_up: CatchUp::new(chain.clone(), config.salt),
+            catch_up: CatchUp::new(&config),
             executing: VecDeque::new(),
             timers: Timers {
                 now,

@@ -2,13 +2,14 @@
 
 use std::collections::VecDeque;
 
-use tidewater_consensus::{Commit, Decision, Verdict};
+use tidewater_consensus::{Commit, Decision, Slot, Verdict, Vertex};
 use tidewater_types::{Round, ValidatorId};
 
 use super::Validator;
 use crate::{Evidence, PeerStatus, Phase, RoundStatus, Status};
 
 const ROUNDS_SHOWN: u64 = 24;
+const LARGEST_SHOWN_WITH_PARENTS: usize = 16;
 
 /// What has happened since this start. It is shown, and decides nothing.
 #[derive(Default)]
@@ -102,12 +103,18 @@ impl Validator {
                 .map(|decision| decision.slot.author)
                 .collect()
         };
+        let cited = |author| {
+            let first = graph.in_slot(Slot { round, author }).next();
+            first.map(Vertex::previous_round).unwrap_or_default()
+        };
+        let is_small = graph.committee().size() <= LARGEST_SHOWN_WITH_PARENTS;
         RoundStatus {
             round,
             authors: graph.authors(round),
             twins: graph.twinned(round),
             committed: decided(false),
             skipped: decided(true),
+            parents: is_small.then(|| graph.authors(round).iter().map(cited).collect()),
         }
     }
 }

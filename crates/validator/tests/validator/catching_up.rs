@@ -21,3 +21,18 @@ fn a_silent_source_does_not_hold_things_up_for_longer_each_time() {
         assert!(network.status(absentee).certified_height >= missed, "after absence {absence}");
     }
 }
+
+#[test]
+fn an_archive_never_skips_history_by_a_checkpoint() {
+    for archive in [false, true] {
+        let mut network = Network::of(4);
+        network.archive = archive;
+        (0..3).for_each(|id| network.start(id));
+        network.run_ms(40_000);
+        let far_ahead = network.status(0).certified_height;
+        network.start(3);
+        network.run_ms(2000);
+        assert!(network.status(3).certified_height > far_ahead);
+        assert_eq!(network.checkpoint_asked_for, !archive);
+    }
+}

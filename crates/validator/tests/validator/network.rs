@@ -13,7 +13,7 @@ use tidewater_types::{
     ValidatorId, Wire,
 };
 use tidewater_validator::{
-    Config, Effect, Execution, Hinted, History, Log, Memory, Message, Now, Output, Record,
+    Config, Effect, Execution, Hinted, History, Log, Memory, Message, Now, Output, Query, Record,
     Recovered, Status, Validator, serve,
 };
 
@@ -21,6 +21,9 @@ const TICK_MS: u64 = 10;
 
 pub struct Network {
     pub chain: Arc<Chain>,
+    /// Whether validators start as archives.
+    pub archive: bool,
+    pub checkpoint_asked_for: bool,
     running: BTreeMap<u16, Running>,
     links: BTreeSet<(u16, u16)>,
     /// From whom, to whom, and what. Delivered in this order at the next tick.
@@ -91,6 +94,8 @@ impl Network {
         };
         Self {
             chain: Arc::new(Chain::new(genesis).unwrap()),
+            archive: false,
+            checkpoint_asked_for: false,
             running: BTreeMap::new(),
             links: BTreeSet::new(),
             in_flight: Vec::new(),
@@ -198,6 +203,7 @@ impl Network {
             salt: [id as u8 + 1; 8],
             min_round: Duration::from_millis(100),
             queue_bytes: 1 << 20,
+            archive: self.archive,
             trust_forgotten_peers: false,
         };
         let recovered =
@@ -234,7 +240,10 @@ impl Network {
                     Effect::Broadcast(message, _) => {
                         (0..size).for_each(|to| send(to, message.clone()))
                     }
-                    Effect::Serve(to, request) => send(to.0, serve(request, disk)),
+                    Effect::Serve(to, request) => {
+                        self.checkpoint_asked_for |= request.query == Query::Checkpoint;
+                        send(to.0, serve(request, disk));
+                    }
                     Effect::Append(Record::Accepted(hinted)) => {
                         disk.vertices.insert(hinted.vertex.citation());
                     }

@@ -106,6 +106,7 @@ impl World<'_> {
             salt,
             min_round: self.plan.min_round,
             queue_bytes: 64 << 20,
+            archive: false,
             trust_forgotten_peers: false,
         };
         let validator = Validator::new(config.clone(), recovered, self.clocks(host, started));

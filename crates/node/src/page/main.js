@@ -1,0 +1,99 @@
+// Asks the validator how it is twice a second, while the page can be seen.
+
+import { ask, askJson, count, find, html, terms } from "./dom.js";
+import { drawGraph } from "./graph.js";
+import { offerSearch } from "./search.js";
+import { Trend } from "./trend.js";
+
+const REFRESH_MS = 500;
+// Venues send in bursts, so rates are taken over a few seconds.
+const SMOOTHING_MS = 4000;
+// A peer across the world is often a round or two behind.
+const LAGGING_ROUNDS = 5;
+
+const chain = await askJson("page/chain.json");
+const [throughput, wait] = [new Trend(find("#throughput")), new Trend(find("#wait"))];
+const pause = find("#graph button");
+let samples = [];
+
+async function sample() {
+  const text = await (await ask("metrics")).text();
+  const total = (name) => Number(text.match(new RegExp(`^tidewater_${name} (.+)$`, "m"))?.[1]);
+  return {
+    at: performance.now(),
+    transactions: total("transactions_total"),
+    waited: total("wait_seconds_sum"),
+    heights: total("wait_seconds_count"),
+  };
+}
+
+function showRates(now) {
+  // Totals start again when the validator does.
+  samples = [...samples.filter(({ at, heights }) => now.at - at < SMOOTHING_MS && heights <= now.heights), now];
+  const rise = (name) => now[name] - samples[0][name];
+  throughput.add(now.at, (1000 * rise("transactions")) / rise("at"));
+  wait.add(now.at, (1000 * rise("waited")) / rise("heights"));
+}
+
+function showProgress(status) {
+  document.title = `Validator ${status.validator} · Tidewater`;
+  find("#title").textContent = `Tidewater validator ${status.validator}`;
+  find("#chain").textContent = `${chain.name} · ${chain.test ? "test chain" : "chain"} ${status.chain.slice(0, 12)}`;
+  find("#progress b").textContent = count(status.certified_height);
+  find("#progress dl").replaceChildren(...terms({
+    Round: count(status.round),
+    "Anchors committed": count(status.anchors_committed),
+    "Anchors skipped": count(status.anchors_skipped),
+  }));
+}
+
+function standing(peer, { validator, round }) {
+  if (peer.offence) return ["bad", peer.offence === "forgery" ? "forged" : "signed twins"];
+  if (!peer.connected && peer.validator !== validator) return ["bad", "no link"];
+  if (peer.shunned) return ["warn", "shunned"];
+  if (round - peer.round > LAGGING_ROUNDS) return ["warn", "behind"];
+  if (peer.set_aside) return ["warn", "set aside"];
+  return ["", peer.validator === validator ? "this one" : "in step"];
+}
+
+function showPeers(status) {
+  const best = Math.max(1, ...status.peers.map((peer) => peer.score));
+  const card = (peer) => {
+    const [tone, words] = standing(peer, status);
+    const bar = html("i", {});
+    bar.style.width = `${(100 * peer.score) / best}%`;
+    const title = `Latest round ${peer.round}, reputation ${peer.score}`;
+    return html("li", { class: tone, title }, html("b", {}, peer.validator), html("span", {}, words), bar);
+  };
+  const linked = status.peers.filter((peer) => peer.connected || peer.validator === status.validator);
+  find("#peers ul").replaceChildren(...status.peers.map(card));
+  find("#peers p").textContent =
+    `${linked.length} of ${status.peers.length} linked, and a quorum is ${chain.quorum}. Bars show reputation.`;
+}
+
+function showHealth(ailment, isStale) {
+  const words = ailment ? ailment[0].toUpperCase() + ailment.slice(1).split(";")[0] : "Healthy";
+  if (find("#health").textContent !== words) find("#health").textContent = words;
+  find("#health").classList.toggle("good", !ailment);
+  document.body.classList.toggle("stale", isStale);
+}
+
+async function refresh() {
+  const health = askJson("health").then(() => null, (error) => error.message);
+  const answers = await Promise.all([askJson("v1/status"), sample(), health]).catch(() => null);
+  if (!answers) return showHealth("not answering", true);
+  const [status, totals, ailment] = answers;
+  showHealth(ailment, false);
+  showProgress(status);
+  showRates(totals);
+  if (pause.ariaPressed === "true") return;
+  drawGraph(find("#graph svg"), status);
+  showPeers(status);
+}
+
+pause.addEventListener("click", () => (pause.ariaPressed = String(pause.ariaPressed !== "true")));
+offerSearch(find("#search"), find("#found"), chain);
+for (;;) {
+  if (!document.hidden) await refresh();
+  await new Promise((wake) => setTimeout(wake, REFRESH_MS));
+}

@@ -1,0 +1,83 @@
+// Finding an account, the receipt for a nonce, or a header.
+
+import { askJson, count, html, terms } from "./dom.js";
+
+const HELP = "Search for “account 7”, for a receipt with “venue 0 nonce 12”, or for “height 40”.";
+
+async function account(chain, id) {
+  const { account, height } = await askJson(`v1/accounts/${id}`);
+  if (!account) return [`Account ${id} has not been opened`, { "As of height": count(height) }];
+  return [`Account ${id}`, {
+    Balance: `${count(account.balance)} ${chain.assets[account.asset]}`,
+    "Kept by": `venue ${account.venue}`,
+    Funder: account.funder === null ? "none" : `account ${account.funder}`,
+    Mandates: account.mandates.length ? `venues ${account.mandates.join(", ")}` : "none",
+    "As of height": count(height),
+  }];
+}
+
+function describe({ opened, swept, drew, failed }) {
+  const draw = ({ account, funder, amount }) => `account ${account} drew ${count(amount)} from ${funder}`;
+  if (opened !== undefined) return `ok: opened account ${opened}`;
+  if (swept !== undefined) return `ok: moved ${count(swept)}`;
+  if (drew) return `ok: ${drew.map(draw).join(", ")}`;
+  if (typeof failed === "object") return `insufficient_funds in account ${failed.insufficient_funds}`;
+  return failed ?? "ok";
+}
+
+const certification = ({ header, certificate }) => ({
+  Time: new Date(header.timestamp).toISOString(),
+  "Signed by": `validators ${certificate.signatures.map(([signer]) => signer).join(", ")}`,
+});
+
+async function receipt(_, venue, nonce) {
+  const { committed, unused } = await askJson(`v1/venues/${venue}/nonces/${nonce}`);
+  const name = `nonce ${nonce} of venue ${venue}`;
+  if (unused) return [`No receipt: ${name} is unused`, { "As of height": count(unused.certified.header.height) }];
+  const { result, certified } = committed;
+  const index = BigInt(nonce) - BigInt(result.first_nonce);
+  return [`Receipt for ${name}`, {
+    Outcome: describe(result.outcomes[index]),
+    Position: count(BigInt(result.first_position) + index),
+    Height: count(certified.header.height),
+    ...certification(certified),
+    Batch: result.batch,
+  }];
+}
+
+async function header(_, height) {
+  const certified = await askJson(`v1/headers/${height}`);
+  return [`Height ${height}`, {
+    Transactions: count(certified.header.transactions),
+    "First position": count(certified.header.first_position),
+    ...certification(certified),
+    "State root": certified.header.state,
+  }];
+}
+
+const SEARCHES = [
+  [/^(?:account)?\s*(\d+)$/, account],
+  [/^(?:venue)?\s*(\d+)(?:\s*nonce\s*|[\s/:]+)(\d+)$/, receipt],
+  [/^height\s*(\d+)$/, header],
+];
+
+async function answer(chain, query) {
+  for (const [pattern, search] of SEARCHES) {
+    const match = query.trim().toLowerCase().match(pattern);
+    if (match) return search(chain, ...match.slice(1));
+  }
+  return [HELP, {}];
+}
+
+export function offerSearch(form, panel, chain) {
+  const input = form.elements.query;
+  input.addEventListener("input", () => (panel.hidden ||= input.value === ""));
+  form.addEventListener("submit", async (event) => {
+    event.preventDefault();
+    const query = input.value;
+    const [title, facts] = await answer(chain, query).catch((error) => ["No answer", { Because: error.message }]);
+    if (query !== input.value) return;
+    panel.replaceChildren(html("h2", {}, title), html("dl", {}, ...terms(facts)));
+    panel.hidden = false;
+  });
+}

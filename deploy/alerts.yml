@@ -1,0 +1,77 @@
+# Prometheus alert rules, for validators whose /metrics are scraped under the job "tidewater".
+# Each runbook is a section of docs/operations.md.
+groups:
+  - name: tidewater
+    rules:
+      - alert: ValidatorDown
+        expr: up{job="tidewater"} == 0
+        for: 1m
+        labels: { severity: page }
+        annotations: { summary: It does not answer. Its last log line says why., runbook: Running }
+
+      - alert: ChainStalled
+        expr: >
+          changes(tidewater_certified_height[1m]) == 0
+          and tidewater_network_height <= tidewater_certified_height
+        for: 30s
+        labels: { severity: page }
+        annotations: { summary: Nothing is certified here or at its peers., runbook: A stalled chain }
+
+      - alert: ValidatorBehind
+        expr: tidewater_network_height - tidewater_certified_height > 64
+        for: 5m
+        labels: { severity: page }
+        annotations: { summary: "It is {{ $value }} heights behind.", runbook: Running }
+
+      - alert: ValidatorNotProposing
+        expr: tidewater_running == 0
+        for: 5m
+        labels: { severity: page }
+        annotations: { summary: It signs nothing and counts among the f., runbook: A lost disk }
+
+      - alert: OverrideLeftOn
+        expr: tidewater_trusts_forgotten_peers == 1 and tidewater_serves_reads == 1
+        for: 10m
+        labels: { severity: page }
+        annotations: { summary: Remove trust_forgotten_peers and restart., runbook: A stalled chain }
+
+      - alert: DiskFilling
+        expr: predict_linear(tidewater_disk_free_bytes[30m], 6 * 3600) < 0 or tidewater_disk_free_bytes < 2e9
+        for: 10m
+        labels: { severity: page }
+        annotations: { summary: The disk is nearly full or will be in six hours., runbook: A full disk }
+
+      - alert: QuorumAtRisk
+        expr: tidewater_peers_connected + 1 - tidewater_quorum < (tidewater_validators - tidewater_quorum) / 4
+        for: 2m
+        labels: { severity: warning }
+        annotations: { summary: "{{ $value }} more validators can be lost.", runbook: A stalled chain }
+
+      - alert: PeerConvicted
+        expr: tidewater_peers_convicted > 0
+        labels: { severity: warning }
+        annotations: { summary: A peer signed twins or a forgery. See /v1/evidence., runbook: An old backup }
+
+      - alert: SetAside
+        expr: tidewater_set_aside == 1
+        for: 15m
+        labels: { severity: warning }
+        annotations: { summary: Its anchors are skipped. Check its links and its CPU., runbook: Running }
+
+      - alert: SlowToCertify
+        expr: histogram_quantile(0.99, rate(tidewater_wait_seconds_bucket[5m])) > 2
+        for: 10m
+        labels: { severity: warning }
+        annotations: { summary: Heights take over 2 s or its clock is wrong., runbook: Running }
+
+      - alert: SlowDisk
+        expr: histogram_quantile(0.99, rate(tidewater_fsync_seconds_bucket[5m])) > 0.05
+        for: 10m
+        labels: { severity: warning }
+        annotations: { summary: Every proposal waits for a slow sync., runbook: Running }
+
+      - alert: VenuesTurnedAway
+        expr: rate(tidewater_batches_refused_total[5m]) > 0
+        for: 10m
+        labels: { severity: warning }
+        annotations: { summary: Its queue is full and venues are told to retry., runbook: Running }
