@@ -1,0 +1,172 @@
+//! A value has one encoding, and no bytes make a decoder panic.
+
+use std::fmt::Debug;
+
+use bytes::Bytes;
+use proptest::collection::{btree_map, vec};
+use proptest::prelude::*;
+use serde_json::json;
+use tidewater_types::api::*;
+use tidewater_types::*;
+
+use crate::fixture::*;
+
+fn transaction() -> impl Strategy<Value = Transaction> {
+    let delta = prop_oneof![1..=i64::MAX, -i64::MAX..0, 1..100i64];
+    let posting = |(account, delta)| Posting { account: AccountId(account), delta };
+    let (low, high) = ((0..9u32).prop_map(AccountId), (9..=u32::MAX).prop_map(AccountId));
+    prop_oneof![
+        btree_map(any::<u32>(), delta, 2..40)
+            .prop_map(move |all| Transaction::Settle(all.into_iter().map(posting).collect())),
+        (low.clone(), high.clone(), 0..=i64::MAX).prop_map(|(from, to, keep)| Transaction::Sweep {
+            from,
+            to,
+            keep
+        }),
+        any::<u16>().prop_map(|asset| Transaction::Open { asset: AssetId(asset) }),
+        (high.clone(), any::<u16>().prop_map(VenueId), any::<bool>())
+            .prop_map(|(account, venue, allow)| Transaction::Mandate { account, venue, allow }),
+        (low, proptest::option::of(high))
+            .prop_map(|(account, from)| Transaction::Funder { account, from }),
+        Just(Transaction::Noop {}),
+    ]
+}
+
+/// Whatever decodes must be the one encoding of what it decodes to.
+fn assert_canonical<T: Wire + Debug>(bytes: &[u8]) {
+    if let Ok(value) = T::decode(&Bytes::copy_from_slice(bytes)) {
+        assert_eq!(value.encode(), bytes, "{value:?}");
+    }
+}
+
+fn decode<T: Wire>(bytes: &'static [u8]) -> Result<T, DecodeError> {
+    T::decode(&Bytes::from_static(bytes))
+}
+
+#[test]
+fn integers_have_no_padding_and_fit_their_type() {
+    assert_eq!(decode::<u64>(&[0xac, 0x02]), Ok(300));
+    assert_eq!(decode::<i64>(&[3]), Ok(-2));
+    assert_eq!(decode::<u64>(&[0x80]), Err(DecodeError::Truncated));
+    assert_eq!(decode::<u64>(&[1, 0]), Err(DecodeError::Trailing));
+    assert!(decode::<u64>(&[0x81, 0]).is_err());
+    assert!(decode::<u64>(&[255, 255, 255, 255, 255, 255, 255, 255, 255, 2]).is_err());
+    assert!(decode::<u16>(&[0x80, 0x80, 0x04]).is_err());
+    assert!(decode::<bool>(&[2]).is_err());
+    assert_eq!(decode::<Vec<u8>>(&[255, 255, 255, 255, 15]), Err(DecodeError::Truncated));
+}
+
+#[test]
+fn an_amount_is_read_from_a_number_or_digits_and_written_as_digits() {
+    let read = |delta| serde_json::from_value::<Posting>(json!([1, delta]));
+    assert_eq!(json!(read(json!(-5)).unwrap()), json!([1, "-5"]));
+    assert_eq!(read(json!("-9223372036854775807")).unwrap().delta, -i64::MAX);
+    for bad in [json!("+5"), json!(" 5"), json!(""), json!("1e3"), json!(1.0), json!(u64::MAX)] {
+        assert!(read(bad.clone()).is_err(), "{bad}");
+    }
+}
+
+#[test]
+fn a_reply_stream_sends_a_certificate_once_and_survives_any_cutting() {
+    let chain = chain("streams", 4);
+    let batches: Vec<_> = (0..3).map(|nonce| noops(&chain, terms(&chain, nonce), 1)).collect();
+    let record = height(&chain, &batches[..2], &[0, 1]);
+    let replies = [
+        (1, Reply::Final(Answer::Committed(receipt(&record, 1)))),
+        (2, Reply::NotFinal(Progress::Dropped(DropReason::AfterUnused))),
+        (0, Reply::Final(Answer::Committed(receipt(&record, 0)))),
+    ];
+    let (mut encoder, mut bytes) = (ReplyEncoder::default(), Vec::new());
+    replies.iter().for_each(|(index, reply)| encoder.put(*index, reply.clone(), &mut bytes));
+    let signature = record.certified.certificate.signatures[0].1;
+    assert_eq!(bytes.windows(64).filter(|window| **window == signature.0).count(), 1);
+
+    for size in 1..bytes.len() {
+        let (mut decoder, mut decoded) = (ReplyDecoder::new(batches.clone()), Vec::new());
+        for piece in bytes.chunks(size) {
+            decoder.push(piece);
+            decoded.extend(std::iter::from_fn(|| decoder.pop().unwrap()));
+        }
+        assert_eq!(decoded, replies);
+    }
+}
+
+#[test]
+fn a_reply_stream_cannot_go_on_for_ever() {
+    let chain = chain("streams", 4);
+    let batch = noops(&chain, terms(&chain, 0), 1);
+    let (mut header, mut pending, mut stray) = (Vec::new(), Vec::new(), Vec::new());
+    put_frame(&(0u8, height(&chain, &[], &[0, 1]).certified), &mut header);
+    ReplyEncoder::default().put(0, Reply::NotFinal(Progress::Pending), &mut pending);
+    ReplyEncoder::default().put(1, Reply::NotFinal(Progress::Pending), &mut stray);
+    for bytes in [header.repeat(2), pending.repeat(2), stray, vec![0xff; 4]] {
+        let mut decoder = ReplyDecoder::new(vec![batch.clone()]);
+        decoder.push(&bytes);
+        assert!(decoder.pop().and_then(|_| decoder.pop()).is_err());
+    }
+}
+
+proptest! {
+    #[test]
+    fn integers_round_trip(unsigned: u64, signed: i64, shift in 0..64u32) {
+        let pair = (unsigned >> shift, signed >> shift);
+        prop_assert_eq!(Wire::decode(&pair.encode()), Ok(pair));
+    }
+
+    #[test]
+    fn a_batch_round_trips_through_bytes_and_json(
+        transactions in vec(transaction(), 1..20),
+        nonce in 0..u64::MAX - 20,
+        after: Option<u64>,
+    ) {
+        let chain = chain("batches", 1);
+        let terms = BatchTerms { after: after.map(Nonce), ..terms(&chain, nonce) };
+        let batch = Batch::sign(&chain, &venue_key(), terms, &transactions).unwrap();
+        prop_assert!(batch.transactions().map(|one| one.into_owned()).eq(transactions));
+        prop_assert_eq!(*batch.terms(), terms);
+        let json: BatchJson = serde_json::from_value(json!(BatchJson::from(&batch))).unwrap();
+        prop_assert_eq!(Batch::try_from(json), Ok(batch));
+    }
+
+    #[test]
+    fn a_changed_batch_is_malformed_or_unsigned(
+        transactions in vec(transaction(), 1..5),
+        at: prop::sample::Index,
+        flip in 1..=255u8,
+    ) {
+        let chain = chain("batches", 1);
+        let batch = Batch::sign(&chain, &venue_key(), terms(&chain, 0), &transactions).unwrap();
+        let mut bytes = batch.bytes().to_vec();
+        *at.get_mut(&mut bytes) ^= flip;
+        if let Ok(changed) = Batch::parse(bytes.into()) {
+            prop_assert!(Batch::verify_each(vec![changed], &chain)[0].is_err());
+        }
+    }
+
+    #[test]
+    fn short_noise_decodes_canonically_or_not_at_all(
+        bytes in vec(prop_oneof![0..6u8, any::<u8>()], 0..8),
+    ) {
+        assert_canonical::<Transaction>(&bytes);
+        assert_canonical::<Outcome>(&bytes);
+        assert_canonical::<ValidatorSet>(&bytes);
+        assert_canonical::<UsedNonces>(&bytes);
+        assert_canonical::<Option<(i64, u16)>>(&bytes);
+        assert_canonical::<String>(&bytes);
+    }
+
+    #[test]
+    fn a_changed_height_decodes_canonically_and_never_verifies(
+        at: prop::sample::Index,
+        flip in 1..=255u8,
+    ) {
+        let chain = chain("heights", 4);
+        let batches = [noops(&chain, terms(&chain, 0), 2), noops(&chain, terms(&chain, 2), 1)];
+        let mut bytes = height(&chain, &batches, &[1, 3]).encode().to_vec();
+        *at.get_mut(&mut bytes) ^= flip;
+        assert_canonical::<HeightRecord>(&bytes);
+        if let Ok(changed) = HeightRecord::decode(&bytes.into()) {
+            prop_assert!(changed.verify(&chain).is_err());
+        }
+    }
+}

@@ -1,0 +1,6 @@
+//! Encodings, signatures and proofs, tested from outside the crate.
+
+mod encoding;
+mod fixture;
+mod proofs;
+mod signatures;

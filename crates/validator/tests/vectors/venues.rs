@@ -1,0 +1,210 @@
+//! Everything that a venue signs or verifies, with the false ones that it must refuse.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use serde_json::{Value, json};
+use tidewater_ledger::{Block, State, reference};
+use tidewater_types::api::*;
+use tidewater_types::*;
+
+use crate::{batch, bytes, chain, pin, validator_key, venue_key};
+
+/// The batches of the first height: three that commit, one that is superseded and one that is late.
+fn batches(chain: &Chain) -> Vec<Batch> {
+    let every_kind = json!([
+        {"settle": [[1, -500], [0, 500]]},
+        {"settle": [[2, -1200], [3, 1200], [301, 7], [302, -7]]},
+        {"sweep": {"from": 4, "to": 5, "keep": 100}},
+        {"open": {"asset": 1}},
+        {"mandate": {"account": 6, "venue": 0, "allow": true}},
+        {"funder": {"account": 6, "from": 7}},
+        {"funder": {"account": 8, "from": null}},
+        {"noop": {}},
+    ]);
+    let failures = json!([
+        {"settle": [[8, "-9223372036854775807"], [9, "9223372036854775807"]]},
+        {"settle": [[4294967295u32, -1], [9, 1]]},
+        {"settle": [[8, -1], [9, 2]]},
+    ]);
+    vec![
+        batch(chain, 0, 20_000, None, every_kind),
+        batch(chain, 8, 20_000, Some(7), failures),
+        batch(chain, u64::MAX, 20_000, None, json!([{"noop": {}}])),
+        batch(chain, 10, 20_000, None, json!([{"noop": {}}, {"noop": {}}])),
+        batch(chain, 100, 0, None, json!([{"noop": {}}])),
+    ]
+}
+
+fn sign(chain: &Chain, header: &Header, signers: &[u16]) -> Vec<(ValidatorId, Signature)> {
+    let sign =
+        |&id: &u16| (ValidatorId(id), validator_key(id).sign(Kind::Header, chain, header.digest()));
+    signers.iter().map(sign).collect()
+}
+
+fn first_height(chain: &Chain) -> (HeightRecord, State) {
+    let (mut state, batches) = (State::genesis(chain.genesis()), batches(chain));
+    let (timestamp, first_position) = (Timestamp(1_800_000_000_001), Position(0));
+    let block = Block { timestamp, first_position, batches: &batches };
+    let results = reference::execute(&mut state, block).results;
+    let resume = Bytes::from_static(b"opaque");
+    let header = Header {
+        height: Height(1),
+        previous: chain.id(),
+        timestamp,
+        first_position,
+        transactions: results.iter().map(|result| result.outcomes.len() as u64).sum(),
+        order: Batch::order_digest(&batches),
+        results: HeightRecord::results_tree(&results).root(),
+        state: state.root(),
+        resume: Header::resume_digest(&resume),
+    };
+    let certificate =
+        Certificate { descendants: vec![], signatures: sign(chain, &header, &[0, 2]) };
+    let certified = Arc::new(CertifiedHeader { header, certificate });
+    (HeightRecord { certified, resume, batches, results }, state)
+}
+
+fn signed_message(kind: &str, chain: &Chain, digest: Digest) -> String {
+    hex::encode([&[kind.len() as u8], kind.as_bytes(), &chain.id().0, &[0; 8], &digest.0].concat())
+}
+
+#[test]
+fn genesis() {
+    let chain = chain();
+    let seeds = |count, key: fn(u16) -> SecretKey| -> Vec<_> {
+        (0..count).map(|id| hex::encode(key(id).expose_seed())).collect()
+    };
+    pin(
+        "genesis",
+        json!({
+            "genesis": chain.genesis(),
+            "chain_id": chain.id(),
+            "validator_seeds": seeds(4, validator_key),
+            "venue_seeds": seeds(2, venue_key),
+        }),
+    );
+}
+
+#[test]
+fn signed_batches() {
+    let chain = chain();
+    let good = batches(&chain);
+    let valid = good.iter().map(|batch| {
+        json!({
+            "json": BatchJson::from(batch),
+            "bytes": hex::encode(batch.bytes()),
+            "digest": batch.digest(),
+            "signed_message": signed_message("tidewater/batch", &chain, batch.digest()),
+        })
+    });
+
+    let (terms, noop) = (*good[4].terms(), [Transaction::Noop {}]);
+    let signed =
+        |key, terms| Batch::sign(&chain, &venue_key(key), terms, &noop).unwrap().bytes().to_vec();
+    let raw = |terms: BatchTerms, txs: &[u8]| [&terms.encode()[..], txs, &[0; 64]].concat();
+    let invalid = [
+        ("another venue's key", signed(0, terms)),
+        ("another chain", signed(1, BatchTerms { chain: Digest([0; 32]), ..terms })),
+        ("an unknown venue", signed(1, BatchTerms { venue: VenueId(2), ..terms })),
+        ("a trailing byte", [signed(1, terms), vec![0]].concat()),
+        ("no transactions", raw(terms, &[0])),
+        ("a padded integer", raw(terms, &[0x81, 0, 5])),
+        ("an unknown kind", raw(terms, &[1, 6])),
+        ("a zero delta", raw(terms, &[1, 0, 2, 1, 0, 2, 0])),
+        ("one account twice", raw(terms, &[1, 0, 2, 1, 1, 1, 2])),
+        ("a nonce past 64 bits", raw(*good[2].terms(), &[2, 5, 5])),
+    ];
+    let invalid = invalid.map(|(why, bytes)| {
+        let parsed = Batch::parse(bytes.clone().into());
+        let error =
+            parsed.and_then(|one| Batch::verify_each(vec![one], &chain).remove(0)).unwrap_err();
+        json!({"why": why, "bytes": hex::encode(bytes), "code": error.code()})
+    });
+    pin("batches", json!({"valid": valid.collect::<Vec<_>>(), "invalid": invalid}));
+}
+
+#[test]
+fn headers() {
+    let chain = chain();
+    let (record, _) = first_height(&chain);
+    let header = *record.header();
+    let next = Header { height: Height(2), previous: header.digest(), ..header };
+    let case = |why, descendants, signatures| {
+        let certified =
+            CertifiedHeader { header, certificate: Certificate { descendants, signatures } };
+        let valid = certified.verify(&chain).is_ok();
+        json!({"why": why, "valid": valid, "json": certified, "bytes": bytes(&certified)})
+    };
+    let mut swapped = sign(&chain, &header, &[0, 2]);
+    swapped[1].0 = ValidatorId(3);
+    pin(
+        "headers",
+        json!({
+            "header": header,
+            "bytes": bytes(&header),
+            "digest": header.digest(),
+            "signed_message": signed_message("tidewater/header", &chain, header.digest()),
+            "certified": [
+                case("f + 1 signatures", vec![], sign(&chain, &header, &[0, 2])),
+                case("signatures on a descendant", vec![next], sign(&chain, &next, &[1, 3])),
+                case("f signatures", vec![], sign(&chain, &header, &[0])),
+                case("one signer twice", vec![], sign(&chain, &header, &[2, 2])),
+                case("a signer outside the genesis", vec![], sign(&chain, &header, &[0, 4])),
+                case("another validator's signature", vec![], swapped),
+                case("a descendant that does not chain", vec![header], sign(&chain, &header, &[0, 2])),
+            ],
+            "height_record": bytes(&record),
+        }),
+    );
+}
+
+#[test]
+fn receipts_and_other_answers() {
+    let chain = chain();
+    let (record, state) = first_height(&chain);
+    let (tree, certified) = (HeightRecord::results_tree(&record.results), &record.certified);
+    let receipt = |index| record.receipt(&tree, index);
+    let proof = state.prove_nonces(VenueId(1)).unwrap();
+    let nonces = NonceRead { certified: certified.clone(), proof };
+    let mut doctored = receipt(1);
+    doctored.result.outcomes[0] = Outcome::Ok;
+
+    let answers = [
+        ("its receipt", 0, Answer::Committed(receipt(0))),
+        ("its receipt", 1, Answer::Committed(receipt(1))),
+        ("its receipt", 2, Answer::Committed(receipt(2))),
+        ("the receipt of a batch that took a nonce", 3, Answer::Superseded(receipt(1))),
+        ("a nonce unused after valid_until", 4, Answer::Expired(nonces.clone())),
+        ("a changed outcome", 1, Answer::Committed(doctored)),
+        ("another batch's receipt", 3, Answer::Committed(receipt(1))),
+        ("a receipt that shares no nonce", 3, Answer::Superseded(receipt(0))),
+        ("a nonce unused before valid_until", 3, Answer::Expired(nonces.clone())),
+    ];
+    let (mut encoder, mut stream) = (ReplyEncoder::default(), Vec::new());
+    for (_, index, answer) in &answers[..5] {
+        encoder.put(*index, Reply::Final(answer.clone()), &mut stream);
+    }
+    let answers = answers.map(|(why, index, answer)| {
+        let valid = answer.verify(&chain, &record.batches[index]).is_ok();
+        json!({"why": why, "batch": index, "valid": valid, "json": answer})
+    });
+    let receipts = (0..record.results.len()).map(receipt).map(|receipt| {
+        json!({"leaf": receipt.result.digest(), "json": receipt, "bytes": bytes(&receipt)})
+    });
+    let account = |id| -> Value {
+        let read = AccountRead { certified: certified.clone(), proof: state.prove_account(id) };
+        json!({"id": id, "account": read.verify(&chain, id).unwrap(), "bytes": bytes(&read)})
+    };
+    pin(
+        "receipts",
+        json!({
+            "receipts": receipts.collect::<Vec<_>>(),
+            "answers": answers,
+            "request": bytes(&record.batches),
+            "response": hex::encode(stream),
+            "account_reads": [account(AccountId(6)), account(AccountId(602))],
+            "nonce_read": {"venue": 1, "used": nonces.proof.leaf.used, "bytes": bytes(&nonces)},
+        }),
+    );
+}
