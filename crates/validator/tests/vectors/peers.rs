@@ -57,7 +57,10 @@ fn messages() {
         ("signature", Message::Signature(HeaderSignature { height, digest, signature })),
         ("fetch", Message::Fetch(vec![graph[1].slot(), graph[6].slot()])),
         ("explain", Message::Explain { vertex: graph[7].citation(), round, guess: vec![digest] }),
-        ("fetch rounds", Message::FetchRounds { from: round, held: (some, ValidatorSet::default()) }),
+        (
+            "fetch rounds",
+            Message::FetchRounds { from: round, held: (some, ValidatorSet::default()) },
+        ),
         ("relay", Message::Relay(hinted.clone())),
         ("progress", Message::Progress { height, round }),
         ("challenge", Message::Challenge(challenge)),
