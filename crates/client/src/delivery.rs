@@ -20,6 +20,9 @@ use crate::{Client, Error, Escape, Fault, Observation, Replies, Settled};
 const WAIT: Duration = Duration::from_secs(10);
 /// The hold that means "now, unless it is already in the graph".
 const UNLESS_SEEN: Duration = Duration::from_millis(1);
+/// Each further validator stands by this much longer than the one before, so that a parcel which
+/// has spread during a stall is not proposed by all of them when the stall ends.
+const STAGGER: Duration = Duration::from_millis(100);
 /// Beyond this many open requests, the oldest is dropped.
 const MAX_OPEN: usize = 12;
 /// How many failures are made good at once, before pauses begin.
@@ -65,6 +68,8 @@ pub(crate) struct Delivery {
     open: VecDeque<(usize, AbortHandle)>,
     /// For each attempt so far, its validator and how far into the delivery it was due to propose.
     asked: Vec<(ValidatorId, Duration)>,
+    /// How many of those were the first recipients.
+    first_recipients: usize,
     /// Who has been asked since everyone last had been.
     tried: ValidatorSet,
     lacking: ValidatorSet,
@@ -85,6 +90,7 @@ impl Delivery {
             listening: FuturesUnordered::new(),
             open: VecDeque::new(),
             asked: Vec::new(),
+            first_recipients: 0,
             tried: ValidatorSet::default(),
             lacking: ValidatorSet::default(),
             failures: 0,
@@ -95,6 +101,7 @@ impl Delivery {
 
     /// Sends the parcel to `recipients`, and then to whoever it takes.
     pub async fn run(mut self, recipients: &[(ValidatorId, Duration)]) -> Result<Delivered, Error> {
+        self.first_recipients = recipients.len();
         recipients.iter().for_each(|&(validator, hold)| self.send(validator, hold));
         let usual = self.client.ranking().usual_wait();
         let (first_widening, overdue) = self.timetable(usual.unwrap_or(MIN_OVERDUE));
@@ -110,10 +117,8 @@ impl Delivery {
                     }
                 }
                 () = sleep_until(widen_at) => {
-                    // Being seen in the graph is no promise of being ordered, so an overdue parcel
-                    // is proposed again regardless.
                     let is_overdue = self.started.elapsed() >= overdue;
-                    self.send_to_another(if is_overdue { Duration::ZERO } else { UNLESS_SEEN }, afield);
+                    self.send_to_another(UNLESS_SEEN, afield);
                     afield = !afield;
                     widen_at = Instant::now() + gap;
                     if is_overdue {
@@ -155,7 +160,9 @@ impl Delivery {
         }
         let (near, far) = order.validators.split_at(if afield { order.near } else { 0 });
         if let Some(&validator) = far.iter().chain(near).find(|&&id| !self.tried.contains(id)) {
-            self.send(validator, hold);
+            let ahead = self.open.iter().filter(|(number, _)| *number >= self.first_recipients);
+            let stagger = if hold.is_zero() { hold } else { STAGGER * ahead.count() as u32 };
+            self.send(validator, hold.max(stagger));
         }
     }
 

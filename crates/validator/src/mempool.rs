@@ -13,13 +13,17 @@ use crate::QueueFull;
 
 /// Another's vertex that is still unordered this far below the last anchors is given up on.
 const ORDERED_WITHIN_ROUNDS: u64 = 3;
+/// A gap this long between two proposals is a stall, during which nobody could be seen to propose.
+const STALL: Duration = Duration::from_millis(500);
+/// Where every round is that slow, a standby must still act in the end.
+const RESTARTS_OF_A_HOLD: u8 = 3;
 /// What an entry costs beside its batch.
 const BYTES_FOR_AN_ENTRY: usize = 256;
 
 #[derive(Clone, Copy)]
 enum Stage {
     Ready,
-    StandingBy { until: Duration },
+    StandingBy { until: Duration, hold: Duration, restarts: u8 },
     Proposed(Round),
 }
 
@@ -42,6 +46,7 @@ pub(crate) struct Mempool {
     by_digest: HashMap<Digest, u64>,
     bytes: usize,
     bytes_by_venue: BTreeMap<VenueId, usize>,
+    last_proposal: Option<Duration>,
     /// Batches in the graph, until they are certified or collected. A venue's request to stand by
     /// may arrive after the vertex that makes it needless.
     sightings: HashMap<Digest, Sighting>,
@@ -61,6 +66,7 @@ impl Mempool {
             by_digest: HashMap::new(),
             bytes: 0,
             bytes_by_venue: BTreeMap::new(),
+            last_proposal: None,
             sightings: HashMap::new(),
             sighted_in: BTreeMap::new(),
         }
@@ -70,13 +76,17 @@ impl Mempool {
         self.bytes
     }
 
-    /// Takes a batch, to propose at once or to stand by with until the given time.
+    /// Takes a batch, to propose at once or to stand by with for `hold`.
     pub(crate) fn submit(
         &mut self,
         batch: Verified<Batch>,
-        stand_by_until: Option<Duration>,
+        hold: Duration,
+        now: Duration,
     ) -> Result<(), QueueFull> {
-        let stage = stand_by_until.map_or(Stage::Ready, |until| Stage::StandingBy { until });
+        let stage = match hold {
+            Duration::ZERO => Stage::Ready,
+            _ => Stage::StandingBy { until: now + hold, hold, restarts: 0 },
+        };
         if let Some(entry) =
             self.by_digest.get(&batch.digest()).and_then(|at| self.entries.get_mut(at))
         {
@@ -86,7 +96,7 @@ impl Mempool {
             return Ok(());
         }
         let ordered = self.sightings.get(&batch.digest()).is_some_and(|seen| seen.ordered);
-        if ordered && stand_by_until.is_some() {
+        if ordered && !hold.is_zero() {
             return Ok(());
         }
 
@@ -110,12 +120,15 @@ impl Mempool {
         orderer: &Orderer,
         now: Duration,
     ) -> Vec<Verified<Batch>> {
+        if self.last_proposal.replace(now).is_none_or(|last| now >= last + STALL) {
+            self.restart_holds(now);
+        }
         let (mut batches, mut bytes) = (Vec::new(), 0);
         for entry in self.entries.values_mut() {
             let is_due = match entry.stage {
                 Stage::Ready => true,
                 Stage::Proposed(at) => at <= orderer.collected(),
-                Stage::StandingBy { until } => {
+                Stage::StandingBy { until, .. } => {
                     let sighting = self.sightings.get(&entry.batch.digest());
                     let in_hand =
                         |seen: &Sighting| seen.round + ORDERED_WITHIN_ROUNDS > orderer.round();
@@ -132,6 +145,18 @@ impl Mempool {
             }
         }
         batches
+    }
+
+    /// Every hold runs out during a stall. If all the standbys then proposed at once, the chain
+    /// would come back to ten copies of its backlog, and stall again.
+    fn restart_holds(&mut self, now: Duration) {
+        for entry in self.entries.values_mut() {
+            if let Stage::StandingBy { until, hold, restarts } = &mut entry.stage
+                && *restarts < RESTARTS_OF_A_HOLD
+            {
+                (*until, *restarts) = (now + *hold, *restarts + 1);
+            }
+        }
     }
 
     /// Notes batches in a vertex that this validator will cite.

@@ -18,6 +18,7 @@ pub struct Replay {
     /// The digest of each header, from height 1.
     headers: Vec<Digest>,
     last: Option<Header>,
+    ordered: u64,
     committed: HashMap<Digest, HeldReceipt>,
     /// The last nonce and the position of each committed batch, by its venue and first nonce. This
     /// is kept apart from the ledger's own account of nonces, which is what it checks.
@@ -39,6 +40,7 @@ impl Replay {
             state,
             headers: Vec::new(),
             last: None,
+            ordered: 0,
             committed: HashMap::new(),
             nonces: BTreeMap::new(),
             diverged: false,
@@ -84,6 +86,7 @@ impl Replay {
     }
 
     fn index(&mut self, record: &HeightRecord) {
+        self.ordered += record.batches.iter().map(|batch| batch.count() as u64).sum::<u64>();
         let mut position = record.header().first_position;
         for result in &record.results {
             let (venue, (first, last)) = (result.venue, result.nonces().into_inner());
@@ -134,6 +137,11 @@ impl Replay {
     /// How many transactions have committed.
     pub fn transactions(&self) -> Position {
         self.last.map_or(Position(0), |last| last.next_position())
+    }
+
+    /// How many were ordered and took no position. Most are second copies, and all are waste.
+    pub fn dropped(&self) -> u64 {
+        self.ordered.saturating_sub(self.transactions().0)
     }
 
     /// The digest of a replayed header.

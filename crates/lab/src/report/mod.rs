@@ -2,9 +2,10 @@
 
 mod html;
 mod merge;
+mod summary;
 mod waits;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::path::{Path, PathBuf};
 
@@ -13,7 +14,7 @@ use serde::Serialize;
 use tidewater_types::VenueId;
 
 use crate::check::Violation;
-use crate::record::{CatchUp, HostRecord, LineKind, LineRecord, Usage};
+use crate::record::{CatchUp, HostRecord, LineKind, LineRecord, Usage, VenuesRecord};
 use crate::workload::{Action, Behaviour, Scenario};
 use merge::Merged;
 pub use merge::RECORD_SUFFIX;
@@ -83,7 +84,7 @@ struct Report {
     timed_s: f64,
     lines: BTreeMap<&'static str, usize>,
     lies: BTreeMap<Behaviour, u64>,
-    recovery_ms: Vec<Option<u64>>,
+    recoveries: Vec<Recovery>,
     catch_ups: Vec<CatchUp>,
     cpu_cores: BTreeMap<&'static str, f64>,
     per_second: BTreeMap<String, f64>,
@@ -92,6 +93,14 @@ struct Report {
     checked: BTreeMap<String, u64>,
     slowest_lines: Vec<LineRecord>,
     timeline: Vec<Second>,
+}
+
+/// How long after a heal the first receipt came, and the last for what was sent before it.
+#[derive(Debug, Serialize)]
+struct Recovery {
+    at_ms: u64,
+    first_receipt_ms: Option<u64>,
+    backlog_cleared_ms: Option<u64>,
 }
 
 /// The lines that fell due in one second, and the receipts that were verified in it.
@@ -153,7 +162,7 @@ impl Report {
             timed_s,
             lines,
             lies: validators.lies.clone(),
-            recovery_ms: recovery_ms(scenario, &venues.committed),
+            recoveries: recoveries(scenario, venues),
             catch_ups: venues.catch_ups.clone(),
             cpu_cores: [
                 ("machines", merged.busy_cores),
@@ -175,57 +184,6 @@ impl Report {
             slowest_lines: slowest(timed),
             timeline: timeline(merged),
         }
-    }
-
-    /// The main figures, for people.
-    fn headlines(&self) -> Vec<(&'static str, String)> {
-        let Self { validators, accounts, cores, committed_tps, offered_tps, .. } = self;
-        let waits =
-            |Waits { p50, p99, max }| format!("p50 {p50:.0}, p99 {p99:.0}, max {max:.0} ms");
-        let mut headlines = vec![
-            ("Result", if self.passed { "passed" } else { "FAILED" }.into()),
-            ("Size", format!("{validators} validators, {accounts} accounts, {cores} cores")),
-            ("Committed", format!("{committed_tps:.0} tx/s of {offered_tps:.0} offered")),
-            ("Cycle time", waits(self.cycle_ms)),
-            ("Wait by transaction", waits(self.tx_ms)),
-            ("Worst venue's p99", format!("{:.0} ms", self.worst_venue_p99_ms)),
-            ("Longest stall", format!("{} ms", self.longest_stall_ms)),
-            ("Unanswered lines", format!("{} of {}", self.unanswered, self.lines["all"])),
-            ("CPU of the mean validator", format!("{:.2} µs a transaction", self.cpu_us_per_tx)),
-            (
-                "Busy cores",
-                format!(
-                    "{:.1}, of which the lab {:.1}",
-                    self.cpu_cores["machines"], self.cpu_cores["lab"]
-                ),
-            ),
-            ("Largest validator", format!("{:.0} MB", self.peak_rss_mb)),
-            (
-                "Sent, and written to disk",
-                format!("{:.0} and {:.0} kB/s", self.sent_kb_s, self.disk_kb_s),
-            ),
-            ("Overhead of a vertex", format!("{:.0} bytes", self.vertex_overhead_bytes)),
-        ];
-        if !self.catch_up_s.is_empty() {
-            let Waits { p50, max, .. } = Waits::of(self.catch_up_s.iter().copied());
-            headlines.push(("Catching up", format!("p50 {p50}, max {max} s")));
-        }
-        if !self.recovery_ms.is_empty() {
-            let worst = Waits::of(self.recovery_ms.iter().map(|ms| ms.map(|ms| ms as f64))).max;
-            headlines.push(("First receipt after a heal", format!("{worst} ms at worst")));
-        }
-        if !self.lies.is_empty() {
-            let each: Vec<_> =
-                self.lies.iter().map(|(how, lies)| format!("{how} {lies}")).collect();
-            headlines.push(("Lies", each.join(", ")));
-        }
-        headlines
-    }
-
-    fn problems(&self) -> impl Iterator<Item = String> {
-        let broken =
-            self.violations.iter().map(|v| format!("violation of {:?}: {}", v.promise, v.evidence));
-        broken.chain(self.warnings.iter().map(|warning| format!("warning: {warning}")))
     }
 }
 
@@ -271,17 +229,23 @@ fn outstanding(Merged { venues, .. }: &Merged) -> Vec<(u64, u64)> {
     venues.lines.iter().filter(|line| line.kind == LineKind::Ordinary).map(wait).collect()
 }
 
-/// From each heal, and each other end of a blackout, to the next receipt.
-fn recovery_ms(scenario: &Scenario, receipts: &BTreeMap<u64, u64>) -> Vec<Option<u64>> {
+/// What followed each heal, and each other end of a blackout.
+fn recoveries(scenario: &Scenario, venues: &VenuesRecord) -> Vec<Recovery> {
     let heals = scenario.faults.iter().filter(|fault| fault.action == Action::Heal);
-    let mut times: Vec<_> = heals.map(|fault| fault.at_ms()).collect();
+    let mut times: BTreeSet<_> = heals.map(|fault| fault.at_ms()).collect();
     times.extend(scenario.blackouts().iter().filter_map(|blackout| blackout.until_ms));
-    times.sort_unstable();
-    times.dedup();
-    times
-        .into_iter()
-        .map(|at_ms| receipts.range(at_ms..).next().map(|(ms, _)| ms - at_ms))
-        .collect()
+    let recovery = |at_ms: u64| {
+        let ordinary = venues.lines.iter().filter(|line| line.kind == LineKind::Ordinary);
+        let mut answered_ms = (ordinary.filter(|line| line.due_ms < at_ms))
+            .map(|line| Some(line.due_ms + line.cycle_ms? as u64));
+        let cleared_ms = answered_ms.try_fold(at_ms, |latest, ms| Some(latest.max(ms?)));
+        Recovery {
+            at_ms,
+            first_receipt_ms: venues.committed.range(at_ms..).next().map(|(ms, _)| ms - at_ms),
+            backlog_cleared_ms: cleared_ms.map(|ms| ms - at_ms),
+        }
+    };
+    times.into_iter().map(recovery).collect()
 }
 
 fn warnings(merged: &Merged) -> Vec<String> {

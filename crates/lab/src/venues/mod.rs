@@ -192,6 +192,7 @@ fn judge(evidence: &Evidence, replay: &Replay, highest: Height, record: &mut Ven
     record.checked = [
         ("heights_replayed", replayed.0),
         ("transactions_replayed", replay.transactions().0),
+        ("transactions_ordered_and_dropped", replay.dropped()),
         ("receipts", evidence.receipts.len() as u64),
         ("proofs_of_no_commit", evidence.denials.len() as u64),
         ("reads", evidence.reads.len() as u64),

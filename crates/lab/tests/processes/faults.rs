@@ -47,7 +47,7 @@ fn paused_validators_come_back() {
 fn nothing_sent_without_a_quorum_commits_before_the_heal() {
     let report = Bench::generated("partition", 12).passes(&[]);
     assert!(count(&report["checked"]["lines_sent_without_quorum"]) > 0);
-    assert!(list(&report["recovery_ms"]).iter().all(Value::is_u64));
+    assert!(list(&report["recoveries"]).iter().all(|heal| heal["first_receipt_ms"].is_u64()));
 }
 
 #[test]

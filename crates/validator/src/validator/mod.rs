@@ -163,7 +163,7 @@ impl Validator {
     /// Takes a venue's batch. With a `hold`, it is proposed only if nobody else is seen to have
     /// proposed it by then. Repeats are harmless.
     pub fn submit(&mut self, batch: Verified<Batch>, hold: Duration) -> Result<(), QueueFull> {
-        self.mempool.submit(batch, (!hold.is_zero()).then(|| self.timers.now + hold))
+        self.mempool.submit(batch, hold, self.timers.now)
     }
 
     /// The anchors of `round`, as far as this validator knows. Nobody, once it is decided.

@@ -4,3 +4,4 @@ mod catching_up;
 mod fetching;
 mod network;
 mod shunning;
+mod standing_by;

@@ -9,8 +9,8 @@ use bytes::Bytes;
 use tidewater_consensus::{Citation, Layer, Slot, Vertex};
 use tidewater_ledger::State;
 use tidewater_types::{
-    Chain, Genesis, Height, HeightRecord, Protocol, Round, SecretKey, Timestamp, ValidatorEntry,
-    ValidatorId, Wire,
+    Batch, Chain, Genesis, Height, HeightRecord, Protocol, Round, SecretKey, Timestamp,
+    ValidatorEntry, ValidatorId, Verified, Wire,
 };
 use tidewater_validator::{
     Config, Effect, Execution, Hinted, History, Log, Memory, Message, Now, Output, Query, Record,
@@ -149,6 +149,16 @@ impl Network {
 
     pub fn status(&self, id: u16) -> Status {
         self.running[&id].validator.status()
+    }
+
+    pub fn submit(&mut self, id: u16, batch: &Batch, hold_ms: u64) {
+        let validator = &mut self.running.get_mut(&id).unwrap().validator;
+        validator.submit(Verified::vouch(batch.clone()), Duration::from_millis(hold_ms)).unwrap();
+    }
+
+    /// How many batches a validator's log holds, dropped copies included.
+    pub fn batches_ordered(&self, id: u16) -> usize {
+        self.running[&id].disk.heights.values().map(|record| record.batches.len()).sum()
     }
 
     pub fn shuns(&self, id: u16, peer: usize) -> bool {

@@ -1,0 +1,59 @@
+//! The report in words, for the terminal and the top of the page.
+
+use super::{Recovery, Report, Waits};
+
+impl Report {
+    /// The main figures, for people.
+    pub(super) fn headlines(&self) -> Vec<(&'static str, String)> {
+        let Self { validators, accounts, cores, committed_tps, offered_tps, .. } = self;
+        let waits =
+            |Waits { p50, p99, max }| format!("p50 {p50:.0}, p99 {p99:.0}, max {max:.0} ms");
+        let mut headlines = vec![
+            ("Result", if self.passed { "passed" } else { "FAILED" }.into()),
+            ("Size", format!("{validators} validators, {accounts} accounts, {cores} cores")),
+            ("Committed", format!("{committed_tps:.0} tx/s of {offered_tps:.0} offered")),
+            ("Cycle time", waits(self.cycle_ms)),
+            ("Wait by transaction", waits(self.tx_ms)),
+            ("Worst venue's p99", format!("{:.0} ms", self.worst_venue_p99_ms)),
+            ("Longest stall", format!("{} ms", self.longest_stall_ms)),
+            ("Unanswered lines", format!("{} of {}", self.unanswered, self.lines["all"])),
+            ("CPU of the mean validator", format!("{:.2} µs a transaction", self.cpu_us_per_tx)),
+            (
+                "Busy cores",
+                format!(
+                    "{:.1}, of which the lab {:.1}",
+                    self.cpu_cores["machines"], self.cpu_cores["lab"]
+                ),
+            ),
+            ("Largest validator", format!("{:.0} MB", self.peak_rss_mb)),
+            (
+                "Sent, and written to disk",
+                format!("{:.0} and {:.0} kB/s", self.sent_kb_s, self.disk_kb_s),
+            ),
+            ("Overhead of a vertex", format!("{:.0} bytes", self.vertex_overhead_bytes)),
+        ];
+        if !self.catch_up_s.is_empty() {
+            let Waits { p50, max, .. } = Waits::of(self.catch_up_s.iter().copied());
+            headlines.push(("Catching up", format!("p50 {p50}, max {max} s")));
+        }
+        for Recovery { first_receipt_ms, backlog_cleared_ms, .. } in &self.recoveries {
+            let [first, last] = [first_receipt_ms, backlog_cleared_ms]
+                .map(|ms| ms.map_or("never".into(), |ms| format!("in {ms} ms")));
+            headlines
+                .push(("After a heal", format!("first receipt {first}, backlog cleared {last}")));
+        }
+        if !self.lies.is_empty() {
+            let each: Vec<_> =
+                self.lies.iter().map(|(how, lies)| format!("{how} {lies}")).collect();
+            headlines.push(("Lies", each.join(", ")));
+        }
+        headlines
+    }
+
+    /// Violations, and then warnings.
+    pub(super) fn problems(&self) -> impl Iterator<Item = String> {
+        let broken =
+            self.violations.iter().map(|v| format!("violation of {:?}: {}", v.promise, v.evidence));
+        broken.chain(self.warnings.iter().map(|warning| format!("warning: {warning}")))
+    }
+}

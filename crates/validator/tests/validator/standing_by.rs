@@ -1,0 +1,42 @@
+//! A standby proposes a batch when its first proposer does not, and only then.
+
+use tidewater_types::{Batch, BatchTerms, Nonce, Timestamp, Transaction, VenueId};
+
+use crate::network::{Network, venue_key};
+
+fn running_network() -> (Network, Batch) {
+    let mut network = Network::of(7);
+    (0..7).for_each(|id| network.start(id));
+    network.run_ms(1000);
+    let terms = BatchTerms {
+        chain: network.chain.id(),
+        venue: VenueId(0),
+        first_nonce: Nonce(0),
+        valid_until: Timestamp(u64::MAX),
+        after: None,
+    };
+    let batch = Batch::sign(&network.chain, &venue_key(), terms, &[Transaction::Noop {}]).unwrap();
+    (network, batch)
+}
+
+/// Cuts everyone off for three seconds, during which a venue hands a batch to these validators.
+fn copies_ordered_after_a_stall(holds_ms: &[(u16, u64)]) -> usize {
+    let (mut network, batch) = running_network();
+    (0..7).for_each(|id| network.link(id, false));
+    network.run_ms(1000);
+    holds_ms.iter().for_each(|&(id, hold_ms)| network.submit(id, &batch, hold_ms));
+    network.run_ms(2000);
+    (0..7).for_each(|id| network.link(id, true));
+    network.run_ms(3000);
+    network.batches_ordered(0)
+}
+
+#[test]
+fn standbys_do_not_all_propose_when_a_stall_ends() {
+    assert_eq!(copies_ordered_after_a_stall(&[(0, 0), (1, 200), (2, 300), (3, 400), (4, 1)]), 1);
+}
+
+#[test]
+fn a_standby_still_proposes_after_a_stall_if_nobody_else_does() {
+    assert_eq!(copies_ordered_after_a_stall(&[(1, 200), (2, 400)]), 1);
+}
