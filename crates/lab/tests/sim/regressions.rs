@@ -1,6 +1,7 @@
 //! Bugs that the simulator found, each cut down to a script. `journal/simulator.md` tells them.
 
 use tidewater_lab::sim::Count::*;
+use tidewater_lab::sim::Traitor;
 
 use crate::script::*;
 
@@ -10,4 +11,19 @@ fn requests_for_pruned_heights_do_not_crowd_out_the_request_for_a_checkpoint() {
         .pruning()
         .during(500..12_000, [1], KILL)
         .keeps_its_promises_through(&[CheckpointsFetched]);
+}
+
+/// The chain needs the one that returns, so nothing else moves the turn from peer to peer. All are
+/// in one room, so that their answers come back together.
+#[test]
+fn a_pruned_height_is_not_asked_of_the_same_peer_for_ever() {
+    for size in [4, 5, 6] {
+        validators(size)
+            .in_one_room()
+            .pruning()
+            .traitors([3], Traitor::Mortal)
+            .during(500..8000, [1], KILL)
+            .during(6000..6001, [3], KILL)
+            .keeps_its_promises_through(&[CheckpointsFetched]);
+    }
 }

@@ -50,6 +50,11 @@ impl Script {
         self
     }
 
+    pub fn in_one_room(mut self) -> Self {
+        self.0.max_delay = Duration::from_millis(2);
+        self
+    }
+
     pub fn pruning(mut self) -> Self {
         self.0.retention = Retention::Bytes(0);
         self

@@ -5,12 +5,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use tidewater_types::{Chain, Height, HeightRecord, Reader};
+use tidewater_types::{Chain, Height, HeightRecord, Reader, ValidatorSet};
 
 use super::requests::Requests;
 use crate::Query;
 use crate::history::SLICE_BYTES;
-use crate::peers::Peers;
+use crate::peers::{Peer, Peers};
 
 /// No more is asked for while this much waits to be executed, except what is needed next.
 const MAX_READY_BYTES: usize = 48 << 20;
@@ -34,14 +34,19 @@ impl Heights {
     }
 
     /// Asks for the heights in `next..=last` that are neither here nor on their way.
+    ///
+    /// Once some peers are `lacking` the next, it is all that is asked for, and of the others first.
+    /// Otherwise a full turn of requests would bring it round to the same peer every time.
     pub(super) fn ask(
         &mut self,
         next: Height,
         last: Height,
+        lacking: ValidatorSet,
         requests: &mut Requests,
         peers: &mut Peers,
         now: Duration,
     ) {
+        let last = if lacking.is_empty() || self.holds(next) { last } else { last.min(next) };
         let mut covered: BTreeMap<_, _> = self.ready.keys().map(|height| (*height, 1)).collect();
         for query in requests.under_way(now) {
             if let Query::Heights { from, count } = query {
@@ -54,7 +59,11 @@ impl Heights {
                 let count = start.since(from).min(self.span);
                 let query = Query::Heights { from, count: count as u16 };
                 let has_room = from == next || self.ready_bytes < MAX_READY_BYTES;
-                if !has_room || !requests.ask(query, peers, |_, peer| peer.height >= from, now) {
+                let ask = |avoided: ValidatorSet| {
+                    let suits = |id, peer: &Peer| peer.height >= from && !avoided.contains(id);
+                    requests.ask(query, peers, suits, now)
+                };
+                if !has_room || ![lacking, ValidatorSet::default()].into_iter().any(ask) {
                     return;
                 }
                 from = from + count;

@@ -104,11 +104,9 @@ impl CatchUp {
                     self.next_offer_at = now + BETWEEN_OFFERS;
                 }
             }
-            if self.behind {
-                self.heights.ask(at.next(), network, &mut self.requests, peers, now);
-            } else if at.stalled {
-                let last = network.max(at.next() + 1);
-                self.heights.ask(at.next(), last, &mut self.requests, peers, now);
+            if self.behind || at.stalled {
+                let (last, lacking) = (network.max(at.next() + 1), self.lacking(at));
+                self.heights.ask(at.next(), last, lacking, &mut self.requests, peers, now);
             }
         }
         if let Some(download) = &mut self.download {
@@ -198,9 +196,11 @@ impl CatchUp {
     /// A guess. If it is wrong, or liars made it so, the cost is a checkpoint that was not needed.
     fn is_pruned(&self, at: Standpoint) -> bool {
         let enough = self.chain.committee().one_honest().min(3);
-        self.pruned.0 == at.next()
-            && self.pruned.1.len() >= enough
-            && !self.heights.holds(at.next())
+        self.lacking(at).len() >= enough && !self.heights.holds(at.next())
+    }
+
+    fn lacking(&self, at: Standpoint) -> ValidatorSet {
+        if self.pruned.0 == at.next() { self.pruned.1 } else { ValidatorSet::default() }
     }
 
     /// Starts on an offered checkpoint if it is worth having. Returns `None` if it is false.
