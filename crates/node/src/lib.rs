@@ -7,6 +7,7 @@ pub mod api;
 mod clock;
 mod error;
 mod handle;
+mod heap;
 mod logging;
 mod metrics;
 mod node;

@@ -20,7 +20,9 @@ use crate::threads::log::LogQueue;
 use crate::threads::ordering::{Driver, Outlets};
 use crate::threads::{Inbox, Input, Supervisor, execution, history, log};
 use crate::transport::{Emulator, Mesh};
-use crate::{Handle, KeyFile, NodeConfig, NodeError, Participant, Recent, api, load_chain, page};
+use crate::{
+    Handle, KeyFile, NodeConfig, NodeError, Participant, Recent, api, heap, load_chain, page,
+};
 
 /// A running validator, with its threads.
 pub struct Node {
@@ -51,6 +53,7 @@ impl Node {
         raise_file_limit();
 
         let store = open_store(folder, config, &settings)?;
+        heap::warm(chain.committee());
         let mesh = Mesh::new(&chain, id, &settings.key, peer_port.listen()?, emulator)
             .map_err(NodeError::System)?;
         let listener = api_port.listen()?;

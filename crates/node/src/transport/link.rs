@@ -1,6 +1,6 @@
 //! One authenticated connection. A small message costs it one `write` or one `read`, and no more.
 
-use std::io::{self, BufRead, ErrorKind, Read};
+use std::io::{self, BufRead, ErrorKind, IoSlice, Read, Write};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
@@ -19,7 +19,7 @@ pub(super) const SILENCE: Duration = Duration::from_secs(4);
 /// How many reads, and how many writes, one peer gets before the others have their turn.
 const CALLS_PER_TURN: usize = 4;
 /// What a read or a frame is charged to the peer's budget, beside its bytes.
-const HANDLING_COST_BYTES: usize = 1 << 10;
+const HANDLING_COST_BYTES: usize = 3 << 10;
 
 pub(super) struct Link {
     socket: TcpStream,
@@ -142,7 +142,7 @@ impl Link {
             {
                 break;
             }
-            match self.session.write_tls(&mut self.socket) {
+            match self.session.write_tls(&mut Direct(&self.socket)) {
                 Ok(len) => {
                     self.wrote = now;
                     traffic.sent_bytes += len as u64;
@@ -169,5 +169,25 @@ impl Link {
         } else {
             Ok(())
         }
+    }
+}
+
+/// Sends a lone record with `send`, which unlike `writev` does not pass through the file layer.
+struct Direct<'a>(&'a TcpStream);
+
+impl Write for Direct<'_> {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.0.write(bytes)
+    }
+
+    fn write_vectored(&mut self, records: &[IoSlice<'_>]) -> io::Result<usize> {
+        match records {
+            [record] => self.0.write(record),
+            _ => self.0.write_vectored(records),
+        }
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
     }
 }

@@ -21,6 +21,7 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use mio::net::TcpListener;
 use mio::{Events, Interest, Poll, Token, Waker};
+use tidewater_consensus::MAX_PAYLOAD_BYTES;
 use tidewater_types::{Chain, Committee, SecretKey, ValidatorId, ValidatorSet};
 
 use self::budget::Budget;
@@ -36,9 +37,11 @@ const TEND_INTERVAL: Duration = Duration::from_millis(100);
 const SCRATCH_BYTES: usize = 64 << 10;
 /// What all peers together may make us read in a second. Each has an equal share of it.
 const READ_BYTES_PER_SECOND: usize = 512 << 20;
+/// No share is less than full vertices at twenty rounds a second, which an honest peer may send.
+const LEAST_READ_SHARE: usize = 24 * MAX_PAYLOAD_BYTES;
 const READ_BURST_BYTES: usize = 16 << 20;
 /// A new link is charged to its peer's budget, so that reconnecting is no way to flood.
-const LINK_COST_BYTES: usize = 1 << 20;
+const LINK_COST_BYTES: usize = 2 << 20;
 
 /// Something that happened on a link.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -122,7 +125,8 @@ impl Mesh {
     ) -> io::Result<Self> {
         let (committee, poll, now) = (chain.committee(), Poll::new()?, Instant::now());
         let tls = Tls::new(chain.clone(), key).map_err(io::Error::other)?;
-        let budget = Budget::new(READ_BYTES_PER_SECOND / committee.size(), READ_BURST_BYTES, now);
+        let share = LEAST_READ_SHARE.max(READ_BYTES_PER_SECOND / committee.size());
+        let budget = Budget::new(share, READ_BURST_BYTES, now);
         let diallers = (committee.members().zip(&chain.genesis().validators))
             .filter(|(peer, _)| *peer > me)
             .map(|(peer, entry)| (peer, Dialler::new(&entry.address, now)));
