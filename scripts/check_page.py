@@ -82,7 +82,7 @@ def check_a_large_committee(page):
     page.route("**/v1/status", enlarge)
     for kind, slots in [("vertex", 147), ("twin", 1), ("committed", 1), ("skipped", 1)]:
         expect(page.locator(f"#graph rect.{kind}")).to_have_count(25 * slots)
-    expect(page.locator("#peers li").nth(7)).to_contain_text("signed twins")
+    expect(page.locator("#peers li").nth(7)).to_contain_text("twins")
     page.unroute_all(behavior="wait")
 
 

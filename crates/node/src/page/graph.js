@@ -18,7 +18,8 @@ function* slots({ graph, peers }) {
     for (const { validator } of peers) {
       const kinds = sets.filter(([, set]) => set.includes(validator)).map(([kind]) => kind);
       if (kinds.length === 0) continue;
-      const title = svg("title", {}, `Validator ${validator}, round ${round}: ${MEANINGS[kinds[0]]}`);
+      const meaning = kinds.map((kind) => MEANINGS[kind]).join("; ");
+      const title = svg("title", {}, `Validator ${validator}, round ${round}: ${meaning}`);
       yield { step, validator, kinds, title };
     }
   }
@@ -45,11 +46,11 @@ function withEdges(status) {
     }
   }
   const dot = ({ step, validator, kinds, title }) => {
-    const [cx, cy, kind] = [x(step), y(validator), kinds[0]];
-    const r = kind === "committed" ? 8 : 6;
-    const shifts = kind === "twin" ? [-3.5, 3.5] : [0];
-    const circles = shifts.map((shift) => svg("circle", { class: kind, cx: cx + shift, cy, r }));
-    return svg("g", {}, title, ...circles);
+    const circle = (kind, r, shift = 0) => svg("circle", { class: kind, cx: x(step) + shift, cy: y(validator), r });
+    const [first, second] = kinds;
+    if (first !== "twin") return svg("g", {}, title, circle(first, first === "committed" ? 8 : 6));
+    const anchor = second === "vertex" ? [] : [circle(second, 12)];
+    return svg("g", {}, title, ...anchor, circle("twin", 5.5, -3.5), circle("twin", 5.5, 3.5));
   };
   const thickness = Math.min(1.2, 5 / peers.length);
   return [height, [

@@ -48,7 +48,7 @@ function showProgress(status) {
 }
 
 function standing(peer, { validator, round }) {
-  if (peer.offence) return ["bad", peer.offence === "forgery" ? "forged" : "signed twins"];
+  if (peer.offence) return ["bad", peer.offence === "forgery" ? "forgery" : "twins"];
   if (!peer.connected && peer.validator !== validator) return ["bad", "no link"];
   if (peer.shunned) return ["warn", "shunned"];
   if (round - peer.round > LAGGING_ROUNDS) return ["warn", "behind"];
