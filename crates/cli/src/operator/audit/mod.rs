@@ -35,7 +35,7 @@ pub struct Options {
     /// The validator whose log to read. It must hold every height, as an archive validator does.
     #[arg(long, value_name = "NUMBER")]
     validator: u16,
-    /// The last height to check. By default, the last that the validator now holds.
+    /// The last height to check, which is waited for. By default, the last that it now holds.
     #[arg(long, value_name = "HEIGHT", value_parser = clap::value_parser!(u64).range(1..))]
     to_height: Option<u64>,
     #[command(flatten)]
@@ -82,10 +82,8 @@ async fn audit(options: &Options) -> Result<Passed, Failure> {
     let mut auditor = Auditor::new(&chain);
     let client = Client::connect(chain.clone(), tidewater_client::Options::default()).await;
     let remote = client.map_err(|error| Failure::new("bad_genesis", error))?.validator(id);
-    let last = match options.to_height {
-        Some(height) => Height(height),
-        None => held_height(&remote).await.map_err(|fault| explain(fault, id, Height(1)))?,
-    };
+    let held = held_height(&remote, id, chain.id()).await?;
+    let last = options.to_height.map_or(held, Height);
 
     let progress = progress_bar(last);
     let mut attempts = 0;
@@ -109,9 +107,13 @@ async fn audit(options: &Options) -> Result<Passed, Failure> {
 }
 
 /// Taken from its status, which it gives even while the chain is stalled.
-async fn held_height(remote: &Remote) -> Result<Height, Fault> {
-    let height = remote.status().await?["certified_height"].as_u64();
-    Ok(Height(height.unwrap_or_default().max(1)))
+async fn held_height(remote: &Remote, id: ValidatorId, chain: Digest) -> Result<Height, Failure> {
+    let status = remote.status().await.map_err(|fault| explain(fault, id, Height(1)))?;
+    if status["chain"] != chain.to_string().as_str() {
+        let message = format!("validator {id} is on chain {}; check the genesis", status["chain"]);
+        return Err(Failure::new("wrong_chain", message));
+    }
+    Ok(Height(status["certified_height"].as_u64().unwrap_or_default().max(1)))
 }
 
 /// Checks the heights of one response. The inner error is worth another request, and the outer not.
@@ -138,10 +140,13 @@ async fn follow(
     Ok(Ok(()))
 }
 
+/// None of these is a fault of the chain: only what `f + 1` have signed can be a [`Difference`].
 fn explain(fault: Fault, id: ValidatorId, height: Height) -> Failure {
     match fault {
-        Fault::False(error) => Difference { height, what: error.to_string() }.into(),
-        Fault::Garbled(error) => Difference { height, what: error.to_string() }.into(),
+        Fault::False(_) | Fault::Garbled(_) => Failure::new(
+            "false_log",
+            format!("validator {id} was asked for height {height}, and {fault}; audit another"),
+        ),
         _ if fault.code() == Some(Code::NotHeld) => Failure::new(
             "not_held",
             format!("validator {id} does not hold height {height}; audit an archive validator"),
