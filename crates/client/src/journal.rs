@@ -236,7 +236,7 @@ fn unframe(bytes: &Bytes) -> (Option<Entry>, Bytes) {
     (value.and_then(|value| Entry::decode(&value).ok()), bytes.slice(end..))
 }
 
-fn replay(bytes: Bytes, owner: (Digest, VenueId)) -> io::Result<Book> {
+pub(crate) fn replay(bytes: Bytes, owner: (Digest, VenueId)) -> io::Result<Book> {
     let (mut entry, mut rest) = unframe(&bytes);
     match entry {
         Some(Entry::Start { owner: found, .. }) if found == owner => {}

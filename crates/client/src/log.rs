@@ -3,7 +3,9 @@
 use std::time::Duration;
 
 use tidewater_types::api::Code;
-use tidewater_types::{Header, Height, HeightRecord, Position, ValidatorId, ValidatorSet};
+use tidewater_types::{
+    Header, Height, HeightRecord, Position, Timestamp, ValidatorId, ValidatorSet,
+};
 use tokio::time::{Instant, sleep};
 
 use crate::{Client, Error, Fault, Heights};
@@ -12,6 +14,9 @@ use crate::{Client, Error, Fault, Heights};
 const FOLLOW_FOR: Duration = Duration::from_secs(2);
 /// The pause after every validator has been tried in vain.
 const PAUSE: Duration = Duration::from_millis(250);
+/// A validator that gives heights more slowly than the chain makes them is left after losing this
+/// much time. Otherwise the nearest one could keep a venue behind for ever, with the truth.
+const MAX_LAG: Duration = Duration::from_secs(3);
 
 /// Where in the log to start.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -36,11 +41,14 @@ pub struct Log {
     client: Client,
     next: LogStart,
     source: Option<(ValidatorId, Heights)>,
+    /// The last height's time, and by how much the waits for heights have outrun the chain's time.
+    timestamp: Timestamp,
+    lag: Duration,
 }
 
 impl Log {
     pub(crate) fn new(client: Client, next: LogStart) -> Self {
-        Self { client, next, source: None }
+        Self { client, next, source: None, timestamp: Timestamp(0), lag: Duration::ZERO }
     }
 
     /// The next height, however long that takes. It fails only if the height has been pruned.
@@ -63,8 +71,10 @@ impl Log {
             if current.is_none() {
                 tried.insert(id);
             }
+            let asked_at = Instant::now();
             match self.next_from(id).await {
                 Ok(Some(record)) => {
+                    self.leave_if_slow(id, asked_at.elapsed(), record.header().timestamp);
                     self.next = LogStart::Height(record.height() + 1);
                     return Ok(record);
                 }
@@ -73,6 +83,15 @@ impl Log {
                 Err(fault) => self.client.ranking().failed(id, &fault, Instant::now()),
             }
             self.source = None;
+        }
+    }
+
+    fn leave_if_slow(&mut self, id: ValidatorId, waited: Duration, timestamp: Timestamp) {
+        let gained = timestamp.since(std::mem::replace(&mut self.timestamp, timestamp));
+        self.lag = (self.lag + waited).saturating_sub(Duration::from_millis(gained));
+        if self.lag > MAX_LAG {
+            self.client.ranking().failed(id, &Fault::TimedOut, Instant::now());
+            (self.source, self.lag) = (None, Duration::ZERO);
         }
     }
 

@@ -96,10 +96,34 @@ pub(crate) fn abstainers(graph: &Graph, slot: Slot) -> ValidatorSet {
         .collect()
 }
 
-/// Each vertex of `slot`, with its votes.
+/// The vertices of `slot` that could have a certificate, with their votes.
 pub(crate) fn candidates(graph: &Graph, slot: Slot) -> impl Iterator<Item = (Citation, Selection)> {
+    let twinned = graph.twinned(slot.round).contains(slot.author);
+    let supported = twinned.then(|| supported_twins(graph, slot));
     let twins = graph.row(slot.round).into_iter().flat_map(move |row| row.twins(slot.author));
-    twins.map(move |(place, node)| (node.vertex().citation(), votes(graph, slot.round, place)))
+    twins
+        .filter(move |(place, _)| supported.as_ref().is_none_or(|among| among.contains(place)))
+        .map(move |(place, node)| (node.vertex().citation(), votes(graph, slot.round, place)))
+}
+
+/// A quorum of votes holds those of `f + 1` honest authors, who have one vertex each. So however
+/// many twins a slot has, three at most are worth counting the votes for.
+fn supported_twins(graph: &Graph, slot: Slot) -> Vec<Place> {
+    let Some((row, voting)) = graph.row(slot.round).zip(graph.row(slot.round + 1)) else {
+        return Vec::new();
+    };
+    let in_slot = |place: &Place| match *place {
+        Place::First(author) => author == slot.author,
+        Place::Later(_) => row.node(*place).vertex().author() == slot.author,
+    };
+    let mut cited: Vec<_> = voting
+        .firsts()
+        .filter_map(|node| node.parents_in(slot.round)?.iter().find(in_slot))
+        .collect();
+    cited.sort_unstable();
+    let supported =
+        cited.chunk_by(Place::eq).filter(|votes| votes.len() >= graph.committee().one_honest());
+    supported.map(|votes| votes[0]).collect()
 }
 
 fn votes(graph: &Graph, round: Round, anchor: Place) -> Selection {

@@ -49,6 +49,7 @@ pub(crate) struct Row {
     /// The digests of `firsts`, side by side: each arriving vertex has most of them hashed.
     first_digests: Vec<[u8; 32]>,
     later: Vec<Node>,
+    later_numbers: BTreeMap<(ValidatorId, Digest), usize>,
 }
 
 impl Row {
@@ -59,6 +60,7 @@ impl Row {
             firsts: std::iter::repeat_with(|| None).take(size).collect(),
             first_digests: vec![[0; 32]; size],
             later: Vec::new(),
+            later_numbers: BTreeMap::new(),
         }
     }
 
@@ -74,16 +76,28 @@ impl Row {
         firsts.chain((0..self.later.len()).map(Place::Later)).map(|place| (place, self.node(place)))
     }
 
+    /// The first vertex of each author, which is the only one of an honest author.
+    pub(crate) fn firsts(&self) -> impl Iterator<Item = &Node> {
+        self.firsts.iter().flatten()
+    }
+
     /// The vertices of one author, first accepted first.
     pub(crate) fn twins(&self, author: ValidatorId) -> impl Iterator<Item = (Place, &Node)> {
         let first = self.authors.contains(author).then_some(Place::First(author));
-        let searched = if self.twinned.contains(author) { self.later.len() } else { 0 };
-        let later = (0..searched).filter(move |&at| self.later[at].vertex().author() == author);
-        first.into_iter().chain(later.map(Place::Later)).map(|place| (place, self.node(place)))
+        let later =
+            self.later_numbers.range((author, Digest([0; 32]))..=(author, Digest([255; 32])));
+        let later = later.map(|(_, &number)| Place::Later(number));
+        first.into_iter().chain(later).map(|place| (place, self.node(place)))
     }
 
     pub(crate) fn find(&self, citation: Citation) -> Option<(Place, &Node)> {
-        self.twins(citation.slot.author).find(|(_, node)| node.vertex().digest() == citation.digest)
+        let author = Some(citation.slot.author).filter(|author| self.authors.contains(*author))?;
+        let place = if self.first_digests[author.index()] == citation.digest.0 {
+            Place::First(author)
+        } else {
+            Place::Later(*self.later_numbers.get(&(author, citation.digest))?)
+        };
+        Some((place, self.node(place)))
     }
 
     /// Takes each author's first vertex, unless a hint names another. `None` marks one not held.
@@ -318,6 +332,7 @@ impl Graph {
             row.firsts[author.index()] = Some(node);
         } else {
             row.twinned.insert(author);
+            row.later_numbers.insert((author, node.vertex().digest()), row.later.len());
             row.later.push(node);
         }
         if self.committee.is_quorum(row.authors) {

@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 use tidewater_types::{ValidatorId, ValidatorSet};
 
 /// One vertex of a round.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Place {
     First(ValidatorId),
     Later(usize),

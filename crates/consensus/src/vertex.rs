@@ -233,7 +233,8 @@ impl Wire for Vertex {
 
     fn take(reader: &mut Reader<'_>) -> Result<Self, DecodeError> {
         /// No well-formed batch is shorter than its chain id and signature.
-        const MAX_BATCHES: usize = MAX_PAYLOAD_BYTES / 96;
+        const MIN_BATCH_BYTES: usize = 96;
+        const MAX_BATCHES: usize = MAX_PAYLOAD_BYTES / MIN_BATCH_BYTES;
         let mut signed = Signed {
             slot: reader.take()?,
             timestamp: reader.take()?,
@@ -243,7 +244,9 @@ impl Wire for Vertex {
             payload: reader.list(MAX_BATCHES, "number of batches")?,
             digest: Digest::default(),
         };
-        if signed.payload.iter().map(Bytes::len).sum::<usize>() > MAX_PAYLOAD_BYTES {
+        // Each batch costs a hash before any signature is checked, so it must cost its sender too.
+        let bytes: usize = signed.payload.iter().map(Bytes::len).sum();
+        if bytes > MAX_PAYLOAD_BYTES || signed.payload.len() > 1 + bytes / MIN_BATCH_BYTES {
             return Err(DecodeError::Invalid("size of vertex"));
         }
         signed.digest = signed.compute_digest();

@@ -136,7 +136,7 @@ impl Batch {
         }
 
         let mut transactions = Vec::with_capacity(count);
-        let mut postings = Vec::with_capacity(4 * count);
+        let mut postings = Vec::with_capacity((4 * count).min(bytes.len() / 4));
         for index in 0..count {
             let transaction = Transaction::take_with(&mut reader, |reader| {
                 let start = postings.len() as u32;

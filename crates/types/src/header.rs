@@ -13,6 +13,9 @@ use crate::{
 const HEADER: Domain = Domain::new("tidewater/header");
 const RESUME: Domain = Domain::new("tidewater/resume");
 
+/// The most headers in a certificate. More could only be padding.
+pub const MAX_DESCENDANTS: usize = 64;
+
 /// The summary of one height.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Header {
@@ -113,6 +116,9 @@ impl CertifiedHeader {
     /// Checks that the header is final on `chain`.
     pub fn verify(&self, chain: &Chain) -> Result<(), ProofError> {
         let Certificate { descendants, signatures } = &self.certificate;
+        if descendants.len() > MAX_DESCENDANTS {
+            return Err(ProofError::Irrelevant("has more headers than any validator puts in one"));
+        }
         let mut signed = self.header.digest();
         for descendant in descendants {
             if descendant.previous != signed {

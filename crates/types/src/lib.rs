@@ -28,7 +28,7 @@ pub use batch::{
 pub use chain::{Chain, Committee};
 pub use digest::{Digest, Domain};
 pub use genesis::{AccountRange, Genesis, GenesisError, Mandates, Protocol, ValidatorEntry};
-pub use header::{Certificate, CertifiedHeader, Header, ProofError};
+pub use header::{Certificate, CertifiedHeader, Header, MAX_DESCENDANTS, ProofError};
 pub use ids::{
     AccountId, AssetId, Height, Nonce, Position, Round, Timestamp, ValidatorId, VenueId,
 };

@@ -9,14 +9,14 @@ use std::sync::Arc;
 
 use tidewater_types::{
     Certificate, CertifiedHeader, Claim, Digest, DropReason, Header, Height, HeightRecord, Kind,
-    Signature, ValidatorId,
+    MAX_DESCENDANTS, Signature, ValidatorId,
 };
 
 use crate::execution::Computed;
 use crate::{Config, Halt, HeaderSignature};
 
 /// Signatures are kept, and heights are ordered, at most this far past the last certified one.
-pub(crate) const MAX_UNCERTIFIED: u64 = 64;
+pub(crate) const MAX_UNCERTIFIED: u64 = MAX_DESCENDANTS as u64;
 
 /// A height that has just become final.
 pub(crate) struct Final {

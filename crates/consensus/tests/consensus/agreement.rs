@@ -4,10 +4,10 @@
 use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use tidewater_consensus::{Graph, Orderer, Vertex};
-use tidewater_types::{Protocol, Timestamp};
+use tidewater_consensus::{Graph, Orderer, Valid, Vertex, decide};
+use tidewater_types::{Protocol, Round, Timestamp, ValidatorId};
 
-use crate::fixture::{Built, Fixture, slot};
+use crate::fixture::{Built, Fixture, all_anchors, slot};
 
 const ROUNDS: u64 = 50;
 
@@ -101,4 +101,31 @@ fn heights_agree_under_twins_collection_and_any_order_of_delivery() {
         committed += first.len();
     }
     assert!(committed > 2000, "only {committed} heights were compared");
+}
+
+/// A validator looks at an open slot on every step. If that took twins times twins, this would not
+/// end.
+#[test]
+fn a_flood_of_twins_leaves_an_open_slot_cheap_to_look_at() {
+    let fixture = Fixture::new(4, all_anchors(8));
+    let mut graph = Graph::new(fixture.chain.committee());
+    let mut previous: Vec<Vertex> = Vec::new();
+    for round in 1..=4 {
+        // Validators 0 and 1 cite the liar, 3, and the others do not: no commit, and no skip.
+        let cited = |author| previous.iter().take(if author < 2 { 4 } else { 3 }).cloned();
+        let firsts: Vec<_> =
+            (0..4).map(|by| fixture.build(slot(round, by), 0, cited(by).collect())).collect();
+        assert!(firsts.iter().all(|built| built.accept(&mut graph)));
+        let (chain, like) = (&fixture.chain, firsts[3].vertex());
+        for salt in (1..10_000).map(u64::to_le_bytes).filter(|_| round == 2 || round == 3) {
+            let (key, layers) = (&fixture.venue, like.layers().to_vec());
+            let twin = Vertex::sign(chain, key, like.slot(), Timestamp(0), salt, layers, vec![]);
+            graph.accept(&Valid::logged(twin, chain).unwrap(), &[]).unwrap();
+        }
+        previous = firsts.iter().map(|built| built.vertex().clone()).collect();
+    }
+    for _ in 0..1000 {
+        let anchors = |_| [ValidatorId(3)].into_iter().collect();
+        assert_eq!(decide(&graph, Round(2), Round(2), anchors)[0].verdict, None);
+    }
 }

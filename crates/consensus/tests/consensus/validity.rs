@@ -133,3 +133,11 @@ fn a_full_share_makes_room_for_a_lower_round() {
     assert!(parking.bytes() <= 4 << 20);
     assert_eq!(parking.through(Round(2)).count(), 1);
 }
+
+/// Each entry is hashed before any signature is checked, so it must cost its sender some bytes.
+#[test]
+fn a_vertex_of_empty_batches_does_not_decode() {
+    let fixture = Fixture::new(4, all_anchors(8));
+    let vertex = fixture.sign(slot(1, 0), 0, Vec::new(), vec![Default::default(); 5000]);
+    assert!(Vertex::decode(&vertex.encode()).is_err());
+}

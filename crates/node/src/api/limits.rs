@@ -2,14 +2,24 @@
 
 use std::sync::Arc;
 
+use axum::body::{Body, HttpBody, to_bytes};
+use axum::extract::State;
+use axum::response::Response;
+use bytes::Bytes;
 use tidewater_types::api::Code;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use super::Refusal;
 
+const RESPONSE_BYTES: usize = 64 << 20;
+/// Room for a read with its proof, so that strangers who fill the budget do not stop those.
+const FREE_RESPONSE_BYTES: usize = 16 << 10;
+
 pub(super) struct Limits {
     /// Bytes of requests that have been received and not yet queued or refused.
     pub body_bytes: Budget,
+    /// Bytes of large responses that are ready and not yet sent. Streams bound themselves.
+    response_bytes: Budget,
     /// Batches whose answers are awaited.
     pub waiting_batches: Budget,
     /// Reads of the state or of history in progress.
@@ -24,12 +34,39 @@ impl Limits {
     pub fn new() -> Self {
         Self {
             body_bytes: Budget::new(32 << 20, "bytes of requests"),
+            response_bytes: Budget::new(RESPONSE_BYTES, "unread responses"),
             waiting_batches: Budget::new(128 << 10, "waiting batches"),
             reads: Budget::new(1024, "reads"),
             log_streams: Budget::new(64, "readers of the log"),
             disk_readers: Arc::new(Semaphore::new(2)),
         }
     }
+}
+
+/// Charges a large response to its budget until the connection has sent it or dropped it.
+pub(super) async fn charge(
+    State(limits): State<Arc<Limits>>,
+    response: Response,
+) -> Result<Response, Refusal> {
+    struct Charged {
+        bytes: Bytes,
+        _share: Share,
+    }
+
+    impl AsRef<[u8]> for Charged {
+        fn as_ref(&self) -> &[u8] {
+            &self.bytes
+        }
+    }
+
+    let length = response.body().size_hint().exact().unwrap_or(0) as usize;
+    if length <= FREE_RESPONSE_BYTES {
+        return Ok(response);
+    }
+    let share = limits.response_bytes.take(length.min(RESPONSE_BYTES))?;
+    let (head, body) = response.into_parts();
+    let bytes = to_bytes(body, length).await.map_err(Refusal::not_ready)?;
+    Ok(Response::from_parts(head, Body::from(Bytes::from_owner(Charged { bytes, _share: share }))))
 }
 
 pub(super) struct Budget {

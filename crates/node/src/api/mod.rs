@@ -19,6 +19,7 @@ mod waiting;
 use std::sync::Arc;
 
 use axum::Router;
+use axum::middleware::map_response_with_state;
 use axum::routing::{get, post};
 use tidewater_types::api::Code;
 
@@ -38,6 +39,7 @@ struct Api {
 pub fn router(node: Handle) -> Router {
     let unknown = async || Refusal::new(Code::UnknownPath, "no such path; see /openapi.json");
     let wrong = async || Refusal::new(Code::MethodNotAllowed, "wrong method; see /openapi.json");
+    let limits = Arc::new(Limits::new());
     Router::new()
         .route("/v1/batches", post(submit::submit))
         .route("/v1/accounts/{account}", get(reads::account))
@@ -53,5 +55,6 @@ pub fn router(node: Handle) -> Router {
         .route("/openapi.json", get(openapi::description))
         .fallback(unknown)
         .method_not_allowed_fallback(wrong)
-        .with_state(Api { node, limits: Arc::new(Limits::new()) })
+        .layer(map_response_with_state(limits.clone(), limits::charge))
+        .with_state(Api { node, limits })
 }

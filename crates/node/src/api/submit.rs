@@ -148,7 +148,9 @@ fn parse(headers: &HeaderMap, body: &Bytes, most: usize) -> Result<Vec<Batch>, R
             let count = reader.length(usize::MAX, "number of batches").map_err(garbled)?;
             few_enough(count)?;
             let take = |index| {
-                Batch::parse(reader.take().map_err(garbled)?).map_err(|why| bad_batch(index, why))
+                // A copy, or the smallest batch would keep the whole request for as long as itself.
+                let bytes = Bytes::copy_from_slice(&reader.take::<Bytes>().map_err(garbled)?);
+                Batch::parse(bytes).map_err(|why| bad_batch(index, why))
             };
             let batches = (0..count).map(take).collect::<Result<_, _>>()?;
             if reader.is_empty() { Ok(batches) } else { Err(garbled(DecodeError::Trailing)) }
@@ -209,4 +211,20 @@ async fn enqueue(
         waiting.turn_away(index, &batches[index]);
     }
     Ok(waiting)
+}
+
+#[cfg(test)]
+mod tests {
+    use tidewater_types::{BatchTerms, Transaction, Wire};
+
+    use super::*;
+
+    #[test]
+    fn a_batch_does_not_keep_its_request_in_memory() {
+        let terms = BatchTerms::decode(&vec![0; 36].into()).unwrap();
+        let body = vec![(terms, (vec![Transaction::Noop {}], [0u8; 64])).encode()].encode();
+        let headers = HeaderMap::from_iter([(CONTENT_TYPE, BINARY.parse().unwrap())]);
+        let batches = parse(&headers, &body, 1).unwrap();
+        assert!(!body.as_ptr_range().contains(&batches[0].bytes().as_ptr()));
+    }
 }

@@ -8,11 +8,15 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::ops::RangeInclusive;
 
 use tidewater_types::api::{Answer, Progress, Reply};
+use tidewater_types::state::MAX_NONCE_RUNS;
 use tidewater_types::{Batch, Digest, DropReason, Height, Nonce, Timestamp, VenueId, Verified};
 use tokio::time::{Instant, timeout_at};
 
 use super::Api;
 use crate::Certified;
+
+/// What each batch adds to its request's allowance.
+const ALLOWANCE_FOR_A_BATCH: usize = 64;
 
 /// A batch's venue, its first nonce, and its index in the request.
 type Key = (VenueId, Nonce, usize);
@@ -36,6 +40,23 @@ pub(super) struct Waiting {
     /// The last height that has been looked at. Drops up to it concern earlier copies.
     seen: Height,
     ready: Vec<(usize, Reply)>,
+    allowance: Allowance,
+}
+
+/// How many more outcomes of other batches, and runs of nonces, a request's answers may hold.
+///
+/// A batch's own receipt is about its own size, but any other answer can be a thousand times that.
+/// There is always room for one, and a batch that finds none is said to be pending.
+struct Allowance(usize);
+
+impl Allowance {
+    fn reply(&mut self, cost: usize, answer: impl FnOnce() -> Answer) -> Reply {
+        let Some(left) = self.0.checked_sub(cost) else {
+            return Reply::NotFinal(Progress::Pending);
+        };
+        self.0 = left;
+        Reply::Final(answer())
+    }
 }
 
 impl Waiting {
@@ -49,8 +70,9 @@ impl Waiting {
         let wanted: BTreeMap<_, _> = batches.iter().enumerate().map(entry).collect();
         let longest = wanted.values().map(|one| one.nonces.end().since(*one.nonces.start()) + 1);
         let (longest, seen) = (longest.max().unwrap_or(1), api.node.recent().height());
+        let allowance = Allowance(MAX_NONCE_RUNS + ALLOWANCE_FOR_A_BATCH * batches.len());
         let mut waiting =
-            Self { api, wanted, longest, searched: Height(0), seen, ready: Vec::new() };
+            Self { api, wanted, longest, searched: Height(0), seen, ready: Vec::new(), allowance };
         waiting.search_store().await;
         waiting.search_recent();
         waiting
@@ -149,8 +171,9 @@ impl Waiting {
             }
             let overlaps = |_: &Key, wanted: &mut Wanted| wanted.nonces.end() >= used.start();
             for ((_, _, index), wanted) in self.wanted.extract_if(from..=to, overlaps) {
-                let answer = Answer::from_receipt(certified.receipt(at), wanted.digest);
-                self.ready.push((index, Reply::Final(answer)));
+                let cost = if result.batch == wanted.digest { 0 } else { result.outcomes.len() };
+                let answer = || Answer::from_receipt(certified.receipt(at), wanted.digest);
+                self.ready.push((index, self.allowance.reply(cost, answer)));
             }
         }
     }
@@ -184,7 +207,9 @@ impl Waiting {
                 let Some(wanted) = self.wanted.get_mut(key) else { continue };
                 wanted.spent = read.proof.leaf.used.contains_all(wanted.nonces.clone());
                 if !wanted.spent {
-                    self.reply(*key, Reply::Final(Answer::Expired(read.clone())));
+                    let runs = read.proof.leaf.used.runs().len();
+                    let reply = self.allowance.reply(runs, || Answer::Expired(read.clone()));
+                    self.reply(*key, reply);
                 }
             }
         }

@@ -2,6 +2,7 @@
 
 mod answers;
 mod bad_input;
+mod bounds;
 mod network;
 mod reads;
 mod venue;

@@ -13,7 +13,7 @@ use axum::response::Response;
 use serde_json::Value;
 use tempfile::TempDir;
 use tidewater_client::{Client, Options, Venue};
-use tidewater_node::{KeyFile, Node, NodeConfig, save_genesis, wall_clock};
+use tidewater_node::{Handle, KeyFile, Node, NodeConfig, save_genesis, wall_clock};
 use tidewater_store::Folder;
 use tidewater_types::api::{BINARY, Reply};
 use tidewater_types::*;
@@ -35,6 +35,8 @@ pub enum Manner {
     Sits,
     /// Changes the last byte of every proof.
     Lies,
+    /// Serves the true log, one height every two seconds.
+    Trickles,
 }
 
 pub struct Network {
@@ -141,6 +143,10 @@ impl Network {
         self.folder.path()
     }
 
+    pub fn handle(&self, id: u16) -> Handle {
+        self.nodes[id as usize].as_ref().unwrap().handle().clone()
+    }
+
     pub fn stop(&mut self, id: u16) {
         if let Some(node) = self.nodes[id as usize].take() {
             node.stop().unwrap();
@@ -238,12 +244,17 @@ impl Drop for Network {
 
 async fn behave(
     State(manner): State<Arc<Mutex<Manner>>>,
-    request: Request,
+    mut request: Request,
     next: Next,
 ) -> Response {
     let manner = *manner.lock().unwrap();
     match (manner, request.uri().path()) {
         (Manner::Sits, "/v1/batches") => std::future::pending().await,
+        (Manner::Trickles, "/v1/log") => {
+            tokio::time::sleep(Duration::from_secs(2)).await;
+            *request.uri_mut() = format!("{}&limit=1", request.uri()).parse().unwrap();
+            next.run(request).await
+        }
         (Manner::Lies, path) if path != "/health" => {
             let (head, body) = next.run(request).await.into_parts();
             let mut body = to_bytes(body, usize::MAX).await.unwrap().to_vec();

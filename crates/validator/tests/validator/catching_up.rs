@@ -1,6 +1,6 @@
 //! A validator that is behind becomes current promptly, whoever it happens to ask.
 
-use tidewater_types::{Height, Round};
+use tidewater_types::{CertifiedHeader, Height, Round};
 use tidewater_validator::Message;
 
 use crate::network::Network;
@@ -35,4 +35,20 @@ fn an_archive_never_skips_history_by_a_checkpoint() {
         assert!(network.status(3).certified_height > far_ahead);
         assert_eq!(network.checkpoint_asked_for, !archive);
     }
+}
+
+/// It would be logged, and then be part of every receipt of its height.
+#[test]
+fn a_certificate_padded_with_true_headers_is_refused() {
+    let mut network = Network::of(4);
+    (0..4).for_each(|id| network.start(id));
+    network.run_ms(30_000);
+    let by_way_of = |last: u64| {
+        let certified = |height| network.record(0, Height(height)).certified.clone();
+        let mut certificate = certified(last).certificate.clone();
+        certificate.descendants.splice(..0, (2..=last).map(|height| certified(height).header));
+        CertifiedHeader { header: certified(1).header, certificate }.verify(&network.chain)
+    };
+    assert!(by_way_of(10).is_ok());
+    assert!(by_way_of(200).is_err());
 }

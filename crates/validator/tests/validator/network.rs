@@ -161,6 +161,10 @@ impl Network {
         self.running[&id].disk.heights.values().map(|record| record.batches.len()).sum()
     }
 
+    pub fn record(&self, id: u16, height: Height) -> &HeightRecord {
+        &self.running[&id].disk.heights[&height]
+    }
+
     pub fn shuns(&self, id: u16, peer: usize) -> bool {
         self.status(id).peers[peer].shunned
     }
