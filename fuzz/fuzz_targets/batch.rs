@@ -1,0 +1,15 @@
+//! A signed batch. It keeps its bytes, so the round trip goes by way of its transactions.
+
+#![no_main]
+
+use bytes::Bytes;
+use tidewater_fuzz::bounded;
+use tidewater_types::Batch;
+use tidewater_types::api::BatchJson;
+
+libfuzzer_sys::fuzz_target!(|input: &[u8]| {
+    if let Ok(batch) = bounded(input, || Batch::parse(Bytes::copy_from_slice(input))) {
+        assert_eq!(batch.nonces().end().since(*batch.nonces().start()) + 1, batch.count() as u64);
+        assert_eq!(Batch::try_from(BatchJson::from(&batch)), Ok(batch));
+    }
+});

@@ -1,0 +1,98 @@
+//! A real validator, with two honest peers in any order and one liar that can sign.
+//!
+//! Each part of the input is one step. It may never panic, halt, sign twice in a round, or send what
+//! its peers would mute it for.
+
+#![no_main]
+
+use std::io;
+use std::sync::LazyLock;
+use std::time::Duration;
+
+use bytes::Bytes;
+use tidewater_consensus::Vertex;
+use tidewater_fuzz::parts;
+use tidewater_fuzz::world::{SALT, WORLD, key};
+use tidewater_types::{Round, SecretKey, Timestamp, ValidatorId, Wire};
+use tidewater_validator::*;
+
+const LIAR: ValidatorId = ValidatorId(3);
+const MAX_STEPS: usize = 32;
+
+static KEYS: LazyLock<[SecretKey; 2]> = LazyLock::new(|| [0, LIAR.0].map(key));
+static HONEST: LazyLock<Vec<(ValidatorId, Bytes)>> =
+    LazyLock::new(|| WORLD.messages().iter().map(|(from, one)| (*from, one.encode())).collect());
+
+struct Synced;
+
+impl Log for Synced {
+    fn sync(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}
+
+fn at(ms: u64) -> Now {
+    Now { elapsed: Duration::from_millis(ms), timestamp: Timestamp(ms) }
+}
+
+fn start() -> Validator {
+    let config = Config {
+        chain: WORLD.chain.clone(),
+        id: ValidatorId(0),
+        key: KEYS[0].clone(),
+        salt: SALT,
+        min_round: Duration::ZERO,
+        queue_bytes: 1 << 20,
+        trust_forgotten_peers: false,
+        archive: false,
+    };
+    let recovered = Recovered { memory: Memory::NeverSigned, height: None, vertices: Vec::new() };
+    let mut validator = Validator::new(config, recovered, at(0));
+    (1..4).for_each(|peer| validator.connected(ValidatorId(peer)));
+    validator
+}
+
+/// Signs whichever vertex of the liar's the message leads with.
+fn signed(bytes: Bytes) -> Bytes {
+    let Ok(mut message) = Message::decode(&bytes) else { return bytes };
+    if let Message::Proposal(Hinted { vertex, .. })
+    | Message::Relay(Hinted { vertex, .. })
+    | Message::Answer { mine: Some(Hinted { vertex, .. }), .. }
+    | Message::Evidence { first: vertex, .. } = &mut message
+        && vertex.author() == LIAR
+    {
+        let (slot, time, salt) = (vertex.slot(), vertex.timestamp(), vertex.salt());
+        let (layers, payload) = (vertex.layers().to_vec(), vertex.payload().to_vec());
+        *vertex = Vertex::sign(&WORLD.chain, &KEYS[1], slot, time, salt, layers, payload);
+    }
+    message.encode()
+}
+
+libfuzzer_sys::fuzz_target!(|input: &[u8]| {
+    let (mut validator, mut now_ms, mut last_signed) = (start(), 0, Round(0));
+    for (tag, bytes) in parts(input).into_iter().take(MAX_STEPS) {
+        match (tag, HONEST.get(usize::from(tag))) {
+            (_, Some((from, message))) => validator.receive(*from, message.clone()),
+            (0..128, None) => now_ms += 50 * u64::from(tag) - 1000,
+            (128, None) => validator.disconnected(LIAR),
+            (129, None) => validator.connected(LIAR),
+            _ => validator.receive(LIAR, signed(bytes)),
+        }
+        for effect in validator.step(at(now_ms)) {
+            match effect {
+                Effect::Send(_, message) | Effect::Broadcast(message, _) => {
+                    assert!(
+                        message.len() <= MAX_MESSAGE_BYTES && Message::decode(&message).is_ok()
+                    );
+                }
+                Effect::Append(Record::Signed(Hinted { vertex, .. })) => {
+                    assert!(std::mem::replace(&mut last_signed, vertex.round()) < vertex.round());
+                    assert!(vertex.open(&WORLD.chain).is_ok());
+                }
+                Effect::Sync(unsent) => validator.synced(unsent.sync(&mut Synced).unwrap()),
+                Effect::Halt(halt) => panic!("{halt}"),
+                _ => {}
+            }
+        }
+    }
+});

@@ -1,0 +1,173 @@
+//! Writes valid inputs for every target into `corpus/`, under the current folder.
+
+use std::fs;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use serde::Serialize;
+use tidewater_client::Cycle;
+use tidewater_fuzz::world::{SALT, VENUE, WORLD};
+use tidewater_fuzz::{folder, join};
+use tidewater_store::{SimulatedDisk, initialise, open};
+use tidewater_types::api::*;
+use tidewater_types::*;
+use tidewater_validator::{CheckpointWrite, Hinted, Log, Message, Query, Record, Request};
+
+fn main() {
+    let records = WORLD.records.iter().map(Wire::encode);
+    write("record", records.chain([(WORLD.last().clone(), WORLD.manifest.clone()).encode()]));
+    write("message", messages().iter().map(Wire::encode));
+    write("batch", WORLD.batches.iter().map(|batch| batch.bytes().clone()));
+    write("batch_json", WORLD.batches.iter().map(|batch| json(&BatchJson::from(batch))));
+
+    let lookups: Vec<_> = WORLD
+        .receipts()
+        .map(Lookup::Committed)
+        .chain([Lookup::Unused(WORLD.nonces.clone())])
+        .collect();
+    let reads = [WORLD.account.encode(), WORLD.nonces.encode(), WORLD.last().certified.encode()];
+    write("answers", lookups.iter().map(Wire::encode).chain(reads));
+    let others = [json(&WORLD.account), json(&ApiError::new(Code::NotHeld, "no"))];
+    write("answers_json", replies().iter().map(json).chain(lookups.iter().map(json)).chain(others));
+    write("replies", replies().windows(2).map(response));
+
+    write(
+        "link_frames",
+        [Bytes::from_static(b"\x03\x02\0\0\x01hi\x01\0\0\0v\0\0\0\0\x01\0\0\x02!")],
+    );
+    let pieces = WORLD.pieces.iter().map(|(index, piece)| tagged(*index as u8, piece));
+    write("snapshot", pieces.chain([tagged(u8::MAX, &WORLD.manifest)]));
+    write("folder", [false, true].map(data_folder));
+    write("journal", [journal()]);
+    write("api", requests());
+    write("validator", scripts());
+}
+
+fn write(target: &str, seeds: impl IntoIterator<Item = Bytes>) {
+    fs::create_dir_all(format!("corpus/{target}")).unwrap();
+    for (number, seed) in seeds.into_iter().enumerate() {
+        fs::write(format!("corpus/{target}/seed-{number}"), seed).unwrap();
+    }
+}
+
+fn json(value: &impl Serialize) -> Bytes {
+    serde_json::to_vec(value).unwrap().into()
+}
+
+fn tagged(tag: u8, bytes: &[u8]) -> Bytes {
+    [&[tag], bytes].concat().into()
+}
+
+/// One of each kind, as validator 3 might send it.
+fn messages() -> Vec<Message> {
+    let [first, second] = [0, 5].map(|at| WORLD.vertices[at].vertex.clone());
+    let hinted = Hinted { hints: vec![first.citation()], vertex: second.clone() };
+    let (height, round, authors) = (Height(300), Round(1), second.previous_round());
+    let request = |query| Message::Request(Request { id: 1, query, offset: 0 });
+    let reply = |bytes: Bytes| Message::Reply {
+        id: u64::from_le_bytes(SALT) + 1,
+        total: bytes.len() as u64,
+        bytes,
+    };
+    vec![
+        Message::Proposal(hinted.clone()),
+        Message::Relay(WORLD.vertices[0].clone()),
+        WORLD.messages().pop().unwrap().1,
+        Message::Fetch(vec![first.slot(), second.slot()]),
+        Message::Explain { vertex: second.citation(), round, guess: vec![first.digest(); 3] },
+        Message::FetchRounds { from: round, held: (authors, ValidatorSet::default()) },
+        Message::Progress { height, round },
+        Message::Challenge(SALT),
+        Message::Answer { challenge: SALT, forgotten: false, mine: Some(hinted), yours: None },
+        Message::Evidence { first, second: Some(second) },
+        Message::Complaints(authors),
+        request(Query::Heights { from: height, count: 2 }),
+        request(Query::Checkpoint),
+        request(Query::Piece { height, index: 0 }),
+        reply(WORLD.records[0].encode()),
+    ]
+}
+
+fn replies() -> Vec<Reply> {
+    let answers =
+        WORLD.receipts().map(Answer::Committed).chain([Answer::Expired(WORLD.nonces.clone())]);
+    let dropped = Reply::NotFinal(Progress::Dropped(DropReason::AfterUnused));
+    answers.map(Reply::Final).chain([dropped]).collect()
+}
+
+fn response(replies: &[Reply]) -> Bytes {
+    let (mut encoder, mut out) = (ReplyEncoder::default(), vec![9]);
+    for (index, reply) in replies.iter().enumerate() {
+        encoder.put(index, reply.clone(), &mut out);
+    }
+    out.into()
+}
+
+fn data_folder(with_checkpoint: bool) -> Bytes {
+    let disk = SimulatedDisk::default();
+    initialise(&disk, &WORLD.chain, ValidatorId(0)).unwrap();
+    let start = || open(Arc::new(disk.clone()), &folder::options()).unwrap();
+    let (mut store, collected) = (start(), Round(0));
+    let vertices =
+        [Record::Accepted(WORLD.vertices[0].clone()), Record::Signed(WORLD.vertices[1].clone())];
+    let heights =
+        WORLD.records.iter().map(|record| Record::Height { record: record.clone(), collected });
+    vertices.into_iter().chain(heights).for_each(|record| store.log.append(record).unwrap());
+    store.log.sync().unwrap();
+    if with_checkpoint {
+        let (record, manifest) = (WORLD.last().clone(), WORLD.manifest.clone());
+        let pieces = WORLD.pieces.iter().cloned();
+        let steps = ([CheckpointWrite::Begin { record, collected, manifest }].into_iter())
+            .chain(pieces.map(|(index, bytes)| CheckpointWrite::Piece { index, bytes }))
+            .chain([CheckpointWrite::Finish(WORLD.last().height())]);
+        steps.for_each(|step| store.checkpoints.write(step).unwrap());
+        drop(start());
+    }
+    let input = folder::to_input(&disk);
+    let copy = open(Arc::new(folder::from_input(&input)), &folder::options()).unwrap();
+    assert_eq!(copy.recovered.height.as_ref(), Some(WORLD.last()), "the layout of blocks changed");
+    input
+}
+
+/// A start, a cycle, its renewal and its end. Each part's tag is the first byte of its entry.
+fn journal() -> Bytes {
+    let cycle = Cycle::new(WORLD.batches[0].transactions().map(|tx| tx.into_owned()).collect());
+    let renewed = vec![(Nonce(0), Timestamp(9))];
+    join([
+        (0, ((WORLD.chain.id(), VENUE), (0u64, Nonce(0))).encode()),
+        (1, ((0u64, Nonce(0)), (Timestamp(5), (renewed.clone(), cycle))).encode()),
+        (2, (0u64, renewed).encode()),
+        (3, 0u64.encode()),
+    ])
+}
+
+/// The tag's lowest bit makes a request a POST, the next its body binary, and the next its answer.
+fn requests() -> Vec<Bytes> {
+    let request =
+        |tag, path: &str, body: &[u8]| tagged(tag, &[path.as_bytes(), b"\n", body].concat());
+    let batches = WORLD.batches.each_ref().map(BatchJson::from);
+    let mut requests = vec![
+        request(1, "/v1/batches?wait_ms=5", &json(&serde_json::json!({ "batches": batches }))),
+        request(7, "/v1/batches?hold_ms=5", &WORLD.batches.to_vec().encode()),
+    ];
+    for path in [
+        "/v1/accounts/1?min_height=2&proof=true",
+        "/v1/venues/0/nonces",
+        "/v1/venues/0/nonces/3",
+        "/v1/headers/latest",
+        "/v1/headers/1",
+        "/v1/log?from_height=1&limit=2&wait_ms=3",
+        "/v1/log?from_position=1",
+        "/v1/status",
+    ] {
+        requests.extend([0, 4].map(|tag| request(tag, path, b"")));
+    }
+    requests
+}
+
+/// The honest history, and a little of it followed by each of the liar's messages.
+fn scripts() -> Vec<Bytes> {
+    let honest = |count: usize| (0..count as u8).map(|number| (number, Bytes::new()));
+    let lie = |message: &Message| join(honest(8).chain([(u8::MAX, message.encode())]));
+    messages().iter().map(lie).chain([join(honest(WORLD.messages().len()))]).collect()
+}

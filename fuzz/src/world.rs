@@ -1,0 +1,182 @@
+//! A chain of four validators with a short, true history: the seeds, and what proofs must agree with.
+
+use std::sync::{Arc, LazyLock};
+
+use bytes::Bytes;
+use tidewater_consensus::{Graph, Orderer, Slot, Valid, Vertex};
+use tidewater_ledger::{Block, State, reference};
+use tidewater_types::api::{AccountRead, NonceRead};
+use tidewater_types::*;
+use tidewater_validator::{HeaderSignature, Hinted, Message};
+
+pub const VENUE: VenueId = VenueId(0);
+pub const ACCOUNT: AccountId = AccountId(1);
+/// The challenge of validator 0, which is the one under attack.
+pub const SALT: [u8; 8] = [7; 8];
+const ROUNDS: u64 = 6;
+
+pub static WORLD: LazyLock<World> = LazyLock::new(World::new);
+
+pub struct World {
+    pub chain: Arc<Chain>,
+    /// One with every kind of transaction, and one that follows it.
+    pub batches: [Batch; 2],
+    /// By validators 1, 2 and 3, round by round.
+    pub vertices: Vec<Hinted>,
+    pub records: Vec<Arc<HeightRecord>>,
+    /// The last height's checkpoint, and reads at that height.
+    pub manifest: Bytes,
+    pub pieces: Vec<(u32, Bytes)>,
+    pub account: AccountRead,
+    pub nonces: NonceRead,
+}
+
+/// The key of a validator, and of the venue with the same number.
+pub fn key(id: u16) -> SecretKey {
+    SecretKey::from_seed([id as u8; 32])
+}
+
+fn chain() -> Chain {
+    let address = || "127.0.0.1:1".to_owned();
+    let entry = |id| ValidatorEntry { key: key(id).public(), address: address(), api: address() };
+    let accounts = |count, balance, funder| AccountRange {
+        count,
+        asset: AssetId(0),
+        venue: VENUE,
+        balance,
+        mandates: None,
+        funder,
+    };
+    let genesis = Genesis {
+        name: "fuzz".into(),
+        test: true,
+        open_quota: 4,
+        assets: vec!["USD".into()],
+        venues: vec![key(0).public(), key(1).public()],
+        protocol: Protocol { collection_depth: 4, ..Protocol::default() },
+        validators: (0..4).map(entry).collect(),
+        accounts: vec![accounts(1, 1000, None), accounts(3, 10, Some(AccountId(0)))],
+    };
+    Chain::new(genesis).unwrap()
+}
+
+fn batches(chain: &Chain) -> [Batch; 2] {
+    let [a, b] = [ACCOUNT, AccountId(2)];
+    let pay = |amount: i64| {
+        let [debit, credit] = [(a, -amount), (b, amount)];
+        Transaction::Settle(
+            [debit, credit].map(|(account, delta)| Posting { account, delta }).into(),
+        )
+    };
+    let every_kind = [
+        pay(50),
+        pay(5000),
+        Transaction::Sweep { from: b, to: a, keep: 1 },
+        Transaction::Open { asset: AssetId(0) },
+        Transaction::Mandate { account: a, venue: VenueId(1), allow: true },
+        Transaction::Funder { account: b, from: None },
+        Transaction::Noop {},
+    ];
+    let sign = |first, after, transactions: &[Transaction]| {
+        let (first_nonce, valid_until) = (Nonce(first), Timestamp(9));
+        let terms = BatchTerms { chain: chain.id(), venue: VENUE, first_nonce, valid_until, after };
+        Batch::sign(chain, &key(VENUE.0), terms, transactions).unwrap()
+    };
+    [sign(0, None, &every_kind), sign(20, Some(Nonce(6)), &[pay(1)])]
+}
+
+fn graph(chain: &Chain, batches: &[Batch]) -> Graph {
+    let mut graph = Graph::new(chain.committee());
+    for round in (1..=ROUNDS).map(Round) {
+        let cite = || graph.cite(round - 1, graph.authors(round - 1), &mut Vec::new());
+        let layers = Vec::from_iter((round > Round(1)).then(cite));
+        for author in (1..4).map(ValidatorId) {
+            let batch = batches.get(round.0 as usize - 1).filter(|_| author.0 == 1);
+            let payload = Vec::from_iter(batch.map(|batch| batch.bytes().clone()));
+            let (slot, time) = (Slot { round, author }, Timestamp(round.0));
+            let vertex =
+                Vertex::sign(chain, &key(author.0), slot, time, SALT, layers.clone(), payload);
+            graph.accept(&Valid::logged(vertex, chain).unwrap(), &[]).unwrap();
+        }
+    }
+    graph
+}
+
+fn heights(chain: &Chain, graph: &Graph, state: &mut State) -> Vec<Arc<HeightRecord>> {
+    let mut orderer = Orderer::genesis(chain.committee(), *chain.protocol());
+    let mut records: Vec<Arc<HeightRecord>> = Vec::new();
+    while let Some(commit) = orderer.next(graph) {
+        let (last, timestamp) = (records.last().map(|last| last.header()), commit.timestamp);
+        let first_position = last.map(Header::next_position).unwrap_or_default();
+        let block = Block { timestamp, first_position, batches: &commit.batches };
+        let results = reference::execute(state, block).results;
+        let header = Header {
+            height: commit.height,
+            previous: last.map_or(chain.id(), Header::digest),
+            timestamp,
+            first_position,
+            transactions: results.iter().map(|result| result.outcomes.len() as u64).sum(),
+            order: Batch::order_digest(&commit.batches),
+            results: HeightRecord::results_tree(&results).root(),
+            state: state.root(),
+            resume: Header::resume_digest(&commit.resume),
+        };
+        let sign = |id| (ValidatorId(id), key(id).sign(Kind::Header, chain, header.digest()));
+        let certificate =
+            Certificate { descendants: Vec::new(), signatures: [1, 2].map(sign).into() };
+        let certified = Arc::new(CertifiedHeader { header, certificate });
+        let (resume, batches) = (commit.resume, commit.batches);
+        records.push(Arc::new(HeightRecord { certified, resume, batches, results }));
+    }
+    records
+}
+
+impl World {
+    fn new() -> Self {
+        let chain = Arc::new(chain());
+        let batches = batches(&chain);
+        let graph = graph(&chain, &batches);
+        let mut state = State::genesis(chain.genesis());
+        let records = heights(&chain, &graph, &mut state);
+        let certified = || records.last().unwrap().certified.clone();
+        let hinted = |vertex: &Vertex| Hinted { hints: Vec::new(), vertex: vertex.clone() };
+        Self {
+            vertices: graph.upwards_from(Round(1)).map(hinted).collect(),
+            account: AccountRead { certified: certified(), proof: state.prove_account(ACCOUNT) },
+            nonces: NonceRead { certified: certified(), proof: state.prove_nonces(VENUE).unwrap() },
+            manifest: state.begin_snapshot(),
+            pieces: std::iter::from_fn(|| state.next_piece()).collect(),
+            chain,
+            batches,
+            records,
+        }
+    }
+
+    pub fn last(&self) -> &Arc<HeightRecord> {
+        self.records.last().unwrap()
+    }
+
+    /// The receipt of every batch that committed.
+    pub fn receipts(&self) -> impl Iterator<Item = Receipt> {
+        self.records.iter().flat_map(|record| {
+            let tree = HeightRecord::results_tree(&record.results);
+            (0..record.results.len()).map(move |at| record.receipt(&tree, at))
+        })
+    }
+
+    /// What its peers would tell validator 0, in order, if it never said anything.
+    pub fn messages(&self) -> Vec<(ValidatorId, Message)> {
+        let answer = Message::Answer { challenge: SALT, forgotten: false, mine: None, yours: None };
+        let answers = (1..4).map(|id| (ValidatorId(id), answer.clone()));
+        let proposals =
+            self.vertices.iter().map(|one| (one.vertex.author(), Message::Proposal(one.clone())));
+        let signatures = self.records.iter().flat_map(|record| {
+            let (height, digest) = (record.height(), record.header().digest());
+            let signatures = record.certified.certificate.signatures.iter();
+            signatures.map(move |&(signer, signature)| {
+                (signer, Message::Signature(HeaderSignature { height, digest, signature }))
+            })
+        });
+        answers.chain(proposals).chain(signatures).collect()
+    }
+}
