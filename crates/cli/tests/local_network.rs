@@ -107,3 +107,21 @@ async fn a_localnet_serves_venues_and_carries_on_after_it_is_stopped() {
         matches!(found, Lookup::Committed(found) if found.result == settled[0].receipt().unwrap().result)
     );
 }
+
+#[test]
+fn an_audit_blames_the_chain_for_nothing_but_its_heights() {
+    let dir = tempfile::tempdir().unwrap();
+    let audit = |genesis: &str| {
+        let arguments = ["audit", "--json", "--validator", "1", "--genesis", genesis];
+        let output = tidewater().current_dir(&dir).args(arguments).output().unwrap();
+        serde_json::from_slice::<Value>(&output.stdout).unwrap()
+    };
+    let (running, _) = localnet(dir.path());
+    assert!(audit("genesis.toml")["heights"].as_u64().unwrap() > 0);
+
+    let genesis = std::fs::read_to_string(dir.path().join("genesis.toml")).unwrap();
+    std::fs::write(dir.path().join("other.toml"), genesis.replace("USD", "EUR")).unwrap();
+    assert_eq!(audit("other.toml")["error"]["code"], "wrong_chain");
+    stop(running);
+    assert_eq!(audit("genesis.toml")["error"]["code"], "unanswered");
+}
