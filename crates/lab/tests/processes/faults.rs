@@ -1,8 +1,11 @@
 //! Every fault, under load, with every promise checked.
 
+use std::path::Path;
+
+use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
 
-use crate::{Bench, count, list, report};
+use crate::{Bench, count, list, processes_in, report};
 
 #[track_caller]
 fn assert_all_caught_up(report: &Value, returns: usize) {
@@ -87,4 +90,18 @@ fn a_run_that_ends_without_a_quorum_fails_but_breaks_no_promise() {
     assert!(!output.status.success() && count(&report["unanswered"]) > 0);
     assert_eq!(list(&report["violations"]), [] as [Value; 0]);
     assert_eq!(report["cycle_ms"]["max"], Value::Null);
+}
+
+#[test]
+fn a_validator_that_stops_unbidden_is_a_violation() {
+    let bench = Bench::generated("standard", 4);
+    let (run, _progress) = bench.playing(&["--patience-s", "2"]);
+    let validator = processes_in(Path::new("validator-3/config.toml"));
+    let ours = processes_in(&bench.out()).into_iter().find(|pid| validator.contains(pid));
+    kill_process(Pid::from_raw(ours.unwrap()).unwrap(), Signal::KILL).unwrap();
+
+    let output = run.wait_with_output().unwrap();
+    assert!(!output.status.success());
+    assert_eq!(report(&output)["violations"][0]["promise"], "keeps_running");
+    assert!(bench.out().join("logs/validator-3.log").exists());
 }

@@ -10,8 +10,9 @@ mod tidiness;
 mod traces;
 
 use std::fs;
+use std::io::{BufRead, BufReader};
 use std::path::{Path, PathBuf};
-use std::process::{Command, Output};
+use std::process::{Child, ChildStderr, Command, Output, Stdio};
 
 use serde_json::Value;
 use tempfile::TempDir;
@@ -48,6 +49,15 @@ impl Bench {
         let mut run = lab(["run"]);
         run.arg(self.workload()).arg("--out").arg(self.out()).args(flags);
         run
+    }
+
+    /// Starts a run, and waits until its trace begins. Its progress needs somewhere to go.
+    fn playing(&self, flags: &[&str]) -> (Child, BufReader<ChildStderr>) {
+        let mut run =
+            self.command(flags).stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
+        let mut progress = BufReader::new(run.stderr.take().unwrap());
+        assert!((&mut progress).lines().any(|line| line.unwrap().starts_with("playing")));
+        (run, progress)
     }
 
     /// Runs the workload, which must pass with no warning, and gives its report.

@@ -1,8 +1,6 @@
 //! However a run ends, it leaves no process and no validator data.
 
 use std::fs;
-use std::io::{BufRead, BufReader};
-use std::process::Stdio;
 
 use rustix::process::{Pid, Signal, kill_process};
 
@@ -17,9 +15,7 @@ fn is_tidy(bench: &Bench) -> bool {
 fn ended_by(signal: Signal) -> Bench {
     let scenario = "validators = 4\nfaults = [{ at_s = 0, action = 'pause', validators = [0] }]";
     let bench = Bench::generated("standard", 600).with("scenario.toml", scenario);
-    let mut run = bench.command(&[]).stderr(Stdio::piped()).spawn().unwrap();
-    let mut said = BufReader::new(run.stderr.take().unwrap()).lines();
-    assert!(said.any(|line| line.unwrap().starts_with("playing")));
+    let (mut run, _progress) = bench.playing(&[]);
     let is_paused = |pid| {
         fs::read_to_string(format!("/proc/{pid}/stat")).is_ok_and(|stat| stat.contains(") T "))
     };
