@@ -12,6 +12,8 @@ use crate::{Citation, Hint, Layer, Slot, Valid, Vertex};
 
 /// Collected rounds are kept this much longer, for peers that are a few commits behind.
 const KEPT_FOR_PEERS: u64 = 24;
+/// A vertex is seldom ordered by an anchor more than this many rounds above it.
+const STRAGGLER_ROUNDS: u64 = 4;
 
 /// Why a valid vertex cannot be accepted yet.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -142,6 +144,8 @@ pub struct Graph {
     rows: BTreeMap<Round, Row>,
     collected: Round,
     top: Round,
+    /// The highest round whose parsed batches have been freed.
+    shed: Round,
     /// The round of each author's latest accepted vertex.
     latest: Vec<Round>,
 }
@@ -150,7 +154,8 @@ impl Graph {
     /// An empty graph.
     pub fn new(committee: Committee) -> Self {
         let latest = vec![Round(0); committee.size()];
-        Self { committee, rows: BTreeMap::new(), collected: Round(0), top: Round(0), latest }
+        let [collected, top, shed] = [Round(0); 3];
+        Self { committee, rows: BTreeMap::new(), collected, top, shed, latest }
     }
 
     /// The committee.
@@ -166,6 +171,17 @@ impl Graph {
     /// The highest round that has a quorum, or else the collection round.
     pub fn top(&self) -> Round {
         self.top
+    }
+
+    /// Frees the parsed batches of rounds well below a committed one. Nearly all are ordered, and
+    /// are kept only as bytes for peers. This changes what is held in memory, and nothing else.
+    pub fn shed_below(&mut self, committed: Round) {
+        let through = committed - STRAGGLER_ROUNDS;
+        for (_, row) in self.rows.range_mut(self.shed + 1..).take_while(|(at, _)| **at <= through) {
+            let nodes = row.firsts.iter_mut().flatten().chain(&mut row.later);
+            nodes.for_each(|node| node.valid.shed());
+        }
+        self.shed = self.shed.max(through);
     }
 
     /// The round of `author`'s latest accepted vertex.

@@ -121,7 +121,7 @@ impl Orderer {
             timestamp: prefix.timestamp,
             decisions,
             vertices: history.iter().map(|valid| valid.vertex().clone()).collect(),
-            batches: history.iter().flat_map(|valid| valid.batches()).cloned().collect(),
+            batches: history.iter().flat_map(|valid| valid.batches().into_owned()).collect(),
             resume: prefix.encode(),
         }
     }

@@ -13,6 +13,8 @@ use tidewater_types::{Committee, Digest, Round, ValidatorId};
 use crate::{Citation, Graph, Hint, Obstacle, Slot, Valid, Vertex};
 
 const BYTES_FOR_EACH_PEER: usize = 4 << 20;
+/// Beyond this, a peer's vertices wait as bytes, so that they take what they are charged.
+const PARSED_BYTES_FOR_EACH_PEER: usize = 128 << 10;
 /// Charged on top of a vertex's batches. It keeps a peer to a few hundred vertices.
 const BYTES_FOR_A_VERTEX: usize = 16 << 10;
 
@@ -199,7 +201,7 @@ impl Parking {
         self.shares.iter().map(|share| share.bytes).sum()
     }
 
-    fn park(&mut self, entry: Parked) {
+    fn park(&mut self, mut entry: Parked) {
         let (citation, source) = (entry.vertex().citation(), entry.source);
         if let Some(held) = self.parked.get_mut(&(citation, source)) {
             return held.add_hints(&entry.hints);
@@ -210,6 +212,9 @@ impl Parking {
                 Some(&last) if share.bytes >= BYTES_FOR_EACH_PEER => self.remove(last, source),
                 _ => {
                     share.bytes += entry.charge();
+                    if share.bytes > PARSED_BYTES_FOR_EACH_PEER {
+                        entry.valid.shed();
+                    }
                     share.vertices.insert(citation);
                     self.parked.insert((citation, source), entry);
                     return;

@@ -3,6 +3,7 @@
 //! Validity depends on the vertex and the genesis alone: never on a clock, a reputation or what
 //! has been collected. So an invalid vertex is in no honest graph, and convicts its author anywhere.
 
+use std::borrow::Cow;
 use std::ops::Range;
 
 use tidewater_types::{Batch, BatchError, Chain, Claim, Verified};
@@ -13,6 +14,7 @@ use crate::{Vertex, VertexError};
 #[derive(Clone, Debug)]
 pub struct Valid {
     vertex: Vertex,
+    /// The vertex's payload, parsed, unless that has been shed.
     batches: Vec<Batch>,
 }
 
@@ -63,8 +65,17 @@ impl Valid {
     }
 
     /// Its batches.
-    pub fn batches(&self) -> &[Batch] {
-        &self.batches
+    pub fn batches(&self) -> Cow<'_, [Batch]> {
+        let payload = self.vertex.payload();
+        if self.batches.len() == payload.len() {
+            return Cow::Borrowed(&self.batches);
+        }
+        payload.iter().map(|bytes| Batch::parse(bytes.clone()).expect("it parsed before")).collect()
+    }
+
+    /// Frees the parsed batches, which take six times their bytes. They are parsed again if needed.
+    pub(crate) fn shed(&mut self) {
+        self.batches = Vec::new();
     }
 }
 
@@ -84,4 +95,45 @@ fn state_claims<'a>(vertex: &Vertex, chain: &'a Chain, claims: &mut Vec<Claim<'a
         Ok(batches)
     });
     (start..claims.len(), batches)
+}
+
+#[cfg(test)]
+mod tests {
+    use tidewater_types::{
+        AssetId, BatchTerms, Genesis, Nonce, Round, SecretKey, Timestamp, Transaction,
+        ValidatorEntry, ValidatorId, VenueId,
+    };
+
+    use super::*;
+    use crate::Slot;
+
+    #[test]
+    fn batches_that_were_shed_come_back_the_same() {
+        let key = SecretKey::from_seed([1; 32]);
+        let entry = ValidatorEntry { key: key.public(), address: "".into(), api: "".into() };
+        let genesis = Genesis {
+            name: "shed".into(),
+            test: true,
+            open_quota: 0,
+            assets: vec!["USD".into()],
+            venues: vec![key.public()],
+            protocol: Default::default(),
+            validators: vec![entry],
+            accounts: Vec::new(),
+        };
+        let chain = Chain::new(genesis).unwrap();
+        let batches = [Nonce(0), Nonce(1)].map(|first_nonce| {
+            let (venue, valid_until) = (VenueId(0), Timestamp(0));
+            let terms =
+                BatchTerms { chain: chain.id(), venue, first_nonce, valid_until, after: None };
+            Batch::sign(&chain, &key, terms, &[Transaction::Open { asset: AssetId(0) }]).unwrap()
+        });
+        let slot = Slot { round: Round(1), author: ValidatorId(0) };
+        let payload = batches.iter().map(|batch| batch.bytes().clone()).collect();
+        let vertex = Vertex::sign(&chain, &key, slot, Timestamp(0), [0; 8], Vec::new(), payload);
+
+        let mut valid = Valid::check_each(&[vertex], &chain).remove(0).unwrap();
+        valid.shed();
+        assert_eq!(*valid.batches(), batches);
+    }
 }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use tidewater_types::{Chain, Height, HeightRecord, Reader, ValidatorSet};
+use tidewater_types::{Chain, Height, HeightRecord, Reader, ValidatorSet, Wire};
 
 use super::requests::Requests;
 use crate::Query;
@@ -17,8 +17,8 @@ const MAX_READY_BYTES: usize = 48 << 20;
 const MAX_SPAN: usize = 256;
 
 pub(super) struct Heights {
-    /// Verified, with their sizes.
-    ready: BTreeMap<Height, (Arc<HeightRecord>, usize)>,
+    /// Verified records, kept as bytes: decoded, they take several times as much.
+    ready: BTreeMap<Height, Bytes>,
     ready_bytes: usize,
     /// How many heights to ask for at once: about what has lately fitted a slice.
     span: u64,
@@ -89,10 +89,9 @@ impl Heights {
             if !asked_for || record.verify(chain).is_err() {
                 return None;
             }
-            let size = reader.offset() - start;
             self.ready.entry(height).or_insert_with(|| {
-                self.ready_bytes += size;
-                (Arc::new(record), size)
+                self.ready_bytes += reader.offset() - start;
+                answer.slice(start..reader.offset())
             });
             height = height + 1;
         }
@@ -104,10 +103,10 @@ impl Heights {
     /// Takes out `height`, and forgets everything below it.
     pub(super) fn take(&mut self, height: Height) -> Option<Arc<HeightRecord>> {
         while let Some(entry) = self.ready.first_entry().filter(|entry| *entry.key() <= height) {
-            let (record, size) = entry.remove();
-            self.ready_bytes -= size;
-            if record.height() == height {
-                return Some(record);
+            let (held, bytes) = entry.remove_entry();
+            self.ready_bytes -= bytes.len();
+            if held == height {
+                return Some(Arc::new(HeightRecord::decode(&bytes).expect("it decoded before")));
             }
         }
         None

@@ -109,7 +109,9 @@ impl Validator {
     }
 
     fn finalise(&mut self, Final { record, dropped }: Final) {
-        let collected = orderer_after(&self.config.chain, &record).collected();
+        let ordered = orderer_after(&self.config.chain, &record);
+        let collected = ordered.collected();
+        self.intake.graph.shed_below(ordered.round());
         self.outbox.push(Effect::Append(Record::Height { record: record.clone(), collected }));
         self.intake.graph.collect(collected);
         self.mempool.certified(&record.batches, collected);

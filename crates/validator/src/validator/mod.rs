@@ -225,7 +225,7 @@ impl Validator {
         let accepted = self.intake.admit(&mut self.peers, &mut self.outbox, now);
         let shunned = self.peers.shunned();
         for valid in accepted.iter().filter(|valid| !shunned.contains(valid.vertex().author())) {
-            self.mempool.sighted(valid.vertex().round(), valid.batches());
+            self.mempool.sighted(valid.vertex().round(), &valid.batches());
         }
         if self.intake.graph.top() > self.timers.top.0 {
             self.timers.top = (self.intake.graph.top(), now);
