@@ -200,3 +200,72 @@ fn compare(ours: &Header, certified: &Header) -> Result<(), Halt> {
         None => Ok(()),
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use tidewater_ledger::State;
+    use tidewater_types::Timestamp;
+
+    use super::*;
+    use crate::execution::{Finding, Task};
+    use crate::fixture::{config, key};
+    use crate::{Execution, Job, Output, Report};
+
+    /// Validator 0 of seven, which has signed two heights, and their digests.
+    fn two_computed() -> (Certifier, [Digest; 2]) {
+        let (config, chain) = (config(7), config(7).chain);
+        let mut execution = Execution::new(chain.clone(), 1, State::genesis(chain.genesis()), None);
+        let mut certifier = Certifier::new(config, None);
+        let digests = [1, 2].map(Timestamp).map(|timestamp| {
+            let (batches, resume) = Default::default();
+            let job = Job(Task::Execute { timestamp, batches, resume, opens_reads: false });
+            let Some(Output::Report(Report(Finding::Computed(computed)))) =
+                execution.run(job).pop()
+            else {
+                panic!("a height gives its header");
+            };
+            certifier.sign(*computed).unwrap().digest
+        });
+        (certifier, digests)
+    }
+
+    /// Hears from `peer` a signature made with the key of `signer`.
+    fn hear(certifier: &mut Certifier, peer: u16, signer: u16, height: u64, digest: Digest) {
+        let signature = key(signer).sign(Kind::Header, &certifier.config.chain, digest);
+        certifier
+            .add(ValidatorId(peer), HeaderSignature { height: Height(height), digest, signature });
+    }
+
+    #[test]
+    fn repeated_and_false_signatures_do_not_count() {
+        let ((mut certifier, [first, _]), mut forgers) = (two_computed(), Vec::new());
+        for (peer, signer) in [(1, 1), (1, 1), (2, 1)] {
+            hear(&mut certifier, peer, signer, 1, first);
+        }
+        assert!(certifier.certify(&mut forgers).unwrap().is_empty());
+        assert_eq!(forgers, [ValidatorId(2)]);
+        hear(&mut certifier, 3, 3, 1, first);
+        assert_eq!(certifier.certify(&mut forgers).unwrap().len(), 1);
+    }
+
+    #[test]
+    fn a_later_header_certifies_those_before_it() {
+        let (mut certifier, [_, second]) = two_computed();
+        (1..=2).for_each(|peer| hear(&mut certifier, peer, peer, 2, second));
+        let finals = certifier.certify(&mut Vec::new()).unwrap();
+        assert_eq!((finals.len(), certifier.height()), (2, Height(2)));
+        assert!(finals.iter().all(|one| one.record.verify(&certifier.config.chain).is_ok()));
+    }
+
+    #[test]
+    fn liars_alone_cannot_halt_a_validator_and_one_honest_signer_more_does() {
+        let ((mut certifier, _), other) = (two_computed(), Digest([9; 32]));
+        (1..=2).for_each(|peer| hear(&mut certifier, peer, peer, 1, other));
+        assert!(certifier.certify(&mut Vec::new()).unwrap().is_empty());
+        hear(&mut certifier, 3, 3, 1, other);
+        assert_eq!(
+            certifier.certify(&mut Vec::new()).err().map(|halt| halt.height),
+            Some(Height(1))
+        );
+    }
+}

@@ -15,6 +15,8 @@ mod certifier;
 mod disk;
 mod driver;
 mod execution;
+#[cfg(test)]
+mod fixture;
 mod history;
 mod intake;
 mod mempool;

@@ -191,3 +191,67 @@ impl Mempool {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use tidewater_types::{BatchTerms, Nonce, Timestamp, Transaction};
+
+    use super::*;
+    use crate::fixture::{config, key};
+
+    const NOW: Duration = Duration::ZERO;
+
+    fn batch(venue: u16, nonce: u64) -> Batch {
+        let (chain, first_nonce, valid_until) = (config(1).chain, Nonce(nonce), Timestamp(0));
+        let terms = BatchTerms {
+            chain: chain.id(),
+            venue: VenueId(venue),
+            first_nonce,
+            valid_until,
+            after: None,
+        };
+        Batch::sign(&chain, &key(venue), terms, &[Transaction::Noop {}]).unwrap()
+    }
+
+    fn submit(mempool: &mut Mempool, batch: &Batch, hold_ms: u64) -> bool {
+        mempool.submit(Verified::vouch(batch.clone()), Duration::from_millis(hold_ms), NOW).is_ok()
+    }
+
+    /// The nonces of what is proposed at `ms`.
+    fn propose(mempool: &mut Mempool, ms: u64) -> Vec<u64> {
+        let chain = config(1).chain;
+        let orderer = Orderer::genesis(chain.committee(), *chain.protocol());
+        let batches = mempool.propose(Round(1), &orderer, Duration::from_millis(ms));
+        batches.iter().map(|batch| batch.terms().first_nonce.0).collect()
+    }
+
+    #[test]
+    fn batches_are_proposed_once_in_order_of_arrival_and_held_until_ordered() {
+        let (mut mempool, batches) = (Mempool::new(1 << 20), [2, 0, 2, 1].map(|n| batch(0, n)));
+        assert!(batches.iter().all(|batch| submit(&mut mempool, batch, 0)));
+        assert_eq!(propose(&mut mempool, 0), [2, 0, 1]);
+        assert!(propose(&mut mempool, 1).is_empty() && mempool.bytes() > 0);
+        mempool.ordered(&batches);
+        assert_eq!(mempool.bytes(), 0);
+    }
+
+    #[test]
+    fn a_standby_proposes_only_what_nobody_was_seen_to() {
+        let (mut mempool, batches) = (Mempool::new(1 << 20), [0, 1, 2].map(|n| batch(0, n)));
+        mempool.sighted(Round(1), &batches[..1]);
+        assert!(batches.iter().all(|batch| submit(&mut mempool, batch, 200)));
+        assert!(propose(&mut mempool, 0).is_empty() && propose(&mut mempool, 199).is_empty());
+        mempool.sighted(Round(1), &batches[1..2]);
+        assert_eq!(propose(&mut mempool, 200), [2]);
+        assert!(submit(&mut mempool, &batches[0], 0));
+        assert_eq!(propose(&mut mempool, 201), [0]);
+    }
+
+    #[test]
+    fn one_venue_cannot_crowd_out_another() {
+        let mut mempool = Mempool::new(20 * cost(&batch(0, 0)));
+        let mut fill =
+            |venue| (0..).take_while(|n| submit(&mut mempool, &batch(venue, *n), 0)).count();
+        assert_eq!([fill(0), fill(1)], [10, 5]);
+    }
+}

@@ -239,3 +239,65 @@ impl Peers {
         self.accused.insert(author);
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const SUSPECT: ValidatorId = ValidatorId(6);
+
+    /// Validator 0 of seven, linked to everyone.
+    fn linked() -> Peers {
+        let mut peers = Peers::new(Committee::of(7), ValidatorId(0));
+        (1..7).for_each(|id| peers.connect(ValidatorId(id), Duration::ZERO));
+        peers
+    }
+
+    fn shuns_at(peers: &mut Peers, now: Duration) -> bool {
+        peers.forgive(now);
+        peers.shunned().contains(SUSPECT)
+    }
+
+    #[test]
+    fn liars_alone_vouch_for_nothing() {
+        let mut peers = linked();
+        for (id, height) in [(1, u64::MAX), (2, u64::MAX), (3, 8), (4, 7)] {
+            peers.get_mut(ValidatorId(id)).height = Height(height);
+        }
+        assert_eq!(peers.vouched(|peer| peer.height), Some(Height(8)));
+        (3..7).for_each(|id| peers.disconnect(ValidatorId(id)));
+        assert_eq!(peers.vouched(|peer| peer.height), None);
+    }
+
+    #[test]
+    fn it_takes_an_honest_complaint_to_have_someone_shunned() {
+        let mut peers = linked();
+        let complaint: ValidatorSet = [SUSPECT, ValidatorId(0)].into_iter().collect();
+        [1, 2, 2].into_iter().for_each(|id| peers.hear_complaints(ValidatorId(id), complaint));
+        assert!(peers.shunned().is_empty());
+        peers.hear_complaints(ValidatorId(3), complaint);
+        assert!(peers.shunned().iter().eq([SUSPECT]));
+        peers.disconnect(ValidatorId(3));
+        assert!(peers.shunned().is_empty());
+    }
+
+    #[test]
+    fn shunning_expires_and_lasts_longer_the_next_time() {
+        let (mut peers, mut now) = (linked(), Duration::ZERO);
+        for lasts in [1, 4].map(|times| times * SHUN_FOR_OFFENCE) {
+            peers.shun(SUSPECT, SHUN_FOR_OFFENCE, now);
+            now += lasts;
+            assert!(shuns_at(&mut peers, now - Duration::from_millis(1)));
+            assert!(!shuns_at(&mut peers, now));
+        }
+    }
+
+    #[test]
+    fn peers_are_chosen_in_turn_and_the_shunned_only_if_nobody_else_suits() {
+        let mut peers = linked();
+        peers.shun(SUSPECT, SHUN_FOR_OFFENCE, Duration::ZERO);
+        let chosen: ValidatorSet = (0..5).filter_map(|_| peers.choose(|_, _| true)).collect();
+        assert!(chosen.iter().eq((1..6).map(ValidatorId)));
+        assert_eq!(peers.choose(|id, _| id == SUSPECT), Some(SUSPECT));
+    }
+}

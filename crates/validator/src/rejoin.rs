@@ -113,3 +113,69 @@ impl Rejoin {
             .map(|(id, answer)| (*id, *answer))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use tidewater_consensus::Slot;
+
+    use super::*;
+
+    /// Seven validators, with everything up to round 50 collected.
+    fn graph() -> Graph {
+        let mut graph = Graph::new(Committee::of(7));
+        graph.collect(Round(50));
+        graph
+    }
+
+    /// Gives one peer's answer, and returns the floor if that clears the validator.
+    fn answer(rejoin: &mut Rejoin, peer: u16, round: u64, forgotten: bool) -> Option<u64> {
+        let slot = Slot { round: Round(round), author: ValidatorId(peer) };
+        let latest = Some(Citation { slot, digest: Default::default() });
+        rejoin.answered(ValidatorId(peer), Answer { forgotten, latest });
+        rejoin.try_clear(&graph()).map(|floor| floor.0)
+    }
+
+    fn starting(last_signed: Option<u64>, trust_forgotten_peers: bool) -> Rejoin {
+        Rejoin::new(Committee::of(7), last_signed.map(Round), trust_forgotten_peers)
+    }
+
+    #[test]
+    fn an_intact_validator_goes_on_from_its_disk_once_a_quorum_of_distinct_peers_has_answered() {
+        let mut rejoin = starting(Some(10), false);
+        let floors = [1, 2, 3, 3, 4, 5].map(|peer| answer(&mut rejoin, peer, 9999, true));
+        assert_eq!(floors, [None, None, None, None, Some(11), None]);
+    }
+
+    #[test]
+    fn one_that_has_forgotten_counts_neither_invented_rounds_nor_forgotten_peers() {
+        let mut rejoin = starting(None, false);
+        assert_eq!(answer(&mut rejoin, 1, 9999, false), None);
+        assert_eq!(answer(&mut rejoin, 2, 50, true), None);
+        let floors =
+            [3, 4, 5, 6].map(|peer| answer(&mut rejoin, peer, 46 - u64::from(peer), false));
+        assert_eq!(floors, [None, None, None, Some(45)]);
+    }
+
+    #[test]
+    fn a_later_vertex_of_its_own_stops_it_until_it_has_sent_one_above_that() {
+        let mut rejoin = starting(Some(10), false);
+        assert_eq!((1..=4).find_map(|peer| answer(&mut rejoin, peer, 20, false)), Some(11));
+        rejoin.signed(Round(11));
+        assert!(!rejoin.is_news(Round(11)) && rejoin.is_news(Round(30)));
+
+        rejoin.forget(Round(30));
+        rejoin.sent(Round(11));
+        assert!(rejoin.has_forgotten() && !rejoin.is_cleared());
+        assert_eq!(rejoin.try_clear(&graph()), Some(Round(31)));
+        rejoin.signed(Round(31));
+        assert!(rejoin.has_forgotten());
+        rejoin.sent(Round(31));
+        assert!(!rejoin.has_forgotten());
+    }
+
+    #[test]
+    fn the_override_counts_peers_that_have_forgotten_too() {
+        let mut rejoin = starting(None, true);
+        assert!((1..=4).any(|peer| answer(&mut rejoin, peer, 20, true).is_some()));
+    }
+}
