@@ -30,7 +30,7 @@ pub enum Promise {
     RightCommits,
     /// Reads are true at the height that they name, which never falls on one validator.
     MonotonicReads,
-    /// An honest validator signs one vertex a round, and its disk knows what it has sent.
+    /// An honest validator signs in rising rounds, and its disk knows what it has sent.
     NoTwins,
     /// No validator halts, panics or spins.
     NoHalt,
@@ -156,12 +156,15 @@ impl Judge {
         if is_new {
             self.forgetful.remove(author);
         }
-        self.last_sent[author.index()] = self.last_sent[author.index()].max(round);
-        let first = *self.sent_vertices.entry(vertex.slot()).or_insert(vertex.digest());
-        Promise::NoTwins
-            .holds_if(first == vertex.digest() || self.rolled_back.contains(author), || {
-                format!("honest validator {author} sent two vertices for round {round}")
-            })
+        let last = self.last_sent[author.index()];
+        self.last_sent[author.index()] = last.max(round);
+        let is_safe = match self.sent_vertices.insert(vertex.slot(), vertex.digest()) {
+            Some(earlier) => earlier == vertex.digest(),
+            None => !is_new || round > last,
+        };
+        Promise::NoTwins.holds_if(is_safe || self.rolled_back.contains(author), || {
+            format!("honest validator {author} sent round {last}, and then a new vertex in {round}")
+        })
     }
 
     /// An honest validator has signed a header. That is final, certified or not.

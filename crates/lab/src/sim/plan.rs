@@ -251,9 +251,27 @@ impl Plan {
                 Fault::Crash(Crash { harm: Some(Harm::RollBack), ..crash })
             }
             13 => Fault::Crash(Crash { harm: Some(Harm::Damage), ..crash }),
-            _ => Fault::Crash(Crash { harm: Some(Harm::Wipe), ..crash }),
+            14 => Fault::Crash(Crash { harm: Some(Harm::Wipe), ..crash }),
+            _ => return self.draw_ambush(at, lasts, rng),
         };
         self.add(at, lasts, victims, fault);
+    }
+
+    /// The hardest case for coming back. A validator's last vertex is lost on its way, its disk is
+    /// wiped, and at first it hears only from some who have not seen the rounds before.
+    fn draw_ambush(&mut self, at: Duration, lasts: Duration, rng: &mut impl Rng) {
+        let committee = Committee::of(self.size);
+        let victim = self.any(1, rng);
+        let stale = self.any(committee.max_faulty(), rng) - victim;
+        let current = committee.members().collect::<ValidatorSet>() - stale - victim;
+        let (unheard, wiped) = (at + ms(500), at + ms(500 + rng.random_range(0..300)));
+        let healed = wiped + ms(400) + lasts / 4;
+        let wipe = Crash { moment: Moment::Now, power_cut: false, harm: Some(Harm::Wipe) };
+        self.add(at, wiped - at, stale, Fault::Cut(victim));
+        self.add(at, healed - at + ms(rng.random_range(0..500)), stale, Fault::Cut(current));
+        self.add(unheard, wiped - unheard, victim, Fault::Storm { loss: 1.0, jitter: ms(0) });
+        self.add(wiped, ms(10), victim, Fault::Crash(wipe));
+        self.add(wiped, healed - wiped, victim, Fault::Cut(current));
     }
 
     /// Any `count` validators.
@@ -265,7 +283,7 @@ impl Plan {
 }
 
 /// How many kinds of incident [`Plan::draw_incident`] knows.
-const KINDS: u32 = 15;
+const KINDS: u32 = 16;
 
 pub(super) fn pick<T: Copy>(rng: &mut impl Rng, options: &[T]) -> T {
     *options.choose(rng).expect("there are options")

@@ -85,6 +85,18 @@ fn a_validator_on_an_old_snapshot_finds_out_that_it_has_forgotten() {
     assert!(tallies.iter().all(|tally| tally.of(Forgettings) == 1));
 }
 
+/// Sui's rule, `f + 1` answers, would take the word of validator 3.
+#[test]
+fn a_wiped_validator_does_not_go_by_the_answers_of_a_few_who_are_behind() {
+    validators(4)
+        .during(500..4000, [3], cut_from([1, 2]))
+        .during(500..2000, [3], cut_from([0]))
+        .during(1500..2000, [0], storm(1.0, 0))
+        .during(2000..2100, [0], harm(Harm::Wipe))
+        .during(2000..3000, [0], cut_from([1, 2]))
+        .keeps_its_promises_through(&[Forgettings]);
+}
+
 #[test]
 fn a_crash_in_the_middle_of_catching_up_by_heights_only_delays_it() {
     validators(4)

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use rand::{Rng, RngExt};
 use tidewater_node::Participant;
-use tidewater_store::{Options, SimulatedDisk, Store, StoreError};
+use tidewater_store::{Options, Retention, SimulatedDisk, Store, StoreError};
 use tidewater_types::{Chain, Height, ValidatorId, ValidatorSet};
 use tidewater_validator::{Config, Now, Validator};
 
@@ -106,7 +106,7 @@ impl World<'_> {
             salt,
             min_round: self.plan.min_round,
             queue_bytes: 64 << 20,
-            archive: false,
+            archive: self.plan.retention == Retention::Archive,
             trust_forgotten_peers: false,
         };
         let validator = Validator::new(config.clone(), recovered, self.clocks(host, started));
