@@ -1,7 +1,7 @@
 //! Where a segment has each height, position and nonce.
 //!
 //! The open segment's [`Index`] is in memory. A full segment's is a file of sorted rows that is
-//! searched in place, and only its [`Summary`] stays in memory: about 30 bytes for each venue.
+//! searched in place, and only its [`Summary`] stays in memory: 24 bytes for each venue.
 
 use std::collections::BTreeMap;
 use std::io;

@@ -1,0 +1,139 @@
+//! Writes a minute of one validator's log at 40,000 tx/s, as fast as it can, and then reads it back.
+//! See `journal/log-layout.md`.
+//!
+//! `cargo run --release -p tidewater-store --example log_under_load -- DIR TRANSACTIONS_IN_A_BATCH`
+//!
+//! The store checks no signature or result as it writes, so those are made up, at their true sizes.
+
+use std::error::Error;
+use std::path::Path;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use tidewater_consensus::{Layer, Slot, Vertex};
+use tidewater_store::{Folder, Options, Retention, open};
+use tidewater_types::*;
+use tidewater_validator::{Hinted, History, Log, Record};
+
+const SECONDS: u64 = 60;
+const ROUNDS: u64 = 10 * SECONDS;
+const ROUND_TRANSACTIONS: u64 = 4000;
+const VALIDATORS: usize = 150;
+const VENUES: u64 = 60;
+
+fn main() -> Result<(), Box<dyn Error>> {
+    let args: Vec<String> = std::env::args().collect();
+    let [_, dir, size] = &args[..] else { return Err("give a folder and a batch size".into()) };
+    let (dir, size) = (Path::new(dir).join("log-under-load"), size.parse::<u64>()?);
+    let key = SecretKey::from_seed([1; 32]);
+    let chain = Arc::new(Chain::new(genesis(&key))?);
+    let options =
+        Options { chain, validator: ValidatorId(0), retention: Retention::Archive, threads: 1 };
+    let mut store = open(Arc::new(Folder::lock(&dir)?), &options)?;
+
+    let (per_round, mut batch_bytes) = (ROUND_TRANSACTIONS / size, 0);
+    let (mut appending, mut longest) = (Duration::ZERO, Duration::ZERO);
+    for round in 1..=ROUNDS {
+        let numbers = (round - 1) * per_round..round * per_round;
+        let batches: Vec<_> = numbers.map(|number| batch(number, size)).collect();
+        batch_bytes += batches.iter().map(|batch| batch.bytes().len()).sum::<usize>();
+        let mut records = vertices(&options.chain, &key, Round(round), &batches);
+        records.push(height(round, batches));
+        let began = Instant::now();
+        records.into_iter().try_for_each(|record| store.log.append(record))?;
+        store.log.sync()?;
+        appending += began.elapsed();
+        longest = longest.max(began.elapsed());
+    }
+    let sizes = std::fs::read_dir(&dir)?.flatten().flat_map(|file| file.metadata());
+    let written: u64 = sizes.map(|metadata| metadata.len()).sum();
+    let [batch_rate, disk_rate] = [batch_bytes as u64, written].map(|all| all / SECONDS / 1000);
+    println!("{batch_rate} kB/s of batches take {disk_rate} kB/s of disk");
+    println!("a round takes {:?}, and the longest {longest:?}", appending / ROUNDS as u32);
+
+    let (reader, used) = (&store.reader, ROUNDS * ROUND_TRANSACTIONS / VENUES);
+    let nonce = |at| reader.height_of_nonces(VenueId(7), Nonce(at)..=Nonce(at));
+    time("an unused nonce", |step| assert!(nonce(2 * used + step).is_none()));
+    time("an old nonce", |step| assert!(nonce(step * 37).is_some()));
+    time("an old height", |step| assert!(reader.height(Height(step + 1)).is_some()));
+    Ok(std::fs::remove_dir_all(dir)?)
+}
+
+fn time(what: &str, look_up: impl Fn(u64)) {
+    let began = Instant::now();
+    (0..300).for_each(look_up);
+    println!("looking up {what} takes {:?}", began.elapsed() / 300);
+}
+
+fn genesis(key: &SecretKey) -> Genesis {
+    let validator = ValidatorEntry { key: key.public(), address: "".into(), api: "".into() };
+    Genesis {
+        name: "load".into(),
+        test: true,
+        open_quota: 0,
+        assets: vec!["USD".into()],
+        venues: vec![key.public()],
+        protocol: Protocol::default(),
+        validators: vec![validator],
+        accounts: Vec::new(),
+    }
+}
+
+fn batch(number: u64, size: u64) -> Batch {
+    let terms = BatchTerms {
+        chain: Digest::default(),
+        venue: VenueId((number % VENUES) as u16),
+        first_nonce: Nonce(number / VENUES * size),
+        valid_until: Timestamp(1 << 41),
+        after: None,
+    };
+    let posting = |at: u32| Posting { account: AccountId(9_000_000 + at), delta: 50_000 };
+    let transactions = vec![Transaction::Settle((0..4).map(posting).collect()); size as usize];
+    let signature = Domain::new("made up").hash_value(&number);
+    Batch::parse(((terms, transactions), (signature, signature)).encode()).expect("well-formed")
+}
+
+fn vertices(chain: &Chain, key: &SecretKey, round: Round, batches: &[Batch]) -> Vec<Record> {
+    let authors: ValidatorSet = Committee::of(VALIDATORS).members().collect();
+    let layers = vec![Layer { round, authors, digest: Digest::default() }; 2];
+    let mut shares = batches.chunks(batches.len().div_ceil(VALIDATORS));
+    let vertex = |author| {
+        let payload = shares.next().into_iter().flatten().map(|b| b.bytes().clone()).collect();
+        let slot = Slot { round, author };
+        let vertex =
+            Vertex::sign(chain, key, slot, Timestamp(1 << 41), [0; 8], layers.clone(), payload);
+        Record::Accepted(Hinted { hints: Vec::new(), vertex })
+    };
+    authors.iter().map(vertex).collect()
+}
+
+fn height(round: u64, batches: Vec<Batch>) -> Record {
+    let (any, first_position) = (Digest::default(), Position((round - 1) * ROUND_TRANSACTIONS));
+    let result = |batch: &Batch| BatchResult {
+        batch: batch.digest(),
+        venue: batch.terms().venue,
+        first_nonce: batch.terms().first_nonce,
+        first_position,
+        outcomes: vec![Outcome::Ok; batch.count()],
+    };
+    let header = Header {
+        height: Height(round),
+        previous: any,
+        timestamp: Timestamp(1 << 41),
+        first_position,
+        transactions: ROUND_TRANSACTIONS,
+        order: any,
+        results: any,
+        state: any,
+        resume: any,
+    };
+    let signatures = vec![(ValidatorId(0), Signature([0; 64])); 50];
+    let certificate = Certificate { descendants: Vec::new(), signatures };
+    let record = HeightRecord {
+        certified: Arc::new(CertifiedHeader { header, certificate }),
+        resume: vec![0; 1600].into(),
+        results: batches.iter().map(result).collect(),
+        batches,
+    };
+    Record::Height { record: Arc::new(record), collected: Round(round) - 32 }
+}
