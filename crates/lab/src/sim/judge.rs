@@ -83,6 +83,8 @@ pub(super) struct Judge {
     pub forgetful: ValidatorSet,
     /// Those that have started on a disk that was old and did not know it. They may sign twins.
     pub rolled_back: ValidatorSet,
+    /// Those of them that have.
+    pub signed_twins: ValidatorSet,
 }
 
 /// `f`, as the brief defines it.
@@ -106,6 +108,7 @@ impl Judge {
             last_read: vec![Height(0); size],
             forgetful: ValidatorSet::default(),
             rolled_back: ValidatorSet::default(),
+            signed_twins: ValidatorSet::default(),
         }
     }
 
@@ -159,7 +162,11 @@ impl Judge {
         let last = self.last_sent[author.index()];
         self.last_sent[author.index()] = last.max(round);
         let is_safe = match self.sent_vertices.insert(vertex.slot(), vertex.digest()) {
-            Some(earlier) => earlier == vertex.digest(),
+            Some(earlier) if earlier != vertex.digest() => {
+                self.signed_twins.insert(author);
+                false
+            }
+            Some(_) => true,
             None => !is_new || round > last,
         };
         Promise::NoTwins.holds_if(is_safe || self.rolled_back.contains(author), || {

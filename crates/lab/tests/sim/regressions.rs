@@ -1,7 +1,7 @@
 //! Bugs that the simulator found, each cut down to a script. `journal/simulator.md` tells them.
 
 use tidewater_lab::sim::Count::*;
-use tidewater_lab::sim::Traitor;
+use tidewater_lab::sim::{Fault, Moment, Traitor};
 
 use crate::script::*;
 
@@ -26,4 +26,14 @@ fn a_pruned_height_is_not_asked_of_the_same_peer_for_ever() {
             .during(6000..6001, [3], KILL)
             .keeps_its_promises_through(&[CheckpointsFetched]);
     }
+}
+
+/// In a stall heights are still certified, and nobody proposes, so nothing else syncs the log.
+#[test]
+fn a_checkpoint_never_reaches_the_disk_before_the_heights_under_it() {
+    validators(4)
+        .protocol(|protocol| protocol.checkpoint_heights = 1)
+        .during(1000..2000, [2, 3], Fault::Pause)
+        .during(1900..2000, 0..4, power_cut(Moment::Now))
+        .keeps_its_promises_through(&[PowerCuts]);
 }

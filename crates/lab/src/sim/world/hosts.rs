@@ -6,7 +6,7 @@ use std::time::Duration;
 use rand::{Rng, RngExt};
 use tidewater_node::Participant;
 use tidewater_store::{Options, Retention, SimulatedDisk, Store, StoreError};
-use tidewater_types::{Chain, Height, ValidatorId, ValidatorSet};
+use tidewater_types::{Chain, Digest, Height, ValidatorId, ValidatorSet};
 use tidewater_validator::{Config, Now, Validator};
 
 use super::World;
@@ -27,6 +27,8 @@ pub(super) struct Host {
     pub backup: SimulatedDisk,
     pub was_damaged: bool,
     pub process: Option<Process>,
+    /// The batch that it alone was given at the calm.
+    pub probe: Option<Digest>,
     pub paused: bool,
     pub slothful: bool,
     pub skew_ms: i64,
@@ -50,6 +52,7 @@ impl Host {
             disk,
             was_damaged: false,
             process: None,
+            probe: None,
             paused: false,
             slothful: false,
             skew_ms: rng.random_range(-20..20),

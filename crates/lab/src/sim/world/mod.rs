@@ -11,6 +11,7 @@ use std::time::Duration;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tidewater_node::Participant;
+use tidewater_store::Retention;
 use tidewater_types::{AccountId, Batch, Chain, Height, Timestamp, Verified};
 
 use self::hosts::Host;
@@ -25,6 +26,8 @@ use super::venues::{self, ACCOUNTS, Venues};
 const TICK: Duration = Duration::from_millis(100);
 /// How long after the calm the chain may take to answer everything, with the traitors still at it.
 const RECOVERY_LIMIT: Duration = Duration::from_secs(60);
+/// The longest that a validator can be shunned for signing twins.
+const LONGEST_SENTENCE: Duration = Duration::from_secs(3600);
 /// What the wall clocks say at the start.
 const EPOCH: Timestamp = Timestamp(1_800_000_000_000);
 
@@ -167,6 +170,7 @@ impl<'a> World<'a> {
             self.calm_height = Some(self.judge.height());
             for host in self.honest_hosts() {
                 let probe = self.venues.probe();
+                self.hosts[host].probe = Some(probe.digest());
                 self.submit(host, &probe, Duration::ZERO);
             }
             let horizon = self.true_time() + RECOVERY_LIMIT.as_millis() as u64;
@@ -182,7 +186,20 @@ impl<'a> World<'a> {
                 self.read(host)?;
             }
         }
-        Promise::Progress.holds_if(now < self.plan.calm + RECOVERY_LIMIT, || self.describe_stall())
+        let due = self.plan.calm + RECOVERY_LIMIT;
+        let in_time = now < due || now < due + LONGEST_SENTENCE && self.only_the_shunned_lag();
+        Promise::Progress.holds_if(in_time, || self.describe_stall())
+    }
+
+    /// An old disk may have led an honest validator to sign twins. It then counts among the `f`, and
+    /// is shunned like any other that does. It must still come back once that expires.
+    fn only_the_shunned_lag(&self) -> bool {
+        let shunned = self.judge.signed_twins;
+        let is_their_probe = |batch: &Batch| {
+            shunned.iter().any(|id| self.hosts[id.index()].probe == Some(batch.digest()))
+        };
+        self.laggards().all(|host| shunned.contains(host.id))
+            && self.venues.outstanding().all(is_their_probe)
     }
 
     /// Sends a batch to any validator, and sometimes to another, perhaps to stand by.
@@ -258,6 +275,12 @@ impl<'a> World<'a> {
         for host in self.honest_hosts().map(|host| &self.hosts[host]) {
             let process = host.process.as_ref().expect("it has just served a read");
             self.tally.add_status(&process.validator.status());
+            let first = process.reader.retained().map(|held| *held.start());
+            let is_whole_archive = self.plan.retention == Retention::Archive && !host.was_damaged;
+            Promise::FinalReceipts
+                .holds_if(!is_whole_archive || first == Some(Height(1)), || {
+                    format!("archive validator {} has a gap below height {first:?}", host.id)
+                })?;
             self.venues.audit(host.id, &process.reader, !host.was_damaged)?;
         }
         self.venues.refuse_forgery()
