@@ -39,7 +39,19 @@ pub trait Log {
 
 /// Something that may not leave the validator until the log is synced.
 #[derive(Debug)]
-pub struct Unsent(pub(crate) Option<Vertex>);
+pub struct Unsent(pub(crate) Withheld);
+
+/// What waits for a sync.
+#[derive(Debug)]
+pub(crate) enum Withheld {
+    /// Our own vertex.
+    Vertex(Vertex),
+    /// The checkpoint of a height, with its collection round. If it reached the disk before the
+    /// heights under it, a start would skip them, and after a common loss of power nobody would
+    /// hold their receipts.
+    Checkpoint(Arc<HeightRecord>, Round),
+    Nothing,
+}
 
 impl Unsent {
     /// Syncs the log, which has been given every earlier record. A failure must stop the validator.
@@ -50,7 +62,7 @@ impl Unsent {
 
 /// Proof that the log was synced, to be handed back to the validator.
 #[derive(Debug)]
-pub struct Synced(pub(crate) Option<Vertex>);
+pub struct Synced(pub(crate) Withheld);
 
 /// One step of writing a checkpoint. A `Begin` abandons any checkpoint that is unfinished.
 #[derive(Clone, Debug)]

@@ -42,7 +42,7 @@ pub(crate) enum Task {
     },
     /// Execute a certified height that came from a peer.
     Replay(Arc<HeightRecord>),
-    /// A checkpoint height is certified, so its snapshot may be written.
+    /// A checkpoint height is certified and synced, so its snapshot may be written.
     Publish {
         record: Arc<HeightRecord>,
         collected: Round,

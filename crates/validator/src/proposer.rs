@@ -8,9 +8,10 @@ use std::time::Duration;
 use tidewater_consensus::{Company, Graph, Orderer, Pace, Pacemaker, Slot, Valid, Vertex};
 use tidewater_types::{Round, Wire};
 
+use crate::disk::Withheld;
 use crate::mempool::Mempool;
 use crate::outbox::Outbox;
-use crate::{Config, Effect, Hinted, Message, Now, Record, Synced, Unsent, Urgency};
+use crate::{Config, Effect, Hinted, Message, Now, Record, Unsent, Urgency};
 
 /// What a proposal is made from.
 pub(crate) struct View<'a> {
@@ -102,18 +103,17 @@ impl Proposer {
 
         let hinted = Hinted { hints, vertex: vertex.clone() };
         outbox.push(Effect::Append(Record::Signed(hinted.clone())));
-        outbox.push(Effect::Sync(Unsent(Some(vertex.clone()))));
+        outbox.push(Effect::Sync(Unsent(Withheld::Vertex(vertex.clone()))));
         self.unsynced = Some((Valid::own(vertex, batches), hinted));
         Some(round)
     }
 
-    /// Sends the vertex that the sync was for, if any, and returns it for the graph.
+    /// Sends the vertex that a sync was for, and returns it for the graph.
     pub(crate) fn synced(
         &mut self,
-        synced: Synced,
+        vertex: Vertex,
         outbox: &mut Outbox,
     ) -> Option<(Valid, Hinted)> {
-        let vertex = synced.0?;
         let (valid, hinted) = self.unsynced.take_if(|(_, signed)| signed.vertex == vertex)?;
         let message = Message::Proposal(hinted.clone()).encode();
         self.last_round = vertex.round();

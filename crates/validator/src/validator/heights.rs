@@ -11,8 +11,9 @@ use tidewater_types::{Batch, Chain, HeightRecord};
 
 use super::Validator;
 use crate::certifier::{Final, MAX_UNCERTIFIED};
+use crate::disk::Withheld;
 use crate::execution::{Finding, Task, is_checkpoint};
-use crate::{Effect, Halt, Message, Record, Report, Urgency};
+use crate::{Effect, Halt, Message, Record, Report, Unsent, Urgency};
 
 /// With this much waiting to be executed, proposals carry no batches, and venues are told to wait.
 const CONGESTED_BYTES: usize = 4 << 20;
@@ -116,7 +117,7 @@ impl Validator {
         self.intake.graph.collect(collected);
         self.mempool.certified(&record.batches, collected);
         if is_checkpoint(record.header(), self.config.chain.protocol()) {
-            self.outbox.execute(Task::Publish { record: record.clone(), collected });
+            self.outbox.push(Effect::Sync(Unsent(Withheld::Checkpoint(record.clone(), collected))));
         }
         self.outbox.push(Effect::Certified { record, dropped });
         self.timers.certified_at = self.timers.now;

@@ -14,6 +14,8 @@ use tidewater_types::{Batch, Round, ValidatorId, ValidatorSet, Verified};
 use self::status::Tallies;
 use crate::catch_up::{CatchUp, Standpoint};
 use crate::certifier::Certifier;
+use crate::disk::Withheld;
+use crate::execution::Task;
 use crate::intake::Intake;
 use crate::mempool::Mempool;
 use crate::outbox::Outbox;
@@ -209,8 +211,12 @@ impl Validator {
             }
             Input::Disconnected(peer) => self.peers.disconnect(peer),
             Input::Message(peer, bytes) => self.hear(peer, &bytes),
-            Input::Synced(synced) => {
-                if let Some((valid, hinted)) = self.proposer.synced(synced, &mut self.outbox) {
+            Input::Synced(Synced(Withheld::Nothing)) => {}
+            Input::Synced(Synced(Withheld::Checkpoint(record, collected))) => {
+                self.outbox.execute(Task::Publish { record, collected });
+            }
+            Input::Synced(Synced(Withheld::Vertex(vertex))) => {
+                if let Some((valid, hinted)) = self.proposer.synced(vertex, &mut self.outbox) {
                     self.rejoin.sent(hinted.vertex.round());
                     self.intake.add_logged(valid, &hinted, now);
                 }
@@ -293,6 +299,6 @@ impl Validator {
     fn mark_forgotten(&mut self) {
         tracing::warn!("this validator has forgotten what it signed, and waits until it is safe");
         self.outbox.push(Effect::Append(Record::Forgotten));
-        self.outbox.push(Effect::Sync(Unsent(None)));
+        self.outbox.push(Effect::Sync(Unsent(Withheld::Nothing)));
     }
 }
