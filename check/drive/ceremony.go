@@ -1,0 +1,118 @@
+package drive
+
+import (
+	"crypto/ed25519"
+	"encoding/hex"
+	"fmt"
+	"net"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+
+	"github.com/BurntSushi/toml"
+
+	"tidewater/check/wire"
+)
+
+// ceremony starts a chain as docs/operations.md says, and learns its genesis and keys.
+func (d *driver) ceremony() {
+	ports := freePorts(2 * d.Validators)
+	assemble := []string{"genesis", "assemble", "--test", "--name", "check", "--ledger", "ledger.toml"}
+	for v := range d.Validators {
+		d.tidewater("keygen", "validator", home(v), "--address", fmt.Sprint("127.0.0.1:", ports[2*v]),
+			"--api", fmt.Sprint("http://127.0.0.1:", ports[2*v+1]))
+		d.record.Seeds = append(d.record.Seeds, d.secret(home(v), "validator.key"))
+		assemble = append(assemble, filepath.Join(home(v), "validator.toml"))
+	}
+	for venue := range d.Venues + 1 { // The last is for scatter.
+		folder := fmt.Sprint("venue-", venue)
+		d.tidewater("keygen", "venue", folder)
+		d.keys = append(d.keys, ed25519.NewKeyFromSeed(d.secret(folder, "venue.key")))
+		assemble = append(assemble, filepath.Join(folder, "venue.toml"))
+	}
+	d.write("ledger.toml", d.layout().ledgerFile())
+	d.tidewater(assemble...)
+	d.set("genesis.toml", "open_quota", d.OpenQuota)
+	d.set("genesis.toml", "checkpoint_heights", d.CheckpointHeights)
+
+	d.record.Genesis = d.read("genesis.toml")
+	var genesis wire.Genesis
+	_, err := toml.Decode(d.record.Genesis, &genesis)
+	must(err)
+	d.verifier = wire.NewVerifier(&genesis)
+
+	for v := range d.Validators {
+		d.tidewater("setup", home(v), "--genesis", "genesis.toml", "--chain-id", d.verifier.Chain.String())
+		config := filepath.Join(home(v), "config.toml")
+		// Of f + 1 archives, one always has its history and tells the truth.
+		d.set(config, "archive", v <= d.f())
+		d.set(config, "execution_threads", 1+v%d.MaxThreads)
+		d.write(config, d.read(config)+
+			fmt.Sprintf("[emulation]\nnetwork = %q\npartitions = %q\n", d.Delays, d.path(partitionsFile)))
+	}
+}
+
+func home(validator int) string { return fmt.Sprint("validator-", validator) }
+
+// freePorts stays below the ephemeral range, so that no connection takes a stopped validator's port.
+func freePorts(count int) (ports []int) {
+	for port := 20000 + os.Getpid()%100*100; len(ports) < count; port++ {
+		if listener, err := net.Listen("tcp", fmt.Sprint("127.0.0.1:", port)); err == nil {
+			listener.Close()
+			ports = append(ports, port)
+		}
+	}
+	return ports
+}
+
+func (d *driver) tidewater(args ...string) {
+	d.execute(filepath.Join(d.Programs, "tidewater"), args...)
+}
+
+func (d *driver) execute(program string, args ...string) {
+	command := exec.Command(program, args...)
+	command.Dir = d.Dir
+	if output, err := command.CombinedOutput(); err != nil {
+		must(fmt.Errorf("%v: %w: %s", command, err, output))
+	}
+}
+
+func (d *driver) secret(folder, file string) []byte {
+	var key struct{ Secret string }
+	_, err := toml.DecodeFile(d.path(folder, file), &key)
+	must(err)
+	seed, err := hex.DecodeString(key.Secret)
+	must(err)
+	return seed
+}
+
+func (d *driver) path(parts ...string) string { return filepath.Join(d.Dir, filepath.Join(parts...)) }
+
+func (d *driver) read(file string) string {
+	text, err := os.ReadFile(d.path(file))
+	must(err)
+	return string(text)
+}
+
+// write replaces a file at once, since a validator may be reading it.
+func (d *driver) write(file, text string) {
+	must(os.WriteFile(d.path(file+".new"), []byte(text), 0o644))
+	must(os.Rename(d.path(file+".new"), d.path(file)))
+}
+
+// set changes a setting that a TOML file spells out.
+func (d *driver) set(file, key string, value any) {
+	line, text := regexp.MustCompile("(?m)^"+key+" = .*$"), d.read(file)
+	if !line.MatchString(text) {
+		must(fmt.Errorf("%s does not set %s", file, key))
+	}
+	d.write(file, line.ReplaceAllString(text, fmt.Sprint(key, " = ", value)))
+}
+
+// must ends the check when its own machinery fails. The validators die with it.
+func must(err error) {
+	if err != nil {
+		panic(err)
+	}
+}

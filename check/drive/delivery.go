@@ -1,0 +1,131 @@
+package drive
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"net/http"
+	"slices"
+	"time"
+
+	"tidewater/check/record"
+	"tidewater/check/wire"
+)
+
+const (
+	wait     = 4 * time.Second
+	standBy  = 600 * time.Millisecond
+	lifetime = 30 * time.Second
+)
+
+// sign gives a copy of a batch that is signed, and valid for so long.
+func (d *driver) sign(b wire.Batch, life time.Duration) *wire.Batch {
+	b.Chain, b.ValidUntil = d.verifier.Chain, uint64(time.Now().Add(life).UnixMilli())
+	b.Sign(d.keys[b.Venue])
+	return &b
+}
+
+// submit sends batches to one validator, now and then in JSON, and gives its unverified replies.
+func (d *driver) submit(v int, hold time.Duration, batches ...*wire.Batch) []wire.Answer {
+	x := record.Exchange{Ask: record.Submit, Validator: v}
+	for _, b := range batches {
+		x.Batches = append(x.Batches, b.Encode())
+	}
+	r := request{client: d.http2, accept: binaryType, contentType: binaryType, body: wire.Request(x.Batches...),
+		path:    fmt.Sprintf("/v1/batches?wait_ms=%d&hold_ms=%d", wait.Milliseconds(), hold.Milliseconds()),
+		timeout: 2 * wait}
+	if rand.IntN(50) == 0 {
+		r.client, r.contentType, r.body = d.http1, jsonType, wire.JSONRequest(batches...)
+	}
+	if answered := d.exchange(x, r); answered.Status == http.StatusOK {
+		replies, _ := wire.DecodeReplies(answered.Body, len(batches))
+		return replies
+	}
+	return nil
+}
+
+// deliver keeps trying pairs of validators, faulty ones too, until a batch has a final answer.
+func (d *driver) deliver(b *wire.Batch) wire.Fate {
+	type reply struct {
+		fate    wire.Fate
+		pending bool
+	}
+	ticket, hold := b.Ticket(), time.Duration(0)
+	firstSent := d.now()
+	for pause := 50 * time.Millisecond; ; pause = min(2*pause, time.Second) {
+		replies := make(chan reply, 2)
+		for _, hold := range []time.Duration{hold, hold + standBy} {
+			d.requests.Go(func() {
+				var r reply
+				for _, answer := range d.submit(rand.IntN(d.Validators), hold, b) {
+					r.fate, _ = d.verifier.Fate(ticket, answer)
+					r.pending = answer.Progress == "pending"
+					if r.fate == wire.Committed {
+						raise(&d.highest, answer.Receipt.Height)
+						raise(&d.newestCommitted, int64(firstSent))
+					}
+				}
+				replies <- r
+			})
+		}
+		hold = 0
+		for range 2 {
+			r := <-replies
+			if r.fate != wire.NotFinal {
+				d.locked(func() { d.finished = append(d.finished, b) })
+				return r.fate
+			}
+			if r.pending {
+				hold = standBy // Someone has it, so the next two both stand by.
+			}
+		}
+		if !d.sleep(pause) {
+			return wire.NotFinal
+		}
+	}
+}
+
+// settle delivers a batch, and if it is proved to have expired signs it again, once.
+func (d *driver) settle(b *wire.Batch) {
+	d.deliveries.Go(func() {
+		if d.deliver(b) == wire.Expired && !b.After.Set {
+			d.deliver(d.sign(*b, lifetime))
+		}
+	})
+}
+
+func (d *driver) anyFinished() (b *wire.Batch) {
+	d.locked(func() {
+		if len(d.finished) > 0 {
+			b = d.finished[rand.IntN(len(d.finished))]
+		}
+	})
+	return b
+}
+
+func noop(venue int, nonce uint64) wire.Batch {
+	return wire.Batch{Venue: uint64(venue), FirstNonce: nonce, Txs: []wire.Tx{{Kind: wire.Noop}}}
+}
+
+// closingBatch uses the highest nonce there is.
+func (d *driver) closingBatch() *wire.Batch { return d.sign(noop(0, 1<<64-1), d.Patience) }
+
+// scatter uses every other nonce of a venue that sends nothing else, until it has asked for more
+// runs than are allowed.
+func (d *driver) scatter() {
+	var batches []*wire.Batch
+	for i := range uint64(4096 + 8) {
+		batches = append(batches, d.sign(noop(d.Venues, 1<<63+2*i), lifetime))
+	}
+	for part := range slices.Chunk(batches, 1024) {
+		final := make([]bool, len(part))
+		for _, reply := range d.submit(rand.IntN(d.Validators), 0, part...) {
+			fate, _ := d.verifier.Fate(part[reply.Index].Ticket(), reply)
+			final[reply.Index] = fate != wire.NotFinal
+		}
+		for i, b := range part {
+			if !final[i] {
+				d.deliveries.Go(func() { d.deliver(b) })
+			}
+		}
+	}
+}

@@ -1,0 +1,134 @@
+// Package drive runs a network of real validators under load and faults, through the public API
+// alone, and records it. It verifies answers only to know what to do next; it judges nothing.
+package drive
+
+import (
+	"context"
+	"crypto/ed25519"
+	"fmt"
+	"log"
+	"math/rand/v2"
+	"net/http"
+	"os"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"tidewater/check/record"
+	"tidewater/check/wire"
+)
+
+// Options is the size and shape of a run. The flags in main.go describe each.
+type Options struct {
+	Programs, Dir, Delays, Schedule           string
+	Seed                                      uint64
+	Validators, Venues, Accounts              int
+	Rate, BatchSize                           int
+	OpenQuota, CheckpointHeights, MaxThreads  int
+	RereadHeights, Recalls                    int
+	Hold, Patience, ReadEvery, FullLoadAtMost time.Duration
+}
+
+type driver struct {
+	Options
+	ctx          context.Context
+	dice         *rand.Rand // the schedule's
+	verifier     *wire.Verifier
+	keys         []ed25519.PrivateKey // the venues'
+	http1, http2 *http.Client
+	processes    []*process
+	liars        []int // those who will lie
+	lying        int   // how many of them have begun
+	pastLies     int   // told by processes that have ended
+
+	highest         atomic.Uint64   // the highest height of a receipt
+	newestCommitted atomic.Int64    // when the newest batch with a receipt was first sent
+	served          []atomic.Uint64 // the highest height of each validator's reads
+	followed        atomic.Uint64   // how much of the log is recorded
+	deliveries      sync.WaitGroup
+	requests        sync.WaitGroup
+
+	mutex    sync.Mutex
+	record   record.Record
+	finished []*wire.Batch // those with a final answer
+}
+
+// Each use of chance has its own stream, so that timing does not change what the seed decides.
+const (
+	scheduleDice = iota
+	damageDice
+	venueDice
+	readerDice
+)
+
+func (d *driver) newDice(use, index int) *rand.Rand {
+	return rand.New(rand.NewPCG(d.Seed, uint64(use<<32|index)))
+}
+
+// Run drives one network from its genesis to its end. If ctx ends first, the record is cut short.
+func Run(ctx context.Context, o Options) (*record.Record, error) {
+	ctx, giveUp := context.WithCancel(ctx)
+	defer giveUp()
+	d := &driver{Options: o, ctx: ctx, http1: newClient(false), http2: newClient(true),
+		processes: make([]*process, o.Validators), served: make([]atomic.Uint64, o.Validators)}
+	schedule := schedules(d.Validators, d.f())[d.Schedule]
+	if schedule == nil {
+		return nil, fmt.Errorf("there is no schedule %q", d.Schedule)
+	}
+	if err := os.Mkdir(d.Dir, 0o755); err != nil {
+		return nil, err
+	}
+	d.dice = d.newDice(scheduleDice, 0)
+	d.liars = d.dice.Perm(d.Validators)[:d.f()]
+	d.ceremony()
+	d.record.Started = time.Now()
+	d.start(d.all())
+
+	follower := d.background(d.follow)
+	readers := d.background(d.readEverywhere)
+	d.allServe(1)
+	load := d.background(d.load)
+	for _, e := range schedule {
+		if !d.play(e) {
+			log.Print("the network did not recover, so the schedule ends here")
+			break
+		}
+	}
+	log.Printf("%6.1f s  the last answers", d.now().Seconds())
+	load()
+	d.awaitGroup(&d.deliveries)
+	readers()
+	d.closeRecord(follower)
+
+	giveUp()
+	d.deliveries.Wait()
+	d.requests.Wait()
+	d.end(d.all(), syscall.SIGTERM)
+	d.wipe(d.all())
+	return &d.record, nil
+}
+
+// closeRecord asks every honest validator again about the past, and completes the log.
+func (d *driver) closeRecord(stopFollowing func()) {
+	each(d.honest(), d.recall)
+	d.awaitGroup(&d.requests)
+	// No answer so far can be of a height above that of a batch which is sent only now.
+	d.deliveries.Go(func() { d.deliver(d.closingBatch()) })
+	d.awaitGroup(&d.deliveries)
+	d.awaitGroup(&d.requests)
+	last := d.highest.Load()
+	each(d.honest(), func(v int) { d.lastRead(v, last) })
+	d.await(func() bool { return d.followed.Load() >= d.highest.Load() })
+	stopFollowing()
+	each(d.honest(), func(v int) { d.reread(v, last) })
+}
+
+func (d *driver) f() int           { return (d.Validators - 1) / 3 }
+func (d *driver) now() record.Time { return time.Since(d.record.Started) }
+
+func (d *driver) locked(do func()) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	do()
+}

@@ -1,0 +1,68 @@
+package drive
+
+import "tidewater/check/record"
+
+// harms says how many validators suffer each harm. No validator suffers two in one episode.
+type harms map[record.Harm]int
+
+// rest stands for every validator that no other harm has taken, liars included.
+const rest = -1
+
+// episode is one step of a schedule. The seed picks its victims.
+type episode struct {
+	name    string
+	harms   harms
+	liars   int      // from this episode on
+	lies    []string // dealt out among the liars in turn
+	scatter bool     // one venue runs into the limit on runs of nonces
+}
+
+// schedules keeps liars and lost, damaged or old disks within f at all times. Liars stay liars,
+// and so come last.
+func schedules(n, f int) map[string][]episode {
+	third, sixth := f/3, f/6
+	return map[string][]episode{
+		"every-fault": {
+			{name: "no faults", scatter: true},
+			{name: "f killed", harms: harms{record.Killed: f}},
+			{name: "f paused", harms: harms{record.Paused: f}},
+			{name: "f cut off", harms: harms{record.CutOff: f}},
+			{name: "f wiped", harms: harms{record.Wiped: f}},
+			{name: "f rolled back", harms: harms{record.RolledBack: f}},
+			{name: "f damaged", harms: harms{record.Damaged: f}},
+			{name: "f + 1 stopped", harms: harms{record.Stopped: f + 1}},
+			{name: "f + 1 cut off", harms: harms{record.CutOff: f + 1}},
+			{name: "f + 1 paused, killed or cut off",
+				harms: harms{record.Paused: f + 1 - 2*third, record.Killed: third, record.CutOff: third}},
+			{name: "all killed", harms: harms{record.Killed: rest}},
+			{name: "all killed, f of them wiped or rolled back",
+				harms: harms{record.Wiped: f - f/2, record.RolledBack: f / 2, record.Killed: rest}},
+			{name: "f lying, wiped or rolled back", liars: f - 2*third, lies: []string{"forge"},
+				harms: harms{record.Wiped: third, record.RolledBack: third}},
+			{name: "f lying: equivocate", liars: f, lies: []string{"equivocate"}},
+			{name: "f lying: withhold, flood, censor", liars: f, lies: []string{"withhold", "flood", "censor"}},
+			{name: "f lying: silent-anchor, slow, silent", liars: f, lies: []string{"silent-anchor", "slow", "silent"}},
+			{name: "f lying, half cut off", liars: f, lies: []string{"equivocate", "equivocate", "forge"},
+				harms: harms{record.CutOff: n / 2}},
+			{name: "f lying, all killed", liars: f, lies: []string{"equivocate", "forge", "withhold"},
+				harms: harms{record.Killed: rest}},
+		},
+		// The record in judge/testdata.
+		"sample": {
+			{name: "f + 1 cut off", harms: harms{record.CutOff: f + 1}},
+			{name: "f wiped", harms: harms{record.Wiped: f}},
+			{name: "f lying", liars: f, lies: []string{"forge"}},
+		},
+		// The same faults but damage, in few enough episodes for a network that fills its disk in minutes.
+		"combined": {
+			{name: "no faults", scatter: true},
+			{name: "f lying, killed, paused, cut off, wiped or rolled back", liars: f - 5*sixth, lies: behaviours,
+				harms: harms{record.Killed: sixth, record.Paused: sixth, record.CutOff: sixth,
+					record.Wiped: sixth, record.RolledBack: sixth}},
+			{name: "f + 1 paused, killed or cut off", liars: f - 5*sixth,
+				harms: harms{record.Paused: third, record.Killed: sixth, record.CutOff: f + 1 - third - sixth}},
+			{name: "all killed", liars: f - 5*sixth, harms: harms{record.Killed: rest}},
+			{name: "f lying in all eight ways", liars: f, lies: behaviours},
+		},
+	}
+}

@@ -1,0 +1,142 @@
+package judge
+
+import (
+	"errors"
+
+	"tidewater/check/record"
+	"tidewater/check/wire"
+)
+
+// admit verifies one exchange, and files what it proves.
+func (t *trial) admit(s *Seen) {
+	if s.Garbled != nil {
+		t.verifies(s, s.Garbled)
+	}
+	switch {
+	case s.Ask == record.Submit:
+		t.admitReplies(s)
+	case s.Ask == record.Lookup && s.Answers != nil:
+		if a := s.Answers[0]; t.verifies(s, t.verifier.Lookup(s.Venue, s.Subject, a)) {
+			t.admitAnswer(s, s.Venue, a)
+			if a.Unused != nil {
+				t.admitRead(s, a.Unused.Height)
+			}
+		}
+	case s.Account != nil:
+		if account, err := t.verifier.Account(s.Subject, s.Account); t.verifies(s, err) {
+			t.admitHeader(s, s.Account.Certified)
+			t.admitClaim(s.Account.Height, claim{id: s.Subject, account: &account, by: s})
+			t.admitRead(s, s.Account.Height)
+		}
+	case s.Plain != nil && t.honest(s):
+		t.admitClaim(s.Plain.Height, claim{id: s.Subject, account: s.Plain.account(), by: s})
+		t.admitRead(s, s.Plain.Height)
+	case s.Nonces != nil:
+		if t.verifies(s, t.verifier.Nonces(s.Venue, s.Nonces)) {
+			t.admitAnswer(s, s.Venue, wire.Answer{Unused: s.Nonces})
+			t.admitRead(s, s.Nonces.Height)
+		}
+	case s.Header != nil:
+		if t.verifies(s, t.verifier.Certified(s.Header)) {
+			t.admitHeader(s, s.Header)
+			if s.Ask == record.Latest {
+				t.admitRead(s, s.Header.Height)
+			} else {
+				t.verifies(s, asked(s.Subject, s.Header.Height))
+			}
+		}
+	}
+	for i, entry := range s.Entries {
+		t.verifies(s, asked(s.Subject+uint64(i), entry.Height))
+		if t.verifies(s, t.verifier.Entry(entry)) {
+			t.admitHeader(s, entry.Certified)
+			if t.log[entry.Height] == nil {
+				t.log[entry.Height] = entry
+			}
+		}
+	}
+}
+
+func asked(wanted, got uint64) error {
+	if wanted != got {
+		return errors.New("it is not of the height that was asked for")
+	}
+	return nil
+}
+
+// verifies holds an error against an honest validator. From a liar it is to be expected.
+func (t *trial) verifies(s *Seen, err error) bool {
+	if t.honest(s) {
+		t.hold(AnswersVerify, err == nil, "%v: %v", s, err)
+	} else if err != nil {
+		t.count("liars", "false answers refused")
+	}
+	return err == nil
+}
+
+func (t *trial) admitReplies(s *Seen) {
+	var batches []*sent
+	for _, bytes := range s.Batches {
+		digest := wire.BatchDigest(bytes)
+		if t.batches[digest] == nil {
+			b, err := wire.DecodeBatch(bytes)
+			if err != nil {
+				panic("the driver submitted a malformed batch: " + err.Error())
+			}
+			t.batches[digest] = &sent{Ticket: b.Ticket(), firstSent: s.Start}
+		}
+		b := t.batches[digest]
+		b.firstSent = min(b.firstSent, s.Start)
+		batches = append(batches, b)
+	}
+	for _, a := range s.Answers {
+		b := batches[a.Index]
+		if a.Progress != "" {
+			b.others = append(b.others, other{a.Progress, s})
+		} else if fate, err := t.verifier.Fate(b.Ticket, a); t.verifies(s, err) {
+			b.finals = append(b.finals, final{fate, a, s})
+			t.admitAnswer(s, b.Venue, a)
+		}
+	}
+}
+
+func (t *trial) admitAnswer(s *Seen, venue uint64, a wire.Answer) {
+	if a.Receipt != nil {
+		t.admitHeader(s, a.Receipt.Certified)
+		t.receipts = append(t.receipts, receipt{a.Receipt, s})
+	} else {
+		t.admitHeader(s, a.Unused.Certified)
+		t.admitClaim(a.Unused.Height, claim{id: venue, venue: &a.Unused.Leaf, by: s})
+	}
+}
+
+func (t *trial) admitHeader(s *Seen, c *wire.Certified) {
+	first, known := t.headers[c.Height]
+	if !known {
+		t.headers[c.Height] = sighting{c.Header, s}
+		return
+	}
+	t.hold(OneLog, first.Header == c.Header, "height %d differs between %v and %v", c.Height, first.by, s)
+}
+
+func (t *trial) admitClaim(height uint64, c claim) { t.claims[height] = append(t.claims[height], c) }
+
+func (t *trial) admitRead(s *Seen, height uint64) {
+	if t.honest(s) {
+		t.reads = append(t.reads, read{height, s})
+	}
+}
+
+func (p *PlainRead) account() *wire.Account {
+	if p.Account == nil {
+		return &wire.Account{}
+	}
+	profile := wire.Profile{Asset: p.Account.Asset, Keeper: p.Account.Venue}
+	if p.Account.Funder != nil {
+		profile.Funder = wire.Some(*p.Account.Funder)
+	}
+	for _, venue := range p.Account.Mandates {
+		profile.SetMandate(venue, true)
+	}
+	return &wire.Account{Exists: true, Balance: uint64(p.Account.Balance), Profile: profile}
+}

@@ -1,0 +1,74 @@
+package judge
+
+import (
+	"sort"
+
+	"tidewater/check/wire"
+)
+
+// judgeReceipts finds every receipt in the log, at its height and position and with its outcomes.
+func (t *trial) judgeReceipts() {
+	for _, r := range t.receipts {
+		place, found := t.committed[r.Result.Batch]
+		t.hold(ReceiptsAreFinal, found && place.height == r.Height && place.Leaf() == r.Result.Leaf(),
+			"%v: the log does not have batch %v as its receipt does, at position %d of height %d",
+			r.by, r.Result.Batch, r.Result.FirstPosition, r.Height)
+	}
+}
+
+// judgeBatches holds all the replies about each batch against each other and against the log.
+func (t *trial) judgeBatches() {
+	for digest, b := range t.batches {
+		_, committed := t.committed[digest]
+		t.hold(FinalAnswers, len(b.finals) > 0, "batch %v, first sent at %v, has no final answer", digest, b.firstSent)
+		for i, f := range b.finals {
+			if f.fate != wire.Committed {
+				t.hold(NeverIsFinal, !committed, "%v: batch %v is %s, and is in the log", f.by, digest, f.fate)
+			}
+			if i > 0 {
+				t.hold(SendingAgainIsSafe, agree(b.finals[0], f), "batch %v: %v and %v disagree", digest, b.finals[0].by, f.by)
+			}
+		}
+		for _, o := range b.others {
+			t.count("replies that were not final", o.progress)
+			if !t.honest(o.by) {
+				continue
+			}
+			switch o.progress {
+			case "after_unused", "too_many_runs":
+				t.hold(RepliesAreTrue, t.dropped[drop{digest, o.progress}],
+					"%v: the log never drops batch %v as %s", o.by, digest, o.progress)
+			case "not_held":
+				t.hold(RepliesAreTrue, t.used[b.Venue].Overlaps(b.Nonces),
+					"%v: not_held, but no nonce of batch %v is used", o.by, digest)
+			}
+		}
+	}
+}
+
+// agree lets a batch be both superseded and expired, since each says that it never commits.
+func agree(a, b final) bool {
+	if a.fate != wire.Committed || b.fate != wire.Committed {
+		return a.fate != wire.Committed && b.fate != wire.Committed
+	}
+	return a.Receipt.Header == b.Receipt.Header && a.Receipt.Result.Leaf() == b.Receipt.Result.Leaf()
+}
+
+// judgeReads compares each read with the highest that had ended on its validator when it began.
+func (t *trial) judgeReads() {
+	highest := map[int][]read{} // for each validator, the reads that set a new record
+	for _, r := range t.reads {
+		records := highest[r.by.Validator]
+		if i := sort.Search(len(records), func(i int) bool { return records[i].by.End >= r.by.Start }); i > 0 {
+			before := records[i-1]
+			t.hold(ReadsDoNotGoBack, r.height >= before.height, "%v is of height %d, after %v of height %d",
+				r.by, r.height, before.by, before.height)
+		}
+		if r.by.MinHeight > 0 {
+			t.hold(ReadsDoNotGoBack, r.height >= r.by.MinHeight, "%v is below its min_height", r.by)
+		}
+		if len(records) == 0 || r.height > records[len(records)-1].height {
+			highest[r.by.Validator] = append(records, r)
+		}
+	}
+}

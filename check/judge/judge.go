@@ -1,0 +1,101 @@
+package judge
+
+import (
+	"tidewater/check/record"
+	"tidewater/check/wire"
+)
+
+// trial is what has been established so far.
+type trial struct {
+	*Facts
+	*Verdict
+	verifier *wire.Verifier
+
+	// From the answers that verify.
+	headers  map[uint64]sighting // the first of each height
+	log      map[uint64]*wire.Entry
+	batches  map[wire.Digest]*sent
+	receipts []receipt
+	reads    []read
+	claims   map[uint64][]claim // about the state, by height
+
+	// From the log.
+	committed map[wire.Digest]placed
+	dropped   map[drop]bool
+	used      []wire.Runs // by venue, at the end
+}
+
+// sighting is a certified header, and the exchange that showed it.
+type sighting struct {
+	wire.Header
+	by *Seen
+}
+
+// sent is a batch that a client submitted.
+type sent struct {
+	wire.Ticket
+	firstSent record.Time
+	finals    []final // in the order in which they came
+	others    []other
+}
+
+type final struct {
+	fate wire.Fate
+	wire.Answer
+	by *Seen
+}
+
+type other struct {
+	progress string
+	by       *Seen
+}
+
+type receipt struct {
+	*wire.Receipt
+	by *Seen
+}
+
+// read is an honest validator's answer that names the height at which it stands.
+type read struct {
+	height uint64
+	by     *Seen
+}
+
+// claim is what an answer says of one account, or else of one venue.
+type claim struct {
+	id      uint64
+	account *wire.Account
+	venue   *wire.VenueLeaf
+	by      *Seen
+}
+
+type placed struct {
+	height uint64
+	*wire.Result
+}
+
+type drop struct {
+	batch  wire.Digest
+	reason string
+}
+
+// Judge holds the facts against every promise.
+func Judge(f *Facts) *Verdict {
+	t := &trial{Facts: f, Verdict: newVerdict(), verifier: wire.NewVerifier(f.Genesis),
+		headers: map[uint64]sighting{}, log: map[uint64]*wire.Entry{}, batches: map[wire.Digest]*sent{},
+		claims: map[uint64][]claim{}, committed: map[wire.Digest]placed{}, dropped: map[drop]bool{},
+		used: make([]wire.Runs, len(f.Genesis.Venues))}
+	for _, s := range f.Seen {
+		t.admit(s)
+	}
+	t.walkLog()
+	t.replay()
+	t.judgeReceipts()
+	t.judgeBatches()
+	t.judgeQuorums()
+	t.judgeReads()
+	t.judgeProgress()
+	t.judgeConduct()
+	t.summarise()
+	return t.Verdict
+}

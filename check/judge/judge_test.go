@@ -1,0 +1,138 @@
+package judge
+
+import (
+	"bytes"
+	"slices"
+	"testing"
+
+	"tidewater/check/record"
+	"tidewater/check/wire"
+)
+
+// The sample's episodes.
+const (
+	noQuorum = iota
+	oneWiped
+	oneLying
+)
+
+var forgeries = []struct {
+	breaks Promise
+	name   string
+	forge  func(doctor)
+}{
+	{OneLog, "one validator has another state root", func(d doctor) {
+		header := d.latestHeader().Header
+		header.State[0]++
+		d.certify(header)
+	}},
+	{OneLog, "a height does not follow the last", func(d doctor) { d.rewrite(func(e *wire.Entry) { e.Previous[0]++ }) }},
+	{OneLog, "a certified height is lost", func(d doctor) {
+		for _, s := range d.Seen {
+			s.Entries = slices.DeleteFunc(s.Entries, func(e *wire.Entry) bool { return e.Height > 20 })
+		}
+	}},
+	{SerialResults, "a wrong state root", func(d doctor) { d.rewrite(func(e *wire.Entry) { e.State[0]++ }) }},
+	{SerialResults, "a wrong outcome", func(d doctor) {
+		d.rewrite(func(e *wire.Entry) { e.Committed[0].Outcomes[0] = wire.Outcome{Tag: wire.Swept, Value: 1 << 50} })
+	}},
+	{ReceiptsAreFinal, "a receipt at another position", doctor.move},
+	{ReceiptsAreFinal, "the log forgets a batch", func(d doctor) {
+		d.rewrite(func(e *wire.Entry) { e.Batches, e.Committed = nil, nil })
+	}},
+	{AtMostOnce, "a replay commits", func(d doctor) {
+		b, _ := wire.DecodeBatch(d.receipted().Batches[0])
+		d.commit(b)
+	}},
+	{NoQuorumNoCommit, "the chain moves while two of four are cut off", func(d doctor) {
+		e := d.Episodes[oneLying]
+		d.Faults = append(d.Faults, record.Fault{Harm: record.CutOff, Validators: []int{0, 1}, From: e.From, Until: e.Until})
+	}},
+	{ReadsDoNotGoBack, "a read of an old height", func(d doctor) { d.plainRead().Height = 1 }},
+	{ReadsDoNotGoBack, "a read below its min_height", func(d doctor) { d.provedRead().MinHeight = 1 << 30 }},
+	{ReadsAreTrue, "a balance is off by one", func(d doctor) { d.plainRead().Account.Balance++ }},
+	{ReadsAreTrue, "a read of a height that never was", func(d doctor) { d.plainRead().Height = 1 << 30 }},
+	{AnswersVerify, "only f signatures", func(d doctor) { c := d.latestHeader().Header; c.Votes = c.Votes[:1] }},
+	{AnswersVerify, "one signer twice", func(d doctor) { c := d.latestHeader().Header; c.Votes[1] = c.Votes[0] }},
+	{AnswersVerify, "a false signature", func(d doctor) { d.latestHeader().Header.Votes[0].Signature[40]++ }},
+	{AnswersVerify, "an altered balance", func(d doctor) { d.provedRead().Account.Balances[0]++ }},
+	{AnswersVerify, "the proof of another account", func(d doctor) { d.provedRead().Subject ^= 16 }},
+	{AnswersVerify, "an altered receipt", func(d doctor) { d.receipted().Answers[0].Receipt.Result.FirstPosition++ }},
+	{WholeAndSigned, "an unsigned batch", func(d doctor) {
+		d.commit(&wire.Batch{Chain: d.Genesis.ChainID(), FirstNonce: 1 << 33, Txs: []wire.Tx{{Kind: wire.Noop}}})
+	}},
+	{WholeAndSigned, "part of a batch", func(d doctor) {
+		d.rewrite(func(e *wire.Entry) { e.Committed[0].Outcomes = e.Committed[0].Outcomes[1:] })
+	}},
+	{ExpiryAndAfter, "a batch commits late", func(d doctor) { d.rewrite(func(e *wire.Entry) { e.Timestamp += 3_600_000 }) }},
+	{ExpiryAndAfter, "a batch commits before its after", func(d doctor) {
+		d.commit(d.orphan())
+		d.rewrite(func(e *wire.Entry) { e.Timestamp = 0 })
+	}},
+	{NeverIsFinal, "an expired batch commits", func(d doctor) { d.commit(d.orphan()) }},
+	{SendingAgainIsSafe, "a second receipt differs", doctor.move},
+	{NoGaps, "a position is skipped", func(d doctor) { d.rewrite(func(e *wire.Entry) { e.Committed[0].FirstPosition++ }) }},
+	{NoGaps, "time falls", func(d doctor) { d.rewrite(func(e *wire.Entry) { e.Timestamp -= 3_600_000 }) }},
+	{SupplyIsKept, "a negative balance", func(d doctor) { d.plainRead().Account.Balance = -1 }},
+	{TimestampsAreRight, "the chain is a minute ahead", func(d doctor) { d.Started = d.Started.Add(-60e9) }},
+	{KeepsCommitting, "one wiped validator stalls the chain", func(d doctor) {
+		d.silence(func(s *Seen) bool { return s.End < d.Episodes[oneWiped].Until })
+	}},
+	{KeepsCommitting, "the chain does not resume", func(d doctor) {
+		d.silence(func(s *Seen) bool { return s.End <= d.Episodes[noQuorum].End })
+	}},
+	{FinalAnswers, "a batch is never answered", func(d doctor) {
+		batch := d.receipted().Batches[0]
+		d.silence(func(s *Seen) bool { return bytes.Equal(s.Batches[0], batch) })
+	}},
+	{CatchesUp, "a wiped validator never comes back", func(d doctor) {
+		d.forget(func(s *Seen) bool { return s.Validator == d.wiped() && s.End > d.Episodes[oneWiped].From })
+	}},
+	{BadInputIsRefused, "another code", func(d doctor) {
+		d.last(func(s *Seen) bool { return s.Ask == record.BadInput }).Refusal = "500 oops"
+	}},
+	{BadInputIsRefused, "half of a refused request commits", func(d doctor) {
+		b, _ := wire.DecodeBatch(d.last(func(s *Seen) bool { return s.Ask == record.BadInput }).Batches[0])
+		d.commit(b)
+	}},
+	{StaysUp, "a validator dies by itself", func(d doctor) { d.Exits = append(d.Exits, record.Exit{Code: 3}) }},
+	{NoTwins, "a wiped validator is convicted", func(d doctor) {
+		d.last(func(s *Seen) bool { return s.Ask == record.Evidence }).Accused = []struct{ Validator int }{{d.wiped()}}
+	}},
+	{RepliesAreTrue, "a drop that never was", func(d doctor) {
+		d.receipted().Answers[0] = wire.Answer{Progress: "too_many_runs"}
+	}},
+	{RepliesAreTrue, "a good request is refused", func(d doctor) { d.receipted().Refusal = "422 bad_signature" }},
+}
+
+func TestTheTrueRecordPasses(t *testing.T) {
+	if err := Judge(sample(t).Facts).Err(); err != nil {
+		t.Fatal(err)
+	}
+}
+
+func TestARecordOfNothingFails(t *testing.T) {
+	d := sample(t)
+	d.Seen, d.Episodes = nil, nil
+	if Judge(d.Facts).Err() == nil {
+		t.Fatal("it passed")
+	}
+}
+
+func TestEachPromiseCanBeBroken(t *testing.T) {
+	forged := map[Promise]bool{}
+	for _, forgery := range forgeries {
+		forged[forgery.breaks] = true
+		t.Run(forgery.name, func(t *testing.T) {
+			t.Parallel()
+			d := sample(t)
+			forgery.forge(d)
+			if verdict := Judge(d.Facts); verdict.Findings[forgery.breaks].Broken == 0 {
+				t.Errorf("%q was not found broken: %v", forgery.breaks, verdict.Err())
+			}
+		})
+	}
+	if len(forged) != promises {
+		t.Errorf("only %d of %d promises have a forgery", len(forged), promises)
+	}
+}

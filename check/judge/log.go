@@ -1,0 +1,79 @@
+package judge
+
+import (
+	"time"
+
+	"tidewater/check/wire"
+)
+
+// walkLog judges what the log itself says, with no help from the ledger's rules.
+func (t *trial) walkLog() {
+	var before wire.Header
+	link, height := t.verifier.Chain, uint64(1)
+	for ; t.log[height] != nil; height++ {
+		entry := t.log[height]
+		t.hold(OneLog, entry.Previous == link, "height %d does not follow the one before", height)
+		t.hold(NoGaps, entry.Timestamp >= before.Timestamp, "time falls at height %d", height)
+		t.hold(NoGaps, entry.FirstPosition == before.FirstPosition+before.Transactions,
+			"height %d starts at position %d", height, entry.FirstPosition)
+		t.walkResults(entry)
+		t.judgeClock(t.headers[height])
+		link, before = entry.Digest(), entry.Header
+	}
+	for seen, header := range t.headers {
+		t.hold(OneLog, seen < height, "the log ends at %d, but %v showed height %d", height-1, header.by, seen)
+	}
+}
+
+func (t *trial) walkResults(entry *wire.Entry) {
+	ordered := map[wire.Digest]*wire.Batch{}
+	for _, bytes := range entry.Batches {
+		digest := wire.BatchDigest(bytes)
+		b, err := t.signedBatch(bytes)
+		if t.hold(WholeAndSigned, err == nil, "height %d orders batch %v: %v", entry.Height, digest, err) {
+			ordered[digest] = b
+			t.hold(WholeAndSigned, t.batches[digest] != nil, "height %d orders batch %v, which no client submitted",
+				entry.Height, digest)
+		}
+	}
+	position := entry.FirstPosition
+	for i := range entry.Committed {
+		result := &entry.Committed[i]
+		t.hold(NoGaps, result.FirstPosition == position, "batch %v is not at position %d", result.Batch, position)
+		position += uint64(len(result.Outcomes))
+		b := ordered[result.Batch]
+		if !t.hold(WholeAndSigned, b != nil && b.Venue == result.Venue && b.Nonces() == result.Nonces(),
+			"the result for batch %v at height %d is not that of a whole ordered batch", result.Batch, entry.Height) {
+			continue
+		}
+		used := &t.used[b.Venue]
+		t.hold(ExpiryAndAfter, entry.Timestamp <= b.ValidUntil, "batch %v commits after it has expired", result.Batch)
+		if after := b.After.Value; b.After.Set {
+			t.hold(ExpiryAndAfter, used.Covers(wire.Run{First: after, Last: after}),
+				"batch %v commits before its after", result.Batch)
+		}
+		if t.hold(AtMostOnce, !used.Overlaps(b.Nonces()), "venue %d uses nonces %v again at height %d",
+			b.Venue, b.Nonces(), entry.Height) {
+			*used = used.With(b.Nonces())
+			t.committed[result.Batch] = placed{entry.Height, result}
+		}
+	}
+	t.hold(NoGaps, position == entry.FirstPosition+entry.Transactions, "height %d miscounts its transactions", entry.Height)
+}
+
+func (t *trial) signedBatch(bytes []byte) (*wire.Batch, error) {
+	b, err := wire.DecodeBatch(bytes)
+	if err != nil {
+		return nil, err
+	}
+	return b, t.verifier.Batch(b)
+}
+
+// judgeClock relies on the honest validators having the driver's clock.
+func (t *trial) judgeClock(h sighting) {
+	const slack = time.Second
+	at := time.UnixMilli(int64(h.Timestamp)).Sub(t.Started)
+	// Height 1 may have no parents, and so no clocks to go by.
+	t.hold(TimestampsAreRight, (at > -slack || h.Height == 1) && at < h.by.End+slack,
+		"height %d is stamped %v into the run, and was shown by %v", h.Height, at, h.by)
+}

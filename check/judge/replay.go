@@ -1,0 +1,54 @@
+package judge
+
+import (
+	"slices"
+
+	"tidewater/check/ledger"
+	"tidewater/check/wire"
+)
+
+// replay runs the log on this check's own ledger, and compares every result, root and read with it.
+func (t *trial) replay() {
+	state := ledger.New(t.Genesis)
+	supply, _ := state.Supply()
+	for height := uint64(1); t.log[height] != nil; height++ {
+		entry := t.log[height]
+		var results []wire.Result
+		for _, bytes := range entry.Batches {
+			b, err := t.signedBatch(bytes)
+			if err != nil {
+				continue
+			}
+			if result, reason := state.Apply(b, entry.Timestamp); reason == "" {
+				results = append(results, result)
+			} else {
+				t.dropped[drop{b.Digest(), reason}] = true
+				t.count("batches ordered and dropped", reason)
+			}
+		}
+		t.hold(SerialResults, wire.ResultsRoot(results) == entry.Results, "the outcomes differ at height %d", height)
+		t.hold(SerialResults, state.Root() == entry.State, "the state root differs at height %d", height)
+		for _, c := range t.claims[height] {
+			t.judgeClaim(c, height, state, supply)
+		}
+		delete(t.claims, height)
+	}
+	for height, claims := range t.claims {
+		t.hold(ReadsAreTrue, false, "%v names height %d, which is not in the log", claims[0].by, height)
+	}
+	final, fits := state.Supply()
+	t.hold(SupplyIsKept, fits && slices.Equal(supply, final), "the supply went from %v to %v", supply, final)
+}
+
+func (t *trial) judgeClaim(c claim, height uint64, state *ledger.State, supply []uint64) {
+	if c.venue != nil {
+		t.hold(ReadsAreTrue, c.venue.Digest() == state.Venues[c.id].Digest(),
+			"%v: the nonces of venue %d are not those of height %d", c.by, c.id, height)
+		return
+	}
+	truth := state.Account(c.id)
+	t.hold(ReadsAreTrue, *c.account == truth, "%v: account %d at height %d is %+v, not %+v",
+		c.by, c.id, height, truth, *c.account)
+	t.hold(SupplyIsKept, c.account.Balance <= supply[truth.Asset], "%v: account %d holds %d",
+		c.by, c.id, int64(c.account.Balance))
+}

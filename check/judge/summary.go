@@ -1,0 +1,75 @@
+package judge
+
+import (
+	"fmt"
+
+	"tidewater/check/record"
+	"tidewater/check/wire"
+)
+
+// summarise describes the run, and fails one that kept its promises only by never being tried.
+func (t *trial) summarise() {
+	var accounts uint64
+	for _, r := range t.Genesis.Accounts {
+		accounts += r.Count
+	}
+	transactions := 0
+	for _, place := range t.committed {
+		transactions += len(place.Outcomes)
+		for _, outcome := range place.Outcomes {
+			t.count("outcomes", outcome.Tag.String())
+		}
+	}
+	for _, b := range t.batches {
+		if len(b.finals) > 0 {
+			t.count("final answers", string(b.finals[0].fate))
+		}
+	}
+	for _, s := range t.Seen {
+		t.count("requests", string(s.Ask))
+		if s.Refusal != "" {
+			t.count("refusals", s.Refusal)
+		}
+	}
+	t.size = fmt.Sprintf("%d validators, %d accounts, %d heights, %d transactions committed, %d exchanges",
+		len(t.Genesis.Validators), accounts, len(t.log), transactions, len(t.Seen))
+	for _, e := range t.Episodes {
+		t.episodes = append(t.episodes, t.describe(e))
+	}
+
+	t.expect("final answers", string(wire.Committed), string(wire.Superseded), string(wire.Expired))
+	for tag := wire.OK; tag <= wire.UnknownVenue; tag++ {
+		t.expect("outcomes", tag.String())
+	}
+	for p := OneLog; p <= promises; p++ {
+		if t.Findings[p].Checks == 0 {
+			t.Untried = append(t.Untried, p.String())
+		}
+	}
+}
+
+func (t *trial) expect(group string, names ...string) {
+	for _, name := range names {
+		if t.counts[group][name] == 0 {
+			t.Untried = append(t.Untried, name)
+		}
+	}
+}
+
+// describe gives an episode's rates over its whole length, recovery included.
+func (t *trial) describe(e record.Episode) string {
+	var sent, committed float64
+	within := func(at record.Time) bool { return e.Start <= at && at < e.End }
+	for _, b := range t.batches {
+		size := float64(b.Nonces.Last - b.Nonces.First + 1)
+		if within(b.firstSent) {
+			sent += size
+		}
+		if len(b.finals) > 0 && b.finals[0].fate == wire.Committed && within(b.finals[0].by.End) {
+			committed += size
+		}
+	}
+	seconds := (e.End - e.Start).Seconds()
+	return fmt.Sprintf("%s\t%.0f s\t%.1f s\t%.1f s\t%.0f\t%.0f\t%d", e.Name, e.Start.Seconds(),
+		(e.Until - e.From).Seconds(), (e.End - e.Until).Seconds(), sent/seconds, committed/seconds, e.Lies)
+}

@@ -1,0 +1,150 @@
+package wire
+
+import (
+	"crypto/ed25519"
+	"errors"
+	"math"
+)
+
+// Kind is a transaction's tag.
+type Kind byte
+
+const (
+	Settle Kind = iota
+	Sweep
+	Open
+	Mandate
+	Funder
+	Noop
+)
+
+func (k Kind) String() string {
+	return [...]string{"settle", "sweep", "open", "mandate", "funder", "noop"}[k]
+}
+
+// Posting is one line of a settle.
+type Posting struct {
+	Account uint64
+	Delta   int64
+}
+
+// Tx is a transaction. Only the fields of its kind are set.
+type Tx struct {
+	Kind     Kind
+	Postings []Posting // settle
+	Account  uint64    // sweep (its from), mandate, funder
+	To       uint64    // sweep
+	Keep     int64     // sweep
+	Asset    uint64    // open
+	Venue    uint64    // mandate
+	Allow    bool      // mandate
+	From     Option    // funder
+}
+
+// Batch is what a venue signs.
+type Batch struct {
+	Chain                         Digest
+	Venue, FirstNonce, ValidUntil uint64
+	After                         Option
+	Txs                           []Tx
+	Signature                     [64]byte
+}
+
+// Nonces is the run that the batch would use.
+func (b *Batch) Nonces() Run { return Run{b.FirstNonce, b.FirstNonce + uint64(len(b.Txs)) - 1} }
+
+// Digest names the batch.
+func (b *Batch) Digest() Digest { return Hash("tidewater/batch", b.unsigned()) }
+
+// Encode gives the batch's bytes.
+func (b *Batch) Encode() []byte { return b.unsigned().Raw(b.Signature[:]) }
+
+// Sign sets the signature.
+func (b *Batch) Sign(key ed25519.PrivateKey) {
+	b.Signature = [64]byte(ed25519.Sign(key, Message("tidewater/batch", b.Chain, b.Digest())))
+}
+
+// Message is what goes to Ed25519 when a digest is signed.
+func Message(kind string, chain, digest Digest) []byte {
+	var epoch [8]byte
+	return Writer{byte(len(kind))}.Raw([]byte(kind)).Raw(chain[:]).Raw(epoch[:]).Raw(digest[:])
+}
+
+func (b *Batch) unsigned() Writer {
+	w := Writer{}.Raw(b.Chain[:]).Uint(b.Venue).Uint(b.FirstNonce).Uint(b.ValidUntil)
+	w = w.Option(b.After).Count(len(b.Txs))
+	for _, tx := range b.Txs {
+		w = w.Byte(byte(tx.Kind))
+		switch tx.Kind {
+		case Settle:
+			w = w.Count(len(tx.Postings))
+			for _, p := range tx.Postings {
+				w = w.Uint(p.Account).Int(p.Delta)
+			}
+		case Sweep:
+			w = w.Uint(tx.Account).Uint(tx.To).Int(tx.Keep)
+		case Open:
+			w = w.Uint(tx.Asset)
+		case Mandate:
+			w = w.Uint(tx.Account).Uint(tx.Venue).Bool(tx.Allow)
+		case Funder:
+			w = w.Uint(tx.Account).Option(tx.From)
+		}
+	}
+	return w
+}
+
+// DecodeBatch reads a batch, and refuses one that docs/ledger.md calls malformed.
+func DecodeBatch(bytes []byte) (*Batch, error) {
+	b, err := Decode(bytes, func(r *Reader) *Batch {
+		return &Batch{r.digest(), r.u16(), r.u64(), r.u64(), r.option(math.MaxUint64),
+			list(r, readTx), [64]byte(r.raw(64))}
+	})
+	switch {
+	case err != nil:
+		return nil, err
+	case len(bytes) > 262144 || len(b.Txs) < 1 || len(b.Txs) > 1024:
+		return nil, errors.New("the batch is empty or too large")
+	case b.Nonces().Last < b.FirstNonce:
+		return nil, errors.New("the nonces pass 64 bits")
+	}
+	return b, nil
+}
+
+func readTx(r *Reader) Tx {
+	tx := Tx{Kind: Kind(r.tag(byte(Noop)))}
+	wellFormed := true
+	switch tx.Kind {
+	case Settle:
+		tx.Postings = list(r, func(r *Reader) Posting { return Posting{r.u32(), r.i64()} })
+		wellFormed = len(tx.Postings) >= 2 && len(tx.Postings) <= 16384
+		seen := map[uint64]bool{}
+		for _, p := range tx.Postings {
+			wellFormed = wellFormed && !seen[p.Account] && p.Delta != 0 && p.Delta != math.MinInt64
+			seen[p.Account] = true
+		}
+	case Sweep:
+		tx.Account, tx.To, tx.Keep = r.u32(), r.u32(), r.i64()
+		wellFormed = tx.Account != tx.To && tx.Keep >= 0
+	case Open:
+		tx.Asset = r.u16()
+	case Mandate:
+		tx.Account, tx.Venue, tx.Allow = r.u32(), r.u16(), r.bool()
+	case Funder:
+		tx.Account, tx.From = r.u32(), r.option(math.MaxUint32)
+		wellFormed = tx.From != Some(tx.Account)
+	}
+	if !wellFormed {
+		r.fail("a malformed %v", tx.Kind)
+	}
+	return tx
+}
+
+// Request is the binary body of POST /v1/batches.
+func Request(batches ...[]byte) []byte {
+	w := Writer{}.Count(len(batches))
+	for _, batch := range batches {
+		w = w.Bytes(batch)
+	}
+	return w
+}

@@ -1,0 +1,98 @@
+package wire
+
+// Genesis is the genesis file.
+type Genesis struct {
+	Name       string
+	Test       bool
+	OpenQuota  uint64 `toml:"open_quota" json:"open_quota"`
+	Assets     []string
+	Venues     []Digest
+	Protocol   Protocol
+	Validators []Validator
+	Accounts   []Range
+}
+
+// Protocol holds the settings that all validators share.
+type Protocol struct {
+	CollectionDepth        uint64 `toml:"collection_depth" json:"collection_depth"`
+	AnchorsPerRound        uint64 `toml:"anchors_per_round" json:"anchors_per_round"`
+	AnchorPoolPercent      uint64 `toml:"anchor_pool_percent" json:"anchor_pool_percent"`
+	CheckpointHeights      uint64 `toml:"checkpoint_heights" json:"checkpoint_heights"`
+	CheckpointTransactions uint64 `toml:"checkpoint_transactions" json:"checkpoint_transactions"`
+}
+
+// Validator is a member of the committee.
+type Validator struct {
+	Key Digest
+	API string
+}
+
+// Range is a run of accounts that start alike.
+type Range struct {
+	Count, Asset, Venue, Balance uint64
+	Mandates                     any // nil, "all" or a list of venues
+	Funder                       *uint64
+}
+
+// MaxFaulty is f.
+func (g *Genesis) MaxFaulty() int { return (len(g.Validators) - 1) / 3 }
+
+// Mandated lists the venues that hold a mandate on a range.
+func (g *Genesis) Mandated(r Range) (venues []uint64) {
+	if r.Mandates == "all" {
+		for venue := range g.Venues {
+			venues = append(venues, uint64(venue))
+		}
+	}
+	listed, _ := r.Mandates.([]any)
+	for _, venue := range listed {
+		switch n := venue.(type) {
+		case int64:
+			venues = append(venues, uint64(n))
+		case float64:
+			venues = append(venues, uint64(n))
+		}
+	}
+	return venues
+}
+
+// FunderOption is the range's funder, if it has one.
+func (r Range) FunderOption() Option {
+	if r.Funder == nil {
+		return Option{}
+	}
+	return Some(*r.Funder)
+}
+
+// ChainID is the digest that every signature on this chain covers.
+func (g *Genesis) ChainID() Digest {
+	w := Writer{}.Bytes([]byte(g.Name)).Bool(g.Test).Uint(g.OpenQuota).Count(len(g.Assets))
+	for _, asset := range g.Assets {
+		w = w.Bytes([]byte(asset))
+	}
+	w = w.Count(len(g.Venues))
+	for _, key := range g.Venues {
+		w = w.Raw(key[:])
+	}
+	p := g.Protocol
+	w = w.Uint(p.CollectionDepth).Uint(p.AnchorsPerRound).Uint(p.AnchorPoolPercent)
+	w = w.Uint(p.CheckpointHeights).Uint(p.CheckpointTransactions).Count(len(g.Validators))
+	for _, validator := range g.Validators {
+		w = w.Raw(validator.Key[:])
+	}
+	w = w.Count(len(g.Accounts))
+	for _, r := range g.Accounts {
+		w = w.Uint(r.Count).Uint(r.Asset).Uint(r.Venue).Uint(r.Balance).Bool(r.Mandates != nil)
+		if r.Mandates == "all" {
+			w = w.Byte(0)
+		} else if r.Mandates != nil {
+			venues := g.Mandated(r)
+			w = w.Byte(1).Count(len(venues))
+			for _, venue := range venues {
+				w = w.Uint(venue)
+			}
+		}
+		w = w.Option(r.FunderOption())
+	}
+	return Hash("tidewater/chain", w)
+}

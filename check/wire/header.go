@@ -1,0 +1,112 @@
+package wire
+
+import (
+	"errors"
+	"fmt"
+	"sync"
+
+	"github.com/hdevalence/ed25519consensus"
+)
+
+// Header sums up one height.
+type Header struct {
+	Height                                 uint64
+	Previous                               Digest
+	Timestamp, FirstPosition, Transactions uint64
+	Order, Results, State, Resume          Digest
+}
+
+// Digest is what validators sign.
+func (h Header) Digest() Digest {
+	w := Writer{}.Uint(h.Height).Raw(h.Previous[:]).Uint(h.Timestamp).Uint(h.FirstPosition).Uint(h.Transactions)
+	return Hash("tidewater/header", w, h.Order[:], h.Results[:], h.State[:], h.Resume[:])
+}
+
+// Vote is one validator's signature on a header.
+type Vote struct {
+	Validator uint64
+	Signature [64]byte
+}
+
+// Certified is a header with its certificate.
+type Certified struct {
+	Header
+	Descendants []Header
+	Votes       []Vote
+}
+
+func readHeader(r *Reader) Header {
+	return Header{r.u64(), r.digest(), r.u64(), r.u64(), r.u64(), r.digest(), r.digest(), r.digest(), r.digest()}
+}
+
+// ReadCertified reads a certified header.
+func ReadCertified(r *Reader) *Certified {
+	return &Certified{readHeader(r), list(r, readHeader),
+		list(r, func(r *Reader) Vote { return Vote{r.u16(), [64]byte(r.raw(64))} })}
+}
+
+// Verifier checks signatures against a genesis, each distinct one once. Goroutines may share it.
+type Verifier struct {
+	Genesis *Genesis
+	Chain   Digest
+	good    sync.Map
+}
+
+// NewVerifier makes the verifier of one chain.
+func NewVerifier(g *Genesis) *Verifier { return &Verifier{Genesis: g, Chain: g.ChainID()} }
+
+func (v *Verifier) signed(kind string, key, digest Digest, signature [64]byte) bool {
+	type claim struct {
+		kind        string
+		key, digest Digest
+		signature   [64]byte
+	}
+	c := claim{kind, key, digest, signature}
+	if _, known := v.good.Load(c); known {
+		return true
+	}
+	if !ed25519consensus.Verify(key[:], Message(kind, v.Chain, digest), signature[:]) {
+		return false
+	}
+	v.good.Store(c, nil)
+	return true
+}
+
+// Batch checks a batch's chain, venue and signature.
+func (v *Verifier) Batch(b *Batch) error {
+	switch {
+	case b.Chain != v.Chain:
+		return errors.New("wrong_chain")
+	case b.Venue >= uint64(len(v.Genesis.Venues)):
+		return errors.New("unknown_venue")
+	case !v.signed("tidewater/batch", v.Genesis.Venues[b.Venue], b.Digest(), b.Signature):
+		return errors.New("bad_signature")
+	}
+	return nil
+}
+
+// Certified checks that f + 1 validators stand behind a header.
+func (v *Verifier) Certified(c *Certified) error {
+	if len(c.Descendants) > 64 {
+		return errors.New("too many descendants")
+	}
+	digest := c.Digest()
+	for _, descendant := range c.Descendants {
+		if descendant.Previous != digest {
+			return errors.New("a descendant does not follow")
+		}
+		digest = descendant.Digest()
+	}
+	if len(c.Votes) <= v.Genesis.MaxFaulty() {
+		return fmt.Errorf("only %d signatures", len(c.Votes))
+	}
+	for i, vote := range c.Votes {
+		if vote.Validator >= uint64(len(v.Genesis.Validators)) || (i > 0 && vote.Validator <= c.Votes[i-1].Validator) {
+			return errors.New("the signers are unknown or do not rise")
+		}
+		if !v.signed("tidewater/header", v.Genesis.Validators[vote.Validator].Key, digest, vote.Signature) {
+			return fmt.Errorf("the signature of validator %d is false", vote.Validator)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,54 @@
+package wire
+
+import (
+	"encoding/hex"
+	"encoding/json"
+	"strconv"
+)
+
+type object = map[string]any
+
+// JSONRequest is the JSON body of POST /v1/batches. It writes amounts in both allowed ways.
+func JSONRequest(batches ...*Batch) []byte {
+	var all []object
+	for _, b := range batches {
+		var txs []object
+		for _, tx := range b.Txs {
+			txs = append(txs, object{tx.Kind.String(): tx.json()})
+		}
+		all = append(all, object{
+			"chain": b.Chain.String(), "venue": b.Venue, "first_nonce": b.FirstNonce,
+			"valid_until": b.ValidUntil, "after": b.After.json(), "txs": txs,
+			"signature": hex.EncodeToString(b.Signature[:]),
+		})
+	}
+	body, _ := json.Marshal(object{"batches": all})
+	return body
+}
+
+func (tx Tx) json() any {
+	switch tx.Kind {
+	case Settle:
+		var postings [][2]any
+		for _, p := range tx.Postings {
+			postings = append(postings, [2]any{p.Account, strconv.FormatInt(p.Delta, 10)})
+		}
+		return postings
+	case Sweep:
+		return object{"from": tx.Account, "to": tx.To, "keep": tx.Keep}
+	case Open:
+		return object{"asset": tx.Asset}
+	case Mandate:
+		return object{"account": tx.Account, "venue": tx.Venue, "allow": tx.Allow}
+	case Funder:
+		return object{"account": tx.Account, "from": tx.From.json()}
+	}
+	return object{}
+}
+
+func (o Option) json() any {
+	if !o.Set {
+		return nil
+	}
+	return o.Value
+}

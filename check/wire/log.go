@@ -1,0 +1,42 @@
+package wire
+
+import "errors"
+
+// Entry is one height of the log: the documents' record.
+type Entry struct {
+	*Certified
+	ResumeBytes []byte
+	Batches     [][]byte
+	Committed   []Result
+}
+
+// ReadEntry reads one frame of the log.
+func ReadEntry(r *Reader) *Entry {
+	return &Entry{ReadCertified(r), r.bytes(), list(r, (*Reader).bytes), list(r, readResult)}
+}
+
+// BatchDigest is the digest of an encoded batch, well-formed or not.
+func BatchDigest(batch []byte) Digest { return Hash("tidewater/batch", batch[:max(0, len(batch)-64)]) }
+
+// OrderDigest is a header's order.
+func OrderDigest(batches [][]byte) Digest {
+	var w Writer
+	for _, batch := range batches {
+		digest := BatchDigest(batch)
+		w = w.Raw(digest[:]).Raw(batch[max(0, len(batch)-64):])
+	}
+	return Hash("tidewater/order", w)
+}
+
+// Entry checks that a height's contents are those of its certified header.
+func (v *Verifier) Entry(e *Entry) error {
+	switch {
+	case OrderDigest(e.Batches) != e.Order:
+		return errors.New("the batches are not the header's order")
+	case Hash("tidewater/resume", e.ResumeBytes) != e.Resume:
+		return errors.New("the resume is not the header's")
+	case ResultsRoot(e.Committed) != e.Results:
+		return errors.New("the results are not the header's")
+	}
+	return v.Certified(e.Certified)
+}

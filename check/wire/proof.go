@@ -1,0 +1,182 @@
+package wire
+
+import (
+	"encoding/binary"
+	"errors"
+	"math"
+	"slices"
+)
+
+// The shape of the three trees.
+const (
+	BalancesPerLeaf, BalanceDepth = 16, 14
+	ProfilesPerLeaf, ProfileDepth = 1024, 11
+	VenueDepth                    = 8
+)
+
+// Summary is what a state root hashes.
+type Summary struct {
+	Accounts                   uint64
+	Balances, Profiles, Venues Digest
+}
+
+// Root is the state root.
+func (s Summary) Root() Digest {
+	return Hash("tidewater/state", Writer{}.Uint(s.Accounts), s.Balances[:], s.Profiles[:], s.Venues[:])
+}
+
+// Profile is all of an account but its balance.
+type Profile struct {
+	Asset, Keeper uint64
+	Funder        Option
+	Mandates      string // a bitmap
+}
+
+// Account is what a read tells.
+type Account struct {
+	Exists  bool
+	Balance uint64
+	Profile
+}
+
+// ProfileRun is neighbouring accounts with one profile.
+type ProfileRun struct {
+	Count uint64
+	Profile
+}
+
+// VenueLeaf is a venue's state.
+type VenueLeaf struct {
+	Opened uint64
+	Used   Runs
+}
+
+// BalancesDigest hashes a leaf of the balance tree.
+func BalancesDigest(leaf []byte) Digest { return Hash("tidewater/state-balances", leaf) }
+
+// PageDigest hashes a leaf of the profile tree.
+func PageDigest(page []ProfileRun) Digest {
+	w := Writer{}.Count(len(page))
+	for _, run := range page {
+		w = w.Uint(run.Count).Uint(run.Asset).Uint(run.Keeper).Option(run.Funder).Bytes([]byte(run.Mandates))
+	}
+	return Hash("tidewater/state-profiles", w)
+}
+
+// Digest hashes a leaf of the venue tree.
+func (l VenueLeaf) Digest() Digest {
+	w := Writer{}.Uint(l.Opened).Count(len(l.Used))
+	for _, run := range l.Used {
+		w = w.Uint(run.First).Uint(run.Last)
+	}
+	return Hash("tidewater/state-venue", w)
+}
+
+// NodeDigest hashes four children.
+func NodeDigest(c [4]Digest) Digest {
+	return Hash("tidewater/state-node", c[0][:], c[1][:], c[2][:], c[3][:])
+}
+
+func leadsTo(root, node Digest, index uint64, path []Digest, depth int) bool {
+	if len(path) != 3*depth {
+		return false
+	}
+	for siblings := range slices.Chunk(path, 3) {
+		node = NodeDigest([4]Digest(slices.Insert(slices.Clone(siblings), int(index%4), node)))
+		index /= 4
+	}
+	return node == root
+}
+
+// AccountRead is an account with its proof. Balances is nil if the account does not exist.
+type AccountRead struct {
+	*Certified
+	Summary     Summary
+	Balances    []byte
+	BalancePath []Digest
+	Page        []ProfileRun
+	ProfilePath []Digest
+}
+
+// NonceRead is a venue's nonces with their proof.
+type NonceRead struct {
+	*Certified
+	Summary Summary
+	Leaf    VenueLeaf
+	Path    []Digest
+}
+
+func readSummary(r *Reader) Summary { return Summary{r.u64(), r.digest(), r.digest(), r.digest()} }
+
+// ReadAccountRead reads the proof of an account.
+func ReadAccountRead(r *Reader) *AccountRead {
+	a := &AccountRead{Certified: ReadCertified(r), Summary: readSummary(r)}
+	if r.bool() {
+		a.Balances, a.BalancePath = r.raw(8*BalancesPerLeaf), list(r, (*Reader).digest)
+		a.Page = list(r, func(r *Reader) ProfileRun {
+			return ProfileRun{r.u32(), Profile{r.u16(), r.u16(), r.option(math.MaxUint32), string(r.bytes())}}
+		})
+		a.ProfilePath = list(r, (*Reader).digest)
+	}
+	return a
+}
+
+// ReadNonceRead reads the proof of a venue's nonces.
+func ReadNonceRead(r *Reader) *NonceRead { return readNonceReadUnder(r, ReadCertified(r)) }
+
+func readNonceReadUnder(r *Reader, c *Certified) *NonceRead {
+	run := func(r *Reader) Run { return Run{r.u64(), r.u64()} }
+	return &NonceRead{c, readSummary(r), VenueLeaf{r.u64(), list(r, run)}, list(r, (*Reader).digest)}
+}
+
+// Account gives what a read proves about an account.
+func (v *Verifier) Account(id uint64, a *AccountRead) (Account, error) {
+	if err := v.Certified(a.Certified); err != nil {
+		return Account{}, err
+	}
+	if a.Summary.Root() != a.State || (a.Balances != nil) != (id < a.Summary.Accounts) {
+		return Account{}, errors.New("the summary fits neither the header nor the leaves")
+	}
+	if a.Balances == nil {
+		return Account{}, nil
+	}
+	if !leadsTo(a.Summary.Balances, BalancesDigest(a.Balances), id/BalancesPerLeaf, a.BalancePath, BalanceDepth) ||
+		!leadsTo(a.Summary.Profiles, PageDigest(a.Page), id/ProfilesPerLeaf, a.ProfilePath, ProfileDepth) {
+		return Account{}, errors.New("a path does not lead to the summary")
+	}
+	offset := id % ProfilesPerLeaf
+	for _, run := range a.Page {
+		if offset < run.Count {
+			return Account{true, binary.LittleEndian.Uint64(a.Balances[id%BalancesPerLeaf*8:]), run.Profile}, nil
+		}
+		offset -= run.Count
+	}
+	return Account{}, errors.New("the page is too short")
+}
+
+// Nonces checks the proof of a venue's nonces.
+func (v *Verifier) Nonces(venue uint64, n *NonceRead) error {
+	if n.Summary.Root() != n.State || !leadsTo(n.Summary.Venues, n.Leaf.Digest(), venue, n.Path, VenueDepth) {
+		return errors.New("the nonces do not lead to the header's state")
+	}
+	return v.Certified(n.Certified)
+}
+
+// HasMandate says whether the bitmap holds a venue.
+func (p Profile) HasMandate(venue uint64) bool {
+	return venue/8 < uint64(len(p.Mandates)) && p.Mandates[venue/8]>>(venue%8)&1 == 1
+}
+
+// SetMandate grants or revokes a venue's mandate.
+func (p *Profile) SetMandate(venue uint64, allow bool) {
+	bits := make([]byte, max(len(p.Mandates), int(venue/8)+1))
+	copy(bits, p.Mandates)
+	bits[venue/8] &^= 1 << (venue % 8)
+	if allow {
+		bits[venue/8] |= 1 << (venue % 8)
+	}
+	for len(bits) > 0 && bits[len(bits)-1] == 0 {
+		bits = bits[:len(bits)-1]
+	}
+	p.Mandates = string(bits)
+}

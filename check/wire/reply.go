@@ -1,0 +1,139 @@
+package wire
+
+import (
+	"errors"
+	"fmt"
+)
+
+// Answer is a receipt, a proof of unused nonces, or neither. Replies and lookups are both answers.
+type Answer struct {
+	Index    int // in the request, for a reply
+	Receipt  *Receipt
+	Unused   *NonceRead
+	Progress string // pending, retry_later, not_held, or the reason for a drop
+}
+
+// ReadLookup reads the answer about one nonce.
+func ReadLookup(r *Reader) Answer {
+	if r.tag(1) == 0 {
+		return Answer{Receipt: ReadReceipt(r)}
+	}
+	return Answer{Unused: ReadNonceRead(r)}
+}
+
+// DecodeReplies reads the binary response to a request of so many batches. It returns the replies
+// before any error too.
+func DecodeReplies(body []byte, batches int) (replies []Answer, err error) {
+	frames, cut := Frames(body)
+	headers := map[uint64]*Certified{}
+	answered := make([]bool, batches)
+	for _, frame := range frames {
+		reply, err := Decode(frame, func(r *Reader) *Answer { return readFrame(r, headers) })
+		if err != nil {
+			return replies, err
+		}
+		if reply == nil {
+			continue
+		}
+		if reply.Index >= batches || answered[reply.Index] {
+			return replies, fmt.Errorf("a second or unasked reply for batch %d", reply.Index)
+		}
+		answered[reply.Index] = true
+		replies = append(replies, *reply)
+	}
+	if cut != nil || len(replies) < batches {
+		return replies, ErrCutShort
+	}
+	return replies, nil
+}
+
+func readFrame(r *Reader, headers map[uint64]*Certified) *Answer {
+	tag := r.tag(3)
+	if tag == 0 {
+		c := ReadCertified(r)
+		if headers[c.Height] != nil {
+			r.fail("the header of height %d came twice", c.Height)
+		}
+		headers[c.Height] = c
+		return nil
+	}
+	a := &Answer{Index: int(r.u32())}
+	if tag == 3 {
+		a.Progress = [...]string{"pending", "", "retry_later", "not_held"}[r.tag(3)]
+		if a.Progress == "" {
+			a.Progress = [...]string{2: "after_unused", 3: "too_many_runs"}[r.tag(3)]
+		}
+		if a.Progress == "" {
+			r.fail("an unknown reason for a drop")
+		}
+		return a
+	}
+	c := headers[r.u64()]
+	switch {
+	case c == nil:
+		r.fail("a reply came before its header")
+	case tag == 1:
+		a.Receipt = readReceiptUnder(r, c)
+	default:
+		a.Unused = readNonceReadUnder(r, c)
+	}
+	return a
+}
+
+// Fate is a batch's final answer.
+type Fate string
+
+const (
+	NotFinal   Fate = ""
+	Committed  Fate = "committed"
+	Superseded Fate = "superseded"
+	Expired    Fate = "expired"
+)
+
+// Ticket is as much of a batch as is needed to verify its fate.
+type Ticket struct {
+	Digest            Digest
+	Venue, ValidUntil uint64
+	Nonces            Run
+}
+
+// Ticket sums the batch up.
+func (b *Batch) Ticket() Ticket { return Ticket{b.Digest(), b.Venue, b.ValidUntil, b.Nonces()} }
+
+// Fate gives what a reply proves about a batch.
+func (v *Verifier) Fate(t Ticket, a Answer) (Fate, error) {
+	fate, err := NotFinal, error(nil)
+	if r := a.Receipt; r != nil {
+		fate, err = Committed, v.Receipt(r)
+		if r.Result.Batch != t.Digest {
+			fate = Superseded
+			if r.Result.Venue != t.Venue || !r.Result.Nonces().Overlaps(t.Nonces) {
+				err = errors.New("the receipt is of an unrelated batch")
+			}
+		}
+	} else if u := a.Unused; u != nil {
+		fate, err = Expired, v.Nonces(t.Venue, u)
+		if u.Timestamp <= t.ValidUntil || u.Leaf.Used.Covers(t.Nonces) {
+			err = errors.New("the proof does not show expiry")
+		}
+	}
+	if err != nil {
+		return NotFinal, err
+	}
+	return fate, nil
+}
+
+// Lookup checks the answer about one nonce.
+func (v *Verifier) Lookup(venue, nonce uint64, a Answer) error {
+	asked := Run{nonce, nonce}
+	if a.Unused != nil {
+		if a.Unused.Leaf.Used.Covers(asked) {
+			return errors.New("the proof shows that the nonce is used")
+		}
+		return v.Nonces(venue, a.Unused)
+	}
+	if a.Receipt.Result.Venue != venue || !a.Receipt.Result.Nonces().Overlaps(asked) {
+		return errors.New("the receipt is of another nonce")
+	}
+	return v.Receipt(a.Receipt)
+}
