@@ -14,6 +14,7 @@
 
 mod amendments;
 mod crew;
+mod doubt;
 mod repair;
 mod serial;
 mod speculation;

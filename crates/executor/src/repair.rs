@@ -6,34 +6,49 @@
 
 use foldhash::HashMap;
 use tidewater_ledger::rules::{self, View};
-use tidewater_ledger::{Balances, Cursor, Executed, Partitioning, Place};
+use tidewater_ledger::{Balances, Cursor, Executed, Partitioning, Place, each_line, prefetch};
 use tidewater_types::AccountId;
 use tidewater_types::state::Profile;
 
 use crate::amendments::ProfileVersions;
+use crate::doubt::Doubts;
 use crate::speculation::{Read, Run};
+use crate::validation::Findings;
 use crate::versions::Version;
 
 /// A second execution costs several plain ones. Repair gives up when it has run this many, and more
 /// than one in [`TOLERATED_ONE_IN`] of the transactions that it has passed.
-const ALWAYS_TOLERATED: usize = 48;
-const TOLERATED_ONE_IN: usize = 3;
+const ALWAYS_TOLERATED: usize = 16;
+const TOLERATED_ONE_IN: usize = 6;
 
 /// The buffers of the repair step.
 #[derive(Default)]
 pub(crate) struct Repair {
-    doubted: Doubted,
+    doubts: Doubts,
     corrections: HashMap<AccountId, i64>,
     /// The true balance of each account that one transaction may ask about, sorted.
     truths: Vec<(AccountId, u64)>,
+    /// The run and the index of each read that was in doubt from the start.
+    suspects: Vec<(usize, usize)>,
 }
 
 /// What is to be repaired.
 pub(crate) struct Window<'a> {
     pub transactions: Cursor<'a>,
     pub runs: &'a [Run],
+    pub findings: &'a [Findings],
     pub profiles: ProfileVersions<'a>,
     pub partitioning: Partitioning,
+}
+
+impl Window<'_> {
+    /// One read of the run numbered `run`, and the balance that it saw.
+    #[inline]
+    fn look_up(&self, run: usize, read: &Read) -> (&Version, &u64) {
+        let partition = self.partitioning.of(read.account);
+        let version = &self.runs[run].lanes[partition][read.slot as usize];
+        (version, self.findings[partition].seen(run, read.slot))
+    }
 }
 
 /// How far repair got.
@@ -45,11 +60,6 @@ pub(crate) struct Repaired {
 }
 
 impl Repair {
-    /// Has every read of `account` in this window checked again.
-    pub fn doubt(&mut self, account: AccountId) {
-        self.doubted.insert(account);
-    }
-
     /// Makes the outcomes and balances true, for the whole window or as far as is worth it.
     pub fn run(
         &mut self,
@@ -57,10 +67,48 @@ impl Repair {
         balances: &mut Balances,
         executed: &mut Executed,
     ) -> Repaired {
+        let mut doubted = window.findings.iter().flat_map(|found| &found.doubted).peekable();
+        if doubted.peek().is_none() {
+            return Repaired { settled: window.transactions.len(), ran_again: 0 };
+        }
+        doubted.for_each(|&account| self.doubts.insert(account));
+        if window.runs.len() > 1 {
+            self.fetch_from_other_cores(window, balances);
+        }
         let repaired = self.walk(window, balances, executed);
         self.corrections.clear();
-        self.doubted.clear();
+        self.doubts.clear();
         repaired
+    }
+
+    /// The walk would wait for these one at a time. Each stage needs only what the last has fetched.
+    fn fetch_from_other_cores(&mut self, window: &Window<'_>, balances: &Balances) {
+        window.runs.iter().flat_map(|run| each_line(&run.tags)).for_each(prefetch);
+        window.runs.iter().flat_map(|run| each_line(&run.lanes)).for_each(prefetch);
+        window.findings.iter().for_each(Findings::prefetch);
+        self.suspects.clear();
+        for (number, run) in window.runs.iter().enumerate() {
+            self.doubts.each(&run.tags, |at| {
+                prefetch(&run.reads[at]);
+                self.suspects.push((number, at));
+            });
+        }
+        let read = |&(run, at): &(usize, usize)| &window.runs[run].reads[at];
+        for suspect in &self.suspects {
+            let (version, seen) = window.look_up(suspect.0, read(suspect));
+            prefetch(version);
+            prefetch(seen);
+        }
+        self.suspects.retain(|suspect| {
+            let (version, &seen) = window.look_up(suspect.0, read(suspect));
+            !version.allows(seen)
+        });
+        for suspect in &self.suspects {
+            window.transactions.at(read(suspect).place).1.for_each_account(|account| {
+                balances.prefetch(account);
+                window.profiles.latest.prefetch(account);
+            });
+        }
     }
 
     fn walk(
@@ -71,38 +119,42 @@ impl Repair {
     ) -> Repaired {
         let mut repaired = Repaired { settled: window.transactions.len(), ran_again: 0 };
         let (mut unpassed, mut passed) = (window.transactions.clone(), 0);
-        for run in window.runs {
-            let version =
-                |read: &Read| &run.lanes[window.partitioning.of(read.account)][read.slot as usize];
-            let mut reads = run.reads.as_slice();
-            while let Some(stale) = reads.iter().position(|read| {
-                self.doubted.may_contain(read.account) && !self.holds(version(read))
-            }) {
-                let place = reads[stale].place;
+        for (number, run) in window.runs.iter().enumerate() {
+            let version = |read| window.look_up(number, read);
+            let (reads, mut next) = (&run.reads, 0);
+            while let Some(at) = self.doubts.next(&run.tags, next) {
+                next = at + 1;
+                if self.holds(version(&reads[at])) {
+                    continue;
+                }
+                let place = reads[at].place;
                 passed += unpassed.split_off_front(unpassed.count_before(place)).len();
                 if repaired.ran_again >= ALWAYS_TOLERATED.max(passed / TOLERATED_ONE_IN) {
                     return Repaired { settled: passed, ..repaired };
                 }
                 let is_own = |read: &&Read| read.place == place;
-                let first = stale - reads[..stale].iter().rev().take_while(is_own).count();
-                let end = stale + reads[stale..].iter().take_while(is_own).count();
-                self.learn_truths(reads[first..end].iter().map(version));
+                let first = at - reads[..at].iter().rev().take_while(is_own).count();
+                next = at + reads[at..].iter().take_while(is_own).count();
+                self.learn_truths(reads[first..next].iter().map(version));
                 self.run_again(place, window, balances, executed);
                 repaired.ran_again += 1;
-                reads = &reads[end..];
             }
         }
         repaired
     }
 
-    fn holds(&self, version: &Version) -> bool {
-        version.allows(truth(&self.corrections, version))
+    fn holds(&self, (version, seen): (&Version, &u64)) -> bool {
+        version.allows(truth(&self.corrections, version.account, *seen))
     }
 
-    fn learn_truths<'v>(&mut self, versions: impl Iterator<Item = &'v Version>) {
+    fn learn_truths<'v>(&mut self, reads: impl Iterator<Item = (&'v Version, &'v u64)>) {
         self.truths.clear();
-        self.truths.extend(versions.map(|read| (read.account, truth(&self.corrections, read))));
-        self.truths.sort_unstable_by_key(|&(account, _)| account);
+        for (&Version { account, .. }, &seen) in reads {
+            self.truths.push((account, truth(&self.corrections, account, seen)));
+        }
+        // Only an account's first read is sure to come before the transaction's own debit.
+        self.truths.sort_by_key(|&(account, _)| account);
+        self.truths.dedup_by_key(|(account, _)| *account);
     }
 
     fn run_again(
@@ -119,7 +171,7 @@ impl Repair {
             balances.add(account, delta);
             let correction = self.corrections.entry(account).or_default();
             *correction = correction.wrapping_add(delta);
-            self.doubted.insert(account);
+            self.doubts.insert(account);
         };
         let guessed = executed.outcome_mut(place);
         rules::for_each_movement(transaction, guessed, |account, delta| correct(account, -delta));
@@ -128,8 +180,8 @@ impl Repair {
     }
 }
 
-fn truth(corrections: &HashMap<AccountId, i64>, version: &Version) -> u64 {
-    version.seen().wrapping_add_signed(corrections.get(&version.account).copied().unwrap_or(0))
+fn truth(corrections: &HashMap<AccountId, i64>, account: AccountId, seen: u64) -> u64 {
+    seen.wrapping_add_signed(corrections.get(&account).copied().unwrap_or(0))
 }
 
 /// The accounts as they truly are just before one transaction.
@@ -147,38 +199,5 @@ impl<'a> View<'a> for Truth<'a> {
     fn balance(&mut self, account: AccountId) -> u64 {
         let found = self.truths.binary_search_by_key(&account, |&(account, _)| account);
         self.truths[found.expect("a first execution names all that a second can ask about")].1
-    }
-}
-
-/// The accounts whose reads may not hold, and a few others: a filter of one hash, in 4 KB.
-struct Doubted([u64; 512]);
-
-impl Default for Doubted {
-    fn default() -> Self {
-        Self([0; _])
-    }
-}
-
-impl Doubted {
-    #[inline]
-    fn locate(account: AccountId) -> (usize, u64) {
-        const GOLDEN_RATIO: u32 = 0x9e37_79b9;
-        let hash = account.0.wrapping_mul(GOLDEN_RATIO) >> 17;
-        (hash as usize / 64, 1 << (hash % 64))
-    }
-
-    fn insert(&mut self, account: AccountId) {
-        let (word, bit) = Self::locate(account);
-        self.0[word] |= bit;
-    }
-
-    #[inline]
-    fn may_contain(&self, account: AccountId) -> bool {
-        let (word, bit) = Self::locate(account);
-        self.0[word] & bit != 0
-    }
-
-    fn clear(&mut self) {
-        self.0.fill(0);
     }
 }

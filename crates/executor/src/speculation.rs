@@ -4,11 +4,14 @@
 //! Balances are only read here, so runs need nothing from one another.
 
 use tidewater_ledger::rules::{self, View};
-use tidewater_ledger::{Balances, Cursor, Lookahead, Partitioning, Place};
+use tidewater_ledger::{
+    Balances, Cursor, Lookahead, Partitioning, Place, each_line, prefetch_to_write,
+};
 use tidewater_types::state::Profile;
 use tidewater_types::{AccountId, Outcome};
 
 use crate::amendments::ProfileVersions;
+use crate::doubt::Tag;
 use crate::versions::{Predicate, Version};
 
 /// What one thread made of consecutive transactions. Aligned, so that no two share a cache line.
@@ -18,6 +21,8 @@ pub(crate) struct Run {
     pub lanes: Vec<Vec<Version>>,
     /// The versions that are reads, in the committed order.
     pub reads: Vec<Read>,
+    /// One for each of `reads`.
+    pub tags: Vec<Tag>,
     /// Every outcome but `Ok`.
     pub outcomes: Vec<(Place, Outcome)>,
 }
@@ -34,7 +39,7 @@ pub(crate) struct Read {
 impl Run {
     pub fn new(partitions: usize) -> Self {
         let lanes = (0..partitions).map(|_| Vec::new()).collect();
-        Self { lanes, reads: Vec::new(), outcomes: Vec::new() }
+        Self { lanes, reads: Vec::new(), tags: Vec::new(), outcomes: Vec::new() }
     }
 
     /// Forgets the last window, and decides `transactions`.
@@ -45,9 +50,10 @@ impl Run {
         profiles: ProfileVersions<'_>,
         partitioning: Partitioning,
     ) {
-        self.lanes.iter_mut().for_each(Vec::clear);
-        self.reads.clear();
-        self.outcomes.clear();
+        self.lanes.iter_mut().for_each(reclaim);
+        reclaim(&mut self.reads);
+        reclaim(&mut self.tags);
+        reclaim(&mut self.outcomes);
         let mut lookahead = Lookahead::new(transactions.clone());
         let mut guess =
             Guess { run: self, place: Place::default(), balances, profiles, partitioning };
@@ -57,15 +63,31 @@ impl Run {
                 profiles.latest.prefetch(account);
             });
             guess.place = place;
+            let first_read = guess.run.reads.len();
             let outcome = rules::decide(&mut guess, signer, transaction);
+            let run = &mut *guess.run;
+            let plain = matches!(outcome, Outcome::Ok);
+            if !plain {
+                for read in &run.reads[first_read..] {
+                    run.lanes[partitioning.of(read.account)][read.slot as usize].cancel_write();
+                }
+            }
             rules::for_each_movement(transaction, &outcome, |account, delta| {
-                guess.run.lanes[partitioning.of(account)].push(Version::write(account, delta));
+                if delta > 0 || !plain {
+                    run.lanes[partitioning.of(account)].push(Version::write(account, delta));
+                }
             });
-            if !matches!(outcome, Outcome::Ok) {
-                guess.run.outcomes.push((place, outcome));
+            if !plain {
+                run.outcomes.push((place, outcome));
             }
         }
     }
+}
+
+/// Empties a buffer that other cores have read, and takes back the start of it.
+fn reclaim<T>(buffer: &mut Vec<T>) {
+    each_line(buffer).take(32).for_each(prefetch_to_write);
+    buffer.clear();
 }
 
 /// The balances before the window, with every question about them recorded.
@@ -79,10 +101,12 @@ struct Guess<'a, 'run> {
 
 impl Guess<'_, '_> {
     #[inline(always)]
-    fn record(&mut self, account: AccountId, predicate: Predicate, operand: u64) {
+    fn record(&mut self, version: Version, tag: Tag) {
+        let Version { account, .. } = version;
         let lane = &mut self.run.lanes[self.partitioning.of(account)];
         self.run.reads.push(Read { place: self.place, account, slot: lane.len() as u32 });
-        lane.push(Version::read(account, predicate, operand));
+        self.run.tags.push(tag);
+        lane.push(version);
     }
 }
 
@@ -94,19 +118,26 @@ impl<'a> View<'a> for Guess<'a, '_> {
 
     fn balance(&mut self, account: AccountId) -> u64 {
         let balance = self.balances.get(account);
-        self.record(account, Predicate::Exactly, balance);
+        self.record(Version::read(account, Predicate::Exactly, balance), Tag::of(account));
         balance
     }
 
-    #[inline]
+    /// Nine times in ten the outcome is a plain `Ok`, and then these questions are exactly its debits.
+    /// So each is published as one, and cancelled otherwise.
+    #[inline(always)]
     fn holds(&mut self, account: AccountId, amount: u64) -> bool {
         let holds = self.balances.get(account) >= amount;
-        self.record(account, if holds { Predicate::AtLeast } else { Predicate::Below }, amount);
+        let version = if holds {
+            Version::debit(account, amount)
+        } else {
+            Version::read(account, Predicate::Below, amount)
+        };
+        self.record(version, Tag::of(account));
         holds
     }
 
     /// The read cannot fail. It is there so that a second execution finds the funder's version.
     fn may_ask(&mut self, funder: AccountId) {
-        self.record(funder, Predicate::Anything, 0);
+        self.record(Version::read(funder, Predicate::Anything, 0), Tag::SURE);
     }
 }

@@ -3,9 +3,6 @@
 //! Each run publishes into a lane of its own for each partition. One partition's lanes, in the order
 //! of the runs, hold every access to its accounts in the committed order.
 
-use std::sync::atomic::AtomicU64;
-use std::sync::atomic::Ordering::Relaxed;
-
 use tidewater_types::AccountId;
 
 /// Which balances a read allows, compared with its operand. A mask of less, equal and greater.
@@ -18,47 +15,48 @@ pub(crate) enum Predicate {
     Anything = 0b111,
 }
 
-/// One transaction's access to one balance: a read that expects something, or a write of a delta.
+/// One transaction's access to one balance: a read that expects something, a write of a delta, or
+/// a debit that is both.
+#[derive(Clone, Copy)]
 pub(crate) struct Version {
     pub account: AccountId,
     predicate: Predicate,
-    writes: bool,
+    /// The operand, times this, is the delta.
+    sign: i8,
     operand: u64,
-    /// The balance just before, if every guess in the window was right. One partition's thread stores
-    /// it, and it is loaded only after the threads have joined.
-    seen: AtomicU64,
 }
 
 impl Version {
     #[inline]
     pub fn read(account: AccountId, predicate: Predicate, operand: u64) -> Self {
-        Self { account, predicate, writes: false, operand, seen: AtomicU64::new(0) }
+        Self { account, predicate, sign: 0, operand }
     }
 
     #[inline]
     pub fn write(account: AccountId, delta: i64) -> Self {
-        Self { writes: true, ..Self::read(account, Predicate::Anything, delta as u64) }
+        Self { sign: 1, ..Self::read(account, Predicate::Anything, delta as u64) }
+    }
+
+    /// Reads that `account` holds at least `amount`, and takes that much.
+    #[inline]
+    pub fn debit(account: AccountId, amount: u64) -> Self {
+        Self { sign: -1, ..Self::read(account, Predicate::AtLeast, amount) }
+    }
+
+    /// Keeps what it reads, and writes nothing.
+    pub fn cancel_write(&mut self) {
+        self.sign = 0;
     }
 
     /// What it adds to the balance.
     #[inline]
     pub fn delta(&self) -> i64 {
-        self.operand as i64 * i64::from(self.writes)
+        (self.operand as i64).wrapping_mul(self.sign.into())
     }
 
     /// Whether its transaction's outcome stands, as far as this access goes, given the balance.
     #[inline]
     pub fn allows(&self, balance: u64) -> bool {
         self.predicate as u8 >> (balance.cmp(&self.operand) as i8 + 1) & 1 == 1
-    }
-
-    #[inline]
-    pub fn see(&self, balance: u64) {
-        self.seen.store(balance, Relaxed);
-    }
-
-    #[inline]
-    pub fn seen(&self) -> u64 {
-        self.seen.load(Relaxed)
     }
 }

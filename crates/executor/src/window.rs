@@ -3,14 +3,14 @@
 //! Between windows the balances are true. A short window guesses better and stays in the cache; a
 //! long one makes the threads meet less often.
 
-use tidewater_ledger::{Balances, Cursor, Executed, Partitioning};
-use tidewater_types::AccountId;
+use tidewater_ledger::{Balances, Cursor, Executed, Partitioning, each_line, prefetch};
 
 use crate::amendments::ProfileVersions;
 use crate::crew::Crew;
 use crate::repair::{Repair, Repaired, Window};
 use crate::speculation::Run;
-use crate::{Stats, serial, validation};
+use crate::validation::Findings;
+use crate::{Stats, serial};
 
 /// The most transactions that one thread speculates on in one window.
 const LONGEST_RUN: usize = 768;
@@ -20,8 +20,8 @@ const SHORTEST_RUN: usize = 128;
 /// The buffers that every window uses.
 pub(crate) struct Windows {
     runs: Vec<Run>,
-    /// For each partition, the accounts of its reads that did not hold.
-    doubted: Vec<Vec<AccountId>>,
+    /// One for each partition.
+    findings: Vec<Findings>,
     repair: Repair,
     /// Repair gave up on the last window, so the next is a short one, to see if that has passed.
     wary: bool,
@@ -31,7 +31,7 @@ impl Windows {
     pub fn new(threads: usize) -> Self {
         Self {
             runs: (0..threads).map(|_| Run::new(threads)).collect(),
-            doubted: vec![Vec::new(); threads],
+            findings: (0..threads).map(|_| Findings::default()).collect(),
             repair: Repair::default(),
             wary: false,
         }
@@ -84,22 +84,18 @@ impl Windows {
             run.speculate(own.split_off_front(run_length), balances, profiles, partitioning);
         });
 
+        let findings = &mut self.findings[..width];
         let mut partitions: Vec<_> =
-            balances.partitions(partitioning).into_iter().zip(&mut self.doubted).collect();
-        crew.each(&mut partitions, |index, (partition, doubted)| {
-            runs.iter().for_each(|run| validation::validate(&run.lanes[index], partition, doubted));
+            balances.partitions(partitioning).into_iter().zip(&mut *findings).collect();
+        crew.each(&mut partitions, |index, (partition, findings)| {
+            findings.validate(runs, index, partition);
         });
 
+        runs.iter().flat_map(|run| each_line(&run.outcomes)).for_each(prefetch);
         for (place, outcome) in runs.iter_mut().flat_map(|run| run.outcomes.drain(..)) {
             *executed.outcome_mut(place) = outcome;
         }
-        if self.doubted.iter().all(Vec::is_empty) {
-            return Repaired { settled: transactions.len(), ran_again: 0 };
-        }
-        for account in self.doubted.iter_mut().flat_map(|doubted| doubted.drain(..)) {
-            self.repair.doubt(account);
-        }
-        let window = Window { transactions, runs, profiles, partitioning };
+        let window = Window { transactions, runs, findings, profiles, partitioning };
         self.repair.run(&window, balances, executed)
     }
 }

@@ -1,6 +1,6 @@
 //! Walking through the transactions of a block's admitted batches, in order.
 
-use tidewater_types::{AccountId, Batch, Transaction, TransactionRef, VenueId};
+use tidewater_types::{AccountId, Batch, TransactionRef, VenueId};
 
 /// Where a transaction is in its block. Places compare in the committed order.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -97,15 +97,8 @@ impl<'a> Lookahead<'a> {
     #[inline(always)]
     pub fn advance(&mut self, warm: impl Fn(AccountId)) {
         for _ in 0..std::mem::replace(&mut self.owed, 1) {
-            match self.ahead.next() {
-                Some((_, _, Transaction::Settle(postings))) => {
-                    postings.iter().for_each(|posting| warm(posting.account));
-                }
-                Some((_, _, Transaction::Sweep { from, to, .. })) => {
-                    warm(from);
-                    warm(to);
-                }
-                _ => {}
+            if let Some((_, _, transaction)) = self.ahead.next() {
+                transaction.for_each_account(&warm);
             }
         }
     }

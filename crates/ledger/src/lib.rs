@@ -26,7 +26,7 @@ pub use balances::{Balances, Partition, Partitioning, SHARD_ACCOUNTS};
 pub use block::{Block, Executed};
 pub use cursor::{Cursor, Lookahead, Place};
 pub use hashing::Hasher;
-pub use prefetch::prefetch;
+pub use prefetch::{each_line, prefetch, prefetch_to_write};
 pub use profiles::Profiles;
 pub use restore::{Restore, RestoreError};
 pub use state::State;

@@ -21,7 +21,7 @@ pub fn execute(state: &mut State, block: Block<'_>) -> Executed {
     executed
 }
 
-#[inline]
+#[inline(always)]
 fn run(state: &mut State, signer: VenueId, transaction: TransactionRef) -> Outcome {
     rules::amend(state, signer, transaction).unwrap_or_else(|| {
         let outcome = rules::decide(&mut &*state, signer, transaction);

@@ -27,10 +27,13 @@ impl Tree {
         tree.root()
     }
 
+    #[inline]
     pub fn set(&mut self, index: usize, leaf: Digest) {
         store(&mut self.levels[0], index, leaf.0);
         let cell = index / ARITY;
-        self.changed.resize(self.changed.len().max(cell / 64 + 1), 0);
+        if self.changed.len() <= cell / 64 {
+            self.changed.resize(cell / 64 + 1, 0);
+        }
         self.changed[cell / 64] |= 1 << (cell % 64);
     }
 
@@ -79,6 +82,7 @@ pub(crate) fn siblings(cell: &Cell, slot: usize) -> impl Iterator<Item = Digest>
     (0..ARITY).filter(move |&other| other != slot).map(|other| Digest(cell.as_chunks().0[other]))
 }
 
+#[inline]
 fn store(cells: &mut Vec<Cell>, index: usize, digest: [u8; 32]) {
     if cells.len() <= index / ARITY {
         cells.resize(index / ARITY + 1, [0; _]);

@@ -143,6 +143,16 @@ impl TransactionRef<'_> {
         self.map_postings(|postings| postings.to_vec())
     }
 
+    /// Calls `visit` with each account whose balance it names.
+    #[inline(always)]
+    pub fn for_each_account(&self, mut visit: impl FnMut(AccountId)) {
+        match *self {
+            Self::Settle(postings) => postings.iter().for_each(|posting| visit(posting.account)),
+            Self::Sweep { from, to, .. } => [from, to].into_iter().for_each(visit),
+            _ => {}
+        }
+    }
+
     /// Checks the rules that need no state.
     #[inline]
     pub fn check(&self) -> Result<(), Malformed> {

@@ -19,8 +19,8 @@ pub use self::partition::{Partition, Partitioning};
 pub use self::shard::SHARD_ACCOUNTS;
 use self::shard::{Changes, Shard};
 use crate::hashing::Cell;
-use crate::prefetch;
 use crate::tree::{self, Tree};
+use crate::{each_line, prefetch};
 
 /// With fewer accounts than this, huge pages would mostly be waste.
 const WORTH_HUGE_PAGES: usize = 1 << 18;
@@ -88,7 +88,7 @@ impl Balances {
 
     /// Adds `delta` to `account`, which exists, and returns its balance before. The sum is modulo
     /// 2^64, so that deltas can be added in any order and a wrong guess can be taken back exactly.
-    #[inline]
+    #[inline(always)]
     pub fn add(&mut self, account: AccountId, delta: i64) -> u64 {
         let number = shard::number(account);
         let shard = &mut self.memory.shards_mut()[number];
@@ -121,8 +121,9 @@ impl Balances {
     ) -> Digest {
         self.deal_listed(partitioning);
         rehash(&mut self.partitions(partitioning));
-        for (shard, root) in self.work.iter_mut().flat_map(|work| work.roots.drain(..)) {
-            self.top.set(shard as usize, root);
+        self.work.iter().flat_map(|work| each_line(&work.roots)).for_each(prefetch);
+        for work in &mut self.work {
+            work.roots.drain(..).for_each(|(shard, root)| self.top.set(shard as usize, root));
         }
         self.top.root()
     }
@@ -130,6 +131,7 @@ impl Balances {
     /// Moves each listed shard to the list of its partition, however it was dealt when written.
     fn deal_listed(&mut self, partitioning: Partitioning) {
         grow(&mut self.work, partitioning.count());
+        self.work.iter().flat_map(|work| each_line(&work.listed)).for_each(prefetch);
         for index in 0..self.work.len() {
             let mut listed = std::mem::take(&mut self.work[index].listed);
             let owner = |shard: u32| partitioning.deal(shard as usize).0;

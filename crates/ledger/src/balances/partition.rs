@@ -9,7 +9,7 @@ use tidewater_types::{AccountId, Digest, Domain};
 
 use super::shard::{self, Changes, Shard};
 use crate::hashing::{Hasher, LANES};
-use crate::prefetch;
+use crate::{prefetch, prefetch_to_write};
 
 /// Leaves that are hashed up to their shards' roots together. Their parents fit in a core's cache.
 const LEAVES_AT_ONCE: usize = 2048;
@@ -82,12 +82,12 @@ impl Partition<'_> {
     #[inline]
     pub fn prefetch(&self, account: AccountId) {
         let row = self.row(shard::number(account));
-        prefetch(shard::balance(&self.shards[row], account));
-        prefetch(&self.changes[row]);
+        prefetch_to_write(shard::balance(&self.shards[row], account));
+        prefetch_to_write(&self.changes[row]);
     }
 
     /// [`crate::Balances::add`].
-    #[inline]
+    #[inline(always)]
     pub fn add(&mut self, account: AccountId, delta: i64) -> u64 {
         let row = self.row(shard::number(account));
         self.changes[row].add(&mut self.shards[row], account, delta, &mut self.work.listed)

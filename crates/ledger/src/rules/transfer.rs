@@ -19,7 +19,8 @@ pub trait View<'a> {
     /// The exact balance of `account`.
     fn balance(&mut self, account: AccountId) -> u64;
 
-    /// Whether `account` holds at least `amount`.
+    /// Whether `account` holds at least `amount`. A `settle` whose outcome is a plain `Ok` has asked
+    /// this of each debit once, and has asked nothing else about a balance.
     #[inline]
     fn holds(&mut self, account: AccountId, amount: u64) -> bool {
         self.balance(account) >= amount
