@@ -38,7 +38,10 @@ pub(crate) struct Read {
 
 impl Run {
     pub fn new(partitions: usize) -> Self {
-        let lanes = (0..partitions).map(|_| Vec::new()).collect();
+        // The spare room keeps the lengths of different runs' lanes out of one cache line.
+        let mut lanes =
+            Vec::with_capacity(partitions + 128_usize.div_ceil(size_of::<Vec<Version>>()));
+        lanes.resize_with(partitions, Vec::new);
         Self { lanes, reads: Vec::new(), tags: Vec::new(), outcomes: Vec::new() }
     }
 

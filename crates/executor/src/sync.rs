@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 /// after which waking the crew again would cost as much as the next step.
 const LINGER: Duration = Duration::from_micros(400);
 /// Polls between offers of the core to another thread, which matter when threads outnumber cores.
-const POLLS: usize = 64;
+const POLLS: usize = 256;
 
 /// Polls `ready` for a short while. Returns whether it came true.
 pub(crate) fn linger(ready: impl Fn() -> bool) -> bool {

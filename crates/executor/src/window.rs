@@ -16,6 +16,11 @@ use crate::{Stats, serial};
 const LONGEST_RUN: usize = 768;
 /// The fewest that are worth a thread. A window of no more is one run and one partition.
 const SHORTEST_RUN: usize = 128;
+/// A window is calm if no more than one in this many of its transactions ran again.
+const CALM_ONE_IN: usize = 16;
+/// After a window that is not, this many in a row must be calm before one is long again. Repair
+/// costs most when what it reads is spread over many cores.
+const CALM_WINDOWS: usize = 8;
 
 /// The buffers that every window uses.
 pub(crate) struct Windows {
@@ -23,8 +28,8 @@ pub(crate) struct Windows {
     /// One for each partition.
     findings: Vec<Findings>,
     repair: Repair,
-    /// Repair gave up on the last window, so the next is a short one, to see if that has passed.
-    wary: bool,
+    /// How many more windows are to be short ones.
+    wariness: usize,
 }
 
 impl Windows {
@@ -33,7 +38,7 @@ impl Windows {
             runs: (0..threads).map(|_| Run::new(threads)).collect(),
             findings: (0..threads).map(|_| Findings::default()).collect(),
             repair: Repair::default(),
-            wary: false,
+            wariness: 0,
         }
     }
 
@@ -49,14 +54,17 @@ impl Windows {
     ) {
         while rest.len() > 0 {
             let even = rest.len().div_ceil(rest.len().div_ceil(LONGEST_RUN * crew.size()));
-            let mut window = rest.split_off_front(if self.wary { SHORTEST_RUN } else { even });
+            let mut window =
+                rest.split_off_front(if self.wariness > 0 { SHORTEST_RUN } else { even });
             let Repaired { settled, ran_again } =
                 self.run_one(crew, window.clone(), balances, profiles, executed);
             stats.count_serial(ran_again, ran_again);
 
-            window.split_off_front(settled);
-            self.wary = window.len() > 0;
-            if self.wary {
+            let gave_up = settled < window.len();
+            let calm = !gave_up && ran_again <= settled.max(SHORTEST_RUN) / CALM_ONE_IN;
+            self.wariness = if calm { self.wariness.saturating_sub(1) } else { CALM_WINDOWS };
+            if gave_up {
+                window.split_off_front(settled);
                 let again = serial::retract(window.clone(), balances, executed);
                 serial::finish(window, balances, profiles, executed);
                 let unguessed = serial::finish(rest, balances, profiles, executed);

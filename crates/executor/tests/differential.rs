@@ -60,7 +60,14 @@ fn check_seed(seed: u64) {
 #[test]
 fn generated_blocks_agree_at_1_to_32_threads() {
     let blocks = std::env::var("TIDEWATER_BLOCKS").map_or(4800, |blocks| blocks.parse().unwrap());
-    (0..blocks / BLOCKS_A_SEED).for_each(check_seed);
+    let testers = std::thread::available_parallelism().unwrap().get().div_ceil(4);
+    std::thread::scope(|scope| {
+        for first in 0..testers as u64 {
+            scope.spawn(move || {
+                (first..blocks / BLOCKS_A_SEED).step_by(testers).for_each(check_seed)
+            });
+        }
+    });
 }
 
 fn pay(from: u32, to: u32, amount: i64) -> [Posting; 2] {
