@@ -58,7 +58,7 @@ struct NoncesJson {
     get,
     path = "/v1/accounts/{account}",
     tag = "venues",
-    params(("account" = u64, Path, maximum = 4_294_967_295u32), Options),
+    params(("account" = u32, Path, maximum = 4_294_967_295u32), Options),
     responses(
         (status = OK, description = "The account, or null if it has not been opened", content(
             (schema::AccountAnswer = "application/json"), (schema::Binary = "application/octet-stream"))),
@@ -86,7 +86,7 @@ pub(super) async fn account(
     get,
     path = "/v1/venues/{venue}/nonces",
     tag = "venues",
-    params(("venue" = u32, Path, maximum = 65_535), Options),
+    params(("venue" = u16, Path, maximum = 65_535), Options),
     responses(
         (status = OK, description = "The runs of used nonces", content(
             (schema::NoncesAnswer = "application/json"), (schema::Binary = "application/octet-stream"))),
@@ -117,7 +117,7 @@ pub(super) async fn used_nonces(
     get,
     path = "/v1/venues/{venue}/nonces/{nonce}",
     tag = "venues",
-    params(("venue" = u32, Path, maximum = 65_535), ("nonce" = u64, Path), Options),
+    params(("venue" = u16, Path, maximum = 65_535), ("nonce" = u64, Path), Options),
     responses(
         (status = OK, description = "What became of the nonce", content(
             (schema::Lookup = "application/json"), (schema::Binary = "application/octet-stream"))),

@@ -83,9 +83,9 @@ async fn a_request_that_cannot_be_read_is_refused() {
         async |media_type, body: &[u8]| network.http(0, "POST /v1/batches", media_type, body).await;
     assert_refused(post("application/json", b"{").await, 400, "bad_request");
     assert_refused(post("text/plain", b"{}").await, 415, "unsupported_media_type");
-    assert_refused(post(BINARY, &[]).await, 400, "bad_request");
-    assert_refused(post(BINARY, &[0, 0]).await, 400, "bad_request");
-    assert_refused(post(BINARY, &[0xff; 9]).await, 400, "bad_request");
+    assert_refused(post(BINARY, &[]).await, 422, "malformed_batch");
+    assert_refused(post(BINARY, &[0, 0]).await, 422, "malformed_batch");
+    assert_refused(post(BINARY, &[0xff; 9]).await, 422, "malformed_batch");
     assert_refused(post(BINARY, &list(&[&[][..]; 9000])).await, 413, "oversized_request");
     assert_refused(post(BINARY, &vec![0; MAX_REQUEST_BYTES + 1]).await, 413, "oversized_request");
     let none = json!({"batches": []});

@@ -65,24 +65,24 @@ pub enum Code {
 #[serde(rename_all = "snake_case", deny_unknown_fields)]
 pub enum Transaction {
     /// Postings, each an account and a delta.
-    Settle(Vec<(u64, Amount)>),
+    Settle(Vec<(u32, Amount)>),
     Sweep {
-        from: u64,
-        to: u64,
+        from: u32,
+        to: u32,
         keep: Amount,
     },
     Open {
         asset: u16,
     },
     Mandate {
-        account: u64,
+        account: u32,
         venue: u16,
         allow: bool,
     },
     Funder {
-        account: u64,
+        account: u32,
         #[schema(required)]
-        from: Option<u64>,
+        from: Option<u32>,
     },
     Noop {},
 }
@@ -176,7 +176,7 @@ pub struct BatchResult {
 #[serde(rename_all = "snake_case")]
 pub enum Outcome {
     Ok,
-    Opened(u64),
+    Opened(u32),
     Swept(Amount),
     Drew(Vec<Draw>),
     Failed(Failure),
@@ -185,8 +185,8 @@ pub enum Outcome {
 /// A shortfall that a funder covered.
 #[derive(ToSchema)]
 pub struct Draw {
-    account: u64,
-    funder: u64,
+    account: u32,
+    funder: u32,
     amount: Amount,
 }
 
@@ -197,7 +197,7 @@ pub enum Failure {
     Unbalanced,
     NotAuthorised,
     /// The account that was short.
-    InsufficientFunds(u64),
+    InsufficientFunds(u32),
     AssetMismatch,
     UnknownAsset,
     QuotaExceeded,
@@ -255,7 +255,7 @@ pub struct Account {
     asset: u16,
     /// Who keeps it.
     venue: u16,
-    funder: Option<u64>,
+    funder: Option<u32>,
     mandates: Vec<u16>,
 }
 
