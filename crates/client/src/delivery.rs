@@ -2,7 +2,8 @@
 //!
 //! Sending a batch again is always safe, so the only question is when it is worth the bytes. It
 //! goes to one more validator at once when one fails, after a pause when failures repeat, and on a
-//! timer while nothing is heard. The first good answer wins, and the other requests are dropped.
+//! slowing timer while nothing is heard. A validator that is merely busy is replaced only if nobody
+//! else holds the parcel, or overload would feed itself. The first good answer wins.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -28,10 +29,13 @@ const MAX_OPEN: usize = 12;
 /// How many failures are made good at once, before pauses begin.
 const PROMPT_FAILURES: u32 = 6;
 const FIRST_PAUSE: Duration = Duration::from_millis(25);
+/// Knocking at a closed port costs nothing, so the end of an outage is noticed soon...
 const MAX_PAUSE: Duration = Duration::from_secs(1);
-/// The gap between widenings starts here, and grows by half once the parcel is overdue.
+/// ...but each try at a busy validator costs it the whole parcel.
+const MAX_BUSY_PAUSE: Duration = Duration::from_secs(4);
+/// The gap between widenings starts here, and doubles once the parcel is overdue.
 const FIRST_GAP: Duration = Duration::from_millis(250);
-const MAX_GAP: Duration = Duration::from_secs(3);
+const MAX_GAP: Duration = WAIT;
 /// A parcel is overdue at one and a half times the usual wait, but never before this.
 const MIN_OVERDUE: Duration = Duration::from_millis(750);
 /// Whoever should have proposed this long before the parcel seems to have been is suspected.
@@ -52,6 +56,16 @@ struct Attempt {
     hold: Duration,
     /// The place in the parcel of each batch of the request.
     places: Vec<usize>,
+    /// Whether the validator has let go of no batch.
+    holds_all: bool,
+}
+
+/// An attempt that is being listened to.
+struct Open {
+    number: usize,
+    /// Its validator, unless that has let go of a batch.
+    holder: Option<ValidatorId>,
+    listener: AbortHandle,
 }
 
 /// An attempt's next reply and the rest of its response, or `None` if that has ended.
@@ -65,7 +79,7 @@ pub(crate) struct Delivery {
     started: Instant,
     listening: FuturesUnordered<Abortable<BoxFuture<'static, (Attempt, Heard)>>>,
     /// The attempts in `listening`, oldest first.
-    open: VecDeque<(usize, AbortHandle)>,
+    open: VecDeque<Open>,
     /// For each attempt so far, its validator and how far into the delivery it was due to propose.
     asked: Vec<(ValidatorId, Duration)>,
     /// How many of those were the first recipients.
@@ -74,6 +88,7 @@ pub(crate) struct Delivery {
     tried: ValidatorSet,
     lacking: ValidatorSet,
     failures: u32,
+    pauses: u32,
     /// When to send again, and with what hold.
     resend: Option<(Instant, Duration)>,
     too_many_runs: bool,
@@ -94,6 +109,7 @@ impl Delivery {
             tried: ValidatorSet::default(),
             lacking: ValidatorSet::default(),
             failures: 0,
+            pauses: 0,
             resend: None,
             too_many_runs: false,
         }
@@ -122,7 +138,7 @@ impl Delivery {
                     afield = !afield;
                     widen_at = Instant::now() + gap;
                     if is_overdue {
-                        gap = MAX_GAP.min(gap + gap / 2);
+                        gap = MAX_GAP.min(2 * gap);
                     } else {
                         widen_at = widen_at.min(self.started + overdue);
                     }
@@ -156,11 +172,11 @@ impl Delivery {
     fn send_to_another(&mut self, hold: Duration, afield: bool) {
         let order = self.client.order();
         if self.tried.len() == order.validators.len() {
-            self.tried = ValidatorSet::default();
+            self.tried = self.holders();
         }
         let (near, far) = order.validators.split_at(if afield { order.near } else { 0 });
         if let Some(&validator) = far.iter().chain(near).find(|&&id| !self.tried.contains(id)) {
-            let ahead = self.open.iter().filter(|(number, _)| *number >= self.first_recipients);
+            let ahead = self.open.iter().filter(|open| open.number >= self.first_recipients);
             let stagger = if hold.is_zero() { hold } else { STAGGER * ahead.count() as u32 };
             self.send(validator, hold.max(stagger));
         }
@@ -172,16 +188,17 @@ impl Delivery {
             (0..self.batches.len()).filter(|&place| self.settled[place].is_none()).collect();
         let batches: Vec<_> = places.iter().map(|&place| self.batches[place].clone()).collect();
         self.client.observe(Observation::Sent { validator, batches: &batches, hold });
-        let attempt = Attempt { number: self.asked.len(), validator, hold, places };
+        let attempt =
+            Attempt { number: self.asked.len(), validator, hold, places, holds_all: true };
         self.asked.push((validator, self.started.elapsed() + hold));
         self.tried.insert(validator);
 
         let remote = self.client.validator(validator);
         self.listen(attempt, async move { remote.submit(batches, hold, WAIT).await });
         if self.open.len() > MAX_OPEN
-            && let Some((_, oldest)) = self.open.pop_front()
+            && let Some(oldest) = self.open.pop_front()
         {
-            oldest.abort();
+            oldest.listener.abort();
         }
     }
 
@@ -190,8 +207,9 @@ impl Delivery {
         attempt: Attempt,
         replies: impl Future<Output = Result<Replies, Fault>> + Send + 'static,
     ) {
-        let (handle, registration) = AbortHandle::new_pair();
-        self.open.push_back((attempt.number, handle));
+        let (listener, registration) = AbortHandle::new_pair();
+        let holder = attempt.holds_all.then_some(attempt.validator);
+        self.open.push_back(Open { number: attempt.number, holder, listener });
         let heard = async move {
             let mut replies = replies.await?;
             Ok(replies.next_unverified().await?.map(|reply| (replies, reply)))
@@ -200,11 +218,12 @@ impl Delivery {
         self.listening.push(Abortable::new(heard, registration));
     }
 
-    fn hear(&mut self, attempt: Attempt, heard: Heard) -> Result<(), Error> {
-        self.open.retain(|(number, _)| *number != attempt.number);
-        match heard.and_then(|heard| heard.map(|heard| self.read(&attempt, heard)).transpose()) {
+    fn hear(&mut self, mut attempt: Attempt, heard: Heard) -> Result<(), Error> {
+        self.open.retain(|open| open.number != attempt.number);
+        match heard.and_then(|heard| heard.map(|heard| self.read(&mut attempt, heard)).transpose())
+        {
             Ok(Some(replies)) => self.listen(attempt, async { Ok(replies) }),
-            Ok(None) if self.open.is_empty() => self.send_again(UNLESS_SEEN),
+            Ok(None) if self.holders().is_empty() => self.send_again(UNLESS_SEEN, MAX_PAUSE),
             Ok(None) => {}
             Err(fault) => {
                 let validator = attempt.validator;
@@ -212,11 +231,13 @@ impl Delivery {
                 self.client.ranking().failed(validator, &fault, Instant::now());
                 // It may have proposed the parcel before it failed.
                 let hold = attempt.hold.saturating_sub(self.started.elapsed()).max(UNLESS_SEEN);
-                if self.unanswered > 0 && self.failures < PROMPT_FAILURES {
+                if matches!(fault, Fault::TimedOut) || fault.code() == Some(Code::RetryLater) {
+                    self.turned_away();
+                } else if self.unanswered > 0 && self.failures < PROMPT_FAILURES {
                     self.failures += 1;
                     self.send_to_another(hold, false);
                 } else {
-                    self.send_again(hold);
+                    self.send_again(hold, MAX_PAUSE);
                 }
             }
         }
@@ -231,7 +252,7 @@ impl Delivery {
     /// Takes in every reply of an attempt that has arrived.
     fn read(
         &mut self,
-        attempt: &Attempt,
+        attempt: &mut Attempt,
         (mut replies, first): (Replies, (usize, Reply)),
     ) -> Result<Replies, Fault> {
         let mut next = Some(first);
@@ -240,7 +261,7 @@ impl Delivery {
             match reply {
                 _ if self.settled[place].is_some() => {}
                 Reply::Final(answer) => self.answered(attempt.validator, place, answer)?,
-                Reply::NotFinal(progress) => self.told(attempt.validator, place, progress),
+                Reply::NotFinal(progress) => self.told(attempt, place, progress),
             }
             next = replies.arrived_unverified()?;
         }
@@ -265,18 +286,20 @@ impl Delivery {
         Ok(())
     }
 
-    fn told(&mut self, validator: ValidatorId, place: usize, progress: Progress) {
+    fn told(&mut self, attempt: &mut Attempt, place: usize, progress: Progress) {
+        let validator = attempt.validator;
+        attempt.holds_all = false;
         self.client.observe(Observation::Told { validator, batch: &self.batches[place], progress });
         match progress {
             Progress::Pending => {}
             Progress::Dropped(reason) => {
                 self.too_many_runs |= reason == DropReason::TooManyRuns;
-                self.send_again(Duration::ZERO);
+                self.send_again(Duration::ZERO, MAX_PAUSE);
             }
             Progress::RetryLater => {
                 let busy = ApiError::new(Code::RetryLater, "").into();
                 self.client.ranking().failed(validator, &busy, Instant::now());
-                self.send_again(UNLESS_SEEN);
+                self.turned_away();
             }
             Progress::NotHeld => {
                 self.lacking.insert(validator);
@@ -285,15 +308,25 @@ impl Delivery {
         }
     }
 
+    fn turned_away(&mut self) {
+        if self.holders().is_empty() {
+            self.send_again(UNLESS_SEEN, MAX_BUSY_PAUSE);
+        }
+    }
+
+    /// The validators that, for all we know, are waiting to answer every batch.
+    fn holders(&self) -> ValidatorSet {
+        self.open.iter().filter_map(|open| open.holder).collect()
+    }
+
     /// Sends to another validator after a pause, which doubles each time. Calls during it merge.
-    fn send_again(&mut self, hold: Duration) {
+    fn send_again(&mut self, hold: Duration, max_pause: Duration) {
         if let Some((_, pending_hold)) = &mut self.resend {
             *pending_hold = hold.min(*pending_hold);
             return;
         }
-        let doublings = self.failures.saturating_sub(PROMPT_FAILURES).min(8);
-        let pause = MAX_PAUSE.min(FIRST_PAUSE * (1 << doublings));
-        self.failures = self.failures.saturating_add(1);
+        let pause = max_pause.min(FIRST_PAUSE * (1 << self.pauses.min(8)));
+        self.pauses = self.pauses.saturating_add(1);
         self.resend = Some((Instant::now() + pause.mul_f64(rand::random_range(0.5..1.0)), hold));
     }
 

@@ -20,6 +20,8 @@ pub(super) struct Limits {
     pub body_bytes: Budget,
     /// Bytes of large responses that are ready and not yet sent. Streams bound themselves.
     response_bytes: Budget,
+    /// Batches whose signatures are still to be checked. This keeps "retry later" prompt.
+    pub unchecked_batches: Budget,
     /// Batches whose answers are awaited.
     pub waiting_batches: Budget,
     /// Reads of the state or of history in progress.
@@ -35,6 +37,7 @@ impl Limits {
         Self {
             body_bytes: Budget::new(32 << 20, "bytes of requests"),
             response_bytes: Budget::new(RESPONSE_BYTES, "unread responses"),
+            unchecked_batches: Budget::new(16 << 10, "signatures to check"),
             waiting_batches: Budget::new(128 << 10, "waiting batches"),
             reads: Budget::new(1024, "reads"),
             log_streams: Budget::new(64, "readers of the log"),

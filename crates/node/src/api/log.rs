@@ -27,13 +27,13 @@ const PAGE_TRANSACTIONS: usize = 16 << 10;
 #[into_params(parameter_in = Query)]
 pub(super) struct Options {
     /// Start at this height. The default is the oldest that is held.
-    #[param(nullable = false)]
+    #[param(nullable = false, maximum = 18_446_744_073_709_551_615u64)]
     from_height: Option<u64>,
     /// Start at the height that holds this position instead.
-    #[param(nullable = false)]
+    #[param(nullable = false, maximum = 18_446_744_073_709_551_615u64)]
     from_position: Option<u64>,
     /// The most heights to give.
-    #[param(nullable = false)]
+    #[param(nullable = false, maximum = 18_446_744_073_709_551_615u64)]
     limit: Option<u64>,
     /// In binary, follow the log for this long. In JSON, wait this long for the first height.
     #[param(maximum = 30_000, required = false)]
@@ -70,7 +70,7 @@ impl From<&HeightRecord> for RecordJson {
     get,
     path = "/v1/headers/{height}",
     tag = "venues",
-    params(("height" = u64, Path)),
+    params(("height" = u64, Path, maximum = 18_446_744_073_709_551_615u64)),
     responses(
         (status = OK, description = "The header and its certificate", content(
             (schema::CertifiedHeader = "application/json"), (schema::Binary = "application/octet-stream"))),

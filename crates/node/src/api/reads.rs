@@ -30,7 +30,7 @@ const READ_TIME: Duration = Duration::from_secs(3);
 #[into_params(parameter_in = Query)]
 pub(super) struct Options {
     /// Answer from this height or a later one, waiting up to 3 s for it.
-    #[param(required = false)]
+    #[param(required = false, maximum = 18_446_744_073_709_551_615u64)]
     min_height: u64,
     /// Add the certified header and the proof to a JSON answer. A binary one always has them.
     #[param(required = false)]
@@ -117,7 +117,7 @@ pub(super) async fn used_nonces(
     get,
     path = "/v1/venues/{venue}/nonces/{nonce}",
     tag = "venues",
-    params(("venue" = u16, Path, maximum = 65_535), ("nonce" = u64, Path), Options),
+    params(("venue" = u16, Path, maximum = 65_535), ("nonce" = u64, Path, maximum = 18_446_744_073_709_551_615u64), Options),
     responses(
         (status = OK, description = "What became of the nonce", content(
             (schema::Lookup = "application/json"), (schema::Binary = "application/octet-stream"))),

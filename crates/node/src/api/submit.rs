@@ -15,7 +15,7 @@ use tidewater_types::api::{
     ApiError, BINARY, BatchJson, Code, MAX_HOLD_MS, MAX_JSON_BATCHES, MAX_REQUEST_BATCHES,
     MAX_REQUEST_BYTES, MAX_WAIT_MS, Reply, ReplyEncoder,
 };
-use tidewater_types::{Batch, Chain, DecodeError, Reader, Verified};
+use tidewater_types::{Batch, DecodeError, Reader, Verified};
 use tidewater_validator::QueueFull;
 use tokio::time::{Instant, timeout};
 use utoipa::{IntoParams, ToSchema};
@@ -92,7 +92,7 @@ pub(super) async fn submit(
     let most = if format == Format::Json { MAX_JSON_BATCHES } else { MAX_REQUEST_BATCHES };
     let batches = parse(&headers, &body, most)?;
     let share = api.limits.waiting_batches.take(batches.len().max(LEAST_SHARE))?;
-    let batches = verify(batches, api.node.chain()).await?;
+    let batches = verify(&api, batches).await?;
     let deadline = Instant::now() + wait;
     let mut waiting = enqueue(&api, batches, hold).await?;
 
@@ -174,13 +174,14 @@ fn parse(headers: &HeaderMap, body: &Bytes, most: usize) -> Result<Vec<Batch>, R
     }
 }
 
-async fn verify(batches: Vec<Batch>, chain: &Chain) -> Result<Vec<Verified<Batch>>, Refusal> {
+async fn verify(api: &Api, batches: Vec<Batch>) -> Result<Vec<Verified<Batch>>, Refusal> {
+    let _share = api.limits.unchecked_batches.take(batches.len())?;
     let mut verified = Vec::with_capacity(batches.len());
     for some in batches.chunks(CHECKED_TOGETHER) {
         if !verified.is_empty() {
             tokio::task::yield_now().await;
         }
-        for verdict in Batch::verify_each(some.to_vec(), chain) {
+        for verdict in Batch::verify_each(some.to_vec(), api.node.chain()) {
             let batch = verdict.map_err(|why| Refusal(ApiError::bad_batch(verified.len(), why)))?;
             verified.push(batch);
         }
