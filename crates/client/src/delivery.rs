@@ -33,10 +33,10 @@ const FIRST_PAUSE: Duration = Duration::from_millis(25);
 const MAX_PAUSE: Duration = Duration::from_secs(1);
 /// ...but each try at a busy validator costs it the whole parcel.
 const MAX_BUSY_PAUSE: Duration = Duration::from_secs(4);
-/// The gap between widenings starts here, and doubles once the parcel is overdue.
+/// The gap between widenings starts here or above, and doubles each time.
 const FIRST_GAP: Duration = Duration::from_millis(250);
 const MAX_GAP: Duration = WAIT;
-/// A parcel is overdue at one and a half times the usual wait, but never before this.
+/// A parcel that was sent twice goes no further before this.
 const MIN_OVERDUE: Duration = Duration::from_millis(750);
 /// Whoever should have proposed this long before the parcel seems to have been is suspected.
 const SUSPICIOUS: Duration = Duration::from_millis(150);
@@ -120,8 +120,8 @@ impl Delivery {
         self.first_recipients = recipients.len();
         recipients.iter().for_each(|&(validator, hold)| self.send(validator, hold));
         let usual = self.client.ranking().usual_wait();
-        let (first_widening, overdue) = self.timetable(usual.unwrap_or(MIN_OVERDUE));
-        let (mut widen_at, mut gap, mut afield) = (self.started + first_widening, FIRST_GAP, false);
+        let (first_widening, mut gap) = self.timetable(usual.unwrap_or_default());
+        let (mut widen_at, mut afield) = (self.started + first_widening, false);
 
         while self.unanswered > 0 {
             let resend_at = self.resend.map_or(widen_at, |(at, _)| at);
@@ -133,15 +133,10 @@ impl Delivery {
                     }
                 }
                 () = sleep_until(widen_at) => {
-                    let is_overdue = self.started.elapsed() >= overdue;
                     self.send_to_another(UNLESS_SEEN, afield);
                     afield = !afield;
                     widen_at = Instant::now() + gap;
-                    if is_overdue {
-                        gap = MAX_GAP.min(2 * gap);
-                    } else {
-                        widen_at = widen_at.min(self.started + overdue);
-                    }
+                    gap = MAX_GAP.min(2 * gap);
                 }
                 () = sleep_until(resend_at) => {
                     if let Some((_, hold)) = self.resend.take() {
@@ -155,17 +150,18 @@ impl Delivery {
         Ok(Delivered { settled, too_many_runs: self.too_many_runs })
     }
 
-    /// When silence first sends the parcel further, and when the parcel is overdue.
+    /// When silence first sends the parcel further, and the gap before it does so again. Both grow
+    /// with the usual wait, since on a slow chain silence says little and copies cost most.
     fn timetable(&self, usual: Duration) -> (Duration, Duration) {
-        let overdue = (usual + usual / 2).clamp(MIN_OVERDUE, WAIT);
-        match &self.client.options().escape {
-            Escape::Wait(timeout) => (*timeout, *timeout),
-            Escape::Twice => (overdue, overdue),
+        let first = match &self.client.options().escape {
+            Escape::Wait(timeout) => *timeout,
+            Escape::Twice => (usual + usual / 2).clamp(MIN_OVERDUE, MAX_GAP),
             Escape::Evidence(holds) => {
                 let last_hold = holds.iter().max().copied().unwrap_or_default();
-                (overdue.min(last_hold + FIRST_GAP / 2), overdue)
+                (last_hold + FIRST_GAP / 2).max(MAX_GAP.min(usual / 2))
             }
-        }
+        };
+        (first, (usual / 3).clamp(FIRST_GAP, MAX_GAP))
     }
 
     /// Sends to the best validator that has not been asked, or the best of those that are not near.

@@ -38,7 +38,7 @@ impl Default for Options {
 
 /// How a venue gets past a validator that takes a batch and never proposes it.
 ///
-/// Under each, a batch that is overdue goes to more and more validators.
+/// Under each, a batch that stays unanswered goes to more and more validators.
 /// As text: `wait`, `wait:1500`, `twice`, `evidence` or `evidence:150,250`, in milliseconds.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Escape {

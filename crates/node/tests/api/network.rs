@@ -8,14 +8,15 @@ use std::time::Duration;
 
 use axum::body::{Body, to_bytes};
 use axum::extract::{Request, State};
+use axum::http::StatusCode;
 use axum::middleware::{Next, from_fn_with_state};
-use axum::response::Response;
+use axum::response::{IntoResponse, Json, Response};
 use serde_json::Value;
 use tempfile::TempDir;
 use tidewater_client::{Client, Options, Venue};
 use tidewater_node::{Handle, KeyFile, Node, NodeConfig, save_genesis, wall_clock};
 use tidewater_store::Folder;
-use tidewater_types::api::{BINARY, Reply};
+use tidewater_types::api::{ApiError, BINARY, Code, Reply};
 use tidewater_types::*;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
@@ -33,6 +34,8 @@ pub enum Manner {
     Honest,
     /// Takes batches, and does nothing with them.
     Sits,
+    /// Says "retry later" to every batch.
+    Busy,
     /// Changes the last byte of every proof.
     Lies,
     /// Serves the true log, one height every two seconds.
@@ -254,6 +257,10 @@ async fn behave(
             tokio::time::sleep(Duration::from_secs(2)).await;
             *request.uri_mut() = format!("{}&limit=1", request.uri()).parse().unwrap();
             next.run(request).await
+        }
+        (Manner::Busy, "/v1/batches") => {
+            let refusal = ApiError::new(Code::RetryLater, "busy");
+            (StatusCode::TOO_MANY_REQUESTS, Json(refusal)).into_response()
         }
         (Manner::Lies, path) if path != "/health" => {
             let (head, body) = next.run(request).await.into_parts();

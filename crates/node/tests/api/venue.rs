@@ -109,6 +109,24 @@ async fn every_escape_gets_past_validators_that_sit_on_a_batch() {
 }
 
 #[tokio::test]
+async fn busy_validators_are_not_hounded_while_another_holds_the_batch() {
+    let network = Network::start().await;
+    network.set_manner(0, Manner::Sits);
+    (1..VALIDATORS).for_each(|id| network.set_manner(id, Manner::Busy));
+    let (options, diary) = observed("evidence");
+    let venue = network.venue(0, options).await;
+    let mut settlement = venue.settle(payments(1)).unwrap();
+
+    // Four first requests, and at most five widenings. A slow machine can only send fewer.
+    assert!(timeout(Duration::from_secs(3), &mut settlement).await.is_err());
+    let sent = diary.of("sent");
+    assert!(sent.len() <= 9 && sent.iter().filter(|&&id| id == 0).count() == 1, "{sent:?}");
+
+    (0..VALIDATORS).for_each(|id| network.set_manner(id, Manner::Honest));
+    assert!(timeout(PATIENCE, settlement).await.unwrap().unwrap()[0].receipt().is_some());
+}
+
+#[tokio::test]
 async fn a_liar_is_found_out_and_then_avoided() {
     let network = Network::start().await;
     network.set_manner(0, Manner::Lies);
