@@ -48,3 +48,10 @@ on real machines is exercised by every test.
   shows before the heal is not.
 - The replay uses the project's own serial reference, so a misreading of the rules that both
   executors share would pass.
+
+## A wrong guess about ports
+Each network first claimed a block of ports with room for the largest committee, which left 43
+blocks. Two process tests once failed at their start while the machine was busy, and their output
+was lost. Starting 54 runs together reproduced a failure of that shape: 13 found no block. Blocks
+now hold 15 validators and a large network takes several, and all 54 start. The range also moved
+clear of the ports that the API's tests take. That either was the cause is likely, not shown.

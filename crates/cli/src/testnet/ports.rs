@@ -7,39 +7,44 @@
 use std::net::{Ipv4Addr, TcpListener};
 use std::ops::Range;
 
-use anyhow::{Context, Result};
-use tidewater_types::MAX_VALIDATORS;
+use anyhow::{Result, ensure};
 
 use super::Seat;
 
-const BELOW_EPHEMERAL: Range<u16> = 10_000..32_000;
-const BLOCK: u16 = 2 + 2 * MAX_VALIDATORS as u16;
+/// The API's own tests take ports below these, without claiming them.
+const BELOW_EPHEMERAL: Range<u16> = 18_400..32_000;
+/// Small, so that hundreds of small networks can run at once. A large one takes several blocks.
+const SEATS_IN_A_BLOCK: usize = 15;
+const BLOCK: u16 = 2 + 2 * SEATS_IN_A_BLOCK as u16;
 
-/// A block of ports, which other test networks leave alone until this is dropped.
+/// Blocks of ports, which other test networks leave alone until this is dropped.
 #[derive(Debug)]
 pub struct Ports {
-    _claim: TcpListener,
+    _claims: Vec<TcpListener>,
     seats: Vec<Seat>,
 }
 
 impl Ports {
-    /// Claims a block with room for `validators`, who are at most [`MAX_VALIDATORS`].
+    /// Claims ports for `validators`. The first fifteen seats are consecutive.
     pub fn claim(validators: usize) -> Result<Self> {
         let bind = |port| TcpListener::bind((Ipv4Addr::LOCALHOST, port)).ok();
         let try_block = |first: u16| {
-            let claim = bind(first)?;
-            let ports = first + 2..first + 2 + 2 * validators as u16;
-            let seat = |port| Seat {
-                host: Ipv4Addr::LOCALHOST.to_string(),
-                listen: Ipv4Addr::LOCALHOST.into(),
-                port,
-            };
-            (ports.clone().all(|port| bind(port).is_some()))
-                .then(|| Self { _claim: claim, seats: ports.step_by(2).map(seat).collect() })
+            let (claim, ports) = (bind(first)?, first + 2..first + BLOCK);
+            ports.clone().all(|port| bind(port).is_some()).then_some((claim, ports))
         };
-        BELOW_EPHEMERAL.step_by(BLOCK.into()).find_map(try_block).with_context(|| {
-            format!("no block of ports in {BELOW_EPHEMERAL:?} is free; stop another network")
-        })
+        let free = BELOW_EPHEMERAL.step_by(BLOCK.into()).filter_map(try_block);
+        let (claims, blocks): (_, Vec<_>) =
+            free.take(validators.div_ceil(SEATS_IN_A_BLOCK)).unzip();
+
+        let loopback = Ipv4Addr::LOCALHOST;
+        let seat = |port| Seat { host: loopback.to_string(), listen: loopback.into(), port };
+        let ports = blocks.into_iter().flat_map(|ports| ports.step_by(2));
+        let seats: Vec<_> = ports.take(validators).map(seat).collect();
+        ensure!(
+            seats.len() == validators,
+            "too few ports in {BELOW_EPHEMERAL:?} are free; stop another network"
+        );
+        Ok(Self { _claims: claims, seats })
     }
 
     /// A seat for each validator.
@@ -50,11 +55,16 @@ impl Ports {
 
 #[cfg(test)]
 mod tests {
+    use std::collections::BTreeSet;
+
     use super::*;
 
     #[test]
-    fn two_networks_get_different_ports() {
-        let (first, second) = (Ports::claim(4).unwrap(), Ports::claim(4).unwrap());
-        assert!(first.seats()[0].port.abs_diff(second.seats()[0].port) >= BLOCK);
+    fn many_networks_at_once_share_no_port() {
+        let sizes = [150].into_iter().chain([4; 60]);
+        let networks: Vec<_> = sizes.map(|size| Ports::claim(size).unwrap()).collect();
+        let ports: BTreeSet<_> =
+            networks.iter().flat_map(Ports::seats).map(|seat| seat.port).collect();
+        assert_eq!(ports.len(), 150 + 4 * 60);
     }
 }
