@@ -1,0 +1,54 @@
+"""Settles a venue's trades on a Tidewater chain, trusting nothing but the genesis file.
+
+Start with `Client`, which reads, and `Venue`, which signs. Every header, receipt, account and
+movement that they return has been verified.
+"""
+
+from .batch import Batch
+from .client import Client
+from .delivery import Answer, Expired, Superseded
+from .errors import InvalidError, NonceTakenError, TidewaterError, UnansweredError
+from .genesis import Genesis
+from .header import Header
+from .log import Movement, Record
+from .receipt import Draw, Failed, Ok, Opened, Outcome, Receipt, Result, Swept
+from .signatures import Key
+from .state import Account, AccountRead, NonceRead
+from .transactions import Funder, Mandate, Noop, Open, Settle, Sweep, Transaction
+from .venue import Venue
+
+__all__ = [
+    "Account",
+    "AccountRead",
+    "Answer",
+    "Batch",
+    "Client",
+    "Draw",
+    "Expired",
+    "Failed",
+    "Funder",
+    "Genesis",
+    "Header",
+    "InvalidError",
+    "Key",
+    "Mandate",
+    "Movement",
+    "NonceRead",
+    "NonceTakenError",
+    "Noop",
+    "Ok",
+    "Open",
+    "Opened",
+    "Outcome",
+    "Receipt",
+    "Record",
+    "Result",
+    "Settle",
+    "Superseded",
+    "Sweep",
+    "Swept",
+    "TidewaterError",
+    "Transaction",
+    "UnansweredError",
+    "Venue",
+]

@@ -1,0 +1,177 @@
+"""Submits and reads, verifying every answer and going elsewhere when one is missing or false."""
+
+from collections.abc import AsyncIterator, Callable, Sequence
+from functools import partial
+from typing import Self, TypeVar
+
+from . import wire
+from .batch import Batch
+from .delivery import Answer, Delivery, Expired, Superseded
+from .errors import require
+from .genesis import Genesis
+from .header import Header, read_certified
+from .log import Movement, Record
+from .receipt import Receipt, read_proved_result
+from .state import AccountRead, NonceRead, read_account_proof, read_nonce_proof
+from .validators import FAULTS, MAX_ANSWER_BYTES, RefusedError, Validators
+
+T = TypeVar("T")
+
+PAGE_HEIGHTS = 256
+PAGE_BYTES = 4 << 20
+PAGE_WAIT_MS = 500
+MAX_RECORD_BYTES = 256 << 20
+
+
+class Client:
+    """Use it in `async with`. A call raises `UnansweredError` after `patience_s` with no true answer.
+
+    `height` is the highest that it has verified, and no read is from lower. A proof does not show
+    that its height is recent, so pass the last `height` as `min_height` after a restart.
+    """
+
+    def __init__(self, genesis: Genesis, *, min_height: int = 0, patience_s: float = 60) -> None:
+        self.genesis = genesis
+        self.height = min_height
+        self._validators = Validators([api.rstrip("/") for api in genesis.apis], patience_s)
+
+    async def __aenter__(self) -> Self:
+        return self
+
+    async def __aexit__(self, *_: object) -> None:
+        await self._validators.close()
+
+    async def submit(self, batches: Sequence[Batch]) -> list[Answer]:
+        """The final answer for each batch. It is always safe to submit a batch again."""
+        for batch in batches:
+            batch.check(self.genesis)
+        answers = await Delivery(self.genesis, self._validators, batches).run()
+        for answer in answers:
+            match answer:
+                case Receipt(header) | Superseded(Receipt(header)) | Expired(NonceRead(header)):
+                    self._saw(header)
+        return answers
+
+    async def latest(self) -> Header:
+        return await self._read("headers/latest", lambda _, header: header)
+
+    async def account(self, account: int) -> AccountRead:
+        require(0 <= account < 1 << 32, f"{account} is not an account's number")
+        return await self._read(
+            f"accounts/{account}",
+            lambda reader, header: AccountRead(header, read_account_proof(reader, header.state, account)),
+        )
+
+    async def nonces(self, venue: int) -> NonceRead:
+        self._check_venue(venue)
+        return await self._read(
+            f"venues/{venue}/nonces",
+            lambda reader, header: NonceRead(header, read_nonce_proof(reader, header.state, venue)),
+        )
+
+    async def lookup(self, venue: int, nonce: int) -> Receipt | NonceRead:
+        """The receipt of the batch that used a nonce, or proof that it is unused so far."""
+        self._check_venue(venue)
+        require(0 <= nonce < 1 << 64, f"{nonce} is not a nonce")
+        min_height = self.height
+
+        def verify(reader: wire.Reader) -> Receipt | NonceRead:
+            unused, header = reader.flag(), read_certified(reader, self.genesis)
+            if unused:
+                read = NonceRead(header, read_nonce_proof(reader, header.state, venue))
+                require(header.height >= min_height, "a read is from an earlier height")
+                require(
+                    not read.all_used(range(nonce, nonce + 1)), "a nonce is said to be unused, and is not"
+                )
+                return read
+            result = read_proved_result(reader, header)
+            require(result.venue == venue and nonce in result.nonces, "a receipt is for another nonce")
+            return Receipt(header, result, reader.since(1))
+
+        answer = await self._get(f"venues/{venue}/nonces/{nonce}", min_height, verify)
+        self._saw(answer.header)
+        return answer
+
+    async def log(self, *, after: int = 0, until: int | None = None) -> AsyncIterator[Record]:
+        """Every height above `after`, in order, up to and including `until` or else for ever."""
+        while until is None or after < until:
+            limit = PAGE_HEIGHTS if until is None else min(PAGE_HEIGHTS, until - after)
+            page = partial(self._page, after + 1, limit)
+            for record in await self._validators.first_answer(f"the log from height {after + 1}", page):
+                self._saw(record.header)
+                after = record.header.height
+                yield record
+
+    async def statement(
+        self, venue: int, *, after: int = 0, until: int | None = None
+    ) -> AsyncIterator[tuple[Header, list[Movement]]]:
+        """Each height of `log`, with every movement on the accounts that `venue` keeps, whoever signed it.
+
+        The cursor is the header's height: store it with its movements, and pass it as `after`.
+        """
+        self._check_venue(venue)
+        opened: dict[int, int | None] = {}
+
+        async def keeper(account: int) -> int | None:
+            if (at_genesis := self.genesis.keeper(account)) is not None:
+                return at_genesis
+            if account not in opened:
+                # A keeper never changes, so a read from now holds for any height of the log.
+                read = await self.account(account)
+                opened[account] = read.account.venue if read.account else None
+            return opened[account]
+
+        async for record in self.log(after=after, until=until):
+            yield record.header, [m for m in record.movements() if await keeper(m.account) == venue]
+
+    def _saw(self, header: Header) -> None:
+        self.height = max(self.height, header.height)
+
+    def _check_venue(self, venue: int) -> None:
+        require(0 <= venue < len(self.genesis.venues), f"venue {venue} is not in the genesis")
+
+    async def _read(self, path: str, read_proof: Callable[[wire.Reader, Header], T]) -> T:
+        min_height = self.height
+
+        def verify(reader: wire.Reader) -> T:
+            header = read_certified(reader, self.genesis)
+            require(header.height >= min_height, "a read is from an earlier height")
+            self._saw(header)
+            return read_proof(reader, header)
+
+        return await self._get(path, min_height, verify)
+
+    async def _get(self, path: str, min_height: int, verify: Callable[[wire.Reader], T]) -> T:
+        query = {"min_height": min_height}
+
+        async def ask(api: str, time_limit_s: float) -> T:
+            async with self._validators.request(f"{api}/v1/{path}", query, time_limit_s) as body:
+                reader = wire.Reader(await body.take(MAX_ANSWER_BYTES))
+            answer = verify(reader)
+            reader.finish()
+            return answer
+
+        return await self._validators.first_answer(f"/v1/{path}", ask)
+
+    async def _page(self, first_height: int, limit: int, api: str, time_limit_s: float) -> list[Record]:
+        """At least one record. Those that verified before a fault are kept."""
+        query = {"from_height": first_height, "limit": limit, "wait_ms": PAGE_WAIT_MS}
+        records: list[Record] = []
+        page_bytes = 0
+        try:
+            async with self._validators.request(f"{api}/v1/log", query, time_limit_s) as body:
+                while len(records) < limit and page_bytes < PAGE_BYTES:
+                    if (frame := await body.frame(MAX_RECORD_BYTES)) is None:
+                        break
+                    record = Record.verify(self.genesis, frame)
+                    require(record.header.height == first_height + len(records), "the log skips a height")
+                    records.append(record)
+                    page_bytes += len(frame)
+        except FAULTS:
+            if not records:
+                raise
+        if not records:
+            raise RefusedError("no new height")
+        # Each page comes from another validator, so that one which trickles cannot hold the cursor back.
+        self._validators.demote(api)
+        return records

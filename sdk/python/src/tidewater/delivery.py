@@ -1,0 +1,161 @@
+"""Gets each batch its final answer, from whichever validator first gives one that verifies.
+
+One validator is asked to propose, and three more stand by in case it sits on the batches. Each of
+these four lanes moves on to another validator whenever a response leaves something unanswered.
+"""
+
+import asyncio
+from collections.abc import Iterator, Sequence
+from dataclasses import dataclass
+from itertools import count
+
+from . import wire
+from .batch import Batch
+from .errors import InvalidError, require
+from .genesis import Genesis
+from .header import Header, read_certified
+from .receipt import Receipt, read_proved_result
+from .state import NonceRead, read_nonce_proof
+from .validators import FAULTS, RefusedError, Validators, pause_s
+
+HOLDS_MS = (0, 200, 300, 400)
+# Only the first request may have no hold: after a stall, every copy sent without one would be proposed.
+MIN_REPEAT_HOLD_MS = 150
+FIRST_WAIT_MS = 1000
+MAX_WAIT_MS = 8000
+MAX_REQUEST_BYTES = 2 << 20  # With the count, this leaves room for the lengths under the API's 4 MiB.
+MAX_REQUEST_BATCHES = 8192
+PROGRESS = ("pending", "dropped", "retry_later", "not_held")
+
+
+@dataclass(frozen=True)
+class Superseded:
+    """The batch never will commit, because the batch of this receipt took one of its nonces."""
+
+    by: Receipt
+
+
+@dataclass(frozen=True)
+class Expired:
+    """The batch never will commit, because a nonce of it was unused after `valid_until`."""
+
+    proof: NonceRead
+
+
+Answer = Receipt | Superseded | Expired
+
+
+def answer_from_receipt(batch: Batch, receipt: Receipt) -> Receipt | Superseded:
+    result = receipt.result
+    if result.batch == batch.digest:
+        return receipt
+    shares_a_nonce = result.nonces.start < batch.nonces.stop and batch.nonces.start < result.nonces.stop
+    require(result.venue == batch.venue and shares_a_nonce, "a receipt has nothing to do with its batch")
+    return Superseded(receipt)
+
+
+def answer_from_nonces(batch: Batch, read: NonceRead) -> Expired:
+    require(read.header.timestamp_ms > batch.valid_until_ms, "a proof of expiry is from too early")
+    require(not read.all_used(batch.nonces), "a proof of expiry shows every nonce used")
+    return Expired(read)
+
+
+class Replies:
+    """Verifies the frames of one response."""
+
+    def __init__(self, genesis: Genesis, batches: Sequence[Batch]) -> None:
+        self._genesis = genesis
+        self._unanswered = dict(enumerate(batches))
+        self._headers: dict[int, tuple[Header, bytes]] = {}
+        self._most_headers = len(batches)
+        self.progress = "no reply"
+
+    def read(self, frame: bytes) -> tuple[Batch, Answer] | None:
+        reader = wire.Reader(frame)
+        tag = reader.tag()
+        if tag == 0:
+            require(len(self._headers) < self._most_headers, "a response has more headers than batches")
+            header = read_certified(reader, self._genesis)
+            reader.finish()
+            self._headers[header.height] = header, reader.since(1)
+            return None
+
+        batch = self._unanswered.pop(reader.unsigned(), None)
+        if batch is None or tag > 3:
+            raise InvalidError("a frame answers nothing that was asked")
+        if tag == 3:
+            require((progress := reader.tag()) < len(PROGRESS), "a reply is of an unknown kind")
+            self.progress = PROGRESS[progress]
+            return None
+
+        require((height := reader.unsigned()) in self._headers, "a reply came without its header")
+        (header, certified), start = self._headers[height], reader.offset
+        answer: Answer
+        if tag == 1:
+            result = read_proved_result(reader, header)
+            answer = answer_from_receipt(batch, Receipt(header, result, certified + reader.since(start)))
+        else:
+            used = read_nonce_proof(reader, header.state, batch.venue)
+            answer = answer_from_nonces(batch, NonceRead(header, used))
+        reader.finish()
+        return batch, answer
+
+
+class Delivery:
+    """Some batches on their way. It sends only these bytes, so it can never make a payment twice."""
+
+    def __init__(self, genesis: Genesis, validators: Validators, batches: Sequence[Batch]) -> None:
+        self._genesis = genesis
+        self._validators = validators
+        self._batches = batches
+        self._unanswered = {batch.digest: batch for batch in batches}
+        self._answers: dict[bytes, Answer] = {}
+        self._busy: set[str] = set()
+
+    async def run(self) -> list[Answer]:
+        holds_ms = HOLDS_MS[: len(self._validators.ranking)]
+        task = "some batches, which may still commit: send the same ones again"
+        async with self._validators.patience(task), asyncio.TaskGroup() as group:
+            lanes = [group.create_task(self._lane(hold_ms)) for hold_ms in holds_ms]
+            await asyncio.wait(lanes, return_when=asyncio.FIRST_COMPLETED)
+            for lane in lanes:
+                lane.cancel()
+        return [self._answers[batch.digest] for batch in self._batches]
+
+    async def _lane(self, hold_ms: int) -> None:
+        for attempt in count(1):
+            if not self._unanswered:
+                return
+            api = next(api for api in self._validators.ranking if api not in self._busy)
+            self._busy.add(api)
+            try:
+                await self._ask(api, hold_ms, min(MAX_WAIT_MS, FIRST_WAIT_MS * attempt))
+            except FAULTS as fault:
+                self._validators.demote(api, fault)
+                await asyncio.sleep(pause_s(5 * attempt))
+            finally:
+                self._busy.remove(api)
+            hold_ms = max(hold_ms, MIN_REPEAT_HOLD_MS)
+
+    async def _ask(self, api: str, hold_ms: int, wait_ms: int) -> None:
+        batches = list(self._next_request())
+        content = wire.listed(wire.sized(batch.encoded) for batch in batches)
+        replies = Replies(self._genesis, batches)
+        query = {"hold_ms": hold_ms, "wait_ms": wait_ms}
+        async with self._validators.request(f"{api}/v1/batches", query, 1 + wait_ms / 500, content) as body:
+            while self._unanswered and (frame := await body.frame()) is not None:
+                if reply := replies.read(frame):
+                    batch, answer = reply
+                    self._answers.setdefault(batch.digest, answer)
+                    if self._unanswered.pop(batch.digest, None) and not self._unanswered:
+                        self._validators.promote(api)  # So that a silent one is not always asked first.
+        if any(batch.digest in self._unanswered for batch in batches):
+            raise RefusedError(replies.progress)
+
+    def _next_request(self) -> Iterator[Batch]:
+        total_bytes = 0
+        for index, batch in enumerate(self._unanswered.values()):
+            total_bytes += len(batch.encoded)
+            if index == MAX_REQUEST_BATCHES or total_bytes > MAX_REQUEST_BYTES:
+                return
+            yield batch

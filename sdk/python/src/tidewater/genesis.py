@@ -1,0 +1,74 @@
+"""The genesis file: the one thing that a venue trusts."""
+
+import tomllib
+from bisect import bisect_right
+from collections.abc import Mapping
+from itertools import accumulate
+from pathlib import Path
+from typing import Any, Self
+
+from . import wire
+from .errors import InvalidError, require
+
+PROTOCOL = (
+    "collection_depth",
+    "anchors_per_round",
+    "anchor_pool_percent",
+    "checkpoint_heights",
+    "checkpoint_transactions",
+)
+
+
+class Genesis:
+    """A chain's id, keys and validators. Confirm `chain.hex()` with its operators once."""
+
+    def __init__(self, fields: Mapping[str, Any]) -> None:
+        self.assets: tuple[str, ...] = tuple(fields["assets"])
+        self.venues = tuple(_key(venue) for venue in fields["venues"])
+        self.validators = tuple(_key(validator["key"]) for validator in fields["validators"])
+        self.apis: tuple[str, ...] = tuple(validator["api"] for validator in fields["validators"])
+        require(len(self.validators) > 0, "there are no validators")
+        self.max_faulty = (len(self.validators) - 1) // 3
+        self.chain = wire.digest(
+            "chain",
+            wire.sized(fields["name"].encode())
+            + bytes([fields["test"]])
+            + wire.unsigned(fields["open_quota"])
+            + wire.listed(wire.sized(asset.encode()) for asset in self.assets)
+            + wire.listed(self.venues)
+            + b"".join(wire.unsigned(fields["protocol"][name]) for name in PROTOCOL)
+            + wire.listed(self.validators)
+            + wire.listed(map(_encode_range, fields["accounts"])),
+        )
+        self._range_ends: list[int] = list(accumulate(accounts["count"] for accounts in fields["accounts"]))
+        self._range_keepers: list[int] = [accounts["venue"] for accounts in fields["accounts"]]
+
+    @classmethod
+    def load(cls, path: str | Path) -> Self:
+        try:
+            return cls(tomllib.loads(Path(path).read_text(encoding="utf-8")))
+        except (AttributeError, KeyError, TypeError, ValueError) as error:
+            raise InvalidError(f"{path} is not a genesis as `tidewater` writes it: {error!r}") from error
+
+    def keeper(self, account: int) -> int | None:
+        """The venue that keeps an account, or None if the genesis does not have that account."""
+        index = bisect_right(self._range_ends, account)
+        return self._range_keepers[index] if index < len(self._range_keepers) else None
+
+
+def _key(text: str) -> bytes:
+    key = bytes.fromhex(text)
+    require(len(key) == 32, "a key is not 32 bytes")
+    return key
+
+
+def _encode_range(accounts: Mapping[str, Any]) -> bytes:
+    match accounts.get("mandates"):
+        case None:
+            mandates = b"\0"
+        case "all":
+            mandates = b"\1\0"
+        case venues:
+            mandates = b"\1\1" + wire.listed(map(wire.unsigned, venues))
+    numbers = b"".join(wire.unsigned(accounts[name]) for name in ("count", "asset", "venue", "balance"))
+    return numbers + mandates + wire.optional(accounts.get("funder"))

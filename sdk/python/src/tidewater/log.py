@@ -1,0 +1,80 @@
+"""Whole heights of the log. A record proves that it is complete, so nothing can be left off a statement."""
+
+from collections.abc import Iterator
+from dataclasses import dataclass
+from typing import Literal, Self
+
+from . import wire
+from .batch import Batch
+from .errors import require
+from .genesis import Genesis
+from .header import Header, read_certified
+from .receipt import Ok, Outcome, Result, Swept, read_result
+from .transactions import Settle, Sweep, Transaction
+
+Cause = Literal["settle", "draw", "sweep"]
+
+
+@dataclass(frozen=True)
+class Movement:
+    """A change to one balance, by the transaction at `position`, which `venue` signed with `nonce`."""
+
+    account: int
+    delta: int
+    cause: Cause
+    position: int
+    venue: int
+    nonce: int
+
+
+@dataclass(frozen=True)
+class Record:
+    """Every batch that committed at one height, in order."""
+
+    header: Header
+    committed: tuple[tuple[Batch, Result], ...]
+
+    @classmethod
+    def verify(cls, genesis: Genesis, encoded: bytes) -> Self:
+        reader = wire.Reader(encoded)
+        header = read_certified(reader, genesis)
+        require(wire.digest("resume", reader.sized()) == header.resume, "a record has a false resume point")
+
+        batches = [(wire.digest("batch", batch[:-64]), batch) for batch in reader.listed(reader.sized)]
+        order = wire.digest("order", b"".join(digest + batch[-64:] for digest, batch in batches))
+        require(order == header.order, "a record's batches are not its header's")
+
+        results = reader.listed(lambda: read_result(reader), len(batches))
+        reader.finish()
+        require(_root([leaf for _, leaf in results]) == header.results, "a record has false results")
+
+        by_digest = dict(batches)
+        return cls(header, tuple((Batch.decode(by_digest[result.batch]), result) for result, _ in results))
+
+    def movements(self) -> Iterator[Movement]:
+        for batch, result in self.committed:
+            for i, (transaction, outcome) in enumerate(zip(batch.transactions, result.outcomes, strict=True)):
+                for account, delta, cause in _changes(transaction, outcome):
+                    yield Movement(
+                        account, delta, cause, result.first_position + i, batch.venue, batch.nonces[i]
+                    )
+
+
+def _changes(transaction: Transaction, outcome: Outcome) -> Iterator[tuple[int, int, Cause]]:
+    match transaction, outcome:
+        case Settle(postings), Ok(draws):
+            for account, delta in postings.items():
+                yield account, delta, "settle"
+            for draw in draws:
+                yield draw.funder, -draw.amount, "draw"
+                yield draw.account, draw.amount, "draw"
+        case Sweep(source, to), Swept(amount) if amount > 0:
+            yield source, -amount, "sweep"
+            yield to, amount, "sweep"
+
+
+def _root(level: list[bytes]) -> bytes:
+    while len(level) > 1:
+        pairs = [wire.digest("merkle-node", level[i] + level[i + 1]) for i in range(0, len(level) - 1, 2)]
+        level = pairs + level[2 * len(pairs) :]
+    return level[0] if level else bytes(32)

@@ -1,0 +1,120 @@
+"""What a committed batch did, and the path from that to a certified header."""
+
+from dataclasses import dataclass, field
+from typing import Self
+
+from . import wire
+from .batch import MAX_TRANSACTIONS
+from .errors import InvalidError, require
+from .genesis import Genesis
+from .header import Header, read_certified
+
+FAILURES = (
+    "unknown_account",
+    "unbalanced",
+    "not_authorised",
+    "insufficient_funds",
+    "asset_mismatch",
+    "unknown_asset",
+    "quota_exceeded",
+    "unknown_venue",
+)
+
+
+@dataclass(frozen=True)
+class Draw:
+    account: int
+    funder: int
+    amount: int
+
+
+@dataclass(frozen=True)
+class Ok:
+    draws: tuple[Draw, ...] = ()
+
+
+@dataclass(frozen=True)
+class Opened:
+    account: int
+
+
+@dataclass(frozen=True)
+class Swept:
+    amount: int
+
+
+@dataclass(frozen=True)
+class Failed:
+    """The transaction used its nonce and changed nothing. `account` is the one that was short."""
+
+    reason: str
+    account: int | None = None
+
+
+Outcome = Ok | Opened | Swept | Failed
+
+
+@dataclass(frozen=True)
+class Result:
+    """Transaction `i` has `outcomes[i]`, `nonces[i]` and position `first_position + i`."""
+
+    batch: bytes
+    venue: int
+    nonces: range
+    first_position: int
+    outcomes: tuple[Outcome, ...]
+
+
+@dataclass(frozen=True)
+class Receipt:
+    """A result that is final. Keep `encoded`: it proves itself offline, for ever."""
+
+    header: Header
+    result: Result
+    encoded: bytes = field(repr=False, compare=False)
+
+    @classmethod
+    def verify(cls, genesis: Genesis, encoded: bytes) -> Self:
+        reader = wire.Reader(encoded)
+        header = read_certified(reader, genesis)
+        result = read_proved_result(reader, header)
+        reader.finish()
+        return cls(header, result, encoded)
+
+
+def read_proved_result(reader: wire.Reader, header: Header) -> Result:
+    result, node = read_result(reader)
+    sides, siblings = reader.unsigned(), reader.listed(reader.digest, 64)
+    require(sides >> len(siblings) == 0, "a path has more sides than siblings")
+    for level, sibling in enumerate(siblings):
+        node = wire.digest("merkle-node", sibling + node if sides >> level & 1 else node + sibling)
+    require(node == header.results, "a result is not in its header")
+    return result
+
+
+def read_result(reader: wire.Reader) -> tuple[Result, bytes]:
+    """An unproved result, and its leaf."""
+    start = reader.offset
+    batch, venue = reader.digest(), reader.unsigned(16)
+    first_nonce, first_position = reader.unsigned(), reader.unsigned()
+    outcomes = reader.listed(lambda: _read_outcome(reader), MAX_TRANSACTIONS)
+    result = Result(batch, venue, range(first_nonce, first_nonce + len(outcomes)), first_position, outcomes)
+    return result, wire.digest("result", reader.since(start))
+
+
+def _read_outcome(reader: wire.Reader) -> Outcome:
+    match reader.tag():
+        case 0:
+            return Ok()
+        case 1:
+            return Opened(reader.unsigned(32))
+        case 2:
+            return Swept(reader.unsigned())
+        case 3:
+            return Ok(
+                reader.listed(lambda: Draw(reader.unsigned(32), reader.unsigned(32), reader.unsigned()))
+            )
+        case 4 if (tag := reader.tag()) < len(FAILURES):
+            reason = FAILURES[tag]
+            return Failed(reason, reader.unsigned(32) if reason == "insufficient_funds" else None)
+    raise InvalidError("an outcome is of an unknown kind")

@@ -1,0 +1,106 @@
+"""The proofs of docs/state-tree.md. A leaf's index comes from our question, never from the answer."""
+
+import struct
+from dataclasses import dataclass
+from typing import NamedTuple
+
+from . import wire
+from .errors import InvalidError, require
+from .header import Header
+
+BALANCES_PER_LEAF = 16
+PROFILES_PER_PAGE = 1024
+MAX_NONCE_RUNS = 4096
+
+
+@dataclass(frozen=True)
+class Account:
+    balance: int
+    asset: int
+    venue: int
+    funder: int | None
+    mandates: tuple[int, ...]
+
+
+@dataclass(frozen=True)
+class AccountRead:
+    """An account as of `header`, or None if it had not been opened."""
+
+    header: Header
+    account: Account | None
+
+
+@dataclass(frozen=True)
+class NonceRead:
+    """A venue's used nonces as of `header`, in rising runs with gaps between them."""
+
+    header: Header
+    used: tuple[range, ...]
+
+    def all_used(self, nonces: range) -> bool:
+        return any(run.start <= nonces.start and nonces.stop <= run.stop for run in self.used)
+
+
+class _Summary(NamedTuple):
+    accounts: int
+    balances: bytes
+    profiles: bytes
+    venues: bytes
+
+
+def read_account_proof(reader: wire.Reader, state: bytes, account: int) -> Account | None:
+    summary = _read_summary(reader, state)
+    exists = account < summary.accounts
+    require(reader.flag() == exists, "a proof is wrong about whether its account exists")
+    if not exists:
+        return None
+
+    balances = reader.take(8 * BALANCES_PER_LEAF)
+    leaf, offset = divmod(account, BALANCES_PER_LEAF)
+    _climb(reader, wire.digest("state-balances", balances), leaf, 14, summary.balances)
+    (balance,) = struct.unpack_from("<Q", balances, 8 * offset)
+
+    def read_run() -> tuple[int, int, int, int | None, bytes]:
+        return (
+            reader.unsigned(),
+            reader.unsigned(16),
+            reader.unsigned(16),
+            reader.optional(32),
+            reader.sized(),
+        )
+
+    start = reader.offset
+    runs = reader.listed(read_run, PROFILES_PER_PAGE)
+    page, offset = divmod(account, PROFILES_PER_PAGE)
+    _climb(reader, wire.digest("state-profiles", reader.since(start)), page, 11, summary.profiles)
+    for count, asset, venue, funder, bitmap in runs:
+        if offset < count:
+            mandates = tuple(v for v in range(8 * len(bitmap)) if bitmap[v // 8] >> v % 8 & 1)
+            return Account(balance, asset, venue, funder, mandates)
+        offset -= count
+    raise InvalidError("a page of profiles ends before its account")
+
+
+def read_nonce_proof(reader: wire.Reader, state: bytes, venue: int) -> tuple[range, ...]:
+    summary = _read_summary(reader, state)
+    start = reader.offset
+    reader.unsigned()  # How many accounts it has opened.
+    used = reader.listed(lambda: range(reader.unsigned(), reader.unsigned() + 1), MAX_NONCE_RUNS)
+    _climb(reader, wire.digest("state-venue", reader.since(start)), venue, 8, summary.venues)
+    return used
+
+
+def _read_summary(reader: wire.Reader, state: bytes) -> _Summary:
+    start = reader.offset
+    summary = _Summary(reader.unsigned(), reader.digest(), reader.digest(), reader.digest())
+    require(wire.digest("state", reader.since(start)) == state, "a proof is of another state")
+    return summary
+
+
+def _climb(reader: wire.Reader, node: bytes, index: int, depth: int, root: bytes) -> None:
+    require(reader.unsigned() == 3 * depth, "a path has the wrong length")
+    for _ in range(depth):
+        siblings = reader.take(3 * 32)
+        index, place = divmod(index, 4)
+        node = wire.digest("state-node", siblings[: 32 * place] + node + siblings[32 * place :])
+    require(index == 0 and node == root, "a path does not lead to its root")

@@ -1,0 +1,171 @@
+"""Against doctored answers. The first requests get a lie whoever they go to, so no luck avoids it."""
+
+import re
+import threading
+from collections.abc import AsyncIterator, Iterator
+from contextlib import asynccontextmanager
+from dataclasses import replace
+from itertools import count
+
+import pytest
+from network import (
+    OPENING_BALANCE,
+    Doctor,
+    Network,
+    Request,
+    intercepted,
+    join_frames,
+    localnet,
+    split_frames,
+)
+
+from tidewater import Batch, Client, Genesis, Receipt, Settle, UnansweredError, Venue, wire
+from tidewater.header import read_certified
+
+pytestmark = pytest.mark.anyio
+LIES = 4
+numbers = count(0, 2)
+
+
+@pytest.fixture(scope="module")
+def network(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Network]:
+    with localnet(tmp_path_factory.mktemp("net")) as network:
+        yield network
+
+
+@asynccontextmanager
+async def lied_to(network: Network, lie: Doctor, min_height: int = 0) -> AsyncIterator[Client]:
+    requests = count()
+    with intercepted(network, lambda r: lie(r) if next(requests) < LIES else r.forward()) as genesis:
+        async with Client(Genesis.load(genesis), min_height=min_height) as client:
+            yield client
+    assert next(requests) > LIES, "a lie was believed"
+
+
+def payment(network: Network, client: Client) -> tuple[int, Venue, list[Batch]]:
+    """One dollar into an account that no other test uses, with that account's number as its nonce."""
+    account, venue = next(numbers), Venue(client, network.keys[0])
+    return account, venue, venue.sign([Settle({account + 1: -1, account: 1})], first_nonce=account)
+
+
+async def paid(network: Network) -> tuple[int, Receipt]:
+    async with Client(network.genesis) as client:
+        account, venue, batches = payment(network, client)
+        return account, (await venue.settle(batches))[0]
+
+
+def flip_a_bit(request: Request) -> bytes:
+    response = request.forward()
+    return response[:-1] + bytes([response[-1] ^ 1])
+
+
+def claim_expiry(request: Request) -> bytes:
+    """Lets the batch commit, and then offers a true proof of the venue's nonces as a proof of expiry."""
+    request.forward()
+    read = replace(request, path="/v1/venues/0/nonces", body=b"").forward()
+    reader = wire.Reader(read)
+    height = read_certified(reader, request.genesis).height
+    return join_frames(b"\0" + reader.since(0), b"\2\0" + wire.unsigned(height) + read[reader.offset :])
+
+
+SUBMISSION_LIES: dict[str, Doctor] = {
+    "a changed receipt": flip_a_bit,
+    "a receipt without its header": lambda r: join_frames(*split_frames(r.forward())[1:]),
+    "half a response": lambda r: r.forward()[:-9],
+    "a false expiry": claim_expiry,
+    "a frame of 4 GiB": lambda _: b"\xff" * 64,
+    "retry_later": lambda _: join_frames(b"\3\0\2"),
+    "a reply to no batch": lambda _: join_frames(b"\3\7\0"),
+    "429": lambda _: 429,
+    "a false refusal": lambda _: 422,
+}
+
+
+@pytest.mark.parametrize("lie", SUBMISSION_LIES)
+async def test_a_payment_is_made_once_despite(network: Network, lie: str) -> None:
+    saved: list[Batch] = []
+    async with lied_to(network, SUBMISSION_LIES[lie]) as client:
+        account, venue, batches = payment(network, client)
+        [receipt] = await venue.settle(batches, save=saved.append)
+    assert saved == batches
+    async with Client(network.genesis, min_height=client.height) as client:
+        assert await client.lookup(0, account) == receipt
+
+
+async def test_a_standby_proposes_what_the_first_validator_sits_on(network: Network) -> None:
+    over = threading.Event()
+    holds_ms = []
+
+    def sit(request: Request) -> bytes | int:
+        holds_ms.append(hold_ms := int(re.findall(r"hold_ms=(\d+)", request.path)[0]))
+        if hold_ms < 400:
+            over.wait()
+            return 503
+        return request.forward()
+
+    with intercepted(network, sit) as genesis:
+        async with Client(Genesis.load(genesis)) as client:
+            _, venue, batches = payment(network, client)
+            try:
+                await venue.settle(batches)
+            finally:
+                over.set()
+    assert holds_ms.count(0) == 1
+    assert {200, 300, 400} <= set(holds_ms)
+
+
+@pytest.mark.parametrize("lie", ["a changed proof", "another account", "an earlier height"])
+async def test_a_read_is_true_despite(network: Network, lie: str) -> None:
+    account = next(numbers) + 2
+    stale = Request(
+        network.genesis, network.genesis.apis[0], f"/v1/accounts/{account}?min_height=1", b""
+    ).forward()
+    assert read_certified(wire.Reader(stale), network.genesis)
+    paid_account, receipt = await paid(network)
+    assert paid_account == account
+    lies: dict[str, Doctor] = {
+        "a changed proof": flip_a_bit,
+        "another account": lambda r: r.forward(f"/v1/accounts/999?min_height={receipt.header.height}"),
+        "an earlier height": lambda _: stale,
+    }
+    async with lied_to(network, lies[lie], receipt.header.height) as client:
+        read = await client.account(account)
+    assert read.account
+    assert read.account.balance == OPENING_BALANCE + 1
+
+
+@pytest.mark.parametrize("other", ["the last payment's", "an unused one"])
+async def test_a_lookup_is_not_answered_by_another_nonce(network: Network, other: str) -> None:
+    (earlier, _), (nonce, receipt) = await paid(network), await paid(network)
+    path = f"/v1/venues/0/nonces/{nonce + 1 if other == 'an unused one' else earlier}"
+    async with lied_to(network, lambda r: r.forward(path), receipt.header.height) as client:
+        assert await client.lookup(0, nonce) == receipt
+
+
+@pytest.mark.parametrize("lie", ["a skipped height", "a repeated height", "a hidden batch", "no news"])
+async def test_a_statement_is_whole_despite(network: Network, lie: str) -> None:
+    account, receipt = await paid(network)
+    height = receipt.header.height
+
+    def hide_the_batch(request: Request) -> bytes:
+        reader = wire.Reader(split_frames(request.forward())[0])
+        read_certified(reader, network.genesis)
+        reader.sized()
+        return join_frames(reader.since(0) + b"\0\0")
+
+    lies: dict[str, Doctor] = {
+        "a skipped height": lambda r: r.forward(f"/v1/log?from_height={height + 1}&limit=1&wait_ms=5000"),
+        "a repeated height": lambda r: r.forward(f"/v1/log?from_height={height - 1}&limit=2"),
+        "a hidden batch": hide_the_batch,
+        "no news": lambda _: b"",
+    }
+    async with lied_to(network, lies[lie]) as client:
+        [(_, movements)] = [line async for line in client.statement(0, after=height - 1, until=height)]
+    assert [(movement.account, movement.delta) for movement in movements] == [(account + 1, -1), (account, 1)]
+
+
+async def test_when_everyone_lies_the_error_says_how(network: Network) -> None:
+    with intercepted(network, lambda _: 429) as genesis:
+        async with Client(Genesis.load(genesis), patience_s=2) as client:
+            with pytest.raises(UnansweredError, match="429"):
+                await client.latest()

@@ -1,0 +1,156 @@
+"""Against real validators, some of which die."""
+
+import os
+import signal
+import time
+from collections import Counter
+
+import pytest
+from network import OPENING_BALANCE, Network
+
+from tidewater import (
+    Account,
+    Batch,
+    Client,
+    Draw,
+    Failed,
+    Funder,
+    Mandate,
+    NonceRead,
+    NonceTakenError,
+    Noop,
+    Ok,
+    Open,
+    Opened,
+    Outcome,
+    Receipt,
+    Settle,
+    Superseded,
+    Sweep,
+    Swept,
+    Transaction,
+    UnansweredError,
+    Venue,
+)
+
+pytestmark = pytest.mark.anyio
+PAYMENT = Settle({0: -1, 1: 1})
+
+
+async def balance(client: Client, number: int) -> int:
+    account = (await client.account(number)).account
+    assert account
+    return account.balance
+
+
+async def test_every_kind_of_transaction_reaches_the_reads_and_the_statement(network: Network) -> None:
+    assert network.genesis.chain.hex() == network.description["chain"]
+    async with Client(network.genesis) as client:
+        ours, theirs = (Venue(client, key) for key in network.keys[:2])
+        assert (await client.account(8000)).account is None
+        outcomes: list[tuple[Transaction, Outcome]] = [
+            (Open(asset=0), Opened(8000)),
+            (Funder(8000, source=2), Ok()),
+            (Mandate(8000, venue=3, allow=True), Ok()),
+            (Settle({8000: -70, 2000: 70}), Ok((Draw(8000, funder=2, amount=70),))),
+            (Sweep(3, to=4, keep=1), Swept(OPENING_BALANCE - 1)),
+            (Settle({3: -2, 4: 2}), Failed("insufficient_funds", 3)),
+            (Settle({2000: -1, 4: 1}), Failed("not_authorised")),
+            (Noop(), Ok()),
+        ]
+        [receipt] = await ours.settle(ours.sign([tx for tx, _ in outcomes], first_nonce=0))
+        assert receipt.result.outcomes == tuple(outcome for _, outcome in outcomes)
+        await theirs.settle(theirs.sign([Open(0), Settle({2001: -9, 8000: 5, 8001: 4})], first_nonce=0))
+
+        assert (await client.account(8000)).account == Account(5, asset=0, venue=0, funder=2, mandates=(3,))
+        assert await client.lookup(0, 7) == receipt == Receipt.verify(network.genesis, receipt.encoded)
+        assert isinstance(await client.lookup(0, 8), NonceRead)
+        assert await ours.next_nonce() == 8
+
+    # Each half from a new client, which has nothing but the cursor.
+    changes: Counter[int] = Counter()
+    cursor = 0
+    for until in receipt.header.height, client.height:
+        async with Client(network.genesis) as reader:
+            async for header, movements in reader.statement(0, after=cursor, until=until):
+                assert header.height == cursor + 1
+                cursor = header.height
+                for movement in movements:
+                    changes[movement.account] += movement.delta
+    assert changes == {2: -70, 3: 1 - OPENING_BALANCE, 4: OPENING_BALANCE - 1, 8000: 5}
+
+
+async def test_a_long_ordered_cycle_commits_in_order_and_once(network: Network) -> None:
+    async with Client(network.genesis) as client:
+        venue = Venue(client, network.keys[0])
+        batches = venue.sign([PAYMENT] * 5000, first_nonce=0, ordered=True)
+        receipts = await venue.settle(batches)
+        assert [receipt.result.first_position for receipt in receipts] == [0, 1024, 2048, 3072, 4096]
+        assert await venue.settle(batches) == receipts
+        assert await balance(client, 1) == OPENING_BALANCE + 5000
+
+
+async def test_an_expired_batch_is_signed_again_and_a_superseded_one_is_not(network: Network) -> None:
+    async with Client(network.genesis) as client:
+        venue = Venue(client, network.keys[0])
+        expired = Batch.sign(network.genesis, network.keys[0], [PAYMENT], first_nonce=0, valid_until_ms=1)
+        saved: list[Batch] = []
+        [receipt] = await venue.settle([expired], save=saved.append)
+        assert [batch.digest for batch in saved] == [expired.digest, receipt.result.batch]
+
+        with pytest.raises(NonceTakenError) as error:
+            await venue.settle(venue.sign([PAYMENT, PAYMENT], first_nonce=0))
+        assert error.value.answers == [Superseded(by=receipt)]
+        assert await balance(client, 1) == OPENING_BALANCE + 1
+
+
+@pytest.mark.parametrize("fault", [signal.SIGKILL, signal.SIGSTOP])
+async def test_it_carries_on_when_the_validator_that_it_asks_first_stops(
+    network: Network, fault: int
+) -> None:
+    async with Client(network.genesis) as client:
+        venue = Venue(client, network.keys[0])
+        await venue.settle(venue.sign([PAYMENT], first_nonce=0))
+        statement = client.statement(0)
+        await anext(statement)
+
+        first = client._validators.ranking[0]
+        [pid] = (
+            validator["pid"] for validator in network.description["validators"] if validator["api"] == first
+        )
+        os.kill(pid, fault)
+        try:
+            [receipt] = await venue.settle(venue.sign([PAYMENT], first_nonce=1))
+            client._validators.promote(first)
+            assert await balance(client, 1) == OPENING_BALANCE + 2
+            client._validators.promote(first)
+            nonces = []
+            async for header, movements in statement:
+                nonces += [movement.nonce for movement in movements]
+                if header == receipt.header:
+                    break
+            assert nonces == [0, 0, 1, 1]
+        finally:
+            if fault == signal.SIGSTOP:
+                os.kill(pid, signal.SIGCONT)
+
+
+async def test_without_a_quorum_it_gives_up_and_signs_nothing_new(network: Network) -> None:
+    pids = [validator["pid"] for validator in network.description["validators"][:2]]
+    saved: list[Batch] = []
+    for pid in pids:
+        os.kill(pid, signal.SIGSTOP)
+    try:
+        async with Client(network.genesis, patience_s=3) as client:
+            venue = Venue(client, network.keys[0], lifetime_s=1)
+            with pytest.raises(UnansweredError, match="may still commit"):
+                await venue.settle(venue.sign([PAYMENT], first_nonce=0), save=saved.append)
+    finally:
+        for pid in pids:
+            os.kill(pid, signal.SIGCONT)
+    assert len(saved) == 1
+    assert saved[0].valid_until_ms < 1000 * time.time()
+
+    async with Client(network.genesis) as client:
+        await Venue(client, network.keys[0]).settle(saved)
+        assert await balance(client, 1) == OPENING_BALANCE + 1

@@ -1,0 +1,248 @@
+"""The vectors that the validator's own tests share."""
+
+import json
+from collections.abc import Callable
+from dataclasses import replace
+from functools import partial
+from pathlib import Path
+from typing import Any
+
+import pytest
+from network import split_frames
+
+from tidewater import (
+    Account,
+    Answer,
+    Batch,
+    Draw,
+    Expired,
+    Failed,
+    Funder,
+    Genesis,
+    InvalidError,
+    Key,
+    Mandate,
+    NonceRead,
+    Noop,
+    Ok,
+    Open,
+    Opened,
+    Receipt,
+    Record,
+    Settle,
+    Superseded,
+    Sweep,
+    Swept,
+    Transaction,
+    wire,
+)
+from tidewater.batch import cut
+from tidewater.delivery import Replies, answer_from_nonces, answer_from_receipt
+from tidewater.header import read_certified
+from tidewater.state import read_account_proof, read_nonce_proof
+
+GENESIS, BATCHES, HEADERS, RECEIPTS, STATE = (
+    json.loads((Path(__file__).parents[3] / "vectors" / f"{name}.json").read_text())
+    for name in ("genesis", "batches", "headers", "receipts", "state")
+)
+unhex = bytes.fromhex
+genesis = Genesis(GENESIS["genesis"])
+key = Key(unhex(GENESIS["venue_seeds"][1]))
+batches = [Batch.decode(unhex(case["bytes"])) for case in BATCHES["valid"]]
+
+
+def cases(vectors: list[Any]) -> pytest.MarkDecorator:
+    return pytest.mark.parametrize("case", vectors, ids=lambda case: case.get("why"))
+
+
+def account_of(fields: Any) -> Account | None:
+    if fields is None:
+        return None
+    return Account(**fields | {"balance": int(fields["balance"]), "mandates": tuple(fields["mandates"])})
+
+
+def transaction_of(fields: Any) -> Transaction:
+    match fields:
+        case {"settle": postings}:
+            return Settle({account: int(delta) for account, delta in postings})
+        case {"sweep": {"from": source, "to": to, "keep": keep}}:
+            return Sweep(source, to, int(keep))
+        case {"open": {"asset": asset}}:
+            return Open(asset)
+        case {"mandate": mandate}:
+            return Mandate(**mandate)
+        case {"funder": {"account": account, "from": source}}:
+            return Funder(account, source)
+    assert fields == {"noop": {}}
+    return Noop()
+
+
+def runs_of(pairs: list[list[int]]) -> tuple[range, ...]:
+    return tuple(range(first, last + 1) for first, last in pairs)
+
+
+def answers_in(response: bytes) -> list[Answer]:
+    replies = Replies(genesis, batches)
+    answers = {reply[0].digest: reply[1] for reply in map(replies.read, split_frames(response)) if reply}
+    return [answers[batch.digest] for batch in batches if batch.digest in answers]
+
+
+def test_the_chain_id() -> None:
+    assert genesis.chain.hex() == GENESIS["chain_id"]
+
+
+@cases(BATCHES["valid"])
+def test_a_batch_is_signed_to_the_same_bytes(case: Any) -> None:
+    fields = case["json"]
+    batch = Batch.sign(
+        genesis,
+        key,
+        [transaction_of(tx) for tx in fields["txs"]],
+        first_nonce=fields["first_nonce"],
+        valid_until_ms=fields["valid_until"],
+        after=fields["after"],
+    )
+    batch.check(genesis)
+    assert (batch.encoded.hex(), batch.digest.hex()) == (case["bytes"], case["digest"])
+
+
+@cases(BATCHES["invalid"])
+def test_a_bad_batch_is_refused(case: Any) -> None:
+    with pytest.raises(InvalidError):
+        Batch.decode(unhex(case["bytes"])).check(genesis)
+
+
+@pytest.mark.parametrize(
+    "transaction",
+    [Settle({1: -1}), Settle({1: -(2**63), 2: 1}), Settle({2**32: -1, 2: 1}), Sweep(1, 1), Sweep(1, 2, -1)],
+)
+def test_a_malformed_transaction_is_not_signed(transaction: Transaction) -> None:
+    with pytest.raises(InvalidError):
+        Batch.sign(genesis, key, [transaction], first_nonce=0, valid_until_ms=0)
+
+
+def test_a_cycle_is_cut_by_count_and_by_size() -> None:
+    assert [len(part) for part in cut([Noop()] * 2049)] == [1024, 1024, 1]
+    largest = Settle({2**32 - 1 - i: 2**63 - 1 for i in range(16_384)})
+    assert [len(part) for part in cut([largest, Noop(), largest])] == [2, 1]
+
+
+@cases(HEADERS["certified"])
+def test_certificates(case: Any) -> None:
+    reader = wire.Reader(unhex(case["bytes"]))
+    if case["valid"]:
+        assert read_certified(reader, genesis).state.hex() == HEADERS["header"]["state"]
+        reader.finish()
+    else:
+        with pytest.raises(InvalidError):
+            read_certified(reader, genesis)
+
+
+def test_receipts() -> None:
+    receipts = [Receipt.verify(genesis, unhex(case["bytes"])) for case in RECEIPTS["receipts"]]
+    assert [receipt.result.outcomes for receipt in receipts] == [
+        (Ok(), Ok((Draw(account=2, funder=0, amount=200),)), Swept(900), Opened(601), Ok(), Ok(), Ok(), Ok()),
+        (Failed("insufficient_funds", 8), Failed("unknown_account"), Failed("unbalanced")),
+        (Ok(),),
+    ]
+
+
+def test_a_response_gives_every_kind_of_final_answer() -> None:
+    assert wire.listed(wire.sized(batch.encoded) for batch in batches).hex() == RECEIPTS["request"]
+    *receipts, superseded, expired = answers_in(unhex(RECEIPTS["response"]))
+    assert [r.encoded.hex() for r in receipts if isinstance(r, Receipt)] == [
+        case["bytes"] for case in RECEIPTS["receipts"]
+    ]
+    assert isinstance(superseded, Superseded)
+    assert superseded.by == receipts[1]
+    assert isinstance(expired, Expired)
+    assert expired.proof.used == runs_of(RECEIPTS["nonce_read"]["used"])
+
+
+def test_a_true_proof_of_something_else_is_no_answer() -> None:
+    receipt, *_, expired = answers_in(unhex(RECEIPTS["response"]))
+    assert isinstance(receipt, Receipt)
+    assert isinstance(expired, Expired)
+    now_ms = expired.proof.header.timestamp_ms
+    for batch in (
+        batches[3],
+        replace(batches[3], nonces=range(8, 10)),
+        replace(batches[3], venue=0, nonces=range(2)),
+    ):
+        with pytest.raises(InvalidError, match="nothing to do"):
+            answer_from_receipt(batch, receipt)
+    with pytest.raises(InvalidError, match="too early"):
+        answer_from_nonces(replace(batches[4], valid_until_ms=now_ms), expired.proof)
+    # The dangerous one: this batch committed, and believing that it expired would pay twice.
+    with pytest.raises(InvalidError, match="every nonce used"):
+        answer_from_nonces(replace(batches[0], valid_until_ms=0), expired.proof)
+
+
+def test_a_record_gives_movements_for_what_succeeded() -> None:
+    record = Record.verify(genesis, unhex(HEADERS["height_record"]))
+    assert [(m.position, m.account, m.delta, m.cause) for m in record.movements()] == [
+        (0, 1, -500, "settle"),
+        (0, 0, 500, "settle"),
+        (1, 2, -1200, "settle"),
+        (1, 3, 1200, "settle"),
+        (1, 301, 7, "settle"),
+        (1, 302, -7, "settle"),
+        (1, 0, -200, "draw"),
+        (1, 2, 200, "draw"),
+        (2, 4, -900, "sweep"),
+        (2, 5, 900, "sweep"),
+    ]
+
+
+@cases(STATE["account_proofs"])
+def test_account_proofs(case: Any) -> None:
+    def verify(account: int) -> Account | None:
+        return read_account_proof(wire.Reader(unhex(case["bytes"])), unhex(STATE["state_root"]), account)
+
+    assert verify(case["id"]) == account_of(case["account"])
+    with pytest.raises(InvalidError):
+        verify(abs(case["id"] - 16))
+
+
+@cases(STATE["nonce_proofs"])
+def test_nonce_proofs(case: Any) -> None:
+    def verify(venue: int) -> tuple[range, ...]:
+        return read_nonce_proof(wire.Reader(unhex(case["bytes"])), unhex(STATE["state_root"]), venue)
+
+    assert verify(case["venue"]) == runs_of(case["used"])
+    with pytest.raises(InvalidError):
+        verify(case["venue"] + 1)
+
+
+def verify_account_read(account: int, encoded: bytes) -> Account | None:
+    reader = wire.Reader(encoded)
+    return read_account_proof(reader, read_certified(reader, genesis).state, account)
+
+
+def verify_nonce_read(encoded: bytes) -> NonceRead:
+    reader = wire.Reader(encoded)
+    header = read_certified(reader, genesis)
+    return NonceRead(header, read_nonce_proof(reader, header.state, RECEIPTS["nonce_read"]["venue"]))
+
+
+@cases(RECEIPTS["account_reads"])
+def test_account_reads(case: Any) -> None:
+    assert verify_account_read(case["id"], unhex(case["bytes"])) == account_of(case["account"])
+
+
+@pytest.mark.parametrize(
+    ("verify", "vector"),
+    [
+        pytest.param(partial(Receipt.verify, genesis), RECEIPTS["receipts"][0]["bytes"], id="receipt"),
+        pytest.param(partial(Record.verify, genesis), HEADERS["height_record"], id="record"),
+        pytest.param(partial(verify_account_read, 6), RECEIPTS["account_reads"][0]["bytes"], id="account"),
+        pytest.param(verify_nonce_read, RECEIPTS["nonce_read"]["bytes"], id="nonces"),
+    ],
+)
+def test_no_byte_can_be_changed_or_cut_off(verify: Callable[[bytes], object], vector: str) -> None:
+    true = unhex(vector)
+    verify(true)
+    for i, byte in enumerate(true):
+        for false in true[:i], true[:i] + bytes([byte ^ 1 << i % 8]) + true[i + 1 :]:
+            with pytest.raises(InvalidError):
+                verify(false)
