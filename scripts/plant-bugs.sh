@@ -18,7 +18,9 @@ for name in "$@"; do
     git checkout --quiet --force FETCH_HEAD
     git apply "$patches/$name.patch"
     cargo build --quiet --profile sim --package tidewater-lab --features remember-verdicts
-    summary=$(target/sim/tidewater-lab sim --seeds "${SEEDS:-0..500}" --threads "${THREADS:-0}" 2>/dev/null) || true
+    # A bug that stalls the chain makes every seed long, hence the limit.
+    summary=$(target/sim/tidewater-lab sim --seeds "${SEEDS:-0..500}" --threads "${THREADS:-0}" \
+        --stop-after-s 20 2>/dev/null) || true
     python3 - "$name" 3<<<"$summary" <<'PYTHON' || missed=1
 import collections, json, sys
 
