@@ -141,7 +141,7 @@ impl World<'_> {
     /// A failing disk stops the process. Anything else that the store refuses is a bug.
     pub(super) fn store_failed(&mut self, host: HostId, error: StoreError) -> Verdict {
         let is_injected = matches!(error, StoreError::DiskFull(_) | StoreError::DiskFailed(_))
-            && self.agenda.now() < self.plan.calm;
+            && self.may_crash(host);
         Promise::NoHalt.holds_if(is_injected, || format!("host {host}: {error}"))?;
         self.crash(host);
         Ok(())

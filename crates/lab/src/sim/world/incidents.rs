@@ -2,7 +2,7 @@
 
 use super::World;
 use crate::sim::judge::Verdict;
-use crate::sim::network::Weather;
+use crate::sim::network::{HostId, Weather};
 use crate::sim::plan::{Fault, Incident, Moment, Traitor};
 use crate::sim::process::Thread;
 
@@ -40,11 +40,7 @@ impl World<'_> {
         self.current.retain(|&current| current != number);
         self.apply_conditions();
         for host in victims.iter().map(|id| id.index()) {
-            let crash_to_come =
-                self.current.iter().map(|&other| self.plan.incidents[other]).any(|other| {
-                    other.victims.contains(self.hosts[host].id)
-                        && matches!(other.fault, Fault::Crash(_) | Fault::FullDisk(_))
-                });
+            let crash_to_come = self.may_crash(host);
             let machine = &mut self.hosts[host];
             match fault {
                 Fault::Skew(_) => machine.skew_ms = 0,
@@ -61,6 +57,14 @@ impl World<'_> {
             }
         }
         Ok(())
+    }
+
+    /// Whether some current incident may stop a host, or make its disk fail.
+    pub(super) fn may_crash(&self, host: HostId) -> bool {
+        self.current.iter().map(|&number| &self.plan.incidents[number]).any(|incident| {
+            incident.victims.contains(self.hosts[host].id)
+                && matches!(incident.fault, Fault::Crash(_) | Fault::FullDisk(_))
+        })
     }
 
     /// Sets what follows from the current incidents alone, however they overlap.
