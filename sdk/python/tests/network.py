@@ -86,6 +86,7 @@ def _handler(genesis: Genesis, api: str, doctor: Doctor) -> type[BaseHTTPRequest
                 body = self.rfile.read(int(self.headers["Content-Length"] or 0))
                 answer = doctor(Request(genesis, api, self.path, body))
                 self.send_response_only(answer if isinstance(answer, int) else 200)
+                self.send_header("Location", "https:nowhere")
                 self.end_headers()
                 self.wfile.write(b"" if isinstance(answer, int) else answer)
 

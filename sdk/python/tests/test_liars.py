@@ -76,6 +76,7 @@ SUBMISSION_LIES: dict[str, Doctor] = {
     "a frame of 4 GiB": lambda _: b"\xff" * 64,
     "retry_later": lambda _: join_frames(b"\3\0\2"),
     "a reply to no batch": lambda _: join_frames(b"\3\7\0"),
+    "a broken redirect": lambda _: 302,
     "429": lambda _: 429,
     "a false refusal": lambda _: 422,
 }

@@ -6,7 +6,7 @@ No response is believed here, and none can take unbounded time or memory.
 import asyncio
 import random
 from collections.abc import AsyncIterator, Awaitable, Callable, Mapping, Sequence
-from contextlib import asynccontextmanager
+from contextlib import aclosing, asynccontextmanager
 from typing import TypeVar
 
 import httpx
@@ -58,9 +58,8 @@ class Validators:
         self.ranking = random.sample(apis, len(apis))
         self._patience_s = patience_s
         self._faults: dict[str, str] = {}
-        self._http = httpx.AsyncClient(
-            headers=BINARY, timeout=None, limits=httpx.Limits(max_keepalive_connections=16), trust_env=False
-        )
+        # A bare transport, since a full client would act on a liar's cookies and redirects.
+        self._http = httpx.AsyncHTTPTransport(limits=httpx.Limits(max_keepalive_connections=16))
 
     async def close(self) -> None:
         await self._http.aclose()
@@ -89,9 +88,10 @@ class Validators:
         self, url: str, query: Mapping[str, int], time_limit_s: float, content: bytes | None = None
     ) -> AsyncIterator[Body]:
         method = "GET" if content is None else "POST"
+        request = httpx.Request(method, url, params=query, headers=BINARY, content=content)
         async with (
             asyncio.timeout(time_limit_s),
-            self._http.stream(method, url, params=query, content=content) as response,
+            aclosing(await self._http.handle_async_request(request)) as response,
         ):
             body = Body(response)
             if response.status_code != 200:
