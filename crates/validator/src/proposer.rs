@@ -101,6 +101,7 @@ impl Proposer {
         let slot = Slot { round, author: *id };
         let vertex = Vertex::sign(chain, key, slot, now.timestamp, *salt, layers, payload);
 
+        tracing::debug!(%round, cited = vertex.previous_round().len(), "signed");
         let hinted = Hinted { hints, vertex: vertex.clone() };
         outbox.push(Effect::Append(Record::Signed(hinted.clone())));
         outbox.push(Effect::Sync(Unsent(Withheld::Vertex(vertex.clone()))));
@@ -116,6 +117,7 @@ impl Proposer {
     ) -> Option<(Valid, Hinted)> {
         let (valid, hinted) = self.unsynced.take_if(|(_, signed)| signed.vertex == vertex)?;
         let message = Message::Proposal(hinted.clone()).encode();
+        tracing::debug!(round = %vertex.round(), "sent");
         self.last_round = vertex.round();
         self.proposals += 1;
         self.overhead_bytes += (message.len() - vertex.payload_bytes()) as u64;

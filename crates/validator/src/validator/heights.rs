@@ -6,14 +6,14 @@
 
 use std::sync::Arc;
 
-use tidewater_consensus::Orderer;
+use tidewater_consensus::{Orderer, Vertex};
 use tidewater_types::{Batch, Chain, HeightRecord};
 
 use super::Validator;
 use crate::certifier::{Final, MAX_UNCERTIFIED};
 use crate::disk::Withheld;
 use crate::execution::{Finding, Task, is_checkpoint};
-use crate::{Effect, Halt, Message, Record, Report, Unsent, Urgency};
+use crate::{Effect, Halt, HeaderSignature, Message, Record, Report, Unsent, Urgency};
 
 /// With this much waiting to be executed, proposals carry no batches, and venues are told to wait.
 const CONGESTED_BYTES: usize = 4 << 20;
@@ -37,7 +37,10 @@ impl Validator {
             && let Some(commit) = self.orderer.next(&self.intake.graph)
         {
             let opens_reads = commit.vertices.iter().any(|v| self.proposer.signed_since_start(v));
+            tracing::debug!(height = %commit.height, round = %self.orderer.round(), "ordered");
             self.tallies.count(&commit, opens_reads);
+            let carriers = commit.vertices.iter().filter(|vertex| !vertex.payload().is_empty());
+            self.carriers.insert(commit.height, carriers.map(Vertex::author).collect());
             self.hand_over(&commit.batches);
             let (timestamp, batches, resume) = (commit.timestamp, commit.batches, commit.resume);
             self.outbox.execute(Task::Execute { timestamp, batches, resume, opens_reads });
@@ -50,7 +53,7 @@ impl Validator {
             Finding::Computed(computed) => {
                 self.executing.pop_front();
                 if let Some(signature) = self.certifier.sign(*computed) {
-                    self.outbox.broadcast(&Message::Signature(signature), Urgency::Enclosed);
+                    self.announce(signature);
                 }
             }
             Finding::Replayed => drop(self.executing.pop_front()),
@@ -63,6 +66,18 @@ impl Validator {
             Finding::Diverged(halt) => return Err(halt),
         }
         Ok(())
+    }
+
+    /// Venues wait at the validators that carried their batches, so those few are sent the signature
+    /// at once. For the rest it rides with the next vertex, and costs no message of its own.
+    fn announce(&mut self, signature: HeaderSignature) {
+        tracing::debug!(height = %signature.height, "executed");
+        let message = Message::Signature(signature);
+        let carriers = self.carriers.remove(&signature.height).unwrap_or_default();
+        for carrier in (carriers & self.peers.connected()).iter() {
+            self.outbox.send(carrier, &message);
+        }
+        self.outbox.broadcast(&message, Urgency::Enclosed);
     }
 
     pub(super) fn certify(&mut self) -> Result<(), Halt> {
@@ -82,6 +97,7 @@ impl Validator {
             self.tallies.checkpoints_fetched += 1;
             self.orderer = orderer_after(&self.config.chain, &record);
             self.outbox.execute(Task::Install);
+            self.carriers.clear();
             self.certifier.jump(*record.header());
             self.finalise(Final { record, dropped: Vec::new() });
         }
@@ -114,6 +130,7 @@ impl Validator {
         let collected = ordered.collected();
         self.intake.graph.shed_below(ordered.round());
         self.outbox.push(Effect::Append(Record::Height { record: record.clone(), collected }));
+        tracing::debug!(height = %record.height(), "certified");
         self.intake.graph.collect(collected);
         self.mempool.certified(&record.batches, collected);
         if is_checkpoint(record.header(), self.config.chain.protocol()) {

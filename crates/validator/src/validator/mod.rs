@@ -4,12 +4,12 @@ mod heights;
 mod messages;
 mod status;
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use bytes::Bytes;
 use tidewater_consensus::{Orderer, Valid};
-use tidewater_types::{Batch, Round, ValidatorId, ValidatorSet, Verified};
+use tidewater_types::{Batch, Height, Round, ValidatorId, ValidatorSet, Verified};
 
 use self::status::Tallies;
 use crate::catch_up::{CatchUp, Standpoint};
@@ -60,6 +60,8 @@ pub struct Validator {
     catch_up: CatchUp,
     /// The bytes of each height that execution has been given and has not reported on.
     executing: VecDeque<usize>,
+    /// Whose vertices carried batches, for each height ordered here and not yet executed.
+    carriers: BTreeMap<Height, ValidatorSet>,
     timers: Timers,
     /// The complaints that peers were last told.
     complained_of: ValidatorSet,
@@ -118,6 +120,7 @@ impl Validator {
             certifier: Certifier::new(config.clone(), recovered.height.map(|last| *last.header())),
             catch_up: CatchUp::new(&config),
             executing: VecDeque::new(),
+            carriers: BTreeMap::new(),
             timers: Timers {
                 now,
                 top: (intake.graph.top(), now),
@@ -234,6 +237,7 @@ impl Validator {
             self.mempool.sighted(valid.vertex().round(), &valid.batches());
         }
         if self.intake.graph.top() > self.timers.top.0 {
+            tracing::debug!(round = %self.intake.graph.top(), "quorum");
             self.timers.top = (self.intake.graph.top(), now);
         }
         if let Some(own) = self.intake.latest(self.config.id) {
