@@ -2,6 +2,9 @@
 //!
 //! Screening comes first and costs little, so that a liar cannot buy signature checks or memory
 //! with vertices that are stale, far ahead, repeated, unasked for, or one twin too many.
+//!
+//! Signatures cost a third as much when checked in dozens, and most vertices change nothing until
+//! a quorum of them is in. So checking is put off until it could matter, which delays nothing.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -21,6 +24,9 @@ const FREE_TWINS: usize = 2;
 const BYTES_FOR_A_TWIN: usize = 1024;
 /// Evidence can be a megabyte, so it goes to a few peers, who pass it on. Complaints reach all.
 const EVIDENCE_FANOUT: usize = 4;
+
+/// The longest that a vertex waits to be checked, so that a gap in its history is noticed in time.
+const MAX_UNCHECKED: Duration = Duration::from_millis(50);
 
 /// How a vertex came.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -45,6 +51,8 @@ pub(crate) struct Intake {
     /// Screened, and waiting to be checked together. Keyed by sender too: the signature is not
     /// under the digest, so a liar's spoiled copy must not displace a good one.
     unchecked: BTreeMap<(Citation, ValidatorId), Arrival>,
+    /// When to check them at the latest.
+    check_by: Option<Duration>,
     /// Each author's highest correctly signed vertex, kept through collection to answer challenges.
     latest: Vec<Option<Vertex>>,
     /// How many current vertices have come from someone other than their author.
@@ -59,6 +67,7 @@ impl Intake {
             graph: Graph::new(committee),
             parking: Parking::new(committee),
             unchecked: BTreeMap::new(),
+            check_by: None,
             latest: vec![None; committee.size()],
             fetched: 0,
         }
@@ -109,7 +118,25 @@ impl Intake {
             }
             budget.spend(BYTES_FOR_A_TWIN + vertex.payload_bytes(), now);
         }
+        // A relay was asked for, and standbys are watching for batches.
+        let is_awaited = via == Via::Relay || !vertex.payload().is_empty();
+        let due = if is_awaited { now } else { now + MAX_UNCHECKED };
+        self.check_by = Some(self.check_by.map_or(due, |earlier| earlier.min(due)));
         self.unchecked.insert((citation, from), Arrival { hinted, from, via });
+    }
+
+    pub(crate) fn deadline(&self) -> Option<Duration> {
+        self.check_by
+    }
+
+    /// Whether some unchecked vertex is due, or they could complete a round.
+    pub(crate) fn is_worth_checking(&self, now: Duration) -> bool {
+        let next = self.graph.top() + 1;
+        let slots = self.unchecked.keys().map(|(citation, _)| citation.slot);
+        let arrived = slots.filter(|slot| slot.round == next).map(|slot| slot.author);
+        let known = |author: &ValidatorId| self.graph.committee().contains(*author);
+        self.check_by.is_some_and(|due| due <= now)
+            || self.graph.committee().is_quorum(self.graph.authors(next) | arrived.filter(known).collect())
     }
 
     /// Checks what was screened, logs what can be accepted, and returns that, parents first.
@@ -119,6 +146,7 @@ impl Intake {
         outbox: &mut Outbox,
         now: Duration,
     ) -> Vec<Valid> {
+        self.check_by = None;
         let mut arrivals: Vec<_> = std::mem::take(&mut self.unchecked).into_values().collect();
         // An author's own copy goes first, so that a relay beside it does not count as a fetch.
         arrivals.sort_by_key(|arrival| (arrival.hinted.vertex.slot(), arrival.via));

@@ -68,6 +68,12 @@ impl Proposer {
         self.deadline
     }
 
+    /// Whether the next proposal has its quorum, so that any vertex may be what it waits for.
+    /// Before it is cleared to sign, any vertex may be what clears it.
+    pub(crate) fn is_near_proposing(&self, graph: &Graph, orderer: &Orderer) -> bool {
+        self.pacemaker.as_ref().is_none_or(|pacemaker| pacemaker.next_round(orderer) <= graph.top() + 1)
+    }
+
     /// Whether `vertex` was signed since this validator started.
     pub(crate) fn signed_since_start(&self, vertex: &Vertex) -> bool {
         vertex.author() == self.config.id && vertex.salt() == self.config.salt

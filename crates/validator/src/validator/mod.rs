@@ -178,7 +178,7 @@ impl Validator {
 
     /// When to call [`Validator::step`] if nothing comes first, in terms of [`Now::elapsed`].
     pub fn deadline(&self) -> Duration {
-        let timers = [self.proposer.deadline(), self.repair.deadline()];
+        let timers = [self.proposer.deadline(), self.intake.deadline(), self.repair.deadline()];
         timers.into_iter().flatten().fold(self.timers.now + TICK, Duration::min)
     }
 
@@ -231,6 +231,12 @@ impl Validator {
 
     fn grow_graph(&mut self) {
         let now = self.timers.now;
+        let round_is_in_play = self.proposer.is_near_proposing(&self.intake.graph, &self.orderer)
+            || self.orderer.round() + 2 < self.intake.graph.top()
+            || self.intake.parking.bytes() > 0;
+        if !round_is_in_play && !self.intake.is_worth_checking(now) {
+            return;
+        }
         let accepted = self.intake.admit(&mut self.peers, &mut self.outbox, now);
         let shunned = self.peers.shunned();
         for valid in accepted.iter().filter(|valid| !shunned.contains(valid.vertex().author())) {
