@@ -88,7 +88,7 @@ fn indirectly(graph: &Graph, slot: Slot, judge: Citation) -> Verdict {
 }
 
 /// The authors of vertices in the next round that cite no vertex of `slot`.
-pub(crate) fn abstainers(graph: &Graph, slot: Slot) -> ValidatorSet {
+fn abstainers(graph: &Graph, slot: Slot) -> ValidatorSet {
     let voting = graph.row(slot.round + 1).into_iter().flat_map(|row| row.nodes());
     (voting.map(|(_, node)| node.vertex()))
         .filter(|vertex| !vertex.previous_round().contains(slot.author))

@@ -310,20 +310,20 @@ impl Graph {
         self.row(citation.slot.round)?.find(citation).map(|(_, node)| node)
     }
 
-    /// Walks down from `anchors`, which share a round, through the rounds above `floor`.
+    /// Walks down from `starts`, which are accepted, through the rounds above `floor`.
     ///
     /// `choose` is given the vertices reached in each round, and leaves those to go on from.
     pub(crate) fn descend<'a>(
         &'a self,
-        anchors: &[Citation],
+        starts: &[Citation],
         floor: Round,
         mut choose: impl FnMut(Round, &mut Vec<&'a Node>),
     ) {
         assert!(floor >= self.collected, "history is whole only above the collection round");
         let mut reached: BTreeMap<Round, Selection> = BTreeMap::new();
-        for anchor in anchors {
-            let (place, _) = self.rows[&anchor.slot.round].find(*anchor).expect("accepted");
-            reached.entry(anchor.slot.round).or_default().insert(place);
+        for start in starts {
+            let (place, _) = self.rows[&start.slot.round].find(*start).expect("accepted");
+            reached.entry(start.slot.round).or_default().insert(place);
         }
         while let Some((round, selection)) = reached.pop_last().filter(|(at, _)| *at > floor) {
             let row = &self.rows[&round];

@@ -8,6 +8,7 @@
 
 mod decide;
 mod graph;
+mod holdings;
 mod order;
 mod pacemaker;
 mod parking;
@@ -18,6 +19,7 @@ mod vertex;
 
 pub use decide::{Decision, Verdict, decide};
 pub use graph::{Graph, Obstacle};
+pub use holdings::Holdings;
 pub use order::{Commit, Orderer};
 pub use pacemaker::{Company, Pace, Pacemaker};
 pub use parking::{Parked, Parking};

@@ -8,14 +8,14 @@ use std::time::Duration;
 
 use tidewater_types::{Committee, Round, ValidatorId, ValidatorSet};
 
-use crate::decide::{abstainers, candidates};
+use crate::decide::candidates;
 use crate::{Graph, Hint, Layer, MAX_LAYERS, Orderer, Slot};
 
 /// How long to wait for anchors and votes once a quorum is in, while the chain is committing.
 const GRACE: Duration = Duration::from_millis(75);
 const MAX_GRACE: Duration = Duration::from_secs(5);
-/// The extra wait for a quorum without the shunned, who would cost every peer a fetch.
-const GRACE_TO_AVOID_SHUNNED: Duration = Duration::from_millis(300);
+/// The extra wait when going on without would cost everybody more than that.
+const LONG_GRACE: Duration = Duration::from_millis(175);
 /// A proposal is this far past the last anchors when each round is decided directly, or nearly.
 const USUAL_LEAD: u64 = 4;
 /// From this lead on the chain is stalled, and every connected anchor is waited for.
@@ -26,10 +26,14 @@ const MAX_LAG: u64 = 3;
 /// What a validator thinks of its peers. It changes what is waited for, never what is valid.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Company {
-    /// Those that it has a link to, and itself.
+    /// Those that it has a link to, or had a moment ago, and itself.
     pub connected: ValidatorSet,
     /// Those that it would rather not cite.
     pub shunned: ValidatorSet,
+    /// The worst of those, who are cited last when some of them must be.
+    pub outcast: ValidatorSet,
+    /// Those whose vertex in the top round it lacks, and has seen others cite.
+    pub sought: ValidatorSet,
 }
 
 /// What the pacemaker wants.
@@ -149,24 +153,36 @@ fn patience(graph: &Graph, orderer: &Orderer, company: Company, round: Round) ->
     let committee = graph.committee();
     let lead = round.since(orderer.round());
     let grace = MAX_GRACE.min(GRACE * (1 << (lead.saturating_sub(USUAL_LEAD) / 2).min(8)));
-    let held = graph.authors(round - 1);
     let expected: ValidatorSet = if lead >= STALLED_LEAD {
         company.connected
     } else {
         let keeps_up = |id: &ValidatorId| graph.latest(*id) + MAX_LAG >= round - 1;
         (company.connected - company.shunned).iter().filter(keeps_up).collect()
     };
+    let held = graph.authors(round - 1);
+    let coming = expected - held;
 
-    let welcome = held - company.shunned;
-    let could_avoid_shunned = committee.is_quorum((held | expected) - company.shunned);
-    if round > Round(1) && !committee.is_quorum(welcome) && could_avoid_shunned {
-        return grace + GRACE_TO_AVOID_SHUNNED;
+    let needs_shunned = round > Round(1)
+        && !committee.is_quorum(held - company.shunned)
+        && committee.is_quorum((held | coming) - company.shunned);
+    let absent_anchors = orderer.anchors(round - 1) - held;
+    let could_certify = |slot| {
+        let with = |more| {
+            candidates(graph, slot).any(|(_, votes)| committee.is_quorum(votes.firsts | more))
+        };
+        !with(ValidatorSet::default()) && with(coming)
+    };
+    // A slot that some vote for and others do not stays undecided for three more rounds.
+    let slot_in_balance = !((absent_anchors & company.sought) - company.shunned).is_empty()
+        || slots(orderer, round - 2).any(could_certify);
+
+    if needs_shunned || slot_in_balance {
+        grace + LONG_GRACE
+    } else if !(absent_anchors & coming).is_empty() {
+        grace
+    } else {
+        Duration::ZERO
     }
-    let lacks_anchor = !((orderer.anchors(round - 1) & expected) - held).is_empty();
-    let lacks_votes = slots(orderer, round - 2)
-        .any(|slot| !committee.is_quorum(abstainers(graph, slot)) && !has_votes(graph, slot, held));
-    let more_may_come = !(expected - held).is_empty();
-    if lacks_anchor || (lacks_votes && more_may_come) { grace } else { Duration::ZERO }
 }
 
 /// Leaves out the shunned, but never an anchor, the quorum, or the votes that were waited for.
@@ -177,12 +193,13 @@ fn previous_round(
     round: Round,
 ) -> ValidatorSet {
     let held = graph.authors(round - 1);
-    let welcome = held - (company.shunned - orderer.anchors(round - 1));
-    let enough = welcome == held
-        || graph.committee().is_quorum(welcome)
-            && slots(orderer, round - 2)
-                .all(|slot| has_votes(graph, slot, welcome) || !has_votes(graph, slot, held));
-    if enough { welcome } else { held }
+    let is_enough = |cited: &ValidatorSet| {
+        let keeps_votes = |slot| has_votes(graph, slot, *cited) || !has_votes(graph, slot, held);
+        *cited == held
+            || graph.committee().is_quorum(*cited) && slots(orderer, round - 2).all(keeps_votes)
+    };
+    let without = |unwelcome: ValidatorSet| held - (unwelcome - orderer.anchors(round - 1));
+    [company.shunned, company.outcast].map(without).into_iter().find(is_enough).unwrap_or(held)
 }
 
 /// Whether citing the first vertices of `voters` would make a certificate for the slot.

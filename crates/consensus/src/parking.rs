@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
-use tidewater_types::{Committee, Digest, Round, ValidatorId};
+use tidewater_types::{Committee, Digest, Round, ValidatorId, ValidatorSet};
 
 use crate::{Citation, Graph, Hint, Obstacle, Slot, Valid, Vertex};
 
@@ -159,10 +159,14 @@ impl Parking {
 
     /// The vertices that are parked in one slot, each once.
     pub fn in_slot(&self, slot: Slot) -> impl Iterator<Item = &Vertex> {
-        let [first, last] = [0, 255].map(|byte| Citation { slot, digest: Digest([byte; 32]) });
         let mut previous = None;
-        (self.parked.range(copies(first, last)).map(|(_, entry)| entry.vertex()))
+        (self.parked.range(slot_copies(slot)).map(|(_, entry)| entry.vertex()))
             .filter(move |vertex| previous.replace(*vertex) != Some(*vertex))
+    }
+
+    /// Whether a peer outside `distrusted` has parked a vertex in the slot.
+    pub fn is_vouched_for(&self, slot: Slot, distrusted: ValidatorSet) -> bool {
+        self.parked.range(slot_copies(slot)).any(|((_, source), _)| !distrusted.contains(*source))
     }
 
     /// Accepts every vertex whose history is now there, and returns them, parents first.
@@ -186,6 +190,15 @@ impl Parking {
     /// The copies that are parked up to round `last`, lowest first.
     pub fn through(&self, last: Round) -> impl Iterator<Item = &Parked> {
         self.parked.values().take_while(move |entry| entry.vertex().round() <= last)
+    }
+
+    /// The authors in `round` that parked vertices of the next round cite, and the graph lacks.
+    /// Copies that came from `distrusted` peers are left out.
+    pub fn sought(&self, graph: &Graph, round: Round, distrusted: ValidatorSet) -> ValidatorSet {
+        let citers = self.through(round + 1).filter(|entry| entry.vertex().round() == round + 1);
+        let cited = (citers.filter(|entry| !distrusted.contains(entry.source)))
+            .fold(ValidatorSet::default(), |all, entry| all | entry.vertex().previous_round());
+        cited - graph.authors(round)
     }
 
     /// Notes that the history of one peer's copy has been asked for.
@@ -236,6 +249,11 @@ impl Parking {
             share.vertices.remove(&citation);
         }
     }
+}
+
+fn slot_copies(slot: Slot) -> RangeInclusive<(Citation, ValidatorId)> {
+    let [first, last] = [0, 255].map(|byte| Citation { slot, digest: Digest([byte; 32]) });
+    copies(first, last)
 }
 
 /// The keys of every peer's copies of the vertices from `first` to `last`.

@@ -70,16 +70,22 @@ impl Schedule {
         citations: impl Iterator<Item = ValidatorSet>,
         protocol: &Protocol,
     ) {
-        for reputation in &mut self.reputations {
-            reputation.score -= reputation.score.div_ceil(SCORE_MEMORY);
+        let mut votes = vec![0u32; self.reputations.len()];
+        for cited in citations {
+            cited.iter().for_each(|author| votes[author.index()] += 1);
         }
-        for cited in citations.flat_map(|authors| authors.iter()) {
-            let score = &mut self.reputations[cited.index()].score;
-            *score = score.saturating_add(POINTS_FOR_A_VOTE);
+        for (reputation, votes) in self.reputations.iter_mut().zip(&votes) {
+            let kept = reputation.score - reputation.score.div_ceil(SCORE_MEMORY);
+            reputation.score = kept.saturating_add(votes.saturating_mul(POINTS_FOR_A_VOTE));
         }
 
         self.named.drain(..round.since(self.after).min(NAMED_ROUNDS) as usize);
         self.after = round;
+        // One that most have stopped citing is dead or shunned, and gives up its named slots now.
+        let most = votes.iter().copied().max().unwrap_or_default();
+        let cited: ValidatorSet =
+            self.members().filter(|id| votes[id.index()] >= most / 2).collect();
+        self.named.iter_mut().for_each(|anchors| *anchors = *anchors & cited);
         for decision in decisions {
             let author = decision.slot.author;
             let reputation = &mut self.reputations[author.index()];

@@ -10,8 +10,8 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidewater_consensus::{Citation, Graph, Parking, Rejection, Slot, Valid, Vertex};
-use tidewater_types::{Chain, ValidatorId};
+use tidewater_consensus::{Citation, Graph, Hint, Parking, Rejection, Slot, Valid, Vertex};
+use tidewater_types::{Chain, ValidatorId, Wire};
 
 use crate::outbox::Outbox;
 use crate::peers::Peers;
@@ -23,7 +23,8 @@ const HORIZON_ROUNDS: u64 = 64;
 const FREE_TWINS: usize = 2;
 const BYTES_FOR_A_TWIN: usize = 1024;
 /// Evidence can be a megabyte, so it goes to a few peers, who pass it on. Complaints reach all.
-const EVIDENCE_FANOUT: usize = 4;
+const EVIDENCE_BYTES: usize = 8 << 10;
+const EVIDENCE_FANOUT: (usize, usize) = (3, 16);
 
 /// The longest that a vertex waits to be checked, so that a gap in its history is noticed in time.
 const MAX_UNCHECKED: Duration = Duration::from_millis(50);
@@ -35,6 +36,8 @@ pub(crate) enum Via {
     Proposal,
     /// In answer to a request.
     Relay,
+    /// Unasked, from someone other than its author.
+    Forward,
 }
 
 struct Arrival {
@@ -100,9 +103,9 @@ impl Intake {
             Via::Proposal if vertex.author() != from => {
                 return peers.mute(from, "proposed another's vertex", now);
             }
-            Via::Proposal => peers.note_delivered(from, round),
+            Via::Proposal => peers.note_delivered(from, round, now),
             Via::Relay if now > peers.get(from).asked_until => return,
-            Via::Relay => {}
+            Via::Relay | Via::Forward => {}
         }
         if self.parking.admit_again(citation, &hinted.hints, from, now) {
             return;
@@ -113,16 +116,30 @@ impl Intake {
         }
         if self.occupancy(vertex.slot(), from) >= FREE_TWINS {
             let budget = &mut peers.get_mut(from).twins;
-            if via == Via::Proposal || !budget.allows(now) {
+            if via != Via::Relay || !budget.allows(now) {
                 return;
             }
             budget.spend(BYTES_FOR_A_TWIN + vertex.payload_bytes(), now);
         }
         // A relay was asked for, and standbys are watching for batches.
-        let is_awaited = via == Via::Relay || !vertex.payload().is_empty();
+        let is_awaited = via != Via::Proposal || !vertex.payload().is_empty();
         let due = if is_awaited { now } else { now + MAX_UNCHECKED };
         self.check_by = Some(self.check_by.map_or(due, |earlier| earlier.min(due)));
         self.unchecked.insert((citation, from), Arrival { hinted, from, via });
+    }
+
+    /// Takes hints that were asked for, for a parked vertex.
+    pub(crate) fn hear_hints(
+        &mut self,
+        vertex: Citation,
+        hints: &[Hint],
+        from: ValidatorId,
+        peers: &Peers,
+        now: Duration,
+    ) {
+        if now <= peers.get(from).asked_until {
+            self.parking.admit_again(vertex, hints, from, now);
+        }
     }
 
     pub(crate) fn deadline(&self) -> Option<Duration> {
@@ -136,7 +153,10 @@ impl Intake {
         let arrived = slots.filter(|slot| slot.round == next).map(|slot| slot.author);
         let known = |author: &ValidatorId| self.graph.committee().contains(*author);
         self.check_by.is_some_and(|due| due <= now)
-            || self.graph.committee().is_quorum(self.graph.authors(next) | arrived.filter(known).collect())
+            || self
+                .graph
+                .committee()
+                .is_quorum(self.graph.authors(next) | arrived.filter(known).collect())
     }
 
     /// Checks what was screened, logs what can be accepted, and returns that, parents first.
@@ -159,7 +179,7 @@ impl Intake {
             match verdict {
                 Ok(valid) => accepted.extend(self.place(valid, &arrival, peers, outbox, now)),
                 Err(rejection) => {
-                    peers.mute(arrival.from, "sent an invalid vertex", now);
+                    peers.gag(arrival.from, now);
                     if let Rejection::Forged(_) = rejection {
                         let evidence = Evidence { first: arrival.hinted.vertex, second: None };
                         self.convict(evidence, peers, outbox, now);
@@ -169,8 +189,7 @@ impl Intake {
         }
         accepted.extend(self.parking.release(&mut self.graph));
         for vertex in accepted.iter().map(Valid::vertex) {
-            let hinted = Hinted { hints: self.graph.hints(vertex), vertex: vertex.clone() };
-            outbox.push(Effect::Append(Record::Accepted(hinted)));
+            outbox.push(Effect::Append(Record::Accepted(Hinted::from_graph(&self.graph, vertex))));
         }
         accepted
     }
@@ -264,11 +283,11 @@ impl Intake {
         // Evidence from a round that the chain will never reach must not cover all the rounds before it.
         let through = round.min(self.graph.top() + HORIZON_ROUNDS);
         peers.convict(evidence.clone(), through, now);
-        let message = Message::Evidence { first: evidence.first, second: evidence.second };
+        let message = Message::Evidence { first: evidence.first, second: evidence.second }.encode();
         let mut told = vec![author];
-        for _ in 0..EVIDENCE_FANOUT {
+        for _ in 0..(EVIDENCE_BYTES / message.len()).clamp(EVIDENCE_FANOUT.0, EVIDENCE_FANOUT.1) {
             let Some(peer) = peers.choose(|peer, _| !told.contains(&peer)) else { break };
-            outbox.send(peer, &message);
+            outbox.push(Effect::Send(peer, message.clone()));
             told.push(peer);
         }
     }

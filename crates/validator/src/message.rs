@@ -1,7 +1,7 @@
 //! What validators say to each other. The transport frames each message and names its sender.
 
 use bytes::Bytes;
-use tidewater_consensus::{Citation, Hint, Slot, Vertex};
+use tidewater_consensus::{Citation, Graph, Hint, Holdings, Slot, Vertex};
 use tidewater_types::{
     DecodeError, Digest, Height, MAX_VALIDATORS, Reader, Round, Signature, ValidatorSet, Wire,
     wire_enum, wire_struct,
@@ -33,6 +33,13 @@ impl Wire for Hinted {
     }
 }
 
+impl Hinted {
+    /// An accepted vertex, with the hints that its holder can give.
+    pub(crate) fn from_graph(graph: &Graph, vertex: &Vertex) -> Self {
+        Self { hints: graph.hints(vertex), vertex: vertex.clone() }
+    }
+}
+
 /// The sender's signature on a header that it has computed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct HeaderSignature {
@@ -52,8 +59,13 @@ pub enum Message {
     Proposal(Hinted),
     /// The sender's signature on a header.
     Signature(HeaderSignature),
-    /// Asks for the vertices in these slots.
-    Fetch(Vec<Slot>),
+    /// Asks for the vertices in some slots, with whatever of their history the sender lacks.
+    Fetch {
+        /// The slots.
+        slots: Vec<Slot>,
+        /// What the sender has.
+        held: Holdings,
+    },
     /// Asks which parents a vertex has in one round, where the sender's guess did not fit.
     Explain {
         /// The vertex.
@@ -62,16 +74,27 @@ pub enum Message {
         round: Round,
         /// The sender's guess for each author of that layer, or zeros where it has none.
         guess: Vec<Digest>,
+        /// What the sender has.
+        held: Holdings,
     },
     /// Asks for whole rounds, oldest first.
     FetchRounds {
         /// The first.
         from: Round,
-        /// The authors that the sender already has in that round, and in the next.
-        held: (ValidatorSet, ValidatorSet),
+        /// What the sender has.
+        held: Holdings,
     },
     /// A vertex that was asked for.
     Relay(Hinted),
+    /// A vertex whose author has just gone, and may not have sent it to everyone.
+    Forward(Hinted),
+    /// Which twins a vertex cites, in answer to [`Message::Explain`].
+    Hints {
+        /// The vertex.
+        vertex: Citation,
+        /// The hints.
+        hints: Vec<Hint>,
+    },
     /// How far the sender has come. It is believed only as a reason to ask.
     Progress {
         /// Its last certified height.
@@ -116,8 +139,8 @@ pub enum Message {
 wire_enum!(Message {
     0 => Proposal(vertex),
     1 => Signature(signature),
-    2 => Fetch(slots),
-    3 => Explain { vertex, round, guess },
+    2 => Fetch { slots, held },
+    3 => Explain { vertex, round, guess, held },
     4 => FetchRounds { from, held },
     5 => Relay(vertex),
     6 => Progress { height, round },
@@ -127,4 +150,6 @@ wire_enum!(Message {
     10 => Complaints(authors),
     11 => Request(request),
     12 => Reply { id, total, bytes },
+    13 => Forward(vertex),
+    14 => Hints { vertex, hints },
 });

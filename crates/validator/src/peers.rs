@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use tidewater_consensus::Company;
+use tidewater_consensus::{Company, Graph};
 use tidewater_types::{Committee, Height, Round, ValidatorId, ValidatorSet};
 
 use crate::Evidence;
@@ -14,7 +14,7 @@ use crate::budget::Budget;
 use crate::history::SLICE_BYTES;
 
 /// What all peers together may be relayed, be served, make us hold in twins, and be answered.
-const RELAY_BYTES_PER_S: usize = 32 << 20;
+const RELAY_BYTES_PER_S: usize = 64 << 20;
 const HISTORY_BYTES_PER_S: usize = 256 << 20;
 const TWIN_BYTES_PER_S: usize = 16 << 20;
 const ANSWER_BYTES_PER_S: usize = 4 << 20;
@@ -23,10 +23,14 @@ const BURST_BYTES: usize = 1 << 20;
 const SHUN_FOR_WITHHOLDING: Duration = Duration::from_secs(10);
 const SHUN_FOR_OFFENCE: Duration = Duration::from_secs(60);
 const MAX_SHUN: Duration = Duration::from_secs(3600);
-/// A peer that sends what no honest validator would is not listened to for this long.
+/// A peer that sends what no honest validator would is heard only for its vertices, for this long.
 const MUTE: Duration = Duration::from_secs(5);
-/// An author is withholding if its vertices have to be fetched twice within this many rounds.
-const WITHHOLDING_ROUNDS: u64 = 8;
+/// A peer's last vertices may still come by way of others for this long after its link has gone.
+const LAST_WORDS: Duration = Duration::from_millis(200);
+/// A peer is complained of when this many rounds pass without a usable vertex from it.
+const IDLE_ROUNDS: u64 = 3;
+/// Honest validators hear of a denunciation, and stop citing, in fewer rounds than this.
+const ACCOMPLICE_ROUNDS: u32 = 4;
 /// A link this young may have missed vertices through nobody's fault.
 const YOUNG_LINK: Duration = Duration::from_secs(1);
 
@@ -45,9 +49,17 @@ pub(crate) struct Peer {
     convicted_through: Round,
     connected_at: Duration,
     muted_until: Duration,
+    gagged_until: Duration,
     shunned_until: Duration,
     times_shunned: u32,
-    last_fetched: Option<Round>,
+    /// The round of the last vertex that it sent itself, and of a later one that we had to fetch.
+    delivered: Round,
+    owed: Option<Round>,
+    /// How far its vertices had both come and been accepted, and for how many of our rounds since.
+    kept_up_to: Round,
+    idle_rounds: u64,
+    /// The last round in which it made us fetch a denounced author's vertex, and how often running.
+    induced: (Round, u32),
     complaints: ValidatorSet,
 }
 
@@ -56,8 +68,14 @@ pub(crate) struct Peers {
     committee: Committee,
     peers: Vec<Peer>,
     connected: ValidatorSet,
-    /// Shunned for what we saw ourselves.
-    accused: ValidatorSet,
+    /// Those whose links have just gone, and when to stop expecting their last vertices.
+    departed: (ValidatorSet, Duration),
+    /// Shunned for a time, for what we saw ourselves.
+    sentenced: ValidatorSet,
+    /// Shunned until they send us a vertex themselves.
+    owing: ValidatorSet,
+    /// Shunned until a vertex that they send us can be accepted.
+    idle: ValidatorSet,
     /// How many peers complain of each validator.
     complaint_counts: Vec<usize>,
     /// Shunned because `f + 1` peers complain.
@@ -84,9 +102,14 @@ impl Peers {
             convicted_through: Round(0),
             connected_at: Duration::ZERO,
             muted_until: Duration::ZERO,
+            gagged_until: Duration::ZERO,
             shunned_until: Duration::ZERO,
             times_shunned: 0,
-            last_fetched: None,
+            delivered: Round(0),
+            owed: None,
+            kept_up_to: Round(0),
+            idle_rounds: 0,
+            induced: (Round(0), 0),
             complaints: ValidatorSet::default(),
         };
         Self {
@@ -94,7 +117,10 @@ impl Peers {
             committee,
             peers: committee.members().map(peer).collect(),
             connected: ValidatorSet::default(),
-            accused: ValidatorSet::default(),
+            departed: Default::default(),
+            sentenced: ValidatorSet::default(),
+            owing: ValidatorSet::default(),
+            idle: ValidatorSet::default(),
             complaint_counts: vec![0; committee.size()],
             denounced: ValidatorSet::default(),
             turn: me.index(),
@@ -120,11 +146,16 @@ impl Peers {
     }
 
     /// What the peer claimed goes with the link: it may come back with less.
-    pub(crate) fn disconnect(&mut self, id: ValidatorId) {
+    pub(crate) fn disconnect(&mut self, id: ValidatorId, now: Duration) {
+        if self.departed.0.is_empty() {
+            self.departed.1 = now + LAST_WORDS;
+        }
+        self.departed.0.insert(id);
+        self.owing.remove(id);
         self.connected.remove(id);
         self.hear_complaints(id, ValidatorSet::default());
         let peer = self.get_mut(id);
-        (peer.height, peer.round) = (Height(0), Round(0));
+        (peer.height, peer.round, peer.delivered, peer.owed, peer.idle_rounds) = Default::default();
     }
 
     pub(crate) fn connected(&self) -> ValidatorSet {
@@ -132,19 +163,25 @@ impl Peers {
     }
 
     pub(crate) fn shunned(&self) -> ValidatorSet {
-        let mut shunned = self.accused | self.denounced;
+        let mut shunned = self.accused() | self.denounced;
         shunned.remove(self.me);
         shunned
     }
 
-    pub(crate) fn accused(&self) -> ValidatorSet {
-        self.accused
+    /// Those that we shun for a set time, for what we saw ourselves.
+    pub(crate) fn sentenced(&self) -> ValidatorSet {
+        self.sentenced
     }
 
-    pub(crate) fn company(&self) -> Company {
-        let mut connected = self.connected;
+    /// Those that we shun for what we saw ourselves, and complain of.
+    pub(crate) fn accused(&self) -> ValidatorSet {
+        self.sentenced | self.owing | self.idle
+    }
+
+    pub(crate) fn company(&self, sought: ValidatorSet) -> Company {
+        let (mut connected, shunned) = (self.connected | self.departed.0, self.shunned());
         connected.insert(self.me);
-        Company { connected, shunned: self.shunned() }
+        Company { connected, shunned, outcast: shunned & (self.sentenced | self.denounced), sought }
     }
 
     /// The highest value that an honest peer claims too, if `f + 1` are connected.
@@ -169,9 +206,25 @@ impl Peers {
         Some(chosen)
     }
 
+    /// The connected peers, starting after this validator and going round.
+    pub(crate) fn neighbours(&self) -> impl Iterator<Item = ValidatorId> {
+        let after = self.connected.iter().filter(|id| *id > self.me);
+        after.chain(self.connected.iter().filter(|id| *id < self.me))
+    }
+
     pub(crate) fn mute(&mut self, id: ValidatorId, why: &str, now: Duration) {
         tracing::debug!(peer = %id, why, "ignoring a peer for a while");
         self.get_mut(id).muted_until = now + MUTE;
+    }
+
+    /// Stops hearing even the vertices of a peer that makes us check false ones.
+    pub(crate) fn gag(&mut self, id: ValidatorId, now: Duration) {
+        self.mute(id, "sent an invalid vertex", now);
+        self.get_mut(id).gagged_until = now + MUTE;
+    }
+
+    pub(crate) fn is_gagged(&self, id: ValidatorId, now: Duration) -> bool {
+        now < self.get(id).gagged_until
     }
 
     pub(crate) fn is_muted(&self, id: ValidatorId, now: Duration) -> bool {
@@ -181,7 +234,8 @@ impl Peers {
     /// Whether evidence from `round` against `author` would change anything.
     pub(crate) fn wants_evidence(&self, author: ValidatorId, round: Round) -> bool {
         let peer = self.get(author);
-        peer.evidence.is_none() || !self.accused.contains(author) && round > peer.convicted_through
+        peer.evidence.is_none()
+            || !self.sentenced.contains(author) && round > peer.convicted_through
     }
 
     pub(crate) fn convict(&mut self, evidence: Evidence, through: Round, now: Duration) {
@@ -192,23 +246,66 @@ impl Peers {
         self.shun(author, SHUN_FOR_OFFENCE, now);
     }
 
-    /// Notes that a current vertex came from someone other than its author.
+    /// Notes that a current vertex had to be fetched. Its author owes it until it sends one itself.
     pub(crate) fn note_fetched(&mut self, author: ValidatorId, round: Round, now: Duration) {
-        let linked = self.connected.contains(author) && !self.accused.contains(author);
+        let linked = self.connected.contains(author);
         let peer = self.get_mut(author);
-        if !linked || now < peer.connected_at + YOUNG_LINK {
-            return;
+        if linked && now >= peer.connected_at + YOUNG_LINK && round > peer.delivered {
+            peer.owed.get_or_insert(round);
+            self.owing.insert(author);
         }
-        let earlier = peer.last_fetched.replace(round);
-        if earlier.is_some_and(|at| (1..=WITHHOLDING_ROUNDS).contains(&round.0.abs_diff(at.0))) {
-            tracing::info!(%author, "shunning a validator whose vertices keep having to be fetched");
+    }
+
+    /// Notes that an author sent its vertex itself. A link keeps order, so if this is the one that
+    /// it owes it was only slow, and if it is a later one it left us out.
+    pub(crate) fn note_delivered(&mut self, author: ValidatorId, round: Round, now: Duration) {
+        let peer = self.get_mut(author);
+        peer.delivered = round;
+        let Some(owed) = peer.owed.take_if(|owed| *owed <= round) else { return };
+        self.owing.remove(author);
+        if owed < round && !self.sentenced.contains(author) {
+            tracing::info!(%author, "shunning a validator whose vertices have to be fetched");
             self.shun(author, SHUN_FOR_WITHHOLDING, now);
         }
     }
 
-    /// Notes that an author sent its vertex itself. If that was fetched first, it was only slow.
-    pub(crate) fn note_delivered(&mut self, author: ValidatorId, round: Round) {
-        self.get_mut(author).last_fetched.take_if(|fetched| *fetched == round);
+    /// Notes that `author`'s vertex makes us fetch those of `cited`. Going on citing the denounced,
+    /// round after round, makes it their accomplice, unless so many do that one must be honest.
+    pub(crate) fn note_induced(
+        &mut self,
+        author: ValidatorId,
+        round: Round,
+        cited: ValidatorSet,
+        now: Duration,
+    ) {
+        if (cited & self.denounced).is_empty() || self.sentenced.contains(author) {
+            return;
+        }
+        let is_recent = |last: Round| last + 2 >= round;
+        let peer = self.get_mut(author);
+        let (last, times) = peer.induced;
+        peer.induced = (round, if is_recent(last) { times + u32::from(round > last) } else { 1 });
+        let alike =
+            self.peers.iter().filter(|peer| peer.induced.1 > 0 && is_recent(peer.induced.0));
+        if self.get(author).induced.1 >= ACCOMPLICE_ROUNDS
+            && alike.count() < self.committee.one_honest()
+        {
+            tracing::info!(%author, "shunning a validator that keeps citing the shunned");
+            self.shun(author, SHUN_FOR_OFFENCE, now);
+        }
+    }
+
+    /// Notes, once a round, who has sent us nothing usable lately. A withholder's vertices may
+    /// never be fetched with success, and those that it serves must be told all the same.
+    pub(crate) fn take_attendance(&mut self, graph: &Graph) {
+        let is_idle = |id: &ValidatorId| {
+            let peer = &mut self.peers[id.index()];
+            let reached = peer.delivered.min(graph.latest(*id));
+            let advanced = std::mem::replace(&mut peer.kept_up_to, reached) != reached;
+            peer.idle_rounds = if advanced { 0 } else { peer.idle_rounds + 1 };
+            peer.idle_rounds >= IDLE_ROUNDS
+        };
+        self.idle = self.connected.iter().filter(is_idle).collect();
     }
 
     /// Takes a peer's latest complaints. They are how the few that a withholder does serve learn
@@ -227,16 +324,19 @@ impl Peers {
         }
     }
 
-    pub(crate) fn forgive(&mut self, now: Duration) {
+    pub(crate) fn expire(&mut self, now: Duration) {
+        if now >= self.departed.1 {
+            self.departed.0 = ValidatorSet::default();
+        }
         let still = |id: &ValidatorId| now < self.get(*id).shunned_until;
-        self.accused = self.accused.iter().filter(still).collect();
+        self.sentenced = self.sentenced.iter().filter(still).collect();
     }
 
     fn shun(&mut self, author: ValidatorId, first_time: Duration, now: Duration) {
         let peer = self.get_mut(author);
         peer.shunned_until = now + MAX_SHUN.min(first_time * 4u32.pow(peer.times_shunned.min(5)));
         peer.times_shunned += 1;
-        self.accused.insert(author);
+        self.sentenced.insert(author);
     }
 }
 

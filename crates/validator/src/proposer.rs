@@ -71,7 +71,9 @@ impl Proposer {
     /// Whether the next proposal has its quorum, so that any vertex may be what it waits for.
     /// Before it is cleared to sign, any vertex may be what clears it.
     pub(crate) fn is_near_proposing(&self, graph: &Graph, orderer: &Orderer) -> bool {
-        self.pacemaker.as_ref().is_none_or(|pacemaker| pacemaker.next_round(orderer) <= graph.top() + 1)
+        self.pacemaker
+            .as_ref()
+            .is_none_or(|pacemaker| pacemaker.next_round(orderer) <= graph.top() + 1)
     }
 
     /// Whether `vertex` was signed since this validator started.

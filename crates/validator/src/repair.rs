@@ -1,13 +1,14 @@
 //! Fetching the parts of the graph that did not arrive by themselves, and serving such fetches.
 //!
-//! An empty slot is asked for by name, once for all the vertices that cite it. If that fails, or
-//! the trouble is a twin, the citer is shown our guess and sends what differs. A validator that is
+//! An empty slot is asked for by name, once for all the vertices that cite it. If
+//! the trouble is a twin, the citer is shown our guess and sends what differs. Either answer brings
+//! all the history that we lack, so that depth costs no further round trips. A validator that is
 //! whole rounds behind asks for them in bulk, oldest first.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use tidewater_consensus::{Citation, Graph, Obstacle, Parked, Parking, Slot, Vertex};
+use tidewater_consensus::{Citation, Graph, Holdings, Obstacle, Parked, Parking, Slot, Vertex};
 use tidewater_types::{Digest, Round, ValidatorId, ValidatorSet, Wire};
 
 use crate::outbox::Outbox;
@@ -15,14 +16,14 @@ use crate::peers::Peers;
 use crate::{Effect, Hinted, Message};
 
 /// A parent whose author is connected is probably on its way.
-const WAIT_FOR_AUTHOR: Duration = Duration::from_millis(40);
+const WAIT_FOR_AUTHOR: Duration = Duration::from_millis(25);
 const FIRST_RETRY: Duration = Duration::from_millis(200);
 const MAX_RETRY: Duration = Duration::from_secs(4);
 /// How long after a request its peer's relays are welcome.
 const WELCOME: Duration = Duration::from_secs(10);
 /// How many citers are asked for one slot before the first has had time to answer. Each retry
 /// allows four times as many, so that liars who cite the slot cannot take every turn.
-const ASKED_AT_ONCE: usize = 2;
+const ASKED_AT_ONCE: usize = 3;
 /// Parked vertices further past the graph than this wait for whole rounds to be fetched.
 const REPAIRED_AHEAD: u64 = 3;
 const ROUNDS_TIMEOUT: Duration = Duration::from_millis(700);
@@ -69,7 +70,10 @@ impl Repair {
         self.asked.retain(|_, (at, _)| now < *at + FIRST_RETRY);
         let mut fetches: BTreeMap<ValidatorId, Vec<Slot>> = BTreeMap::new();
         let mut attempted = Vec::new();
-        for parked in parking.through(graph.top() + REPAIRED_AHEAD) {
+        // What only the sentenced cite is not worth a request, until there is no getting on without.
+        let unwelcome = if stalled { ValidatorSet::default() } else { peers.sentenced() };
+        let candidates = parking.through(graph.top() + REPAIRED_AHEAD);
+        for parked in candidates.filter(|parked| !unwelcome.contains(parked.source)) {
             let due = parked.waiting_since + wait(parked, graph, peers);
             if now < due {
                 self.deadline = Some(self.deadline.map_or(due, |earliest| earliest.min(due)));
@@ -77,14 +81,25 @@ impl Repair {
             }
             attempted.push((parked.vertex().citation(), parked.source));
 
+            if parked.attempts == 0 && parked.source == parked.vertex().author() {
+                peers.note_induced(
+                    parked.source,
+                    parked.vertex().round(),
+                    lacking(parked, graph),
+                    now,
+                );
+            }
+
             let source = Some(parked.source).filter(|source| peers.connected().contains(*source));
-            let widen = source.is_none() || (stalled && parked.attempts > 0);
+            let is_urgent =
+                stalled && parked.attempts > 0 && !peers.sentenced().contains(parked.source);
+            let widen = source.is_none() || is_urgent;
             let other = widen.then(|| peers.choose(|peer, _| peer != parked.source)).flatten();
             for peer in source.into_iter().chain(other) {
                 peers.get_mut(peer).asked_until = now + WELCOME;
                 // A vertex parked in an empty slot may be the wrong twin, so a retry asks anyway.
                 let wanted =
-                    |slot: &Slot| parked.attempts > 0 || parking.in_slot(*slot).next().is_none();
+                    |slot: &Slot| parked.attempts > 0 || !parking.is_vouched_for(*slot, unwelcome);
                 let slots = graph.missing(parked.vertex()).filter(wanted);
                 fetches
                     .entry(peer)
@@ -98,9 +113,13 @@ impl Repair {
         attempted
             .into_iter()
             .for_each(|(vertex, source)| parking.note_attempt(vertex, source, now));
-        for (peer, slots) in fetches {
+        for (peer, slots) in fetches.into_iter().filter(|(_, slots)| !slots.is_empty()) {
+            tracing::debug!(%peer, slots = slots.len(), "fetching");
             for chunk in slots.chunks(MAX_SLOTS_IN_A_FETCH) {
-                outbox.send(peer, &Message::Fetch(chunk.to_vec()));
+                outbox.send(
+                    peer,
+                    &Message::Fetch { slots: chunk.to_vec(), held: Holdings::of(graph) },
+                );
             }
         }
     }
@@ -127,7 +146,7 @@ impl Repair {
         if let Some(peer) = peers.choose(|_, peer| peer.round > top) {
             peers.get_mut(peer).asked_until = now + WELCOME;
             let from = top.max(graph.collected() + 1);
-            let held = (graph.authors(from), graph.authors(from + 1));
+            let held = Holdings::of(graph);
             outbox.send(peer, &Message::FetchRounds { from, held });
             self.rounds =
                 Some(RoundsRequest { peer, reach, answered: false, timeout: now + ROUNDS_TIMEOUT });
@@ -157,11 +176,46 @@ fn wait(parked: &Parked, graph: &Graph, peers: &Peers) -> Duration {
     if on_its_way { WAIT_FOR_AUTHOR } else { Duration::ZERO }
 }
 
+/// The authors of the parents that stand in a parked vertex's way, as far as can be told.
+fn lacking(parked: &Parked, graph: &Graph) -> ValidatorSet {
+    match parked.obstacle() {
+        Obstacle::Missing => graph.missing(parked.vertex()).map(|slot| slot.author).collect(),
+        Obstacle::Mismatch(round) => graph.twinned(round) & parked.vertex().previous_round(),
+    }
+}
+
 fn explanation(parked: &Parked, graph: &Graph) -> Option<Message> {
     let Obstacle::Mismatch(round) = parked.obstacle() else { return None };
     let layer = parked.vertex().layers().iter().find(|layer| layer.round == round)?;
     let guess = graph.guess(layer, parked.hints());
-    Some(Message::Explain { vertex: parked.vertex().citation(), round, guess })
+    Some(Message::Explain {
+        vertex: parked.vertex().citation(),
+        round,
+        guess,
+        held: Holdings::of(graph),
+    })
+}
+
+/// Passes on the last vertices of an author whose link has gone, which it may have sent only to some.
+///
+/// Everyone who holds one does this, so each tells only a share of the others.
+pub(crate) fn forward_last_words(
+    graph: &Graph,
+    author: ValidatorId,
+    peers: &Peers,
+    outbox: &mut Outbox,
+) {
+    const SMALL_BYTES: usize = 4 << 10;
+    const TOLD: usize = 24;
+    let last = graph.latest(author);
+    for round in [last - 1, last].into_iter().filter(|round| *round + 1 >= graph.top()) {
+        let Some(vertex) = graph.in_slot(Slot { round, author }).next() else { continue };
+        let message = Message::Forward(Hinted::from_graph(graph, vertex)).encode();
+        let count = if message.len() <= SMALL_BYTES { TOLD } else { TOLD / 4 };
+        for peer in peers.neighbours().take(count) {
+            outbox.push(Effect::Send(peer, message.clone()));
+        }
+    }
 }
 
 /// Answers one peer's requests for vertices, as far as its budget goes.
@@ -192,41 +246,44 @@ impl<'a> Relayer<'a> {
     }
 
     /// Returns whether every slot was held.
-    pub(crate) fn slots(mut self, slots: &[Slot]) -> bool {
+    pub(crate) fn slots(mut self, slots: &[Slot], held: &Holdings) -> bool {
         let graph = self.graph;
         let slots = &slots[..slots.len().min(MAX_SLOTS_IN_A_FETCH)];
-        let held: Vec<_> = slots.iter().filter_map(|slot| graph.in_slot(*slot).next()).collect();
-        self.relay_all(held.iter().copied());
-        held.len() == slots.len()
+        let found: Vec<_> = slots.iter().filter_map(|slot| graph.in_slot(*slot).next()).collect();
+        self.relay_all(held.with_history(graph, &found).into_iter());
+        found.len() == slots.len()
     }
 
     /// Leaves out what is `held`, or a round that is larger than the budget would never be passed.
-    pub(crate) fn rounds(mut self, from: Round, held: (ValidatorSet, ValidatorSet)) {
-        let graph = self.graph;
-        self.relay_all(graph.upwards_from(from).filter(
-            |vertex| match vertex.round().since(from) {
-                0 => !held.0.contains(vertex.author()),
-                1 => !held.1.contains(vertex.author()),
-                _ => true,
-            },
-        ));
+    /// A peer whose own vertices show that it is past `from` needs none of it.
+    pub(crate) fn rounds(mut self, from: Round, held: &Holdings) {
+        if from >= self.peers.get(self.to).round {
+            let vertices = self.graph.upwards_from(from);
+            self.relay_all(vertices.filter(|vertex| held.lacks(vertex.slot())));
+        }
     }
 
-    /// Sends the parents that differ from the guess, then the vertex with hints at them.
+    /// Sends the parents that differ from the guess, then hints at them.
     /// Returns whether they were held.
-    pub(crate) fn explain(mut self, of: Citation, round: Round, guess: &[Digest]) -> bool {
+    pub(crate) fn explain(
+        mut self,
+        of: Citation,
+        round: Round,
+        guess: &[Digest],
+        held: &Holdings,
+    ) -> bool {
         let graph = self.graph;
         let parents = graph.parents(of, round);
         let Some(vertex) = graph.get(of).filter(|_| !parents.is_empty()) else { return false };
         let differing: Vec<_> = (parents.into_iter().zip(guess))
             .filter_map(|(parent, guessed)| (parent.digest() != *guessed).then_some(parent))
             .collect();
-        self.relay_all(differing.iter().copied());
+        self.relay_all(held.with_history(graph, &differing).into_iter());
         let mut hints = graph.hints(vertex);
         hints.extend(differing.iter().map(|parent| parent.citation()));
         hints.sort_unstable();
         hints.dedup();
-        self.relay(Hinted { hints, vertex: vertex.clone() });
+        self.send(&Message::Hints { vertex: of, hints });
         true
     }
 
@@ -235,12 +292,12 @@ impl<'a> Relayer<'a> {
             if !self.peers.get(self.to).relays.allows(self.now) {
                 return;
             }
-            self.relay(Hinted { hints: self.graph.hints(vertex), vertex: vertex.clone() });
+            self.send(&Message::Relay(Hinted::from_graph(self.graph, vertex)));
         }
     }
 
-    fn relay(&mut self, hinted: Hinted) {
-        let message = Message::Relay(hinted).encode();
+    fn send(&mut self, message: &Message) {
+        let message = message.encode();
         self.peers.get_mut(self.to).relays.spend(message.len(), self.now);
         self.outbox.push(Effect::Send(self.to, message));
     }

@@ -80,6 +80,8 @@ pub struct PeerStatus {
     pub round: Round,
     /// Whether its vertices are being left uncited.
     pub shunned: bool,
+    /// Whether that is for a set time, for misbehaviour seen here, and not just until it keeps up.
+    pub sentenced: bool,
     /// Its reputation in the committed prefix. Higher is better.
     pub score: u32,
     /// Whether the schedule has set it aside for failing as an anchor.

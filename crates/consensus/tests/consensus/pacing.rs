@@ -14,7 +14,7 @@ fn set(names: &str) -> ValidatorSet {
 }
 
 fn company(connected: &str, shunned: &str) -> Company {
-    Company { connected: set(connected), shunned: set(shunned) }
+    Company { connected: set(connected), shunned: set(shunned), ..Company::default() }
 }
 
 fn pacemaker(figure: &Figure, floor: u64) -> Pacemaker {

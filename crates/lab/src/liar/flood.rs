@@ -44,7 +44,7 @@ impl Flood {
         [
             Message::Proposal(invent(stage, far, FAR_FUTURE_BYTES)),
             Message::Proposal(invent(stage, near, 0)),
-            Message::Fetch(slots.collect()),
+            Message::Fetch { slots: slots.collect(), held: Default::default() },
             Message::FetchRounds { from: self.round - 8, held: Default::default() },
             Message::Request(Request { id: stage.random.random(), query, offset: 0 }),
             Message::Challenge(stage.random.random()),

@@ -14,7 +14,7 @@ use crate::{Effect, Evidence, Hinted, Message, Request, Urgency};
 impl Validator {
     pub(super) fn hear(&mut self, from: ValidatorId, bytes: &Bytes) {
         let now = self.timers.now;
-        if self.peers.is_muted(from, now) {
+        if self.peers.is_gagged(from, now) {
             return;
         }
         let Ok(message) = Message::decode(bytes) else {
@@ -22,6 +22,14 @@ impl Validator {
         };
         match message {
             Message::Proposal(hinted) => self.hear_proposal(from, hinted),
+            // Others cite a muted peer's vertices, so ignoring those would only mean fetching them.
+            _ if self.peers.is_muted(from, now) => {}
+            Message::Forward(hinted) => {
+                self.intake.screen(hinted, from, Via::Forward, &mut self.peers, now);
+            }
+            Message::Hints { vertex, hints } => {
+                self.intake.hear_hints(vertex, &hints, from, &self.peers, now)
+            }
             Message::Relay(hinted) => {
                 self.intake.screen(hinted, from, Via::Relay, &mut self.peers, now)
             }
@@ -30,12 +38,14 @@ impl Validator {
                 peer.height = peer.height.max(signature.height - 1);
                 self.certifier.add(from, signature);
             }
-            Message::Fetch(slots) => self.relay(from, |relayer| relayer.slots(&slots)),
-            Message::Explain { vertex, round, guess } => {
-                self.relay(from, |relayer| relayer.explain(vertex, round, &guess));
+            Message::Fetch { slots, held } => {
+                self.relay(from, |relayer| relayer.slots(&slots, &held))
+            }
+            Message::Explain { vertex, round, guess, held } => {
+                self.relay(from, |relayer| relayer.explain(vertex, round, &guess, &held));
             }
             Message::FetchRounds { from: round, held } => self.relay(from, |relayer| {
-                relayer.rounds(round, held);
+                relayer.rounds(round, &held);
                 false
             }),
             Message::Progress { height, round } => {

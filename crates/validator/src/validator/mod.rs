@@ -22,7 +22,7 @@ use crate::outbox::Outbox;
 use crate::peers::Peers;
 use crate::proposer::{Proposer, View};
 use crate::rejoin::Rejoin;
-use crate::repair::Repair;
+use crate::repair::{Repair, forward_last_words};
 use crate::{
     Config, Effect, Halt, Memory, Message, Now, QueueFull, Record, Recovered, Report, Synced,
     Unsent, Urgency,
@@ -65,6 +65,8 @@ pub struct Validator {
     timers: Timers,
     /// The complaints that peers were last told.
     complained_of: ValidatorSet,
+    /// The peers whose links have gone in this step.
+    departures: ValidatorSet,
     tallies: Tallies,
     halted: bool,
 }
@@ -128,6 +130,7 @@ impl Validator {
                 repeat_at: now,
             },
             complained_of: ValidatorSet::default(),
+            departures: ValidatorSet::default(),
             tallies: Tallies::default(),
             halted: false,
             intake,
@@ -212,7 +215,10 @@ impl Validator {
                 self.peers.connect(peer, now);
                 self.greet(peer);
             }
-            Input::Disconnected(peer) => self.peers.disconnect(peer),
+            Input::Disconnected(peer) => {
+                self.peers.disconnect(peer, now);
+                self.departures.insert(peer);
+            }
             Input::Message(peer, bytes) => self.hear(peer, &bytes),
             Input::Synced(Synced(Withheld::Nothing)) => {}
             Input::Synced(Synced(Withheld::Checkpoint(record, collected))) => {
@@ -233,6 +239,7 @@ impl Validator {
         let now = self.timers.now;
         let round_is_in_play = self.proposer.is_near_proposing(&self.intake.graph, &self.orderer)
             || self.orderer.round() + 2 < self.intake.graph.top()
+            || !self.departures.is_empty()
             || self.intake.parking.bytes() > 0;
         if !round_is_in_play && !self.intake.is_worth_checking(now) {
             return;
@@ -245,6 +252,7 @@ impl Validator {
         if self.intake.graph.top() > self.timers.top.0 {
             tracing::debug!(round = %self.intake.graph.top(), "quorum");
             self.timers.top = (self.intake.graph.top(), now);
+            self.peers.take_attendance(&self.intake.graph);
         }
         if let Some(own) = self.intake.latest(self.config.id) {
             self.saw_own(own.round());
@@ -256,10 +264,11 @@ impl Validator {
             tracing::info!(%floor, "cleared to sign");
             self.proposer.allow(floor);
         }
+        let Intake { graph, parking, .. } = &self.intake;
         let view = View {
-            graph: &self.intake.graph,
+            graph,
             orderer: &self.orderer,
-            company: self.peers.company(),
+            company: self.peers.company(parking.sought(graph, graph.top(), self.peers.shunned())),
             congested: self.is_congested(),
         };
         if let Some(round) = self.proposer.poll(view, &mut self.mempool, now, &mut self.outbox) {
@@ -278,7 +287,11 @@ impl Validator {
             repair.ask_for_rounds(graph, peers, stalled, outbox, now);
         }
 
-        peers.forgive(now);
+        for author in std::mem::take(&mut self.departures).iter() {
+            forward_last_words(graph, author, peers, outbox);
+        }
+
+        peers.expire(now);
         if std::mem::replace(&mut self.complained_of, peers.accused()) != peers.accused() {
             outbox.broadcast(&Message::Complaints(peers.accused()), Urgency::Enclosed);
         }

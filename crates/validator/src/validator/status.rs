@@ -86,9 +86,10 @@ impl Validator {
         let reputation = self.orderer.reputations()[id.index()];
         PeerStatus {
             validator: id,
-            connected: self.peers.company().connected.contains(id),
+            connected: id == self.config.id || self.peers.connected().contains(id),
             round: self.intake.graph.latest(id),
             shunned: self.peers.shunned().contains(id),
+            sentenced: self.peers.sentenced().contains(id),
             score: reputation.score,
             set_aside: reputation.aside_until > self.orderer.round(),
             offence: self.peers.get(id).evidence.as_ref().map(Evidence::offence),

@@ -8,18 +8,20 @@ use crate::network::{Network, plain};
 fn a_confession_from_the_far_future_buys_no_immunity() {
     let mut network = Network::of(4);
     (0..3).for_each(|id| network.start(id));
+    // Validator 3 sends no vertices, and is shunned for that too, so look at the sentence itself.
+    let sentenced = |network: &Network| network.status(0).peers[3].sentenced;
     let confession = network.vertex(u64::MAX, 3, 0, &[]);
     network.say(3, 0, Message::Evidence { first: confession, second: None });
     network.run_ms(100);
-    assert!(network.shuns(0, 3));
+    assert!(sentenced(&network));
     network.run_ms(62_000);
-    assert!(!network.shuns(0, 3));
+    assert!(!sentenced(&network));
 
     let round = network.status(0).round.0;
     let [first, second] = [0, 1].map(|twin| network.vertex(round, 3, twin, &[]));
     network.say(1, 0, Message::Evidence { first, second: Some(second) });
     network.run_ms(100);
-    assert!(network.shuns(0, 3));
+    assert!(sentenced(&network));
 }
 
 #[test]

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use serde_json::json;
-use tidewater_consensus::{Layer, Slot, Vertex};
+use tidewater_consensus::{Graph, Holdings, Layer, Slot, Valid, Vertex};
 use tidewater_types::*;
 use tidewater_validator::{HeaderSignature, Hinted, Message, Query, Request};
 
@@ -52,16 +52,30 @@ fn messages() {
     let request = |query| Message::Request(Request { id: 9, query, offset: 1 << 21 });
     let (challenge, yours) = (*b"question", Some(graph[1].clone()));
 
+    let mut accepted = Graph::new(chain.committee());
+    accepted.accept(&Valid::logged(first.clone(), &chain).unwrap(), &[]).unwrap();
+    let held = Holdings::of(&accepted);
+
     let messages = [
         ("proposal", Message::Proposal(Hinted { hints: vec![], vertex: graph[7].clone() })),
         ("signature", Message::Signature(HeaderSignature { height, digest, signature })),
-        ("fetch", Message::Fetch(vec![graph[1].slot(), graph[6].slot()])),
-        ("explain", Message::Explain { vertex: graph[7].citation(), round, guess: vec![digest] }),
         (
-            "fetch rounds",
-            Message::FetchRounds { from: round, held: (some, ValidatorSet::default()) },
+            "fetch",
+            Message::Fetch { slots: vec![graph[1].slot(), graph[6].slot()], held: held.clone() },
         ),
+        (
+            "explain",
+            Message::Explain {
+                vertex: graph[7].citation(),
+                round,
+                guess: vec![digest],
+                held: held.clone(),
+            },
+        ),
+        ("fetch rounds", Message::FetchRounds { from: round, held }),
         ("relay", Message::Relay(hinted.clone())),
+        ("forward", Message::Forward(hinted.clone())),
+        ("hints", Message::Hints { vertex: graph[7].citation(), hints: hinted.hints.clone() }),
         ("progress", Message::Progress { height, round }),
         ("challenge", Message::Challenge(challenge)),
         ("answer", Message::Answer { challenge, forgotten: false, mine: Some(hinted), yours }),

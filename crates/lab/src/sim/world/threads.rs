@@ -227,7 +227,7 @@ impl World<'_> {
                 self.judge.sent_vertex(&hinted.vertex, false)
             }
             Ok(Message::Signature(signature)) => self.judge.signed_header(id, &signature),
-            Ok(Message::Fetch(_) | Message::FetchRounds { .. } | Message::Explain { .. }) => {
+            Ok(Message::Fetch { .. } | Message::FetchRounds { .. } | Message::Explain { .. }) => {
                 self.fetches.push(self.agenda.now());
                 Ok(())
             }
