@@ -16,8 +16,6 @@ const GRACE: Duration = Duration::from_millis(75);
 const MAX_GRACE: Duration = Duration::from_secs(5);
 /// The extra wait when going on without would cost everybody more than that.
 const LONG_GRACE: Duration = Duration::from_millis(175);
-/// How much longer an anchor gathers vertices, so that far ones are ordered a round sooner.
-const LINGER: Duration = Duration::from_millis(40);
 /// A proposal is this far past the last anchors when each round is decided directly, or nearly.
 const USUAL_LEAD: u64 = 4;
 /// From this lead on the chain is stalled, and every connected anchor is waited for.
@@ -96,8 +94,7 @@ impl Pacemaker {
         self.entered = Some((round, entered));
 
         let paced = self.proposed_at.map_or(now, |at| at + min_round);
-        let due =
-            paced.max(entered + patience(graph, orderer, company, Slot { round, author: self.me }));
+        let due = paced.max(entered + patience(graph, orderer, company, round));
         if now >= due { Pace::Propose(round) } else { Pace::WaitUntil(due) }
     }
 
@@ -152,12 +149,7 @@ impl Pacemaker {
 }
 
 /// How long after the quorum of `round - 1` it is still worth waiting for what is missing.
-fn patience(
-    graph: &Graph,
-    orderer: &Orderer,
-    company: Company,
-    Slot { round, author: me }: Slot,
-) -> Duration {
+fn patience(graph: &Graph, orderer: &Orderer, company: Company, round: Round) -> Duration {
     let committee = graph.committee();
     let lead = round.since(orderer.round());
     let grace = MAX_GRACE.min(GRACE * (1 << (lead.saturating_sub(USUAL_LEAD) / 2).min(8)));
@@ -188,8 +180,6 @@ fn patience(
         grace + LONG_GRACE
     } else if !(absent_anchors & coming).is_empty() {
         grace
-    } else if orderer.anchors(round).contains(me) && !coming.is_empty() {
-        LINGER
     } else {
         Duration::ZERO
     }
