@@ -354,7 +354,7 @@ mod tests {
     }
 
     fn shuns_at(peers: &mut Peers, now: Duration) -> bool {
-        peers.forgive(now);
+        peers.expire(now);
         peers.shunned().contains(SUSPECT)
     }
 
@@ -365,7 +365,7 @@ mod tests {
             peers.get_mut(ValidatorId(id)).height = Height(height);
         }
         assert_eq!(peers.vouched(|peer| peer.height), Some(Height(8)));
-        (3..7).for_each(|id| peers.disconnect(ValidatorId(id)));
+        (3..7).for_each(|id| peers.disconnect(ValidatorId(id), Duration::ZERO));
         assert_eq!(peers.vouched(|peer| peer.height), None);
     }
 
@@ -377,7 +377,7 @@ mod tests {
         assert!(peers.shunned().is_empty());
         peers.hear_complaints(ValidatorId(3), complaint);
         assert!(peers.shunned().iter().eq([SUSPECT]));
-        peers.disconnect(ValidatorId(3));
+        peers.disconnect(ValidatorId(3), Duration::ZERO);
         assert!(peers.shunned().is_empty());
     }
 
