@@ -162,9 +162,9 @@ fn patience(graph: &Graph, orderer: &Orderer, company: Company, round: Round) ->
     let held = graph.authors(round - 1);
     let coming = expected - held;
 
-    let needs_shunned = round > Round(1)
-        && !committee.is_quorum(held - company.shunned)
-        && committee.is_quorum((held | coming) - company.shunned);
+    let needs_outcasts = round > Round(1)
+        && !committee.is_quorum(held - company.outcast)
+        && committee.is_quorum((held | coming) - company.outcast);
     let absent_anchors = orderer.anchors(round - 1) - held;
     let could_certify = |slot| {
         let with = |more| {
@@ -176,7 +176,7 @@ fn patience(graph: &Graph, orderer: &Orderer, company: Company, round: Round) ->
     let slot_in_balance = !((absent_anchors & company.sought) - company.shunned).is_empty()
         || slots(orderer, round - 2).any(could_certify);
 
-    if needs_shunned || slot_in_balance {
+    if needs_outcasts || slot_in_balance {
         grace + LONG_GRACE
     } else if !(absent_anchors & coming).is_empty() {
         grace

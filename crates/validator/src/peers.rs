@@ -29,8 +29,6 @@ const MUTE: Duration = Duration::from_secs(5);
 const LAST_WORDS: Duration = Duration::from_millis(200);
 /// A peer is complained of when this many rounds pass without a usable vertex from it.
 const IDLE_ROUNDS: u64 = 3;
-/// Honest validators hear of a denunciation, and stop citing, in fewer rounds than this.
-const ACCOMPLICE_ROUNDS: u32 = 4;
 /// A link this young may have missed vertices through nobody's fault.
 const YOUNG_LINK: Duration = Duration::from_secs(1);
 
@@ -58,8 +56,6 @@ pub(crate) struct Peer {
     /// How far its vertices had both come and been accepted, and for how many of our rounds since.
     kept_up_to: Round,
     idle_rounds: u64,
-    /// The last round in which it made us fetch a denounced author's vertex, and how often running.
-    induced: (Round, u32),
     complaints: ValidatorSet,
 }
 
@@ -109,7 +105,6 @@ impl Peers {
             owed: None,
             kept_up_to: Round(0),
             idle_rounds: 0,
-            induced: (Round(0), 0),
             complaints: ValidatorSet::default(),
         };
         Self {
@@ -266,32 +261,6 @@ impl Peers {
         if owed < round && !self.sentenced.contains(author) {
             tracing::info!(%author, "shunning a validator whose vertices have to be fetched");
             self.shun(author, SHUN_FOR_WITHHOLDING, now);
-        }
-    }
-
-    /// Notes that `author`'s vertex makes us fetch those of `cited`. Going on citing the denounced,
-    /// round after round, makes it their accomplice, unless so many do that one must be honest.
-    pub(crate) fn note_induced(
-        &mut self,
-        author: ValidatorId,
-        round: Round,
-        cited: ValidatorSet,
-        now: Duration,
-    ) {
-        if (cited & self.denounced).is_empty() || self.sentenced.contains(author) {
-            return;
-        }
-        let is_recent = |last: Round| last + 2 >= round;
-        let peer = self.get_mut(author);
-        let (last, times) = peer.induced;
-        peer.induced = (round, if is_recent(last) { times + u32::from(round > last) } else { 1 });
-        let alike =
-            self.peers.iter().filter(|peer| peer.induced.1 > 0 && is_recent(peer.induced.0));
-        if self.get(author).induced.1 >= ACCOMPLICE_ROUNDS
-            && alike.count() < self.committee.one_honest()
-        {
-            tracing::info!(%author, "shunning a validator that keeps citing the shunned");
-            self.shun(author, SHUN_FOR_OFFENCE, now);
         }
     }
 

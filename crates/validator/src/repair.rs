@@ -81,15 +81,6 @@ impl Repair {
             }
             attempted.push((parked.vertex().citation(), parked.source));
 
-            if parked.attempts == 0 && parked.source == parked.vertex().author() {
-                peers.note_induced(
-                    parked.source,
-                    parked.vertex().round(),
-                    lacking(parked, graph),
-                    now,
-                );
-            }
-
             let source = Some(parked.source).filter(|source| peers.connected().contains(*source));
             let is_urgent =
                 stalled && parked.attempts > 0 && !peers.sentenced().contains(parked.source);
@@ -174,14 +165,6 @@ fn wait(parked: &Parked, graph: &Graph, peers: &Peers) -> Duration {
     let on_its_way = parked.obstacle() == Obstacle::Missing
         && graph.missing(parked.vertex()).all(|slot| expected.contains(slot.author));
     if on_its_way { WAIT_FOR_AUTHOR } else { Duration::ZERO }
-}
-
-/// The authors of the parents that stand in a parked vertex's way, as far as can be told.
-fn lacking(parked: &Parked, graph: &Graph) -> ValidatorSet {
-    match parked.obstacle() {
-        Obstacle::Missing => graph.missing(parked.vertex()).map(|slot| slot.author).collect(),
-        Obstacle::Mismatch(round) => graph.twinned(round) & parked.vertex().previous_round(),
-    }
 }
 
 fn explanation(parked: &Parked, graph: &Graph) -> Option<Message> {
