@@ -95,6 +95,19 @@ impl Certifier {
         }
     }
 
+    /// Takes the signatures of a verified certificate, in place of whatever their signers sent.
+    pub(crate) fn add_certificate(&mut self, certified: &CertifiedHeader) {
+        let Certificate { descendants, signatures } = &certified.certificate;
+        let signed = descendants.last().unwrap_or(&certified.header);
+        self.tallies.remove(&signed.height);
+        for &(signer, signature) in signatures {
+            self.add(
+                signer,
+                HeaderSignature { height: signed.height, digest: signed.digest(), signature },
+            );
+        }
+    }
+
     /// Certifies what the signatures allow. Signers of false ones are added to `forgers`.
     pub(crate) fn certify(&mut self, forgers: &mut Vec<ValidatorId>) -> Result<Vec<Final>, Halt> {
         let mut finals = Vec::new();

@@ -13,7 +13,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use tidewater_consensus::Orderer;
-use tidewater_types::{Chain, Header, Height, HeightRecord, ValidatorId, ValidatorSet, Wire};
+use tidewater_types::{
+    CertifiedHeader, Chain, Header, Height, HeightRecord, ValidatorId, ValidatorSet, Wire,
+};
 
 use self::download::Download;
 use self::heights::Heights;
@@ -57,6 +59,8 @@ pub(crate) struct CatchUp {
     download: Option<Download>,
     /// The peers that claim to be past a height and say that they lack it.
     pruned: (Height, ValidatorSet),
+    /// The header of an offered checkpoint that is already ordered here.
+    overtaken: Option<Arc<CertifiedHeader>>,
     next_offer_at: Duration,
     behind: bool,
 }
@@ -70,6 +74,7 @@ impl CatchUp {
             heights: Heights::new(),
             download: None,
             pruned: Default::default(),
+            overtaken: None,
             next_offer_at: Duration::ZERO,
             behind: false,
         }
@@ -99,7 +104,7 @@ impl CatchUp {
             // This comes first, since there are enough heights to ask for to keep every peer busy.
             let far = network > at.next() + FAR_BEHIND_HEIGHTS;
             if self.takes_checkpoints && (far || self.is_pruned(at)) && now >= self.next_offer_at {
-                let ahead = |_, peer: &Peer| peer.height > at.ordered;
+                let ahead = |_, peer: &Peer| peer.height >= at.next();
                 if self.requests.ask(Query::Checkpoint, peers, ahead, now) {
                     self.next_offer_at = now + BETWEEN_OFFERS;
                 }
@@ -173,6 +178,12 @@ impl CatchUp {
         self.heights.take(height)
     }
 
+    /// A verified header whose height is ordered here. If the heights before it are pruned
+    /// everywhere, it is the only way left to certify them.
+    pub(crate) fn take_certificate(&mut self) -> Option<Arc<CertifiedHeader>> {
+        self.overtaken.take()
+    }
+
     /// The record of a checkpoint beyond `ordered` whose pieces are all in.
     pub(crate) fn take_checkpoint(&mut self, ordered: Height) -> Option<Arc<HeightRecord>> {
         let complete =
@@ -217,16 +228,19 @@ impl CatchUp {
         let collected = Orderer::resume(&self.chain, &record.resume).ok()?.collected();
 
         let header = record.header();
+        if header.height <= at.ordered {
+            self.overtaken = Some(record.certified.clone());
+            return Some(());
+        }
         let position = at.tip.map(|tip| tip.next_position()).unwrap_or_default();
         let replay_cost = header.next_position().since(position)
             + header.height.since(at.ordered) * TRANSACTIONS_FOR_A_HEIGHT;
         let restore_cost = self.chain.genesis().account_count() / ACCOUNTS_FOR_A_TRANSACTION
             + FAR_BEHIND_HEIGHTS * TRANSACTIONS_FOR_A_HEIGHT;
         let committee = self.chain.committee();
-        let is_news = header.height > at.ordered
-            && self.download.as_ref().is_none_or(|download| {
-                header.height > download.height() && download.is_in_trouble(committee, now)
-            });
+        let is_news = self.download.as_ref().is_none_or(|download| {
+            header.height > download.height() && download.is_in_trouble(committee, now)
+        });
         if is_news && (replay_cost > restore_cost || self.is_pruned(at)) {
             tracing::info!(height = %header.height, "fetching a checkpoint");
             self.download = Some(Download::new(record.clone(), from, now));

@@ -93,6 +93,9 @@ impl Validator {
 
     /// Takes in the checkpoint and the heights that catching up has brought.
     pub(super) fn adopt_history(&mut self) -> Result<(), Halt> {
+        if let Some(certified) = self.catch_up.take_certificate() {
+            self.certifier.add_certificate(&certified);
+        }
         if let Some(record) = self.catch_up.take_checkpoint(self.orderer.height()) {
             self.tallies.checkpoints_fetched += 1;
             self.orderer = orderer_after(&self.config.chain, &record);
