@@ -3,6 +3,8 @@
 //! Asking for parents level by level costs a round trip for each, and a liar can hoard a chain as
 //! deep as the collection round.
 
+use std::cmp::Reverse;
+
 use tidewater_types::{DecodeError, Reader, Round, ValidatorSet, Wire};
 
 use crate::graph::Node;
@@ -35,8 +37,8 @@ impl Holdings {
         !authors.is_some_and(|authors| authors.contains(slot.author))
     }
 
-    /// `wanted`, which are in `graph`, with as much of their history as may be lacking, parents
-    /// first. A slot with twins may be filled by the wrong one, so it counts as lacking.
+    /// `wanted`, which are in `graph`, with as much of their history as may be lacking, latest
+    /// first, so that an answer which is cut short still makes progress. A slot with twins may be filled by the wrong one, so it counts as lacking.
     pub fn with_history<'a>(&self, graph: &'a Graph, wanted: &[&'a Vertex]) -> Vec<&'a Vertex> {
         let floor = self.floor.max(graph.collected());
         let mut roots: Vec<Citation> = wanted.iter().map(|vertex| vertex.citation()).collect();
@@ -51,7 +53,9 @@ impl Holdings {
             nodes.retain(|node| is_needed(node.vertex()));
             found.extend(nodes.iter().copied().map(Node::vertex));
         });
-        found.sort_by_key(|vertex| vertex.round());
+        found.sort_by_key(|vertex| {
+            (roots.binary_search(&vertex.citation()).is_err(), Reverse(vertex.round()))
+        });
         found
     }
 }

@@ -245,7 +245,8 @@ impl Peers {
     pub(crate) fn note_fetched(&mut self, author: ValidatorId, round: Round, now: Duration) {
         let linked = self.connected.contains(author);
         let peer = self.get_mut(author);
-        if linked && now >= peer.connected_at + YOUNG_LINK && round > peer.delivered {
+        let is_since_last = peer.delivered > Round(0) && round > peer.delivered;
+        if linked && is_since_last && now >= peer.connected_at + YOUNG_LINK {
             peer.owed.get_or_insert(round);
             self.owing.insert(author);
         }

@@ -238,12 +238,9 @@ impl<'a> Relayer<'a> {
     }
 
     /// Leaves out what is `held`, or a round that is larger than the budget would never be passed.
-    /// A peer whose own vertices show that it is past `from` needs none of it.
     pub(crate) fn rounds(mut self, from: Round, held: &Holdings) {
-        if from >= self.peers.get(self.to).round {
-            let vertices = self.graph.upwards_from(from);
-            self.relay_all(vertices.filter(|vertex| held.lacks(vertex.slot())));
-        }
+        let vertices = self.graph.upwards_from(from);
+        self.relay_all(vertices.filter(|vertex| held.lacks(vertex.slot())));
     }
 
     /// Sends the parents that differ from the guess, then hints at them.

@@ -2,6 +2,7 @@
 //!
 //! In the committees of seven, 0 is under attack, 1 is the honest peer, and 5 and 6 lie.
 
+use bytes::Bytes;
 use tidewater_consensus::{Citation, Vertex};
 use tidewater_types::{
     AccountId, Batch, BatchTerms, Digest, Nonce, Posting, Timestamp, Transaction, VenueId, Wire,
@@ -12,6 +13,21 @@ use crate::network::{Network, plain, venue_key};
 
 fn with(vertices: &[Vertex], more: &[&Vertex]) -> Vec<Vertex> {
     vertices.iter().chain(more.iter().copied()).cloned().collect()
+}
+
+/// Nearly as many batches as a vertex may carry.
+fn full_load(network: &Network) -> Vec<Bytes> {
+    let terms = BatchTerms {
+        chain: network.chain.id(),
+        venue: VenueId(0),
+        first_nonce: Nonce(0),
+        valid_until: Timestamp(0),
+        after: None,
+    };
+    let postings = (0..16_000).map(|account| Posting { account: AccountId(account), delta: 1 });
+    let net = [Transaction::Settle(postings.collect())];
+    let batch = Batch::sign(&network.chain, &venue_key(), terms, &net).unwrap();
+    vec![batch.bytes().clone(); 10]
 }
 
 #[test]
@@ -76,18 +92,7 @@ fn a_liar_cannot_use_up_the_requests_for_a_slot() {
 #[test]
 fn a_round_larger_than_one_answer_is_fetched_in_several() {
     let mut network = Network::of(34);
-    let terms = BatchTerms {
-        chain: network.chain.id(),
-        venue: VenueId(0),
-        first_nonce: Nonce(0),
-        valid_until: Timestamp(0),
-        after: None,
-    };
-    let postings = (0..16_000).map(|account| Posting { account: AccountId(account), delta: 1 });
-    let net = [Transaction::Settle(postings.collect())];
-    let batch = Batch::sign(&network.chain, &venue_key(), terms, &net).unwrap();
-    let load = vec![batch.bytes().clone(); 10];
-
+    let load = full_load(&network);
     let loaded = |author| network.loaded_vertex(1, author, 0, &[], load.clone());
     let mut rounds =
         vec![(0..4).map(loaded).chain(network.round(1, 4..33, &[])).collect::<Vec<_>>()];
@@ -107,4 +112,43 @@ fn a_vertex_cannot_be_padded_with_hints() {
     let hint = Citation { slot: vertex.slot(), digest: Digest::default() };
     let padded = Message::Proposal(Hinted { hints: vec![hint; 50_000], vertex });
     assert!(Message::decode(&padded.encode()).is_err());
+}
+
+#[test]
+fn a_chain_of_large_twins_does_not_crowd_the_wanted_vertex_out_of_an_answer() {
+    let mut network = Network::of(34);
+    let load = full_load(&network);
+    let (mut common, mut below, mut chain) = (Vec::new(), Vec::new(), Vec::new());
+    for round in 1..=5 {
+        let parents = with(&below, &Vec::from_iter(&chain));
+        let twins =
+            [0, 1].map(|twin| network.loaded_vertex(round, 33, twin, &parents, load.clone()));
+        below = network.round(round, 2..30, &below);
+        chain = vec![twins[0].clone()];
+        common.extend(below.iter().cloned().chain(twins));
+    }
+    let hidden = network.vertex(6, 33, 0, &with(&below, &[&chain[0]]));
+    let sixth = network.round(6, 2..30, &below);
+    let honest = network.vertex(7, 1, 0, &with(&sixth, &[&hidden]));
+    common.extend(sixth);
+    network.start_holding(0, &common);
+    network.start_holding(1, &with(&common, &[&hidden, &honest]));
+
+    network.say(1, 0, Message::Proposal(plain(&honest)));
+    network.run_ms(500);
+    assert!(network.has_accepted(0, &honest));
+}
+
+#[test]
+fn rounds_are_served_to_a_peer_whose_graph_is_below_its_own_last_vertex() {
+    let mut network = Network::of(4);
+    let mut rounds = vec![network.round(1, 0..4, &[])];
+    for round in 2..=12 {
+        rounds.push(network.round(round, 0..4, rounds.last().unwrap()));
+    }
+    network.start_holding(0, &rounds.concat());
+    network.start_holding(3, &[]);
+    let last = plain(&rounds[11][3]);
+    network.run_ms_with(3000, |network| network.say(3, 0, Message::Proposal(last.clone())));
+    assert_eq!(network.status(3).round.0, 12);
 }
