@@ -1,0 +1,73 @@
+# The simulator, and what it found
+
+## Making a seed cheap
+The target is 20,000 seeds, on a machine that others are using. Ten validators check about 20,000
+signatures in ten simulated seconds, and every one of them checks the same ones.
+
+| Option | |
+| --- | --- |
+| Fake signatures in the simulator | The forging liars would then test nothing. |
+| Remember verdicts, switched on at run time | The switch would be in the product. |
+| A feature that the lab always enables | Cargo unifies features, so `cargo build --release` would put it in `tidewater`. |
+| **A feature that is off unless asked for, and that `tidewater` refuses to compile with** | The default build is slower, and gives the same results. |
+
+COST
+
+A run ends as soon as it has recovered, which is usually a second or two after its last fault. Each
+seed draws from only a few kinds of fault, so that it can pile one kind up.
+
+## Bugs that it found
+It first ran a few minutes after the validator first compiled. It has found no fork, no wrong commit
+and no read that went back. Each bug below has a script in `regressions.rs`. Seeds are named as they
+ran then: a seed's run changes with the code.
+
+**1. A validator behind pruned peers never asked for a checkpoint** (15 of the first 1,500 seeds).
+It has one request to a peer at a time, and it asked for heights first. There were always enough
+ranges to keep every peer busy saying "not held". The checkpoint is now asked for first.
+
+**2. It asked the same peer for the next height for ever** (seed 6165, one in 7,000). Peers are taken
+in turn, and a full turn of requests brought the first range round to the same peer each time. It
+needed three peers to say "not held" before it would believe in pruning, and heard only one. In a
+moving chain other requests shift the turn, so this took a chain that was stalled for want of that
+very validator. A liar in that seat could have done the same on purpose. Now, once a peer lacks the
+next height, it alone is asked for, and of others first. My first script for this passed on the old
+code: the lockstep needs all the answers to come back within one step.
+
+**3. A power cut could lose receipts on every validator** (seed 1797). The log is synced when a vertex
+is proposed. In a stall nobody proposes, but the last heights are still certified, and one of them may
+be a checkpoint, which is synced by itself. After a power cut everyone started from the checkpoint,
+and nobody held the heights just under it, or would derive them again. The state was right, and the
+receipts in venues' hands were true, but a venue that had not yet fetched its receipt never could.
+The checkpoint now waits for a sync of the log.
+
+This one was my own blind spot: I had reasoned that a checkpoint carries its own height, and so needs
+nothing from the log. It got through 7,000 seeds because "not held" is a lawful answer. It showed only
+when archives stopped catching up by checkpoint, and one of them needed the missing height. The judge
+now demands that a sound archive has no gap, and on the old code that fails 10 of 300 seeds.
+
+## Where the simulator was wrong
+Three times a seed failed and the fault was in the demand. No seed, load or fault was taken away.
+
+- **Batches that could not expire** (7 of the first 1,500 seeds). After most clocks have been an hour
+  fast, the chain's time stands still for an hour, as it must. A batch that waits for a nonce that
+  will never be used then has no final answer. The demand stands, and the venue now does what the
+  ledger provides: it cancels the batch with a `noop`, which must itself commit in time.
+- **A validator that was shunned for 60 s had 60 s to come back** (seed 1062). Its disk had been rolled
+  back, its lost vertex had reached none of those who answered it, and it signed a twin. The design
+  counts it among the `f`. Those that the judge has seen sign twins may now serve out their shunning,
+  and must still come back. That one did after 60.8 s. Everyone else keeps the 60 s.
+- **Its own injected failure was taken for a bug** (seed 3138), when two incidents ended in the same
+  instant. A disk error was excused at any time before the calm. It is now excused only while an
+  incident is breaking that very disk.
+
+## Planted bugs
+PLANTED
+
+## Sweeps
+SWEEPS
+
+## What it cannot see
+CPU, bandwidth and memory are free in it, so it says nothing of latency or of overload, and it runs
+neither the transport nor the API nor the client. Its ledger is one shard, so a checkpoint has two
+pieces, and the executor runs on one thread. Its faults are random: it has no adversary that reads
+the graph and schedules messages against the commit rule.
