@@ -37,3 +37,18 @@ fn a_checkpoint_never_reaches_the_disk_before_the_heights_under_it() {
         .during(1900..2000, 0..4, power_cut(Moment::Now))
         .keeps_its_promises_through(&[PowerCuts]);
 }
+
+/// Validator 1 logs vertices far faster than it executes them, so after a start it orders past the
+/// only checkpoint, with no signatures for any of those heights.
+#[test]
+fn heights_that_are_ordered_here_and_pruned_everywhere_are_certified_by_a_checkpoint() {
+    validators(4)
+        .in_one_room()
+        .pruning()
+        .protocol(|protocol| protocol.checkpoint_heights = 60)
+        .traitors([3], Traitor::Mortal)
+        .during(0..3800, [1], Fault::Sloth)
+        .during(3800..6500, [1], KILL)
+        .during(6000..6001, [3], KILL)
+        .keeps_its_promises_through(&[HeightsFetched]);
+}

@@ -26,8 +26,8 @@ use super::venues::{self, ACCOUNTS, Venues};
 const TICK: Duration = Duration::from_millis(100);
 /// How long after the calm the chain may take to answer everything, with the traitors still at it.
 const RECOVERY_LIMIT: Duration = Duration::from_secs(60);
-/// The longest that a validator can be shunned for signing twins.
-const LONGEST_SENTENCE: Duration = Duration::from_secs(3600);
+/// How long a validator is shunned for signing twins, the first time.
+const SENTENCE: Duration = Duration::from_secs(60);
 /// What the wall clocks say at the start.
 const EPOCH: Timestamp = Timestamp(1_800_000_000_000);
 
@@ -187,7 +187,7 @@ impl<'a> World<'a> {
             }
         }
         let due = self.plan.calm + RECOVERY_LIMIT;
-        let in_time = now < due || now < due + LONGEST_SENTENCE && self.only_the_shunned_lag();
+        let in_time = now < due || now < due + SENTENCE && self.only_the_shunned_lag();
         Promise::Progress.holds_if(in_time, || self.describe_stall())
     }
 
