@@ -11,7 +11,9 @@ signatures in ten simulated seconds, and every one of them checks the same ones.
 | A feature that the lab always enables | Cargo unifies features, so `cargo build --release` would put it in `tidewater`. |
 | **A feature that is off unless asked for, and that `tidewater` refuses to compile with** | The default build is slower, and gives the same results. |
 
-COST
+Seeds 0 to 51 take 24.9 s of CPU with every signature checked and 8.6 s with verdicts remembered, and
+print the same bytes (`sim --seeds 0..52 --threads 2`, profile `sim`, a busy machine). Signing is
+never skipped, and a signature that was not made in the same thread is checked for real.
 
 A run ends as soon as it has recovered, which is usually a second or two after its last fault. Each
 seed draws from only a few kinds of fault, so that it can pile one kind up.
@@ -45,6 +47,12 @@ nothing from the log. It got through 7,000 seeds because "not held" is a lawful 
 when archives stopped catching up by checkpoint, and one of them needed the missing height. The judge
 now demands that a sound archive has no gap, and on the old code that fails 10 of 300 seeds.
 
+**4. Heights that were ordered and could never be certified** (seed 737 at 13 validators, after the
+repair of the graph was reworked). A validator with a damaged log started at height 19 and ordered up
+to 74 from its own vertices, with no signatures for any of them. Its peers had pruned those heights,
+and it refused their checkpoint at 72 as not being ahead. It now takes that checkpoint's certificate,
+which certifies all below it by the hash chain. The script needs no damage: slow execution will do.
+
 ## Where the simulator was wrong
 Three times a seed failed and the fault was in the demand. No seed, load or fault was taken away.
 
@@ -54,14 +62,39 @@ Three times a seed failed and the fault was in the demand. No seed, load or faul
   ledger provides: it cancels the batch with a `noop`, which must itself commit in time.
 - **A validator that was shunned for 60 s had 60 s to come back** (seed 1062). Its disk had been rolled
   back, its lost vertex had reached none of those who answered it, and it signed a twin. The design
-  counts it among the `f`. Those that the judge has seen sign twins may now serve out their shunning,
-  and must still come back. That one did after 60.8 s. Everyone else keeps the 60 s.
+  counts it among the `f`. One that the judge has seen sign twins now has those 60 s on top, and must
+  still come back. That one did after 60.8 s. Everyone else keeps the 60 s. My first replacement
+  allowed the longest sentence, an hour, and a reviewer rightly found that too lax.
 - **Its own injected failure was taken for a bug** (seed 3138), when two incidents ended in the same
   instant. A disk error was excused at any time before the calm. It is now excused only while an
   incident is breaking that very disk.
 
 ## Planted bugs
-PLANTED
+`SEEDS=0..300 scripts/plant-bugs.sh`, sizes 4 to 16. The patches are in `crates/lab/planted-bugs`. They
+ran one at a time over half an hour in which the code was still changing, so the counts will differ.
+
+| Bug | Seeds that fail | By which check |
+| --- | --- | --- |
+| A quorum one below the safe size | 39 of 300 | `right_commits` 28, `one_log` 8, `no_halt` 3 |
+| Sending before the sync | 115 of 300 | `no_twins` |
+| No indirect rule | 15 of 26 (stalled seeds are slow) | `progress` |
+| No nonce check, in the reference too | 300 of 300 | `right_commits` |
+| No read validation | 281 of 300 | `serial_state` |
+| A read served before catching up | 111 of 300 | `monotonic_reads` |
+| A receipt accepted on `f` signatures | 300 of 300 | `final_receipts` |
+| The store never syncs | 126 of 300 | `no_twins` |
+| The indirect rule always skips | 6 of 500 | `no_halt` 4, `one_log` 2 |
+| After forgetting, a floor one round too low | 7 of 300 | `no_twins` |
+| After forgetting, `f + 1` answers | 6 of 300 | `no_twins` |
+
+The first seven were asked for. The last four are subtler, and **the last was missed at first**, in 500
+seeds. A validator that is cleared too early nearly always meets its own vertices while catching up,
+and forgets again in time. It takes a last vertex that was lost on its way, a wipe, and answers only
+from peers that are behind, all together. That is now a kind of incident of its own, and the judge
+demands that an honest validator's rounds rise, not only that it signs no twin. The lesson is that
+random faults seldom line up three deep, and other such corners may remain.
+
+The forged receipt is tried once at the end of every run, so its 300 is one check and not 300.
 
 ## Sweeps
 SWEEPS
