@@ -97,7 +97,29 @@ random faults seldom line up three deep, and other such corners may remain.
 The forged receipt is tried once at the end of every run, so its 300 is one check and not 300.
 
 ## Sweeps
-SWEEPS
+At 54c9c48, in slices, each on 8 threads of a busy machine at the lowest priority:
+
+```sh
+cargo build --profile sim -p tidewater-lab --features remember-verdicts
+target/sim/tidewater-lab sim --validators 4..=16 --seeds 0..20000
+target/sim/tidewater-lab sim --validators 150 --seeds 0..20
+```
+
+| | 4 to 16 validators | 150 |
+| --- | --- | --- |
+| Seeds | 20,000 | 20 |
+| Violations | 0 | 0 |
+| Simulated seconds | 201,239 | 136 |
+| Heights | 1,421,027 | 958 |
+| Crashes / power cuts | 168,717 / 132,206 | 1,224 / 745 |
+| Disks damaged, rolled back or wiped | 32,847 | 285 |
+| Checkpoints taken from peers | 1,905 | 1 |
+| Lies | 16,296,959 | 16,656,064 |
+| Slowest recovery | 61.4 s, after a twin | 4.7 s |
+| Time taken, waits for the machine included | about 10 minutes | about 9 |
+
+A seed at 150 costs about a minute of CPU, so its faults get only four seconds, and pruning hardly
+happens. The test suite runs seeds 0 to 51 and the scripts, with every signature checked.
 
 ## What it cannot see
 CPU, bandwidth and memory are free in it, so it says nothing of latency or of overload, and it runs

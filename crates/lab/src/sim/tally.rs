@@ -21,9 +21,9 @@ pub enum Count {
     Lies,
     /// Processes that stopped.
     Crashes,
-    /// Of those, how many lost power.
+    /// Machines that lost power, whether or not a process was running.
     PowerCuts,
-    /// Of those, how many were catching up.
+    /// Processes that stopped while catching up.
     CrashesInCatchUp,
     /// Disks that were damaged, rolled back or wiped.
     DisksHarmed,
