@@ -143,7 +143,7 @@ fn parse(headers: &HeaderMap, body: &Bytes, most: usize) -> Result<Vec<Batch>, R
     match media_type.and_then(|value| value.split(';').next()).map(str::trim) {
         Some(BINARY) => {
             let garbled =
-                |why| Refusal::new(Code::MalformedBatch, format!("no list of batches: {why}"));
+                |why| Refusal::new(Code::BadRequest, format!("no list of batches: {why}"));
             let mut reader = Reader::new(body);
             let count = reader.length(usize::MAX, "number of batches").map_err(garbled)?;
             few_enough(count)?;

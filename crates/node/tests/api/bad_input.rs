@@ -46,6 +46,10 @@ async fn a_request_with_a_bad_batch_is_refused_whole() {
         assert_refused(response, status, code);
     }
 
+    // A list that is cut short holds no batch to blame.
+    let whole = list(&[good.bytes()]);
+    assert_refused(network.post_binary(&whole[..whole.len() - 1]).await, 400, "bad_request");
+
     // The good batch was never taken, or it would have had its nonce first.
     let rival = network.sign(terms, &[pay(0, 1, 6)]);
     let replies = network.submit(0, &[rival], WAIT).await;
