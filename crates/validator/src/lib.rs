@@ -27,6 +27,7 @@ mod proposer;
 mod rejoin;
 mod repair;
 mod status;
+mod throttle;
 mod validator;
 
 pub use disk::{CheckpointWrite, Log, Memory, Record, Recovered, Synced, Unsent};

@@ -10,6 +10,7 @@ use tidewater_consensus::{MAX_PAYLOAD_BYTES, Orderer};
 use tidewater_types::{Batch, Digest, Round, VenueId, Verified};
 
 use crate::QueueFull;
+use crate::throttle::Throttle;
 
 /// Another's vertex that is still unordered this far below the last anchors is given up on.
 const ORDERED_WITHIN_ROUNDS: u64 = 3;
@@ -17,6 +18,10 @@ const ORDERED_WITHIN_ROUNDS: u64 = 3;
 const STALL: Duration = Duration::from_millis(500);
 /// Where every round is that slow, a standby must still act in the end.
 const RESTARTS_OF_A_HOLD: u8 = 3;
+/// In overload a batch that is not yet seen is most likely queued, so standbys wait this much more.
+const HOLD_IN_OVERLOAD: Duration = Duration::from_secs(5);
+/// In overload the queue is this many times shorter, so that venues hear of it promptly.
+const SHORTER_IN_OVERLOAD: usize = 4;
 /// What an entry costs beside its batch.
 const BYTES_FOR_AN_ENTRY: usize = 256;
 
@@ -47,6 +52,7 @@ pub(crate) struct Mempool {
     bytes: usize,
     bytes_by_venue: BTreeMap<VenueId, usize>,
     last_proposal: Option<Duration>,
+    throttle: Throttle,
     /// Batches in the graph, until they are certified or collected. A venue's request to stand by
     /// may arrive after the vertex that makes it needless.
     sightings: HashMap<Digest, Sighting>,
@@ -67,6 +73,7 @@ impl Mempool {
             bytes: 0,
             bytes_by_venue: BTreeMap::new(),
             last_proposal: None,
+            throttle: Throttle::new(),
             sightings: HashMap::new(),
             sighted_in: BTreeMap::new(),
         }
@@ -102,7 +109,8 @@ impl Mempool {
 
         // A venue may hold no more than is left for all the others, so none can crowd them out.
         let held = self.bytes_by_venue.entry(batch.terms().venue).or_default();
-        if *held + self.bytes >= self.capacity {
+        let shorter = if self.throttle.is_overloaded() { SHORTER_IN_OVERLOAD } else { 1 };
+        if *held + self.bytes >= self.capacity / shorter {
             return Err(QueueFull);
         }
         *held += cost(&batch);
@@ -120,9 +128,14 @@ impl Mempool {
         orderer: &Orderer,
         now: Duration,
     ) -> Vec<Verified<Batch>> {
-        if self.last_proposal.replace(now).is_none_or(|last| now >= last + STALL) {
+        let took = self.last_proposal.replace(now).map_or(STALL, |last| now - last);
+        if took >= STALL {
             self.restart_holds(now);
         }
+        self.throttle.end_round(took);
+        let extra_hold =
+            if self.throttle.is_overloaded() { HOLD_IN_OVERLOAD } else { Duration::ZERO };
+
         let (mut batches, mut bytes) = (Vec::new(), 0);
         for entry in self.entries.values_mut() {
             let is_due = match entry.stage {
@@ -132,12 +145,13 @@ impl Mempool {
                     let sighting = self.sightings.get(&entry.batch.digest());
                     let in_hand =
                         |seen: &Sighting| seen.round + ORDERED_WITHIN_ROUNDS > orderer.round();
-                    now >= until && !sighting.is_some_and(in_hand)
+                    now >= until + extra_hold && !sighting.is_some_and(in_hand)
                 }
             };
             if is_due {
+                let is_full = bytes >= self.throttle.allowance();
                 bytes += entry.batch.bytes().len();
-                if bytes > MAX_PAYLOAD_BYTES {
+                if is_full || bytes > MAX_PAYLOAD_BYTES {
                     break;
                 }
                 entry.stage = Stage::Proposed(round);
@@ -162,6 +176,7 @@ impl Mempool {
     /// Notes batches in a vertex that this validator will cite.
     pub(crate) fn sighted(&mut self, round: Round, batches: &[Batch]) {
         for batch in batches {
+            self.throttle.saw(batch.bytes().len());
             self.sightings.entry(batch.digest()).or_insert_with(|| {
                 self.sighted_in.entry(round).or_default().push(batch.digest());
                 Sighting { round, ordered: false }
