@@ -27,7 +27,9 @@ const EVIDENCE_BYTES: usize = 8 << 10;
 const EVIDENCE_FANOUT: (usize, usize) = (3, 16);
 
 /// The longest that a vertex waits to be checked, so that a gap in its history is noticed in time.
-const MAX_UNCHECKED: Duration = Duration::from_millis(50);
+const MAX_UNCHECKED: Duration = Duration::from_millis(90);
+/// Batches are slow to parse, and should be done with before the quorum comes.
+const MAX_UNCHECKED_WITH_BATCHES: Duration = Duration::from_millis(45);
 
 /// How a vertex came.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -121,9 +123,11 @@ impl Intake {
             }
             budget.spend(BYTES_FOR_A_TWIN + vertex.payload_bytes(), now);
         }
-        // A relay was asked for, and standbys are watching for batches.
-        let is_awaited = via != Via::Proposal || !vertex.payload().is_empty();
-        let due = if is_awaited { now } else { now + MAX_UNCHECKED };
+        let due = match via {
+            Via::Proposal if vertex.payload().is_empty() => now + MAX_UNCHECKED,
+            Via::Proposal => now + MAX_UNCHECKED_WITH_BATCHES,
+            Via::Relay | Via::Forward => now,
+        };
         self.check_by = Some(self.check_by.map_or(due, |earlier| earlier.min(due)));
         self.unchecked.insert((citation, from), Arrival { hinted, from, via });
     }
