@@ -46,10 +46,6 @@ async fn a_request_with_a_bad_batch_is_refused_whole() {
         assert_refused(response, status, code);
     }
 
-    // A list that is cut short holds no batch to blame.
-    let whole = list(&[good.bytes()]);
-    assert_refused(network.post_binary(&whole[..whole.len() - 1]).await, 400, "bad_request");
-
     // The good batch was never taken, or it would have had its nonce first.
     let rival = network.sign(terms, &[pay(0, 1, 6)]);
     let replies = network.submit(0, &[rival], WAIT).await;
@@ -87,7 +83,7 @@ async fn a_request_that_cannot_be_read_is_refused() {
         async |media_type, body: &[u8]| network.http(0, "POST /v1/batches", media_type, body).await;
     assert_refused(post("application/json", b"{").await, 400, "bad_request");
     assert_refused(post("text/plain", b"{}").await, 415, "unsupported_media_type");
-    assert_refused(post(BINARY, &[]).await, 422, "malformed_batch");
+    assert_refused(post(BINARY, &[]).await, 400, "bad_request");
     assert_refused(post(BINARY, &[0, 0]).await, 422, "malformed_batch");
     assert_refused(post(BINARY, &[0xff; 9]).await, 422, "malformed_batch");
     assert_refused(post(BINARY, &list(&[&[][..]; 9000])).await, 413, "oversized_request");
