@@ -88,7 +88,7 @@ func options(args []string) (o drive.Options) {
 		o.Validators, o.Venues, o.Accounts, o.Rate, o.BatchSize = 150, 60, 20_000_000, 40_000, 200
 		o.Schedule, o.Delays, o.CheckpointHeights, o.MaxThreads = "combined", "world", 4096, 1
 		o.RereadHeights, o.Recalls = 8, 10
-		o.Hold, o.ReadEvery, o.FullLoadAtMost = 8*time.Second, 400*time.Millisecond, 110*time.Second
+		o.Hold, o.ReadEvery, o.FullLoadAtMost = 8*time.Second, 400*time.Millisecond, 100*time.Second
 		f.Parse(args) // Flags that were given still win.
 	}
 	var err1, err2 error

@@ -1,6 +1,7 @@
 package judge
 
 import (
+	"math"
 	"slices"
 
 	"tidewater/check/record"
@@ -31,23 +32,24 @@ func (t *trial) judgeQuorums() {
 	}
 }
 
-// commitsBetween says whether some batch was both first sent and receipted in this time.
-func (t *trial) commitsBetween(from, until record.Time) bool {
+// firstReceipt is when the first receipt came for a batch that was first sent after some time.
+func (t *trial) firstReceipt(sentAfter record.Time) record.Time {
+	first := record.Time(math.MaxInt64)
 	for _, b := range t.batches {
-		if b.firstSent >= from && len(b.finals) > 0 && b.finals[0].fate == wire.Committed && b.finals[0].by.End <= until {
-			return true
+		if b.firstSent >= sentAfter && len(b.finals) > 0 && b.finals[0].fate == wire.Committed {
+			first = min(first, b.finals[0].by.End)
 		}
 	}
-	return false
+	return first
 }
 
 // judgeProgress sets no deadline of its own: each episode lasted until these held, or patience ran out.
 func (t *trial) judgeProgress() {
 	for _, e := range t.Episodes {
 		if t.hasQuorum(e.From, false) {
-			t.hold(KeepsCommitting, t.commitsBetween(e.From, e.Until), "%s: nothing new committed", e.Name)
+			t.hold(KeepsCommitting, t.firstReceipt(e.From) <= e.Until, "%s: nothing new committed", e.Name)
 		}
-		t.hold(KeepsCommitting, t.commitsBetween(e.Until, e.End), "%s: nothing new committed afterwards", e.Name)
+		t.hold(KeepsCommitting, t.firstReceipt(e.Until) <= e.End, "%s: nothing new committed afterwards", e.Name)
 
 		var missed uint64
 		for _, r := range t.receipts {

@@ -70,6 +70,7 @@ func (t *trial) describe(e record.Episode) string {
 		}
 	}
 	seconds := (e.End - e.Start).Seconds()
-	return fmt.Sprintf("%s\t%.0f s\t%.1f s\t%.1f s\t%.0f\t%.0f\t%d", e.Name, e.Start.Seconds(),
-		(e.Until - e.From).Seconds(), (e.End - e.Until).Seconds(), sent/seconds, committed/seconds, e.Lies)
+	return fmt.Sprintf("%s\t%.0f s\t%.1f s\t%.1f s\t%.1f s\t%.0f\t%.0f\t%d", e.Name, e.Start.Seconds(),
+		(e.Until - e.From).Seconds(), (t.firstReceipt(e.Until) - e.Until).Seconds(), (e.End - e.Until).Seconds(),
+		sent/seconds, committed/seconds, e.Lies)
 }
