@@ -24,7 +24,7 @@ would agree with itself. `check/` was written in Go from the documents alone. It
 - The documents were enough: the first run agreed on every outcome and root of 1,270 heights.
 - A cut-short list of batches changed its code from `400 bad_request` to `422 malformed_batch`
   between `2dce78e` and `54c9c48`. The vectors pin the codes of bad batches but not of a bad list,
-  and `api.md` lists the codes without saying which input gets which.
+  and `api.md` did not say which it gets. `033b979` restored the code, and the unchanged check passed.
 - A hole in the judge itself. It excused headers from after the end of the recorded log, and a
   doctored fork in the very last read went unnoticed. Now the driver reads the log past every
   answer, and nothing is excused.
