@@ -1,18 +1,20 @@
 //! Loopback ports that stay ours, even while the validator that uses them is down.
 //!
 //! Ports that the kernel picks come from the ephemeral range, where any outgoing connection can
-//! take one before its validator binds it again. So networks take blocks below that range, and
+//! take one before its validator binds it again. So networks take blocks outside that range, and
 //! claim a block by listening on its first port.
 
 use std::net::{Ipv4Addr, TcpListener};
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 
 use anyhow::{Result, ensure};
 
 use super::Seat;
 
 /// The API's own tests take ports below these, without claiming them.
-const BELOW_EPHEMERAL: Range<u16> = 18_400..32_000;
+const CANDIDATES: Range<u16> = 18_400..65_000;
+/// Linux's default, for when the machine's own cannot be read.
+const USUAL_EPHEMERAL: RangeInclusive<u16> = 32_768..=60_999;
 /// Small, so that hundreds of small networks can run at once. A large one takes several blocks.
 const SEATS_IN_A_BLOCK: usize = 15;
 const BLOCK: u16 = 2 + 2 * SEATS_IN_A_BLOCK as u16;
@@ -32,7 +34,7 @@ impl Ports {
             let (claim, ports) = (bind(first)?, first + 2..first + BLOCK);
             ports.clone().all(|port| bind(port).is_some()).then_some((claim, ports))
         };
-        let free = BELOW_EPHEMERAL.step_by(BLOCK.into()).filter_map(try_block);
+        let free = blocks(ephemeral_range()).into_iter().filter_map(try_block);
         let (claims, blocks): (_, Vec<_>) =
             free.take(validators.div_ceil(SEATS_IN_A_BLOCK)).unzip();
 
@@ -42,7 +44,7 @@ impl Ports {
         let seats: Vec<_> = ports.take(validators).map(seat).collect();
         ensure!(
             seats.len() == validators,
-            "too few ports in {BELOW_EPHEMERAL:?} are free; stop another network"
+            "too few ports in {CANDIDATES:?} are free; stop another network"
         );
         Ok(Self { _claims: claims, seats })
     }
@@ -53,11 +55,30 @@ impl Ports {
     }
 }
 
+fn ephemeral_range() -> RangeInclusive<u16> {
+    let setting = std::fs::read_to_string("/proc/sys/net/ipv4/ip_local_port_range");
+    let ends: Vec<u16> =
+        setting.unwrap_or_default().split_whitespace().flat_map(str::parse).collect();
+    if let [low, high] = ends[..] { low..=high } else { USUAL_EPHEMERAL }
+}
+
+/// The first port of each block. Those in the ephemeral range come last, for want of others.
+fn blocks(ephemeral: RangeInclusive<u16>) -> Vec<u16> {
+    let mut firsts: Vec<_> = CANDIDATES.step_by(BLOCK.into()).collect();
+    firsts.sort_by_key(|first| ephemeral.contains(first) || ephemeral.contains(&(first + BLOCK)));
+    firsts
+}
+
 #[cfg(test)]
 mod tests {
     use std::collections::BTreeSet;
 
     use super::*;
+
+    #[test]
+    fn blocks_avoid_an_unusual_ephemeral_range() {
+        assert!(blocks(16_384..=32_767)[..100].iter().all(|&first| first > 32_767));
+    }
 
     #[test]
     fn many_networks_at_once_share_no_port() {
