@@ -118,6 +118,10 @@ target/sim/tidewater-lab sim --validators 150 --seeds 0..20
 | Slowest recovery | 61.4 s, after a twin | 4.7 s |
 | Time taken, waits for the machine included | about 10 minutes | about 9 |
 
+Both sweeps passed again at 1b6885e, after a further change to repair; the 20,000 took under three
+minutes on 16 threads. That change raised the messages in them from 445 to 512 million, and at 150
+from 103 to 141 million. I have not looked into why.
+
 A seed at 150 costs about a minute of CPU, so its faults get only four seconds, and pruning hardly
 happens. The test suite runs seeds 0 to 51 and the scripts, with every signature checked.
 
