@@ -104,9 +104,21 @@ Time of execution over the reference's, single runs. The limit is 3.
 | No-ops with a dependent payment in every 7 | 2.3 | 1.8 | **3.8** | 13% |
 | No-ops with one in every 17 | 1.5 | 1.6 | 1.0 | 6% |
 
-The 3.8 is 46 ns against 12, in a run that lasts 20 ms. Those blocks go in short windows on one thread
-whatever the crew's size, so I suspect noise, but it is what I measured. A block built to be calm for a
-thousand transactions and hostile after that would waste one long window; I have not timed one.
+The 3.8 is 46 ns against 12, in a run that lasts 20 ms, which is too short to trust. So the nearest cases
+were run 15 times each, in turn, with a new one: an ambush, which is calm for 1,100 transactions and then
+wastes a long window. Medians, with the range:
+
+| | 1 thread | 8 | 16 |
+| --- | --- | --- | --- |
+| No-ops with a dependent payment in every 7 | 2.11 (1.16–3.64) | 2.22 (1.29–3.21) | 2.25 (1.21–3.82) |
+| The same as an ambush | 1.87 (0.90–2.17) | 1.59 (0.86–2.16) | 1.87 (1.08–6.45) |
+| 199 accounts, all nearly empty | 1.93 (1.54–2.06) | 2.16 (1.52–2.93) | 2.07 (1.94–2.97) |
+| One chain of dependent payments | | | 1.13 (0.84–2.43) |
+| No-ops with one in every 17 | | | 1.13 (0.76–3.08) |
+
+Every median is within the limit, and the 3.8 was the top of its range: typically it is 30 ns against 13.
+Single runs stray both ways, even on one thread. Twelve of these 165 were over 3, eight of them on 16
+threads, so more threads may well mean a longer tail. The executor was left as it is.
 
 ## In a validator
 

@@ -25,7 +25,7 @@ RESULTS = FIGURES / "exec.jsonl"
 
 NAMED = ["standard", "short-maker"]
 HOT_PERCENTS = [0, 30, 60, 100]
-WORST = ["chain", "nearly-empty", "sweeps", "opens", "mandates", "just-tolerated", "just-calm"]
+WORST = "chain nearly-empty sweeps opens mandates just-tolerated just-calm ambush".split()
 ACCOUNTS = 20_000_000
 MAKER = 0
 TRANSACTIONS = 500_000
@@ -81,7 +81,10 @@ def worst_transactions(name):
     rng = random.Random(1)
     # Among the cheapest transactions, just too few wrong guesses for repair to give up, or for the
     # executor to shorten its windows.
-    spacing = 7 if name == "just-tolerated" else 17
+    spacing = 17 if name == "just-calm" else 7
+    # An ambush keeps each block calm until the windows are long again.
+    calm = 1100 if name == "ambush" else 0
+    payers = itertools.count()
 
     def pay(payer, payee, amount):
         return {"settle": [[payer, -amount], [payee, amount]]}
@@ -99,8 +102,9 @@ def worst_transactions(name):
             yield {"mandate": {"account": rng.randrange(5000), "venue": n % 59, "allow": n % 3 > 0}}
         elif name == "mandates":
             yield pay(*rng.sample(range(5000), 2), 1)
-        elif n % spacing == 0:
-            yield pay(n // spacing, n // spacing + 1, 1000)
+        elif n % spacing == 0 and n % 5000 >= calm:
+            payer = next(payers)
+            yield pay(payer, payer + 1, 1000)
         else:
             yield {"noop": {}}
 
