@@ -58,14 +58,6 @@ pub fn decide(
     decisions
 }
 
-/// What the votes alone suggest. Only a skip is sure: a quorum of votes may get no certificate.
-pub(crate) fn likely(graph: &Graph, slot: Slot) -> Option<Verdict> {
-    let committee = graph.committee();
-    (candidates(graph, slot).find(|(_, votes)| committee.is_quorum(votes.firsts)))
-        .map(|(anchor, _)| Verdict::Commit(anchor))
-        .or_else(|| committee.is_quorum(abstainers(graph, slot)).then_some(Verdict::Skip))
-}
-
 fn directly(graph: &Graph, slot: Slot) -> Option<Verdict> {
     let committee = graph.committee();
     if committee.is_quorum(abstainers(graph, slot)) {

@@ -12,9 +12,8 @@ use tidewater_types::{
     wire_struct,
 };
 
-use crate::decide::likely;
 use crate::schedule::Schedule;
-use crate::{Citation, Decision, Graph, Reputation, Slot, Valid, Verdict, Vertex, decide};
+use crate::{Citation, Decision, Graph, Reputation, Valid, Verdict, Vertex, decide};
 
 /// One step of the committed order.
 #[derive(Clone, Debug)]
@@ -105,22 +104,6 @@ impl Orderer {
             through_first_commit(decide(graph, first, last, |round| self.anchors(round)))
         })?;
         Some(self.commit(graph, decisions))
-    }
-
-    /// What the next height will probably be, once each of its slots has a quorum of votes or of
-    /// abstentions. That is a round before it is decided.
-    pub fn predict(&self, graph: &Graph) -> Option<Commit> {
-        let mut decisions = Vec::new();
-        for round in (self.round().0 + 1..graph.top().0).map(Round) {
-            for slot in self.anchors(round).iter().map(|author| Slot { round, author }) {
-                let verdict = Some(likely(graph, slot)?);
-                decisions.push(Decision { slot, verdict, direct: true });
-            }
-            if decisions.iter().find_map(committed).is_some() {
-                return Some(self.clone().commit(graph, decisions));
-            }
-        }
-        None
     }
 
     fn commit(&mut self, graph: &Graph, decisions: Vec<Decision>) -> Commit {

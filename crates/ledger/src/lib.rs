@@ -20,7 +20,6 @@ mod snapshot;
 mod state;
 mod tally;
 mod tree;
-mod undo;
 mod venues;
 
 pub use balances::{Balances, Partition, Partitioning, SHARD_ACCOUNTS};
@@ -31,4 +30,3 @@ pub use prefetch::{each_line, prefetch, prefetch_to_write};
 pub use profiles::Profiles;
 pub use restore::{Restore, RestoreError};
 pub use state::State;
-pub use undo::Undo;

@@ -126,21 +126,6 @@ impl Profiles {
         }
     }
 
-    /// Keeps the first `count` accounts. Nothing may have changed since the last root.
-    pub(crate) fn truncate(&mut self, count: usize) {
-        let pages = count.div_ceil(PAGE_ACCOUNTS);
-        if pages < self.pages.len() {
-            self.pages.truncate(pages);
-            self.tree.truncate(pages);
-        }
-        if let Some(last) = self.pages.last_mut().map(Arc::make_mut) {
-            last.len = count - (pages - 1) * PAGE_ACCOUNTS;
-            last.rest.retain(|&(start, _)| start < last.len);
-            self.changed.insert(pages - 1);
-        }
-        self.count = count;
-    }
-
     /// Replaces the profile of `account`, which exists.
     pub(crate) fn set(&mut self, account: AccountId, profile: Profile) {
         let page = account.index() / PAGE_ACCOUNTS;

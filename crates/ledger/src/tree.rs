@@ -37,12 +37,6 @@ impl Tree {
         self.changed[cell / 64] |= 1 << (cell % 64);
     }
 
-    /// Keeps the first `leaves`. An empty subtree's digest is zero, so the rest is built anew.
-    pub fn truncate(&mut self, leaves: usize) {
-        let old = std::mem::replace(self, Self::new(self.levels.len() - 1));
-        (0..leaves).for_each(|index| self.set(index, old.node(0, index)));
-    }
-
     /// Hashes the nodes above the changed leaves.
     pub fn root(&mut self) -> Digest {
         let depth = self.levels.len() - 1;

@@ -2,8 +2,6 @@
 //!
 //! It runs beside ordering, on its own thread, taking [`Job`]s in order and giving [`Report`]s back.
 
-mod ahead;
-
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -13,7 +11,6 @@ use tidewater_types::{
     Batch, Chain, Digest, Header, Height, HeightRecord, Protocol, Round, Timestamp,
 };
 
-use self::ahead::Guess;
 use crate::{CheckpointWrite, Halt};
 
 /// Work for an [`Execution`].
@@ -42,12 +39,6 @@ pub(crate) enum Task {
         batches: Vec<Batch>,
         resume: Bytes,
         opens_reads: bool,
-    },
-    /// Execute what the next height will probably be, and report nothing.
-    RunAhead {
-        timestamp: Timestamp,
-        batches: Vec<Batch>,
-        resume: Bytes,
     },
     /// Execute a certified height that came from a peer.
     Replay(Arc<HeightRecord>),
@@ -131,20 +122,17 @@ pub struct Execution {
     settled: bool,
     serves_reads: bool,
     checkpoint: Checkpoint,
-    guess: Option<Guess>,
 }
 
 impl Execution {
     /// Starts from `state`, which stands at `header`, or at the genesis if there is none.
     pub fn new(chain: Arc<Chain>, threads: usize, state: State, header: Option<Header>) -> Self {
         let (executor, checkpoint) = (Executor::new(threads), Checkpoint::Idle);
-        let (settled, serves_reads, guess) = (false, false, None);
-        Self { chain, executor, state, header, settled, serves_reads, checkpoint, guess }
+        Self { chain, executor, state, header, settled: false, serves_reads: false, checkpoint }
     }
 
     /// Executes the next height and checks its results, leaving the root for [`Execution::settle`].
     pub fn replay(&mut self, record: &HeightRecord) -> Result<(), Halt> {
-        self.take_back();
         let header = *record.header();
         let diverged = |part| Err(Halt { height: header.height, part });
         if header.previous != self.previous() {
@@ -158,10 +146,8 @@ impl Execution {
         if executed.results == record.results { Ok(()) } else { diverged("list of results") }
     }
 
-    /// Computes the root after replayed heights, or after taking back a guess, and checks it against
-    /// the last header.
+    /// Computes the root after replayed heights, and checks it against the last one's header.
     pub fn settle(&mut self) -> Result<(), Halt> {
-        self.take_back();
         if !self.settled {
             let root = self.executor.root(&mut self.state);
             if let Some(header) = self.header.filter(|header| header.state != root) {
@@ -210,21 +196,11 @@ impl Execution {
     fn work(&mut self, task: Task) -> Result<(Option<Finding>, Option<CheckpointWrite>), Halt> {
         Ok(match task {
             Task::Execute { timestamp, batches, resume, opens_reads } => {
-                let computed = match self.confirm(timestamp, &batches, &resume) {
-                    Some(computed) => computed,
-                    None => {
-                        self.settle()?;
-                        self.execute(timestamp, batches, resume)
-                    }
-                };
-                self.header = Some(computed.header);
+                self.settle()?;
+                let computed = self.execute(timestamp, batches, resume);
                 self.serves_reads |= opens_reads;
                 self.snapshot_if_due()?;
                 (Some(Finding::Computed(Box::new(computed))), None)
-            }
-            Task::RunAhead { timestamp, batches, resume } => {
-                self.run_ahead(timestamp, batches, resume)?;
-                (None, None)
             }
             Task::Replay(record) => {
                 self.replay(&record)?;
@@ -272,6 +248,7 @@ impl Execution {
             state: self.executor.root(&mut self.state),
             resume: Header::resume_digest(&resume),
         };
+        self.header = Some(header);
         Computed { header, resume, batches, executed }
     }
 
@@ -315,7 +292,6 @@ impl Execution {
             unreachable!("a checkpoint is installed only after all its pieces were reported good");
         };
         let height = header.height;
-        self.guess = None;
         self.state = restore.finish().map_err(|_| Halt { height, part: "restored state" })?;
         self.header = Some(*header);
         self.settled = false;

@@ -39,10 +39,6 @@ pub struct Status {
     pub anchors_skipped: u64,
     /// How many slots it could decide only through a later anchor.
     pub anchors_indirect: u64,
-    /// How many heights were committed as it had predicted.
-    pub heights_predicted: u64,
-    /// How many were committed otherwise.
-    pub heights_mispredicted: u64,
     /// How many vertices it has had to fetch.
     pub vertices_fetched: u64,
     /// How many heights it took from peers instead of ordering them.

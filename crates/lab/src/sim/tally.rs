@@ -33,10 +33,6 @@ pub enum Count {
     AnchorsSkipped,
     /// Slots that were decided through a later anchor.
     AnchorsIndirect,
-    /// Heights that were committed as predicted.
-    HeightsPredicted,
-    /// Heights that were committed otherwise.
-    HeightsMispredicted,
     /// Heights that were taken from peers.
     HeightsFetched,
     /// Checkpoints that were taken from peers.
@@ -69,8 +65,6 @@ impl Tally {
     pub(super) fn add_status(&mut self, status: &Status) {
         self.add(Count::AnchorsSkipped, status.anchors_skipped);
         self.add(Count::AnchorsIndirect, status.anchors_indirect);
-        self.add(Count::HeightsPredicted, status.heights_predicted);
-        self.add(Count::HeightsMispredicted, status.heights_mispredicted);
         self.add(Count::HeightsFetched, status.heights_fetched);
         self.add(Count::CheckpointsFetched, status.checkpoints_fetched);
         self.add(Count::Convictions, status.evidence.len() as u64);

@@ -177,19 +177,6 @@ impl Balances {
         }
     }
 
-    /// Keeps the first `count` accounts. Nothing may have changed since the last root.
-    pub(crate) fn truncate(&mut self, count: usize) {
-        let whole = count / SHARD_ACCOUNTS;
-        let first = whole * SHARD_ACCOUNTS;
-        let kept: Vec<_> = (first..count).map(|index| self.get(AccountId(index as u32))).collect();
-        for shard in &mut self.memory.shards_mut()[whole..self.count.div_ceil(SHARD_ACCOUNTS)] {
-            shard.fill([0; _]);
-        }
-        self.top.truncate(whole);
-        self.count = first;
-        self.load(first, &kept);
-    }
-
     /// From now on, remembers what each account held before its first write.
     pub(crate) fn freeze(&mut self) {
         for changes in &mut self.changes[..self.count.div_ceil(SHARD_ACCOUNTS)] {

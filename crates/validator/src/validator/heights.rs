@@ -39,7 +39,6 @@ impl Validator {
             let opens_reads = commit.vertices.iter().any(|v| self.proposer.signed_since_start(v));
             tracing::debug!(height = %commit.height, round = %self.orderer.round(), "ordered");
             self.tallies.count(&commit, opens_reads);
-            self.foresight.count(&commit);
             let carriers = commit.vertices.iter().filter(|vertex| !vertex.payload().is_empty());
             self.carriers.insert(commit.height, carriers.map(Vertex::author).collect());
             self.hand_over(&commit.batches);

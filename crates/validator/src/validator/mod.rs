@@ -1,6 +1,5 @@
 //! The validator: it routes each input to the part that handles it, and steps the parts in order.
 
-mod ahead;
 mod heights;
 mod messages;
 mod status;
@@ -12,7 +11,6 @@ use bytes::Bytes;
 use tidewater_consensus::{Orderer, Valid};
 use tidewater_types::{Batch, Height, Round, ValidatorId, ValidatorSet, Verified};
 
-use self::ahead::Foresight;
 use self::status::Tallies;
 use crate::catch_up::{CatchUp, Standpoint};
 use crate::certifier::Certifier;
@@ -64,7 +62,6 @@ pub struct Validator {
     executing: VecDeque<usize>,
     /// Whose vertices carried batches, for each height ordered here and not yet executed.
     carriers: BTreeMap<Height, ValidatorSet>,
-    foresight: Foresight,
     timers: Timers,
     /// The complaints that peers were last told.
     complained_of: ValidatorSet,
@@ -126,7 +123,6 @@ impl Validator {
             catch_up: CatchUp::new(&config),
             executing: VecDeque::new(),
             carriers: BTreeMap::new(),
-            foresight: Foresight::default(),
             timers: Timers {
                 now,
                 top: (intake.graph.top(), now),
@@ -202,7 +198,6 @@ impl Validator {
             self.grow_graph();
             self.order();
             self.propose(now);
-            self.look_ahead();
             self.seek_help();
             Ok(())
         });

@@ -61,8 +61,6 @@ impl Validator {
             anchors_committed: self.tallies.committed,
             anchors_skipped: self.tallies.skipped,
             anchors_indirect: self.tallies.indirect,
-            heights_predicted: self.foresight.right,
-            heights_mispredicted: self.foresight.wrong,
             vertices_fetched: self.intake.fetched,
             heights_fetched: self.tallies.heights_fetched,
             checkpoints_fetched: self.tallies.checkpoints_fetched,
