@@ -38,14 +38,20 @@ impl Holdings {
     }
 
     /// `wanted`, which are in `graph`, with as much of their history as may be lacking, latest
-    /// first, so that an answer which is cut short still makes progress. A slot with twins may be filled by the wrong one, so it counts as lacking.
-    pub fn with_history<'a>(&self, graph: &'a Graph, wanted: &[&'a Vertex]) -> Vec<&'a Vertex> {
+    /// first, so that an answer which is cut short still makes progress. A slot with twins may be
+    /// filled by the wrong one: `with_twins` counts it as lacking.
+    pub fn with_history<'a>(
+        &self,
+        graph: &'a Graph,
+        wanted: &[&'a Vertex],
+        with_twins: bool,
+    ) -> Vec<&'a Vertex> {
         let floor = self.floor.max(graph.collected());
         let mut roots: Vec<Citation> = wanted.iter().map(|vertex| vertex.citation()).collect();
         roots.sort_unstable();
         let is_needed = |vertex: &Vertex| {
             self.lacks(vertex.slot())
-                || graph.twinned(vertex.round()).contains(vertex.author())
+                || with_twins && graph.twinned(vertex.round()).contains(vertex.author())
                 || roots.binary_search(&vertex.citation()).is_ok()
         };
         let mut found: Vec<_> = wanted.iter().copied().filter(|v| v.round() <= floor).collect();

@@ -16,6 +16,9 @@ const GRACE: Duration = Duration::from_millis(75);
 const MAX_GRACE: Duration = Duration::from_secs(5);
 /// The extra wait when going on without would cost everybody more than that.
 const LONG_GRACE: Duration = Duration::from_millis(175);
+/// Citing an equivocator makes every peer repair our vertex, which then comes late, so that they
+/// must cite equivocators in turn. Only a long wait breaks that circle.
+const GRACE_TO_AVOID_OUTCASTS: Duration = Duration::from_millis(1500);
 /// A proposal is this far past the last anchors when each round is decided directly, or nearly.
 const USUAL_LEAD: u64 = 4;
 /// From this lead on the chain is stalled, and every connected anchor is waited for.
@@ -34,6 +37,8 @@ pub struct Company {
     pub outcast: ValidatorSet,
     /// Those whose vertex in the top round it lacks, and has seen others cite.
     pub sought: ValidatorSet,
+    /// Those whose vertex in the top round has come, and waits for its history.
+    pub parked: ValidatorSet,
 }
 
 /// What the pacemaker wants.
@@ -162,9 +167,10 @@ fn patience(graph: &Graph, orderer: &Orderer, company: Company, round: Round) ->
     let held = graph.authors(round - 1);
     let coming = expected - held;
 
+    // Those whose vertices are being repaired are behind in the graph, and coming all the same.
     let needs_outcasts = round > Round(1)
         && !committee.is_quorum(held - company.outcast)
-        && committee.is_quorum((held | coming) - company.outcast);
+        && committee.is_quorum((held | coming | company.parked) - company.outcast);
     let absent_anchors = orderer.anchors(round - 1) - held;
     let could_certify = |slot| {
         let with = |more| {
@@ -176,7 +182,9 @@ fn patience(graph: &Graph, orderer: &Orderer, company: Company, round: Round) ->
     let slot_in_balance = !((absent_anchors & company.sought) - company.shunned).is_empty()
         || slots(orderer, round - 2).any(could_certify);
 
-    if needs_outcasts || slot_in_balance {
+    if needs_outcasts {
+        grace + GRACE_TO_AVOID_OUTCASTS
+    } else if slot_in_balance {
         grace + LONG_GRACE
     } else if !(absent_anchors & coming).is_empty() {
         grace
@@ -198,8 +206,16 @@ fn previous_round(
         *cited == held
             || graph.committee().is_quorum(*cited) && slots(orderer, round - 2).all(keeps_votes)
     };
-    let without = |unwelcome: ValidatorSet| held - (unwelcome - orderer.anchors(round - 1));
-    [company.shunned, company.outcast].map(without).into_iter().find(is_enough).unwrap_or(held)
+    // Each of the shunned that is cited may cost every peer a fetch, so take no more than it needs.
+    let spared = held & (company.shunned - orderer.anchors(round - 1));
+    let mut reserves = (spared - company.outcast).iter().chain((spared & company.outcast).iter());
+    let mut cited = held - spared;
+    while !is_enough(&cited)
+        && let Some(author) = reserves.next()
+    {
+        cited.insert(author);
+    }
+    cited
 }
 
 /// Whether citing the first vertices of `voters` would make a certificate for the slot.

@@ -201,6 +201,12 @@ impl Parking {
         cited - graph.authors(round)
     }
 
+    /// Who has a vertex of `round` parked.
+    pub fn authors(&self, round: Round) -> ValidatorSet {
+        let slots = self.through(round).map(|entry| entry.vertex().slot());
+        slots.filter(|slot| slot.round == round).map(|slot| slot.author).collect()
+    }
+
     /// Notes that the history of one peer's copy has been asked for.
     pub fn note_attempt(&mut self, citation: Citation, source: ValidatorId, now: Duration) {
         if let Some(entry) = self.parked.get_mut(&(citation, source)) {

@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use tidewater_consensus::{Company, Graph};
+use tidewater_consensus::{Company, Graph, Parking};
 use tidewater_types::{Committee, Height, Round, ValidatorId, ValidatorSet};
 
 use crate::Evidence;
@@ -173,10 +173,16 @@ impl Peers {
         self.sentenced | self.owing | self.idle
     }
 
-    pub(crate) fn company(&self, sought: ValidatorSet) -> Company {
+    pub(crate) fn company(&self, graph: &Graph, parking: &Parking) -> Company {
         let (mut connected, shunned) = (self.connected | self.departed.0, self.shunned());
         connected.insert(self.me);
-        Company { connected, shunned, outcast: shunned & (self.sentenced | self.denounced), sought }
+        Company {
+            connected,
+            shunned,
+            outcast: shunned & (self.sentenced | self.denounced),
+            sought: parking.sought(graph, graph.top(), shunned),
+            parked: parking.authors(graph.top()),
+        }
     }
 
     /// The highest value that an honest peer claims too, if `f + 1` are connected.

@@ -33,6 +33,12 @@ const BYTES_FOR_A_REQUEST: usize = 512;
 const FINE_BYTES: usize = 16 << 10;
 const MAX_SLOTS_IN_A_FETCH: usize = 1024;
 
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Want {
+    Slot(Slot),
+    Explanation(Citation),
+}
+
 #[derive(Clone, Copy)]
 struct RoundsRequest {
     peer: ValidatorId,
@@ -44,8 +50,8 @@ struct RoundsRequest {
 
 #[derive(Default)]
 pub(crate) struct Repair {
-    /// The slots asked for lately: when first, and of whom.
-    asked: BTreeMap<Slot, (Duration, ValidatorSet)>,
+    /// What has been asked for lately: when first, and of whom.
+    asked: BTreeMap<Want, (Duration, ValidatorSet)>,
     rounds: Option<RoundsRequest>,
     deadline: Option<Duration>,
 }
@@ -95,8 +101,14 @@ impl Repair {
                 fetches
                     .entry(peer)
                     .or_default()
-                    .extend(slots.filter(|slot| self.may_ask(*slot, peer, parked.attempts, now)));
-                if let Some(request) = explanation(parked, graph) {
+                    .extend(slots.filter(|slot| {
+                        self.may_ask(Want::Slot(*slot), peer, parked.attempts, now)
+                    }));
+                let want = Want::Explanation(parked.vertex().citation());
+                if let Obstacle::Mismatch(round) = parked.obstacle()
+                    && self.may_ask(want, peer, parked.attempts, now)
+                    && let Some(request) = explanation(parked, round, graph)
+                {
                     outbox.send(peer, &request);
                 }
             }
@@ -151,8 +163,8 @@ impl Repair {
         }
     }
 
-    fn may_ask(&mut self, slot: Slot, peer: ValidatorId, retries: u32, now: Duration) -> bool {
-        let (_, asked) = self.asked.entry(slot).or_insert((now, ValidatorSet::default()));
+    fn may_ask(&mut self, want: Want, peer: ValidatorId, retries: u32, now: Duration) -> bool {
+        let (_, asked) = self.asked.entry(want).or_insert((now, ValidatorSet::default()));
         asked.len() < ASKED_AT_ONCE << (2 * retries.min(4)) && asked.insert(peer)
     }
 }
@@ -167,8 +179,7 @@ fn wait(parked: &Parked, graph: &Graph, peers: &Peers) -> Duration {
     if on_its_way { WAIT_FOR_AUTHOR } else { Duration::ZERO }
 }
 
-fn explanation(parked: &Parked, graph: &Graph) -> Option<Message> {
-    let Obstacle::Mismatch(round) = parked.obstacle() else { return None };
+fn explanation(parked: &Parked, round: Round, graph: &Graph) -> Option<Message> {
     let layer = parked.vertex().layers().iter().find(|layer| layer.round == round)?;
     let guess = graph.guess(layer, parked.hints());
     Some(Message::Explain {
@@ -233,7 +244,7 @@ impl<'a> Relayer<'a> {
         let graph = self.graph;
         let slots = &slots[..slots.len().min(MAX_SLOTS_IN_A_FETCH)];
         let found: Vec<_> = slots.iter().filter_map(|slot| graph.in_slot(*slot).next()).collect();
-        self.relay_all(held.with_history(graph, &found).into_iter());
+        self.relay_all(held.with_history(graph, &found, true).into_iter());
         found.len() == slots.len()
     }
 
@@ -258,7 +269,8 @@ impl<'a> Relayer<'a> {
         let differing: Vec<_> = (parents.into_iter().zip(guess))
             .filter_map(|(parent, guessed)| (parent.digest() != *guessed).then_some(parent))
             .collect();
-        self.relay_all(held.with_history(graph, &differing).into_iter());
+        // Every citer is asked to explain at once, and their twins' twins would be mostly the same.
+        self.relay_all(held.with_history(graph, &differing, false).into_iter());
         let mut hints = graph.hints(vertex);
         hints.extend(differing.iter().map(|parent| parent.citation()));
         hints.sort_unstable();

@@ -78,7 +78,7 @@ fn shunning_leaves_out_neither_an_anchor_nor_the_quorum() {
     // Round 1 has no anchors, and in round 2 everybody is one.
     let figure = Figure::run("rounds 1-2: all cite all");
     assert_eq!(cited(&figure, 2, company("abcd", "d")), [(1, set("abc"))]);
-    assert_eq!(cited(&figure, 2, company("abcd", "cd")), [(1, set("abcd"))]);
+    assert_eq!(cited(&figure, 2, company("abcd", "cd")), [(1, set("abc"))]);
     assert_eq!(cited(&figure, 3, company("abcd", "d")), [(2, set("abcd"))]);
 }
 
@@ -109,4 +109,19 @@ fn far_past_the_last_anchor_one_slot_rotates_over_everybody() {
     assert!(turn(14).all(|anchors| anchors.len() == 1));
     assert_eq!(turn(14).fold(ValidatorSet::default(), |all, one| all | one), set("abcdefg"));
     assert!(turn(14).ne(turn(21)));
+}
+
+#[test]
+fn no_more_outcasts_are_cited_than_the_quorum_needs() {
+    let figure = Figure::run("validators a b c d e f g \n round 1: a b c d f g cite all");
+    let company = Company { outcast: set("fg"), ..company("abcdefg", "fg") };
+    assert_eq!(cited(&figure, 2, company), [(1, set("abcdf"))]);
+}
+
+#[test]
+fn a_vertex_under_repair_is_waited_for_rather_than_an_outcast_cited() {
+    let figure = Figure::run("rounds 1-5: a b d cite all");
+    let company = Company { outcast: set("d"), parked: set("c"), ..company("abcd", "d") };
+    let Pace::WaitUntil(deadline) = pace(&figure, 6, company) else { panic!("d was cited") };
+    assert!(deadline > NOW + Duration::from_secs(1));
 }

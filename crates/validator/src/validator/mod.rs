@@ -268,7 +268,7 @@ impl Validator {
         let view = View {
             graph,
             orderer: &self.orderer,
-            company: self.peers.company(parking.sought(graph, graph.top(), self.peers.shunned())),
+            company: self.peers.company(graph, parking),
             congested: self.is_congested(),
         };
         if let Some(round) = self.proposer.poll(view, &mut self.mempool, now, &mut self.outbox) {
