@@ -53,6 +53,21 @@ The moment of the kill no longer stands out from the steady state after it.
    that with `f` liars there is no room for one false conviction, so only proof, or an author's own
    omission, may earn a sentence.
 
+## Forty-nine equivocators
+The mixed workload has six. With all 49 equivocating the chain stopped: 107 lines unanswered after
+12 s on one machine, at 16 MB/s a validator. The simulator had passed this at 150, since it charges
+nothing for bytes.
+
+It was a circle. A vertex that cites twins must be repaired by each peer, so it is accepted late.
+After 250 ms without an honest quorum, validators fell back on citing everything they held, which was
+mostly equivocators. And each of 100 answers to "which twins?" carried the same twinned history, until
+the budgets that bound liars starved the honest.
+
+Now the fallback takes only as many of the shunned as it needs, and waits 1.5 s first while an honest
+quorum is seen to be under repair. Those answers leave out twins' twins, and no more than three peers
+are asked about one vertex. The same run then answers every line: p99 3.3 s, a stall of 1.4 s, and
+rounds back to 165 ms after four seconds.
+
 ## What is left
 An equivocator that is an anchor when it starts splits its votes, and nothing can decide that slot
 in under three more rounds. Until the schedule drops them, shunned anchors must still be cited, which
