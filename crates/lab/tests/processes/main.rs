@@ -56,7 +56,10 @@ impl Bench {
         let mut run =
             self.command(flags).stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
         let mut progress = BufReader::new(run.stderr.take().unwrap());
-        assert!((&mut progress).lines().any(|line| line.unwrap().starts_with("playing")));
+        let mut said = String::new();
+        while !said.lines().any(|line| line.starts_with("playing")) {
+            assert!(progress.read_line(&mut said).unwrap() > 0, "the run never played:\n{said}");
+        }
         (run, progress)
     }
 

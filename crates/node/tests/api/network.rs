@@ -1,8 +1,7 @@
 //! Four validators on loopback, any of which can be stopped or made to mistreat venues.
 
-use std::net::{Ipv4Addr, SocketAddr, TcpListener};
+use std::net::SocketAddr;
 use std::path::Path;
-use std::sync::atomic::{AtomicU16, Ordering};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
@@ -13,6 +12,7 @@ use axum::middleware::{Next, from_fn_with_state};
 use axum::response::{IntoResponse, Json, Response};
 use serde_json::Value;
 use tempfile::TempDir;
+use tidewater_cli::testnet::{Ports, Seat};
 use tidewater_client::{Client, Options, Venue};
 use tidewater_node::{Handle, KeyFile, Node, NodeConfig, save_genesis, wall_clock};
 use tidewater_store::Folder;
@@ -48,6 +48,7 @@ pub struct Network {
     configs: Vec<NodeConfig>,
     nodes: Vec<Option<Node>>,
     manners: Vec<Arc<Mutex<Manner>>>,
+    _ports: Ports,
 }
 
 pub fn venue_key(venue: u16) -> SecretKey {
@@ -68,15 +69,6 @@ pub async fn eventually(mut holds: impl AsyncFnMut() -> bool) {
     tokio::time::timeout(PATIENCE, poll).await.expect("it never came to hold");
 }
 
-/// A free port below the range that outgoing connections use, and that no other test here has.
-fn free_address() -> SocketAddr {
-    static TAKEN: AtomicU16 = AtomicU16::new(0);
-    let first = 10_000 + (std::process::id() % 20) as u16 * 400;
-    let next =
-        || SocketAddr::from((Ipv4Addr::LOCALHOST, first + TAKEN.fetch_add(1, Ordering::Relaxed)));
-    std::iter::repeat_with(next).find(|address| TcpListener::bind(address).is_ok()).unwrap()
-}
-
 impl Network {
     pub async fn start() -> Self {
         Self::start_with(|_| {}).await
@@ -85,20 +77,21 @@ impl Network {
     pub async fn start_with(adjust: impl Fn(&mut NodeConfig)) -> Self {
         let folder = tempfile::tempdir().unwrap();
         let key = |id: u16| SecretKey::from_seed([id as u8; 32]);
-        let config = |id: u16| {
+        let ports = Ports::claim(VALIDATORS.into()).unwrap();
+        let config = |(id, seat): (u16, Seat)| {
             let mut config = NodeConfig {
                 genesis: folder.path().join("genesis.toml"),
                 key_file: folder.path().join(format!("{id}.key")),
                 data_dir: folder.path().join(format!("{id}")),
-                peer_listen: free_address(),
-                api_listen: free_address(),
+                peer_listen: SocketAddr::new(seat.listen, seat.port),
+                api_listen: SocketAddr::new(seat.listen, seat.port + 1),
                 ..NodeConfig::default()
             };
             adjust(&mut config);
             KeyFile::test(key(id)).save(&config.key_file).unwrap();
             config
         };
-        let configs: Vec<_> = (0..VALIDATORS).map(config).collect();
+        let configs: Vec<_> = (0..).zip(ports.seats()).map(config).collect();
         let entry = |(id, config): (u16, &NodeConfig)| ValidatorEntry {
             key: key(id).public(),
             address: config.peer_listen.to_string(),
@@ -129,6 +122,7 @@ impl Network {
             nodes: configs.iter().map(|_| None).collect(),
             manners: configs.iter().map(|_| Arc::new(Mutex::new(Manner::Honest))).collect(),
             configs,
+            _ports: ports,
         };
         for id in 0..VALIDATORS {
             let data = Folder::lock(&network.configs[id as usize].data_dir).unwrap();
