@@ -1,9 +1,9 @@
 //! Fetching the parts of the graph that did not arrive by themselves, and serving such fetches.
 //!
-//! An empty slot is asked for by name, once for all the vertices that cite it. If
-//! the trouble is a twin, the citer is shown our guess and sends what differs. Either answer brings
-//! all the history that we lack, so that depth costs no further round trips. A validator that is
-//! whole rounds behind asks for them in bulk, oldest first.
+//! An empty slot is asked for by name, once for all the vertices that cite it. If the trouble is a
+//! twin, the citer is shown our guess and sends what differs. Either answer brings all the history
+//! that we lack, so that depth costs no further round trips. A validator that is whole rounds
+//! behind asks for them in bulk, oldest first.
 
 use std::collections::BTreeMap;
 use std::time::Duration;

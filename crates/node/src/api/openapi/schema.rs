@@ -304,6 +304,19 @@ pub struct Status {
     /// The height that `f + 1` peers say they have reached.
     network_height: u64,
     serves_reads: bool,
+    /// Every validator, itself included.
+    peers: Vec<PeerStatus>,
+}
+
+/// One validator's standing with the one that answers.
+#[derive(ToSchema)]
+pub struct PeerStatus {
+    validator: u16,
+    connected: bool,
+    /// Whether its vertices are being left uncited.
+    shunned: bool,
+    /// Whether that is for a set time, for misbehaviour, and not just until it keeps up.
+    sentenced: bool,
 }
 
 /// Signed vertices that convict their author.

@@ -1,0 +1,48 @@
+# The journal
+
+One page for each decision: the problem, the options that were tried with their numbers, and the
+wrong guesses. The pages tell what was known at the time; [the documents](../README.md#documents)
+tell how things are now.
+
+## Where it starts
+- [The job, the target and the choice of protocol](the-job-and-the-protocol.md)
+
+## Ordering
+- [How many anchors, and which](anchor-schedule.md)
+- [Parents as layers](parents-as-layers.md)
+- [Checking signatures as late as possible](checking-late.md)
+- [Signatures at the edges](signatures-at-the-edges.md)
+
+## Faults and overload
+- [The first second of a fault](the-first-second-of-a-fault.md)
+- [Copies after a stall](copies-after-a-stall.md)
+- [Who may say "never signed"](saying-never-signed.md)
+
+## The ledger
+- [Parallel execution that beats a plain loop](execution.md)
+- [The shape of the state and its tree](state-layout.md)
+
+## The disk
+- [Laying out the log](log-layout.md)
+- [How the log reaches the disk](log-writes.md)
+
+## Links and memory
+- [Links between validators](links.md)
+- [Each message as it comes, or in bulk](each-message-or-in-bulk.md)
+- [A warm heap](a-warm-heap.md)
+- [Where the memory went](where-the-memory-went.md)
+
+## The venue's side
+- [Escaping a validator that sits on a batch](escaping-a-validator.md)
+- [Answers without a table of waiters](answers-without-a-table-of-waiters.md)
+- [A client written from the documents](the-python-package.md)
+
+## Finding what is wrong
+- [The simulator, and what it found](simulator.md)
+- [Bugs found by a hostile review](bugs-found-by-review.md)
+- [A check from outside](independent-check.md)
+- [Liars that bite](liars-that-bite.md)
+
+## Measuring
+- [Generating workloads](generating-workloads.md)
+- [Measuring a run](measuring-a-run.md)
