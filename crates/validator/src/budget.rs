@@ -1,45 +1,58 @@
-//! A bound on the bytes that one peer can make this validator hold or send.
+//! A bound on the work that others can make this validator do in a second.
 
+use std::ops::{Add, Sub};
 use std::time::Duration;
 
 /// A token bucket that may go into debt, so that one large item always passes in the end.
+///
+/// `Time` is the time since the validator started, or an `Instant` in a driver that has a clock.
 #[derive(Clone, Copy, Debug)]
-pub(crate) struct Budget {
-    bytes_per_s: u64,
+pub struct Budget<Time = Duration> {
+    per_s: u64,
     burst: Duration,
     /// When everything spent so far will have been earned back.
-    repaid_at: Duration,
+    repaid_at: Time,
 }
 
 impl Budget {
-    pub(crate) fn new(bytes_per_s: usize, burst_bytes: usize) -> Self {
-        let empty = Self {
-            bytes_per_s: bytes_per_s as u64,
-            burst: Duration::ZERO,
-            repaid_at: Duration::ZERO,
-        };
-        Self { burst: empty.time_to_earn(burst_bytes), ..empty }
+    pub(crate) fn new(per_s: usize, burst: usize) -> Self {
+        Self::full_at(Duration::ZERO, per_s, burst)
+    }
+}
+
+impl<Time: Copy + Ord + Add<Duration, Output = Time> + Sub<Output = Duration>> Budget<Time> {
+    /// A budget that holds its whole `burst` at `start`, and earns `per_s` each second.
+    pub fn full_at(start: Time, per_s: usize, burst: usize) -> Self {
+        let empty = Self { per_s: per_s as u64, burst: Duration::ZERO, repaid_at: start };
+        Self { burst: empty.time_to_earn(burst), ..empty }
     }
 
     /// Whether anything is left.
-    pub(crate) fn allows(&self, now: Duration) -> bool {
+    pub fn allows(&self, now: Time) -> bool {
         self.repaid_at < now + self.burst
     }
 
-    pub(crate) fn spend(&mut self, bytes: usize, now: Duration) {
-        self.repaid_at = self.repaid_at.max(now) + self.time_to_earn(bytes);
+    /// How long until it is out of debt.
+    pub fn wait(&self, now: Time) -> Duration {
+        let limit = now + self.burst;
+        self.repaid_at.max(limit) - limit
+    }
+
+    /// Pays for work that has been done.
+    pub fn spend(&mut self, cost: usize, now: Time) {
+        self.repaid_at = self.repaid_at.max(now) + self.time_to_earn(cost);
     }
 
     /// Charges for a refused request, so that a peer that never stops asking is never served.
     /// The debt is capped: one that does stop is soon forgiven.
-    pub(crate) fn fine(&mut self, bytes: usize, now: Duration) {
-        if self.repaid_at < now + self.burst + Duration::from_secs(1) {
-            self.spend(bytes, now);
+    pub(crate) fn fine(&mut self, cost: usize, now: Time) {
+        if self.wait(now) < Duration::from_secs(1) {
+            self.spend(cost, now);
         }
     }
 
-    fn time_to_earn(&self, bytes: usize) -> Duration {
-        Duration::from_micros(bytes as u64 * 1_000_000 / self.bytes_per_s)
+    fn time_to_earn(&self, cost: usize) -> Duration {
+        Duration::from_micros(cost as u64 * 1_000_000 / self.per_s)
     }
 }
 
@@ -52,6 +65,7 @@ mod tests {
         let mut budget = Budget::new(1000, 500);
         assert!(budget.allows(Duration::ZERO));
         budget.spend(2000, Duration::ZERO);
+        assert_eq!(budget.wait(Duration::from_millis(1000)), Duration::from_millis(500));
         assert!(!budget.allows(Duration::from_millis(1500)));
         assert!(budget.allows(Duration::from_millis(1501)));
     }

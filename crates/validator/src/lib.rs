@@ -30,6 +30,7 @@ mod status;
 mod throttle;
 mod validator;
 
+pub use budget::Budget;
 pub use disk::{CheckpointWrite, Log, Memory, Record, Recovered, Synced, Unsent};
 pub use driver::{Config, Effect, Halt, Now, QueueFull, Urgency};
 pub use execution::{Execution, Job, Output, Report};

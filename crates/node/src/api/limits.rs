@@ -12,41 +12,41 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use super::Refusal;
 
 const RESPONSE_BYTES: usize = 64 << 20;
-/// Room for a read with its proof, so that strangers who fill the budget do not stop those.
+/// Room for a read with its proof, so that strangers who fill the pool do not stop those.
 const FREE_RESPONSE_BYTES: usize = 16 << 10;
 
 pub(super) struct Limits {
     /// Bytes of requests that have been received and not yet queued or refused.
-    pub body_bytes: Budget,
+    pub body_bytes: Pool,
     /// Bytes of large responses that are ready and not yet sent. Streams bound themselves.
-    response_bytes: Budget,
+    response_bytes: Pool,
     /// Batches whose signatures are still to be checked. This keeps "retry later" prompt.
-    pub unchecked_batches: Budget,
+    pub unchecked_batches: Pool,
     /// Batches whose answers are awaited.
-    pub waiting_batches: Budget,
+    pub waiting_batches: Pool,
     /// Reads of the state or of history in progress.
-    pub reads: Budget,
+    pub reads: Pool,
     /// Responses that follow the log.
-    pub log_streams: Budget,
-    /// Threads that read the disk for the API. Requests queue for these, within their own budget.
+    pub log_streams: Pool,
+    /// Threads that read the disk for the API. Requests queue for these, within their own pool.
     pub disk_readers: Arc<Semaphore>,
 }
 
 impl Limits {
     pub fn new() -> Self {
         Self {
-            body_bytes: Budget::new(32 << 20, "bytes of requests"),
-            response_bytes: Budget::new(RESPONSE_BYTES, "unread responses"),
-            unchecked_batches: Budget::new(16 << 10, "signatures to check"),
-            waiting_batches: Budget::new(128 << 10, "waiting batches"),
-            reads: Budget::new(1024, "reads"),
-            log_streams: Budget::new(64, "readers of the log"),
+            body_bytes: Pool::new(32 << 20, "bytes of requests"),
+            response_bytes: Pool::new(RESPONSE_BYTES, "unread responses"),
+            unchecked_batches: Pool::new(16 << 10, "signatures to check"),
+            waiting_batches: Pool::new(128 << 10, "waiting batches"),
+            reads: Pool::new(1024, "reads"),
+            log_streams: Pool::new(64, "readers of the log"),
             disk_readers: Arc::new(Semaphore::new(2)),
         }
     }
 }
 
-/// Charges a large response to its budget until the connection has sent it or dropped it.
+/// Charges a large response to its pool until the connection has sent it or dropped it.
 pub(super) async fn charge(
     State(limits): State<Arc<Limits>>,
     response: Response,
@@ -72,15 +72,16 @@ pub(super) async fn charge(
     Ok(Response::from_parts(head, Body::from(Bytes::from_owner(Charged { bytes, _share: share }))))
 }
 
-pub(super) struct Budget {
+/// A fixed amount, lent out in shares.
+pub(super) struct Pool {
     left: Arc<Semaphore>,
     what: &'static str,
 }
 
-/// A part of a budget, which returns to it when dropped.
+/// A part of a pool, which returns to it when dropped.
 pub(super) type Share = OwnedSemaphorePermit;
 
-impl Budget {
+impl Pool {
     fn new(total: usize, what: &'static str) -> Self {
         Self { left: Arc::new(Semaphore::new(total)), what }
     }

@@ -1,8 +1,8 @@
 //! The HTTP API: how venues reach a validator. `docs/api.md` is the guide.
 //!
 //! It runs on one thread, which sleeps unless someone has asked for something. Every request is
-//! bounded in size and in time, and draws on a [`Limits`] budget; over budget, the answer is a
-//! prompt "retry later".
+//! bounded in size and in time, and draws on a pool in [`Limits`]; when that is empty, the answer
+//! is a prompt "retry later".
 
 mod extract;
 mod history;

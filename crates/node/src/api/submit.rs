@@ -117,7 +117,7 @@ pub(super) async fn submit(
     }))
 }
 
-/// The whole body, charged to the budget as it arrives.
+/// The whole body, charged to its pool as it arrives.
 async fn receive(api: &Api, body: Body) -> Result<(Bytes, Share), Refusal> {
     let (mut chunks, mut whole) = (body.into_data_stream(), Vec::new());
     let mut share = api.limits.body_bytes.take(0)?;

@@ -6,8 +6,8 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use mio::event::Event;
 use mio::net::TcpStream;
+use tidewater_validator::Budget;
 
-use super::budget::Budget;
 use super::frame::Deframer;
 use super::outbox::{Lane, Outbox};
 use super::{LinkError, Traffic};
@@ -74,7 +74,7 @@ impl Link {
     pub fn read(
         &mut self,
         scratch: &mut [u8],
-        budget: &mut Budget,
+        budget: &mut Budget<Instant>,
         traffic: &mut Traffic,
         now: Instant,
         mut deliver: impl FnMut(Bytes),

@@ -10,9 +10,9 @@ use std::time::{Duration, Instant};
 use mio::net::{TcpListener, TcpStream};
 use mio::{Interest, Registry, Token};
 use tidewater_types::{MAX_VALIDATORS, ValidatorId};
+use tidewater_validator::Budget;
 
 use super::LinkError;
-use super::budget::Budget;
 use super::tls::Tls;
 
 /// The lobby's tokens follow the links', and are never used twice.
@@ -48,7 +48,7 @@ pub(super) struct Arrival {
 pub(super) struct Lobby {
     tls: Tls,
     listener: TcpListener,
-    budget: Budget,
+    budget: Budget<Instant>,
     handshakes: HashMap<Token, Handshake>,
     last_token: Token,
 }
@@ -56,7 +56,7 @@ pub(super) struct Lobby {
 impl Lobby {
     pub fn new(tls: Tls, mut listener: TcpListener, registry: &Registry) -> io::Result<Self> {
         registry.register(&mut listener, LISTENER, Interest::READABLE)?;
-        let budget = Budget::new(CALLERS_PER_SECOND, MAX_VALIDATORS, Instant::now());
+        let budget = Budget::full_at(Instant::now(), CALLERS_PER_SECOND, MAX_VALIDATORS);
         Ok(Self { tls, listener, budget, handshakes: HashMap::new(), last_token: LISTENER })
     }
 

@@ -3,7 +3,6 @@
 //! Between [`Event::Connected`] and [`Event::Disconnected`] no message is lost. Nothing here
 //! blocks, and everything is bounded for each peer, so one slow or hostile peer delays no other.
 
-mod budget;
 mod dialler;
 mod emulator;
 mod frame;
@@ -23,8 +22,8 @@ use mio::net::TcpListener;
 use mio::{Events, Interest, Poll, Token, Waker};
 use tidewater_consensus::MAX_PAYLOAD_BYTES;
 use tidewater_types::{Chain, Committee, SecretKey, ValidatorId, ValidatorSet};
+use tidewater_validator::Budget;
 
-use self::budget::Budget;
 use self::dialler::Dialler;
 pub use self::emulator::Emulator;
 use self::link::{Link, SILENCE};
@@ -88,7 +87,7 @@ enum LinkError {
 
 struct Peer {
     link: Option<Box<Link>>,
-    budget: Budget,
+    budget: Budget<Instant>,
 }
 
 /// One validator's links to all the others.
@@ -126,7 +125,7 @@ impl Mesh {
         let (committee, poll, now) = (chain.committee(), Poll::new()?, Instant::now());
         let tls = Tls::new(chain.clone(), key).map_err(io::Error::other)?;
         let share = LEAST_READ_SHARE.max(READ_BYTES_PER_SECOND / committee.size());
-        let budget = Budget::new(share, READ_BURST_BYTES, now);
+        let budget = Budget::full_at(now, share, READ_BURST_BYTES);
         let diallers = (committee.members().zip(&chain.genesis().validators))
             .filter(|(peer, _)| *peer > me)
             .map(|(peer, entry)| (peer, Dialler::new(&entry.address, now)));

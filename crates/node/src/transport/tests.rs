@@ -181,7 +181,8 @@ fn a_peer_that_reads_nothing_loses_its_link_and_holds_up_nobody() {
 fn a_flooder_is_held_to_its_budget_while_others_are_heard() {
     const FLOOD: usize = 100_000;
     let mut network = Network::linked(3, &Emulation::default());
-    network.meshes[0].as_mut().unwrap().peers[1].budget = Budget::new(1024, 1024, Instant::now());
+    network.meshes[0].as_mut().unwrap().peers[1].budget =
+        Budget::full_at(Instant::now(), 1024, 1024);
     for _ in 0..FLOOD {
         network.send(B, A, "x", Lane::Prompt);
     }
