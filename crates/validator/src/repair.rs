@@ -31,6 +31,8 @@ const ROUNDS_TIMEOUT: Duration = Duration::from_millis(700);
 /// What a request costs its sender's budget even if nothing is sent, and what a refusal costs.
 const BYTES_FOR_A_REQUEST: usize = 512;
 const FINE_BYTES: usize = 16 << 10;
+/// What it costs to look at a vertex and not send it. One small request can search the whole graph.
+const BYTES_FOR_A_LOOK: usize = 16;
 const MAX_SLOTS_IN_A_FETCH: usize = 1024;
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -192,15 +194,20 @@ fn explanation(parked: &Parked, round: Round, graph: &Graph) -> Option<Message> 
 
 /// Passes on the last vertices of an author whose link has gone, which it may have sent only to some.
 ///
-/// Everyone who holds one does this, so each tells only a share of the others.
+/// Everyone who holds one does this, so each tells only a share of the others. It is charged to
+/// the author, who can drop its link at will.
 pub(crate) fn forward_last_words(
     graph: &Graph,
     author: ValidatorId,
-    peers: &Peers,
+    peers: &mut Peers,
     outbox: &mut Outbox,
+    now: Duration,
 ) {
     const SMALL_BYTES: usize = 4 << 10;
     const TOLD: usize = 24;
+    if !peers.get(author).forwards.allows(now) {
+        return;
+    }
     let last = graph.latest(author);
     for round in [last - 1, last].into_iter().filter(|round| *round + 1 >= graph.top()) {
         let Some(vertex) = graph.in_slot(Slot { round, author }).next() else { continue };
@@ -209,6 +216,7 @@ pub(crate) fn forward_last_words(
         for peer in peers.neighbours().take(count) {
             outbox.push(Effect::Send(peer, message.clone()));
         }
+        peers.get_mut(author).forwards.spend(count * message.len(), now);
     }
 }
 
@@ -244,14 +252,21 @@ impl<'a> Relayer<'a> {
         let graph = self.graph;
         let slots = &slots[..slots.len().min(MAX_SLOTS_IN_A_FETCH)];
         let found: Vec<_> = slots.iter().filter_map(|slot| graph.in_slot(*slot).next()).collect();
-        self.relay_all(held.with_history(graph, &found, true).into_iter());
+        self.relay_with_history(&found, held, true);
         found.len() == slots.len()
     }
 
     /// Leaves out what is `held`, or a round that is larger than the budget would never be passed.
     pub(crate) fn rounds(mut self, from: Round, held: &Holdings) {
-        let vertices = self.graph.upwards_from(from);
-        self.relay_all(vertices.filter(|vertex| held.lacks(vertex.slot())));
+        let mut passed_over = 0;
+        for vertex in self.graph.upwards_from(from) {
+            if !held.lacks(vertex.slot()) {
+                passed_over += 1;
+            } else if !self.relay(vertex) {
+                break;
+            }
+        }
+        self.charge(passed_over * BYTES_FOR_A_LOOK);
     }
 
     /// Sends the parents that differ from the guess, then hints at them.
@@ -270,7 +285,7 @@ impl<'a> Relayer<'a> {
             .filter_map(|(parent, guessed)| (parent.digest() != *guessed).then_some(parent))
             .collect();
         // Every citer is asked to explain at once, and their twins' twins would be mostly the same.
-        self.relay_all(held.with_history(graph, &differing, false).into_iter());
+        self.relay_with_history(&differing, held, false);
         let mut hints = graph.hints(vertex);
         hints.extend(differing.iter().map(|parent| parent.citation()));
         hints.sort_unstable();
@@ -279,18 +294,28 @@ impl<'a> Relayer<'a> {
         true
     }
 
-    fn relay_all<'v>(&mut self, vertices: impl Iterator<Item = &'v Vertex>) {
-        for vertex in vertices {
-            if !self.peers.get(self.to).relays.allows(self.now) {
-                return;
-            }
+    fn relay_with_history(&mut self, wanted: &[&'a Vertex], held: &Holdings, with_twins: bool) {
+        let found = held.with_history(self.graph, wanted, with_twins);
+        let sent = found.iter().take_while(|vertex| self.relay(vertex)).count();
+        self.charge((found.len() - sent) * BYTES_FOR_A_LOOK);
+    }
+
+    /// Returns whether the budget allowed it.
+    fn relay(&mut self, vertex: &Vertex) -> bool {
+        let allowed = self.peers.get(self.to).relays.allows(self.now);
+        if allowed {
             self.send(&Message::Relay(Hinted::from_graph(self.graph, vertex)));
         }
+        allowed
+    }
+
+    fn charge(&mut self, bytes: usize) {
+        self.peers.get_mut(self.to).relays.spend(bytes, self.now);
     }
 
     fn send(&mut self, message: &Message) {
         let message = message.encode();
-        self.peers.get_mut(self.to).relays.spend(message.len(), self.now);
+        self.charge(message.len());
         self.outbox.push(Effect::Send(self.to, message));
     }
 }

@@ -23,6 +23,8 @@ const RELAY_BYTES_PER_S: usize = 64 << 20;
 const HISTORY_BYTES_PER_S: usize = 256 << 20;
 const TWIN_BYTES_PER_S: usize = 16 << 20;
 const ANSWER_BYTES_PER_S: usize = 4 << 20;
+/// What is forwarded for all peers together when their links go.
+const FORWARD_BYTES_PER_S: usize = 16 << 20;
 const BURST_BYTES: usize = 1 << 20;
 
 /// A peer's last vertices may still come by way of others for this long after its link has gone.
@@ -37,6 +39,7 @@ pub(crate) struct Peer {
     pub(crate) history: Budget,
     pub(crate) twins: Budget,
     pub(crate) answers: Budget,
+    pub(crate) forwards: Budget,
     pub(crate) evidence: Option<Evidence>,
     conduct: Conduct,
 }
@@ -73,6 +76,7 @@ impl Peers {
             history: Self::history_budget(committee, 4),
             twins: Budget::new(share(TWIN_BYTES_PER_S), BURST_BYTES),
             answers: Budget::new(share(ANSWER_BYTES_PER_S), BURST_BYTES / 16),
+            forwards: Budget::new(share(FORWARD_BYTES_PER_S), BURST_BYTES),
             evidence: None,
             conduct: Conduct::default(),
         };

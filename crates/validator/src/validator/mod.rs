@@ -288,7 +288,7 @@ impl Validator {
         }
 
         for author in std::mem::take(&mut self.departures).iter() {
-            forward_last_words(graph, author, peers, outbox);
+            forward_last_words(graph, author, peers, outbox, now);
         }
 
         peers.expire(now);

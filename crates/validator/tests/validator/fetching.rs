@@ -3,7 +3,7 @@
 //! In the committees of seven, 0 is under attack, 1 is the honest peer, and 5 and 6 lie.
 
 use bytes::Bytes;
-use tidewater_consensus::{Citation, Vertex};
+use tidewater_consensus::{Citation, Holdings, Vertex};
 use tidewater_types::{
     AccountId, Batch, BatchTerms, Digest, Nonce, Posting, Timestamp, Transaction, VenueId, Wire,
 };
@@ -151,4 +151,37 @@ fn rounds_are_served_to_a_peer_whose_graph_is_below_its_own_last_vertex() {
     let last = plain(&rounds[11][3]);
     network.run_ms_with(3000, |network| network.say(3, 0, Message::Proposal(last.clone())));
     assert_eq!(network.status(3).round.0, 12);
+}
+
+#[test]
+fn a_link_that_keeps_dropping_does_not_have_large_vertices_forwarded_each_time() {
+    let mut network = Network::of(34);
+    let large = network.loaded_vertex(1, 33, 0, &[], full_load(&network));
+    network.start_holding(0, &[large]);
+    for _ in 0..50 {
+        for up in [false, true] {
+            network.link(33, up);
+            network.run_ms(100);
+        }
+    }
+    let bytes: usize = network.sent.iter().map(|(_, bytes)| bytes).sum();
+    assert!((1 << 20..16 << 20).contains(&bytes), "{bytes} bytes in ten seconds");
+}
+
+#[test]
+fn a_request_pays_for_the_history_that_is_searched_and_not_sent() {
+    let mut network = Network::of(34);
+    let mut rounds = vec![network.round(1, 0..34, &[])];
+    for round in 2..=90 {
+        rounds.push(network.round(round, 0..34, rounds.last().unwrap()));
+    }
+    network.start_holding(0, &rounds.concat());
+    let everything =
+        Message::Fetch { slots: vec![rounds[89][1].slot()], held: Holdings::default() };
+    network.run_ms_with(1000, |network| network.say(33, 0, everything.clone()));
+    network.sent.clear();
+
+    network.run_ms_with(1000, |network| network.say(33, 0, everything.clone()));
+    network.sent.dedup_by_key(|(at_ms, _)| *at_ms);
+    assert!(network.sent.len() < 25, "{} of 100 requests were served", network.sent.len());
 }

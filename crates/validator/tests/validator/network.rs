@@ -24,6 +24,8 @@ pub struct Network {
     /// Whether validators start as archives.
     pub archive: bool,
     pub checkpoint_asked_for: bool,
+    /// Every message that a real validator has sent to one peer in particular: when in ms, and its bytes.
+    pub sent: Vec<(u64, usize)>,
     running: BTreeMap<u16, Running>,
     links: BTreeSet<(u16, u16)>,
     /// From whom, to whom, and what. Delivered in this order at the next tick.
@@ -96,6 +98,7 @@ impl Network {
             chain: Arc::new(Chain::new(genesis).unwrap()),
             archive: false,
             checkpoint_asked_for: false,
+            sent: Vec::new(),
             running: BTreeMap::new(),
             links: BTreeSet::new(),
             in_flight: Vec::new(),
@@ -250,7 +253,10 @@ impl Network {
             let mut send = |to: u16, message| self.in_flight.push((id, to, message));
             for effect in validator.step(now) {
                 match effect {
-                    Effect::Send(to, message) => send(to.0, message),
+                    Effect::Send(to, message) => {
+                        self.sent.push((self.now_ms, message.len()));
+                        send(to.0, message)
+                    }
                     Effect::Broadcast(message, _) => {
                         (0..size).for_each(|to| send(to, message.clone()))
                     }
