@@ -11,6 +11,7 @@ tell how things are now.
 - [How many anchors, and which](anchor-schedule.md)
 - [Parents as layers](parents-as-layers.md)
 - [Checking signatures as late as possible](checking-late.md)
+- [Getting header signatures out](header-signatures.md)
 - [Signatures at the edges](signatures-at-the-edges.md)
 
 ## Faults and overload

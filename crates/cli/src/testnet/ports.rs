@@ -11,7 +11,6 @@ use anyhow::{Result, ensure};
 
 use super::Seat;
 
-/// The API's own tests take ports below these, without claiming them.
 const CANDIDATES: Range<u16> = 18_400..65_000;
 /// Linux's default, for when the machine's own cannot be read.
 const USUAL_EPHEMERAL: RangeInclusive<u16> = 32_768..=60_999;
