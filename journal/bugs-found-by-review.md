@@ -46,8 +46,26 @@ Tests are in `crates/validator/tests/validator` unless a crate is named.
 | A batch kept its whole request in memory. | 4 MB held for a charge of 400 bytes, for as long as a stall lasts. | Copy it out. | `a_batch_does_not_keep_its_request_in_memory` (node) |
 | Answers had no bound, in two ways. | 8,192 tiny batches each draw a copy of 4,096 runs of nonces, 500 MB in all. And a response stayed in memory, uncharged, until it was read. | Each request has an allowance, past which the reply is `pending`. Large responses are charged until they are sent. | `small_batches_cannot_each_draw_a_copy_of_a_large_receipt`, `responses_that_nobody_reads_are_bounded` (node) |
 
+## A second reading, after the faster repair
+
+Both were in the new code, and both tests failed before their fixes. They run a committee of 34.
+
+| Bug | How it would bite | Fix | Test |
+| --- | --- | --- | --- |
+| Forwarding a departed peer's last vertices was free. | A liar with full vertices drops its link five times a second. The test's validator sent 144 MB in 10 s for one liar. | It is charged to a budget for that author. | `a_link_that_keeps_dropping_does_not_have_large_vertices_forwarded_each_time` |
+| A request paid only for what was sent. | A liar claims to hold nothing, and asks whenever its budget is just above zero. Each request searches the whole graph: up to 850 a second at 150, by the code's limits. | A vertex that is looked at and not sent costs 16 bytes. | `a_request_pays_for_the_history_that_is_searched_and_not_sent` |
+
+**A test that passed by luck.** The first whole run of `.ci/run` failed in
+`a_crash_in_the_middle_of_fetching_a_checkpoint_among_forgers_only_delays_it`. No promise was
+broken: a crash that it demands had not happened. It cuts the power after the second to the fifth
+job of a download, on three seeds each. A clean download has four jobs, and there was a fifth in 3
+of 16 seeds, none of them among those three. Its replacement plays the same twelve runs with the
+same demands, a crash after the first job too, and the fifth on 32 seeds.
+
 ## Seen and not fixed
 
+- **Idleness can be dodged.** A peer counts as active whenever the round that it has delivered
+  changes, so a withholder can send old vertices. It is still shunned once one of its own is fetched.
 - **Replays are free.** A liar may fill every vertex with old batches: about 4,700 signatures to
   check, in a vertex that is valid and looks like an honest one under single-signed load. A few
   such liars should saturate every ordering thread. Shunning by what is ordered and dropped would

@@ -107,13 +107,14 @@ fn a_crash_in_the_middle_of_catching_up_by_heights_only_delays_it() {
 
 #[test]
 fn a_crash_in_the_middle_of_fetching_a_checkpoint_among_forgers_only_delays_it() {
-    for jobs in 1..5 {
+    // A download takes four jobs. There is a fifth to crash after in about one seed of five.
+    for (jobs, seeds) in [(0, 3), (1, 3), (2, 3), (3, 3), (4, 32)] {
         validators(7)
             .pruning()
             .traitors([0], liar(Behaviour::Forge))
             .during(500..6000, [1], harm(Harm::Wipe))
             .during(5999..9000, [1], power_cut(Moment::CatchUp(jobs)))
-            .keeps_its_promises_through(&[CrashesInCatchUp, CheckpointsFetched, Lies]);
+            .keeps_its_promises_on(seeds, &[CrashesInCatchUp, CheckpointsFetched, Lies]);
     }
 }
 

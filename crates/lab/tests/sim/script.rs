@@ -80,8 +80,14 @@ impl Script {
     /// Plays it, and demands every promise and that each of these things did happen.
     #[track_caller]
     pub fn keeps_its_promises_through(self, expected: &[Count]) -> Vec<Tally> {
+        self.keeps_its_promises_on(SEEDS, expected)
+    }
+
+    /// The same on more seeds, for things that happen in only a few.
+    #[track_caller]
+    pub fn keeps_its_promises_on(self, seeds: u64, expected: &[Count]) -> Vec<Tally> {
         let mut tallies = Vec::new();
-        for seed in 0..SEEDS {
+        for seed in 0..seeds {
             let outcome = simulate(&Plan { seed, ..self.0.clone() });
             assert_eq!(outcome.violation, None, "with seed {seed}");
             tallies.push(outcome.tally);
