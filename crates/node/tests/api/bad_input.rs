@@ -84,8 +84,8 @@ async fn a_request_that_cannot_be_read_is_refused() {
     assert_refused(post("application/json", b"{").await, 400, "bad_request");
     assert_refused(post("text/plain", b"{}").await, 415, "unsupported_media_type");
     assert_refused(post(BINARY, &[]).await, 400, "bad_request");
-    assert_refused(post(BINARY, &[0, 0]).await, 422, "malformed_batch");
-    assert_refused(post(BINARY, &[0xff; 9]).await, 422, "malformed_batch");
+    assert_refused(post(BINARY, &[0, 0]).await, 400, "bad_request");
+    assert_refused(post(BINARY, &[0xff; 9]).await, 400, "bad_request");
     assert_refused(post(BINARY, &list(&[&[][..]; 9000])).await, 413, "oversized_request");
     assert_refused(post(BINARY, &vec![0; MAX_REQUEST_BYTES + 1]).await, 413, "oversized_request");
     let none = json!({"batches": []});
