@@ -62,6 +62,10 @@ job of a download, on three seeds each. A clean download has four jobs, and ther
 of 16 seeds, none of them among those three. Its replacement plays the same twelve runs with the
 same demands, a crash after the first job too, and the fifth on 32 seeds.
 
+**A lock that outlived its holder.** A test's validator once found its new data folder locked. The
+likely cause: tests share a process, and a child that one is starting holds a copy of every
+descriptor for a moment, with its lock. A folder now unlocks itself before it closes.
+
 ## Seen and not fixed
 
 - **Idleness can be dodged.** A peer counts as active whenever the round that it has delivered

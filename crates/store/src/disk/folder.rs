@@ -35,6 +35,14 @@ impl Folder {
     }
 }
 
+impl Drop for Folder {
+    /// Closing is not enough: a child that another thread is starting shares the descriptor, and
+    /// with it the lock, until its own program begins.
+    fn drop(&mut self) {
+        self.directory.unlock().ok();
+    }
+}
+
 fn naming(path: &Path, error: io::Error) -> io::Error {
     io::Error::new(error.kind(), format!("{}: {error}", path.display()))
 }
@@ -103,5 +111,19 @@ impl File for fs::File {
 
     fn sync(&self) -> io::Result<()> {
         self.sync_data()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_child_that_is_being_started_does_not_keep_the_lock() {
+        let path = tempfile::tempdir().unwrap();
+        let folder = Folder::lock(path.path()).unwrap();
+        let _childs_copy = folder.directory.try_clone().unwrap();
+        drop(folder);
+        assert!(Folder::lock(path.path()).is_ok());
     }
 }
