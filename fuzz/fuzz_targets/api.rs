@@ -1,6 +1,7 @@
 //! A request to the HTTP API: a tag, a path with its query, a line break, and a body.
 //!
-//! The validator has stopped and the clock jumps, so each request is parsed in full and never waits.
+//! The validator has stopped and the clock jumps, so each request is parsed in full and never
+//! waits.
 
 #![no_main]
 

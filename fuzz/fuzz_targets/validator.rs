@@ -1,7 +1,7 @@
 //! A real validator, with two honest peers in any order and one liar that can sign.
 //!
-//! Each part of the input is one step. It may never panic, halt, sign twice in a round, or send what
-//! its peers would mute it for.
+//! Each part of the input is one step. It may never panic, halt, sign twice in a round, or send
+//! what its peers would mute it for.
 
 #![no_main]
 

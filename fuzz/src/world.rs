@@ -1,4 +1,5 @@
-//! A chain of four validators with a short, true history: the seeds, and what proofs must agree with.
+//! A chain of four validators with a short, true history: the seeds, and what proofs must agree
+//! with.
 
 use std::sync::{Arc, LazyLock};
 

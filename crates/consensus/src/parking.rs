@@ -2,7 +2,8 @@
 //!
 //! Each peer that sends a vertex has its own copy here, with its own hints, charged to its own
 //! share. So a liar that sends a vertex first, or last, cannot keep an honest holder from being
-//! asked or heard. A full share gives up its highest rounds, since the lowest are what can empty it.
+//! asked or heard. A full share gives up its highest rounds, since the lowest are what can empty
+//! it.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;

@@ -1,7 +1,8 @@
 //! Checking vertices, many at once.
 //!
 //! Validity depends on the vertex and the genesis alone: never on a clock, a reputation or what
-//! has been collected. So an invalid vertex is in no honest graph, and convicts its author anywhere.
+//! has been collected. So an invalid vertex is in no honest graph, and convicts its author
+//! anywhere.
 
 use std::borrow::Cow;
 use std::ops::Range;

@@ -75,8 +75,9 @@ impl Crew {
         let table = &*self.table;
         let seats = &table.seats[..tasks];
         let _abort = AbortOnPanic;
-        // SAFETY: a copy of `step` is used only between being taken from a seat and being counted off
-        // `unfinished`. This function neither returns nor unwinds until all have been counted off.
+        // SAFETY: a copy of `step` is used only between being taken from a seat and being counted
+        // off `unfinished`. This function neither returns nor unwinds until all have been counted
+        // off.
         let step = unsafe { std::mem::transmute::<Step<'_>, Step<'static>>(step) };
         table.unfinished.store(tasks, Relaxed);
         let mut any_asleep = false;

@@ -81,7 +81,8 @@ impl Repair {
         repaired
     }
 
-    /// The walk would wait for these one at a time. Each stage needs only what the last has fetched.
+    /// The walk would wait for these one at a time. Each stage needs only what the last has
+    /// fetched.
     fn fetch_from_other_cores(&mut self, window: &Window<'_>, balances: &Balances) {
         window.runs.iter().flat_map(|run| each_line(&run.tags)).for_each(prefetch);
         window.runs.iter().flat_map(|run| each_line(&run.lanes)).for_each(prefetch);

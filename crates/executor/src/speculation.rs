@@ -125,8 +125,8 @@ impl<'a> View<'a> for Guess<'a, '_> {
         balance
     }
 
-    /// Nine times in ten the outcome is a plain `Ok`, and then these questions are exactly its debits.
-    /// So each is published as one, and cancelled otherwise.
+    /// Nine times in ten the outcome is a plain `Ok`, and then these questions are exactly its
+    /// debits. So each is published as one, and cancelled otherwise.
     #[inline(always)]
     fn holds(&mut self, account: AccountId, amount: u64) -> bool {
         let holds = self.balances.get(account) >= amount;

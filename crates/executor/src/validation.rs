@@ -1,6 +1,7 @@
 //! The second step: one partition's versions are applied in order, in place, and its reads checked.
 //!
-//! Wrong guesses are applied too. Deltas add up modulo 2^64 in any order, so repair takes them back.
+//! Wrong guesses are applied too. Deltas add up modulo 2^64 in any order, so repair takes them
+//! back.
 
 use tidewater_ledger::{Partition, each_line, prefetch};
 use tidewater_types::AccountId;

@@ -1,7 +1,7 @@
 //! The multi-version memory of one window, partitioned by account.
 //!
-//! Each run publishes into a lane of its own for each partition. One partition's lanes, in the order
-//! of the runs, hold every access to its accounts in the committed order.
+//! Each run publishes into a lane of its own for each partition. One partition's lanes, in the
+//! order of the runs, hold every access to its accounts in the committed order.
 
 use tidewater_types::AccountId;
 

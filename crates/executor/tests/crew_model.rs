@@ -20,7 +20,8 @@ mod sync {
 
 use loom::cell::Cell;
 
-/// Loom fails the model if two accesses to a `Cell` are not ordered, or if a thread is left blocked.
+/// Loom fails the model if two accesses to a `Cell` are not ordered, or if a thread is left
+/// blocked.
 fn check(threads: usize, steps: &'static [usize], preemptions: usize) {
     let mut model = loom::model::Builder::new();
     model.preemption_bound = Some(preemptions);

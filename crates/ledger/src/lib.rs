@@ -1,8 +1,9 @@
 //! The ledger's rules, its state tree and the serial reference.
 //!
 //! A [`Block`] meets the [`State`] in two steps. [`State::admit`] drops batches or gives them
-//! positions, and then the [`rules`] give each transaction its outcome. The [`reference`](mod@reference)
-//! does that one transaction at a time; any other executor must land on the same state.
+//! positions, and then the [`rules`] give each transaction its outcome. The
+//! [`reference`](mod@reference) does that one transaction at a time; any other executor must land
+//! on the same state.
 //!
 //! `docs/ledger.md` states the rules, and `docs/state-tree.md` the hashing.
 

@@ -1,7 +1,7 @@
 //! Writing out the state as it was at one root, a piece at a time, while blocks go on running.
 //!
-//! There is a piece for every 65,536 accounts, and then one for every eight venues. The bytes follow
-//! from the state alone, so every validator makes the same ones.
+//! There is a piece for every 65,536 accounts, and then one for every eight venues. The bytes
+//! follow from the state alone, so every validator makes the same ones.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -49,8 +49,8 @@ pub(crate) struct Snapshot {
 }
 
 impl State {
-    /// Starts a snapshot, abandoning any earlier one, and returns its manifest. No block may have run
-    /// since the last root.
+    /// Starts a snapshot, abandoning any earlier one, and returns its manifest. No block may have
+    /// run since the last root.
     pub fn begin_snapshot(&mut self) -> Bytes {
         let accounts = self.fresh_summary().accounts;
         let (balances, profiles) = (self.balances.top(), self.profiles.tree());

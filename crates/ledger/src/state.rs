@@ -22,7 +22,8 @@ pub struct State {
 }
 
 impl State {
-    /// The state at height 0, with its root fresh. [`tidewater_types::Chain`] has checked `genesis`.
+    /// The state at height 0, with its root fresh. [`tidewater_types::Chain`] has checked
+    /// `genesis`.
     pub fn genesis(genesis: &Genesis) -> Self {
         let opening = Opening::new(genesis);
         let mut balances = Balances::reserve(opening.capacity(), opening.accounts());

@@ -126,7 +126,8 @@ fn spoiled_or_misdirected_proofs_are_refused() {
         let spoiled = NonceProof::decode(&spoil(&nonces.encode(), &mut world));
         assert!(!spoiled.is_ok_and(|proof| proof.verify(root, VenueId(1)).is_ok()));
     }
-    // Sibling leaves that are equal share a proof, so the demand is for the truth, not for an error.
+    // Sibling leaves that are equal share a proof, so the demand is for the truth, not for an
+    // error.
     for id in (0..=absent.0).chain([u32::MAX]).map(AccountId) {
         let same_proof = state.prove_account(id) == account;
         assert_eq!(account.verify(root, id).ok(), same_proof.then(|| state.account(id)));

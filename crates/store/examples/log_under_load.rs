@@ -1,5 +1,5 @@
-//! Writes a minute of one validator's log at 40,000 tx/s, as fast as it can, and then reads it back.
-//! See `journal/log-layout.md`.
+//! Writes a minute of one validator's log at 40,000 tx/s, as fast as it can, and then reads it
+//! back. See `journal/log-layout.md`.
 //!
 //! `cargo run --release -p tidewater-store --example log_under_load -- DIR TRANSACTIONS_IN_A_BATCH`
 //!

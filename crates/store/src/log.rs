@@ -80,7 +80,8 @@ impl LogWriter {
         Ok(log)
     }
 
-    /// Takes a record. It is durable after the next [`Log::sync`], and a height is readable at once.
+    /// Takes a record. It is durable after the next [`Log::sync`], and a height is readable at
+    /// once.
     pub fn append(&mut self, record: Record) -> io::Result<()> {
         if self.segment.file_bytes() >= self.retention.segment_bytes() {
             self.roll()?;

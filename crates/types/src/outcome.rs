@@ -48,7 +48,8 @@ pub struct Draw {
     pub account: AccountId,
     /// The account that covered it.
     pub funder: AccountId,
-    /// How much moved. A funder's tentative balance can pass 2^63, but a shortfall cannot pass 2^64.
+    /// How much moved. A funder's tentative balance can pass 2^63, but a shortfall cannot pass
+    /// 2^64.
     #[serde(with = "amount")]
     pub amount: u64,
 }

@@ -1,8 +1,9 @@
 //! For sweeps of the simulator only: remembering which signatures are good.
 //!
 //! There, all validators share one thread and each checks the same signatures, which is most of the
-//! work. A claim is remembered whole, and only once it has been checked or made with the secret key,
-//! so no verdict changes and a seed runs the same either way. `tidewater` refuses to compile with it.
+//! work. A claim is remembered whole, and only once it has been checked or made with the secret
+//! key, so no verdict changes and a seed runs the same either way. `tidewater` refuses to compile
+//! with it.
 
 use std::cell::RefCell;
 use std::collections::HashSet;

@@ -1,6 +1,7 @@
 //! The ledger's side of a validator: executing heights, checkpoints, and reads.
 //!
-//! It runs beside ordering, on its own thread, taking [`Job`]s in order and giving [`Report`]s back.
+//! It runs beside ordering, on its own thread, taking [`Job`]s in order and giving [`Report`]s
+//! back.
 
 use std::sync::Arc;
 
@@ -252,7 +253,8 @@ impl Execution {
         Computed { header, resume, batches, executed }
     }
 
-    /// A checkpoint that is still being written is left to finish, or a slow disk would finish none.
+    /// A checkpoint that is still being written is left to finish, or a slow disk would finish
+    /// none.
     fn snapshot_if_due(&mut self) -> Result<(), Halt> {
         let due = self.header.filter(|header| is_checkpoint(header, self.chain.protocol()));
         if let (Some(header), Checkpoint::Idle) = (due, &self.checkpoint) {

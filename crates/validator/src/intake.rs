@@ -284,7 +284,8 @@ impl Intake {
         if !peers.wants_evidence(author, round) {
             return;
         }
-        // Evidence from a round that the chain will never reach must not cover all the rounds before it.
+        // Evidence from a round that the chain will never reach must not cover all the rounds
+        // before it.
         let through = round.min(self.graph.top() + HORIZON_ROUNDS);
         peers.convict(evidence.clone(), through, now);
         let message = Message::Evidence { first: evidence.first, second: evidence.second }.encode();

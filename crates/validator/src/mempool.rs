@@ -1,7 +1,8 @@
 //! Batches that venues have handed in, from then until they are ordered.
 //!
 //! A venue may ask this validator to stand by: to propose a batch only if nobody else is seen to.
-//! That is how it escapes a validator that sits on the batch, at no cost in bandwidth when none does.
+//! That is how it escapes a validator that sits on the batch, at no cost in bandwidth when none
+//! does.
 
 use std::collections::{BTreeMap, HashMap};
 use std::time::Duration;

@@ -78,7 +78,8 @@ impl Repair {
         self.asked.retain(|_, (at, _)| now < *at + FIRST_RETRY);
         let mut fetches: BTreeMap<ValidatorId, Vec<Slot>> = BTreeMap::new();
         let mut attempted = Vec::new();
-        // What only the sentenced cite is not worth a request, until there is no getting on without.
+        // What only the sentenced cite is not worth a request, until there is no getting on
+        // without.
         let unwelcome = if stalled { ValidatorSet::default() } else { peers.sentenced() };
         let candidates = parking.through(graph.top() + REPAIRED_AHEAD);
         for parked in candidates.filter(|parked| !unwelcome.contains(parked.source)) {
@@ -192,7 +193,8 @@ fn explanation(parked: &Parked, round: Round, graph: &Graph) -> Option<Message> 
     })
 }
 
-/// Passes on the last vertices of an author whose link has gone, which it may have sent only to some.
+/// Passes on the last vertices of an author whose link has gone, which it may have sent only to
+/// some.
 ///
 /// Everyone who holds one does this, so each tells only a share of the others. It is charged to
 /// the author, who can drop its link at will.

@@ -1,5 +1,5 @@
-//! `exec`: runs a trace from memory through the serial reference and the parallel executor, compares
-//! every outcome and root, and times both.
+//! `exec`: runs a trace from memory through the serial reference and the parallel executor,
+//! compares every outcome and root, and times both.
 
 mod blocks;
 

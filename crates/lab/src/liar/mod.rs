@@ -92,7 +92,8 @@ pub struct Liar {
 }
 
 impl Liar {
-    /// Wraps the validator that was made from `config`. Its randomness comes from the config's salt.
+    /// Wraps the validator that was made from `config`. Its randomness comes from the config's
+    /// salt.
     ///
     /// Accomplices are never shunned, and are sent its true vertices. `history` is its own store.
     pub fn new(

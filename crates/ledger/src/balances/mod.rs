@@ -1,8 +1,8 @@
 //! Every account's balance, in one dense array that is also the bottom of the balance tree.
 //!
-//! Address space for all the accounts that can ever be opened is reserved at the start, so the array
-//! grows without moving. The kernel supplies it as zeros, which is both an empty account and the
-//! digest of an empty subtree.
+//! Address space for all the accounts that can ever be opened is reserved at the start, so the
+//! array grows without moving. The kernel supplies it as zeros, which is both an empty account and
+//! the digest of an empty subtree.
 
 mod partition;
 mod shard;

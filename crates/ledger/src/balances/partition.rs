@@ -1,7 +1,7 @@
 //! Sole access to every n-th shard, so that threads write and hash side by side without locks.
 //!
-//! Shards are dealt out in turn because a batch keeps mostly to its own venue's accounts, which tend
-//! to be neighbours: spans of accounts would leave all its work to one thread.
+//! Shards are dealt out in turn because a batch keeps mostly to its own venue's accounts, which
+//! tend to be neighbours: spans of accounts would leave all its work to one thread.
 
 use ndarray::ArrayViewMut1;
 use tidewater_types::state::layout;

@@ -1,8 +1,8 @@
 //! A shard: 4,096 balances, and the four levels of the tree above them.
 //!
-//! It is a heap of 128-byte cells. Cell 0 holds the children of the shard's root, cell `i` holds the
-//! digests of cells `4i + 1` to `4i + 4`, and the last 256 cells are the balances themselves, stored
-//! as they are hashed.
+//! It is a heap of 128-byte cells. Cell 0 holds the children of the shard's root, cell `i` holds
+//! the digests of cells `4i + 1` to `4i + 4`, and the last 256 cells are the balances themselves,
+//! stored as they are hashed.
 
 use std::collections::BTreeMap;
 

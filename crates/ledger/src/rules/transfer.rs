@@ -1,8 +1,8 @@
 //! `settle` and `sweep`: the transactions that move balances.
 //!
-//! Deciding one writes nothing: what moves follows from the transaction and its outcome. And it asks
-//! for an exact balance only when the outcome shows that balance, so that an optimistic executor is
-//! wrong as rarely as it can be.
+//! Deciding one writes nothing: what moves follows from the transaction and its outcome. And it
+//! asks for an exact balance only when the outcome shows that balance, so that an optimistic
+//! executor is wrong as rarely as it can be.
 
 use tidewater_types::state::Profile;
 use tidewater_types::{
@@ -19,15 +19,15 @@ pub trait View<'a> {
     /// The exact balance of `account`.
     fn balance(&mut self, account: AccountId) -> u64;
 
-    /// Whether `account` holds at least `amount`. A `settle` whose outcome is a plain `Ok` has asked
-    /// this of each debit once, and has asked nothing else about a balance.
+    /// Whether `account` holds at least `amount`. A `settle` whose outcome is a plain `Ok` has
+    /// asked this of each debit once, and has asked nothing else about a balance.
     #[inline]
     fn holds(&mut self, account: AccountId, amount: u64) -> bool {
         self.balance(account) >= amount
     }
 
-    /// Names a funder that would be asked about if balances were different. Whatever the balances, a
-    /// transaction asks about or names the same accounts.
+    /// Names a funder that would be asked about if balances were different. Whatever the balances,
+    /// a transaction asks about or names the same accounts.
     #[inline]
     fn may_ask(&mut self, _funder: AccountId) {}
 }
@@ -76,7 +76,8 @@ pub fn for_each_movement(
 #[inline]
 fn settle<'a>(view: &mut impl View<'a>, signer: VenueId, postings: &[Posting]) -> Outcome {
     let (mut authorised, mut covered) = (true, true);
-    // Postings usually come in groups of one asset that each sum to zero, and then no table is needed.
+    // Postings usually come in groups of one asset that each sum to zero, and then no table is
+    // needed.
     let (mut grouped, mut group_asset, mut group_sum) = (true, None, 0i128);
     for posting in postings {
         let Some(profile) = view.profile(posting.account) else {
@@ -114,7 +115,8 @@ fn each_asset_balances<'a>(view: &mut impl View<'a>, postings: &[Posting]) -> bo
     sums.all_zero()
 }
 
-/// A draw never overdraws a funder, so the short accounts are exactly those short of their own debit.
+/// A draw never overdraws a funder, so the short accounts are exactly those short of their own
+/// debit.
 fn cover_shortfalls<'a>(view: &mut impl View<'a>, postings: &[Posting]) -> Outcome {
     // Each account's tentative balance, less its real one.
     let mut moved = None;

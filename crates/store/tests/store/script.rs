@@ -1,4 +1,5 @@
-//! A made-up past for validator 0 of four, with real heights and checkpoints, to write and read back.
+//! A made-up past for validator 0 of four, with real heights and checkpoints, to write and read
+//! back.
 
 use std::io;
 use std::sync::{Arc, LazyLock};

@@ -1,7 +1,7 @@
 //! How the state is hashed: three trees of arity 4 and fixed depth, under one summary.
 //!
-//! Balances have a tree to themselves, so that a payment hashes nothing else. A subtree with nothing
-//! in it has the all-zero digest.
+//! Balances have a tree to themselves, so that a payment hashes nothing else. A subtree with
+//! nothing in it has the all-zero digest.
 
 use crate::state::{ProfileRun, VenueState};
 use crate::{Digest, Domain, wire};

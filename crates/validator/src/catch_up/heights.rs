@@ -35,8 +35,8 @@ impl Heights {
 
     /// Asks for the heights in `next..=last` that are neither here nor on their way.
     ///
-    /// Once some peers are `lacking` the next, it is all that is asked for, and of the others first.
-    /// Otherwise a full turn of requests would bring it round to the same peer every time.
+    /// Once some peers are `lacking` the next, it is all that is asked for, and of the others
+    /// first. Otherwise a full turn of requests would bring it round to the same peer every time.
     pub(super) fn ask(
         &mut self,
         next: Height,

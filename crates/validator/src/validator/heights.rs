@@ -68,8 +68,9 @@ impl Validator {
         Ok(())
     }
 
-    /// Venues wait at the validators that carried their batches, so those few are sent the signature
-    /// at once. For the rest it rides with the next vertex, and costs no message of its own.
+    /// Venues wait at the validators that carried their batches, so those few are sent the
+    /// signature at once. For the rest it rides with the next vertex, and costs no message of its
+    /// own.
     fn announce(&mut self, signature: HeaderSignature) {
         tracing::debug!(height = %signature.height, "executed");
         let message = Message::Signature(signature);

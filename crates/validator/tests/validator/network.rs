@@ -24,7 +24,8 @@ pub struct Network {
     /// Whether validators start as archives.
     pub archive: bool,
     pub checkpoint_asked_for: bool,
-    /// Every message that a real validator has sent to one peer in particular: when in ms, and its bytes.
+    /// Every message that a real validator has sent to one peer in particular: when in ms, and its
+    /// bytes.
     pub sent: Vec<(u64, usize)>,
     running: BTreeMap<u16, Running>,
     links: BTreeSet<(u16, u16)>,
