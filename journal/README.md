@@ -6,6 +6,7 @@ tell how things are now.
 
 ## Where it starts
 - [The job, the target and the choice of protocol](the-job-and-the-protocol.md)
+- [The baseline](baseline.md)
 
 ## Ordering
 - [How many anchors, and which](anchor-schedule.md)
