@@ -35,9 +35,6 @@ pub struct Company {
     pub shunned: ValidatorSet,
     /// The worst of those, who are cited last when some of them must be.
     pub outcast: ValidatorSet,
-    /// Those whose latest vertex cites an outcast that was no anchor. They are spared like the
-    /// shunned, but it is held against that one vertex only.
-    pub tainted: ValidatorSet,
     /// Those whose vertex in the top round it lacks, and has seen others cite.
     pub sought: ValidatorSet,
     /// Those whose vertex in the top round has come, and waits for its history.
@@ -140,7 +137,7 @@ impl Pacemaker {
         round: Round,
     ) -> Vec<(Round, ValidatorSet)> {
         let mut late = Vec::new();
-        let mut passed = graph.authors(round - 1) | company.shunned | company.tainted;
+        let mut passed = graph.authors(round - 1) | company.shunned;
         for at in (graph.collected().0 + 1..round.0 - 1).rev().map(Round) {
             let latest = graph.authors(at) - passed;
             passed |= latest;
@@ -171,11 +168,9 @@ fn patience(graph: &Graph, orderer: &Orderer, company: Company, round: Round) ->
     let coming = expected - held;
 
     // Those whose vertices are being repaired are behind in the graph, and coming all the same.
-    let could_spare = |unwelcome: ValidatorSet| {
-        round > Round(1)
-            && !committee.is_quorum(held - unwelcome)
-            && committee.is_quorum((held | coming | company.parked) - unwelcome)
-    };
+    let needs_outcasts = round > Round(1)
+        && !committee.is_quorum(held - company.outcast)
+        && committee.is_quorum((held | coming | company.parked) - company.outcast);
     let absent_anchors = orderer.anchors(round - 1) - held;
     let could_certify = |slot| {
         let with = |more| {
@@ -187,9 +182,9 @@ fn patience(graph: &Graph, orderer: &Orderer, company: Company, round: Round) ->
     let slot_in_balance = !((absent_anchors & company.sought) - company.shunned).is_empty()
         || slots(orderer, round - 2).any(could_certify);
 
-    if could_spare(company.outcast) {
+    if needs_outcasts {
         grace + GRACE_TO_AVOID_OUTCASTS
-    } else if slot_in_balance || could_spare(company.outcast | company.tainted) {
+    } else if slot_in_balance {
         grace + LONG_GRACE
     } else if !(absent_anchors & coming).is_empty() {
         grace
@@ -212,7 +207,7 @@ fn previous_round(
             || graph.committee().is_quorum(*cited) && slots(orderer, round - 2).all(keeps_votes)
     };
     // Each of the shunned that is cited may cost every peer a fetch, so take no more than it needs.
-    let spared = held & ((company.shunned | company.tainted) - orderer.anchors(round - 1));
+    let spared = held & (company.shunned - orderer.anchors(round - 1));
     let mut reserves = (spared - company.outcast).iter().chain((spared & company.outcast).iter());
     let mut cited = held - spared;
     while !is_enough(&cited)

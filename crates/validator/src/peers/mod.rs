@@ -53,8 +53,6 @@ pub(crate) struct Peers {
     departed: (ValidatorSet, Duration),
     /// Shunned for a time, for what we saw ourselves.
     sentenced: ValidatorSet,
-    /// Those whose latest vertex cites an outcast.
-    tainted: ValidatorSet,
     /// Shunned until they send us a vertex themselves.
     owing: ValidatorSet,
     /// Shunned until a vertex that they send us can be accepted.
@@ -89,7 +87,6 @@ impl Peers {
             connected: ValidatorSet::default(),
             departed: Default::default(),
             sentenced: ValidatorSet::default(),
-            tainted: ValidatorSet::default(),
             owing: ValidatorSet::default(),
             idle: ValidatorSet::default(),
             complaints: Complaints::new(committee),
@@ -133,28 +130,13 @@ impl Peers {
         self.connected
     }
 
-    /// Notes whom an accepted vertex cites beside anchors, and returns whether we would cite it.
-    pub(crate) fn note_cited(&mut self, author: ValidatorId, cited: ValidatorSet) -> bool {
-        if (cited & self.outcast()).is_empty() {
-            self.tainted.remove(author);
-        } else {
-            self.tainted.insert(author);
-        }
-        !(self.tainted | self.shunned()).contains(author)
-    }
-
-    fn outcast(&self) -> ValidatorSet {
-        self.shunned() & (self.sentenced | self.complaints.denounced())
-    }
-
     pub(crate) fn company(&self, graph: &Graph, parking: &Parking) -> Company {
         let (mut connected, shunned) = (self.connected | self.departed.0, self.shunned());
         connected.insert(self.me);
         Company {
             connected,
             shunned,
-            outcast: self.outcast(),
-            tainted: self.tainted,
+            outcast: shunned & (self.sentenced | self.complaints.denounced()),
             sought: parking.sought(graph, graph.top(), shunned),
             parked: parking.authors(graph.top()),
         }

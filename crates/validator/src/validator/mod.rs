@@ -245,12 +245,9 @@ impl Validator {
             return;
         }
         let accepted = self.intake.admit(&mut self.peers, &mut self.outbox, now);
-        for valid in &accepted {
-            let vertex = valid.vertex();
-            let cited = vertex.previous_round() - self.orderer.anchors(vertex.round() - 1);
-            if self.peers.note_cited(vertex.author(), cited) {
-                self.mempool.sighted(vertex.round(), &valid.batches());
-            }
+        let shunned = self.peers.shunned();
+        for valid in accepted.iter().filter(|valid| !shunned.contains(valid.vertex().author())) {
+            self.mempool.sighted(valid.vertex().round(), &valid.batches());
         }
         if self.intake.graph.top() > self.timers.top.0 {
             tracing::debug!(round = %self.intake.graph.top(), "quorum");
