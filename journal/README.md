@@ -17,6 +17,7 @@ tell how things are now.
 
 ## Faults and overload
 - [The first second of a fault](the-first-second-of-a-fault.md)
+- [Overload](overload.md)
 - [Copies after a stall](copies-after-a-stall.md)
 - [Who may say "never signed"](saying-never-signed.md)
 

@@ -22,7 +22,7 @@ Our own figures: `standard`, 150 validators on one machine of 32 cores, 40 s, se
 | Checked when it could matter (5039de8: batches at once, the rest within 50 ms) | about 3.5 | 2.80 | 558 / 731 |
 
 The gain in time is not from this. The second build also sends header signatures on their own. The
-longer bounds came later, and are in the final figures of `docs/performance.md`.
+longer bounds came later and showed no gain: the final runs, of 70 s and other seeds, take 2.9 to 3.0 µs.
 
 Skipping the check for a vertex that comes straight from its author over TLS would save the rest. We
 did not: the signature is what lets a vertex be relayed and used as evidence, and a validator that

@@ -67,3 +67,15 @@ taskset -c 0-4 tidewater-lab run W --out OUT
 The three starved runs had different amounts of CPU, so only their last column can be compared, and roughly. Every line
 was answered in each. But 14 is still well above the 4 that the standbys need, and I have not shown that the committed
 rate holds at twice the knee.
+
+## At full size
+Measured later, on the final code: `liars` for 45 s with seed 22, 150 validators on 19 machines of 8
+cores, one run each.
+
+| `--escape` | p50 / p99 / max ms | Sent by each validator, kB/s |
+| --- | --- | --- |
+| `wait` | 704 / 2,063 / 2,568 | 2,249 |
+| `twice` | 703 / 2,085 / 2,318 | 3,313 |
+| **`evidence`** | **673 / 1,426 / 1,874** | 2,175 |
+
+Overload at that size is in [its own page](overload.md).

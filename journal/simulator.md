@@ -130,3 +130,6 @@ CPU, bandwidth and memory are free in it, so it says nothing of latency or of ov
 neither the transport nor the API nor the client. Its ledger is one shard, so a checkpoint has two
 pieces, and the executor runs on one thread. Its faults are random: it has no adversary that reads
 the graph and schedules messages against the commit rule.
+
+Both sweeps passed once more on the final code, 7af88b2: seeds 0 to 20,006 at 4 to 16 validators, and
+0 to 19 at 150.

@@ -68,6 +68,20 @@ quorum is seen to be under repair. Those answers leave out twins' twins, and no 
 are asked about one vertex. The same run then answers every line: p99 3.3 s, a stall of 1.4 s, and
 rounds back to 165 ms after four seconds.
 
+## A second try at the accomplices
+If they cannot be sentenced, perhaps their vertices can be passed over one at a time, with no memory
+to feed on itself: a vertex that cites an outcast is cited only if the quorum needs it (4c95fb3, removed
+in bbff3a9). It lost everywhere.
+
+| `liars`, p50 / p99 ms | As it was | Passing them over |
+| --- | --- | --- |
+| 19 machines, 45 s, seed 22 | 673 / 1,426 | 788 / 1,589 |
+| 19 machines, 45 s, seed 2 (the first figure is from an earlier build) | 665 / 1,395 | 775 / 1,843 |
+| One machine, 70 s, seed 21 | 679 / 1,458 | 769 / 4,134 |
+
+We had guessed that the fetches were what slowed the rounds. They did fall, by a quarter. But without
+those eighteen, every round must wait for the very last honest validator, and that costs more.
+
 ## What is left
 An equivocator that is an anchor when it starts splits its votes, and nothing can decide that slot
 in under three more rounds. Until the schedule drops them, shunned anchors must still be cited, which
