@@ -30,6 +30,14 @@ Under `liars` (45 s, seed 2), where fewer anchors should mean fewer bad slots:
 | 1 | 714 / 1,780 |
 | **4** | **665 / 1,395** |
 
+Four drawn from anyone, against four from the best third, on the final code with the machines in eight
+sites and the network's own delays (p50 / p99 ms):
+
+| | Anyone | The best third |
+| --- | --- | --- |
+| `standard`, seed 52 (30 s and 70 s) | 594 / 760 | **569 / 722** |
+| `liars`, 45 s, seed 22 | 789 / 2,742 | **759 / 2,131** |
+
 ## The choice
 Four, from the best third. Eight is no better by more than runs differ, and is exposed to twice as
 many faults.

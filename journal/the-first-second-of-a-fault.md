@@ -23,7 +23,7 @@ one validator that gave up on a vote after 75 ms left its anchor undecided, for 
 | Before (25 s) | 1,621 | 767 | some |
 | After (22 s, on a slower build) | 1,056 | 368 | none |
 
-The moment of the kill no longer stands out from the steady state after it.
+The moment of the kill now stands at most about 150 ms above the steady state after it.
 
 ## Liars
 | `liars` | p50 / p99 ms | Stall ms | Sent kB/s |
