@@ -4,6 +4,7 @@ import (
 	"crypto/ed25519"
 	"errors"
 	"math"
+	"slices"
 )
 
 // Kind is a transaction's tag.
@@ -39,6 +40,7 @@ type Tx struct {
 	Venue    uint64    // mandate
 	Allow    bool      // mandate
 	From     Option    // funder
+	Ref      string    // any kind, or empty
 }
 
 // Batch is what a venue signs.
@@ -74,6 +76,9 @@ func (b *Batch) unsigned() Writer {
 	w := Writer{}.Raw(b.Chain[:]).Uint(b.Venue).Uint(b.FirstNonce).Uint(b.ValidUntil)
 	w = w.Option(b.After).Count(len(b.Txs))
 	for _, tx := range b.Txs {
+		if tx.Ref != "" {
+			w = w.Byte(refMark + byte(len(tx.Ref))).Raw([]byte(tx.Ref))
+		}
 		w = w.Byte(byte(tx.Kind))
 		switch tx.Kind {
 		case Settle:
@@ -111,8 +116,22 @@ func DecodeBatch(bytes []byte) (*Batch, error) {
 	return b, nil
 }
 
+// refMark, plus its length, begins a reference.
+const refMark = 128
+
+func readRef(r *Reader) string {
+	if len(r.rest) == 0 || r.rest[0] < refMark {
+		return ""
+	}
+	ref := r.raw(int(r.raw(1)[0] - refMark))
+	if len(ref) < 1 || len(ref) > 64 || slices.Min(ref) < 0x20 || slices.Max(ref) > 0x7e {
+		r.fail("a malformed reference")
+	}
+	return string(ref)
+}
+
 func readTx(r *Reader) Tx {
-	tx := Tx{Kind: Kind(r.tag(byte(Noop)))}
+	tx := Tx{Ref: readRef(r), Kind: Kind(r.tag(byte(Noop)))}
 	wellFormed := true
 	switch tx.Kind {
 	case Settle:

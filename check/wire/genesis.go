@@ -2,6 +2,7 @@ package wire
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/BurntSushi/toml"
 )
@@ -12,7 +13,7 @@ type Genesis struct {
 	Name       string
 	Test       bool
 	OpenQuota  uint64 `toml:"open_quota" json:"open_quota"`
-	Assets     []string
+	Assets     []any  // each a name, or a table of name and decimals
 	Venues     []Digest
 	Protocol   Protocol
 	Validators []Validator
@@ -50,7 +51,10 @@ type Range struct {
 func ReadGenesis(text string) (*Genesis, error) {
 	g := new(Genesis)
 	read, err := toml.Decode(text, g)
-	if unknown := read.Undecoded(); err == nil && len(unknown) > 0 {
+	unknown := slices.DeleteFunc(read.Undecoded(), func(key toml.Key) bool {
+		return key.String() == "assets.name" || key.String() == "assets.decimals"
+	})
+	if err == nil && len(unknown) > 0 {
 		err = fmt.Errorf("the genesis has unknown keys: %v", unknown)
 	}
 	return g, err
@@ -68,14 +72,33 @@ func (g *Genesis) Mandated(r Range) (venues []uint64) {
 	}
 	listed, _ := r.Mandates.([]any)
 	for _, venue := range listed {
-		switch n := venue.(type) {
-		case int64:
-			venues = append(venues, uint64(n))
-		case float64:
-			venues = append(venues, uint64(n))
-		}
+		venues = append(venues, number(venue))
 	}
 	return venues
+}
+
+// number is an integer as TOML or JSON gives it, or zero for none.
+func number(value any) uint64 {
+	switch n := value.(type) {
+	case int64:
+		return uint64(n)
+	case float64:
+		return uint64(n)
+	}
+	return 0
+}
+
+// assetIdentity is what the chain id covers of an asset.
+func assetIdentity(asset any) []byte {
+	table, isTable := asset.(map[string]any)
+	if !isTable {
+		return fmt.Append(nil, asset)
+	}
+	identity := fmt.Append(nil, table["name"])
+	if decimals := number(table["decimals"]); decimals > 0 {
+		identity = append(identity, 0xff, byte(decimals))
+	}
+	return identity
 }
 
 // FunderOption is the range's funder, if it has one.
@@ -90,7 +113,7 @@ func (r Range) FunderOption() Option {
 func (g *Genesis) ChainID() Digest {
 	w := Writer{}.Bytes([]byte(g.Name)).Bool(g.Test).Uint(g.OpenQuota).Count(len(g.Assets))
 	for _, asset := range g.Assets {
-		w = w.Bytes([]byte(asset))
+		w = w.Bytes(assetIdentity(asset))
 	}
 	w = w.Count(len(g.Venues))
 	for _, key := range g.Venues {

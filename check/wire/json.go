@@ -14,7 +14,11 @@ func JSONRequest(batches ...*Batch) []byte {
 	for _, b := range batches {
 		var txs []object
 		for _, tx := range b.Txs {
-			txs = append(txs, object{tx.Kind.String(): tx.json()})
+			one := object{tx.Kind.String(): tx.json()}
+			if tx.Ref != "" {
+				one["ref"] = tx.Ref
+			}
+			txs = append(txs, one)
 		}
 		all = append(all, object{
 			"chain": b.Chain.String(), "venue": b.Venue, "first_nonce": b.FirstNonce,

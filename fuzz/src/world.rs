@@ -80,12 +80,13 @@ fn batches(chain: &Chain) -> [Batch; 2] {
         Transaction::Funder { account: b, from: None },
         Transaction::Noop {},
     ];
-    let sign = |first, after, transactions: &[Transaction]| {
+    let sign = |first, after, transactions: &[Instruction]| {
         let (first_nonce, valid_until) = (Nonce(first), Timestamp(9));
         let terms = BatchTerms { chain: chain.id(), venue: VENUE, first_nonce, valid_until, after };
         Batch::sign(chain, &key(VENUE.0), terms, transactions).unwrap()
     };
-    [sign(0, None, &every_kind), sign(20, Some(Nonce(6)), &[pay(1)])]
+    let named = pay(1).with_reference(Reference::new("T-1").unwrap());
+    [sign(0, None, &every_kind.map(Into::into)), sign(20, Some(Nonce(6)), &[named])]
 }
 
 fn parcels(chain: &Chain, batches: &[Batch]) -> Vec<Parcel> {

@@ -201,7 +201,7 @@ impl Sender {
         let chain_time = expired.iter().map(|one| one.answer.certified().header.timestamp).max();
         let valid_until = self.valid_until(chain_time.unwrap_or_default());
         let sign = |one: &&mut Settled| {
-            let transactions: Vec<_> = one.batch.transactions().collect();
+            let transactions: Vec<_> = one.batch.instructions().collect();
             let terms = BatchTerms { valid_until, ..*one.batch.terms() };
             Batch::sign(self.client().chain(), &self.0.key, terms, &transactions)
         };

@@ -8,8 +8,8 @@ use std::sync::Arc;
 
 use serde::Serialize;
 use tidewater_types::{
-    AccountId, CertifiedHeader, Height, HeightRecord, Nonce, Outcome, Position, Transaction,
-    TransactionRef, VenueId, amount,
+    AccountId, CertifiedHeader, Height, HeightRecord, Nonce, Outcome, Position, Reference,
+    Transaction, TransactionRef, VenueId, amount,
 };
 
 use crate::{Client, Error, Log, LogStart};
@@ -18,7 +18,7 @@ use crate::{Client, Error, Log, LogStart};
 const REMEMBERED_KEEPERS: usize = 1 << 20;
 
 /// One change to one balance.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
 pub struct Movement {
     /// The position of its transaction.
     pub position: Position,
@@ -33,6 +33,9 @@ pub struct Movement {
     pub delta: i128,
     /// What moved it.
     pub cause: Cause,
+    /// What the signer called the transaction.
+    #[serde(rename = "ref", skip_serializing_if = "Option::is_none")]
+    pub reference: Option<Reference>,
 }
 
 /// What moved a balance.
@@ -140,11 +143,12 @@ fn movements(record: &HeightRecord) -> Vec<Movement> {
     let mut all = Vec::new();
     for result in &record.results {
         let transactions =
-            batches.get(&result.batch).into_iter().flat_map(|one| one.transactions());
-        for (index, (transaction, outcome)) in (0..).zip(transactions.zip(result.outcomes.iter())) {
+            batches.get(&result.batch).into_iter().flat_map(|one| one.instructions());
+        for (index, (one, outcome)) in (0..).zip(transactions.zip(result.outcomes.iter())) {
             let (position, nonce) = (result.first_position + index, result.first_nonce + index);
-            moves(transaction.as_ref(), &outcome, |account, delta, cause| {
-                all.push(Movement { position, signer: result.venue, nonce, account, delta, cause });
+            moves(one.transaction.as_ref(), &outcome, |account, delta, cause| {
+                let (signer, reference) = (result.venue, one.reference.clone());
+                all.push(Movement { position, signer, nonce, account, delta, cause, reference });
             });
         }
     }

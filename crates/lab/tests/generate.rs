@@ -52,7 +52,7 @@ fn executed(workload: &Workload) -> Vec<(Transaction, Outcome)> {
             let block =
                 Block { timestamp, first_position: Position(log.len() as u64), batches: &batches };
             let result = reference::execute(&mut state, block).results.remove(0);
-            log.extend(transactions.iter().cloned().zip(result.outcomes.iter()));
+            log.extend(batches[0].transactions().zip(result.outcomes.iter()));
         }
     }
     log

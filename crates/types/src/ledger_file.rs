@@ -3,15 +3,15 @@
 use serde::{Deserialize, Serialize};
 
 use crate::genesis::check_ledger;
-use crate::{AccountRange, Flaw, Genesis, Protocol, PublicKey, ValidatorEntry};
+use crate::{AccountRange, Asset, Flaw, Genesis, Protocol, PublicKey, ValidatorEntry};
 
 /// The venues, assets and opening balances of a chain that has no members yet.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LedgerFile {
     /// How many venues there are.
     pub venues: usize,
-    /// The assets' names, numbered from 0.
-    pub assets: Vec<String>,
+    /// The assets, numbered from 0.
+    pub assets: Vec<Asset>,
     /// How many accounts each venue may open, if not the default.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub open_quota: Option<u64>,
@@ -28,6 +28,7 @@ impl LedgerFile {
 
     /// Checks all that can be checked before there are members.
     pub fn check(&self) -> Result<(), Flaw> {
+        Asset::check_all(&self.assets)?;
         check_ledger(self.venues, self.assets.len(), self.open_quota.unwrap_or(0), &self.accounts)
     }
 

@@ -92,6 +92,12 @@ impl<'a> Reader<'a> {
         T::take(self)
     }
 
+    /// The next byte, which is left to be read.
+    #[inline(always)]
+    pub fn peek(&self) -> Result<u8, DecodeError> {
+        self.rest.first().copied().ok_or(DecodeError::Truncated)
+    }
+
     /// Reads `len` raw bytes.
     #[inline]
     pub fn slice(&mut self, len: usize) -> Result<&'a [u8], DecodeError> {

@@ -63,6 +63,8 @@ def account_of(fields: Any) -> Account | None:
 
 def transaction_of(fields: Any) -> Transaction:
     match fields:
+        case {"ref": ref, **rest}:
+            return replace(transaction_of(rest), ref=ref)
         case {"settle": postings}:
             return Settle({account: int(delta) for account, delta in postings})
         case {"sweep": {"from": source, "to": to, "keep": keep}}:
@@ -89,6 +91,10 @@ def answers_in(response: bytes) -> list[Answer]:
 
 def test_the_chain_id() -> None:
     assert genesis.chain.hex() == GENESIS["chain_id"]
+
+
+def test_decimals_put_the_point_in() -> None:
+    assert [str(genesis.decimal(asset, -1250)) for asset in (0, 1)] == ["-12.50", "-1250"]
 
 
 @pytest.mark.parametrize(
@@ -132,7 +138,16 @@ def test_a_bad_batch_is_refused(case: Any) -> None:
 
 @pytest.mark.parametrize(
     "transaction",
-    [Settle({1: -1}), Settle({1: -(2**63), 2: 1}), Settle({2**32: -1, 2: 1}), Sweep(1, 1), Sweep(1, 2, -1)],
+    [
+        Settle({1: -1}),
+        Settle({1: -(2**63), 2: 1}),
+        Settle({2**32: -1, 2: 1}),
+        Sweep(1, 1),
+        Sweep(1, 2, -1),
+        Noop(ref=""),
+        Noop(ref="é"),
+        Noop(ref="x" * 65),
+    ],
 )
 def test_a_malformed_transaction_is_not_signed(transaction: Transaction) -> None:
     with pytest.raises(InvalidError):
@@ -210,6 +225,7 @@ def test_a_record_gives_movements_for_what_succeeded() -> None:
         (2, 4, -900, "sweep"),
         (2, 5, 900, "sweep"),
     ]
+    assert [m.ref for m in record.movements()][:3] == ["T-4711", "T-4711", None]
 
 
 @cases(STATE["account_proofs"])

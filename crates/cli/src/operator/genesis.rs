@@ -136,6 +136,7 @@ struct Summary {
 #[derive(Serialize)]
 struct Asset {
     name: String,
+    decimals: u8,
     #[serde(with = "amount")]
     supply: u64,
 }
@@ -149,7 +150,11 @@ struct Member {
 impl Summary {
     fn new(chain: &Chain, you: Option<Member>) -> Self {
         let genesis = chain.genesis();
-        let asset = |name: &String| Asset { name: name.clone(), supply: 0 };
+        let asset = |of: &tidewater_types::Asset| Asset {
+            name: of.name.clone(),
+            decimals: of.decimals,
+            supply: 0,
+        };
         let mut assets: Vec<_> = genesis.assets.iter().map(asset).collect();
         for range in &genesis.accounts {
             assets[range.asset.index()].supply += u64::from(range.count) * range.balance;
@@ -176,8 +181,9 @@ impl fmt::Display for Summary {
         writeln!(f, "Validators  {}, of which {} may fail", self.validators, self.max_faulty)?;
         writeln!(f, "Venues      {}", self.venues)?;
         writeln!(f, "Accounts    {}", self.accounts)?;
-        for Asset { name, supply } in &self.assets {
-            writeln!(f, "Supply      {supply} {}", name.escape_debug())?;
+        for Asset { name, decimals, supply } in &self.assets {
+            let asset = tidewater_types::Asset { name: name.clone(), decimals: *decimals };
+            writeln!(f, "Supply      {}", asset.display(*supply))?;
         }
         if let Some(Member { role, number }) = &self.you {
             writeln!(f, "You are     {role} {number}")?;

@@ -38,11 +38,11 @@ pub struct Options {
 }
 
 #[derive(Serialize)]
-struct Line {
+struct Line<'a> {
     height: Height,
     timestamp: Timestamp,
     #[serde(flatten)]
-    movement: Movement,
+    movement: &'a Movement,
 }
 
 #[derive(Serialize)]
@@ -83,7 +83,7 @@ async fn print_all(options: &Options, client: Client, venue: VenueId) -> Result<
 fn print(page: &Page, format: Format) -> io::Result<()> {
     let (height, timestamp) = (page.certified.header.height, page.certified.header.timestamp);
     let mut out = io::BufWriter::new(io::stdout().lock());
-    for line in page.movements.iter().map(|&movement| Line { height, timestamp, movement }) {
+    for line in page.movements.iter().map(|movement| Line { height, timestamp, movement }) {
         if format.json {
             serde_json::to_writer(&mut out, &line)?;
             writeln!(out)?;
@@ -110,9 +110,9 @@ fn save_cursor(path: &Path, cursor: Height) -> io::Result<()> {
     fs::rename(fresh, path)
 }
 
-impl fmt::Display for Line {
+impl fmt::Display for Line<'_> {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Movement { position, signer, nonce, account, delta, cause } = self.movement;
+        let Movement { position, signer, nonce, account, delta, cause, reference } = self.movement;
         let cause = match cause {
             Cause::Posting => "posting",
             Cause::Draw => "draw",
@@ -123,7 +123,8 @@ impl fmt::Display for Line {
             "height {:<8} position {position:<12} account {account:<10} {delta:>+20}  {cause:<7}  \
              venue {signer} nonce {nonce}",
             self.height,
-        )
+        )?;
+        reference.iter().try_for_each(|reference| write!(f, "  ref {:?}", reference.as_str()))
     }
 }
 

@@ -13,7 +13,7 @@ use serde::Serialize;
 use tidewater_client::{Client, Cycle, Error, JournalError, Settled, Stage, Venue};
 use tidewater_node::KeyFile;
 use tidewater_types::api::Answer;
-use tidewater_types::{Batch, Nonce, Receipt, SecretKey, Transaction, VenueId};
+use tidewater_types::{Batch, Instruction, Nonce, Receipt, SecretKey, VenueId};
 
 use super::receipt::{self, Summary};
 use super::{Genesis, unreadable, unwritable, with_client};
@@ -24,7 +24,7 @@ const BUSY_PAUSE: Duration = Duration::from_millis(50);
 
 #[derive(clap::Args)]
 pub struct Options {
-    /// The cycle: one transaction a line, such as {"settle": [[12, -500], [0, 500]]}.
+    /// The cycle: one transaction a line, such as {"settle": [[12, -500], [0, 500]], "ref": "T-1"}.
     cycle: PathBuf,
     #[command(flatten)]
     genesis: Genesis,
@@ -112,15 +112,15 @@ fn submit(options: &Options) -> Result<Report, Failure> {
     with_client(chain, async |client| settle(options, client, id, key, cycle).await)
 }
 
-fn read_cycle(path: &Path) -> Result<Vec<Transaction>, Failure> {
+fn read_cycle(path: &Path) -> Result<Vec<Instruction>, Failure> {
     let text = fs::read_to_string(path).map_err(|why| unreadable(path, why))?;
     let parse = |(number, line): (usize, &str)| {
         let malformed = |why: &dyn fmt::Display| {
             let message = format!("line {number} of {}: {why}; nothing was sent", path.display());
             Failure::new("malformed_transaction", message)
         };
-        let transaction: Transaction = serde_json::from_str(line).map_err(|why| malformed(&why))?;
-        transaction.as_ref().check().map_err(|why| malformed(&why))?;
+        let transaction: Instruction = serde_json::from_str(line).map_err(|why| malformed(&why))?;
+        transaction.check().map_err(|why| malformed(&why))?;
         Ok(transaction)
     };
     (1..).zip(text.lines()).filter(|(_, line)| !line.trim().is_empty()).map(parse).collect()

@@ -7,7 +7,7 @@ use std::path::Path;
 
 use serde::Serialize;
 use tidewater_ledger::State;
-use tidewater_types::{AccountId, Height, HeightRecord, Nonce, Position, TransactionRef, VenueId};
+use tidewater_types::{AccountId, Height, HeightRecord, Instruction, Nonce, Position, VenueId};
 
 const BUFFER_BYTES: usize = 1 << 20;
 
@@ -18,12 +18,12 @@ pub struct Export {
 }
 
 #[derive(Serialize)]
-struct Entry<'a> {
+struct Entry {
     height: Height,
     position: Position,
     venue: VenueId,
     nonce: Nonce,
-    tx: TransactionRef<'a>,
+    tx: Instruction,
     outcome: &'static str,
 }
 
@@ -41,14 +41,14 @@ impl Export {
             record.batches.iter().map(|batch| (batch.digest(), batch)).collect();
         for result in &record.results {
             let transactions =
-                batches.get(&result.batch).into_iter().flat_map(|b| b.transactions());
+                batches.get(&result.batch).into_iter().flat_map(|b| b.instructions());
             for ((tx, outcome), index) in transactions.zip(result.outcomes.iter()).zip(0..) {
                 let entry = Entry {
                     height: record.height(),
                     position: result.first_position + index,
                     venue: result.venue,
                     nonce: result.first_nonce + index,
-                    tx: tx.as_ref(),
+                    tx,
                     outcome: outcome.code(),
                 };
                 serde_json::to_writer(&mut self.log, &entry)?;

@@ -3,8 +3,8 @@
 use anyhow::Result;
 use rayon::prelude::*;
 use tidewater_types::{
-    Batch, BatchError, BatchTerms, Chain, MAX_BATCH_TRANSACTIONS, Nonce, SecretKey, Timestamp,
-    Transaction,
+    Batch, BatchError, BatchTerms, Chain, Instruction, MAX_BATCH_TRANSACTIONS, Nonce, SecretKey,
+    Timestamp,
 };
 
 use crate::workload::{Line, Trace};
@@ -62,7 +62,7 @@ impl Cutter<'_> {
         Ok(batches)
     }
 
-    fn sign_what_fits(&self, done: usize, transactions: &[Transaction]) -> Result<Batch> {
+    fn sign_what_fits(&self, done: usize, transactions: &[Instruction]) -> Result<Batch> {
         let first_nonce = self.first_nonce + done as u64;
         let terms = BatchTerms {
             chain: self.chain.id(),

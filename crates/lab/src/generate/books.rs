@@ -97,7 +97,7 @@ impl Books {
             layout.book((accounts - layout.next) / (VENUES as u32 - venue), rng)
         };
         let books = Self((0..VENUES as u32).map(book).collect());
-        let assets = ASSETS.map(String::from).into();
+        let assets = ASSETS.map(Into::into).into();
         Ok((
             books,
             LedgerFile { venues: VENUES, assets, open_quota: None, accounts: layout.ranges },

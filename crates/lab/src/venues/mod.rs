@@ -232,7 +232,7 @@ fn accounts_to_watch(lines: &[Line], accounts: u64) -> Vec<AccountId> {
     let mut uses = BTreeMap::<AccountId, usize>::new();
     let sample = lines.iter().step_by(lines.len().div_ceil(WATCHED_ACCOUNTS).max(1));
     for transaction in sample.flat_map(|line| line.transactions().unwrap_or_default()) {
-        let named = match transaction {
+        let named = match transaction.transaction {
             Transaction::Settle(postings) => {
                 postings.iter().map(|posting| posting.account).collect()
             }

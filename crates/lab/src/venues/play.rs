@@ -78,7 +78,7 @@ fn is_faithful(line: &Line, settled: &[Settled]) -> bool {
     let consecutive = (batches().zip(batches().skip(1)))
         .all(|(batch, next)| *batch.nonces().end() + 1 == next.terms().first_nonce);
     let sent = line.transactions().unwrap_or_default();
-    let signed = batches().flat_map(|batch| batch.transactions());
+    let signed = batches().flat_map(|batch| batch.instructions());
     consecutive && signed.eq(sent)
 }
 

@@ -12,7 +12,7 @@ use rayon::prelude::*;
 use serde::Deserialize;
 use serde::de::IgnoredAny;
 use tidewater_node::{FileError, FileKind};
-use tidewater_types::{Flaw, Nonce, Reader, Transaction, ValidatorId, VenueId, Wire};
+use tidewater_types::{Flaw, Instruction, Nonce, Reader, ValidatorId, VenueId, Wire};
 
 const TRACE: FileKind = FileKind::new("trace", "bad_trace");
 /// How much of the file is in memory at once, unless one line is longer.
@@ -76,7 +76,7 @@ impl<T> LineJson<T> {
 impl Line {
     /// Reads one line. A malformed transaction spoils its line, not the trace.
     pub fn parse(json: &[u8]) -> Result<Self, serde_json::Error> {
-        match serde_json::from_slice::<LineJson<Transaction>>(json) {
+        match serde_json::from_slice::<LineJson<Instruction>>(json) {
             Ok(line) => {
                 let encoded = encode(&line.txs);
                 Ok(line.into_line(encoded))
@@ -97,16 +97,16 @@ impl Line {
     }
 
     /// The transactions, or why the line is malformed and cannot be signed.
-    pub fn transactions(&self) -> Result<Vec<Transaction>, &str> {
+    pub fn transactions(&self) -> Result<Vec<Instruction>, &str> {
         let mut reader = Reader::new(self.encoded.as_ref().map_err(String::as_str)?);
         Ok((0..self.count).map(|_| reader.take().expect("these bytes were encoded here")).collect())
     }
 }
 
-fn encode(transactions: &[Transaction]) -> Result<Bytes, String> {
+fn encode(transactions: &[Instruction]) -> Result<Bytes, String> {
     let mut bytes = Vec::with_capacity(24 * transactions.len());
     for (index, transaction) in transactions.iter().enumerate() {
-        transaction.as_ref().check().map_err(|why| format!("transaction {index}: {why}"))?;
+        transaction.check().map_err(|why| format!("transaction {index}: {why}"))?;
         transaction.put(&mut bytes);
     }
     Ok(bytes.into_boxed_slice().into())
@@ -163,8 +163,8 @@ mod tests {
 
     #[test]
     fn a_line_gives_back_its_transactions() {
-        let json = r#"{"settle": [[12, -500], [0, "500"]]}, {"noop": {}}"#;
-        let expected: Vec<Transaction> = serde_json::from_str(&format!("[{json}]")).unwrap();
+        let json = r#"{"settle": [[12, -500], [0, "500"]]}, {"noop": {}, "ref": "T-1"}"#;
+        let expected: Vec<Instruction> = serde_json::from_str(&format!("[{json}]")).unwrap();
         assert_eq!(line(json).transactions().unwrap(), expected);
         assert_eq!(line("").transactions().unwrap(), []);
     }

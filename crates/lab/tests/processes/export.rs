@@ -17,7 +17,7 @@ struct Entry {
     position: Position,
     venue: VenueId,
     nonce: Nonce,
-    tx: Transaction,
+    tx: Instruction,
     outcome: String,
 }
 

@@ -15,7 +15,7 @@ pub use world::World;
 pub const NOW: Timestamp = Timestamp(1000);
 
 pub fn genesis(venues: usize, assets: usize, quota: u64, accounts: Vec<AccountRange>) -> Genesis {
-    let assets = (0..assets).map(|asset| asset.to_string()).collect();
+    let assets = (0..assets).map(|asset| asset.to_string().into()).collect();
     let keys = vec![SecretKey::from_seed([1; 32]).public(); venues];
     LedgerFile { venues, assets, open_quota: Some(quota), accounts }.test_genesis("", keys, vec![])
 }

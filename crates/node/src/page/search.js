@@ -4,11 +4,19 @@ import { askJson, count, html, terms } from "./dom.js";
 
 const HELP = "Search for “account 7”, for a receipt with “venue 0 nonce 12”, or for “height 40”.";
 
+// An asset is a name, or a name and its decimals.
+function amountOf(asset, amount) {
+  const { name = asset, decimals = 0 } = asset;
+  const unit = 10n ** BigInt(decimals);
+  const fraction = decimals ? `.${String(BigInt(amount) % unit).padStart(decimals, "0")}` : "";
+  return `${count(BigInt(amount) / unit)}${fraction} ${name}`;
+}
+
 async function account(chain, id) {
   const { account, height } = await askJson(`v1/accounts/${id}`);
   if (!account) return [`Account ${id} has not been opened`, { "As of height": count(height) }];
   return [`Account ${id}`, {
-    Balance: `${count(account.balance)} ${chain.assets[account.asset]}`,
+    Balance: amountOf(chain.assets[account.asset], account.balance),
     "Kept by": `venue ${account.venue}`,
     Funder: account.funder === null ? "none" : `account ${account.funder}`,
     Mandates: account.mandates.length ? `venues ${account.mandates.join(", ")}` : "none",

@@ -6,4 +6,5 @@ mod bounds;
 mod journal;
 mod network;
 mod reads;
+mod references;
 mod venue;

@@ -32,6 +32,12 @@ fn transaction() -> impl Strategy<Value = Transaction> {
     ]
 }
 
+fn instruction() -> impl Strategy<Value = Instruction> {
+    let reference = "[ -~]{1,64}".prop_map(|text| Reference::new(&text).unwrap());
+    (transaction(), proptest::option::of(reference))
+        .prop_map(|(transaction, reference)| Instruction { transaction, reference })
+}
+
 /// Whatever decodes must be the one encoding of what it decodes to.
 fn assert_canonical<T: Wire + Debug>(bytes: &[u8]) {
     if let Ok(value) = T::decode(&Bytes::copy_from_slice(bytes)) {
@@ -64,6 +70,50 @@ fn an_amount_is_read_from_a_number_or_digits_and_written_as_digits() {
     for bad in [json!("+5"), json!(" 5"), json!(""), json!("1e3"), json!(1.0), json!(u64::MAX)] {
         assert!(read(bad.clone()).is_err(), "{bad}");
     }
+}
+
+#[test]
+fn a_transaction_in_json_may_have_a_reference_and_no_other_key() {
+    let read = |text: &str| serde_json::from_str::<Instruction>(text);
+    let named = Transaction::Noop {}.with_reference(Reference::new("T \"4711\"").unwrap());
+    assert_eq!(read(r#"{"noop": {}, "ref": "T \"4711\""}"#).unwrap(), named);
+    assert_eq!(read(r#"{"ref": "T \"4711\"", "noop": {}}"#).unwrap(), named);
+    let long = |count| format!(r#"{{"noop": {{}}, "ref": "{}"}}"#, "x".repeat(count));
+    assert!(read(&long(64)).is_ok());
+    for bad in [
+        &long(0),
+        &long(65),
+        r#"{"noop": {}, "ref": "é"}"#,
+        r#"{"noop": {}, "ref": "\u007f"}"#,
+        r#"{"noop": {}, "ref": null}"#,
+        r#"{"noop": {}, "ref": 4711}"#,
+        r#"{"noop": {}, "ref": "a", "ref": "b"}"#,
+        r#"{"noop": {}, "reference": "a"}"#,
+        r#"{"noop": {}, "noop": {}}"#,
+        r#"{"noop": {"ref": "a"}}"#,
+        r#"{"ref": "a"}"#,
+        r#""noop""#,
+    ] {
+        assert!(read(bad).is_err(), "{bad}");
+    }
+}
+
+/// These are the bytes that protocol 4 gave, before there were references, cosigners or decimals.
+#[test]
+fn a_batch_that_uses_no_addition_keeps_its_bytes_and_digest() {
+    let bytes = hex::decode(
+        "de6938beb97a1f02847d157a5c49476a9f1e31c44539687301f3cf3e2df1f9bb0100a0bcf2c2b13400080002\
+         01e70700e807000402df1203e012ad020eae020d010405c801020103060001040601070408000532e5542826\
+         f9fda76c6763c67d3fc83b8ab1c776f75d19d7373ce4103044182a9b79b901e214a15ef6ac1167409f4d5a4a\
+         c8db42d23f20da7cd4c9fdef518609",
+    )
+    .unwrap();
+    let batch = Batch::parse(bytes.clone().into()).unwrap();
+    assert_eq!(
+        batch.digest().to_string(),
+        "20586d51f7d545a34310b2ffa78b3b3e3a586c370ddb678cbcdb70ff89dfeae5"
+    );
+    assert_eq!(Batch::try_from(BatchJson::from(&batch)).unwrap().bytes(), &bytes);
 }
 
 #[test]
@@ -130,15 +180,15 @@ proptest! {
 
     #[test]
     fn a_batch_round_trips_through_bytes_and_json(
-        transactions in vec(transaction(), 1..20),
+        transactions in vec(instruction(), 1..20),
         nonce in 0..u64::MAX - 20,
         after: Option<u64>,
     ) {
         let chain = chain("batches", 1);
         let terms = BatchTerms { after: after.map(Nonce), ..terms(&chain, nonce) };
         let batch = Batch::sign(&chain, &venue_key(), terms, &transactions).unwrap();
-        prop_assert!(batch.unpack().transactions().eq(transactions.iter().map(Transaction::as_ref)));
-        prop_assert!(batch.transactions().eq(transactions));
+        prop_assert!(batch.unpack().transactions().eq(transactions.iter().map(|one| one.transaction.as_ref())));
+        prop_assert!(batch.instructions().eq(transactions));
         prop_assert_eq!(*batch.terms(), terms);
         let json: BatchJson = serde_json::from_value(json!(BatchJson::from(&batch))).unwrap();
         prop_assert_eq!(Batch::try_from(json), Ok(batch));
@@ -146,7 +196,7 @@ proptest! {
 
     #[test]
     fn a_changed_batch_is_malformed_or_unsigned(
-        transactions in vec(transaction(), 1..5),
+        transactions in vec(instruction(), 1..5),
         at: prop::sample::Index,
         flip in 1..=255u8,
     ) {
@@ -163,7 +213,7 @@ proptest! {
     fn short_noise_decodes_canonically_or_not_at_all(
         bytes in vec(prop_oneof![0..6u8, any::<u8>()], 0..8),
     ) {
-        assert_canonical::<Transaction>(&bytes);
+        assert_canonical::<Instruction>(&bytes);
         assert_canonical::<Outcome>(&bytes);
         assert_canonical::<ValidatorSet>(&bytes);
         assert_canonical::<UsedNonces>(&bytes);

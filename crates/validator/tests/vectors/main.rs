@@ -94,7 +94,7 @@ fn genesis(size: u16) -> Genesis {
         name: "vectors".into(),
         test: true,
         open_quota: 1000,
-        assets: vec!["USD".into(), "GILT-2030".into()],
+        assets: vec![Asset { name: "USD".into(), decimals: 2 }, "GILT-2030".into()],
         venues: vec![venue_key(0).public(), venue_key(1).public()],
         protocol: Protocol {
             collection_depth: 32,
@@ -120,6 +120,6 @@ fn batch(chain: &Chain, nonce: u64, until: u64, after: Option<u64>, txs: Value) 
     let (first_nonce, valid_until) = (Nonce(nonce), Timestamp(1_800_000_000_000 + until));
     let (venue, after) = (VenueId(1), after.map(Nonce));
     let terms = BatchTerms { chain: chain.id(), venue, first_nonce, valid_until, after };
-    let transactions: Vec<Transaction> = serde_json::from_value(txs).unwrap();
+    let transactions: Vec<Instruction> = serde_json::from_value(txs).unwrap();
     Batch::sign(chain, &venue_key(1), terms, &transactions).unwrap()
 }

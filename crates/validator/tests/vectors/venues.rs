@@ -13,7 +13,7 @@ use crate::{batch, bytes, chain, pin, validator_key, venue_key};
 /// The batches of the first height: three that commit, one that is superseded and one that is late.
 fn batches(chain: &Chain) -> Vec<Batch> {
     let every_kind = json!([
-        {"settle": [[1, -500], [0, 500]]},
+        {"settle": [[1, -500], [0, 500]], "ref": "T-4711"},
         {"settle": [[2, -1200], [3, 1200], [301, 7], [302, -7]]},
         {"sweep": {"from": 4, "to": 5, "keep": 100}},
         {"open": {"asset": 1}},
@@ -111,6 +111,10 @@ fn signed_batches() {
         ("no transactions", raw(terms, &[0])),
         ("a padded integer", raw(terms, &[0x81, 0, 5])),
         ("an unknown kind", raw(terms, &[1, 6])),
+        ("an empty reference", raw(terms, &[1, 0x80, 5])),
+        ("a reference with a line break", raw(terms, &[1, 0x81, b'\n', 5])),
+        ("a reference of 65 characters", raw(terms, &[&[1, 0xc1], &[b'x'; 65][..], &[5]].concat())),
+        ("two references", raw(terms, &[1, 0x81, b'x', 0x81, b'x', 5])),
         ("a zero delta", raw(terms, &[1, 0, 2, 1, 0, 2, 0])),
         ("one account twice", raw(terms, &[1, 0, 2, 1, 1, 1, 2])),
         ("a nonce past 64 bits", raw(*good[2].terms(), &[2, 5, 5])),

@@ -3,6 +3,7 @@
 import tomllib
 from bisect import bisect_right
 from collections.abc import Hashable, Mapping, Sequence
+from decimal import Decimal
 from itertools import accumulate
 from pathlib import Path
 from typing import Any, Self
@@ -34,7 +35,9 @@ class Genesis:
         _require_known(fields["protocol"], PROTOCOL)
         for validator in fields["validators"]:
             _require_known(validator, VALIDATOR)
-        self.assets: tuple[str, ...] = tuple(fields["assets"])
+        assets = [_asset(asset) for asset in fields["assets"]]
+        self.assets = tuple(name for name, _ in assets)
+        self.decimals = tuple(decimals for _, decimals in assets)
         self.venues = tuple(_key(venue) for venue in fields["venues"])
         self.validators = tuple(_key(validator["key"]) for validator in fields["validators"])
         self.apis: tuple[str, ...] = tuple(validator["api"] for validator in fields["validators"])
@@ -48,7 +51,7 @@ class Genesis:
             wire.sized(fields["name"].encode())
             + bytes([fields["test"]])
             + wire.unsigned(fields["open_quota"])
-            + wire.listed(wire.sized(asset.encode()) for asset in self.assets)
+            + wire.listed(_encode_asset(*asset) for asset in assets)
             + wire.listed(self.venues)
             + b"".join(wire.unsigned(fields["protocol"][name]) for name in PROTOCOL)
             + wire.listed(self.validators)
@@ -63,6 +66,10 @@ class Genesis:
             return cls(tomllib.loads(Path(path).read_text(encoding="utf-8")))
         except (AttributeError, KeyError, TypeError, ValueError) as error:
             raise InvalidError(f"{path} is not a genesis as `tidewater` writes it: {error!r}") from error
+
+    def decimal(self, asset: int, amount: int) -> Decimal:
+        """An amount of the smallest unit, with its point put in."""
+        return Decimal(f"{amount}e-{self.decimals[asset]}")
 
     def keeper(self, account: int) -> int | None:
         """The venue that keeps an account, or None if the genesis does not have that account."""
@@ -84,6 +91,19 @@ def _key(text: str) -> bytes:
     key = bytes.fromhex(text)
     require(len(key) == 32, "a key is not 32 bytes")
     return key
+
+
+def _asset(asset: str | Mapping[str, Any]) -> tuple[str, int]:
+    if isinstance(asset, str):
+        return asset, 0
+    _require_known(asset, ("name", "decimals"))
+    decimals = asset.get("decimals", 0)
+    require(decimals in range(19), "an asset has 0 to 18 decimals")
+    return asset["name"], decimals
+
+
+def _encode_asset(name: str, decimals: int) -> bytes:
+    return wire.sized(name.encode() + (bytes([0xFF, decimals]) if decimals else b""))
 
 
 def _encode_range(accounts: Mapping[str, Any]) -> bytes:

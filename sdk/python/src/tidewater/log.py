@@ -25,6 +25,7 @@ class Movement:
     position: int
     venue: int
     nonce: int
+    ref: str | None = None
 
 
 @dataclass(frozen=True)
@@ -54,10 +55,9 @@ class Record:
     def movements(self) -> Iterator[Movement]:
         for batch, result in self.committed:
             for i, (transaction, outcome) in enumerate(zip(batch.transactions, result.outcomes, strict=True)):
+                position, nonce = result.first_position + i, batch.nonces[i]
                 for account, delta, cause in _changes(transaction, outcome):
-                    yield Movement(
-                        account, delta, cause, result.first_position + i, batch.venue, batch.nonces[i]
-                    )
+                    yield Movement(account, delta, cause, position, batch.venue, nonce, transaction.ref)
 
 
 def _changes(transaction: Transaction, outcome: Outcome) -> Iterator[tuple[int, int, Cause]]:

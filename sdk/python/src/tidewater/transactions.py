@@ -1,21 +1,33 @@
 """The six transactions of docs/ledger.md. Amounts are integers, in an asset's smallest unit."""
 
 from collections.abc import Iterable, Mapping
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 from . import wire
 from .errors import InvalidError, require
 
 MAX_POSTINGS = 16_384
+MAX_REFERENCE_BYTES = 64
+REFERENCE_MARK = 0x80  # Plus its length. Every kind of transaction has a lower tag.
+
+
+@dataclass(frozen=True)
+class _Referenced:
+    """`ref` is the venue's own name for a transaction. Everyone can read it, so it must name no person."""
+
+    ref: str | None = field(default=None, kw_only=True)
 
 
 @dataclass(frozen=True, init=False)
-class Settle:
+class Settle(_Referenced):
     """Adds each delta to its account, all or nothing. Shortfalls are drawn in this order."""
 
     postings: Mapping[int, int]
 
-    def __init__(self, postings: Mapping[int, int] | Iterable[tuple[int, int]]) -> None:
+    def __init__(
+        self, postings: Mapping[int, int] | Iterable[tuple[int, int]], *, ref: str | None = None
+    ) -> None:
+        super().__init__(ref=ref)
         try:
             pairs = list(postings.items() if isinstance(postings, Mapping) else postings)
             object.__setattr__(self, "postings", dict(pairs))
@@ -25,7 +37,7 @@ class Settle:
 
 
 @dataclass(frozen=True)
-class Sweep:
+class Sweep(_Referenced):
     """Moves whatever `source` holds above `keep` to `to`."""
 
     source: int
@@ -34,14 +46,14 @@ class Sweep:
 
 
 @dataclass(frozen=True)
-class Open:
+class Open(_Referenced):
     """Opens an empty account that the signer keeps."""
 
     asset: int
 
 
 @dataclass(frozen=True)
-class Mandate:
+class Mandate(_Referenced):
     """Grants or revokes a venue's right to debit an account."""
 
     account: int
@@ -50,7 +62,7 @@ class Mandate:
 
 
 @dataclass(frozen=True)
-class Funder:
+class Funder(_Referenced):
     """Sets or clears the account that covers an account's shortfalls."""
 
     account: int
@@ -58,7 +70,7 @@ class Funder:
 
 
 @dataclass(frozen=True)
-class Noop:
+class Noop(_Referenced):
     """Uses up a nonce, which cancels any batch that has it and has not committed."""
 
 
@@ -67,6 +79,11 @@ Transaction = Settle | Sweep | Open | Mandate | Funder | Noop
 
 def encode_transaction(transaction: Transaction) -> bytes:
     _check(transaction)
+    fields, ref = _encode_fields(transaction), transaction.ref
+    return fields if ref is None else bytes([REFERENCE_MARK + len(ref)]) + ref.encode() + fields
+
+
+def _encode_fields(transaction: Transaction) -> bytes:
     match transaction:
         case Settle(postings):
             return b"\0" + wire.listed(wire.unsigned(a, 32) + wire.signed(d) for a, d in postings.items())
@@ -80,31 +97,43 @@ def encode_transaction(transaction: Transaction) -> bytes:
             return b"\4" + wire.unsigned(account, 32) + wire.optional(source, 32)
         case Noop():
             return b"\5"
-    raise InvalidError(f"{transaction!r} is not a transaction")
 
 
 def read_transaction(reader: wire.Reader) -> Transaction:
-    transaction: Transaction
-    match reader.tag():
-        case 0:
-            transaction = Settle(reader.listed(lambda: (reader.unsigned(32), reader.signed()), MAX_POSTINGS))
-        case 1:
-            transaction = Sweep(reader.unsigned(32), reader.unsigned(32), reader.signed())
-        case 2:
-            transaction = Open(reader.unsigned(16))
-        case 3:
-            transaction = Mandate(reader.unsigned(32), reader.unsigned(16), reader.flag())
-        case 4:
-            transaction = Funder(reader.unsigned(32), reader.optional(32))
-        case 5:
-            transaction = Noop()
-        case tag:
-            raise InvalidError(f"there is no transaction of kind {tag}")
+    tag, ref = reader.tag(), None
+    if tag >= REFERENCE_MARK:
+        ref, tag = reader.take(tag - REFERENCE_MARK).decode("latin-1"), reader.tag()
+    transaction = _read_fields(reader, tag, ref)
     _check(transaction)
     return transaction
 
 
+def _read_fields(reader: wire.Reader, tag: int, ref: str | None) -> Transaction:
+    match tag:
+        case 0:
+            postings = reader.listed(lambda: (reader.unsigned(32), reader.signed()), MAX_POSTINGS)
+            return Settle(postings, ref=ref)
+        case 1:
+            return Sweep(reader.unsigned(32), reader.unsigned(32), reader.signed(), ref=ref)
+        case 2:
+            return Open(reader.unsigned(16), ref=ref)
+        case 3:
+            return Mandate(reader.unsigned(32), reader.unsigned(16), reader.flag(), ref=ref)
+        case 4:
+            return Funder(reader.unsigned(32), reader.optional(32), ref=ref)
+        case 5:
+            return Noop(ref=ref)
+    raise InvalidError(f"there is no transaction of kind {tag}")
+
+
 def _check(transaction: Transaction) -> None:
+    if not isinstance(transaction, Transaction):
+        raise InvalidError(f"{transaction!r} is not a transaction")
+    if (ref := transaction.ref) is not None:
+        fits = isinstance(ref, str) and 0 < len(ref) <= MAX_REFERENCE_BYTES
+        require(
+            fits and ref.isascii() and ref.isprintable(), "a ref must be 1 to 64 printable ASCII characters"
+        )
     match transaction:
         case Settle(postings):
             require(2 <= len(postings) <= MAX_POSTINGS, "a settle needs 2 to 16,384 postings")

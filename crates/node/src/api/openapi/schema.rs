@@ -62,7 +62,7 @@ pub enum Code {
 
 /// One all-or-nothing change to the ledger. See docs/ledger.md.
 #[derive(ToSchema)]
-#[serde(rename_all = "snake_case", deny_unknown_fields)]
+#[serde(rename_all = "snake_case")]
 pub enum Transaction {
     /// Postings, each an account and a delta.
     Settle(Vec<(u32, Amount)>),
@@ -87,6 +87,16 @@ pub enum Transaction {
     Noop {},
 }
 
+/// A transaction, and what its venue calls it.
+#[derive(ToSchema)]
+pub struct Instruction {
+    #[serde(flatten)]
+    transaction: Transaction,
+    /// Signed and logged, and read by no rule. Everyone can see it, so it must name no person.
+    #[schema(rename = "ref", pattern = "^[ -~]+$", max_length = 64, nullable = false)]
+    reference: Option<String>,
+}
+
 /// A signed batch. The signature is over the binary encoding.
 #[derive(ToSchema)]
 #[serde(deny_unknown_fields)]
@@ -99,7 +109,7 @@ pub struct Batch {
     /// The batch is dropped unless this nonce is already used.
     after: Option<u64>,
     #[schema(min_items = 1, max_items = 1024)]
-    txs: Vec<Transaction>,
+    txs: Vec<Instruction>,
     signature: Signature,
 }
 

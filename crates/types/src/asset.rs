@@ -1,0 +1,130 @@
+//! Assets: a name, and where people put the point in its amounts. No rule reads either.
+
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+
+use crate::Flaw;
+
+/// Any amount below 2^63 has at most one digit before this many.
+const MAX_DECIMALS: u8 = 18;
+/// Parts a name from its decimals in the chain id. No UTF-8 text has this byte.
+const DECIMALS_MARK: u8 = 0xff;
+
+/// A currency or a security. In a file it is a name, or `{name = "USD", decimals = 2}`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "Written", into = "Written")]
+pub struct Asset {
+    /// What people call it.
+    pub name: String,
+    /// How many digits of an amount come after the point.
+    pub decimals: u8,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(untagged, deny_unknown_fields, expecting = "a name, or a table of `name` and `decimals`")]
+enum Written {
+    Name(String),
+    Table {
+        name: String,
+        #[serde(default)]
+        decimals: u8,
+    },
+}
+
+impl From<Written> for Asset {
+    fn from(written: Written) -> Self {
+        match written {
+            Written::Name(name) => name.into(),
+            Written::Table { name, decimals } => Self { name, decimals },
+        }
+    }
+}
+
+impl From<Asset> for Written {
+    fn from(Asset { name, decimals }: Asset) -> Self {
+        if decimals == 0 { Self::Name(name) } else { Self::Table { name, decimals } }
+    }
+}
+
+impl From<String> for Asset {
+    fn from(name: String) -> Self {
+        Self { name, decimals: 0 }
+    }
+}
+
+impl From<&str> for Asset {
+    fn from(name: &str) -> Self {
+        name.to_owned().into()
+    }
+}
+
+impl Asset {
+    /// An amount of the smallest unit with its point put in: -1250 is `-12.50` with two decimals.
+    pub fn decimal(&self, amount: impl Into<i128>) -> String {
+        let (amount, decimals) = (amount.into(), usize::from(self.decimals));
+        let mut text = format!("{:0digits$}", amount.unsigned_abs(), digits = decimals + 1);
+        if decimals > 0 {
+            text.insert(text.len() - decimals, '.');
+        }
+        if amount < 0 { format!("-{text}") } else { text }
+    }
+
+    /// The same, followed by the name: `-12.50 USD`. The name is escaped for a terminal.
+    pub fn display(&self, amount: impl Into<i128>) -> impl fmt::Display {
+        format!("{} {}", self.decimal(amount), self.name.escape_debug())
+    }
+
+    /// What the chain id covers. With the decimals in it, two venues cannot read one amount
+    /// differently; with none it is just the name.
+    pub(crate) fn identity(&self) -> Vec<u8> {
+        let mut bytes = self.name.clone().into_bytes();
+        if self.decimals > 0 {
+            bytes.extend([DECIMALS_MARK, self.decimals]);
+        }
+        bytes
+    }
+
+    pub(crate) fn check_all(assets: &[Self]) -> Result<(), Flaw> {
+        let numbered = || assets.iter().enumerate();
+        for (number, asset) in numbered() {
+            let key = format_args!("assets.{number}.decimals");
+            Flaw::unless_within(0..=MAX_DECIMALS, key, asset.decimals)?;
+        }
+        Flaw::unless_distinct(numbered().map(|(at, asset)| (format!("assets.{at}"), &asset.name)))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use serde_json::json;
+
+    use super::*;
+
+    fn usd(decimals: u8) -> Asset {
+        Asset { name: "USD".into(), decimals }
+    }
+
+    #[test]
+    fn the_point_goes_before_the_decimals() {
+        assert_eq!(usd(0).display(1250).to_string(), "1250 USD");
+        assert_eq!([-1250, -5, 0].map(|cents| usd(2).decimal(cents)), ["-12.50", "-0.05", "0.00"]);
+        assert_eq!(usd(18).decimal(i64::MAX), "9.223372036854775807");
+    }
+
+    #[test]
+    fn an_asset_is_a_name_or_a_table_with_no_other_key() {
+        let read = |json| serde_json::from_value::<Asset>(json).ok();
+        assert_eq!(read(json!("USD")), Some(usd(0)));
+        assert_eq!(read(json!({"name": "USD", "decimals": 2})), Some(usd(2)));
+        assert_eq!(read(json!({"name": "USD", "decimal": 2})), None);
+        assert_eq!(json!([usd(0), usd(2)]), json!(["USD", {"name": "USD", "decimals": 2}]));
+    }
+
+    #[test]
+    fn names_are_distinct_and_decimals_at_most_18() {
+        assert_eq!(Asset::check_all(&[usd(18), "GILT".into()]), Ok(()));
+        assert_eq!(Asset::check_all(&[usd(19)]).unwrap_err().key, "assets.0.decimals");
+        assert_eq!(Asset::check_all(&[usd(0), usd(2)]).unwrap_err().key, "assets.1");
+    }
+}
