@@ -97,6 +97,9 @@ pub struct Summary {
     pub slowest_recovery_s: f64,
     /// What happened in them, so that a sweep in which nothing did cannot pass for a test.
     pub tally: Tally,
+    /// The seeds in which a wait took more than two thirds of its bound. They show a cause long before
+    /// it breaks one.
+    pub near_misses: Vec<NearMiss>,
     /// The first broken promise of each seed that has one.
     pub violations: Vec<Failure>,
 }
@@ -109,6 +112,15 @@ pub struct Failure {
     /// What went wrong.
     #[serde(flatten)]
     pub violation: Violation,
+}
+
+/// A seed that kept its promises, but only just.
+#[derive(Debug, Serialize)]
+pub struct NearMiss {
+    /// The arguments of `sim` that replay it.
+    pub replay: String,
+    /// Its longest wait, as a share of the bound.
+    pub share: f64,
 }
 
 thread_local! {
@@ -157,21 +169,26 @@ pub fn sweep(
     let play = |seed| {
         let size = sizes.start + seed % (sizes.end - sizes.start);
         RUNNING.set((size, seed, rigour));
-        (seed, size, simulate(&Plan::draw(size as usize, seed, rigour)))
+        let plan = Plan::draw(size as usize, seed, rigour);
+        (seed, size, plan.bounds, simulate(&plan))
     };
     let mut outcomes: Vec<_> = seeds.clone().take_while(in_time).par_bridge().map(play).collect();
     outcomes.sort_by_key(|&(seed, ..)| seed);
 
     let mut summary = Summary::default();
-    for (seed, size, outcome) in outcomes {
+    for (seed, size, bounds, outcome) in outcomes {
         summary.seeds += 1;
         summary.simulated_s += outcome.simulated.as_secs_f64();
         summary.commits += outcome.commits;
         summary.slowest_recovery_s = summary.slowest_recovery_s.max(outcome.recovery.as_secs_f64());
         summary.tally.merge(&outcome.tally);
-        let failure =
-            |violation| Failure { replay: replay_arguments((size, seed, rigour)), violation };
-        summary.violations.extend(outcome.violation.map(failure));
+        let replay = replay_arguments((size, seed, rigour));
+        let share = bounds.map_or(0.0, |bounds| outcome.longest_wait.div_duration_f64(bounds.wait));
+        match outcome.violation {
+            Some(violation) => summary.violations.push(Failure { replay, violation }),
+            None if share > 2.0 / 3.0 => summary.near_misses.push(NearMiss { replay, share }),
+            None => {}
+        }
     }
     summary.next_seed = Some(seeds.start + summary.seeds).filter(|next| seeds.contains(next));
     summary

@@ -94,7 +94,7 @@ impl World<'_> {
         !self.plan.traitors.contains_key(&id) && !self.judge.signed_twins.contains(id)
     }
 
-    fn keep_bounds(&self) -> Verdict {
+    fn keep_bounds(&mut self) -> Verdict {
         let (Some(bounds), now) = (self.plan.bounds, self.agenda.now()) else { return Ok(()) };
         for host in self.honest_hosts().map(|host| &self.hosts[host]) {
             let held = host.peak_bytes();
@@ -108,13 +108,14 @@ impl World<'_> {
             )));
         }
         let Some(calm) = self.calm_since else { return Ok(()) };
-        let is_late = |wait: &Wait| {
-            wait.since + wait.lasted > wait.since.max(calm) + bounds.wait
-                && self.is_blameless(wait.carrier)
-        };
+        let in_calm = |wait: &Wait| (wait.since + wait.lasted).saturating_sub(wait.since.max(calm));
         let lately = self.waits.finished().iter().rev();
         let lately = lately.take_while(|wait| wait.since + wait.lasted + super::TICK >= now);
-        match lately.copied().chain(self.waits.unfinished(now)).find(is_late) {
+        let waits = lately.copied().chain(self.waits.unfinished(now));
+        let longest = waits.filter(|wait| self.is_blameless(wait.carrier)).max_by_key(in_calm);
+        self.longest_wait =
+            self.longest_wait.max(longest.as_ref().map(in_calm).unwrap_or_default());
+        match longest.filter(|wait| in_calm(wait) > bounds.wait) {
             None => Ok(()),
             Some(Wait { carrier, since, lasted }) => Err(Promise::BoundedWait.broken(format!(
                 "it has been calm since {calm:?}, and a batch that validator {carrier} took at \

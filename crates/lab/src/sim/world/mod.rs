@@ -46,6 +46,8 @@ pub struct Outcome {
     pub simulated: Duration,
     /// How long after the calm it took to answer everything.
     pub recovery: Duration,
+    /// The longest of the waits that were held to a bound.
+    pub longest_wait: Duration,
     /// How many heights were certified.
     pub commits: u64,
     /// What happened.
@@ -72,6 +74,7 @@ pub(super) struct World<'a> {
     calm_since: Option<Duration>,
     recovered_at: Option<Duration>,
     pub waits: Waits,
+    longest_wait: Duration,
     refusals: Refusals,
     pub gauges: Gauges,
     /// When honest validators asked for vertices, lately.
@@ -98,6 +101,7 @@ impl<'a> World<'a> {
             calm_since: Some(SETTLING),
             recovered_at: None,
             waits: Waits::default(),
+            longest_wait: Duration::ZERO,
             refusals: Refusals::default(),
             gauges: Gauges::default(),
             fetches: Vec::new(),
@@ -191,6 +195,7 @@ impl<'a> World<'a> {
             violation,
             simulated: now,
             recovery: self.recovered_at.unwrap_or(now).saturating_sub(self.plan.calm),
+            longest_wait: self.longest_wait,
             commits: self.judge.height().0,
             tally: self.tally,
             fingerprint: self.fingerprint.finish(),
