@@ -284,3 +284,21 @@ fn a_peer_is_sent_the_authors_that_it_doubts_unless_it_doubts_more_than_could_be
         assert_eq!(!network.sent.is_empty(), is_sent);
     }
 }
+
+/// Six is far from all the rest, who are a quorum without it and whose rounds are shorter than its
+/// round trip. It never signs, so it cannot say whom it doubts, and fetching is all that it has.
+#[test]
+fn a_far_validator_keeps_up_with_a_quorum_of_which_it_cannot_hear_some() {
+    let mut network = Network::of(7);
+    network.world = true;
+    network.tuning.waits.min_round /= 10;
+    (0..5).for_each(|id| network.start(id));
+    network.start_holding(6, &[]);
+    [0, 1].into_iter().for_each(|unheard| network.cut(unheard, 6));
+    network.run_ms(5000);
+    let mut lag = 0;
+    network.run_ms_with(5000, |network| {
+        lag = lag.max(network.status(1).round.since(network.status(6).round));
+    });
+    assert!(lag <= 6, "it fell {lag} rounds behind");
+}
