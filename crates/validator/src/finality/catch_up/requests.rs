@@ -23,7 +23,8 @@ const OVERDUE: Duration = Duration::from_secs(1);
 const ASSEMBLY_BYTES: u64 = 256 << 20;
 const FIRST_TIMEOUT: Duration = Duration::from_millis(1500);
 const MAX_TIMEOUT: Duration = Duration::from_secs(30);
-/// How long a peer is left alone after it lacked something, and after it was slow or false.
+/// How long a peer is not asked for heights after it lacked some, and for anything after it was slow
+/// or false.
 const REST_AFTER_LACKING: Duration = Duration::from_millis(250);
 const REST_AFTER_FAILING: Duration = Duration::from_secs(5);
 
@@ -44,6 +45,8 @@ struct Source {
     /// Mirrors what the peer will serve us, with room to spare.
     budget: Budget,
     resting_until: Duration,
+    /// It is still asked for a checkpoint, which is what one whose heights are pruned must hurry to get.
+    lacks_heights_until: Duration,
     /// Grows with each timeout, so that a slow link is used in the end if there is no other.
     patience: Duration,
 }
@@ -72,6 +75,7 @@ impl Requests {
         let source = |_| Source {
             budget: Peers::history_budget(committee, 2),
             resting_until: Duration::ZERO,
+            lacks_heights_until: Duration::ZERO,
             patience: FIRST_TIMEOUT,
         };
         let sources = committee.members().map(source).collect();
@@ -107,6 +111,7 @@ impl Requests {
             let source = &self.sources[id.index()];
             !self.flights.contains_key(&id)
                 && now >= source.resting_until
+                && (now >= source.lacks_heights_until || !matches!(query, Query::Heights { .. }))
                 && source.budget.allows(now)
         };
         let has_room = self.under_way(now).count() < MAX_UNDER_WAY;
@@ -189,7 +194,11 @@ impl Requests {
 
         let Flight { query, mut received, .. } = self.flights.remove(&from)?;
         let answer = if total == 0 {
-            self.sources[from.index()].resting_until = now + REST_AFTER_LACKING;
+            let source = &mut self.sources[from.index()];
+            match query {
+                Query::Heights { .. } => source.lacks_heights_until = now + REST_AFTER_LACKING,
+                _ => source.resting_until = now + REST_AFTER_LACKING,
+            }
             Answer::NotHeld
         } else if length != total {
             Answer::False
