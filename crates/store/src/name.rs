@@ -1,6 +1,6 @@
 //! What the files are called, and which versions wrote them.
 //!
-//! Every name ends in the data folder's version and the protocol's, as in `log-000000000007.f2.p3`.
+//! Every name ends in the data folder's version and the protocol's, as in `log-000000000007.f3.p5`.
 //! That ending never changes its form. It is not in the contents, because bytes that this program
 //! cannot read look like damage, and damage makes a validator forget what it signed.
 

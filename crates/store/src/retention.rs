@@ -14,7 +14,8 @@ pub enum Retention {
     /// All of it.
     Archive,
     /// As much as fits in a folder of this size. The folder is larger only if it must be to hold
-    /// two checkpoints, one of them unfinished, and the log since the finished one.
+    /// two checkpoints, one of them unfinished, the heights since the finished one, and whatever
+    /// is not yet collected.
     Bytes(u64),
 }
 
@@ -28,14 +29,19 @@ impl Retention {
         }
     }
 
-    /// Prunes until there is room for one more segment and one more checkpoint.
-    pub(crate) fn enforce(self, shared: &Shared) -> io::Result<()> {
-        let Self::Bytes(limit) = self else { return Ok(()) };
-        let pruned = shared.catalogue.lock().prune(limit.saturating_sub(2 * self.segment_bytes()));
-        pruned.iter().try_for_each(|name| match shared.disk.remove(&name.to_string()) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
-            removed => removed,
-        })
+    /// What the full segments and the checkpoints may take, which leaves two segments to spare.
+    pub(crate) fn room(self) -> u64 {
+        match self {
+            Self::Archive => u64::MAX,
+            Self::Bytes(limit) => limit.saturating_sub(2 * self.segment_bytes()),
+        }
+    }
+
+    /// Prunes until there is room for two more segments and one more checkpoint.
+    pub(crate) fn prune(self, shared: &Shared) -> io::Result<()> {
+        let Self::Bytes(_) = self else { return Ok(()) };
+        let pruned = shared.catalogue.lock().prune(self.room());
+        shared.remove(&pruned)
     }
 }
 
@@ -46,11 +52,16 @@ impl Catalogue {
         segments.chain(checkpoints).fold(0, u64::saturating_add)
     }
 
-    /// Forgets the oldest files until the rest fit, and names them.
-    fn prune(&mut self, limit: u64) -> Vec<Name> {
+    /// Whether the folder, with one more checkpoint, would take more than `room`.
+    pub(crate) fn exceeds(&self, room: u64) -> bool {
         let next_checkpoint = self.checkpoints.last().map_or(0, |newest| newest.disk_bytes());
+        self.disk_bytes().saturating_add(next_checkpoint) > room
+    }
+
+    /// Forgets the oldest files until the rest fit, and names them.
+    fn prune(&mut self, room: u64) -> Vec<Name> {
         let mut pruned = Vec::new();
-        while self.disk_bytes().saturating_add(next_checkpoint) > limit
+        while self.exceeds(room)
             && let Some(base) = self.checkpoints.first()
         {
             let unneeded = self.sealed.pop_front_if(|oldest| {

@@ -12,7 +12,7 @@ use crate::protocol;
 /// The packets of a link, and the messages in them.
 const LINKS: u32 = 3;
 /// The files of a data folder.
-const DATA_FOLDER: u32 = 2;
+const DATA_FOLDER: u32 = 3;
 
 /// What a program speaks.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]

@@ -129,3 +129,32 @@ fn a_batch_that_several_parcels_hold_is_not_written_again_for_any_height() {
     let bytes: usize = batches.iter().map(|batch| batch.bytes().len()).sum();
     assert!(growth(0) - growth(4) > 3 * bytes as u64);
 }
+
+/// Damage far back must not have a start load all the log since.
+#[test]
+fn far_past_a_gap_only_what_the_last_logged_height_has_not_collected_is_loaded() {
+    let disk = disk_after(1, Retention::Archive);
+    let mut store = start(&disk, Retention::Archive);
+    for round in 3..=ROUNDS {
+        let scene = SCRIPT.scene(round);
+        // Nearly 2 MB a round, so about three segments in all.
+        let batches = Vec::from_iter(scene.height.batches.iter().cycle().take(800).cloned());
+        for carrier in [2, 3] {
+            let heavy = parcel(&SCRIPT.chain, round, carrier, &batches);
+            store.log.append(Record::Parcel(heavy)).unwrap();
+        }
+        scene.append_height(&mut store).unwrap();
+    }
+    store.log.sync().unwrap();
+
+    let store = start(&disk, Retention::Archive);
+    assert_eq!(replayed(&store), 1);
+    let loaded = store.recovered.parcels.iter().filter(|parcel| parcel.slot().author.0 >= 2);
+    let (uncollected, older): (Vec<_>, Vec<_>) =
+        loaded.partition(|parcel| parcel.slot().round > collected(Height(ROUNDS)));
+    assert_eq!(uncollected.len() as u64, 2 * COLLECTION_DEPTH);
+    assert_eq!(older[0].slot().round.0, 3);
+    let older_mib = older.iter().map(|parcel| parcel.bytes()).sum::<usize>() >> 20;
+    assert!((120..=136).contains(&older_mib), "{older_mib} of {} MiB", disk.used_bytes() >> 20);
+    assert!(disk.used_bytes() > 180 << 20);
+}
