@@ -1,8 +1,69 @@
 //! Who has a seat on the bench, and who anchors when nobody on it does.
 
-use tidewater_types::{Round, ValidatorSet};
+use tidewater_consensus::Orderer;
+use tidewater_types::{Protocol, Round, ValidatorId, ValidatorSet};
 
 use crate::notation::{Figure, set};
+
+/// Seven validators, of whom one anchors each round.
+fn with_bench(bench_seats: usize, anchor_pool_percent: usize) -> Figure {
+    let mut figure = Figure::run("validators a b c d e f g");
+    let protocol =
+        Protocol { bench_seats, anchor_pool_percent, anchors_per_round: 1, ..Protocol::default() };
+    figure.orderer = Orderer::genesis(figure.graph.committee(), protocol);
+    figure
+}
+
+/// Adds a round in which nobody else cites `passed_over`, and orders what it decides.
+fn add_round(figure: &mut Figure, round: u64, passed_over: Option<ValidatorId>) {
+    let letter = |id: ValidatorId| format!("{} ", char::from(b'a' + id.0 as u8));
+    let others = set("abcdefg").iter().filter(|id| Some(*id) != passed_over);
+    let others = String::from_iter(others.map(letter));
+    let line = match passed_over.filter(|_| round > 1) {
+        Some(id) => format!("{others}cite {others}; {}cites all", letter(id)),
+        None => "all cite all".into(),
+    };
+    figure.extend(&format!("round {round}: {line} \n order all heights"));
+}
+
+#[test]
+fn one_that_has_lost_a_seat_comes_after_those_that_never_have() {
+    let mut figure = with_bench(1, 100);
+    let seated = |figure: &Figure| figure.orderer.bench().iter().next().unwrap();
+    // It is at the front of the shuffle, so only its record can keep it from the next vacancy.
+    let first = seated(&figure);
+    (1..=20).for_each(|round| add_round(&mut figure, round, Some(first)));
+    let second = seated(&figure);
+    assert_ne!(second, first);
+    (21..=120).for_each(|round| add_round(&mut figure, round, None));
+    assert!(figure.orderer.reputations()[first.index()].aside_until < figure.orderer.round());
+    assert_eq!(seated(&figure), second);
+
+    (121..=145).for_each(|round| add_round(&mut figure, round, Some(second)));
+    assert!(![first, second].contains(&seated(&figure)));
+}
+
+#[test]
+fn a_badly_placed_anchor_loses_its_seat_at_round_64_and_never_later() {
+    let mut figure = with_bench(3, 67);
+    // It is cited only when it is the anchor, so it never fails, and has the lowest score.
+    let add_round_far_from = |figure: &mut Figure, round: u64, far| {
+        let is_anchor = figure.orderer.anchors(Round(round - 1)).contains(far);
+        add_round(figure, round, (!is_anchor).then_some(far));
+    };
+    let first = figure.orderer.bench().iter().next().unwrap();
+    for round in 1..=80 {
+        add_round_far_from(&mut figure, round, first);
+        assert_eq!(figure.orderer.bench().contains(first), figure.orderer.round() < Round(64));
+    }
+    assert_eq!(figure.orderer.reputations()[first.index()].strikes, 0);
+
+    let (bench, later) = (figure.orderer.bench(), figure.orderer.bench().iter().next().unwrap());
+    for round in 81..=200 {
+        add_round_far_from(&mut figure, round, later);
+        assert_eq!(figure.orderer.bench(), bench);
+    }
+}
 
 #[test]
 fn all_of_f_can_lose_their_seats_and_come_back() {

@@ -167,6 +167,22 @@ fn a_signature_that_nothing_takes_along_leaves_by_itself() {
 }
 
 #[test]
+fn a_signature_waits_a_quarter_of_a_second_for_a_vertex_and_later_ones_do_not_prolong_that() {
+    let mut network = Network::linked(2, &Emulation::default());
+    let (mesh, start) = (network.mesh(A), Instant::now());
+    for ms in [0, 100, 249] {
+        let now = start + Duration::from_millis(ms);
+        mesh.broadcast(&"signature".into(), Lane::Round, Urgency::Enclosed, now);
+        mesh.flush(now);
+        assert_eq!(mesh.queued_bytes(B), 0, "it left after {ms} ms");
+    }
+    let due = start + Duration::from_millis(250);
+    assert!(mesh.next_flush(due).is_some_and(|wake| wake <= due));
+    mesh.flush(due);
+    assert!(mesh.queued_bytes(B) > 0 && mesh.enclosed.due().is_none());
+}
+
+#[test]
 fn a_restarted_validator_gets_its_links_back_whichever_side_dials() {
     let mut network = Network::linked(3, &Emulation::default());
     network.meshes[1] = None;
@@ -213,6 +229,17 @@ fn a_peer_that_reads_nothing_loses_its_link_and_holds_up_nobody() {
         network.until(|seen| seen[1].iter().filter(from_a).count() == sent);
     }
     assert_eq!(network.seen[0], [Event::Disconnected(C)]);
+}
+
+/// A message takes at least its handle to queue, however few bytes it has.
+#[test]
+fn empty_messages_fill_a_links_queue_too() {
+    let mut network = Network::linked(2, &Emulation::default());
+    for _ in 0..=MAX_QUEUED_BYTES / size_of::<Bytes>() {
+        network.send(A, B, Bytes::new(), Lane::Control);
+    }
+    assert!(network.mesh(A).link(B).is_none());
+    network.expect(A, &Event::Disconnected(B));
 }
 
 #[test]
