@@ -43,15 +43,10 @@ see. In the simulator, with two anchors a round, p99 in ms on seeds 0 and 1:
 tidewater-lab measure standard crash --validators 40 --seeds 0..2 --seconds 20 --rate 10000
 ```
 
-**The hole in the last row is open.** We allowed a height only 1 MiB of such parcels, and guessed that
-this would do. It did not: at 100 validators the p99 is 4,341 ms. An independent check then wrote
-[a test](../crates/validator/tests/open/heavy-parcels-to-one.patch), in which ten liars of 31 give heavy
-parcels to one validator. An honest batch waits 6.5 s. It fails today, and is kept as a patch until it passes.
-
-We have a better rule on paper: below `k`, order a parcel only if all but `f` of the authors in the last
-rounds of the history have acknowledged it. An honest parcel always gets that, and a withheld one only if
-many honest validators go uncited. But the liars would then move to `k`, where 18 holders serve 83 others
-within their budgets. So whoever has fetched a parcel must pass it on too.
+**The hole in the last row was real.** We allowed a height only 1 MiB of such parcels, and guessed that
+this would do. It did not: at 100 validators the p99 was 4,341 ms. An independent check then wrote
+a test in which ten liars of 31 give heavy parcels to one validator, and an honest batch waited 6.5 s.
+[Common and scarce parcels](common-and-scarce.md) replace that rule.
 
 ## Charging for waste, and not for work
 The outline gives each carrier a budget of weight. But one that is large enough for the largest venue's

@@ -16,7 +16,7 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
     let (committee, collected) = (chain.committee(), orderer.collected());
     let mut named = orderer.bench();
     for round in (0..20).map(|above| collected + above) {
-        named |= orderer.anchors(round);
+        named |= orderer.lineup(round).into_iter().collect();
         for author in committee.members() {
             let is_open = orderer.is_open(Slot { round, author });
             assert!(if is_open { round > collected } else { round <= orderer.round() });

@@ -47,13 +47,11 @@ pub struct Acknowledgements {
     /// With the lowest round in which any of them does.
     authors: BTreeMap<ParcelId, (ValidatorSet, Round)>,
     attested: BTreeSet<ParcelId>,
-    newly_attested: Vec<ParcelId>,
 }
 
 impl Acknowledgements {
     pub(crate) fn new(committee: Committee) -> Self {
-        let (authors, attested, newly_attested) = Default::default();
-        Self { committee, authors, attested, newly_attested }
+        Self { committee, authors: BTreeMap::new(), attested: BTreeSet::new() }
     }
 
     /// The authors of accepted vertices that acknowledge `parcel`.
@@ -71,10 +69,6 @@ impl Acknowledgements {
         self.attested.range(ParcelId::after(floor)..)
     }
 
-    pub(crate) fn take_newly_attested(&mut self) -> Vec<ParcelId> {
-        std::mem::take(&mut self.newly_attested)
-    }
-
     pub(crate) fn add(&mut self, vertex: &Vertex, collected: Round) {
         for parcel in vertex.acks().iter().filter(|parcel| parcel.slot.round > collected) {
             let (authors, first) =
@@ -82,7 +76,6 @@ impl Acknowledgements {
             *first = vertex.round().min(*first);
             if authors.insert(vertex.author()) && authors.len() == self.committee.one_honest() {
                 self.attested.insert(*parcel);
-                self.newly_attested.push(*parcel);
             }
         }
     }
@@ -90,6 +83,5 @@ impl Acknowledgements {
     pub(crate) fn collect(&mut self, round: Round) {
         self.authors = self.authors.split_off(&ParcelId::after(round));
         self.attested = self.attested.split_off(&ParcelId::after(round));
-        self.newly_attested.retain(|parcel| parcel.slot.round > round);
     }
 }

@@ -1,13 +1,13 @@
 //! Choosing the parents of one proposal, and saying whether better ones may still come.
 //!
-//! A proposal has **goals**: a quorum of the previous round, a quorum of votes for each anchor two
-//! rounds back, and a quorum of certificates for each anchor three rounds back. It meets every goal
-//! that it can, with as few private vertices as it can, and always cites the anchors that it holds.
+//! A proposal has **goals**: a quorum of the previous round, a quorum of votes for the anchor two
+//! rounds back, and a quorum of certificates for the anchor three rounds back. It meets every goal
+//! that it can, with as few private vertices as it can, and always cites the anchor that it votes for.
 
 use tidewater_types::protocol::MAX_LAYERS;
 use tidewater_types::{Round, ValidatorId, ValidatorSet};
 
-use crate::decide::{candidates, certifies};
+use crate::decide::{abstainers, candidates, certifies};
 use crate::trust::{Region, Trust};
 use crate::{Graph, Orderer, Slot, Vertex};
 
@@ -34,11 +34,11 @@ impl<'a> Parents<'a> {
         orderer: &Orderer,
         trust: &Trust,
         suspects: ValidatorSet,
+        anchor: Option<ValidatorId>,
         Slot { round, author: me }: Slot,
     ) -> Self {
         let held = graph.authors(round - 1);
-        let mut owed = orderer.anchors(round - 1);
-        owed.insert(me);
+        let owed: ValidatorSet = anchor.into_iter().chain([me]).collect();
         let mut history = trust.cited.clone();
         let mut added = history.extend(graph, round - 1, owed & held);
         let private = history.private(graph, suspects, round);
@@ -70,9 +70,10 @@ impl<'a> Parents<'a> {
     }
 
     /// Whether some goal could be met, or met from a better tier, by those who are still `coming`.
-    pub(crate) fn could_improve(&self, coming: ValidatorSet, suspects: ValidatorSet) -> bool {
+    /// The `doubtful` among them can improve no tier.
+    pub(crate) fn could_improve(&self, coming: ValidatorSet, doubtful: ValidatorSet) -> bool {
         let committee = self.graph.committee();
-        let hopes = [coming - suspects, coming - suspects, coming];
+        let hopes = [coming - doubtful, coming - doubtful, coming];
         self.goals.iter().any(|goal| {
             let mut chances = self.tiers.iter().map(|tier| *goal & *tier).zip(hopes);
             let best = chances.find(|(held, hope)| committee.is_quorum(*held | *hope));
@@ -115,8 +116,13 @@ impl<'a> Parents<'a> {
 /// of them. Without that, liars that abstain could unseat an honest anchor by leaving out one.
 fn goals(graph: &Graph, orderer: &Orderer, round: Round) -> Vec<ValidatorSet> {
     let votes_in = |round: Round| {
-        let slots = orderer.anchors(round).iter().map(move |author| Slot { round, author });
-        slots.flat_map(|slot| candidates(graph, slot)).map(|(_, votes)| votes)
+        let mut slots = orderer.lineup(round).into_iter().map(|author| Slot { round, author });
+        let could_commit = |slot: &Slot| {
+            graph.authors(round).contains(slot.author)
+                && abstainers(graph, *slot).len() <= graph.committee().max_faulty()
+        };
+        let contender = slots.find(could_commit).into_iter();
+        contender.flat_map(|slot| candidates(graph, slot)).map(|(_, votes)| votes)
     };
     let certificates = votes_in(round - 3).map(|votes| {
         let deciding = graph.row(round - 1).into_iter().flat_map(|row| row.firsts());

@@ -174,7 +174,7 @@ fn a_flood_of_twins_leaves_an_open_slot_cheap_to_look_at() {
         previous = firsts.iter().map(|built| built.vertex().clone()).collect();
     }
     for _ in 0..1000 {
-        let anchors = |_| [ValidatorId(3)].into_iter().collect();
+        let anchors = |_| vec![ValidatorId(3)];
         assert_eq!(decide(&graph, Round(2), Round(2), anchors)[0].verdict, None);
     }
 }

@@ -33,7 +33,7 @@ impl Built {
     }
 }
 
-/// Every validator anchors every round, unless it is set aside.
+/// Every validator has a slot in every round, unless it is set aside.
 pub fn all_anchors(collection_depth: u64) -> Protocol {
     let (anchors_per_round, bench_seats, anchor_pool_percent) = (256, 256, 100);
     Protocol {

@@ -6,18 +6,21 @@
 //! round 2: a b cite all; d cites b c d; a' cites a b d1
 //! rounds 3-5: all cite all
 //! round 6: a b cite all and ack c5 d'5; c d cite all and doubt a
+//! round 7: c cites all; others cite all but c
 //! expect a1 committed directly
 //! next height orders a1 b1 a2
 //! next height takes c5
 //! next height takes nothing
 //! the bench is a b c
+//! round 2 lines up d c b a
 //! no next height
 //! ```
 //!
 //! `a'` is a twin of `a`. A parent is in the previous round unless it has a number, and `all` is
 //! the first vertex of each author there. A parcel is named like a vertex, by its carrier and round.
 //! For `expect`, one anchor rotates: a1, b2, c3 and so on.
-//! For heights, the real schedule runs with every validator an anchor.
+//! For heights, the real schedule runs with every validator on the bench. Of four, d and b lead at
+//! first, in even and in odd rounds, and c and a are next in line.
 
 use std::collections::BTreeMap;
 
@@ -65,6 +68,13 @@ impl Figure {
             ["collection", "depth", depth] => {
                 *self = Self::new(self.size(), depth.parse().unwrap())
             }
+            ["round", round, "lines", "up", ref names @ ..] => {
+                let ranked = names.iter().map(|name| parse(name, 0).0.author);
+                assert_eq!(
+                    self.orderer.lineup(Round(round.parse().unwrap())),
+                    Vec::from_iter(ranked)
+                )
+            }
             ["round" | "rounds", span, ..] => {
                 let mut ends =
                     span.trim_end_matches(':').split('-').map(|end| end.parse().unwrap());
@@ -100,16 +110,21 @@ impl Figure {
         let acks: Vec<_> = acks.map(|(slot, twin)| parcel(slot, twin)).collect();
         let doubts = set(&doubts.replace(' ', ""));
         let (authors, parents) = clause.split_once(" cite").unwrap();
+        let (parents, left_out) = parents.split_once(" but ").unwrap_or((parents, ""));
         let parents: Vec<_> = match parents.trim_start_matches('s').trim() {
             "all" => (0..self.size())
                 .filter_map(|author| self.vertices.get(&(slot(round - 1, author), 0)).cloned())
+                .filter(|parent| !set(left_out).contains(parent.author()))
                 .collect(),
             names => (names.split_whitespace())
                 .map(|name| self.vertices[&parse(name, round - 1)].clone())
                 .collect(),
         };
         let authors: Vec<_> = match authors.trim() {
-            "all" => (0..self.size()).map(|author| (slot(round, author), 0)).collect(),
+            "all" | "others" => (0..self.size())
+                .map(|author| (slot(round, author), 0))
+                .filter(|vertex| !self.vertices.contains_key(vertex))
+                .collect(),
             names => names.split_whitespace().map(|name| parse(name, round)).collect(),
         };
         for (slot, twin) in authors {
@@ -123,9 +138,8 @@ impl Figure {
 
     fn decision(&self, name: &str) -> String {
         let (slot, twin) = parse(name, 0);
-        let rotating = |round: Round| {
-            [ValidatorId(((round.0 - 1) % self.size() as u64) as u16)].into_iter().collect()
-        };
+        let rotating =
+            |round: Round| vec![ValidatorId(((round.0 - 1) % self.size() as u64) as u16)];
         let decision = decide(&self.graph, slot.round, slot.round + 20, rotating)[0];
         assert_eq!(decision.slot, slot, "{name} is not an anchor");
         let how = if decision.direct { "directly" } else { "indirectly" };

@@ -48,7 +48,7 @@ fn a_badly_placed_anchor_loses_its_seat_at_round_64_and_never_later() {
     let mut figure = with_bench(3, 67);
     // It is cited only when it is the anchor, so it never fails, and has the lowest score.
     let add_round_far_from = |figure: &mut Figure, round: u64, far| {
-        let is_anchor = figure.orderer.anchors(Round(round - 1)).contains(far);
+        let is_anchor = in_line(figure, round - 1).contains(far);
         add_round(figure, round, (!is_anchor).then_some(far));
     };
     let first = figure.orderer.bench().iter().next().unwrap();
@@ -65,26 +65,30 @@ fn a_badly_placed_anchor_loses_its_seat_at_round_64_and_never_later() {
     }
 }
 
+fn in_line(figure: &Figure, round: u64) -> ValidatorSet {
+    figure.orderer.lineup(Round(round)).into_iter().collect()
+}
+
 #[test]
 fn all_of_f_can_lose_their_seats_and_come_back() {
     let mut figure = Figure::run(
         "validators a b c d e f g
-         rounds 1-6: a b c d e cite all
+         rounds 1-6: a b c e g cite all
          order all heights
-         the bench is a b c d e",
+         the bench is a b c e g",
     );
-    assert_eq!(figure.orderer.anchors(Round(7)), set("abcde"));
+    assert_eq!(in_line(&figure, 7), set("abceg"));
     for round in 7..80 {
         figure.extend(&format!("round {round}: all cite all \n order all heights"));
-        assert_eq!(figure.orderer.bench() == set("abcde"), round < 68);
+        assert_eq!(figure.orderer.bench() == set("abceg"), round < 68);
     }
-    assert_eq!(figure.orderer.anchors(Round(80)), set("abcdefg"));
+    assert_eq!(in_line(&figure, 80), set("abcdefg"));
 }
 
 #[test]
 fn far_past_the_last_anchor_one_slot_rotates_over_everybody() {
     let figure = Figure::run("validators a b c d e f g");
-    let turn = |first: u64| (first..first + 7).map(|round| figure.orderer.anchors(Round(round)));
+    let turn = |first: u64| (first..first + 7).map(|round| in_line(&figure, round));
     assert!(turn(14).all(|anchors| anchors.len() == 1));
     assert_eq!(turn(14).fold(ValidatorSet::default(), |all, one| all | one), set("abcdefg"));
     assert!(turn(14).ne(turn(21)));

@@ -57,7 +57,6 @@ fn spoil_signature(batch: &Bytes) -> Bytes {
 
 /// `withhold-parcels`: shows its parcels to the fewest honest validators that will get them ordered,
 /// always the same, and serves no fetch. Heights run in order, so all wait for those few holders.
-/// Its parcels name rounds so long past that they are old, and need the fewest, from the start.
 ///
 /// Now and then the whole crew spends all that it has saved of its floor on the heaviest parcels
 /// that the holders will take.
@@ -69,7 +68,7 @@ impl Withheld {
 
     fn holders(pen: &Pen<'_>) -> ValidatorSet {
         let pact = pen.pact();
-        let honest = pen.acks_when_old().0.saturating_sub(pact.crew.len());
+        let honest = pen.acks_to_order().saturating_sub(pact.crew.len());
         pact.crew | pact.victims.iter().take(honest).collect()
     }
 }
@@ -77,15 +76,13 @@ impl Withheld {
 impl Plot for Withheld {
     fn play(&mut self, pen: &mut Pen<'_>, round: Round) -> Option<()> {
         keep_up(pen, round, Acks::Received)?;
-        let (old, mut load) = (round - pen.acks_when_old().1, pen.take_handed());
+        let mut load = pen.take_handed();
         // The first leaves a little of the floor, and any parcel may then overdraw it.
         if let place @ (0 | 1) = round.since(pen.first_round()) % Self::ROUNDS_TO_SAVE {
             load.extend(pen.replays(Stuffing::Bytes(pen.floor().1 * 7 / 8)));
             load.extend(if place == 1 { pen.take_live() } else { Vec::new() });
         }
-        if !load.is_empty() && old > Round(0) {
-            pen.send_parcel_in(old, load, Self::holders(pen));
-        }
+        pen.send_parcel(load, Self::holders(pen));
         Some(())
     }
 }

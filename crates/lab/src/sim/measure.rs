@@ -76,6 +76,9 @@ pub struct Options {
     /// How many runs to make at once.
     #[arg(long, default_value_t = 1)]
     threads: usize,
+    /// Print each validator's rounds, heights and doubts to standard error. For one run.
+    #[arg(long)]
+    trace: bool,
 }
 
 /// One line of output.
@@ -93,6 +96,9 @@ pub fn run(options: &Options) -> anyhow::Result<bool> {
     let size = options.validators;
     ensure!((1..=MAX_VALIDATORS).contains(&size), "a committee has 1 to {MAX_VALIDATORS}");
     ensure!((0.0..100.0).contains(&options.loss_percent), "the loss is 0 to 100 percent");
+    if options.trace {
+        super::log_up_to(tracing::Level::DEBUG);
+    }
     let mut plans = Vec::new();
     for scenario in &options.scenarios {
         for seed in options.seeds.clone() {
@@ -138,6 +144,7 @@ impl Options {
             "besieged" => nearest_to_the_largest_venue(self.validators, count),
             _ => plan.faulty(count),
         };
+        tracing::debug!(faulty = ?Vec::from_iter(faulty.iter().map(|id| id.0)));
         let at =
             Duration::from_secs(self.fault_at_s.unwrap_or(self.seconds() / 4).min(self.seconds()));
         let kinds = kinds(scenario, at, &mut plan)?;

@@ -145,8 +145,7 @@ pub fn run(options: &Options) -> anyhow::Result<bool> {
         report_panic(info);
     }));
     if options.trace {
-        let logs = tracing_subscriber::fmt().without_time().with_target(false).with_ansi(false);
-        logs.with_max_level(tracing::Level::TRACE).with_writer(std::io::stderr).init();
+        log_up_to(tracing::Level::TRACE);
     }
 
     let pool = rayon::ThreadPoolBuilder::new().num_threads(options.threads.unwrap_or(0)).build()?;
@@ -155,6 +154,11 @@ pub fn run(options: &Options) -> anyhow::Result<bool> {
     let summary = pool.install(|| sweep(sizes.clone(), options.seeds.clone(), rigour, limit));
     println!("{}", serde_json::to_string(&summary)?);
     Ok(summary.violations.is_empty())
+}
+
+fn log_up_to(level: tracing::Level) {
+    let logs = tracing_subscriber::fmt().without_time().with_target(false).with_ansi(false);
+    logs.with_max_level(level).with_writer(std::io::stderr).init();
 }
 
 /// Runs seeds in parallel, starting none after `limit`. Seed `s` has the `s`th of the sizes, cyclically.

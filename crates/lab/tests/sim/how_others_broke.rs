@@ -68,11 +68,11 @@ fn vertices_that_were_synced_and_never_heard_are_sent_again_after_a_restart() {
 #[test]
 fn the_anchor_schedule_survives_a_restart() {
     validators(7)
-        .traitors([0, 1], liar(Behaviour::SilentAnchor))
+        .traitors([3, 5], liar(Behaviour::SilentAnchor)) // The first two leaders.
         .protocol(|protocol| protocol.anchor_pool_percent = 100)
         .during(2000..2100, [2], KILL)
-        .during(3000..3100, [3, 4], power_cut(Moment::Now))
-        .during(4000..4100, 2..7, power_cut(Moment::Now))
+        .during(3000..3100, [0, 4], power_cut(Moment::Now))
+        .during(4000..4100, [0, 1, 2, 4, 6], power_cut(Moment::Now))
         .keeps_its_promises_through(&[AnchorsSkipped]);
 }
 

@@ -130,25 +130,30 @@ impl Fetcher {
 pub(super) struct Requests(BTreeMap<ValidatorId, BTreeSet<ParcelId>>);
 
 impl Requests {
-    pub(super) fn hear(&mut self, from: ValidatorId, parcels: &[ParcelId], shelf: &Shelf) {
+    pub(super) fn hear(&mut self, from: ValidatorId, parcels: &[ParcelId]) {
         let requested = self.0.entry(from).or_default();
-        let room = MAX_REQUESTED - requested.len();
-        requested.extend(parcels.iter().take(room).filter(|id| shelf.get(id).is_some()));
+        requested.extend(parcels.iter().take(MAX_REQUESTED - requested.len()));
     }
 
-    /// Sends each peer its oldest, as far as its budget goes.
-    pub(super) fn serve(&mut self, shelf: &Shelf, turn: &mut Turn) {
+    /// Sends each peer its oldest, as far as its budget goes. Returns those who asked for a parcel
+    /// that is not held. If they are honest it has been collected, and they must take its height.
+    pub(super) fn serve(&mut self, shelf: &Shelf, turn: &mut Turn) -> ValidatorSet {
+        let mut disappointed = ValidatorSet::default();
         self.0.retain(|peer, requested| {
             let budget = &mut turn.peers.get_mut(*peer).parcels_out;
             while budget.allows(turn.now)
                 && let Some(id) = requested.pop_first()
             {
-                let Some(held) = shelf.get(&id) else { continue };
-                let message = Message::FetchedParcel(held.opened.parcel.clone()).encode();
-                budget.spend(message.len(), turn.now);
-                turn.outbox.push(Effect::Send(*peer, message));
+                if let Some(held) = shelf.get(&id) {
+                    let message = Message::FetchedParcel(held.opened.parcel.clone()).encode();
+                    budget.spend(message.len(), turn.now);
+                    turn.outbox.push(Effect::Send(*peer, message));
+                } else {
+                    disappointed.insert(*peer);
+                }
             }
             !requested.is_empty()
         });
+        disappointed
     }
 }

@@ -7,11 +7,13 @@ use std::collections::BTreeMap;
 
 use tidewater_consensus::{Orderer, Vertex};
 use tidewater_types::Round;
+use tidewater_types::protocol::NAMED_ROUNDS;
 use tidewater_validator::Waits;
 
 use crate::network::{Network, world_ms};
 
-const SIZE: u16 = 64;
+/// At this size the second, third and fourth seats of the first bench are liars'.
+const SIZE: u16 = 67;
 const RUN_MS: u64 = 30_000;
 
 #[derive(Clone, Copy, PartialEq)]
@@ -78,10 +80,10 @@ impl Attack {
         let (f, quorum) = (self.f, self.network.chain.committee().quorum());
         let round = self.last.first().map_or(0, |last| last.round().0);
         let mut others = self.network.proposals(round);
-        let (anchors, abstains) = (self.orderer.anchors(Round(round)), self.plot == Plot::Abstain);
+        let (anchors, abstains) = (self.orderer.lineup(Round(round)), self.plot == Plot::Abstain);
         others.retain(|vertex| {
             if abstains {
-                !anchors.contains(vertex.author())
+                !anchors.contains(&vertex.author())
             } else {
                 vertex.author().0 != self.victim
             }
@@ -101,9 +103,10 @@ impl Attack {
             self.network.vertex(round + 1, id, 0, &parents)
         };
         self.last = (0..f).map(sign).collect();
-        let anchors = self.orderer.anchors(Round(round + 1));
-        let is_held =
-            |vertex: &Vertex| self.plot == Plot::LateOpenSlots && anchors.contains(vertex.author());
+        let anchors = self.orderer.lineup(Round(round + 1));
+        let is_held = |vertex: &Vertex| {
+            self.plot == Plot::LateOpenSlots && anchors.contains(&vertex.author())
+        };
         for to in f..SIZE {
             self.unsent
                 .entry(to)
@@ -139,6 +142,7 @@ impl Attack {
 
 #[test]
 fn the_wait_does_not_spiral_when_liars_keep_their_slots_open() {
+    let mut struck = 0;
     for (plot, world) in [Plot::OpenSlots, Plot::LateOpenSlots]
         .into_iter()
         .flat_map(|plot| [(plot, false), (plot, true)])
@@ -147,9 +151,12 @@ fn the_wait_does_not_spiral_when_liars_keep_their_slots_open() {
         assert!(attack.median_wait_ms() < 1000);
         assert!(attack.waits_ms.last() < Some(&4500));
         if attack.network.status(attack.witness).anchors_indirect > 0 {
-            assert!(attack.orderer.bench().iter().all(|seated| seated.0 >= attack.f));
+            let leader = |ahead| attack.orderer.lineup(attack.orderer.round() + ahead)[0];
+            assert!((1..=NAMED_ROUNDS).all(|ahead| leader(ahead).0 >= attack.f));
+            struck += attack.orderer.reputations().iter().filter(|one| one.strikes > 0).count();
         }
     }
+    assert!(struck >= 3, "no liars led");
 }
 
 #[test]

@@ -1,12 +1,12 @@
 //! What a carrier that lies can and cannot do with parcels.
 //!
-//! Of the thirteen validators, 9 to 12 lie. Six acknowledgements order a parcel at once, and five
-//! do so in the end.
+//! Of the thirteen validators, 9 to 12 lie. Six acknowledgements order a light parcel, and nine
+//! order any.
 
 use std::ops::Range;
 
 use bytes::Bytes;
-use tidewater_types::{AccountId, Effort, Posting, Transaction};
+use tidewater_types::{AccountId, Effort, Height, Posting, Transaction, Wire};
 use tidewater_validator::{Message, Parcel};
 
 use crate::liars::Liars;
@@ -30,15 +30,48 @@ fn carry(network: &mut Network, parcel: &Parcel, to: Range<u16>) {
 }
 
 #[test]
-fn a_parcel_that_one_honest_validator_holds_is_fetched_by_all_the_rest() {
+fn a_parcel_that_two_honest_validators_hold_is_fetched_by_all_the_rest() {
+    let (mut network, mut liars) = running();
+    let parcel = network.parcel(liars.round, 9, &[noop(&network, 0)]);
+    carry(&mut network, &parcel, 0..2);
+    liars.run_ms(&mut network, 1000, HONEST, &[parcel.id().unwrap()]);
+    assert!((2..9).all(|id| network.status(id).parcels_fetched == 1));
+    liars.run_ms(&mut network, 1000, HONEST, &[]);
+    assert!(HONEST.into_iter().all(|id| network.batches_ordered(id) == 1));
+}
+
+#[test]
+fn a_parcel_that_one_honest_validator_holds_is_neither_ordered_nor_fetched() {
     let (mut network, mut liars) = running();
     let parcel = network.parcel(liars.round, 9, &[noop(&network, 0)]);
     carry(&mut network, &parcel, 0..1);
-    liars.run_ms(&mut network, 1000, HONEST, &[parcel.id().unwrap()]);
-    assert!((1..9).all(|id| network.status(id).parcels_fetched == 1));
+    liars.run_ms(&mut network, 3000, HONEST, &[parcel.id().unwrap()]);
+    assert_eq!(network.acknowledgers(&parcel).len(), 1);
+    assert!(HONEST.into_iter().all(|id| network.status(id).parcels_fetched == 0));
     assert_eq!(network.batches_ordered(0), 0);
-    liars.run_ms(&mut network, 1000, HONEST, &[]);
-    assert!(HONEST.into_iter().all(|id| network.batches_ordered(id) == 1));
+}
+
+#[test]
+fn a_peer_that_asks_for_a_collected_parcel_is_told_how_far_the_chain_has_come() {
+    let (mut network, mut liars) = running();
+    let parcel = network.parcel(liars.round, 9, &[noop(&network, 0)]);
+    carry(&mut network, &parcel, HONEST);
+    let mut answer_after = |network: &mut Network, ms| {
+        liars.run_ms(network, ms, HONEST, &[]);
+        network.sent.clear();
+        network.say(10, 0, Message::FetchParcels(vec![parcel.id().unwrap()]));
+        network.run_ms(20);
+        Vec::from_iter(network.sent.iter().map(|(_, bytes)| *bytes))
+    };
+    let progress = |network: &Network| Message::Progress {
+        height: Height(network.height(0)),
+        round: network.status(0).round,
+    };
+    assert_eq!(
+        answer_after(&mut network, 500),
+        [Message::FetchedParcel(parcel.clone()).encode().len()]
+    );
+    assert_eq!(answer_after(&mut network, 3000), [progress(&network).encode().len()]);
 }
 
 #[test]

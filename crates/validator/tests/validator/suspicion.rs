@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use tidewater_consensus::{Draft, Layer};
-use tidewater_types::{Digest, Effort, Round, ValidatorId, Wire};
+use tidewater_types::{AccountId, Digest, Effort, Posting, Round, Transaction, ValidatorId, Wire};
 use tidewater_validator::{Message, Offence};
 
 use crate::liars::Liars;
@@ -154,6 +154,62 @@ fn a_flood_of_relays_is_checked_a_little_at_a_time() {
         );
     }
     assert!(Effort::of(|| network.run_ms(10)).1.total() < 1000);
+}
+
+/// Ten liars of 31 show heavy parcels to the first `holders` honest validators, and have no link to
+/// the rest. Honest batches must not wait for those. Returns whether any of the liars' was ordered.
+fn heights_are_quick_with_heavy_parcels_for(holders: u16, batches_in_each: usize) -> bool {
+    let (mut network, honest, mut liars) = honest_of(31);
+    for liar in liars.ids.clone() {
+        (holders..honest.end).for_each(|other| network.cut(liar, other));
+    }
+    liars.run_ms(&mut network, 500, 0..holders, &[]);
+    let posting = |account| Posting { account: AccountId(account), delta: i64::MAX };
+    let wide = [Transaction::Settle((0..14_000).map(posting).collect())];
+    let (first_round, mut nonces) = (network.status(20).round, 0..);
+    for _ in 0..12 {
+        let mut acks = Vec::new();
+        for liar in liars.ids.clone() {
+            let batch = |nonce| network.batch(nonce, u64::MAX, &wide).bytes().clone();
+            let load: Vec<_> = nonces.by_ref().take(batches_in_each).map(batch).collect();
+            let parcel = network.parcel(liars.round, liar, &load);
+            acks.extend(parcel.id());
+            network.tell(liar, 0..holders, Message::Parcel(parcel));
+        }
+        liars.run_ms(&mut network, 100, 0..holders, &acks);
+    }
+    let mut waits_ms = Vec::new();
+    for nonce in (1 << 20..).take(12) {
+        let batch = network.batch(nonce, u64::MAX, &[Transaction::Noop {}]);
+        let is_logged = |network: &Network| {
+            let mut logged = network.records(20).flat_map(|record| &record.batches);
+            logged.any(|one| one.digest() == batch.digest())
+        };
+        let start = network.now_ms();
+        network.submit(20, &batch, 0);
+        while !is_logged(&network) && network.now_ms() < start + 60_000 {
+            liars.run_ms(&mut network, 100, 0..holders, &[]);
+        }
+        waits_ms.push(network.now_ms() - start);
+    }
+    let rounds = network.status(20).round.since(first_round);
+    assert!((1200 + waits_ms.iter().sum::<u64>()) / rounds < 500);
+    assert!(waits_ms.iter().all(|ms| *ms < 3000), "{waits_ms:?}");
+    network.batches_ordered(20) > waits_ms.len()
+}
+
+/// Everybody once had to fetch these from the one, and an honest batch waited 6.5 s.
+#[test]
+fn heavy_parcels_that_are_given_to_one_are_not_ordered() {
+    assert!(!heights_are_quick_with_heavy_parcels_for(1, 3));
+}
+
+/// Four holders and the liars are `k`, and eleven and the liars are all but `f`.
+#[test]
+fn heights_are_quick_with_the_heaviest_parcels_that_few_holders_get_ordered() {
+    for (holders, batches_in_each) in [(4, 1), (7, 3), (11, 3)] {
+        assert!(heights_are_quick_with_heavy_parcels_for(holders, batches_in_each), "{holders}");
+    }
 }
 
 #[test]

@@ -53,6 +53,11 @@ impl Cases {
             let how = if decision.direct { "direct" } else { "indirect" };
             self.seen.insert(format!("{how} {verdict}"));
         }
+        let mut pairs = commit.decisions.windows(2);
+        self.note(
+            "deputy committed",
+            pairs.next_back().is_some_and(|two| two[0].slot.round == two[1].slot.round),
+        );
         let lost_its_past = |vertex: &Vertex| {
             vertex.author().0 == UNHEARD
                 && (45..55).contains(&vertex.round().0)
@@ -88,7 +93,7 @@ impl Cases {
                 "parcel ordered at once with just enough",
                 is_young && acks(id) == self.prompt_acks,
             );
-            self.note("parcel ordered late with the fewest", acks(id) == needed);
+            self.note("parcel ordered with the fewest", acks(id) == needed);
             self.note("parcel ordered at its last chance", id.slot.round <= collected);
             self.note("twin parcels both had their acknowledgements", has_rival);
             self.note(

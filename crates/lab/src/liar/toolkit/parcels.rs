@@ -47,12 +47,6 @@ impl Pen<'_> {
         self.stage.config.chain.protocol().prompt_acks(self.committee())
     }
 
-    /// How many order one that is old, and at how many rounds it is.
-    pub fn acks_when_old(&self) -> (usize, u64) {
-        let protocol = self.stage.config.chain.protocol();
-        (protocol.least_acks(self.committee()), protocol.collection_depth / 2)
-    }
-
     /// A round that no parcel of ours has named, unless all that are near the graph's top have been.
     pub fn take_slot(&mut self) -> Option<Round> {
         let top = self.view().top();

@@ -45,7 +45,7 @@ static CHAIN: LazyLock<Chain> = LazyLock::new(|| {
         anchors_per_round: 1,
         anchor_pool_percent: 100,
         bench_seats: SIZE,
-        extra_acks_percent: 25,
+        extra_acks_percent: 0,
         height_weight: CAP.into(),
         ..Protocol::default()
     };
@@ -67,7 +67,7 @@ struct Summary {
     departs_from_rules: bool,
     /// Every parcel that the veteran has ordered.
     ordered: Vec<ParcelId>,
-    /// For how many heights an honest carrier's parcel has had enough to be ordered at once.
+    /// For how many heights an honest carrier's parcel has been common.
     waited: u8,
 }
 
@@ -95,7 +95,7 @@ impl PartialEq for State {
 impl State {
     fn next_anchor(&self) -> Option<usize> {
         let round = Round(u64::from(self.summary.round) + 1);
-        self.real[0].anchors(round).iter().next().map(|anchor| anchor.index())
+        self.real[0].lineup(round).first().map(|anchor| anchor.index())
     }
 
     /// What the commit rule is taken to say of the last round, if that makes a height.
@@ -165,7 +165,11 @@ impl Order {
         let waits = |parcel: &ParcelId| {
             parcel.carrier().index() != LIAR
                 && parcel.slot.round.0 > floor.into()
-                && rules.is_prompt(parcel, &history)
+                && rules.is_common(
+                    parcel,
+                    &history,
+                    state.graph.present(decided.round, decided.anchor),
+                )
                 && !summary.ordered.contains(parcel)
         };
         summary.waited = if rules.parcels.iter().any(waits) { summary.waited + 1 } else { 0 };
@@ -256,6 +260,7 @@ fn anchors_that_fail() {
 fn each_planted_error_is_found() {
     for (flaw, scene, property) in [
         (Flaw::FewAcks, Scene::Twins, HELD),
+        (Flaw::CommonTooSoon, Scene::Twins, HELD),
         (Flaw::UnlikeAcksAddUp, Scene::Twins, HELD),
         (Flaw::TwinsCountTwice, Scene::Twins, HELD),
         (Flaw::CountsBeyondTheHistory, Scene::Twins, AGREED),

@@ -1,24 +1,25 @@
 //! The rules for a height's parcels and for the bench, written a second time, with room for errors.
 
+use std::cmp::Reverse;
 use std::collections::BTreeSet;
 
 use tidewater_consensus::{ParcelId, Slot};
 
-use super::sketch::{Bits, Plan, Sketch};
+use super::sketch::{Bits, Plan, Sketch, members};
 
 pub const SIZE: usize = 4;
 pub const DEPTH: u8 = 4;
 pub const CAP: u32 = 1 << 20;
-/// These many acknowledgements order a parcel at once, and these after half the depth.
-const PROMPT_ACKS: usize = 3;
-const LEAST_ACKS: usize = 2;
-/// What a height may take of parcels that have only the least.
-const SCARCE_CAP: u32 = 1 << 20;
+const FAULTY: usize = 1;
+/// These many acknowledgements order a scarce parcel, while its honest holders have this much room.
+const PROMPT_ACKS: usize = 2;
+const ROOM: usize = CAP as usize / 8;
 const JUDGED_AFTER: u8 = 4;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Flaw {
     FewAcks,
+    CommonTooSoon,
     UnlikeAcksAddUp,
     TwinsCountTwice,
     CountsBeyondTheHistory,
@@ -102,16 +103,18 @@ impl Rules<'_> {
             Some(Flaw::OrdersBothTwinParcels) => !prefix.ordered.contains(parcel),
             _ => !prefix.has_ordered(parcel.slot),
         };
-        let mut room = SCARCE_CAP;
-        let mut fits_scarce_room =
-            |parcel: &ParcelId| room.checked_sub(parcel.weight).map(|left| room = left).is_some();
-        let mut ready: Vec<_> = (self.parcels.iter().copied())
-            .filter(|parcel| parcel.slot.round.0 > floor.into() && is_open(parcel))
-            .filter(|parcel| {
-                self.is_prompt(parcel, &history)
-                    || self.is_overdue(parcel, &history, round) && fits_scarce_room(parcel)
-            })
-            .collect();
+        let open = (self.parcels.iter().copied())
+            .filter(|parcel| parcel.slot.round.0 > floor.into() && is_open(parcel));
+        let present = graph.present(round, anchor);
+        let (mut ready, mut scarce): (Vec<_>, Vec<_>) =
+            open.partition(|parcel| self.is_common(parcel, &history, present));
+        scarce.sort_by_key(|parcel| Reverse(self.tally(&history, parcel)));
+        let mut room = ROOM;
+        ready.extend(scarce.into_iter().filter(|parcel| {
+            let left = self.cost(parcel, &history, present).and_then(|cost| room.checked_sub(cost));
+            left.map(|left| room = left).is_some()
+        }));
+        ready.sort();
         ready.dedup_by_key(|parcel| parcel.slot);
         let taken = self.take_turns(ready, &mut prefix.leads);
 
@@ -125,28 +128,40 @@ impl Rules<'_> {
         taken
     }
 
-    pub fn is_prompt(&self, parcel: &ParcelId, history: &[Plan]) -> bool {
-        self.tally(history, parcel) >= PROMPT_ACKS
+    pub fn is_common(&self, parcel: &ParcelId, history: &[Plan], present: Bits) -> bool {
+        self.lacking(history, parcel, present)
+            <= if self.has(Flaw::CommonTooSoon) { SIZE - FAULTY } else { FAULTY }
     }
 
-    fn is_overdue(&self, parcel: &ParcelId, history: &[Plan], round: u8) -> bool {
-        let least = LEAST_ACKS - usize::from(self.has(Flaw::FewAcks));
-        parcel.slot.round.0 + u64::from(DEPTH / 2) <= round.into()
-            && self.tally(history, parcel) >= least
+    /// What a scarce parcel takes of the room, if it has enough acknowledgements.
+    fn cost(&self, parcel: &ParcelId, history: &[Plan], present: Bits) -> Option<usize> {
+        let acks = self.tally(history, parcel) + usize::from(self.has(Flaw::FewAcks));
+        let to_serve = parcel.weight as usize * self.lacking(history, parcel, present);
+        (acks >= PROMPT_ACKS).then(|| to_serve.div_ceil(acks - FAULTY))
+    }
+
+    fn lacking(&self, history: &[Plan], parcel: &ParcelId, present: Bits) -> usize {
+        let holders = self.holders(history, parcel);
+        members(present).filter(|id| !holders.contains(id)).count()
     }
 
     fn tally(&self, history: &[Plan], parcel: &ParcelId) -> usize {
+        let holders = self.holders(history, parcel);
+        if self.has(Flaw::TwinsCountTwice) {
+            holders.len()
+        } else {
+            BTreeSet::from_iter(holders).len()
+        }
+    }
+
+    /// The author of each vertex that acknowledges `parcel`.
+    fn holders(&self, history: &[Plan], parcel: &ParcelId) -> Vec<usize> {
         let counts = |(at, acked): (usize, &ParcelId), vertex: &Plan| {
             let is_like = self.has(Flaw::UnlikeAcksAddUp) && acked.slot == parcel.slot;
             vertex.acks >> at & 1 == 1 && (acked == parcel || is_like)
         };
         let acks = |vertex: &&Plan| self.parcels.iter().enumerate().any(|one| counts(one, vertex));
-        let authors = history.iter().filter(acks).map(|vertex| vertex.author);
-        if self.has(Flaw::TwinsCountTwice) {
-            authors.count()
-        } else {
-            authors.collect::<BTreeSet<_>>().len()
-        }
+        history.iter().filter(acks).map(|vertex| vertex.author).collect()
     }
 
     /// The carrier that is least ahead goes next, and the first parcel that does not fit is the end.

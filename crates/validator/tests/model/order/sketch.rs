@@ -110,6 +110,13 @@ impl Sketch {
         history
     }
 
+    /// The author of a vertex, and those whom it cites.
+    pub fn present(&self, round: u8, author: usize) -> Bits {
+        let [below, row] = [2, 1].map(|back| &self.0[usize::from(round) - back]);
+        let plan = row.iter().find(|node| node.plan.author == author).unwrap().plan;
+        members(plan.parents).fold(1 << author, |all, at| all | 1 << below[at].plan.author)
+    }
+
     pub fn all(&self) -> Vec<Plan> {
         self.0.iter().flat_map(|row| row.iter()).map(|node| node.plan).collect()
     }

@@ -1,0 +1,115 @@
+//! When a parcel has been acknowledged widely enough to be ordered.
+//!
+//! Heights are executed in order, so everybody waits while a few honest holders serve a parcel that
+//! liars showed only to them. Hence the invariant: whatever the liars do, the parcels of a height are
+//! either lacked by no more than `f` of those present, or cost each honest holder little to serve.
+
+use std::cmp::Reverse;
+
+use tidewater_types::protocol::SCARCE_SHARE;
+use tidewater_types::{Committee, Protocol, ValidatorSet};
+
+use crate::ParcelId;
+
+/// The rule, for one height.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Readiness {
+    committee: Committee,
+    prompt_acks: usize,
+    /// The most weight that one honest holder may be left to serve.
+    room: u64,
+    /// The authors of the history's last few rounds. They are a quorum at least.
+    present: ValidatorSet,
+}
+
+impl Readiness {
+    pub(crate) fn new(committee: Committee, protocol: &Protocol, present: ValidatorSet) -> Self {
+        assert!(committee.is_quorum(present), "an anchor cites a quorum");
+        let (prompt_acks, room) =
+            (protocol.prompt_acks(committee), protocol.height_weight / SCARCE_SHARE);
+        Self { committee, prompt_acks, room, present }
+    }
+
+    /// Those of `tallies` that may be ordered, in rising order.
+    ///
+    /// A parcel is **common** once all but `f` of those present acknowledge it. The honest alone
+    /// bring that about, so liveness rests on nothing else. A **scarce** one has only `k`
+    /// acknowledgements, which come about half a round sooner, and needs room.
+    pub(crate) fn select(
+        &self,
+        tallies: impl IntoIterator<Item = (ParcelId, ValidatorSet)>,
+    ) -> Vec<ParcelId> {
+        let faulty = self.committee.max_faulty();
+        let (mut ready, mut scarce) = (Vec::new(), Vec::new());
+        for (parcel, holders) in tallies {
+            let lacking = (self.present - holders).len();
+            if lacking <= faulty {
+                ready.push(parcel);
+            } else if holders.len() >= self.prompt_acks {
+                let for_each_honest_holder = (u64::from(parcel.weight) * lacking as u64)
+                    .div_ceil((holders.len() - faulty) as u64);
+                scarce.push((Reverse(holders.len()), parcel, for_each_honest_holder));
+            }
+        }
+        // The best held go first, so that liars cannot take the room with parcels that they withhold.
+        scarce.sort_unstable();
+        let mut room = self.room;
+        for (_, parcel, cost) in scarce {
+            if cost <= room {
+                room -= cost;
+                ready.push(parcel);
+            }
+        }
+        ready.sort_unstable();
+        ready
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::ops::Range;
+
+    use tidewater_types::{Round, ValidatorId};
+
+    use super::*;
+    use crate::Slot;
+
+    const HEAVY: u32 = 1 << 20;
+
+    fn set(ids: Range<u16>) -> ValidatorSet {
+        ids.map(ValidatorId).collect()
+    }
+
+    /// The places of the parcels that are ready, of 150 validators. Each has a weight and holders.
+    fn ready(present: Range<u16>, parcels: &[(u32, Range<u16>)]) -> Vec<u64> {
+        let tallies = parcels.iter().zip(0..).map(|((weight, holders), place)| {
+            let slot = Slot { round: Round(place), author: ValidatorId(0) };
+            (ParcelId { weight: *weight, ..ParcelId::before(slot) }, set(holders.clone()))
+        });
+        let readiness = Readiness::new(Committee::of(150), &Protocol::default(), set(present));
+        readiness.select(tallies).iter().map(|parcel| parcel.slot.round.0).collect()
+    }
+
+    #[test]
+    fn any_weight_is_ready_once_all_but_f_of_those_present_have_it() {
+        assert_eq!(ready(0..150, &vec![(HEAVY, 0..101); 3]), [0, 1, 2]);
+        assert_eq!(ready(0..150, &vec![(HEAVY, 0..100); 3]), [0, 1]);
+        assert_eq!(ready(0..101, &[(HEAVY, 0..52), (1, 0..51)]), [0]);
+    }
+
+    #[test]
+    fn liars_that_acknowledge_and_then_leave_make_nothing_common() {
+        assert_eq!(ready(49..150, &[(1, 0..52), (HEAVY, 0..67)]), []);
+    }
+
+    #[test]
+    fn a_scarce_parcel_needs_k_and_room_for_what_its_honest_holders_must_serve() {
+        // With 67, eighteen may have to serve 83, and 2 MiB is 83/18 of 454,804 bytes.
+        assert_eq!(ready(0..150, &[(1, 0..66), (454_805, 0..67), (454_804, 0..67)]), [2]);
+    }
+
+    #[test]
+    fn the_best_held_have_the_room() {
+        assert_eq!(ready(0..150, &[(400_000, 0..67), (400_000, 0..68)]), [1]);
+    }
+}
