@@ -1,6 +1,8 @@
 //! `tidewater`: what operators and venues run. It holds no code that lies.
 
+mod books;
 mod demo;
+mod feed;
 mod localnet;
 mod node;
 mod operator;
@@ -47,6 +49,11 @@ enum Command {
     Verify(venue::receipt::Options),
     /// Lists every movement on a venue's accounts, from the verified log.
     Statement(venue::statement::Options),
+    /// Follows the verified log into SQLite or PostgreSQL.
+    Index(books::index::Options),
+    /// Answers from the books that `index` keeps: references, statements and balances.
+    #[command(subcommand)]
+    Books(books::Question),
     /// Runs one validator, until SIGTERM or SIGINT.
     Node(node::Options),
     /// Makes a validator's or a venue's key.
@@ -70,6 +77,8 @@ fn main() -> ExitCode {
         Command::Nonce(options) => venue::read::nonce(&options),
         Command::Verify(options) => venue::receipt::run(&options),
         Command::Statement(options) => venue::statement::run(&options),
+        Command::Index(options) => books::index::run(&options),
+        Command::Books(question) => books::run(&question),
         Command::Node(options) => node::run(&options),
         Command::Keygen(role) => operator::keygen::run(role),
         Command::Genesis(step) => operator::genesis::run(&step),

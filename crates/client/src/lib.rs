@@ -59,5 +59,5 @@ pub use observer::{Observation, Observer};
 pub use options::{Escape, Options};
 pub use remote::{Heights, Proved, Remote, Replies};
 pub use sender::{Sender, Settlement};
-pub use statement::{Cause, Movement, Page, Statement};
+pub use statement::{Cause, Movement, Page, Statement, for_each_movement};
 pub use venue::{MAX_ID_BYTES, Venue};

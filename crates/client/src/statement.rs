@@ -50,6 +50,17 @@ pub enum Cause {
     Sweep,
 }
 
+impl Cause {
+    /// Its name, as in JSON.
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::Posting => "posting",
+            Self::Draw => "draw",
+            Self::Sweep => "sweep",
+        }
+    }
+}
+
 /// The movements of one height.
 #[derive(Clone, Debug)]
 pub struct Page {
@@ -146,7 +157,7 @@ fn movements(record: &HeightRecord) -> Vec<Movement> {
             batches.get(&result.batch).into_iter().flat_map(|one| one.instructions());
         for (index, (one, outcome)) in (0..).zip(transactions.zip(result.outcomes.iter())) {
             let (position, nonce) = (result.first_position + index, result.first_nonce + index);
-            moves(one.transaction.as_ref(), &outcome, |account, delta, cause| {
+            for_each_movement(one.transaction.as_ref(), &outcome, |account, delta, cause| {
                 let (signer, reference) = (result.venue, one.reference.clone());
                 all.push(Movement { position, signer, nonce, account, delta, cause, reference });
             });
@@ -155,7 +166,8 @@ fn movements(record: &HeightRecord) -> Vec<Movement> {
     all
 }
 
-fn moves(
+/// Calls `moved` with each change that a transaction made to a balance, in order.
+pub fn for_each_movement(
     transaction: TransactionRef<'_>,
     outcome: &Outcome,
     mut moved: impl FnMut(AccountId, i128, Cause),

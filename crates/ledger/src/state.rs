@@ -1,8 +1,8 @@
 //! The whole state of the ledger, its root, and proofs under that root.
 
-use tidewater_types::state::{AccountLeaves, Profile, StateSummary, VenueSet, VenueState};
+use tidewater_types::state::{AccountLeaves, StateSummary, VenueState};
 use tidewater_types::{
-    Account, AccountId, AccountProof, Digest, Genesis, Mandates, NonceProof, UsedNonces, VenueId,
+    Account, AccountId, AccountProof, Digest, Genesis, NonceProof, UsedNonces, VenueId,
 };
 
 use crate::opening::Opening;
@@ -28,16 +28,8 @@ impl State {
         let opening = Opening::new(genesis);
         let mut balances = Balances::reserve(opening.capacity(), opening.accounts());
         let mut profiles = Profiles::from_pages(Vec::new());
-        let everyone: VenueSet = (0..opening.venues).map(|venue| VenueId(venue as u16)).collect();
         for range in &genesis.accounts {
-            let mandates = match &range.mandates {
-                None => VenueSet::default(),
-                Some(Mandates::All) => everyone.clone(),
-                Some(Mandates::Venues(venues)) => venues.iter().copied().collect(),
-            };
-            let profile =
-                Profile { asset: range.asset, venue: range.venue, funder: range.funder, mandates };
-            profiles.extend(range.count as usize, &profile);
+            profiles.extend(range.count as usize, &range.profile(opening.venues));
             balances.extend(range.count as usize, range.balance);
         }
         let venues = Venues::new(vec![VenueState::default(); opening.venues]);

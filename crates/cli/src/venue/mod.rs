@@ -24,13 +24,13 @@ pub struct Genesis {
 }
 
 impl Genesis {
-    fn load(&self) -> Result<Arc<Chain>, Failure> {
+    pub fn load(&self) -> Result<Arc<Chain>, Failure> {
         Ok(Arc::new(load_chain(&self.genesis)?))
     }
 }
 
 /// Connects to the chain, and does one job with the client.
-fn with_client<T>(
+pub fn with_client<T>(
     chain: Arc<Chain>,
     job: impl AsyncFnOnce(Client) -> Result<T, Failure>,
 ) -> Result<T, Failure> {
@@ -39,7 +39,7 @@ fn with_client<T>(
     runtime.block_on(async { job(Client::connect(chain, Options::default()).await?).await })
 }
 
-fn known_venue(chain: &Chain, venue: u16) -> Result<VenueId, Failure> {
+pub fn known_venue(chain: &Chain, venue: u16) -> Result<VenueId, Failure> {
     let unknown = || Failure::new("unknown_venue", format!("venue {venue} is not in the genesis"));
     chain.venue_key(VenueId(venue)).map(|_| VenueId(venue)).ok_or_else(unknown)
 }

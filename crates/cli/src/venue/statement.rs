@@ -9,7 +9,7 @@ use std::process::ExitCode;
 use std::{fmt, fs};
 
 use serde::Serialize;
-use tidewater_client::{Cause, Client, Movement, Page};
+use tidewater_client::{Client, Movement, Page};
 use tidewater_types::{Height, Timestamp, VenueId};
 
 use super::{Genesis, known_venue, unreadable, unwritable, with_client};
@@ -113,11 +113,7 @@ fn save_cursor(path: &Path, cursor: Height) -> io::Result<()> {
 impl fmt::Display for Line<'_> {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Movement { position, signer, nonce, account, delta, cause, reference } = self.movement;
-        let cause = match cause {
-            Cause::Posting => "posting",
-            Cause::Draw => "draw",
-            Cause::Sweep => "sweep",
-        };
+        let cause = cause.name();
         write!(
             f,
             "height {:<8} position {position:<12} account {account:<10} {delta:>+20}  {cause:<7}  \

@@ -1,0 +1,171 @@
+//! Entering heights in the books.
+//!
+//! The rows follow from the log and the settings alone. Where commits fall, and so where crashes
+//! do, makes no difference to them.
+
+use std::{io, mem};
+
+use tidewater_types::{Account, AccountId, Chain, Height, HeightRecord, VenueId};
+
+use crate::balances::{Balances, last_brought_forward};
+use crate::books::{SCHEMA_VERSION, Summary};
+use crate::database::{Access, Database, Value, row};
+use crate::rows::{CHUNK_ROWS, Rows};
+use crate::{Error, Location, Moment};
+
+/// Balances are brought forward once there have been this many rows for each account. That bounds
+/// both what they add to the books, and the entries that must be read to find a balance.
+const ROWS_FOR_EACH_BROUGHT_FORWARD: u64 = 8;
+/// Rows are committed unasked once there are this many, which take about 50 MB.
+const MOST_PENDING_ROWS: usize = 1 << 19;
+
+/// What is fixed when books are started.
+#[derive(Clone, Copy, Debug)]
+pub struct Settings {
+    /// Whose accounts to keep, if not everyone's.
+    pub venue: Option<VenueId>,
+    /// How many rows make a period. It is ignored for books that exist.
+    pub period_rows: u64,
+}
+
+impl Settings {
+    /// A period of this many rows takes about 40 MB, and so stays in a database's cache.
+    pub const PERIOD_ROWS: u64 = 1 << 20;
+}
+
+/// The one writer of some books. After an error it must be dropped, and the books opened again.
+pub struct Bookkeeper {
+    database: Box<dyn Database>,
+    /// As it will be after the next commit.
+    summary: Summary,
+    committed: Height,
+    balances: Balances,
+    pending: Rows,
+}
+
+impl Bookkeeper {
+    /// Takes up books where they were left. If there are none, it starts them with the `opening`
+    /// accounts, which it does not otherwise ask for.
+    pub fn open<Accounts: Iterator<Item = io::Result<Account>>>(
+        location: &Location,
+        chain: &Chain,
+        settings: Settings,
+        opening: impl FnOnce() -> io::Result<Accounts>,
+    ) -> Result<Self, Error> {
+        let mut database = location.connect(Access::Write)?;
+        if !database.has_schema()? {
+            start(&mut *database, chain, settings, opening().map_err(Error::Opening)?)?;
+        }
+        let summary = Summary::read(&mut *database)?;
+        summary.check(chain, settings.venue)?;
+
+        let mut balances = Balances::default();
+        database.each("SELECT account FROM accounts", &[], &mut |row| {
+            balances.keep(AccountId(row[0].unsigned() as u32), 0);
+            Ok(())
+        })?;
+        let end = summary.cut(&mut *database, Moment::Height(summary.height))?;
+        balances.load(&mut *database, end)?;
+        Ok(Self {
+            database,
+            committed: summary.height,
+            summary,
+            balances,
+            pending: Rows::default(),
+        })
+    }
+
+    /// The last height that has been entered.
+    pub fn height(&self) -> Height {
+        self.summary.height
+    }
+
+    /// Enters the next height, which has been verified. Nobody sees it before the next commit.
+    pub fn enter(&mut self, record: &HeightRecord) -> Result<(), Error> {
+        let summary = &mut self.summary;
+        if record.header().previous.to_string() != summary.header {
+            return Err(Error::Forked(record.height()));
+        }
+        let before = self.pending.len();
+        self.pending.add(record, summary.period, summary.venue, &mut self.balances);
+        summary.filled_rows += (self.pending.len() - before) as u64;
+        (summary.height, summary.header) = (record.height(), record.header().digest().to_string());
+        if summary.filled_rows >= summary.period_rows || self.pending.len() >= MOST_PENDING_ROWS {
+            self.commit()?;
+        }
+        Ok(())
+    }
+
+    /// Makes every height that has been entered durable and visible, all at once.
+    pub fn commit(&mut self) -> Result<(), Error> {
+        const ADVANCE: &str = "UPDATE books SET height = $1, header = $2, period = $3,
+            filled_rows = $4 WHERE height = $5 RETURNING height";
+        if self.committed == self.summary.height {
+            return Ok(());
+        }
+        self.database.run("BEGIN")?;
+        mem::take(&mut self.pending).write(&mut *self.database, self.summary.period)?;
+        if self.summary.filled_rows >= self.summary.period_rows {
+            self.begin_period()?;
+        }
+        let Summary { height, ref header, period, filled_rows, .. } = self.summary;
+        let advance = row![height.0, header.clone(), period, filled_rows, self.committed.0];
+        // Fails if the books were put back from a backup, or a replica took over, under our feet.
+        self.database.one(ADVANCE, &advance)?.ok_or(Error::Locked)?;
+        self.database.run("COMMIT")?;
+        self.committed = height;
+        Ok(())
+    }
+
+    fn begin_period(&mut self) -> Result<(), Error> {
+        let Self { database, summary, balances, .. } = self;
+        (summary.period, summary.filled_rows) = (summary.period + 1, 0);
+        database.insert("periods", &[row![summary.period, (summary.height + 1).0]])?;
+        let periods = summary.period - last_brought_forward(&mut **database, summary.period)?;
+        if periods * summary.period_rows >= ROWS_FOR_EACH_BROUGHT_FORWARD * balances.count() {
+            let held = balances.iter().filter(|&(_, balance)| balance > 0);
+            let mut rows = held.map(|(account, balance)| row![summary.period, account.0, balance]);
+            while let chunk = rows.by_ref().take(CHUNK_ROWS).collect::<Vec<_>>()
+                && !chunk.is_empty()
+            {
+                database.insert("brought_forward", &chunk)?;
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Makes the tables and enters the genesis, in one transaction.
+fn start(
+    database: &mut dyn Database,
+    chain: &Chain,
+    Settings { venue, period_rows }: Settings,
+    opening: impl Iterator<Item = io::Result<Account>>,
+) -> Result<(), Error> {
+    const ZERO: Value = Value::Integer(0);
+    database.run("BEGIN")?;
+    database.create_schema()?;
+    let (id, keeper) = (chain.id().to_string(), venue.map(|venue| venue.0));
+    let books = row![SCHEMA_VERSION, id.clone(), keeper, period_rows, ZERO, id, ZERO, ZERO];
+    database.insert("books", &[books])?;
+    database.insert("periods", &[[ZERO; 2]])?;
+    database.insert("heights", &[[ZERO; 4]])?;
+    let assets = (0u32..).zip(&chain.genesis().assets);
+    let assets = assets.map(|(number, asset)| row![number, asset.name.clone(), asset.decimals]);
+    database.insert("assets", &assets.collect::<Vec<_>>())?;
+
+    let mut opening = (0u64..).zip(opening).peekable();
+    while opening.peek().is_some() {
+        let (mut accounts, mut balances) = (Vec::new(), Vec::new());
+        for (number, account) in opening.by_ref().take(CHUNK_ROWS) {
+            let Account { balance, asset, venue: keeper, .. } = account.map_err(Error::Opening)?;
+            if venue.is_none_or(|venue| venue == keeper) {
+                accounts.push(row![number, keeper.0, asset.0, ZERO]);
+                balances.extend((balance > 0).then(|| row![ZERO, number, balance]));
+            }
+        }
+        database.insert("accounts", &accounts)?;
+        database.insert("brought_forward", &balances)?;
+    }
+    database.run("COMMIT")
+}

@@ -1,0 +1,256 @@
+//! Reading the books.
+//!
+//! Each answer is as of a height that was whole when the books were opened, and rows are never
+//! changed. So it is consistent while more heights are entered, and is never withdrawn.
+
+use serde::Serialize;
+use tidewater_client::{Cause, for_each_movement};
+use tidewater_types::{
+    AccountId, Asset, AssetId, Chain, Height, Nonce, Outcome, Position, Timestamp, Transaction,
+    VenueId, amount,
+};
+
+use crate::balances::Balances;
+use crate::database::{Access, Database, Value, row};
+use crate::{Cut, Error, Location, Moment, Time};
+
+pub(crate) const SCHEMA_VERSION: u64 = 1;
+
+/// Books, open for reading, as they were when they were opened.
+pub struct Books {
+    pub(crate) database: Box<dyn Database>,
+    pub(crate) summary: Summary,
+    assets: Vec<Asset>,
+}
+
+/// The one row of the table `books`.
+pub(crate) struct Summary {
+    pub chain: String,
+    pub venue: Option<VenueId>,
+    pub period_rows: u64,
+    pub height: Height,
+    pub header: String,
+    pub period: u64,
+    pub filled_rows: u64,
+}
+
+/// A transaction that was found by its reference.
+#[derive(Clone, Debug, Serialize)]
+pub struct Referenced {
+    /// Its place in the log.
+    pub position: Position,
+    /// Its height.
+    pub height: Height,
+    /// That height's time.
+    pub time: Time,
+    /// Whose batch it was in. Anyone can give a transaction any reference.
+    pub venue: VenueId,
+    /// That venue's nonce, by which its receipt can be fetched.
+    pub nonce: Nonce,
+    /// What was asked.
+    pub transaction: Transaction,
+    /// What became of it.
+    pub outcome: Outcome,
+    /// What it moved, which is nothing if it failed.
+    pub movements: Vec<Movement>,
+}
+
+/// One change that a transaction made to one balance.
+#[derive(Clone, Copy, Debug, Serialize)]
+pub struct Movement {
+    /// Whose balance.
+    pub account: AccountId,
+    /// What the account holds, if it is in these books.
+    pub asset: Option<AssetId>,
+    /// Negative for a debit.
+    #[serde(serialize_with = "amount::serialize")]
+    pub amount: i128,
+    /// What moved it.
+    pub cause: Cause,
+}
+
+/// What one account held.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Holding {
+    /// The account.
+    pub account: AccountId,
+    /// What it is an account of.
+    pub asset: AssetId,
+    /// Its balance.
+    pub balance: u64,
+}
+
+impl Books {
+    /// Opens books that [`crate::Bookkeeper`] has started.
+    pub fn open(location: &Location) -> Result<Self, Error> {
+        let mut database = location.connect(Access::Read)?;
+        if !database.has_schema()? {
+            return Err(Error::Missing);
+        }
+        let summary = Summary::read(&mut *database)?;
+        let assets = database.all("SELECT name, decimals FROM assets ORDER BY asset", &[])?;
+        let asset = |row: &Vec<Value>| Asset {
+            name: row[0].text().into(),
+            decimals: row[1].unsigned() as u8,
+        };
+        Ok(Self { database, summary, assets: assets.iter().map(asset).collect() })
+    }
+
+    /// The chain's id, in hexadecimal.
+    pub fn chain(&self) -> &str {
+        &self.summary.chain
+    }
+
+    /// Whose accounts they keep, if not everyone's.
+    pub fn venue(&self) -> Option<VenueId> {
+        self.summary.venue
+    }
+
+    /// The chain's assets, by number.
+    pub fn assets(&self) -> &[Asset] {
+        &self.assets
+    }
+
+    /// Where the books end.
+    pub fn end(&self) -> Moment {
+        Moment::Height(self.summary.height)
+    }
+
+    /// Finds a moment in the log, unless the books have not passed it.
+    pub fn cut(&mut self, moment: Moment) -> Result<Cut, Error> {
+        self.summary.cut(&mut *self.database, moment)
+    }
+
+    /// Every transaction in the books that has this reference, in the log's order.
+    pub fn referenced(&mut self, reference: &str) -> Result<Vec<Referenced>, Error> {
+        const FIND: &str = "SELECT position, height, timestamp, venue, nonce, body, effects
+            FROM transactions WHERE period = $1 AND reference = $2";
+        let mut found = Vec::new();
+        for period in 0..=self.summary.period {
+            for row in self.database.all(FIND, &row![period, reference.to_owned()])? {
+                if Height(row[1].unsigned()) <= self.summary.height {
+                    found.push(self.explain(&row)?);
+                }
+            }
+        }
+        found.sort_by_key(|one| one.position);
+        Ok(found)
+    }
+
+    fn explain(&mut self, row: &[Value]) -> Result<Referenced, Error> {
+        let position = Position(row[0].unsigned());
+        let damaged = |error| Error::Damaged(format!("at position {position}, {error}"));
+        let transaction: Transaction = serde_json::from_str(row[5].text()).map_err(damaged)?;
+        let effects = row[6].present().map(|effects| serde_json::from_str(effects.text()));
+        let outcome = effects.transpose().map_err(damaged)?.unwrap_or(Outcome::Ok);
+        let mut movements = Vec::new();
+        for_each_movement(transaction.as_ref(), &outcome, |account, amount, cause| {
+            movements.push(Movement { account, asset: None, amount, cause });
+        });
+        for movement in &mut movements {
+            movement.asset = self.account(movement.account)?.map(|(_, asset)| asset);
+        }
+        Ok(Referenced {
+            position,
+            height: Height(row[1].unsigned()),
+            time: Time(Timestamp(row[2].unsigned())),
+            venue: VenueId(row[3].unsigned() as u16),
+            nonce: Nonce(row[4].unsigned()),
+            transaction,
+            outcome,
+            movements,
+        })
+    }
+
+    /// An account's keeper and asset.
+    pub(crate) fn account(&mut self, id: AccountId) -> Result<Option<(VenueId, AssetId)>, Error> {
+        let sql = "SELECT venue, asset FROM accounts WHERE account = $1";
+        let found = self.database.one(sql, &row![id.0])?;
+        Ok(found.map(|row| (VenueId(row[0].unsigned() as u16), AssetId(row[1].unsigned() as u16))))
+    }
+
+    /// Every account that `venue` kept at `cut`, in order.
+    pub fn holdings(&mut self, venue: VenueId, cut: Cut) -> Result<Vec<Holding>, Error> {
+        const ACCOUNTS: &str =
+            "SELECT account, asset FROM accounts WHERE venue = $1 AND opened <= $2";
+        if let Some(only) = self.summary.venue.filter(|&only| only != venue) {
+            return Err(Error::OtherVenue(only));
+        }
+        let (mut holdings, mut balances) = (Vec::new(), Balances::default());
+        self.database.each(ACCOUNTS, &row![venue.0, cut.height.0], &mut |row| {
+            let account = AccountId(row[0].unsigned() as u32);
+            holdings.push(Holding {
+                account,
+                asset: AssetId(row[1].unsigned() as u16),
+                balance: 0,
+            });
+            balances.keep(account, 0);
+            Ok(())
+        })?;
+        holdings.sort_unstable_by_key(|holding| holding.account);
+        balances.load(&mut *self.database, cut)?;
+        for (holding, (_, balance)) in holdings.iter_mut().zip(balances.iter()) {
+            holding.balance = balance;
+        }
+        Ok(holdings)
+    }
+}
+
+impl Summary {
+    pub fn read(database: &mut dyn Database) -> Result<Self, Error> {
+        const ALL: &str =
+            "SELECT chain, venue, period_rows, height, header, period, filled_rows FROM books";
+        let version = database.one("SELECT version FROM books", &[])?.ok_or(Error::Missing)?;
+        let version = version[0].unsigned();
+        if version != SCHEMA_VERSION {
+            return Err(Error::Other(format!("of version {version}, not {SCHEMA_VERSION}")));
+        }
+        let row = database.one(ALL, &[])?.ok_or(Error::Missing)?;
+        Ok(Self {
+            chain: row[0].text().into(),
+            venue: row[1].present().map(|venue| VenueId(venue.unsigned() as u16)),
+            period_rows: row[2].unsigned(),
+            height: Height(row[3].unsigned()),
+            header: row[4].text().into(),
+            period: row[5].unsigned(),
+            filled_rows: row[6].unsigned(),
+        })
+    }
+
+    pub fn check(&self, chain: &Chain, venue: Option<VenueId>) -> Result<(), Error> {
+        let whose =
+            |venue: Option<VenueId>| venue.map_or("every venue".into(), |v| format!("venue {v}"));
+        if self.chain != chain.id().to_string() {
+            Err(Error::Other(format!("of chain {}, not {}", self.chain, chain.id())))
+        } else if self.venue != venue {
+            Err(Error::Other(format!("of {}, not {}", whose(self.venue), whose(venue))))
+        } else {
+            Ok(())
+        }
+    }
+
+    pub fn cut(&self, database: &mut dyn Database, moment: Moment) -> Result<Cut, Error> {
+        const BEFORE: &str = "SELECT height FROM heights WHERE timestamp < $1
+            ORDER BY timestamp DESC, height DESC LIMIT 1";
+        let end = after(database, self.height)?;
+        if !moment.is_passed_by(end.height, end.time.0) {
+            return Err(Error::Behind { height: end.height, time: end.time, asked: moment });
+        }
+        match moment {
+            Moment::Height(height) => after(database, height),
+            Moment::Time(time) => {
+                let before = database.one(BEFORE, &row![time.0.0])?;
+                let height = Height(before.map_or(0, |row| row[0].unsigned()));
+                Ok(Cut { time, ..after(database, height)? })
+            }
+        }
+    }
+}
+
+fn after(database: &mut dyn Database, height: Height) -> Result<Cut, Error> {
+    let sql = "SELECT timestamp, next_position, period FROM heights WHERE height = $1";
+    let row = database.one(sql, &row![height.0])?;
+    let row = row.ok_or_else(|| Error::Damaged(format!("height {height} is missing")))?;
+    let (time, position) = (Time(Timestamp(row[0].unsigned())), Position(row[1].unsigned()));
+    Ok(Cut { height, time, position, period: row[2].unsigned() })
+}

@@ -1,0 +1,152 @@
+//! A statement as ISO 20022's `camt.053.001.08`, which accounting systems import from banks.
+//!
+//! `docs/books.md` says which element holds what. An amount is never rounded to fit.
+
+use std::io::Write;
+
+use quick_xml::Writer;
+use quick_xml::events::{BytesDecl, BytesEnd, BytesStart, BytesText, Event};
+use tidewater_types::{Asset, Domain};
+
+use crate::{Books, Error, Line, Statement, Time};
+
+const NAMESPACE: &str = "urn:iso:std:iso:20022:tech:xsd:camt.053.001.08";
+const STATEMENT_ID: Domain = Domain::new("tidewater/statement");
+/// The length of the schema's `Max35Text`, which all its identifiers are.
+const ID_CHARACTERS: usize = 35;
+const NAME_CHARACTERS: usize = 70;
+const MOST_DIGITS: usize = 18;
+const MOST_DECIMALS: usize = 5;
+
+/// Writes the document. Only `created` can differ between two for the same account and span.
+pub fn write(
+    books: &mut Books,
+    statement: &Statement,
+    created: Time,
+    out: impl Write,
+) -> Result<(), Error> {
+    let Statement { account, venue, ref asset, from, to, opening, closing } = *statement;
+    // Importers know a statement that they have seen before by this.
+    let span = format!(
+        "{} {account} {} {} {} {}",
+        books.chain(),
+        from.height,
+        from.time,
+        to.height,
+        to.time
+    );
+    let id = &STATEMENT_ID.hash(span.as_bytes()).to_string()[..32];
+
+    let mut xml = Xml { writer: Writer::new_with_indent(out, ' ', 2), asset };
+    xml.event(Event::Decl(BytesDecl::new("1.0", Some("UTF-8"), None)))?;
+    xml.event(Event::Start(BytesStart::new("Document").with_attributes([("xmlns", NAMESPACE)])))?;
+    xml.within("BkToCstmrStmt", |xml| {
+        xml.within("GrpHdr", |xml| {
+            xml.text("MsgId", id)?;
+            xml.text("CreDtTm", created)
+        })?;
+        xml.within("Stmt", |xml| {
+            xml.text("Id", id)?;
+            xml.text("CreDtTm", created)?;
+            xml.within("FrToDt", |xml| {
+                xml.text("FrDtTm", from.time)?;
+                xml.text("ToDtTm", to.time)
+            })?;
+            xml.within("Acct", |xml| {
+                xml.text("Id/Othr/Id", account)?;
+                xml.text("Ccy", currency(asset))?;
+                xml.text("Nm", name(asset))?;
+                xml.text("Ownr/Id/OrgId/Othr/Id", format_args!("venue {venue}"))
+            })?;
+            xml.balance("OPBD", opening, from.time)?;
+            xml.balance("CLBD", closing, to.time)?;
+            books.lines(statement, |line| xml.entry(line))
+        })
+    })?;
+    xml.event(Event::End(BytesEnd::new("Document")))?;
+    Ok(writeln!(xml.writer.get_mut())?)
+}
+
+/// ISO 4217 has `XXX` for what is no currency.
+fn currency(asset: &Asset) -> &str {
+    let is_code = asset.name.len() == 3 && asset.name.bytes().all(|byte| byte.is_ascii_uppercase());
+    if is_code { &asset.name } else { "XXX" }
+}
+
+/// XML has no way to write most control characters.
+fn name(asset: &Asset) -> String {
+    format!("{} account", asset.name.escape_debug()).chars().take(NAME_CHARACTERS).collect()
+}
+
+struct Xml<'a, W: Write> {
+    writer: Writer<W>,
+    asset: &'a Asset,
+}
+
+impl<W: Write> Xml<'_, W> {
+    fn balance(&mut self, kind: &str, balance: u64, time: Time) -> Result<(), Error> {
+        self.within("Bal", |xml| {
+            xml.text("Tp/CdOrPrtry/Cd", kind)?;
+            xml.amount(balance.into())?;
+            xml.text("Dt/DtTm", time)
+        })
+    }
+
+    fn entry(&mut self, line: Line<'_>) -> Result<(), Error> {
+        let id = format!("{}-{}", line.position, line.line);
+        let short_reference = line.reference.filter(|reference| reference.len() <= ID_CHARACTERS);
+        self.within("Ntry", |xml| {
+            xml.text("NtryRef", &id)?;
+            xml.amount(line.amount.into())?;
+            xml.text("Sts/Cd", "BOOK")?;
+            xml.text("BookgDt/DtTm", line.time)?;
+            xml.text("ValDt/DtTm", line.time)?;
+            xml.text("AcctSvcrRef", &id)?;
+            xml.within("BkTxCd/Prtry", |xml| {
+                xml.text("Cd", line.cause)?;
+                xml.text("Issr", "Tidewater")
+            })?;
+            xml.within("NtryDtls/TxDtls", |xml| {
+                xml.within("Refs", |xml| {
+                    xml.text("EndToEndId", short_reference.unwrap_or("NOTPROVIDED"))?;
+                    xml.text("TxId", format_args!("{}/{}", line.venue, line.nonce))
+                })?;
+                xml.amount(line.amount.into())?;
+                line.reference.map_or(Ok(()), |reference| xml.text("RmtInf/Ustrd", reference))
+            })
+        })
+    }
+
+    /// An amount's size, and then its sign.
+    fn amount(&mut self, amount: i128) -> Result<(), Error> {
+        let size = self.asset.decimal(amount.abs());
+        let (whole, decimals) = size.split_once('.').unwrap_or((&size, ""));
+        let needed = decimals.trim_end_matches('0').len();
+        if needed > MOST_DECIMALS || whole.len() + needed > MOST_DIGITS {
+            return Err(Error::Unfit(size));
+        }
+        let element = self.writer.create_element("Amt");
+        let element = element.with_attribute(("Ccy", currency(self.asset)));
+        element.write_text_content(BytesText::new(&size))?;
+        self.text("CdtDbtInd", if amount < 0 { "DBIT" } else { "CRDT" })
+    }
+
+    fn text(&mut self, path: &str, text: impl ToString) -> Result<(), Error> {
+        self.within(path, |xml| xml.event(Event::Text(BytesText::new(&text.to_string()))))
+    }
+
+    /// `path` is elements that each hold only the next, with `/` between them.
+    fn within(
+        &mut self,
+        path: &str,
+        contents: impl FnOnce(&mut Self) -> Result<(), Error>,
+    ) -> Result<(), Error> {
+        path.split('/').try_for_each(|name| self.event(Event::Start(BytesStart::new(name))))?;
+        contents(self)?;
+        path.rsplit('/').try_for_each(|name| self.event(Event::End(BytesEnd::new(name))))
+    }
+
+    fn event(&mut self, event: Event<'_>) -> Result<(), Error> {
+        Ok(self.writer.write_event(event)?)
+    }
+}

@@ -1,0 +1,152 @@
+//! The little that the books need of a database, so that their SQL is written once.
+//!
+//! Every column is a 64-bit integer or text, and parameters are `$1`, `$2` and so on.
+
+mod postgresql;
+mod sqlite;
+
+use std::borrow::Cow;
+use std::convert::Infallible;
+use std::path::PathBuf;
+use std::str::FromStr;
+use std::time::Duration;
+
+use crate::Error;
+
+const SCHEMA: &str = include_str!("../schema.sql");
+/// How long a writer waits for the lock. One that was just killed may hold it for a moment yet.
+const LOCK_PATIENCE: Duration = Duration::from_secs(10);
+
+/// Where books are kept. It has no `Debug`, since a URL may hold a password.
+#[derive(Clone)]
+pub enum Location {
+    /// A file.
+    Sqlite(PathBuf),
+    /// A `postgresql://` URL.
+    Postgresql(String),
+}
+
+impl FromStr for Location {
+    type Err = Infallible;
+
+    fn from_str(text: &str) -> Result<Self, Infallible> {
+        let is_url = text.starts_with("postgresql://") || text.starts_with("postgres://");
+        Ok(if is_url { Self::Postgresql(text.into()) } else { Self::Sqlite(text.into()) })
+    }
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Access {
+    Read,
+    /// One process at a time.
+    Write,
+}
+
+impl Location {
+    pub(crate) fn connect(&self, access: Access) -> Result<Box<dyn Database>, Error> {
+        Ok(match self {
+            Self::Sqlite(path) => Box::new(sqlite::Sqlite::open(path, access)?),
+            Self::Postgresql(url) => Box::new(postgresql::Postgresql::connect(url, access)?),
+        })
+    }
+}
+
+/// One connection. A transaction that is open when it is dropped is rolled back.
+pub(crate) trait Database {
+    fn has_schema(&mut self) -> Result<bool, Error>;
+
+    fn create_schema(&mut self) -> Result<(), Error>;
+
+    /// Runs one statement, and hands over its rows as they arrive.
+    fn each(&mut self, sql: &str, parameters: &[Value], visit: Visit<'_>) -> Result<(), Error>;
+
+    /// Adds rows of `width` values each, laid end to end, in the fastest way that there is.
+    fn append(&mut self, table: &str, width: usize, values: &[Value]) -> Result<(), Error>;
+}
+
+pub(crate) type Visit<'a> = &'a mut dyn FnMut(&[Value]) -> Result<(), Error>;
+
+impl dyn Database + '_ {
+    pub fn run(&mut self, sql: &str) -> Result<(), Error> {
+        self.each(sql, &[], &mut |_| Ok(()))
+    }
+
+    pub fn insert<const WIDTH: usize>(
+        &mut self,
+        table: &str,
+        rows: &[[Value; WIDTH]],
+    ) -> Result<(), Error> {
+        if rows.is_empty() { Ok(()) } else { self.append(table, WIDTH, rows.as_flattened()) }
+    }
+
+    pub fn all(&mut self, sql: &str, parameters: &[Value]) -> Result<Vec<Vec<Value>>, Error> {
+        let mut rows = Vec::new();
+        self.each(sql, parameters, &mut |row| {
+            rows.push(row.to_vec());
+            Ok(())
+        })?;
+        Ok(rows)
+    }
+
+    /// The row of a statement that gives at most one.
+    pub fn one(&mut self, sql: &str, parameters: &[Value]) -> Result<Option<Vec<Value>>, Error> {
+        Ok(self.all(sql, parameters)?.pop())
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) enum Value {
+    Null,
+    Integer(i64),
+    Text(Cow<'static, str>),
+}
+
+impl Value {
+    /// Undoes `From<u64>`.
+    pub fn unsigned(&self) -> u64 {
+        self.signed() as u64
+    }
+
+    pub fn signed(&self) -> i64 {
+        if let Self::Integer(number) = self { *number } else { 0 }
+    }
+
+    pub fn text(&self) -> &str {
+        if let Self::Text(text) = self { text } else { "" }
+    }
+
+    pub fn present(&self) -> Option<&Self> {
+        (*self != Self::Null).then_some(self)
+    }
+}
+
+/// Only a nonce can reach 2^63, and it then wraps.
+impl From<u64> for Value {
+    fn from(number: u64) -> Self {
+        Self::Integer(number as i64)
+    }
+}
+
+macro_rules! value_from {
+    ($case:ident: $($source:ty),*) => {$(
+        impl From<$source> for Value {
+            fn from(value: $source) -> Self {
+                Self::$case(value.into())
+            }
+        }
+    )*};
+}
+value_from!(Integer: u8, u16, u32, i64);
+value_from!(Text: String, &'static str);
+
+impl<T: Into<Value>> From<Option<T>> for Value {
+    fn from(value: Option<T>) -> Self {
+        value.map_or(Self::Null, T::into)
+    }
+}
+
+/// An array of [`Value`]s.
+macro_rules! row {
+    ($($value:expr),* $(,)?) => { [$($crate::database::Value::from($value)),*] };
+}
+pub(crate) use row;

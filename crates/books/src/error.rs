@@ -1,0 +1,94 @@
+//! Why the books cannot be kept or read.
+
+use std::error::Error as _;
+use std::io;
+
+use tidewater_types::{AccountId, Height, VenueId};
+
+use crate::Time;
+
+/// What went wrong. Whatever it was, the books stay whole at the last height that was committed.
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    /// The database cannot be reached, or has refused.
+    #[error("the database failed: {0}")]
+    Database(String),
+    /// Another process is entering heights.
+    #[error("another `tidewater index` is keeping these books; stop it first")]
+    Locked,
+    /// Nothing has been indexed there.
+    #[error("there are no books there; start them with `tidewater index`")]
+    Missing,
+    /// They are of another chain, venue or version than was asked for.
+    #[error("these books are {0}; choose another database")]
+    Other(String),
+    /// The accounts that the chain started with cannot be read.
+    #[error("{0}")]
+    Opening(io::Error),
+    /// A verified height is not the one that comes next.
+    #[error("height {0} does not follow the last header in the books; the chain has two histories")]
+    Forked(Height),
+    /// The question reaches past the last height, so its answer could still change.
+    #[error("the books end at height {height}, of {time}; ask again once they have passed {asked}")]
+    Behind {
+        /// Their last height.
+        height: Height,
+        /// Its time.
+        time: Time,
+        /// What was asked for.
+        asked: crate::Moment,
+    },
+    /// A span of time ends before it starts.
+    #[error("the statement would end before it starts")]
+    Backwards,
+    /// The books have no such account.
+    #[error("account {0} is not in these books")]
+    UnknownAccount(AccountId),
+    /// The books are of one venue, and another was asked for.
+    #[error("these books hold the accounts of venue {0} alone")]
+    OtherVenue(VenueId),
+    /// Rows have been changed or removed.
+    #[error("the books are damaged: {0}. Index the chain again into an empty database")]
+    Damaged(String),
+    /// A statement has no true form in camt.053.
+    #[error("camt.053 allows 18 digits, 5 of them decimals, and {0} has more; use CSV or JSON")]
+    Unfit(String),
+    /// The answer cannot be written.
+    #[error("cannot write the answer: {0}")]
+    Output(#[from] io::Error),
+}
+
+impl Error {
+    /// A name for the error that will not change.
+    pub fn code(&self) -> &'static str {
+        match self {
+            Self::Database(_) => "database_failed",
+            Self::Locked => "books_locked",
+            Self::Missing => "no_books",
+            Self::Other(_) | Self::OtherVenue(_) => "other_books",
+            Self::Opening(_) => "bad_accounts_file",
+            Self::Forked(_) => "forked",
+            Self::Behind { .. } => "books_behind",
+            Self::Backwards => "bad_span",
+            Self::UnknownAccount(_) => "unknown_account",
+            Self::Damaged(_) => "books_damaged",
+            Self::Unfit(_) => "unfit_for_camt",
+            Self::Output(_) => "unwritable_file",
+        }
+    }
+}
+
+impl From<rusqlite::Error> for Error {
+    fn from(error: rusqlite::Error) -> Self {
+        Self::Database(error.to_string())
+    }
+}
+
+impl From<postgres::Error> for Error {
+    fn from(error: postgres::Error) -> Self {
+        Self::Database(match error.source() {
+            Some(cause) => format!("{error}: {cause}"),
+            None => error.to_string(),
+        })
+    }
+}

@@ -1,0 +1,22 @@
+//! A back office's books: the verified log as rows in SQLite or PostgreSQL, and queries on them.
+//!
+//! A [`Bookkeeper`] enters heights, and [`Books`] answers questions. Rows are only ever added, and
+//! the rows of a height arrive in the transaction that moves the books to that height. So a crash
+//! loses or doubles nothing, and a reader needs no lock. `docs/books.md` explains the tables.
+
+mod balances;
+mod bookkeeper;
+mod books;
+pub mod camt;
+mod database;
+mod error;
+mod moment;
+mod rows;
+mod statement;
+
+pub use bookkeeper::{Bookkeeper, Settings};
+pub use books::{Books, Holding, Movement, Referenced};
+pub use database::Location;
+pub use error::Error;
+pub use moment::{Cut, Moment, Time};
+pub use statement::{Line, Statement};

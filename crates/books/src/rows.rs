@@ -1,0 +1,136 @@
+//! Turning heights into rows, which wait in memory until they are committed together.
+
+use std::collections::HashMap;
+
+use tidewater_client::{Cause, for_each_movement};
+use tidewater_types::{
+    AccountId, BatchResult, Header, HeightRecord, Instruction, Outcome, Transaction, VenueId,
+};
+
+use crate::Error;
+use crate::balances::Balances;
+use crate::database::{Database, Value, row};
+
+/// How many rows are turned into values at a time, so that a large table is never held twice.
+pub(crate) const CHUNK_ROWS: usize = 1 << 16;
+
+/// Rows that have not been written. They are all of one period.
+#[derive(Default)]
+pub(crate) struct Rows {
+    accounts: Vec<[Value; 4]>,
+    heights: Vec<[Value; 4]>,
+    transactions: Vec<[Value; 10]>,
+    entries: Vec<Entry>,
+}
+
+struct Entry {
+    account: AccountId,
+    position: u64,
+    line: u32,
+    amount: i64,
+    balance: u64,
+    cause: Cause,
+}
+
+impl Rows {
+    pub fn len(&self) -> usize {
+        self.heights.len() + self.transactions.len() + self.entries.len()
+    }
+
+    /// Adds a height's rows for the accounts of `venue`, or of all, and moves their balances.
+    pub fn add(
+        &mut self,
+        record: &HeightRecord,
+        period: u64,
+        venue: Option<VenueId>,
+        balances: &mut Balances,
+    ) {
+        let Header { height, timestamp, .. } = *record.header();
+        self.heights.push(row![height.0, period, timestamp.0, record.header().next_position().0]);
+        let batches: HashMap<_, _> = record.batches.iter().map(|one| (one.digest(), one)).collect();
+        for result in &record.results {
+            let BatchResult { venue: signer, first_nonce, first_position, .. } = *result;
+            let is_ours = venue.is_none_or(|venue| venue == signer);
+            let instructions =
+                batches.get(&result.batch).into_iter().flat_map(|b| b.instructions());
+            for (index, (instruction, outcome)) in
+                (0..).zip(instructions.zip(result.outcomes.iter()))
+            {
+                let Instruction { transaction, reference } = instruction;
+                let position = (first_position + index).0;
+                if let (true, Transaction::Open { asset }, &Outcome::Opened(account)) =
+                    (is_ours, &transaction, &outcome)
+                {
+                    balances.keep(account, 0);
+                    self.accounts.push(row![account.0, signer.0, asset.0, height.0]);
+                }
+                let moved = self.add_entries(position, &transaction, &outcome, balances);
+                if is_ours || moved || names_any(&transaction, balances) {
+                    self.transactions.push(row![
+                        position,
+                        period,
+                        height.0,
+                        timestamp.0,
+                        signer.0,
+                        (first_nonce + index).0,
+                        reference.map(|reference| reference.to_string()),
+                        outcome.code(),
+                        json(&transaction),
+                        (outcome != Outcome::Ok).then(|| json(&outcome)),
+                    ]);
+                }
+            }
+        }
+    }
+
+    /// Says whether the transaction moved any account that is kept.
+    fn add_entries(
+        &mut self,
+        position: u64,
+        transaction: &Transaction,
+        outcome: &Outcome,
+        balances: &mut Balances,
+    ) -> bool {
+        let (first, mut lines) = (self.entries.len(), 0..);
+        for_each_movement(transaction.as_ref(), outcome, |account, delta, cause| {
+            let line = lines.next().expect("the range has no end");
+            if balances.get(account).is_some() {
+                let amount = delta.try_into().expect("no more than a posting or a balance moves");
+                self.entries.push(Entry { account, position, line, amount, balance: 0, cause });
+            }
+        });
+        let entries = &mut self.entries[first..];
+        // A posting can overdraw an account until its draw, so a balance is taken only after all.
+        entries.iter().for_each(|entry| balances.add(entry.account, entry.amount));
+        for entry in &mut *entries {
+            entry.balance = balances.get(entry.account).expect("it is kept");
+        }
+        !entries.is_empty()
+    }
+
+    /// Writes them within the caller's transaction.
+    pub fn write(mut self, database: &mut dyn Database, period: u64) -> Result<(), Error> {
+        database.insert("accounts", &self.accounts)?;
+        database.insert("heights", &self.heights)?;
+        database.insert("transactions", &self.transactions)?;
+        // In the order of their key, so that the database passes over the period's pages once.
+        self.entries.sort_unstable_by_key(|entry| (entry.account, entry.position, entry.line));
+        self.entries.chunks(CHUNK_ROWS).try_for_each(|entries| {
+            let row = |&Entry { account, position, line, amount, balance, cause }: &Entry| {
+                row![period, account.0, position, line, amount, balance, cause.name()]
+            };
+            database.insert("entries", &entries.iter().map(row).collect::<Vec<_>>())
+        })
+    }
+}
+
+/// So that a venue also sees the failures of what others meant to do with its accounts.
+fn names_any(transaction: &Transaction, balances: &Balances) -> bool {
+    let mut named = false;
+    transaction.as_ref().for_each_account(|account| named |= balances.get(account).is_some());
+    named
+}
+
+fn json(value: &impl serde::Serialize) -> String {
+    serde_json::to_string(value).expect("it holds only text, numbers and lists")
+}

@@ -1,0 +1,111 @@
+//! One account's statement between two cuts. Its lines must add up, or it fails.
+
+use serde::Serialize;
+use tidewater_types::{AccountId, Asset, Height, Nonce, Position, Timestamp, VenueId, amount};
+
+use crate::balances::balance_at;
+use crate::database::row;
+use crate::{Books, Cut, Error, Moment, Time};
+
+/// All of a statement but its lines, of which there may be more than fit in memory.
+#[derive(Clone, Debug)]
+pub struct Statement {
+    /// The account.
+    pub account: AccountId,
+    /// Its keeper.
+    pub venue: VenueId,
+    /// What it is an account of.
+    pub asset: Asset,
+    /// Where the statement starts.
+    pub from: Cut,
+    /// Where it ends.
+    pub to: Cut,
+    /// The balance at `from`.
+    pub opening: u64,
+    /// The balance at `to`.
+    pub closing: u64,
+}
+
+/// One change to the account's balance.
+#[derive(Clone, Copy, Debug, Serialize)]
+pub struct Line<'a> {
+    /// The time of its height.
+    pub time: Time,
+    /// Its height.
+    pub height: Height,
+    /// Its transaction's position.
+    pub position: Position,
+    /// Its place among that transaction's movements. With `position`, this names it for ever.
+    pub line: u64,
+    /// Whose batch the transaction was in.
+    pub venue: VenueId,
+    /// That venue's nonce.
+    pub nonce: Nonce,
+    /// The transaction's reference.
+    pub reference: Option<&'a str>,
+    /// `posting`, `draw` or `sweep`.
+    pub cause: &'a str,
+    /// Negative for a debit.
+    #[serde(serialize_with = "amount::serialize")]
+    pub amount: i64,
+    /// The balance after the whole transaction.
+    #[serde(serialize_with = "amount::serialize")]
+    pub balance: u64,
+}
+
+impl Books {
+    /// The statement of `account` from one moment to another.
+    pub fn statement(
+        &mut self,
+        account: AccountId,
+        from: Moment,
+        to: Moment,
+    ) -> Result<Statement, Error> {
+        let (from, to) = (self.cut(from)?, self.cut(to)?);
+        if (to.height, to.time) < (from.height, from.time) {
+            return Err(Error::Backwards);
+        }
+        let (venue, asset) = self.account(account)?.ok_or(Error::UnknownAccount(account))?;
+        let opening = balance_at(&mut *self.database, account, from)?;
+        let closing = balance_at(&mut *self.database, account, to)?;
+        let asset = self.assets()[asset.index()].clone();
+        Ok(Statement { account, venue, asset, from, to, opening, closing })
+    }
+
+    /// Hands over a statement's lines, in order.
+    pub fn lines(
+        &mut self,
+        statement: &Statement,
+        mut visit: impl FnMut(Line<'_>) -> Result<(), Error>,
+    ) -> Result<(), Error> {
+        const LINES: &str = "
+            SELECT timestamp, height, e.position, line, venue, nonce, reference, cause, amount, balance
+            FROM entries e JOIN transactions t ON t.position = e.position
+            WHERE e.period = $1 AND account = $2 AND e.position >= $3 AND e.position < $4
+            ORDER BY e.position, line";
+        let Statement { account, from, to, opening, closing, .. } = *statement;
+        let mut sum = i128::from(opening);
+        for period in from.period..=to.period {
+            let span = row![period, account.0, from.position.0, to.position.0];
+            self.database.each(LINES, &span, &mut |row| {
+                sum += i128::from(row[8].signed());
+                visit(Line {
+                    time: Time(Timestamp(row[0].unsigned())),
+                    height: Height(row[1].unsigned()),
+                    position: Position(row[2].unsigned()),
+                    line: row[3].unsigned(),
+                    venue: VenueId(row[4].unsigned() as u16),
+                    nonce: Nonce(row[5].unsigned()),
+                    reference: row[6].present().map(|reference| reference.text()),
+                    cause: row[7].text(),
+                    amount: row[8].signed(),
+                    balance: row[9].unsigned(),
+                })
+            })?;
+        }
+        if sum == i128::from(closing) {
+            return Ok(());
+        }
+        Err(Error::Damaged(format!("account {account}'s lines come to {sum}, not to {closing}")))
+    }
+}

@@ -1,0 +1,163 @@
+//! One small day, and what the books say and refuse to say about it.
+
+use std::{env, fs};
+
+use serde_json::{Value, json};
+use tidewater_books::{Books, Error, Moment, Settings, Time, camt};
+use tidewater_types::{
+    AccountId, AccountRange, Asset, Batch, Height, Instruction, Timestamp, VenueId, Wire, wire,
+};
+
+use crate::common::{genesis, range, terms};
+use crate::databases::sql;
+use crate::history::History;
+use crate::{in_both, open};
+
+const EVERYONE: Settings = Settings { venue: None, period_rows: 4 };
+/// 2027-01-04T09:00Z.
+const MORNING: u64 = 1_799_053_200_000;
+const AWKWARD: &str = r#"<a & "b">, and longer than the 35 characters of an identifier"#;
+
+fn batch(venue: u16, first_nonce: u64, instructions: Value) -> Vec<Batch> {
+    let instructions: Vec<Instruction> = serde_json::from_value(instructions).unwrap();
+    let mut bytes = terms(venue, first_nonce).encode().to_vec();
+    wire::put_list(&instructions, &mut bytes);
+    bytes.extend([0; 64]);
+    vec![Batch::parse(bytes.into()).unwrap()]
+}
+
+/// Venue 0 keeps dollars in 0, in 1 which 0 funds, and bonds in 2. Venue 1 keeps 3, 4 and 5.
+fn day(decimals: u8) -> History {
+    let funded = AccountRange { funder: Some(AccountId(0)), ..range(1, 0, 0, 100) };
+    let accounts = [range(1, 0, 0, 50_000), funded, range(1, 1, 0, 9), range(2, 0, 1, 700)];
+    let mut genesis = genesis(2, 2, 5, [&accounts[..], &[range(1, 1, 1, 0)]].concat());
+    genesis.assets = vec![Asset { name: "USD".into(), decimals }, "GILT-2030".into()];
+    let mut history = History::new(genesis);
+    let trades = json!([
+        {"settle": [[1, -250], [3, 250], [2, -4], [5, 4]], "ref": "T-1"},
+        {"settle": [[2, -99], [5, 99]], "ref": "T-2"},
+    ]);
+    let others = json!([
+        {"settle": [[3, -5], [4, 5]], "ref": "T-1"},
+        {"sweep": {"from": 4, "to": 1, "keep": 5}, "ref": AWKWARD},
+        {"settle": [[3, -9999], [1, 9999]], "ref": "T-3"},
+        {"settle": [[3, -1], [1, 1]]},
+    ]);
+    history.add(Timestamp(MORNING), batch(0, 0, trades));
+    history.add(Timestamp(MORNING + 1500), batch(1, u64::MAX - 3, others));
+    history
+}
+
+fn referenced(books: &mut Books, reference: &str) -> Value {
+    json!(books.referenced(reference).unwrap())
+}
+
+fn code<T>(result: Result<T, Error>) -> &'static str {
+    result.err().expect("it was not refused").code()
+}
+
+fn camt(books: &mut Books, account: u32) -> Result<String, Error> {
+    let statement =
+        books.statement(AccountId(account), "2027-01-04".parse().unwrap(), books.end())?;
+    let mut out = Vec::new();
+    camt::write(books, &statement, Time(Timestamp(MORNING + 60_000)), &mut out)?;
+    Ok(String::from_utf8(out).unwrap())
+}
+
+#[test]
+fn a_reference_shows_what_became_of_it_and_what_it_moved() {
+    in_both(|location| {
+        day(2).enter_all(location, EVERYONE);
+        let books = &mut open(location);
+        let found = referenced(books, "T-1");
+        assert_eq!([&found[0]["venue"], &found[1]["venue"]], [0, 1]);
+        assert_eq!(found[1]["nonce"], u64::MAX - 3);
+        let draw = json!({"account": 0, "asset": 0, "amount": "-150", "cause": "draw"});
+        assert_eq!(found[0]["movements"][4], draw);
+        let failed = &referenced(books, "T-2")[0];
+        assert_eq!(failed["outcome"], json!({"failed": {"insufficient_funds": 2}}));
+        assert_eq!(failed["movements"], json!([]));
+        assert_eq!(referenced(books, AWKWARD)[0]["movements"][1]["amount"], "700");
+        assert_eq!(referenced(books, "T-"), json!([]));
+    });
+}
+
+#[test]
+fn a_venues_books_hold_what_concerns_it_and_no_more() {
+    in_both(|location| {
+        day(2).enter_all(location, Settings { venue: Some(VenueId(0)), ..EVERYONE });
+        let books = &mut open(location);
+        let mut count = |reference| books.referenced(reference).unwrap().len();
+        assert_eq!(["T-1", "T-2", "T-3", AWKWARD].map(&mut count), [1; 4]);
+        let (end, cut) = (books.end(), books.cut(books.end()).unwrap());
+        assert_eq!(code(books.statement(AccountId(3), end, end)), "unknown_account");
+        assert_eq!(code(books.holdings(VenueId(1), cut)), "other_books");
+        assert_eq!(code(day(2).keeper(location, EVERYONE)), "other_books");
+    });
+}
+
+#[test]
+fn no_answer_is_given_that_could_still_change_or_does_not_add_up() {
+    in_both(|location| {
+        day(2).enter_all(location, EVERYONE);
+        let books = &mut open(location);
+        let time = |after| Moment::Time(Time(Timestamp(MORNING + after)));
+        assert_eq!(books.cut(time(1500)).unwrap().height, Height(1));
+        assert_eq!(code(books.cut(time(1501))), "books_behind");
+        assert_eq!(code(books.cut(Moment::Height(Height(3)))), "books_behind");
+        assert_eq!(code(books.statement(AccountId(1), time(2), time(1))), "bad_span");
+
+        sql(location, "DELETE FROM entries WHERE account = 1 AND cause = 'sweep'");
+        assert_eq!(code(camt(books, 1)), "books_damaged");
+    });
+}
+
+#[test]
+fn books_have_one_writer_one_chain_and_one_history() {
+    in_both(|location| {
+        let history = day(2);
+        let mut keeper =
+            history.keeper(location, Settings { period_rows: 99, ..EVERYONE }).unwrap();
+        assert_eq!(code(history.keeper(location, EVERYONE)), "books_locked");
+        assert_eq!(code(keeper.enter(&history.records[1])), "forked");
+
+        keeper.enter(&history.records[0]).unwrap();
+        assert_eq!(open(location).end(), Moment::Height(Height(0)));
+        sql(location, "UPDATE books SET height = 7");
+        assert_eq!(code(keeper.commit()), "books_locked");
+        drop(keeper);
+        assert_eq!(sql(location, "SELECT * FROM entries").len(), 0);
+        assert_eq!(code(day(3).keeper(location, EVERYONE)), "other_books");
+    });
+}
+
+/// `.ci/books` holds these files against ISO's schema. `WRITE_VECTORS=1` rewrites them.
+#[test]
+fn a_statement_is_written_as_camt_053() {
+    in_both(|location| {
+        day(2).enter_all(location, EVERYONE);
+        for (account, name) in [(1, "cash"), (2, "bonds")] {
+            let path = format!("{}/tests/camt.053/{name}.xml", env!("CARGO_MANIFEST_DIR"));
+            let written = camt(&mut open(location), account).unwrap();
+            if env::var_os("WRITE_VECTORS").is_some() {
+                fs::write(&path, written).unwrap();
+                continue;
+            }
+            // The statement's id follows from the chain's, which moves with the genesis's defaults.
+            let without_id = |text: &str| {
+                let id = &text.split_once("<MsgId>").unwrap().1[..32];
+                text.replace(id, "")
+            };
+            assert_eq!(without_id(&written), without_id(&fs::read_to_string(path).unwrap()));
+        }
+    });
+}
+
+#[test]
+fn an_amount_is_never_rounded_to_fit_camt_053() {
+    in_both(|location| {
+        day(6).enter_all(location, EVERYONE);
+        assert_eq!(code(camt(&mut open(location), 1)), "unfit_for_camt");
+        assert!(camt(&mut open(location), 0).unwrap().contains(">0.000150<"));
+    });
+}

@@ -1,0 +1,93 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<Document xmlns="urn:iso:std:iso:20022:tech:xsd:camt.053.001.08">
+  <BkToCstmrStmt>
+    <GrpHdr>
+      <MsgId>b5fc4ff80b6274b6e1162d3f643b058f</MsgId>
+      <CreDtTm>2027-01-04T09:01:00.000Z</CreDtTm>
+    </GrpHdr>
+    <Stmt>
+      <Id>b5fc4ff80b6274b6e1162d3f643b058f</Id>
+      <CreDtTm>2027-01-04T09:01:00.000Z</CreDtTm>
+      <FrToDt>
+        <FrDtTm>2027-01-04T00:00:00.000Z</FrDtTm>
+        <ToDtTm>2027-01-04T09:00:01.500Z</ToDtTm>
+      </FrToDt>
+      <Acct>
+        <Id>
+          <Othr>
+            <Id>2</Id>
+          </Othr>
+        </Id>
+        <Ccy>XXX</Ccy>
+        <Nm>GILT-2030 account</Nm>
+        <Ownr>
+          <Id>
+            <OrgId>
+              <Othr>
+                <Id>venue 0</Id>
+              </Othr>
+            </OrgId>
+          </Id>
+        </Ownr>
+      </Acct>
+      <Bal>
+        <Tp>
+          <CdOrPrtry>
+            <Cd>OPBD</Cd>
+          </CdOrPrtry>
+        </Tp>
+        <Amt Ccy="XXX">9</Amt>
+        <CdtDbtInd>CRDT</CdtDbtInd>
+        <Dt>
+          <DtTm>2027-01-04T00:00:00.000Z</DtTm>
+        </Dt>
+      </Bal>
+      <Bal>
+        <Tp>
+          <CdOrPrtry>
+            <Cd>CLBD</Cd>
+          </CdOrPrtry>
+        </Tp>
+        <Amt Ccy="XXX">5</Amt>
+        <CdtDbtInd>CRDT</CdtDbtInd>
+        <Dt>
+          <DtTm>2027-01-04T09:00:01.500Z</DtTm>
+        </Dt>
+      </Bal>
+      <Ntry>
+        <NtryRef>0-2</NtryRef>
+        <Amt Ccy="XXX">4</Amt>
+        <CdtDbtInd>DBIT</CdtDbtInd>
+        <Sts>
+          <Cd>BOOK</Cd>
+        </Sts>
+        <BookgDt>
+          <DtTm>2027-01-04T09:00:00.000Z</DtTm>
+        </BookgDt>
+        <ValDt>
+          <DtTm>2027-01-04T09:00:00.000Z</DtTm>
+        </ValDt>
+        <AcctSvcrRef>0-2</AcctSvcrRef>
+        <BkTxCd>
+          <Prtry>
+            <Cd>posting</Cd>
+            <Issr>Tidewater</Issr>
+          </Prtry>
+        </BkTxCd>
+        <NtryDtls>
+          <TxDtls>
+            <Refs>
+              <EndToEndId>T-1</EndToEndId>
+              <TxId>0/0</TxId>
+            </Refs>
+            <Amt Ccy="XXX">4</Amt>
+            <CdtDbtInd>DBIT</CdtDbtInd>
+            <RmtInf>
+              <Ustrd>T-1</Ustrd>
+            </RmtInf>
+          </TxDtls>
+        </NtryDtls>
+      </Ntry>
+    </Stmt>
+  </BkToCstmrStmt>
+</Document>

@@ -1,0 +1,76 @@
+//! `tidewater index`: keeps the books up to date. It can be killed at any moment.
+
+use std::fmt;
+use std::process::ExitCode;
+use std::time::Duration;
+
+use serde::Serialize;
+use tidewater_books::{Bookkeeper, Moment, Settings};
+use tidewater_node::start_logging;
+use tidewater_types::{Height, HeightRecord};
+
+use super::Where;
+use crate::feed::{Feed, Sink};
+use crate::output::{Failure, Format};
+use crate::venue::{Genesis, known_venue};
+
+/// Each commit rewrites most pages of the open period's entries, so they should not be many.
+const COMMIT_AFTER: Duration = Duration::from_millis(500);
+
+#[derive(clap::Args)]
+pub struct Options {
+    #[command(flatten)]
+    genesis: Genesis,
+    #[command(flatten)]
+    books: Where,
+    /// Keeps only this venue's accounts, and the transactions that concern it.
+    #[arg(long, value_name = "NUMBER")]
+    venue: Option<u16>,
+    /// Stops once the books have passed this height, date or time, or `now`.
+    #[arg(long, value_name = "MOMENT")]
+    until: Option<Moment>,
+    /// For new books: the rows of a period, which should fit in the database's cache.
+    #[arg(long, value_name = "ROWS", default_value_t = Settings::PERIOD_ROWS)]
+    #[arg(value_parser = clap::value_parser!(u64).range(1..1 << 32))]
+    period_rows: u64,
+    #[command(flatten)]
+    format: Format,
+}
+
+#[derive(Serialize)]
+struct Ending {
+    height: Height,
+}
+
+impl fmt::Display for Ending {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "The books are whole up to height {}.", self.height)
+    }
+}
+
+pub fn run(options: &Options) -> ExitCode {
+    start_logging();
+    options.format.finish(index(options))
+}
+
+fn index(options: &Options) -> Result<Ending, Failure> {
+    let chain = options.genesis.load()?;
+    let venue = options.venue.map(|venue| known_venue(&chain, venue)).transpose()?;
+    let settings = Settings { venue, period_rows: options.period_rows };
+    let opening = || Ok(chain.genesis().ranged_accounts().map(Ok));
+    let mut keeper = Bookkeeper::open(&options.books.location, &chain, settings, opening)?;
+    tracing::info!(height = %keeper.height(), "opened the books");
+    let feed = Feed { chain: chain.clone(), first: keeper.height() + 1, until: options.until };
+    feed.pour(&mut keeper, COMMIT_AFTER)?;
+    Ok(Ending { height: keeper.height() })
+}
+
+impl Sink for Bookkeeper {
+    fn take(&mut self, record: &HeightRecord) -> Result<(), Failure> {
+        Ok(self.enter(record)?)
+    }
+
+    fn commit(&mut self) -> Result<(), Failure> {
+        Ok(Bookkeeper::commit(self)?)
+    }
+}

@@ -1,0 +1,81 @@
+//! Rows for a terminal or a spreadsheet, written one at a time.
+
+use std::fmt::Display;
+use std::io::{self, Write};
+
+/// A column's name, and its width in a table.
+#[derive(Clone, Copy)]
+pub enum Column {
+    Text(&'static str, usize),
+    Number(&'static str, usize),
+}
+
+pub struct Sheet<'a, const WIDTH: usize> {
+    columns: [Column; WIDTH],
+    out: Out<'a>,
+}
+
+enum Out<'a> {
+    Table(&'a mut dyn Write),
+    Csv(Box<csv::Writer<&'a mut dyn Write>>),
+}
+
+impl<'a, const WIDTH: usize> Sheet<'a, WIDTH> {
+    /// Writes the heading.
+    pub fn begin(out: &'a mut dyn Write, csv: bool, columns: [Column; WIDTH]) -> io::Result<Self> {
+        let out =
+            if csv { Out::Csv(csv::Writer::from_writer(out).into()) } else { Out::Table(out) };
+        let mut sheet = Self { columns, out };
+        let names = columns.map(|(Column::Text(name, _) | Column::Number(name, _))| name);
+        sheet.row(names.each_ref().map(|name| name as _))?;
+        Ok(sheet)
+    }
+
+    pub fn row(&mut self, cells: [&dyn Display; WIDTH]) -> io::Result<()> {
+        let cells = self.columns.iter().zip(cells.map(ToString::to_string));
+        match &mut self.out {
+            Out::Csv(out) => Ok(out.write_record(cells.map(|(column, cell)| column.defuse(cell)))?),
+            Out::Table(out) => {
+                let padded: Vec<_> = cells.map(|(column, cell)| column.pad(&cell)).collect();
+                writeln!(out, "{}", padded.join("  ").trim_end())
+            }
+        }
+    }
+
+    pub fn end(self) -> io::Result<()> {
+        if let Out::Csv(mut out) = self.out { out.flush() } else { Ok(()) }
+    }
+}
+
+impl Column {
+    fn pad(self, cell: &str) -> String {
+        match self {
+            Self::Text(_, width) => format!("{:<width$}", cell.replace(char::is_control, "?")),
+            Self::Number(_, width) => format!("{cell:>width$}"),
+        }
+    }
+
+    /// Another venue chooses the reference on a credit, and a spreadsheet would run one that looks
+    /// like a formula. Text that starts with an apostrophe gets one too, so this can be undone.
+    fn defuse(self, cell: String) -> String {
+        let is_formula = cell.trim_start().starts_with(['=', '+', '-', '@', '\'']);
+        if matches!(self, Self::Text(..)) && is_formula { format!("'{cell}") } else { cell }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn no_reference_becomes_a_formula_or_another_cell() {
+        let mut out = Vec::new();
+        let columns = [Column::Text("reference", 0), Column::Number("amount", 0)];
+        let mut sheet = Sheet::begin(&mut out, true, columns).unwrap();
+        for reference in ["=1+1", "'a", "a,\"b\""] {
+            sheet.row([&reference, &-5]).unwrap();
+        }
+        sheet.end().unwrap();
+        assert_eq!(out, b"reference,amount\n'=1+1,-5\n''a,-5\n\"a,\"\"b\"\"\",-5\n");
+    }
+}

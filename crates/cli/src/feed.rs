@@ -1,0 +1,115 @@
+//! Verified heights in order, for a command that stores them.
+//!
+//! They are fetched and verified on a thread of their own, a bounded way ahead of the command.
+
+use std::sync::Arc;
+use std::sync::mpsc::{self, Receiver, RecvTimeoutError, SyncSender};
+use std::thread;
+use std::time::{Duration, Instant};
+
+use tidewater_books::{Moment, Time};
+use tidewater_client::{Client, LogStart};
+use tidewater_types::{Chain, Height, HeightRecord};
+use tokio::signal::unix::{SignalKind, signal};
+
+use crate::output::Failure;
+use crate::venue::with_client;
+
+const HEIGHTS_AHEAD: usize = 64;
+const REPORT_EVERY: Duration = Duration::from_secs(10);
+
+/// Where heights go.
+pub trait Sink {
+    /// Takes the next height.
+    fn take(&mut self, record: &HeightRecord) -> Result<(), Failure>;
+
+    /// Makes all that it has taken durable.
+    fn commit(&mut self) -> Result<(), Failure>;
+}
+
+/// Which heights are wanted.
+pub struct Feed {
+    pub chain: Arc<Chain>,
+    pub first: Height,
+    /// Without this, it goes on until SIGTERM or SIGINT.
+    pub until: Option<Moment>,
+}
+
+impl Feed {
+    /// Gives `sink` every height, and has it commit once it has held one for `patience`.
+    pub fn pour(self, sink: &mut impl Sink, patience: Duration) -> Result<(), Failure> {
+        if matches!(self.until, Some(Moment::Height(last)) if last < self.first) {
+            return Ok(());
+        }
+        let (sender, heights) = mpsc::sync_channel(HEIGHTS_AHEAD);
+        let fetcher = thread::Builder::new().name("feed".into()).spawn(move || self.fetch(&sender));
+        let fetcher = fetcher.map_err(|error| Failure::new("system", error))?;
+        drain(&heights, sink, patience)?;
+        fetcher.join().expect("it does not panic")
+    }
+
+    fn fetch(&self, out: &SyncSender<HeightRecord>) -> Result<(), Failure> {
+        with_client(self.chain.clone(), async |client| {
+            let listen = |kind| signal(kind).map_err(|error| Failure::new("system", error));
+            let mut terminate = listen(SignalKind::terminate())?;
+            let mut interrupt = listen(SignalKind::interrupt())?;
+            tokio::select! {
+                ending = self.follow(client, out) => return ending,
+                _ = terminate.recv() => {}
+                _ = interrupt.recv() => {}
+            }
+            // A script that goes on to close its books must not take this for the end.
+            let early = |until| Failure::new("interrupted", format!("stopped before {until}"));
+            self.until.map(early).map_or(Ok(()), Err)
+        })
+    }
+
+    async fn follow(&self, client: Client, out: &SyncSender<HeightRecord>) -> Result<(), Failure> {
+        let mut log = client.log(LogStart::Height(self.first));
+        while self.hand_over(log.next().await?, out) {
+            // Heights that have already arrived would otherwise keep a signal from being seen.
+            tokio::task::yield_now().await;
+        }
+        Ok(())
+    }
+
+    /// Says whether more are wanted.
+    fn hand_over(&self, record: HeightRecord, out: &SyncSender<HeightRecord>) -> bool {
+        let (height, timestamp) = (record.height(), record.header().timestamp);
+        out.send(record).is_ok()
+            && !self.until.is_some_and(|until| until.is_passed_by(height, timestamp))
+    }
+}
+
+fn drain(
+    heights: &Receiver<HeightRecord>,
+    sink: &mut impl Sink,
+    patience: Duration,
+) -> Result<(), Failure> {
+    let (mut due, mut report_at, mut last) = (None, Instant::now() + REPORT_EVERY, None);
+    loop {
+        let wake_at = due.map_or(report_at, |due: Instant| due.min(report_at));
+        match heights.recv_timeout(wake_at.saturating_duration_since(Instant::now())) {
+            Ok(record) => {
+                sink.take(&record)?;
+                last = Some(*record.header());
+                due.get_or_insert(Instant::now() + patience);
+            }
+            Err(RecvTimeoutError::Timeout) => {}
+            Err(RecvTimeoutError::Disconnected) => return sink.commit(),
+        }
+        if due.take_if(|due| *due <= Instant::now()).is_some() {
+            sink.commit()?;
+        }
+        if report_at <= Instant::now() {
+            report_at = Instant::now() + REPORT_EVERY;
+            let Some(header) = last.take() else {
+                tracing::warn!("no height has come for {REPORT_EVERY:?}");
+                continue;
+            };
+            let (position, behind_ms) =
+                (header.next_position(), Time::now().0.since(header.timestamp));
+            tracing::info!(height = %header.height, %position, behind_ms, "following");
+        }
+    }
+}

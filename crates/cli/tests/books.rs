@@ -1,0 +1,188 @@
+//! `tidewater index` on a chain under load, killed at random, as is its PostgreSQL.
+
+#[path = "../../books/tests/books/databases.rs"]
+mod databases;
+
+use std::io::{BufRead, BufReader};
+use std::os::unix::process::ExitStatusExt;
+use std::path::Path;
+use std::process::{Command, Stdio};
+use std::thread;
+use std::time::Duration;
+
+use databases::{Server, assert_same_rows, sql};
+use rand::rngs::StdRng;
+use rand::{RngExt, SeedableRng};
+use serde_json::{Value, json};
+use tempfile::TempDir;
+use tidewater_books::{Books, Moment};
+use tidewater_cli::testnet::{LocalNetwork, Ports};
+use tidewater_client::{Cycle, Options, Sender};
+use tidewater_node::DelayProfile;
+use tidewater_types::{AccountId, Height, Instruction, VenueId};
+
+const PROGRAM: &str = env!("CARGO_BIN_EXE_tidewater");
+const LEDGER: &str = "
+venues = 1
+assets = [{ name = 'USD', decimals = 2 }]
+accounts = [
+    { count = 1, asset = 0, venue = 0, balance = 1000000 },
+    { count = 20, asset = 0, venue = 0, balance = 100, funder = 0 },
+    { count = 20, asset = 0, venue = 0, balance = 100 },
+]";
+const ACCOUNTS: u32 = 41;
+/// Only a kill that finds the books further on than the last one did is counted.
+const KILLS: u32 = 40;
+/// Small periods make a commit of nearly every height, so that kills fall inside them.
+const INDEX: &str = "index --period-rows 500 --books";
+
+async fn network(folder: &TempDir) -> (LocalNetwork, Sender) {
+    let ledger = toml::from_str(LEDGER).unwrap();
+    let network = LocalNetwork::start(Path::new(PROGRAM), folder.path(), 4, &ledger, "none");
+    let (network, delays) = (network.await.unwrap(), DelayProfile::named("none").unwrap());
+    let venue = network.testnet.connect_venue(VenueId(0), &delays, Options::default()).await;
+    (network, venue.unwrap())
+}
+
+fn command(folder: &TempDir, arguments: &str) -> Command {
+    let mut command = Command::new(PROGRAM);
+    command.current_dir(folder).args(arguments.split(' '));
+    command
+}
+
+fn run(folder: &TempDir, arguments: &str) -> String {
+    let output = command(folder, arguments).output().unwrap();
+    assert!(output.status.success(), "{arguments}: {output:?}");
+    String::from_utf8(output.stdout).unwrap()
+}
+
+/// Returns the height of the cycle's last receipt.
+async fn settle(venue: &Sender, cycle: Value) -> Height {
+    let cycle = Cycle::new(serde_json::from_value::<Vec<Instruction>>(cycle).unwrap());
+    let settled = venue.settle(cycle).unwrap().await.unwrap();
+    settled.iter().map(|one| one.receipt().unwrap().certified.header.height).max().unwrap()
+}
+
+fn random_cycle(rng: &mut StdRng) -> Value {
+    let instruction = |_| {
+        let from = rng.random_range(0..ACCOUNTS);
+        let (to, amount) =
+            ((from + rng.random_range(1..ACCOUNTS)) % ACCOUNTS, rng.random_range(1..99));
+        match rng.random_range(0..100) {
+            0 => json!({"open": {"asset": 0}}),
+            1..5 => json!({"sweep": {"from": from, "to": to, "keep": amount}}),
+            _ => json!({"settle": [[from, -amount], [to, amount]], "ref": format!("T-{amount}")}),
+        }
+    };
+    (0..300).map(instruction).collect()
+}
+
+fn end_of(location: &str) -> Option<Moment> {
+    Books::open(&location.parse().unwrap()).ok().map(|books| books.end())
+}
+
+/// Some kills come as it starts, and the rest while it enters what it has missed.
+fn kill_at_random(folder: &TempDir, location: &str, server: Option<&Server>) {
+    let (mut rng, mut kills, mut end) = (StdRng::seed_from_u64(server.is_some().into()), 0, None);
+    let mut span = Duration::from_millis(40);
+    while kills < KILLS {
+        let mut index = command(folder, &format!("{INDEX} {location}"));
+        let mut index = index.stderr(Stdio::piped()).spawn().unwrap();
+        let mut log = BufReader::new(index.stderr.take().unwrap()).lines().map(Result::unwrap);
+        if end.is_some() && rng.random_ratio(4, 5) {
+            let first = log.next().unwrap();
+            assert!(first.contains("opened the books"), "{first}");
+        }
+        thread::sleep(span.mul_f64(rng.random()));
+        let crashed = server.filter(|_| rng.random_ratio(1, 12)).map(Server::crash).is_some();
+        index.kill().unwrap();
+        let killed = index.wait().unwrap().signal().is_some();
+        assert!(killed || crashed, "it stopped by itself: {:?}", log.last());
+
+        // The span settles where half the runs get somewhere, however fast the machine is.
+        let now = end_of(location);
+        let moved = std::mem::replace(&mut end, now) != now;
+        kills += u32::from(moved);
+        span = span.mul_f64(if moved { 0.8 } else { 1.25 });
+        assert!(span < Duration::from_secs(120), "the books stay at {end:?}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn no_row_is_lost_or_doubled_wherever_the_indexer_or_its_database_is_killed() {
+    let (folder, server) = (TempDir::new().unwrap(), Server::start());
+    let (_network, venue) = network(&folder).await;
+    let file = |name| folder.path().join(name).display().to_string();
+    let (sqlite, postgresql, straight) = (file("killed.db"), server.url(), file("straight.db"));
+    let (mut rng, mut sent, mut last) = (StdRng::seed_from_u64(0), 0, Height(0));
+    tokio::task::block_in_place(|| {
+        thread::scope(|scope| {
+            let killers = [
+                scope.spawn(|| kill_at_random(&folder, &sqlite, None)),
+                scope.spawn(|| kill_at_random(&folder, &postgresql, Some(&server))),
+            ];
+            while !killers.iter().all(|killer| killer.is_finished()) {
+                let settled = settle(&venue, random_cycle(&mut rng));
+                (sent, last) = (sent + 300, tokio::runtime::Handle::current().block_on(settled));
+            }
+        });
+    });
+
+    last = settle(&venue, json!([{"noop": {}}])).await.max(last);
+    for location in [&straight, &sqlite, &postgresql] {
+        run(&folder, &format!("{INDEX} {location} --until {last}"));
+        assert_same_rows(location, &straight);
+    }
+    let positions = sql(&postgresql, "SELECT count(*), max(position) FROM transactions");
+    assert_eq!(positions, [[sent + 1, sent].map(|count: u64| Some(count.to_string()))]);
+    let balances = run(&folder, &format!("books balances 0 --json --books {postgresql}"));
+    let balances: Value = balances.parse().unwrap();
+    for id in 0..ACCOUNTS {
+        let proved = venue.client().account(AccountId(id)).await.unwrap().value.unwrap();
+        assert_eq!(balances["accounts"][id as usize]["balance"], proved.balance.to_string());
+    }
+}
+
+#[tokio::test]
+async fn answers_come_as_tables_json_and_csv() {
+    let folder = TempDir::new().unwrap();
+    let (_network, venue) = network(&folder).await;
+    let height = settle(&venue, json!([{"settle": [[1, -250], [21, 250]], "ref": "=T,1"}])).await;
+    let asked = command(&folder, "books balances 0 --json").output().unwrap();
+    assert!(String::from_utf8(asked.stdout).unwrap().contains("no_books"));
+    run(&folder, "index --until now");
+
+    let statement: Value = run(&folder, "books statement 1 --json").parse().unwrap();
+    let lines = statement["lines"].as_array().unwrap().iter();
+    let lines: Vec<_> =
+        lines.map(|line| json!([line["cause"], line["amount"], line["reference"]])).collect();
+    assert_eq!(lines, [json!(["posting", "-250", "=T,1"]), json!(["draw", "150", "=T,1"])]);
+    assert_eq!([&statement["opening"], &statement["closing"]], ["100", "0"]);
+
+    let csv = run(&folder, &format!("books statement 21 --csv --to {height}"));
+    let rows: Vec<_> = csv.lines().map(|row| row.splitn(3, ',').last().unwrap()).collect();
+    assert_eq!(
+        rows[1..],
+        [",,,opening,,1.00,", "0,0,0,posting,2.50,3.50,\"'=T,1\"", ",,,closing,,3.50,"]
+    );
+    let before = run(&folder, &format!("books balances 0 --csv --at {}", height - 1));
+    assert!(before.starts_with("account,balance,asset\n0,10000.00,USD\n1,1.00,USD\n"), "{before}");
+    assert!(
+        run(&folder, "books reference =T,1").contains("draw              0             -1.50  USD")
+    );
+    assert!(run(&folder, "books reference =T,1 --venue 1").contains("0 found"));
+}
+
+#[test]
+fn tls_to_postgresql_checks_the_certificate() {
+    let (folder, ports) = (TempDir::new().unwrap(), Ports::claim(1).unwrap());
+    let port = ports.seats()[0].port;
+    let (server, stranger) = (Server::start_with_tls(port), Server::start_with_tls(port + 1));
+    let ask = |trusted: &Server| {
+        let url = format!("postgresql://books@localhost:{port}/postgres?sslmode=require");
+        let mut command = command(&folder, &format!("books balances 0 --json --books {url}"));
+        let output = command.env("SSL_CERT_FILE", trusted.path().join("data/server.crt")).output();
+        serde_json::from_slice::<Value>(&output.unwrap().stdout).unwrap()["error"]["code"].take()
+    };
+    assert_eq!([ask(&server), ask(&stranger)], ["no_books", "database_failed"]);
+}

@@ -1,0 +1,30 @@
+#!/usr/bin/env bash
+# Runs `standard` on four validators, with a `tidewater index` following for each further argument.
+#
+#   scripts/measure_index.sh SECONDS FOLDER '--books FOLDER/all.db' '--books postgresql://...' ...
+#
+# Each indexer starts with the chain, and so must first enter the accounts and then catch up. Its
+# log, with how far behind it is every ten seconds, is left in FOLDER/index-N.log.
+set -euo pipefail
+programs=${PROGRAMS:-target/release} seconds=$1 folder=$2
+shift 2
+
+[ -d "$folder/workload" ] ||
+  "$programs/tidewater-lab" generate standard "$folder/workload" --validators 4 --seconds "$seconds"
+"$programs/tidewater-lab" run "$folder/workload" --out "$folder/out" > "$folder/report.json" &
+lab=$!
+until genesis=$(find "$folder/out" -name genesis.toml 2> /dev/null | grep .); do
+  kill -0 $lab
+  sleep 0.2
+done
+indexers=()
+for arguments; do
+  # shellcheck disable=SC2086
+  "$programs/tidewater" index --genesis "$genesis" $arguments 2> "$folder/index-${#indexers[@]}.log" &
+  indexers+=($!)
+done
+wait $lab || echo "the run broke a promise"
+tail -n 1 "$folder/report.json"
+ps -o cputimes,rss,args -p "${indexers[*]}"
+kill "${indexers[@]}"
+wait
