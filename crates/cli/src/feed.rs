@@ -2,16 +2,18 @@
 //!
 //! They are fetched and verified on a thread of their own, a bounded way ahead of the command.
 
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::mpsc::{self, Receiver, RecvTimeoutError, SyncSender};
 use std::thread;
 use std::time::{Duration, Instant};
 
 use tidewater_books::{Moment, Time};
-use tidewater_client::{Client, LogStart};
+use tidewater_client::{Log, LogStart};
 use tidewater_types::{Chain, Height, HeightRecord};
 use tokio::signal::unix::{SignalKind, signal};
 
+use crate::operator::history::Reader;
 use crate::output::Failure;
 use crate::venue::with_client;
 
@@ -33,6 +35,8 @@ pub struct Feed {
     pub first: Height,
     /// Without this, it goes on until SIGTERM or SIGINT.
     pub until: Option<Moment>,
+    /// Exported history, which is read to its end before any validator is asked.
+    pub history: Option<PathBuf>,
 }
 
 impl Feed {
@@ -49,12 +53,13 @@ impl Feed {
     }
 
     fn fetch(&self, out: &SyncSender<HeightRecord>) -> Result<(), Failure> {
+        let Some(first) = self.read_history(out)? else { return Ok(()) };
         with_client(self.chain.clone(), async |client| {
             let listen = |kind| signal(kind).map_err(|error| Failure::new("system", error));
             let mut terminate = listen(SignalKind::terminate())?;
             let mut interrupt = listen(SignalKind::interrupt())?;
             tokio::select! {
-                ending = self.follow(client, out) => return ending,
+                ending = self.follow(client.log(LogStart::Height(first)), out) => return ending,
                 _ = terminate.recv() => {}
                 _ = interrupt.recv() => {}
             }
@@ -64,8 +69,19 @@ impl Feed {
         })
     }
 
-    async fn follow(&self, client: Client, out: &SyncSender<HeightRecord>) -> Result<(), Failure> {
-        let mut log = client.log(LogStart::Height(self.first));
+    /// Returns the height to ask validators for, unless no more are wanted.
+    fn read_history(&self, out: &SyncSender<HeightRecord>) -> Result<Option<Height>, Failure> {
+        let Some(folder) = &self.history else { return Ok(Some(self.first)) };
+        let mut reader = Reader::open(folder, self.chain.clone(), Some(self.first))?;
+        while let Some(record) = reader.next()? {
+            if !self.hand_over(record, out) {
+                return Ok(None);
+            }
+        }
+        Ok(Some(self.first.max(reader.last() + 1)))
+    }
+
+    async fn follow(&self, mut log: Log, out: &SyncSender<HeightRecord>) -> Result<(), Failure> {
         while self.hand_over(log.next().await?, out) {
             // Heights that have already arrived would otherwise keep a signal from being seen.
             tokio::task::yield_now().await;

@@ -64,7 +64,10 @@ enum Command {
     Genesis(operator::genesis::Step),
     /// Writes a validator's config, and prepares its data folder.
     Setup(operator::setup::Options),
-    /// Replays an archive validator's log on one thread, and names the first difference.
+    /// Exports certified heights to files, or restores an archive validator from them.
+    #[command(subcommand)]
+    History(operator::history::Step),
+    /// Replays the whole log on one thread, and names the first difference.
     Audit(operator::audit::Options),
 }
 
@@ -83,6 +86,7 @@ fn main() -> ExitCode {
         Command::Keygen(role) => operator::keygen::run(role),
         Command::Genesis(step) => operator::genesis::run(&step),
         Command::Setup(options) => operator::setup::run(&options),
+        Command::History(step) => operator::history::run(&step),
         Command::Audit(options) => operator::audit::run(&options),
     }
 }

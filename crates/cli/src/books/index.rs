@@ -1,6 +1,7 @@
 //! `tidewater index`: keeps the books up to date. It can be killed at any moment.
 
 use std::fmt;
+use std::path::PathBuf;
 use std::process::ExitCode;
 use std::time::Duration;
 
@@ -29,6 +30,9 @@ pub struct Options {
     /// Stops once the books have passed this height, date or time, or `now`.
     #[arg(long, value_name = "MOMENT")]
     until: Option<Moment>,
+    /// Takes what it can from exported history, and only the rest from validators.
+    #[arg(long, value_name = "FOLDER")]
+    history: Option<PathBuf>,
     /// For new books: the rows of a period, which should fit in the database's cache.
     #[arg(long, value_name = "ROWS", default_value_t = Settings::PERIOD_ROWS)]
     #[arg(value_parser = clap::value_parser!(u64).range(1..1 << 32))]
@@ -60,7 +64,8 @@ fn index(options: &Options) -> Result<Ending, Failure> {
     let opening = || Ok(chain.genesis().ranged_accounts().map(Ok));
     let mut keeper = Bookkeeper::open(&options.books.location, &chain, settings, opening)?;
     tracing::info!(height = %keeper.height(), "opened the books");
-    let feed = Feed { chain: chain.clone(), first: keeper.height() + 1, until: options.until };
+    let (first, history) = (keeper.height() + 1, options.history.clone());
+    let feed = Feed { chain: chain.clone(), first, until: options.until, history };
     feed.pour(&mut keeper, COMMIT_AFTER)?;
     Ok(Ending { height: keeper.height() })
 }

@@ -1,9 +1,10 @@
 //! An operator's commands, in the order of `docs/operations.md`: `keygen`, `genesis`, `setup`, and
-//! later `audit`.
+//! later `history` and `audit`.
 
 pub mod audit;
 mod contribution;
 pub mod genesis;
+pub mod history;
 pub mod keygen;
 pub mod setup;
 mod ticket;

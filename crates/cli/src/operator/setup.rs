@@ -81,11 +81,7 @@ fn set_up(options: &Options) -> Result<Ready, Failure> {
         load_confirmed(&config.genesis, &options.chain_id)?;
     }
     let key = KeyFile::load_for(&config.key_file, &chain)?.public();
-    let validator = (chain.committee().members())
-        .find(|&id| chain.validator_key(id) == Some(&key))
-        .ok_or_else(|| {
-            Failure::new("not_in_genesis", format!("no validator of this genesis has key {key}"))
-        })?;
+    let validator = validator_of(&chain, &key)?;
 
     let data = prepare(&config.data_dir, &chain, validator, &key)?;
     save_genesis(&config.genesis, chain.genesis())?;
@@ -94,6 +90,13 @@ fn set_up(options: &Options) -> Result<Ready, Failure> {
         write_new(&config_file, &config_text(entry, options.archive))?;
     }
     Ok(Ready { chain_id: chain.id(), validator, config: config_file, data })
+}
+
+pub(super) fn validator_of(chain: &Chain, key: &PublicKey) -> Result<ValidatorId, Failure> {
+    let found = chain.committee().members().find(|&id| chain.validator_key(id) == Some(key));
+    found.ok_or_else(|| {
+        Failure::new("not_in_genesis", format!("no validator of this genesis has key {key}"))
+    })
 }
 
 fn defaults(dir: &Path) -> NodeConfig {

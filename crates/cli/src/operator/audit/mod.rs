@@ -1,14 +1,15 @@
-//! `tidewater audit`: replays one validator's whole log on one thread, and checks all of it.
+//! `tidewater audit`: replays the whole log on one thread, and checks all of it.
 //!
-//! The log comes through the API, so anyone can audit a validator while it runs. The client checks
-//! each height's certificate, and its parts against its header. The [`Auditor`] checks the rest.
+//! The log comes through the API, so anyone can audit a validator while it runs, or else from
+//! exported files. Either source checks each height's certificate, and its parts against its header.
+//! The [`Auditor`] checks the rest.
 
 mod auditor;
 #[cfg(test)]
 mod tests;
 
 use std::fmt;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use std::sync::Arc;
 use std::time::Duration;
@@ -18,9 +19,10 @@ use serde::Serialize;
 use tidewater_client::{Client, Fault, LogStart, Remote};
 use tidewater_node::load_chain;
 use tidewater_types::api::Code;
-use tidewater_types::{Digest, Height, Timestamp, ValidatorId};
+use tidewater_types::{Chain, Digest, Height, Timestamp, ValidatorId};
 
 use self::auditor::{Auditor, Difference};
+use super::history::Reader;
 use crate::output::{Failure, Format};
 
 /// How many requests in a row may bring no height before the audit gives up.
@@ -33,9 +35,12 @@ pub struct Options {
     #[arg(long, value_name = "FILE", default_value = "genesis.toml")]
     genesis: PathBuf,
     /// The validator whose log to read. It must hold every height, as an archive validator does.
-    #[arg(long, value_name = "NUMBER")]
-    validator: u16,
-    /// The last height to check, which is waited for. By default, the last that it now holds.
+    #[arg(long, value_name = "NUMBER", required_unless_present = "history")]
+    validator: Option<u16>,
+    /// Reads exported history instead, with no network.
+    #[arg(long, value_name = "FOLDER", conflicts_with = "validator")]
+    history: Option<PathBuf>,
+    /// The last height to check, which a validator is waited for. By default, the last there is.
     #[arg(long, value_name = "HEIGHT", value_parser = clap::value_parser!(u64).range(1..))]
     to_height: Option<u64>,
     #[command(flatten)]
@@ -67,34 +72,19 @@ impl From<Difference> for Failure {
 }
 
 pub fn run(options: &Options) -> ExitCode {
-    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build();
-    let runtime = runtime.map_err(|error| Failure::new("system", error));
-    options.format.finish(runtime.and_then(|runtime| runtime.block_on(audit(options))))
+    options.format.finish(audit(options))
 }
 
-async fn audit(options: &Options) -> Result<Passed, Failure> {
-    let (chain, id) = (Arc::new(load_chain(&options.genesis)?), ValidatorId(options.validator));
-    if !chain.committee().contains(id) {
-        let last = chain.committee().size() - 1;
-        let message = format!("there is no validator {id}; they are numbered 0 to {last}");
-        return Err(Failure::new("not_in_genesis", message));
-    }
+fn audit(options: &Options) -> Result<Passed, Failure> {
+    let (chain, last) = (Arc::new(load_chain(&options.genesis)?), options.to_height.map(Height));
     let mut auditor = Auditor::new(&chain);
-    let client = Client::connect(chain.clone(), tidewater_client::Options::default()).await;
-    let remote = client.map_err(|error| Failure::new("bad_genesis", error))?.validator(id);
-    let held = held_height(&remote, id, chain.id()).await?;
-    let last = options.to_height.map_or(held, Height);
-
-    let progress = progress_bar(last);
-    let mut attempts = 0;
-    while auditor.next_height() <= last {
-        let from = auditor.next_height();
-        let Err(fault) = follow(&remote, &mut auditor, last, &progress).await? else { continue };
-        attempts = if auditor.next_height() > from { 1 } else { attempts + 1 };
-        if attempts == ATTEMPTS || matches!(fault, Fault::False(_) | Fault::Garbled(_)) {
-            return Err(explain(fault, id, auditor.next_height()));
-        }
-        tokio::time::sleep(PAUSE).await;
+    if let Some(folder) = &options.history {
+        audit_files(&mut auditor, &chain, folder, last)?;
+    } else {
+        let id = ValidatorId(options.validator.expect("one of the two is required"));
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build();
+        let runtime = runtime.map_err(|error| Failure::new("system", error))?;
+        runtime.block_on(audit_validator(&mut auditor, &chain, id, last))?;
     }
     let header = auditor.last().expect("at least one height was asked for");
     Ok(Passed {
@@ -104,6 +94,55 @@ async fn audit(options: &Options) -> Result<Passed, Failure> {
         header: header.digest(),
         state_root: header.state,
     })
+}
+
+fn audit_files(
+    auditor: &mut Auditor<'_>,
+    chain: &Arc<Chain>,
+    folder: &Path,
+    last: Option<Height>,
+) -> Result<(), Failure> {
+    let mut reader = Reader::open(folder, chain.clone(), Some(Height(1)))?;
+    let (held, last) = (reader.last(), last.unwrap_or(reader.last()));
+    if held < last {
+        return Err(Failure::new("not_held", format!("the history ends at height {held}")));
+    }
+    let progress = progress_bar(last);
+    while auditor.next_height() <= last {
+        auditor.check(&reader.next()?.expect("it gives every height up to its last"))?;
+        progress.inc(1);
+    }
+    Ok(())
+}
+
+async fn audit_validator(
+    auditor: &mut Auditor<'_>,
+    chain: &Arc<Chain>,
+    id: ValidatorId,
+    last: Option<Height>,
+) -> Result<(), Failure> {
+    if !chain.committee().contains(id) {
+        let last = chain.committee().size() - 1;
+        let message = format!("there is no validator {id}; they are numbered 0 to {last}");
+        return Err(Failure::new("not_in_genesis", message));
+    }
+    let client = Client::connect(chain.clone(), tidewater_client::Options::default()).await;
+    let remote = client.map_err(|error| Failure::new("bad_genesis", error))?.validator(id);
+    let held = held_height(&remote, id, chain.id()).await?;
+    let last = last.unwrap_or(held);
+
+    let progress = progress_bar(last);
+    let mut attempts = 0;
+    while auditor.next_height() <= last {
+        let from = auditor.next_height();
+        let Err(fault) = follow(&remote, auditor, last, &progress).await? else { continue };
+        attempts = if auditor.next_height() > from { 1 } else { attempts + 1 };
+        if attempts == ATTEMPTS || matches!(fault, Fault::False(_) | Fault::Garbled(_)) {
+            return Err(explain(fault, id, auditor.next_height()));
+        }
+        tokio::time::sleep(PAUSE).await;
+    }
+    Ok(())
 }
 
 /// Taken from its status, which it gives even while the chain is stalled.

@@ -1,0 +1,236 @@
+//! A folder of history: runs of certified heights, as the API's frames, compressed with Zstandard.
+//!
+//! A file has its name only once it is whole and synced, and is never changed after. Every height
+//! proves itself, so a reader believes neither the folder nor the names.
+
+use std::fs::{self, File};
+use std::io::{self, BufReader, Read, Write};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::{fmt, vec};
+
+use tidewater_types::api::{Frames, put_frame};
+use tidewater_types::protocol::MAX_HEIGHT_WEIGHT;
+use tidewater_types::{Chain, Digest, Height, HeightRecord};
+
+use crate::feed::Sink;
+use crate::operator::cannot_write;
+use crate::output::Failure;
+
+const EXTENSION: &str = ".log.zst";
+const UNFINISHED: &str = "unfinished";
+/// About a day's heights share a subfolder, so that old ones are easily moved elsewhere.
+const FOLDER_HEIGHTS: u64 = 1_000_000;
+/// A file is ended early once it holds this much, uncompressed.
+const FILE_BYTES: usize = 256 << 20;
+/// The batches and results of the heaviest height, and ample room for its certificate.
+const MAX_FRAME_BYTES: usize = HeightRecord::max_body_bytes(MAX_HEIGHT_WEIGHT) as usize + (1 << 20);
+
+/// One file, and the heights that its name says that it holds.
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
+struct Listed {
+    first: Height,
+    last: Height,
+    path: PathBuf,
+}
+
+impl Listed {
+    fn new(folder: &Path, first: Height, last: Height) -> Self {
+        let (part, name) = (first.0 / FOLDER_HEIGHTS, format!("{first:012}-{last:012}{EXTENSION}"));
+        Self { first, last, path: folder.join(format!("{part:06}")).join(name) }
+    }
+
+    fn parse(path: PathBuf) -> Option<Self> {
+        let (first, last) = path.file_name()?.to_str()?.strip_suffix(EXTENSION)?.split_once('-')?;
+        Some(Self { first: Height(first.parse().ok()?), last: Height(last.parse().ok()?), path })
+    }
+
+    fn damaged(&self, why: impl fmt::Display) -> Failure {
+        let path = self.path.display();
+        Failure::new("bad_history", format!("{path}: {why}; replace it with another copy"))
+    }
+}
+
+/// In the order of their first heights.
+fn list(folder: &Path) -> Result<Vec<Listed>, Failure> {
+    let walk = || -> io::Result<Vec<Listed>> {
+        let mut files = Vec::new();
+        for part in fs::read_dir(folder)? {
+            let part = part?;
+            if part.file_name().to_str().is_some_and(|name| name.parse::<u64>().is_ok()) {
+                for file in fs::read_dir(part.path())? {
+                    files.extend(Listed::parse(file?.path()));
+                }
+            }
+        }
+        files.sort();
+        Ok(files)
+    };
+    let unreadable = |why| format!("cannot read {}: {why}", folder.display());
+    walk().map_err(|why| Failure::new("unreadable_file", unreadable(why)))
+}
+
+/// Verified heights without a gap, up to the last that the folder held when it was opened.
+pub struct Reader {
+    chain: Arc<Chain>,
+    files: vec::IntoIter<Listed>,
+    open: Option<OpenFile>,
+    next: Height,
+    last: Height,
+}
+
+struct OpenFile {
+    listed: Listed,
+    decoder: zstd::Decoder<'static, BufReader<File>>,
+    frames: Frames,
+}
+
+impl Reader {
+    /// Starts at `first`, or else at the first height that there is. Files may overlap, as when two
+    /// exports have been copied into one folder.
+    pub fn open(folder: &Path, chain: Arc<Chain>, first: Option<Height>) -> Result<Self, Failure> {
+        let files = list(folder)?;
+        let empty = || Failure::new("not_held", format!("{} holds no history", folder.display()));
+        let last = files.iter().map(|file| file.last).max().ok_or_else(empty)?;
+        let next = first.unwrap_or(files[0].first);
+        Ok(Self { chain, files: files.into_iter(), open: None, next, last })
+    }
+
+    /// The last height that it will give.
+    pub fn last(&self) -> Height {
+        self.last
+    }
+
+    pub fn next(&mut self) -> Result<Option<HeightRecord>, Failure> {
+        let next = self.next;
+        if next > self.last {
+            return Ok(None);
+        }
+        let file = match self.open.take().filter(|file| file.listed.last >= next) {
+            Some(file) => file,
+            None => self.open_next()?,
+        };
+        let file = self.open.insert(file);
+        let record = file.read(next).map_err(|why| file.listed.damaged(why))?;
+        let false_height = |why| format!("height {next} is not of this chain, since {why}");
+        record.verify(&self.chain).map_err(|why| file.listed.damaged(false_height(why)))?;
+        self.next = next + 1;
+        Ok(Some(record))
+    }
+
+    fn open_next(&mut self) -> Result<OpenFile, Failure> {
+        let next = self.next;
+        let listed = self.files.find(|file| file.last >= next).expect("one holds the last height");
+        if listed.first > next {
+            let message = format!("the history lacks heights {next} to {}", listed.first - 1);
+            return Err(Failure::new("not_held", message));
+        }
+        let decoder = File::open(&listed.path).and_then(zstd::Decoder::new);
+        let decoder = decoder.map_err(|why| listed.damaged(why))?;
+        Ok(OpenFile { listed, decoder, frames: Frames::new(MAX_FRAME_BYTES) })
+    }
+}
+
+impl OpenFile {
+    /// Passes over any earlier heights.
+    fn read(&mut self, wanted: Height) -> anyhow::Result<HeightRecord> {
+        let mut chunk = [0; 8 << 10];
+        loop {
+            match self.frames.pop::<HeightRecord>()? {
+                Some(record) if record.height() == wanted => return Ok(record),
+                Some(record) => {
+                    anyhow::ensure!(record.height() < wanted, "it lacks height {wanted}")
+                }
+                None => {
+                    let count = self.decoder.read(&mut chunk)?;
+                    anyhow::ensure!(count > 0, "it ends before height {wanted}");
+                    self.frames.push(&chunk[..count]);
+                }
+            }
+        }
+    }
+}
+
+/// The one writer of a folder. It needs only the newest file to be there.
+pub struct Writer {
+    folder: PathBuf,
+    /// The folder itself, locked.
+    handle: File,
+    next: Height,
+    /// The digest that the next height must name, if the height before is known.
+    previous: Option<Digest>,
+    draft: Option<Draft>,
+}
+
+struct Draft {
+    first: Height,
+    encoder: zstd::Encoder<'static, File>,
+    bytes: usize,
+}
+
+impl Writer {
+    /// Goes on after the folder's last height. An empty one starts at `first`.
+    pub fn open(folder: &Path, chain: &Arc<Chain>, first: Height) -> Result<Self, Failure> {
+        let handle = fs::create_dir_all(folder).and_then(|()| File::open(folder));
+        let handle = handle.map_err(|error| cannot_write(folder, error))?;
+        if handle.try_lock().is_err() {
+            let message =
+                format!("another export is writing to {}; stop it first", folder.display());
+            return Err(Failure::new("history_locked", message));
+        }
+        let last = list(folder)?.iter().map(|file| file.last).max();
+        let read = |last| Reader::open(folder, chain.clone(), Some(last))?.next();
+        let previous = last.map(read).transpose()?.flatten().map(|last| last.header().digest());
+        let next = last.map_or(first, |last| last + 1);
+        Ok(Self { folder: folder.into(), handle, next, previous, draft: None })
+    }
+
+    /// The height that it needs next.
+    pub fn next(&self) -> Height {
+        self.next
+    }
+
+    /// Returns how much the file now holds.
+    fn append(&mut self, record: &HeightRecord) -> io::Result<usize> {
+        if self.draft.is_none() {
+            let file = File::create(self.folder.join(UNFINISHED))?;
+            let mut encoder = zstd::Encoder::new(file, zstd::DEFAULT_COMPRESSION_LEVEL)?;
+            // So that `zstd --test` finds a damaged copy, without Tidewater.
+            encoder.include_checksum(true)?;
+            self.draft = Some(Draft { first: self.next, encoder, bytes: 0 });
+        }
+        let (draft, mut frame) = (self.draft.as_mut().expect("it was just made"), Vec::new());
+        put_frame(record, &mut frame);
+        draft.encoder.write_all(&frame)?;
+        draft.bytes += frame.len();
+        Ok(draft.bytes)
+    }
+
+    fn finish(&self, draft: Draft) -> io::Result<()> {
+        let Listed { path, .. } = Listed::new(&self.folder, draft.first, self.next - 1);
+        let part = path.parent().expect("it is in a subfolder");
+        draft.encoder.finish()?.sync_all()?;
+        fs::create_dir_all(part)?;
+        fs::rename(self.folder.join(UNFINISHED), &path)?;
+        File::open(part)?.sync_all()?;
+        self.handle.sync_all()
+    }
+}
+
+impl Sink for Writer {
+    fn take(&mut self, record: &HeightRecord) -> Result<(), Failure> {
+        assert_eq!(record.height(), self.next, "heights come in order");
+        if self.previous.is_some_and(|previous| previous != record.header().previous) {
+            let problem = "does not follow the last that was exported; the chain has two histories";
+            return Err(Failure::new("forked", format!("height {} {problem}", self.next)));
+        }
+        let bytes = self.append(record).map_err(|error| cannot_write(&self.folder, error))?;
+        (self.next, self.previous) = (self.next + 1, Some(record.header().digest()));
+        if bytes >= FILE_BYTES { self.commit() } else { Ok(()) }
+    }
+
+    fn commit(&mut self) -> Result<(), Failure> {
+        let Some(draft) = self.draft.take() else { return Ok(()) };
+        self.finish(draft).map_err(|error| cannot_write(&self.folder, error))
+    }
+}

@@ -1,0 +1,123 @@
+//! `tidewater history`: certified heights as plain files, which outlive every validator's disk.
+//!
+//! They hold nothing that a validator has signed for itself, so unlike a data folder they are safe
+//! to copy and to restore.
+
+mod files;
+
+use std::fmt;
+use std::path::PathBuf;
+use std::process::ExitCode;
+use std::sync::Arc;
+use std::time::Duration;
+
+use serde::Serialize;
+use tidewater_books::Moment;
+use tidewater_node::{KeyFile, NodeConfig, load_chain, start_logging};
+use tidewater_store::{Folder, Import};
+use tidewater_types::Height;
+
+pub use self::files::Reader;
+use self::files::Writer;
+use super::setup::validator_of;
+use crate::feed::Feed;
+use crate::output::{Failure, Format};
+use crate::venue::Genesis;
+
+#[derive(clap::Subcommand)]
+pub enum Step {
+    /// Follows the verified log into compressed files. It can be killed at any moment.
+    Export(Export),
+    /// Gives a stopped archive validator the heights that it lacks.
+    Restore(Restore),
+}
+
+#[derive(clap::Args)]
+pub struct Export {
+    /// The folder. If it holds history, the export goes on from there.
+    folder: PathBuf,
+    #[command(flatten)]
+    genesis: Genesis,
+    /// Where an empty folder starts.
+    #[arg(long, value_name = "HEIGHT", default_value_t = 1)]
+    #[arg(value_parser = clap::value_parser!(u64).range(1..))]
+    from: u64,
+    /// Stops once it has passed this height, date or time, or `now`.
+    #[arg(long, value_name = "MOMENT")]
+    until: Option<Moment>,
+    /// The longest that a height waits until its file is finished.
+    #[arg(long, value_name = "SECONDS", default_value_t = 60)]
+    #[arg(value_parser = clap::value_parser!(u64).range(..=86_400))]
+    file_seconds: u64,
+    #[command(flatten)]
+    format: Format,
+}
+
+#[derive(clap::Args)]
+pub struct Restore {
+    /// The folder that `export` wrote, or a copy of any unbroken part of it.
+    folder: PathBuf,
+    /// The validator's config file.
+    #[arg(long, value_name = "FILE")]
+    config: PathBuf,
+    #[command(flatten)]
+    format: Format,
+}
+
+#[derive(Serialize)]
+struct Exported {
+    height: Height,
+}
+
+#[derive(Serialize)]
+struct Restored {
+    /// The last height in the files.
+    height: Height,
+    added: u64,
+}
+
+pub fn run(step: &Step) -> ExitCode {
+    start_logging();
+    match step {
+        Step::Export(options) => options.format.finish(export(options)),
+        Step::Restore(options) => options.format.finish(restore(options)),
+    }
+}
+
+fn export(options: &Export) -> Result<Exported, Failure> {
+    let chain = options.genesis.load()?;
+    let mut writer = Writer::open(&options.folder, &chain, Height(options.from))?;
+    let feed = Feed { chain, first: writer.next(), until: options.until, history: None };
+    feed.pour(&mut writer, Duration::from_secs(options.file_seconds))?;
+    Ok(Exported { height: writer.next() - 1 })
+}
+
+fn restore(options: &Restore) -> Result<Restored, Failure> {
+    let config = NodeConfig::load(&options.config)?;
+    if !config.archive {
+        let message = "this validator would prune what is restored; set `archive = true` first";
+        return Err(Failure::new("not_an_archive", message));
+    }
+    let chain = Arc::new(load_chain(&config.genesis)?);
+    let id = validator_of(&chain, &KeyFile::load_for(&config.key_file, &chain)?.public())?;
+    let mut reader = Reader::open(&options.folder, chain.clone(), None)?;
+    let mut import = Import::open(Arc::new(Folder::lock(&config.data_dir)?), chain, id)?;
+    let mut added = 0;
+    while let Some(record) = reader.next()? {
+        added += u64::from(import.add(record)?);
+    }
+    import.finish()?;
+    Ok(Restored { height: reader.last(), added })
+}
+
+impl fmt::Display for Exported {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "History is exported up to height {}.", self.height)
+    }
+}
+
+impl fmt::Display for Restored {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "Added the {} heights that it lacked, up to height {}.", self.added, self.height)
+    }
+}

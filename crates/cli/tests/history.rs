@@ -1,0 +1,213 @@
+//! Exported history: killed while it is written, audited offline, and the last copy there is.
+
+use std::fs;
+use std::os::unix::process::ExitStatusExt;
+use std::path::{Path, PathBuf};
+use std::process::{Command, Stdio};
+use std::time::Duration;
+
+use rand::rngs::StdRng;
+use rand::{RngExt, SeedableRng};
+use serde_json::{Value, json};
+use tempfile::TempDir;
+use tidewater_cli::testnet::{Fleet, Ports, Testnet, ready};
+use tidewater_client::{Cycle, Options, Sender};
+use tidewater_node::{DelayProfile, NodeConfig};
+use tidewater_types::{Instruction, Protocol, ValidatorId, VenueId};
+
+const PROGRAM: &str = env!("CARGO_BIN_EXE_tidewater");
+const LEDGER: &str = "
+venues = 1
+assets = ['USD']
+accounts = [{ count = 2, asset = 0, venue = 0, balance = 1000000000 }]";
+const ARCHIVE: ValidatorId = ValidatorId(0);
+const OTHERS: [ValidatorId; 3] = [ValidatorId(1), ValidatorId(2), ValidatorId(3)];
+const RESTORE: &str = "history restore history --config validator-0/config.toml";
+const KILLS: u32 = 20;
+
+/// One archive, and three validators that keep a megabyte.
+struct Network {
+    fleet: Fleet,
+    testnet: Testnet,
+    venue: Sender,
+    paid: u64,
+    folder: TempDir,
+    _ports: Ports,
+}
+
+impl Network {
+    async fn start() -> Self {
+        let (folder, ports) = (TempDir::new().unwrap(), Ports::claim(4).unwrap());
+        let ledger = toml::from_str(LEDGER).unwrap();
+        let protocol = Protocol { checkpoint_heights: 16, ..Protocol::default() };
+        let testnet = Testnet::create(folder.path(), "history", &ledger, protocol, ports.seats());
+        let (testnet, delays) = (testnet.unwrap(), DelayProfile::none());
+        let venue = testnet.connect_venue(VenueId(0), &delays, Options::default()).await.unwrap();
+        let fleet = Fleet::new().unwrap();
+        let mut network = Self { fleet, testnet, venue, paid: 0, folder, _ports: ports };
+        network.restart(ARCHIVE, None);
+        OTHERS.into_iter().for_each(|id| network.restart(id, Some(1)));
+        network.until_ready().await;
+        network
+    }
+
+    /// With no retention, it is an archive.
+    fn configure(&self, id: ValidatorId, retention_mb: Option<u64>) {
+        let (archive, retention_mb) = (retention_mb.is_none(), retention_mb.unwrap_or(1));
+        let settings = NodeConfig { archive, retention_mb, ..NodeConfig::default() };
+        self.testnet.install(id, &settings).unwrap();
+    }
+
+    fn restart(&mut self, id: ValidatorId, retention_mb: Option<u64>) {
+        self.configure(id, retention_mb);
+        let command = self.testnet.node_command(Path::new(PROGRAM), id);
+        self.fleet.start(id, &command, &self.testnet.home(id).join("log.txt")).unwrap();
+    }
+
+    async fn until_ready(&mut self) {
+        self.fleet.until_ready(ready(self.testnet.chain())).await.unwrap();
+    }
+
+    async fn pay(&mut self) {
+        let payment = json!({"settle": [[0, -1], [1, 1]], "ref": "a reference, to fill the disks"});
+        let payment: Instruction = serde_json::from_value(payment).unwrap();
+        self.venue.settle(Cycle::new(vec![payment; 1000])).unwrap().await.unwrap();
+        self.paid += 1000;
+    }
+
+    fn lose_archive(&mut self) {
+        self.fleet.kill(&[ARCHIVE]);
+        fs::remove_dir_all(self.testnet.data_dir(ARCHIVE)).unwrap();
+        fs::create_dir(self.testnet.data_dir(ARCHIVE)).unwrap();
+    }
+
+    async fn assert_archive_is_whole(&mut self) {
+        self.pay().await;
+        let last = self.venue.client().verified_height();
+        let audited = self.json(&format!("audit --validator 0 --to-height {last}"));
+        assert_eq!(audited["transactions"], self.paid, "{audited}");
+    }
+
+    async fn holds_first_height(&self, id: ValidatorId) -> bool {
+        let status = self.venue.client().validator(id).status().await;
+        status.map_or(true, |status| status["oldest_height"] == 1)
+    }
+
+    fn command(&self, arguments: &str) -> Command {
+        let mut command = Command::new(PROGRAM);
+        command.current_dir(&self.folder).args(arguments.split(' ')).stderr(Stdio::null());
+        command
+    }
+
+    fn json(&self, arguments: &str) -> Value {
+        serde_json::from_slice(&self.command(arguments).arg("--json").output().unwrap().stdout)
+            .unwrap()
+    }
+
+    fn code(&self, arguments: &str) -> Value {
+        self.json(arguments)["error"]["code"].take()
+    }
+
+    fn files(&self) -> Vec<PathBuf> {
+        let files = fs::read_dir(self.folder.path().join("history/000000")).into_iter().flatten();
+        let mut files: Vec<_> = files.map(|file| file.unwrap().path()).collect();
+        files.sort();
+        files
+    }
+
+    /// Each export is killed soon after it has finished a file, and so while it writes others.
+    async fn export_fitfully(&mut self) {
+        let mut rng = StdRng::seed_from_u64(0);
+        for _ in 0..KILLS {
+            self.pay().await;
+            let before = self.files().len();
+            let mut export =
+                self.command("history export history --file-seconds 0").spawn().unwrap();
+            while self.files().len() == before && export.try_wait().unwrap().is_none() {
+                tokio::time::sleep(Duration::from_millis(1)).await;
+            }
+            std::thread::sleep(Duration::from_millis(3).mul_f64(rng.random()));
+            export.kill().unwrap();
+            assert!(export.wait().unwrap().signal().is_some(), "it stopped by itself");
+        }
+    }
+}
+
+#[tokio::test]
+async fn files_restore_an_archive_when_no_validator_holds_its_history() {
+    let mut network = Network::start().await;
+    network.export_fitfully().await;
+    for id in OTHERS {
+        while network.holds_first_height(id).await {
+            network.pay().await;
+        }
+    }
+    // From here on they keep what is certified while the archive is away.
+    OTHERS.into_iter().for_each(|id| network.restart(id, Some(1000)));
+    network.until_ready().await;
+    network.pay().await;
+    let exported = network.json("history export history --until now")["height"].take();
+    let audited = network.json(&format!("audit --validator 0 --to-height {exported}"));
+    assert_eq!(audited["transactions"], network.paid);
+    assert_eq!(network.code(RESTORE), "data_folder_locked");
+
+    network.lose_archive();
+    assert_eq!(network.code("index --until 1 --books lost.db"), "not_held");
+    assert_eq!(network.json("audit --history history"), audited);
+    assert_eq!(network.json(RESTORE)["added"], exported);
+    assert_eq!(network.json(RESTORE)["added"], 0);
+    assert_eq!(network.code(&RESTORE.replace("-0", "-1")), "not_an_archive");
+
+    network.pay().await;
+    network.json("index --until now --history history");
+    let balance = network.json("books balances 0")["accounts"][1]["balance"].take();
+    assert_eq!(balance, (1_000_000_000 + network.paid).to_string());
+
+    network.restart(ARCHIVE, None);
+    network.until_ready().await;
+    network.assert_archive_is_whole().await;
+
+    // The quick way: it first takes a checkpoint, and so never executes the old heights.
+    network.lose_archive();
+    network.restart(ARCHIVE, Some(1000));
+    network.until_ready().await;
+    assert!(!network.holds_first_height(ARCHIVE).await);
+    network.json("history export history --until now");
+    network.fleet.kill(&[ARCHIVE]);
+    network.configure(ARCHIVE, None);
+    network.json(RESTORE);
+    network.restart(ARCHIVE, None);
+    network.until_ready().await;
+    // With another validator down, the chain moves only if this one signs again.
+    network.fleet.kill(&OTHERS[..1]);
+    network.assert_archive_is_whole().await;
+}
+
+#[tokio::test]
+async fn a_file_that_is_altered_cut_short_or_missing_is_named() {
+    let mut network = Network::start().await;
+    for _ in 0..3 {
+        network.pay().await;
+        network.json("history export history --until now");
+    }
+    network.fleet.kill(&[&[ARCHIVE], &OTHERS[..]].concat());
+    let middle = &network.files()[1];
+    let frames = zstd::decode_all(&*fs::read(middle).unwrap()).unwrap();
+    let replace = |frames: &[u8]| fs::write(middle, zstd::encode_all(frames, 1).unwrap()).unwrap();
+
+    let mut altered = frames.clone();
+    altered[frames.windows(5).position(|five| five == b"disks").unwrap()] = b'r';
+    for spoiled in [&altered, &frames[..frames.len() - 1]] {
+        replace(spoiled);
+        for command in ["audit --history history", RESTORE, "index --history history"] {
+            let error = network.json(command)["error"].take();
+            assert_eq!(error["code"], "bad_history");
+            let name = middle.file_name().unwrap().to_str().unwrap();
+            assert!(error["message"].as_str().unwrap().contains(name), "{error}");
+        }
+    }
+    fs::remove_file(middle).unwrap();
+    assert_eq!(network.code("audit --history history"), "not_held");
+    replace(&frames);
+    assert_eq!(network.json("audit --history history")["transactions"], network.paid);
+}

@@ -1,0 +1,52 @@
+//! Adding certified heights to the folder of an archive validator that is not running.
+//!
+//! They are logged just as heights from a peer are. What the validator remembers of its own
+//! signatures stays as it was, so an import can never make it sign twice.
+
+use std::sync::Arc;
+
+use tidewater_consensus::Orderer;
+use tidewater_types::{Chain, HeightRecord, ValidatorId};
+use tidewater_validator::{Log, Record};
+
+use crate::entry::Owner;
+use crate::recovery::survey;
+use crate::{Disk, LogWriter, Retention, StoreError, StoreReader};
+
+/// An open data folder that takes heights. It can be cut short at any point, and begun again.
+pub struct Import {
+    chain: Arc<Chain>,
+    log: LogWriter,
+    reader: StoreReader,
+}
+
+impl Import {
+    /// Opens a folder, which may be empty. Nothing is executed until the validator starts.
+    pub fn open(
+        disk: Arc<dyn Disk>,
+        chain: Arc<Chain>,
+        validator: ValidatorId,
+    ) -> Result<Self, StoreError> {
+        let owner = Owner { chain: chain.id(), validator };
+        let (shared, memory) = survey(disk, owner)?;
+        let log = LogWriter::start(shared.clone(), owner, Retention::Archive, memory)?;
+        Ok(Self { chain, log, reader: StoreReader(shared) })
+    }
+
+    /// Logs a height that has been verified, unless the folder can already read it. Says whether
+    /// it did.
+    pub fn add(&mut self, record: HeightRecord) -> Result<bool, StoreError> {
+        if self.reader.logged(record.height()).is_some() {
+            return Ok(false);
+        }
+        let after = Orderer::resume(&self.chain, &record.resume);
+        let collected = after.expect("an honest validator encoded it").collected();
+        self.log.append(Record::Height { record: record.into(), collected })?;
+        Ok(true)
+    }
+
+    /// Makes them all durable.
+    pub fn finish(mut self) -> Result<(), StoreError> {
+        Ok(self.log.sync()?)
+    }
+}
