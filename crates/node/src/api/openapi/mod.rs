@@ -3,6 +3,7 @@
 pub(super) mod schema;
 
 use axum::Json;
+use serde_json::{Value, json};
 use utoipa::{IntoResponses, OpenApi};
 
 use super::{log, operator, reads, submit};
@@ -56,6 +57,44 @@ pub(super) enum Refusals {
     NotReady(schema::Error),
 }
 
-pub(super) async fn description() -> Json<utoipa::openapi::OpenApi> {
-    Json(Description::openapi())
+pub(super) async fn description() -> Json<Value> {
+    let mut description = json!(Description::openapi());
+    count_tuples(&mut description);
+    spell_out_instruction(&mut description["components"]["schemas"]);
+    Json(description)
+}
+
+/// Gives each kind of transaction its own `ref`, and its fields a name. Generators cannot join
+/// a key to a choice of objects, and lose objects that have no name within one.
+fn spell_out_instruction(schemas: &mut Value) {
+    let transaction = schemas.as_object_mut().and_then(|schemas| schemas.remove("Transaction"));
+    let mut choice = transaction.expect("an instruction refers to it");
+    let reference = schemas["Instruction"]["allOf"][1]["properties"]["ref"].take();
+    for kind in choice["oneOf"].as_array_mut().expect("it is an enum") {
+        let key = kind["required"][0].as_str().expect("its one key is its name").to_owned();
+        let fields = &mut kind["properties"][&key];
+        if fields["type"] == "object" {
+            let name = format!("{}{}Fields", key[..1].to_uppercase(), &key[1..]);
+            let link = json!({"$ref": format!("#/components/schemas/{name}")});
+            schemas[name] = std::mem::replace(fields, link);
+        }
+        kind["properties"]["ref"] = reference.clone();
+    }
+    schemas["Instruction"] = choice;
+}
+
+/// Ends each tuple with its length. `"items": false` says the same, but stops generators of clients.
+fn count_tuples(value: &mut Value) {
+    match value {
+        Value::Array(members) => members.iter_mut().for_each(count_tuples),
+        Value::Object(schema) => {
+            if let Some(length) = schema.get("prefixItems").and_then(Value::as_array).map(Vec::len)
+            {
+                schema.remove("items");
+                schema.extend(["minItems", "maxItems"].map(|key| (key.into(), length.into())));
+            }
+            schema.values_mut().for_each(count_tuples);
+        }
+        _ => {}
+    }
 }
