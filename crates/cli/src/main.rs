@@ -54,7 +54,7 @@ enum Command {
     /// Answers from the books that `index` keeps: references, statements and balances.
     #[command(subcommand)]
     Books(books::Question),
-    /// Runs one validator, until SIGTERM or SIGINT.
+    /// Runs one validator, until SIGTERM or SIGINT. SIGHUP has it read its peers' addresses again.
     Node(node::Options),
     /// Makes a validator's or a venue's key.
     #[command(subcommand)]

@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 use std::process::ExitCode;
 
-use tidewater_node::{Node, NodeConfig, NodeError, start_logging};
+use tidewater_node::{Node, NodeConfig, start_logging};
 
 /// The exit status that tells a supervisor not to start the validator again.
 const DIVERGED: u8 = 3;
@@ -17,9 +17,7 @@ pub struct Options {
 
 pub fn run(options: &Options) -> ExitCode {
     start_logging();
-    let ending = NodeConfig::load(&options.config)
-        .map_err(NodeError::from)
-        .and_then(|config| Node::start(&config)?.run_until_signalled());
+    let ending = Node::run_until_signalled(|| Node::start(&NodeConfig::load(&options.config)?));
     match ending {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {

@@ -220,8 +220,13 @@ fn a_bad_key_is_refused_and_never_shown() {
     assert!(!site.fails("bad_key").contains(&secret));
 
     site.save();
-    fs::set_permissions(site.path("validator.key"), fs::Permissions::from_mode(0o644)).unwrap();
-    assert!(site.fails("bad_key").contains("chmod 600"));
+    let set_mode = |mode| fs::set_permissions(site.path("validator.key"), <_>::from_mode(mode));
+    for exposed in [0o644, 0o660] {
+        set_mode(exposed).unwrap();
+        assert!(site.fails("bad_key").contains("chmod 600"));
+    }
+    set_mode(0o440).unwrap();
+    site.start();
 
     site.key.usage = KeyUse::Test;
     site.save();

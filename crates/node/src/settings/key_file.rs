@@ -1,6 +1,6 @@
 //! A validator's or a venue's private key on disk.
 //!
-//! Only its owner can read the file, nothing overwrites it, and no error ever quotes it.
+//! Only its owner, and at most its group, can read the file, nothing overwrites it, and no error ever quotes it.
 
 use std::fs::{self, File};
 use std::io::Write;
@@ -75,9 +75,12 @@ impl KeyFile {
     pub fn load(path: &Path) -> Result<Self, FileError> {
         let refuse = |problem: &str| KEY.error(path, problem);
         let stored: Stored = KEY.load(path, Ok)?;
-        let exposed = fs::metadata(path).is_ok_and(|file| file.permissions().mode() & 0o077 != 0);
+        // Its group may read it, since that is how a container is given a secret that root owns.
+        let exposed = fs::metadata(path).is_ok_and(|file| file.permissions().mode() & 0o037 != 0);
         if stored.usage == KeyUse::Real && exposed {
-            return Err(refuse("other users can read it; run `chmod 600` on it"));
+            return Err(refuse(
+                "other users can read or change it; run `chmod 600` or `chmod 440` on it",
+            ));
         }
         let key = SecretKey::from_seed(stored.secret);
         if key.public() != stored.public {

@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use mio::Waker;
-use tidewater_types::{Batch, Height, ValidatorId, Verified};
+use tidewater_types::{Batch, Chain, Height, ValidatorId, Verified};
 use tidewater_validator::{QueueFull, Report, Status, Synced};
 
 use crate::handle::Reply;
@@ -29,6 +29,8 @@ pub(crate) enum Input {
         reply: Reply<Vec<Result<(), QueueFull>>>,
     },
     Status(Reply<Arc<Status>>),
+    /// The same chain, with the addresses that its genesis file now has.
+    Readdress(Box<Chain>),
     Stop,
 }
 

@@ -13,6 +13,7 @@ mod inbox;
 pub(crate) mod log;
 pub(crate) mod ordering;
 mod pace;
+mod watch;
 
 use std::panic::{self, AssertUnwindSafe};
 use std::sync::mpsc::{self, Receiver, Sender};

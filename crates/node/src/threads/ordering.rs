@@ -15,6 +15,7 @@ use super::history::Asked;
 use super::inbox::Inputs;
 use super::log::LogQueue;
 use super::pace::Pace;
+use super::watch::Watch;
 use super::{Input, Task};
 use crate::clock::Clock;
 use crate::metrics::Metrics;
@@ -47,6 +48,7 @@ pub(crate) struct Driver<P> {
     inputs: Inputs,
     outlets: Outlets,
     pace: Pace,
+    watch: Watch,
     /// When the validator must next be stepped.
     deadline: Option<Instant>,
     status: Option<(Instant, Arc<Status>)>,
@@ -69,8 +71,8 @@ impl<P: Participant> Driver<P> {
         max_bulk: Duration,
     ) -> Self {
         let now = Instant::now();
-        let pace = Pace::new(max_bulk, now);
-        Self { validator, clock, inputs, outlets, pace, deadline: Some(now), status: None }
+        let (pace, watch) = (Pace::new(max_bulk, now), Watch::new(now));
+        Self { validator, clock, inputs, outlets, pace, watch, deadline: Some(now), status: None }
     }
 
     /// Runs until it is told to stop, or the validator halts.
@@ -152,6 +154,10 @@ impl<P: Participant> Driver<P> {
             let now = Instant::now();
             effects.into_iter().try_for_each(|effect| self.outlets.apply(effect, now))?;
         }
+        if self.watch.is_due(now) {
+            let status = self.status(now);
+            self.watch.look(&status, now);
+        }
         Ok(ControlFlow::Continue(()))
     }
 
@@ -176,6 +182,7 @@ impl<P: Participant> Driver<P> {
             }
             Input::Lacking(heights) => self.validator.mend(heights),
             Input::Status(reply) => reply.send(self.status(now)),
+            Input::Readdress(chain) => self.outlets.mesh.readdress(&chain, now),
             Input::Stop => return ControlFlow::Break(()),
         }
         ControlFlow::Continue(())

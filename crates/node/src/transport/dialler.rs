@@ -29,6 +29,15 @@ impl Dialler {
         Self { name, addresses, lookup: None, next_lookup, pause: FIRST_PAUSE, next_dial: now }
     }
 
+    /// Starts afresh if `name` is not the one that it dials, and says whether it did.
+    pub fn rename(&mut self, name: &str, now: Instant) -> bool {
+        let is_new = self.name != name;
+        if is_new {
+            *self = Self::new(name, now);
+        }
+        is_new
+    }
+
     /// Where to dial, if it is time. The next attempt waits longer, by a random share so that
     /// validators that lost a peer together do not all call it together.
     pub fn attempt(&mut self, now: Instant) -> Option<SocketAddr> {

@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 use std::time::Instant;
 
 use mio::{Interest, Token};
-use tidewater_types::ValidatorId;
+use tidewater_types::{Chain, ValidatorId};
 
 use super::link::{Link, SILENCE};
 use super::lobby::Arrival;
@@ -84,6 +84,17 @@ impl Mesh {
                 && let Err(error) = self.lobby.dial(*peer, address, self.poll.registry(), now)
             {
                 tracing::debug!(%peer, %address, %error, "could not dial");
+            }
+        }
+    }
+
+    /// From now on, dials the addresses in `chain`. A link that is up is left alone, and a false
+    /// address can do no more than keep one down, since a peer is known by its key.
+    pub fn readdress(&mut self, chain: &Chain, now: Instant) {
+        for (peer, dialler) in &mut self.diallers {
+            let address = &chain.genesis().validators[peer.index()].address;
+            if dialler.rename(address, now) {
+                tracing::info!(%peer, address, "a peer has moved");
             }
         }
     }

@@ -1,0 +1,98 @@
+//! Saying in the log when peers are lost and when the chain stalls, and when that is over.
+//!
+//! It looks at the status once a second, so no peer can make it write more than a line or two in one.
+
+use std::time::{Duration, Instant};
+
+use tidewater_types::{Committee, Height, ValidatorSet};
+use tidewater_validator::{Phase, Status};
+
+const BETWEEN_LOOKS: Duration = Duration::from_secs(1);
+/// A link that is made again at once is not worth a line, and nor is a slow height.
+const TROUBLE_AFTER: Duration = Duration::from_secs(3);
+const REPEAT_EVERY: Duration = Duration::from_secs(60);
+
+pub(super) struct Watch {
+    next_look: Instant,
+    started: Instant,
+    /// When each peer was last seen linked.
+    linked_at: Vec<Option<Instant>>,
+    /// The peers that have been reported lost.
+    lost: ValidatorSet,
+    phase: Phase,
+    height: Height,
+    grew_at: Instant,
+    /// When the present stall was last reported.
+    stall_reported: Option<Instant>,
+}
+
+impl Watch {
+    pub fn new(now: Instant) -> Self {
+        Self {
+            next_look: now + BETWEEN_LOOKS,
+            started: now,
+            linked_at: Vec::new(),
+            lost: ValidatorSet::default(),
+            phase: Phase::default(),
+            height: Height(0),
+            grew_at: now,
+            stall_reported: None,
+        }
+    }
+
+    pub fn is_due(&self, now: Instant) -> bool {
+        self.next_look <= now
+    }
+
+    pub fn look(&mut self, status: &Status, now: Instant) {
+        self.next_look = now + BETWEEN_LOOKS;
+        let is_linked = |at: &usize| status.peers[*at].connected || *at == status.validator.index();
+        self.linked_at.resize(status.peers.len(), None);
+        let linked: Vec<_> = (0..status.peers.len()).filter(is_linked).collect();
+        linked.iter().for_each(|&at| self.linked_at[at] = Some(now));
+        let (linked, quorum) = (linked.len(), Committee::of(status.peers.len().max(1)).quorum());
+
+        self.report_links(status, linked, quorum, now);
+        if std::mem::replace(&mut self.phase, status.phase) != status.phase {
+            tracing::info!(phase = ?status.phase, height = %status.certified_height, "now");
+        }
+        self.report_stall(status, linked, quorum, now);
+    }
+
+    fn report_links(&mut self, status: &Status, linked: usize, quorum: usize, now: Instant) {
+        let peers = status.peers.iter().zip(&self.linked_at);
+        let lost: ValidatorSet = peers
+            .filter(|(_, linked_at)| now - linked_at.unwrap_or(self.started) >= TROUBLE_AFTER)
+            .map(|(peer, _)| peer.validator)
+            .collect();
+        let numbers = |set: ValidatorSet| Vec::from_iter(set.iter().map(|peer| peer.0));
+        let (gone, back) = (numbers(lost - self.lost), numbers(self.lost - lost));
+        if !gone.is_empty() {
+            tracing::warn!(peers = ?gone, linked, quorum, "no link to peers");
+        }
+        if !back.is_empty() {
+            tracing::info!(peers = ?back, linked, quorum, "linked to peers again");
+        }
+        self.lost = lost;
+    }
+
+    fn report_stall(&mut self, status: &Status, linked: usize, quorum: usize, now: Instant) {
+        let (seconds, height) = ((now - self.grew_at).as_secs(), status.certified_height);
+        if std::mem::replace(&mut self.height, height) != height {
+            self.grew_at = now;
+            if self.stall_reported.take().is_some() {
+                tracing::info!(seconds, %height, "certifying again");
+            }
+        } else if now - self.grew_at >= TROUBLE_AFTER
+            && self.stall_reported.is_none_or(|reported| now - reported >= REPEAT_EVERY)
+        {
+            self.stall_reported = Some(now);
+            let Status { phase, round, ordered_height: ordered, network_height: network, .. } =
+                status;
+            tracing::warn!(
+                seconds, %height, %ordered, %network, %round, ?phase, linked, quorum,
+                "certifying nothing; see \"A stalled chain\" in docs/operations.md"
+            );
+        }
+    }
+}
