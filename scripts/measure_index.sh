@@ -11,7 +11,7 @@ shift 2
 
 [ -d "$folder/workload" ] ||
   "$programs/tidewater-lab" generate standard "$folder/workload" --validators 4 --seconds "$seconds"
-"$programs/tidewater-lab" run "$folder/workload" --out "$folder/out" > "$folder/report.json" &
+"$programs/tidewater-lab" run "$folder/workload" --out "$folder/out" > /dev/null &
 lab=$!
 until genesis=$(find "$folder/out" -name genesis.toml 2> /dev/null | grep .); do
   kill -0 $lab
@@ -24,7 +24,6 @@ for arguments; do
   indexers+=($!)
 done
 wait $lab || echo "the run broke a promise"
-tail -n 1 "$folder/report.json"
 ps -o cputimes,rss,args -p "${indexers[*]}"
 kill "${indexers[@]}"
 wait
