@@ -1,5 +1,8 @@
 //! A checked genesis, with the id and the thresholds that follow from it.
 
+use std::sync::OnceLock;
+
+use crate::multiples::Tables;
 use crate::{Digest, Flaw, Genesis, Protocol, PublicKey, ValidatorId, ValidatorSet, VenueId};
 
 /// The size of the committee, and its thresholds.
@@ -56,13 +59,25 @@ impl Committee {
 pub struct Chain {
     id: Digest,
     genesis: Genesis,
+    tables: OnceLock<Tables>,
 }
 
 impl Chain {
     /// Checks a genesis and derives its chain id.
     pub fn new(genesis: Genesis) -> Result<Self, Flaw> {
         genesis.check()?;
-        Ok(Self { id: genesis.chain_id(), genesis })
+        Ok(Self { id: genesis.chain_id(), genesis, tables: OnceLock::new() })
+    }
+
+    /// Checks validators' signatures from tables from now on, which take 220 kB for each. No verdict
+    /// changes. See [`crate::Claim::are_quicker_from_tables`].
+    pub fn tabulate_keys(&self) {
+        let keys = self.genesis.validators.iter().map(|entry| &entry.key);
+        self.tables.get_or_init(|| Tables::new(keys));
+    }
+
+    pub(crate) fn tables(&self) -> Option<&Tables> {
+        self.tables.get()
     }
 
     /// The digest of the genesis.

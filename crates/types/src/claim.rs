@@ -12,6 +12,7 @@ use rand::SeedableRng;
 use rand_chacha::ChaCha20Rng;
 
 use crate::keys::{from_array, statement};
+use crate::multiples::{Signed, Tables};
 use crate::verdicts::{self, REMEMBERS_VERDICTS, Transcript};
 use crate::{Chain, Digest, Domain, Kind, PublicKey, Signature};
 
@@ -25,25 +26,35 @@ pub struct Claim<'a> {
     key: &'a PublicKey,
     statement: [u8; 72],
     signature: ed25519::Signature,
+    tables: Option<&'a Tables>,
 }
 
 impl<'a> Claim<'a> {
     /// States the claim, without checking it.
     pub fn new(
         kind: Kind,
-        chain: &Chain,
+        chain: &'a Chain,
         digest: Digest,
         key: &'a PublicKey,
         signature: &Signature,
     ) -> Self {
         let statement = statement(chain.id(), digest);
-        Self { kind, key, statement, signature: from_array(&signature.0) }
+        Self { kind, key, statement, signature: from_array(&signature.0), tables: chain.tables() }
+    }
+
+    /// Whether this processor gains by [`Chain::tabulate_keys`]. With AVX-512 the library checks
+    /// eight signatures side by side, and without it takes four times as long.
+    pub fn are_quicker_from_tables() -> bool {
+        #[cfg(target_arch = "x86_64")]
+        return !std::arch::is_x86_feature_detected!("avx512ifma");
+        #[cfg(not(target_arch = "x86_64"))]
+        true
     }
 
     /// Checks this claim alone.
     pub fn holds(&self) -> bool {
         Effort::spend(Effort { alone: 1, together: 0 });
-        self.verify()
+        Self::unconfirmed(&[self]).is_empty() || self.verify()
     }
 
     /// Checks claims together, at about a third of the cost of checking each.
@@ -114,6 +125,27 @@ impl<'a> Claim<'a> {
         if REMEMBERS_VERDICTS {
             return claims.iter().all(|claim| claim.verify());
         }
+        match &Self::unconfirmed(claims)[..] {
+            few if few.len() < WORTH_COMBINING => few.iter().all(|claim| claim.verify()),
+            many => Self::verify_combined(many),
+        }
+    }
+
+    /// The claims that are left for the library, once the chain's tables have been tried.
+    fn unconfirmed<'b>(claims: &[&'b Self]) -> Vec<&'b Self> {
+        let Some(tables) = claims.first().and_then(|claim| claim.tables) else {
+            return claims.to_vec();
+        };
+        let confirmed = tables.confirm(&Vec::from_iter(claims.iter().map(|claim| claim.signed())));
+        claims.iter().zip(confirmed).filter(|(_, good)| !good).map(|(claim, _)| *claim).collect()
+    }
+
+    fn signed(&self) -> Signed<'_> {
+        let Self { kind, key, statement, signature, .. } = self;
+        Signed { key, signature, namespace: kind.namespace(), statement }
+    }
+
+    fn verify_combined(claims: &[&Self]) -> bool {
         // The weights of the combined equation must be unknown to whoever chose the signatures.
         // Deriving them from all the claims does that without a source of randomness.
         let transcripts: Vec<_> = claims.iter().map(|claim| claim.transcript()).collect();

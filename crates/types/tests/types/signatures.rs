@@ -35,6 +35,14 @@ fn zebra_accepts(key: [u8; 32], signature: [u8; 64], message: &[u8]) -> bool {
 
 /// Our verdict on each key and signature, once it is seen that every way of checking agrees.
 fn verdicts(chain: &Chain, cases: &[([u8; 32], [u8; 64])]) -> Vec<bool> {
+    let verdicts = verdicts_on(chain, cases);
+    let tabulated = Chain::new(chain.genesis().clone()).unwrap();
+    tabulated.tabulate_keys();
+    assert_eq!(verdicts_on(&tabulated, cases), verdicts);
+    verdicts
+}
+
+fn verdicts_on(chain: &Chain, cases: &[([u8; 32], [u8; 64])]) -> Vec<bool> {
     let honest = (key(0).public(), key(0).sign(Kind::Header, chain, DIGEST));
     let cases: Vec<_> =
         cases.iter().map(|&(key, bytes)| (PublicKey::from_bytes(key), Signature(bytes))).collect();
@@ -57,6 +65,17 @@ fn verdicts(chain: &Chain, cases: &[([u8; 32], [u8; 64])]) -> Vec<bool> {
         assert_eq!(in_company, [true, expected, true, true], "{case:?}");
     }
     claims(&mut cases.iter())
+}
+
+/// A chain whose validators have these keys, and so have tables.
+fn chain_of(keys: impl IntoIterator<Item = [u8; 32]>) -> Chain {
+    let entry = |key| ValidatorEntry {
+        key: PublicKey::from_bytes(key),
+        address: "".into(),
+        api: "".into(),
+    };
+    let validators = keys.into_iter().map(entry).collect();
+    Chain::new(Genesis { validators, ..chain("keys", 1).genesis().clone() }).unwrap()
 }
 
 fn join(r: [u8; 32], s: [u8; 32]) -> [u8; 64] {
@@ -108,10 +127,12 @@ fn all_196_cases_of_zip_215_are_accepted() {
 /// These are the cases on which a cofactorless check of one signature disagrees with a batch.
 #[test]
 fn torsion_in_the_key_or_in_r_makes_no_difference() {
-    let chain = chain("torsion", 1);
     let (secret, nonce) = (Scalar::from(0x1234_5678_u64), Scalar::from(0x9abc_def0_u64));
+    let key_with =
+        |torsion: &EdwardsPoint| (EdwardsPoint::mul_base(&secret) + torsion).compress().0;
+    let chain = chain_of(EIGHT_TORSION.iter().map(key_with));
     let sign = |in_key: &EdwardsPoint, in_r: &EdwardsPoint| {
-        let key = (EdwardsPoint::mul_base(&secret) + in_key).compress().0;
+        let key = key_with(in_key);
         let r = (EdwardsPoint::mul_base(&nonce) + in_r).compress().0;
         let challenge = Sha512::digest([&r[..], &key, &message(&chain)].concat());
         let s = nonce + Scalar::from_bytes_mod_order_wide(&challenge.into()) * secret;
@@ -175,7 +196,7 @@ fn an_s_that_is_not_reduced_is_refused() {
 /// With equal weights, errors that are opposite would cancel in the combined equation.
 #[test]
 fn two_false_signatures_do_not_cover_for_each_other() {
-    let chain = chain("cancelling", 1);
+    let chain = chain("cancelling", 3);
     let off_by = |signer, error: Scalar| {
         let good = key(signer).sign(Kind::Header, &chain, DIGEST).0;
         let &[r, s] = good.as_chunks().0 else { unreachable!() };
@@ -215,7 +236,7 @@ proptest! {
     fn exactly_the_damaged_signatures_of_a_crowd_are_refused(
         damage in prop::collection::vec(prop::option::weighted(0.2, 0..96 * 8usize), 0..70),
     ) {
-        let chain = chain("crowd", 1);
+        let chain = chain("crowd", 8);
         let case = |(signer, bit): (u16, &Option<usize>)| {
             let mut public = key(signer).public().to_bytes();
             let mut signature = key(signer).sign(Kind::Header, &chain, DIGEST).0;
