@@ -1,11 +1,11 @@
 //! What checking signatures costs when all are good, and when a liar picks which are false.
 //!
-//! `cargo run --release -p tidewater-types --example signature_costs`
+//! `cargo run --release -p tidewater-types --example signature_costs [tables]`
 
 use std::hint::black_box;
 use std::time::Instant;
 
-use tidewater_types::{Chain, Claim, Digest, Genesis, Kind, SecretKey, ValidatorEntry};
+use tidewater_types::{Chain, Claim, Digest, Genesis, Kind, PublicKey, SecretKey, ValidatorEntry};
 
 /// The least of several runs, in microseconds.
 fn micros<T>(check: impl Fn() -> T) -> f64 {
@@ -32,7 +32,8 @@ fn halving(claims: &[Claim<'_>]) -> usize {
 fn main() {
     let keys: Vec<_> = (0..150).map(|seed| SecretKey::from_seed([seed; 32])).collect();
     let public: Vec<_> = keys.iter().map(SecretKey::public).collect();
-    let entry = ValidatorEntry { key: public[0].clone(), address: "".into(), api: "".into() };
+    let entry =
+        |key: &PublicKey| ValidatorEntry { key: key.clone(), address: "".into(), api: "".into() };
     let genesis = Genesis {
         name: "costs".into(),
         test: true,
@@ -40,14 +41,19 @@ fn main() {
         assets: vec!["USD".into()],
         venues: vec![public[0].clone()],
         protocol: Default::default(),
-        validators: vec![entry],
+        validators: public.iter().map(entry).collect(),
         accounts: Vec::new(),
     };
     let chain = Chain::new(genesis).expect("the genesis is well-formed");
 
+    if std::env::args().any(|argument| argument == "tables") {
+        chain.tabulate_keys();
+    }
+
     println!("µs for each claim");
     println!("claims  false  halving  groups of 1  groups of 50  first false");
-    for (count, one_in) in [50, 100, 512, 5000].into_iter().flat_map(|n| [0, n, 1].map(|m| (n, m)))
+    for (count, one_in) in
+        [2, 10, 50, 100, 512, 5000].into_iter().flat_map(|n| [0, n, 1].map(|m| (n, m)))
     {
         let is_false = |at: usize| one_in > 0 && at % one_in == one_in - 1;
         let claim = |at: usize| {

@@ -2,7 +2,7 @@
 
 use std::sync::OnceLock;
 
-use crate::multiples::Tables;
+use crate::tables::Tables;
 use crate::{Digest, Flaw, Genesis, Protocol, PublicKey, ValidatorId, ValidatorSet, VenueId};
 
 /// The size of the committee, and its thresholds.
@@ -69,7 +69,7 @@ impl Chain {
         Ok(Self { id: genesis.chain_id(), genesis, tables: OnceLock::new() })
     }
 
-    /// Checks validators' signatures from tables from now on, which take 220 kB for each. No verdict
+    /// Checks validators' signatures from tables from now on, which take 300 kB for each. No verdict
     /// changes. See [`crate::Claim::are_quicker_from_tables`].
     pub fn tabulate_keys(&self) {
         let keys = self.genesis.validators.iter().map(|entry| &entry.key);

@@ -12,7 +12,7 @@ use rand::SeedableRng;
 use rand_chacha::ChaCha20Rng;
 
 use crate::keys::{from_array, statement};
-use crate::multiples::{Signed, Tables};
+use crate::tables::{Signed, Tables};
 use crate::verdicts::{self, REMEMBERS_VERDICTS, Transcript};
 use crate::{Chain, Digest, Domain, Kind, PublicKey, Signature};
 

@@ -1,5 +1,6 @@
-//! Asking for memory before it is needed. The state is far larger than any cache, and a block names
-//! its accounts in advance. What another core has just written is about as far away.
+//! Asking for memory before it is needed. The state and the keys' tables are far larger than any
+//! cache, and what will be read of them is known in advance. What another core has just written is
+//! about as far away.
 #![allow(unsafe_code)]
 
 const LINE_BYTES: usize = 64;
