@@ -2,6 +2,7 @@ package drive
 
 import (
 	"context"
+	"crypto/ed25519"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -51,6 +52,16 @@ func (d *driver) badInputs() []badInput {
 		b.Sign(d.keys[signer])
 		return b.Encode()
 	}
+	cosigned := func(cosigners []uint64, signers ...int) []byte {
+		b := d.sign(noop(0, nonce), lifetime)
+		var keys []ed25519.PrivateKey
+		for _, signer := range signers {
+			keys = append(keys, d.keys[signer])
+		}
+		b.Cosigners = cosigners
+		b.Sign(keys...)
+		return b.Encode()
+	}
 	nothing := wire.Tx{Kind: wire.Noop}
 	good := signed(nothing)
 	var wide []wire.Posting
@@ -72,7 +83,14 @@ func (d *driver) badInputs() []badInput {
 		{expect: malformed, batch: signed(wire.Tx{Kind: wire.Sweep, Account: 5, To: 5})},
 		{expect: malformed, batch: signed(wire.Tx{Kind: wire.Sweep, Account: 5, To: 6, Keep: -1})},
 		{expect: malformed, batch: signed(wire.Tx{Kind: wire.Funder, Account: 5, From: wire.Some(5)})},
-		{expect: malformed, batch: signed(wire.Tx{Kind: wire.Noop + 1})},
+		{expect: malformed, batch: signed(wire.Tx{Kind: wire.Restrict + 1})},
+		{expect: malformed, batch: signed(wire.Tx{Kind: wire.Room, Amount: -1})},
+		{expect: malformed, batch: signed(wire.Tx{Kind: wire.Noop, Ref: "\n"})},
+		{expect: malformed, batch: cosigned([]uint64{0}, 0, 0)},
+		{expect: malformed, batch: cosigned([]uint64{1, 1}, 0, 1, 1)},
+		{expect: malformed, batch: cosigned([]uint64{1}, 0)},
+		{expect: "422 bad_signature", batch: cosigned([]uint64{1}, 0, 0)},
+		{expect: "422 unknown_venue", batch: cosigned([]uint64{uint64(len(d.keys))}, 0, 1)},
 		{expect: malformed, batch: signed(slices.Repeat([]wire.Tx{nothing}, 1025)...)},
 		{expect: malformed, batch: altered(0, func(b *wire.Batch) { b.FirstNonce, b.Txs = math.MaxUint64, append(b.Txs, nothing) })},
 		{expect: malformed, batch: slices.Concat(good, []byte{0})},

@@ -1,6 +1,7 @@
 package drive
 
 import (
+	"crypto/ed25519"
 	"fmt"
 	"math/rand/v2"
 	"net/http"
@@ -20,7 +21,11 @@ const (
 // sign gives a copy of a batch that is signed, and valid for so long.
 func (d *driver) sign(b wire.Batch, life time.Duration) *wire.Batch {
 	b.Chain, b.ValidUntil = d.verifier.Chain, uint64(time.Now().Add(life).UnixMilli())
-	b.Sign(d.keys[b.Venue])
+	var keys []ed25519.PrivateKey
+	for _, signer := range b.Signers() {
+		keys = append(keys, d.keys[signer])
+	}
+	b.Sign(keys...)
 	return &b
 }
 

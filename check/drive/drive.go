@@ -60,6 +60,7 @@ const (
 	damageDice
 	venueDice
 	readerDice
+	limitsDice
 )
 
 func (d *driver) newDice(use, index int) *rand.Rand {

@@ -13,6 +13,9 @@ import (
 func (d *driver) load(ctx context.Context) {
 	var senders sync.WaitGroup
 	senders.Go(func() { d.sendBadInput(ctx) })
+	if d.Venues > broker {
+		senders.Go(func() { d.tryLimits(ctx) })
+	}
 	began := time.Now()
 	for number := range d.Venues {
 		senders.Go(func() {

@@ -2,6 +2,7 @@ package judge
 
 import (
 	"errors"
+	"slices"
 
 	"tidewater/check/record"
 	"tidewater/check/wire"
@@ -137,6 +138,13 @@ func (p *PlainRead) account() *wire.Account {
 	}
 	for _, venue := range p.Account.Mandates {
 		profile.SetMandate(venue, true)
+	}
+	profile.Restriction = wire.Restriction(slices.Index(wire.Restrictions, p.Account.Restriction))
+	for _, meter := range p.Account.Meters {
+		profile.AddMeter(meter)
+	}
+	if p.Account.MeterOf != nil {
+		profile.IsMeter, profile.MeterOf = true, *p.Account.MeterOf
 	}
 	return &wire.Account{Exists: true, Balance: uint64(p.Account.Balance), Profile: profile}
 }

@@ -45,6 +45,9 @@ type PlainRead struct {
 		Asset, Venue uint64
 		Funder       *uint64
 		Mandates     []uint64
+		Restriction  string
+		Meters       []wire.Meter
+		MeterOf      *wire.Capped `json:"meter_of"`
 	}
 }
 

@@ -1,6 +1,7 @@
 package judge
 
 import (
+	"math"
 	"slices"
 
 	"tidewater/check/ledger"
@@ -49,6 +50,9 @@ func (t *trial) judgeClaim(c claim, height uint64, state *ledger.State, supply [
 	truth := state.Account(c.id)
 	t.hold(ReadsAreTrue, *c.account == truth, "%v: account %d at height %d is %+v, not %+v",
 		c.by, c.id, height, truth, *c.account)
-	t.hold(SupplyIsKept, c.account.Balance <= supply[truth.Asset], "%v: account %d holds %d",
-		c.by, c.id, int64(c.account.Balance))
+	most := supply[truth.Asset]
+	if truth.IsMeter {
+		most = math.MaxInt64 // A room is in no supply.
+	}
+	t.hold(SupplyIsKept, c.account.Balance <= most, "%v: account %d holds %d", c.by, c.id, int64(c.account.Balance))
 }

@@ -38,7 +38,7 @@ func (t *trial) summarise() {
 	}
 
 	t.expect("final answers", string(wire.Committed), string(wire.Superseded), string(wire.Expired))
-	for tag := wire.OK; tag <= wire.UnknownVenue; tag++ {
+	for tag := wire.OK; tag <= wire.OverLimit; tag++ {
 		t.expect("outcomes", tag.String())
 	}
 	for p := OneLog; p <= promises; p++ {

@@ -1,10 +1,6 @@
 package ledger
 
-import (
-	"math/big"
-
-	"tidewater/check/wire"
-)
+import "tidewater/check/wire"
 
 const maxRuns = 4096
 
@@ -28,142 +24,109 @@ func (s *State) Apply(b *wire.Batch, timestamp uint64) (result wire.Result, drop
 	s.venueTree.touch(b.Venue)
 	result = wire.Result{Batch: b.Digest(), Venue: b.Venue, FirstNonce: b.FirstNonce, FirstPosition: s.Position}
 	for _, tx := range b.Txs {
-		result.Outcomes = append(result.Outcomes, s.run(b.Venue, tx))
+		result.Outcomes = append(result.Outcomes, s.run(b.Signers(), tx))
 		s.Position++
 	}
 	return result, ""
 }
 
-func (s *State) run(signer uint64, tx wire.Tx) wire.Outcome {
+func (s *State) run(signers []uint64, tx wire.Tx) wire.Outcome {
+	signer := signers[0]
 	switch tx.Kind {
 	case wire.Settle:
-		return s.settle(signer, tx.Postings)
+		return s.settle(signers, tx.Postings)
 	case wire.Sweep:
-		return s.sweep(signer, tx.Account, tx.To, uint64(tx.Keep))
+		return s.sweep(signers, tx.Account, tx.To, uint64(tx.Keep))
 	case wire.Open:
 		return s.open(signer, tx.Asset)
 	case wire.Mandate:
-		return wire.Outcome{Tag: s.mandate(signer, tx.Account, tx.Venue, tx.Allow)}
+		return s.mandate(signer, tx.Account, tx.Venue, tx.Allow)
 	case wire.Funder:
-		return wire.Outcome{Tag: s.funder(signer, tx.Account, tx.From)}
+		return s.funder(signer, tx.Account, tx.From)
+	case wire.Cap:
+		return s.cap(signer, tx.Account, tx.Venue)
+	case wire.Room:
+		return s.room(signer, tx.Account, tx.Adds, tx.Amount)
+	case wire.Restrict:
+		return s.restrict(signer, tx.Account, tx.Restriction)
 	}
 	return wire.Outcome{}
 }
 
-// refusal gives the first of a settle's failures that does not depend on balances.
-func (s *State) refusal(signer uint64, postings []wire.Posting) wire.Tag {
-	sums := map[uint64]*big.Int{}
-	for _, p := range postings {
-		if !s.exists(p.Account) {
-			return wire.UnknownAccount
-		}
-		asset := s.profiles[p.Account].Asset
-		if sums[asset] == nil {
-			sums[asset] = new(big.Int)
-		}
-		sums[asset].Add(sums[asset], big.NewInt(p.Delta))
-	}
-	for _, sum := range sums {
-		if sum.Sign() != 0 {
-			return wire.Unbalanced
-		}
-	}
-	for _, p := range postings {
-		if p.Delta < 0 && !s.mayDebit(signer, p.Account) {
-			return wire.NotAuthorised
-		}
-	}
-	return wire.OK
-}
-
-func (s *State) settle(signer uint64, postings []wire.Posting) wire.Outcome {
-	if tag := s.refusal(signer, postings); tag != wire.OK {
-		return wire.Outcome{Tag: tag}
-	}
-	balances := map[uint64]*big.Int{}
-	tentative := func(id uint64) *big.Int {
-		if balances[id] == nil {
-			balances[id] = new(big.Int).SetUint64(s.balances[id])
-		}
-		return balances[id]
-	}
-	for _, p := range postings {
-		balance := tentative(p.Account)
-		balance.Add(balance, big.NewInt(p.Delta))
-	}
-	var outcome wire.Outcome
-	for _, p := range postings {
-		balance, profile := tentative(p.Account), s.profiles[p.Account]
-		if balance.Sign() >= 0 {
-			continue
-		}
-		shortfall, funder := new(big.Int).Neg(balance), profile.Funder.Value
-		if !profile.Funder.Set || !s.mayDebit(profile.Keeper, funder) || tentative(funder).Cmp(shortfall) < 0 {
-			return wire.Outcome{Tag: wire.InsufficientFunds, Value: p.Account}
-		}
-		tentative(funder).Sub(tentative(funder), shortfall)
-		balance.SetInt64(0)
-		outcome.Tag = wire.Drew
-		outcome.Draws = append(outcome.Draws, wire.Draw{Account: p.Account, Funder: funder, Amount: shortfall.Uint64()})
-	}
-	for id, balance := range balances {
-		s.setBalance(id, uint64(balance.Int64()))
-	}
-	return outcome
-}
-
-func (s *State) sweep(signer, from, to, keep uint64) wire.Outcome {
-	switch {
-	case !s.exists(from) || !s.exists(to):
-		return wire.Outcome{Tag: wire.UnknownAccount}
-	case s.profiles[from].Asset != s.profiles[to].Asset:
-		return wire.Outcome{Tag: wire.AssetMismatch}
-	case !s.mayDebit(signer, from):
-		return wire.Outcome{Tag: wire.NotAuthorised}
-	}
-	amount := s.balances[from] - min(keep, s.balances[from])
-	s.setBalance(from, s.balances[from]-amount)
-	s.setBalance(to, s.balances[to]+amount)
-	return wire.Outcome{Tag: wire.Swept, Value: amount}
-}
+// naming is an outcome that names an account.
+func naming(tag wire.Tag, id uint64) wire.Outcome { return wire.Outcome{Tag: tag, Value: id} }
 
 func (s *State) open(signer, asset uint64) wire.Outcome {
-	switch {
-	case asset >= uint64(len(s.genesis.Assets)):
+	if asset >= uint64(len(s.genesis.Assets)) {
 		return wire.Outcome{Tag: wire.UnknownAsset}
-	case s.Venues[signer].Opened >= s.genesis.OpenQuota:
+	}
+	return s.number(wire.Opened, &wire.Profile{Asset: asset, Keeper: signer})
+}
+
+// number gives the next number to an account or a meter, if its keeper's quota allows.
+func (s *State) number(success wire.Tag, profile *wire.Profile) wire.Outcome {
+	if s.Venues[profile.Keeper].Opened >= s.genesis.OpenQuota {
 		return wire.Outcome{Tag: wire.QuotaExceeded}
 	}
-	s.Venues[signer].Opened++
-	return wire.Outcome{Tag: wire.Opened, Value: s.add(0, &wire.Profile{Asset: asset, Keeper: signer})}
+	s.Venues[profile.Keeper].Opened++
+	return naming(success, s.add(0, profile))
 }
 
-func (s *State) mandate(signer, id, venue uint64, allow bool) wire.Tag {
+// amend changes the profile of an account, if the signer keeps it.
+func (s *State) amend(signer, id uint64, change func(*wire.Profile)) wire.Outcome {
+	if s.profiles[id].Keeper != signer {
+		return naming(wire.NotAuthorised, id)
+	}
+	profile := *s.profiles[id]
+	change(&profile)
+	s.setProfile(id, &profile)
+	return wire.Outcome{}
+}
+
+func (s *State) mandate(signer, id, venue uint64, allow bool) wire.Outcome {
 	switch {
-	case !s.exists(id):
-		return wire.UnknownAccount
+	case !s.isAccount(id):
+		return naming(wire.UnknownAccount, id)
 	case venue >= uint64(len(s.Venues)):
-		return wire.UnknownVenue
-	case s.profiles[id].Keeper != signer:
-		return wire.NotAuthorised
+		return wire.Outcome{Tag: wire.UnknownVenue}
 	}
-	profile := *s.profiles[id]
-	profile.SetMandate(venue, allow)
-	s.setProfile(id, &profile)
-	return wire.OK
+	return s.amend(signer, id, func(p *wire.Profile) { p.SetMandate(venue, allow) })
 }
 
-func (s *State) funder(signer, id uint64, from wire.Option) wire.Tag {
+func (s *State) funder(signer, id uint64, from wire.Option) wire.Outcome {
 	switch {
-	case !s.exists(id) || (from.Set && !s.exists(from.Value)):
-		return wire.UnknownAccount
+	case !s.isAccount(id):
+		return naming(wire.UnknownAccount, id)
+	case from.Set && !s.isAccount(from.Value):
+		return naming(wire.UnknownAccount, from.Value)
 	case from.Set && s.profiles[id].Asset != s.profiles[from.Value].Asset:
-		return wire.AssetMismatch
-	case s.profiles[id].Keeper != signer:
-		return wire.NotAuthorised
+		return wire.Outcome{Tag: wire.AssetMismatch}
 	}
-	profile := *s.profiles[id]
-	profile.Funder = from
-	s.setProfile(id, &profile)
-	return wire.OK
+	return s.amend(signer, id, func(p *wire.Profile) { p.Funder = from })
+}
+
+func (s *State) restrict(signer, id uint64, to wire.Restriction) wire.Outcome {
+	if !s.isAccount(id) {
+		return naming(wire.UnknownAccount, id)
+	}
+	return s.amend(signer, id, func(p *wire.Profile) { p.Restriction = to })
+}
+
+func (s *State) cap(signer, id, venue uint64) wire.Outcome {
+	switch {
+	case !s.isAccount(id):
+		return naming(wire.UnknownAccount, id)
+	case venue >= uint64(len(s.Venues)):
+		return wire.Outcome{Tag: wire.UnknownVenue}
+	case s.profiles[id].Keeper != signer || venue == signer:
+		return naming(wire.NotAuthorised, id)
+	case s.profiles[id].Meter(venue).Set:
+		return naming(wire.Metered, s.profiles[id].Meter(venue).Value)
+	}
+	outcome := s.number(wire.Metered, &wire.Profile{Asset: s.profiles[id].Asset, Keeper: signer,
+		IsMeter: true, MeterOf: wire.Capped{Account: id, Venue: venue}})
+	if outcome.Tag == wire.Metered {
+		s.amend(signer, id, func(p *wire.Profile) { p.AddMeter(wire.Meter{Venue: venue, Meter: outcome.Value}) })
+	}
+	return outcome
 }

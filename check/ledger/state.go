@@ -50,6 +50,9 @@ func (s *State) Account(id uint64) wire.Account {
 func (s *State) Supply() (supply []uint64, ok bool) {
 	supply = make([]uint64, len(s.genesis.Assets))
 	for id, balance := range s.balances {
+		if s.profiles[id].IsMeter {
+			continue
+		}
 		sum := &supply[s.profiles[id].Asset]
 		if *sum += balance; (*sum|balance)>>63 != 0 {
 			return supply, false
@@ -60,9 +63,7 @@ func (s *State) Supply() (supply []uint64, ok bool) {
 
 func (s *State) exists(id uint64) bool { return id < uint64(len(s.balances)) }
 
-func (s *State) mayDebit(venue, id uint64) bool {
-	return s.profiles[id].Keeper == venue || s.profiles[id].HasMandate(venue)
-}
+func (s *State) isAccount(id uint64) bool { return s.exists(id) && !s.profiles[id].IsMeter }
 
 func (s *State) add(balance uint64, profile *wire.Profile) (id uint64) {
 	id = uint64(len(s.balances))

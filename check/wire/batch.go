@@ -17,10 +17,13 @@ const (
 	Mandate
 	Funder
 	Noop
+	Cap
+	Room
+	Restrict
 )
 
 func (k Kind) String() string {
-	return [...]string{"settle", "sweep", "open", "mandate", "funder", "noop"}[k]
+	return [...]string{"settle", "sweep", "open", "mandate", "funder", "noop", "cap", "room", "restrict"}[k]
 }
 
 // Posting is one line of a settle.
@@ -31,16 +34,19 @@ type Posting struct {
 
 // Tx is a transaction. Only the fields of its kind are set.
 type Tx struct {
-	Kind     Kind
-	Postings []Posting // settle
-	Account  uint64    // sweep (its from), mandate, funder
-	To       uint64    // sweep
-	Keep     int64     // sweep
-	Asset    uint64    // open
-	Venue    uint64    // mandate
-	Allow    bool      // mandate
-	From     Option    // funder
-	Ref      string    // any kind, or empty
+	Kind        Kind
+	Postings    []Posting   // settle
+	Account     uint64      // sweep (its from), mandate, funder, cap, room (its meter), restrict
+	To          uint64      // sweep
+	Keep        int64       // sweep
+	Asset       uint64      // open
+	Venue       uint64      // mandate, cap
+	Allow       bool        // mandate
+	From        Option      // funder
+	Adds        bool        // room
+	Amount      int64       // room
+	Restriction Restriction // restrict
+	Ref         string      // any kind, or empty
 }
 
 // Batch is what a venue signs.
@@ -48,9 +54,13 @@ type Batch struct {
 	Chain                         Digest
 	Venue, FirstNonce, ValidUntil uint64
 	After                         Option
+	Cosigners                     []uint64
 	Txs                           []Tx
-	Signature                     [64]byte
+	Signatures                    [][64]byte // one for each signer
 }
+
+// Signers are its venue and then its cosigners.
+func (b *Batch) Signers() []uint64 { return append([]uint64{b.Venue}, b.Cosigners...) }
 
 // Nonces is the run that the batch would use.
 func (b *Batch) Nonces() Run { return Run{b.FirstNonce, b.FirstNonce + uint64(len(b.Txs)) - 1} }
@@ -59,11 +69,21 @@ func (b *Batch) Nonces() Run { return Run{b.FirstNonce, b.FirstNonce + uint64(le
 func (b *Batch) Digest() Digest { return Hash("tidewater/batch", b.unsigned()) }
 
 // Encode gives the batch's bytes.
-func (b *Batch) Encode() []byte { return b.unsigned().Raw(b.Signature[:]) }
+func (b *Batch) Encode() []byte {
+	w := b.unsigned()
+	for _, signature := range b.Signatures {
+		w = w.Raw(signature[:])
+	}
+	return w
+}
 
-// Sign sets the signature.
-func (b *Batch) Sign(key ed25519.PrivateKey) {
-	b.Signature = [64]byte(ed25519.Sign(key, Message("tidewater/batch", b.Chain, b.Digest())))
+// Sign sets the signatures, one for each key.
+func (b *Batch) Sign(keys ...ed25519.PrivateKey) {
+	message := Message("tidewater/batch", b.Chain, b.Digest())
+	b.Signatures = nil
+	for _, key := range keys {
+		b.Signatures = append(b.Signatures, [64]byte(ed25519.Sign(key, message)))
+	}
 }
 
 // Message is what goes to Ed25519 when a digest is signed.
@@ -74,7 +94,14 @@ func Message(kind string, chain, digest Digest) []byte {
 
 func (b *Batch) unsigned() Writer {
 	w := Writer{}.Raw(b.Chain[:]).Uint(b.Venue).Uint(b.FirstNonce).Uint(b.ValidUntil)
-	w = w.Option(b.After).Count(len(b.Txs))
+	w = w.Option(b.After)
+	if len(b.Cosigners) > 0 {
+		w = w.Byte(0).Count(len(b.Cosigners))
+		for _, cosigner := range b.Cosigners {
+			w = w.Uint(cosigner)
+		}
+	}
+	w = w.Count(len(b.Txs))
 	for _, tx := range b.Txs {
 		if tx.Ref != "" {
 			w = w.Byte(refMark + byte(len(tx.Ref))).Raw([]byte(tx.Ref))
@@ -94,6 +121,12 @@ func (b *Batch) unsigned() Writer {
 			w = w.Uint(tx.Account).Uint(tx.Venue).Bool(tx.Allow)
 		case Funder:
 			w = w.Uint(tx.Account).Option(tx.From)
+		case Cap:
+			w = w.Uint(tx.Account).Uint(tx.Venue)
+		case Room:
+			w = w.Uint(tx.Account).Bool(tx.Adds).Int(tx.Amount)
+		case Restrict:
+			w = w.Uint(tx.Account).Byte(byte(tx.Restriction))
 		}
 	}
 	return w
@@ -102,8 +135,12 @@ func (b *Batch) unsigned() Writer {
 // DecodeBatch reads a batch, and refuses one that docs/ledger.md calls malformed.
 func DecodeBatch(bytes []byte) (*Batch, error) {
 	b, err := Decode(bytes, func(r *Reader) *Batch {
-		return &Batch{r.digest(), r.u16(), r.u64(), r.u64(), r.option(math.MaxUint64),
-			list(r, readTx), [64]byte(r.raw(64))}
+		b := readTerms(r)
+		b.Txs = list(r, readTx)
+		for range b.Signers() {
+			b.Signatures = append(b.Signatures, [64]byte(r.raw(64)))
+		}
+		return b
 	})
 	switch {
 	case err != nil:
@@ -114,6 +151,23 @@ func DecodeBatch(bytes []byte) (*Batch, error) {
 		return nil, errors.New("the nonces pass 64 bits")
 	}
 	return b, nil
+}
+
+// readTerms reads all that comes before the transactions.
+func readTerms(r *Reader) *Batch {
+	b := &Batch{Chain: r.digest(), Venue: r.u16(), FirstNonce: r.u64(), ValidUntil: r.u64(), After: r.option(math.MaxUint64)}
+	if len(r.rest) == 0 || r.rest[0] != 0 {
+		return b
+	}
+	r.raw(1)
+	cosigners := list(r, (*Reader).u16)
+	rising := slices.IsSorted(cosigners) && len(slices.Compact(slices.Clone(cosigners))) == len(cosigners)
+	if len(cosigners) < 1 || len(cosigners) > 15 || !rising || slices.Contains(cosigners, b.Venue) {
+		r.fail("a malformed list of cosigners")
+		return b
+	}
+	b.Cosigners = cosigners
+	return b
 }
 
 // refMark, plus its length, begins a reference.
@@ -131,7 +185,7 @@ func readRef(r *Reader) string {
 }
 
 func readTx(r *Reader) Tx {
-	tx := Tx{Ref: readRef(r), Kind: Kind(r.tag(byte(Noop)))}
+	tx := Tx{Ref: readRef(r), Kind: Kind(r.tag(byte(Restrict)))}
 	wellFormed := true
 	switch tx.Kind {
 	case Settle:
@@ -152,6 +206,13 @@ func readTx(r *Reader) Tx {
 	case Funder:
 		tx.Account, tx.From = r.u32(), r.option(math.MaxUint32)
 		wellFormed = tx.From != Some(tx.Account)
+	case Cap:
+		tx.Account, tx.Venue = r.u32(), r.u16()
+	case Room:
+		tx.Account, tx.Adds, tx.Amount = r.u32(), r.bool(), r.i64()
+		wellFormed = tx.Amount >= 0 || (tx.Adds && tx.Amount != math.MinInt64)
+	case Restrict:
+		tx.Account, tx.Restriction = r.u32(), Restriction(r.tag(byte(NoMovements)))
 	}
 	if !wellFormed {
 		r.fail("a malformed %v", tx.Kind)

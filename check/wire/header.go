@@ -72,15 +72,19 @@ func (v *Verifier) signed(kind string, key, digest Digest, signature [64]byte) b
 	return true
 }
 
-// Batch checks a batch's chain, venue and signature.
+// Batch checks a batch's chain, signers and signatures.
 func (v *Verifier) Batch(b *Batch) error {
-	switch {
-	case b.Chain != v.Chain:
+	if b.Chain != v.Chain {
 		return errors.New("wrong_chain")
-	case b.Venue >= uint64(len(v.Genesis.Venues)):
-		return errors.New("unknown_venue")
-	case !v.signed("tidewater/batch", v.Genesis.Venues[b.Venue], b.Digest(), b.Signature):
-		return errors.New("bad_signature")
+	}
+	digest := b.Digest()
+	for i, signer := range b.Signers() {
+		switch {
+		case signer >= uint64(len(v.Genesis.Venues)):
+			return errors.New("unknown_venue")
+		case !v.signed("tidewater/batch", v.Genesis.Venues[signer], digest, b.Signatures[i]):
+			return errors.New("bad_signature")
+		}
 	}
 	return nil
 }

@@ -20,10 +20,14 @@ func JSONRequest(batches ...*Batch) []byte {
 			}
 			txs = append(txs, one)
 		}
+		signatures := []string{}
+		for _, signature := range b.Signatures {
+			signatures = append(signatures, hex.EncodeToString(signature[:]))
+		}
 		all = append(all, object{
 			"chain": b.Chain.String(), "venue": b.Venue, "first_nonce": b.FirstNonce,
 			"valid_until": b.ValidUntil, "after": b.After.json(), "txs": txs,
-			"signature": hex.EncodeToString(b.Signature[:]),
+			"cosigners": b.Signers()[1:], "signature": signatures[0], "cosignatures": signatures[1:],
 		})
 	}
 	body, _ := json.Marshal(object{"batches": all})
@@ -46,6 +50,12 @@ func (tx Tx) json() any {
 		return object{"account": tx.Account, "venue": tx.Venue, "allow": tx.Allow}
 	case Funder:
 		return object{"account": tx.Account, "from": tx.From.json()}
+	case Cap:
+		return object{"account": tx.Account, "venue": tx.Venue}
+	case Room:
+		return object{"meter": tx.Account, map[bool]string{false: "set", true: "add"}[tx.Adds]: tx.Amount}
+	case Restrict:
+		return object{"account": tx.Account, "to": Restrictions[tx.Restriction]}
 	}
 	return object{}
 }

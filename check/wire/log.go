@@ -16,14 +16,19 @@ func ReadEntry(r *Reader) *Entry {
 }
 
 // BatchDigest is the digest of an encoded batch, well-formed or not.
-func BatchDigest(batch []byte) Digest { return Hash("tidewater/batch", batch[:max(0, len(batch)-64)]) }
+func BatchDigest(batch []byte) Digest { return Hash("tidewater/batch", batch[:signedBytes(batch)]) }
+
+// signedBytes is how much of an encoded batch comes before its signatures.
+func signedBytes(batch []byte) int {
+	return max(0, len(batch)-64*len(readTerms(&Reader{rest: batch}).Signers()))
+}
 
 // OrderDigest is a header's order.
 func OrderDigest(batches [][]byte) Digest {
 	var w Writer
 	for _, batch := range batches {
 		digest := BatchDigest(batch)
-		w = w.Raw(digest[:]).Raw(batch[max(0, len(batch)-64):])
+		w = w.Raw(digest[:]).Raw(batch[signedBytes(batch):])
 	}
 	return Hash("tidewater/order", w)
 }

@@ -3,7 +3,6 @@ package wire
 import (
 	"encoding/binary"
 	"errors"
-	"math"
 	"slices"
 )
 
@@ -23,13 +22,6 @@ type Summary struct {
 // Root is the state root.
 func (s Summary) Root() Digest {
 	return Hash("tidewater/state", Writer{}.Uint(s.Accounts), s.Balances[:], s.Profiles[:], s.Venues[:])
-}
-
-// Profile is all of an account but its balance.
-type Profile struct {
-	Asset, Keeper uint64
-	Funder        Option
-	Mandates      string // a bitmap
 }
 
 // Account is what a read tells.
@@ -58,7 +50,7 @@ func BalancesDigest(leaf []byte) Digest { return Hash("tidewater/state-balances"
 func PageDigest(page []ProfileRun) Digest {
 	w := Writer{}.Count(len(page))
 	for _, run := range page {
-		w = w.Uint(run.Count).Uint(run.Asset).Uint(run.Keeper).Option(run.Funder).Bytes([]byte(run.Mandates))
+		w = w.Uint(run.Count).profile(run.Profile)
 	}
 	return Hash("tidewater/state-profiles", w)
 }
@@ -114,7 +106,7 @@ func ReadAccountRead(r *Reader) *AccountRead {
 	if r.bool() {
 		a.Balances, a.BalancePath = r.raw(8*BalancesPerLeaf), list(r, (*Reader).digest)
 		a.Page = list(r, func(r *Reader) ProfileRun {
-			return ProfileRun{r.u32(), Profile{r.u16(), r.u16(), r.option(math.MaxUint32), string(r.bytes())}}
+			return ProfileRun{r.u32(), readProfile(r)}
 		})
 		a.ProfilePath = list(r, (*Reader).digest)
 	}
@@ -160,23 +152,4 @@ func (v *Verifier) Nonces(venue uint64, n *NonceRead) error {
 		return errors.New("the nonces do not lead to the header's state")
 	}
 	return v.Certified(n.Certified)
-}
-
-// HasMandate says whether the bitmap holds a venue.
-func (p Profile) HasMandate(venue uint64) bool {
-	return venue/8 < uint64(len(p.Mandates)) && p.Mandates[venue/8]>>(venue%8)&1 == 1
-}
-
-// SetMandate grants or revokes a venue's mandate.
-func (p *Profile) SetMandate(venue uint64, allow bool) {
-	bits := make([]byte, max(len(p.Mandates), int(venue/8)+1))
-	copy(bits, p.Mandates)
-	bits[venue/8] &^= 1 << (venue % 8)
-	if allow {
-		bits[venue/8] |= 1 << (venue % 8)
-	}
-	for len(bits) > 0 && bits[len(bits)-1] == 0 {
-		bits = bits[:len(bits)-1]
-	}
-	p.Mandates = string(bits)
 }

@@ -1,6 +1,9 @@
 package wire
 
-import "errors"
+import (
+	"errors"
+	"slices"
+)
 
 // Tag says which outcome a transaction had. Failures follow the successes in one numbering.
 type Tag byte
@@ -10,6 +13,8 @@ const (
 	Opened
 	Swept
 	Drew
+	Metered
+	RoomChanged
 	UnknownAccount
 	Unbalanced
 	NotAuthorised
@@ -18,13 +23,24 @@ const (
 	UnknownAsset
 	QuotaExceeded
 	UnknownVenue
+	Restricted
+	OverLimit
 
-	failed = UnknownAccount
+	firstFailure = UnknownAccount
 )
 
+// In bytes, this tag comes before any failure, and the successes from Metered on follow it.
+const failed = byte(Metered)
+
+// namesAccount says whether Value is an account's or a meter's number.
+func (t Tag) namesAccount() bool {
+	return slices.Contains([]Tag{Opened, Metered, UnknownAccount, NotAuthorised, InsufficientFunds, Restricted, OverLimit}, t)
+}
+
 func (t Tag) String() string {
-	return [...]string{"ok", "opened", "swept", "drew", "unknown_account", "unbalanced", "not_authorised",
-		"insufficient_funds", "asset_mismatch", "unknown_asset", "quota_exceeded", "unknown_venue"}[t]
+	return [...]string{"ok", "opened", "swept", "drew", "metered", "room_changed", "unknown_account",
+		"unbalanced", "not_authorised", "insufficient_funds", "asset_mismatch", "unknown_asset", "quota_exceeded",
+		"unknown_venue", "restricted", "over_limit"}[t]
 }
 
 // Draw is a shortfall that a funder covered.
@@ -32,9 +48,10 @@ type Draw struct{ Account, Funder, Amount uint64 }
 
 // Outcome is what became of a transaction.
 type Outcome struct {
-	Tag   Tag
-	Value uint64 // the account opened or short, or the amount swept
-	Draws []Draw
+	Tag    Tag
+	Value  uint64 // the account or meter that it names, or the amount swept
+	Change int64  // of a room
+	Draws  []Draw
 }
 
 // Result is what became of a committed batch.
@@ -51,15 +68,20 @@ func (r *Result) Nonces() Run { return Run{r.FirstNonce, r.FirstNonce + uint64(l
 func (r *Result) Leaf() Digest {
 	w := Writer{}.Raw(r.Batch[:]).Uint(r.Venue).Uint(r.FirstNonce).Uint(r.FirstPosition).Count(len(r.Outcomes))
 	for _, o := range r.Outcomes {
-		if o.Tag >= failed {
-			w = w.Byte(byte(failed)).Byte(byte(o.Tag - failed))
-		} else {
+		switch {
+		case o.Tag >= firstFailure:
+			w = w.Byte(failed).Byte(byte(o.Tag - firstFailure))
+		case o.Tag >= Metered:
+			w = w.Byte(byte(o.Tag) + 1)
+		default:
 			w = w.Byte(byte(o.Tag))
 		}
-		switch o.Tag {
-		case Opened, Swept, InsufficientFunds:
+		switch {
+		case o.Tag.namesAccount() || o.Tag == Swept:
 			w = w.Uint(o.Value)
-		case Drew:
+		case o.Tag == RoomChanged:
+			w = w.Int(o.Change)
+		case o.Tag == Drew:
 			w = w.Count(len(o.Draws))
 			for _, d := range o.Draws {
 				w = w.Uint(d.Account).Uint(d.Funder).Uint(d.Amount)
@@ -70,16 +92,23 @@ func (r *Result) Leaf() Digest {
 }
 
 func readOutcome(r *Reader) Outcome {
-	o := Outcome{Tag: Tag(r.tag(byte(failed)))}
-	if o.Tag == failed {
-		o.Tag += Tag(r.tag(byte(UnknownVenue - failed)))
+	var o Outcome
+	switch tag := r.tag(byte(RoomChanged) + 1); {
+	case tag == failed:
+		o.Tag = firstFailure + Tag(r.tag(byte(OverLimit-firstFailure)))
+	case tag > failed:
+		o.Tag = Tag(tag - 1)
+	default:
+		o.Tag = Tag(tag)
 	}
-	switch o.Tag {
-	case Opened, InsufficientFunds:
+	switch {
+	case o.Tag.namesAccount():
 		o.Value = r.u32()
-	case Swept:
+	case o.Tag == Swept:
 		o.Value = r.u64()
-	case Drew:
+	case o.Tag == RoomChanged:
+		o.Change = r.i64()
+	case o.Tag == Drew:
 		o.Draws = list(r, func(r *Reader) Draw { return Draw{r.u32(), r.u32(), r.u64()} })
 	}
 	return o

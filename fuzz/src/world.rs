@@ -79,14 +79,19 @@ fn batches(chain: &Chain) -> [Batch; 2] {
         Transaction::Mandate { account: a, venue: VenueId(1), allow: true },
         Transaction::Funder { account: b, from: None },
         Transaction::Noop {},
+        Transaction::Cap { account: a, venue: VenueId(1) },
+        Transaction::Room(RoomChange::add(AccountId(5), 9)),
+        Transaction::Restrict { account: AccountId(3), to: Restriction::Debits },
     ];
-    let sign = |first, after, transactions: &[Instruction]| {
+    let sign = |first, after, cosigners, transactions: &[Instruction]| {
         let (first_nonce, valid_until) = (Nonce(first), Timestamp(9));
         let terms = BatchTerms { chain: chain.id(), venue: VENUE, first_nonce, valid_until, after };
-        Batch::sign(chain, &key(VENUE.0), terms, transactions).unwrap()
+        Batch::draft(chain, &key(VENUE.0), terms, cosigners, transactions).unwrap()
     };
     let named = pay(1).with_reference(Reference::new("T-1").unwrap());
-    [sign(0, None, &every_kind.map(Into::into)), sign(20, Some(Nonce(6)), &[named])]
+    let draft = sign(20, Some(Nonce(6)), &[VenueId(1)][..], &[named]);
+    let cosigned = draft.cosigned(chain, VenueId(1), &key(1)).unwrap();
+    [sign(0, None, &[], &every_kind.map(Into::into)), cosigned]
 }
 
 fn parcels(chain: &Chain, batches: &[Batch]) -> Vec<Parcel> {

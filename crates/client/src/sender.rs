@@ -3,6 +3,7 @@
 //! A transaction keeps its nonce for ever, however often it is sent or signed, and it is signed
 //! again only after a proof that its last batch has expired.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::{Arc, Mutex};
 use std::time::SystemTime;
@@ -10,7 +11,9 @@ use std::time::SystemTime;
 use futures_util::FutureExt;
 use futures_util::future::{BoxFuture, ok, try_join_all};
 use tidewater_types::api::Answer;
-use tidewater_types::{Batch, BatchTerms, Nonce, SecretKey, Timestamp, ValidatorId, VenueId};
+use tidewater_types::{
+    Batch, BatchTerms, Instruction, Nonce, SecretKey, Signers, Timestamp, ValidatorId, VenueId,
+};
 
 use crate::delivery::Delivery;
 use crate::route::{Part, Route};
@@ -30,6 +33,7 @@ struct Shared {
     client: Client,
     id: VenueId,
     key: SecretKey,
+    cosigners: Mutex<BTreeMap<VenueId, SecretKey>>,
     next_nonce: Mutex<Nonce>,
 }
 
@@ -57,7 +61,17 @@ impl Sender {
         if client.chain().venue_key(id) != Some(&key.public()) {
             return Err(Error::WrongKey(id));
         }
-        Ok(Self(Arc::new(Shared { client, id, key, next_nonce: Mutex::new(next_nonce) })))
+        let (cosigners, next_nonce) = (Mutex::default(), Mutex::new(next_nonce));
+        Ok(Self(Arc::new(Shared { client, id, key, cosigners, next_nonce })))
+    }
+
+    /// Takes another venue's key, so that cycles may name it among their [`Cycle::cosigners`].
+    pub fn add_cosigner(&self, id: VenueId, key: SecretKey) -> Result<(), Error> {
+        if self.client().chain().venue_key(id) != Some(&key.public()) {
+            return Err(Error::WrongKey(id));
+        }
+        self.0.cosigners.lock().expect("no panic under the lock").insert(id, key);
+        Ok(())
     }
 
     /// Its client.
@@ -74,6 +88,7 @@ impl Sender {
     pub fn settle(&self, cycle: Cycle) -> Result<Settlement, Error> {
         let cuts = cycle.cut()?;
         self.check_via(&cycle)?;
+        self.check_cosigners(&cycle)?;
         let (first_nonce, sender) = (self.take_nonces(&cycle)?, self.clone());
         let settlement = async move {
             let cycle = Arc::new(cycle);
@@ -91,6 +106,19 @@ impl Sender {
         } else {
             Err(Error::BadCycle("via names a validator that is not in the genesis"))
         }
+    }
+
+    fn check_cosigners(&self, cycle: &Cycle) -> Result<(), Error> {
+        let has_keys = cycle.cosigners.iter().all(|&id| self.cosigners_key(id).is_some());
+        if has_keys && Signers::are_well_formed(self.0.id, &cycle.cosigners) {
+            Ok(())
+        } else {
+            Err(Error::BadCycle("cosigners must be up to 15 others, in rising order, with keys"))
+        }
+    }
+
+    fn cosigners_key(&self, id: VenueId) -> Option<SecretKey> {
+        self.0.cosigners.lock().expect("no panic under the lock").get(&id).cloned()
     }
 
     fn take_nonces(&self, cycle: &Cycle) -> Result<Nonce, Error> {
@@ -194,7 +222,21 @@ impl Sender {
         let first_nonce = first.first_nonce + cut.start as u64;
         let after = (cycle.ordered && cut.start > 0).then(|| first_nonce - 1);
         let terms = BatchTerms { first_nonce, after, ..first };
-        Ok(Batch::sign(self.client().chain(), &self.0.key, terms, &cycle.transactions[cut])?)
+        self.sign_batch(terms, &cycle.cosigners, &cycle.transactions[cut])
+    }
+
+    /// Signs for this venue, and for each cosigner whose key it holds.
+    pub(crate) fn sign_batch(
+        &self,
+        terms: BatchTerms,
+        cosigners: &[VenueId],
+        transactions: &[Instruction],
+    ) -> Result<Batch, Error> {
+        let chain = self.client().chain();
+        let draft = Batch::draft(chain, &self.0.key, terms, cosigners, transactions)?;
+        Ok(cosigners.iter().fold(draft, |batch, &id| {
+            self.cosigners_key(id).and_then(|key| batch.cosigned(chain, id, &key)).unwrap_or(batch)
+        }))
     }
 
     fn sign_again(&self, expired: &[&mut Settled]) -> Result<Vec<Batch>, Error> {
@@ -203,7 +245,7 @@ impl Sender {
         let sign = |one: &&mut Settled| {
             let transactions: Vec<_> = one.batch.instructions().collect();
             let terms = BatchTerms { valid_until, ..*one.batch.terms() };
-            Batch::sign(self.client().chain(), &self.0.key, terms, &transactions)
+            self.sign_batch(terms, &one.batch.signers().cosigners, &transactions)
         };
         let batches = expired.iter().map(sign).collect::<Result<Vec<_>, _>>()?;
         self.client().observe(Observation::Signed(&batches));

@@ -70,6 +70,9 @@ impl Venue {
         if cycle.first_nonce.is_some() {
             return Err(Error::BadCycle("only the journal may choose its nonces"));
         }
+        if !cycle.cosigners.is_empty() {
+            return Err(Error::BadCycle("a batch that others must sign is drafted, not settled"));
+        }
         self.0.sender.check_via(&cycle)?;
         let (_turn, via) = (self.turn(id).await, cycle.via.clone());
         let recorded = match self.recorded(id).await? {

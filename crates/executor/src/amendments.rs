@@ -3,9 +3,10 @@
 //! No amendment depends on a balance, so all of a stretch's are carried out first, in order, and what
 //! they replaced is kept. A transfer then reads the version of its own place, and is never wrong.
 
-use tidewater_ledger::{Place, Profiles, State, Tentative, rules};
+use tidewater_ledger::rules::{self, Directory};
+use tidewater_ledger::{Place, Profiles, State, Tentative};
 use tidewater_types::state::Profile;
-use tidewater_types::{AccountId, Outcome, Transaction, Unpacked};
+use tidewater_types::{AccountId, Unpacked};
 
 /// What one stretch's amendments changed, and where.
 #[derive(Default)]
@@ -13,7 +14,7 @@ pub(crate) struct Amendments {
     /// How many ran, whatever their outcome.
     pub count: usize,
     first_opened: usize,
-    /// Where each account from `first_opened` on was opened.
+    /// Where each account or meter from `first_opened` on was opened.
     opened: Vec<Place>,
     /// The profile that an account had until a place, sorted by both.
     replaced: Vec<(AccountId, Place, Profile)>,
@@ -29,16 +30,13 @@ impl Amendments {
         for (batch, number) in batches.iter().zip(0..).filter(|(batch, _)| batch.has_amendments()) {
             for (transaction, index) in batch.transactions().zip(0..) {
                 let place = Place { batch: number, index };
-                if let Transaction::Mandate { account, .. } | Transaction::Funder { account, .. } =
-                    transaction
+                if let Some(account) = transaction.amended_account()
                     && let Some(profile) = state.profiles().get(account)
                 {
                     self.replaced.push((account, place, profile.clone()));
                 }
-                if let Some(outcome) = rules::amend(state, batch.signer(), transaction) {
-                    if let Outcome::Opened(_) = outcome {
-                        self.opened.push(place);
-                    }
+                if let Some(outcome) = rules::amend(state, batch.signers().venue, transaction) {
+                    self.opened.resize(state.account_count() as usize - self.first_opened, place);
                     *outcomes.at(place) = outcome;
                     self.count += 1;
                 }
@@ -56,14 +54,10 @@ pub(crate) struct ProfileVersions<'a> {
 }
 
 impl<'a> ProfileVersions<'a> {
-    /// The profile of `account` just before the transaction at `place`, if it existed then.
+    /// The profiles just before the transaction at `place`.
     #[inline]
-    pub fn get(self, account: AccountId, place: Place) -> Option<&'a Profile> {
-        if self.amendments.count == 0 {
-            self.latest.get(account)
-        } else {
-            self.past(account, place)
-        }
+    pub fn at(self, place: Place) -> ProfilesAt<'a> {
+        ProfilesAt { versions: self, place }
     }
 
     fn past(self, account: AccountId, place: Place) -> Option<&'a Profile> {
@@ -78,5 +72,28 @@ impl<'a> ProfileVersions<'a> {
             Some((of, _, profile)) if *of == account => Some(profile),
             _ => self.latest.get(account),
         }
+    }
+}
+
+/// The profiles at one place.
+#[derive(Clone, Copy)]
+pub(crate) struct ProfilesAt<'a> {
+    versions: ProfileVersions<'a>,
+    place: Place,
+}
+
+impl<'a> Directory<'a> for ProfilesAt<'a> {
+    #[inline]
+    fn profile(&self, number: AccountId) -> Option<&'a Profile> {
+        if self.versions.amendments.count == 0 {
+            self.versions.latest.get(number)
+        } else {
+            self.versions.past(number, self.place)
+        }
+    }
+
+    #[inline]
+    fn may_have_meters(&self) -> bool {
+        self.versions.latest.has_meters()
     }
 }

@@ -7,10 +7,9 @@ use tidewater_ledger::rules::{self, View};
 use tidewater_ledger::{
     Balances, Cursor, Lookahead, Partitioning, Place, each_line, prefetch_to_write,
 };
-use tidewater_types::state::Profile;
 use tidewater_types::{AccountId, Outcome};
 
-use crate::amendments::ProfileVersions;
+use crate::amendments::{ProfileVersions, ProfilesAt};
 use crate::doubt::Tag;
 use crate::versions::{Predicate, Version};
 
@@ -60,14 +59,14 @@ impl Run {
         let mut lookahead = Lookahead::new(transactions.clone());
         let mut guess =
             Guess { run: self, place: Place::default(), balances, profiles, partitioning };
-        for (place, signer, transaction) in transactions {
+        for (place, signers, transaction) in transactions {
             lookahead.advance(|account| {
                 balances.prefetch(account);
                 profiles.latest.prefetch(account);
             });
             guess.place = place;
             let first_read = guess.run.reads.len();
-            let outcome = rules::decide(&mut guess, signer, transaction);
+            let outcome = rules::decide(&mut guess, signers, transaction);
             let run = &mut *guess.run;
             let plain = matches!(outcome, Outcome::Ok);
             if !plain {
@@ -75,7 +74,8 @@ impl Run {
                     run.lanes[partitioning.of(read.account)][read.slot as usize].cancel_write();
                 }
             }
-            rules::for_each_movement(transaction, &outcome, |account, delta| {
+            let profiles = profiles.at(place);
+            rules::for_each_movement(profiles, signers, transaction, &outcome, |account, delta| {
                 if delta > 0 || !plain {
                     run.lanes[partitioning.of(account)].push(Version::write(account, delta));
                 }
@@ -114,9 +114,11 @@ impl Guess<'_, '_> {
 }
 
 impl<'a> View<'a> for Guess<'a, '_> {
+    type Directory = ProfilesAt<'a>;
+
     #[inline]
-    fn profile(&mut self, account: AccountId) -> Option<&'a Profile> {
-        self.profiles.get(account, self.place)
+    fn directory(&self) -> ProfilesAt<'a> {
+        self.profiles.at(self.place)
     }
 
     fn balance(&mut self, account: AccountId) -> u64 {
@@ -125,7 +127,7 @@ impl<'a> View<'a> for Guess<'a, '_> {
         balance
     }
 
-    /// Nine times in ten the outcome is a plain `Ok`, and then these questions are exactly its
+    /// Nine times in ten the outcome is a plain `Ok`, and then those that hold are exactly its
     /// debits. So each is published as one, and cancelled otherwise.
     #[inline(always)]
     fn holds(&mut self, account: AccountId, amount: u64) -> bool {
@@ -139,8 +141,8 @@ impl<'a> View<'a> for Guess<'a, '_> {
         holds
     }
 
-    /// The read cannot fail. It is there so that a second execution finds the funder's version.
-    fn may_ask(&mut self, funder: AccountId) {
-        self.record(Version::read(funder, Predicate::Anything, 0), Tag::SURE);
+    /// The read cannot fail. It is there so that a second execution finds this version.
+    fn may_ask(&mut self, account: AccountId) {
+        self.record(Version::read(account, Predicate::Anything, 0), Tag::SURE);
     }
 }

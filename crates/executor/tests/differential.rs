@@ -12,7 +12,8 @@ use rand::seq::IndexedRandom;
 use tidewater_executor::{Executor, MAX_EXECUTIONS};
 use tidewater_ledger::{Block, State, reference};
 use tidewater_types::{
-    AccountId, AccountRange, Batch, Genesis, MAX_POSTINGS, Posting, Transaction,
+    AccountId, AccountRange, Batch, Genesis, MAX_POSTINGS, Mandates, Posting, RoomChange,
+    Transaction, VenueId,
 };
 
 const BLOCKS_A_SEED: u64 = 25;
@@ -118,6 +119,24 @@ fn a_chain_of_dependent_payments_is_finished_serially_and_guessing_then_resumes(
         assert_eq!(pair.executor.stats().finished_serially, 4999);
         assert!(pair.results_agree(&batches(5000, &spread)) && pair.roots_agree());
         assert_eq!(pair.executor.stats().finished_serially, 4999);
+    }
+}
+
+/// Every guess sees the whole room, so each of these would pass by itself.
+#[test]
+fn debits_that_race_for_one_room_get_just_that_room_at_any_number_of_threads() {
+    let vault = AccountRange { mandates: Some(Mandates::All), ..range(1, 0, 1, 1 << 40) };
+    let genesis = genesis(2, 1, 1, vec![vault, range(50_000, 0, 0, 0)]);
+    let meter = AccountId(50_001);
+    let cap = Transaction::Cap { account: AccountId(0), venue: VenueId(0) };
+    let grant = batch(terms(1, 0), &[cap, Transaction::Room(RoomChange::set(meter, 4990))]);
+    let debits: Vec<_> = (1..=5000).map(|n| Transaction::Settle(pay(0, 9 * n, 1).into())).collect();
+    let block = [vec![grant], batches(0, &debits)].concat();
+    for threads in [1, 2, 8, 32] {
+        let mut pair = Pair::new(&genesis, threads);
+        assert!(pair.results_agree(&block) && pair.roots_agree());
+        let holds = |number| pair.state.account(number).unwrap().balance;
+        assert_eq!([AccountId(0), meter].map(holds), [(1 << 40) - 4990, 0]);
     }
 }
 

@@ -48,7 +48,8 @@ fn executed(workload: &Workload) -> Vec<(Transaction, Outcome)> {
                 valid_until: timestamp,
                 after: None,
             };
-            let batches = [Batch::sign(&chain, &key, terms, transactions).unwrap()];
+            let batches =
+                [Batch::draft(&chain, &key, terms, &line.cosigners, transactions).unwrap()];
             let block =
                 Block { timestamp, first_position: Position(log.len() as u64), batches: &batches };
             let result = reference::execute(&mut state, block).results.remove(0);
@@ -113,6 +114,24 @@ fn standard_has_the_stated_mix() {
     for tenth in log.chunks(log.len().div_ceil(10)) {
         assert_near("failures", percent(tenth, failed), 1.0, 0.25);
     }
+}
+
+#[test]
+fn capped_is_standard_with_meters_cosigners_and_references() {
+    let dir = tempfile::tempdir().unwrap();
+    let workload = generated(&options(Name::Capped, dir.path()));
+    let (lines, log) = (workload.trace().unwrap().lines, executed(&workload));
+    let batches =
+        lines.iter().flat_map(|line| vec![line; line.count.div_ceil(MAX_BATCH_TRANSACTIONS)]);
+    let cosigned = percent(&Vec::from_iter(batches), |line| !line.cosigners.is_empty());
+    assert_near("co-signed batches", cosigned, 10.0, 0.3);
+    let all = Vec::from_iter(lines.iter().flat_map(|line| line.transactions().unwrap()));
+    assert_near("references", percent(&all, |one| one.reference.is_some()), 10.0, 0.3);
+
+    let rooms = log.iter().filter(|(_, outcome)| matches!(outcome, Outcome::RoomChanged(1..)));
+    assert_eq!(rooms.count(), 59, "every venue but the maker's keeper is capped");
+    assert_near("the maker's share", percent(&log, |(tx, _)| maker_delta(tx) != 0), 30.0, 0.5);
+    assert_near("failures", percent(&log, failed), 1.0, 0.25);
 }
 
 #[test]

@@ -84,7 +84,7 @@ impl Decoy {
     }
 
     fn signature_holds(&self, batch: &Batch) -> bool {
-        batch.claim(self.testnet.chain()).unwrap().holds()
+        Batch::verify_all(std::slice::from_ref(batch), self.testnet.chain()).is_ok()
     }
 
     /// Ends the pest, and gives its own count.

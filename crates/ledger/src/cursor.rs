@@ -1,6 +1,6 @@
 //! Walking through the transactions of a stretch of a block, in order.
 
-use tidewater_types::{AccountId, TransactionRef, Unpacked, VenueId};
+use tidewater_types::{AccountId, Signers, TransactionRef, Unpacked};
 
 /// Where a transaction is in its stretch. Places compare in the committed order.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -11,7 +11,7 @@ pub struct Place {
     pub index: u32,
 }
 
-/// Consecutive transactions, each with its place and its signer.
+/// Consecutive transactions, each with its place and its signers.
 #[derive(Clone)]
 pub struct Cursor<'a> {
     batches: &'a [Unpacked],
@@ -41,11 +41,11 @@ impl<'a> Cursor<'a> {
         front
     }
 
-    /// The signer and the transaction at any place in the stretch.
+    /// The signers and the transaction at any place in the stretch.
     #[inline]
-    pub fn at(&self, place: Place) -> (VenueId, TransactionRef<'a>) {
+    pub fn at(&self, place: Place) -> (&'a Signers, TransactionRef<'a>) {
         let batch = &self.batches[place.batch as usize];
-        (batch.signer(), batch.transaction(place.index as usize))
+        (batch.signers(), batch.transaction(place.index as usize))
     }
 
     /// How many transactions come before `place`, which is one of this cursor's.
@@ -57,18 +57,18 @@ impl<'a> Cursor<'a> {
 }
 
 impl<'a> Iterator for Cursor<'a> {
-    type Item = (Place, VenueId, TransactionRef<'a>);
+    type Item = (Place, &'a Signers, TransactionRef<'a>);
 
     #[inline(always)]
     fn next(&mut self) -> Option<Self::Item> {
         self.left = self.left.checked_sub(1)?;
         let place = self.next;
-        let (signer, transaction) = self.at(place);
+        let (signers, transaction) = self.at(place);
         self.next.index += 1;
         if self.next.index as usize == self.batches[place.batch as usize].count() {
             self.next = Place { batch: place.batch + 1, index: 0 };
         }
-        Some((place, signer, transaction))
+        Some((place, signers, transaction))
     }
 
     fn size_hint(&self) -> (usize, Option<usize>) {

@@ -17,6 +17,7 @@ use crate::tree::Tree;
 pub struct Profiles {
     pages: Vec<Arc<Page>>,
     count: usize,
+    has_meters: bool,
     changed: BTreeSet<usize>,
     tree: Tree,
 }
@@ -54,6 +55,11 @@ impl Page {
         starts.zip(ends).map(run).collect()
     }
 
+    fn has_meters(&self) -> bool {
+        let mut profiles = self.rest.iter().map(|(_, profile)| profile).chain([&self.first]);
+        profiles.any(|profile| profile.metering.is_some())
+    }
+
     #[inline]
     fn get(&self, offset: usize) -> &Profile {
         match self.rest.partition_point(|(start, _)| *start <= offset) {
@@ -88,7 +94,15 @@ impl Page {
 impl Profiles {
     pub(crate) fn from_pages(pages: Vec<Arc<Page>>) -> Self {
         let count = pages.iter().map(|page| page.len).sum();
-        Self { count, changed: (0..pages.len()).collect(), pages, tree: Tree::new(PROFILE_DEPTH) }
+        let has_meters = pages.iter().any(|page| page.has_meters());
+        let changed = (0..pages.len()).collect();
+        Self { count, has_meters, changed, pages, tree: Tree::new(PROFILE_DEPTH) }
+    }
+
+    /// Whether there is any meter. None is ever removed.
+    #[inline]
+    pub fn has_meters(&self) -> bool {
+        self.has_meters
     }
 
     /// How many accounts there are.
@@ -113,6 +127,7 @@ impl Profiles {
 
     /// Adds `count` accounts with one profile.
     pub(crate) fn extend(&mut self, count: usize, profile: &Profile) {
+        self.has_meters |= profile.metering.is_some();
         let end = self.count + count;
         while self.count < end {
             let offset = self.count % PAGE_ACCOUNTS;

@@ -1,10 +1,10 @@
 //! The serial reference: one transaction at a time, in place. It defines the right answer.
 
 use tidewater_types::state::Profile;
-use tidewater_types::{AccountId, Outcome, TransactionRef, VenueId};
+use tidewater_types::{AccountId, Outcome, Signers, TransactionRef};
 
-use crate::rules::{self, View};
-use crate::{Block, Cursor, Executed, Lookahead, State};
+use crate::rules::{self, Directory, View};
+use crate::{Block, Cursor, Executed, Lookahead, Profiles, State};
 
 /// Runs `block` on `state`.
 pub fn execute(state: &mut State, block: Block<'_>) -> Executed {
@@ -12,31 +12,46 @@ pub fn execute(state: &mut State, block: Block<'_>) -> Executed {
         let batches: Vec<_> = stretch.iter().map(|batch| batch.unpack()).collect();
         let transactions = Cursor::new(&batches);
         let mut lookahead = Lookahead::new(transactions.clone());
-        for (place, signer, transaction) in transactions {
+        for (place, signers, transaction) in transactions {
             lookahead.advance(|account| {
                 state.balances.prefetch(account);
                 state.profiles.prefetch(account);
             });
-            *outcomes.at(place) = run(state, signer, transaction);
+            *outcomes.at(place) = run(state, signers, transaction);
         }
     })
 }
 
 #[inline(always)]
-fn run(state: &mut State, signer: VenueId, transaction: TransactionRef) -> Outcome {
-    rules::amend(state, signer, transaction).unwrap_or_else(|| {
-        let outcome = rules::decide(&mut &*state, signer, transaction);
-        rules::for_each_movement(transaction, &outcome, |account, delta| {
-            state.balances.add(account, delta);
+fn run(state: &mut State, signers: &Signers, transaction: TransactionRef) -> Outcome {
+    rules::amend(state, signers.venue, transaction).unwrap_or_else(|| {
+        let outcome = rules::decide(&mut &*state, signers, transaction);
+        let State { profiles, balances, .. } = state;
+        rules::for_each_movement(&*profiles, signers, transaction, &outcome, |account, delta| {
+            balances.add(account, delta);
         });
         outcome
     })
 }
 
-impl<'a> View<'a> for &'a State {
+impl<'a> Directory<'a> for &'a Profiles {
     #[inline]
-    fn profile(&mut self, account: AccountId) -> Option<&'a Profile> {
-        self.profiles.get(account)
+    fn profile(&self, number: AccountId) -> Option<&'a Profile> {
+        self.get(number)
+    }
+
+    #[inline]
+    fn may_have_meters(&self) -> bool {
+        self.has_meters()
+    }
+}
+
+impl<'a> View<'a> for &'a State {
+    type Directory = &'a Profiles;
+
+    #[inline]
+    fn directory(&self) -> &'a Profiles {
+        &self.profiles
     }
 
     #[inline]

@@ -23,6 +23,9 @@ fn vectors() -> Value {
             {"settle": [[1, -1500], [66_000, 1500]]},
             {"mandate": {"account": 1030, "venue": 9, "allow": true}},
             {"open": {"asset": 1}},
+            {"cap": {"account": 1030, "venue": 9}},
+            {"room": {"meter": 70_022, "set": 250}},
+            {"restrict": {"account": 66_000, "to": "debits"}},
         ]},
         {"venue": 1, "first_nonce": 300, "txs": [{"sweep": {"from": 1030, "to": 0, "keep": 1}}]},
     ]);
@@ -51,7 +54,7 @@ fn vectors() -> Value {
         "genesis": {"venues": 10, "accounts": accounts, "state_root": genesis_root},
         "batches": batches,
         "state_root": root,
-        "account_proofs": ([0, 1030, 66_000, 70_021, 70_022].map(account)),
+        "account_proofs": ([0, 1030, 66_000, 70_021, 70_022, 70_023].map(account)),
         "nonce_proofs": ([1, 9].map(nonces)),
     })
 }

@@ -6,7 +6,8 @@ use serde::de::{self, Visitor};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::{
-    AccountId, AssetId, DecodeError, MAX_POSTINGS, Reader, VenueId, Wire, wire, wire_struct,
+    AccountId, AssetId, DecodeError, MAX_POSTINGS, Reader, Restriction, VenueId, Wire, wire,
+    wire_struct,
 };
 
 /// One change to one balance. In JSON it is `[account, delta]`.
@@ -75,6 +76,84 @@ pub enum Transaction<P = Vec<Posting>> {
     },
     /// Uses up its nonce.
     Noop {},
+    /// Opens the meter that caps one venue's mandate or credit line on an account, with no room.
+    Cap {
+        /// An account that the signer keeps.
+        account: AccountId,
+        /// Whose room.
+        venue: VenueId,
+    },
+    /// Sets a meter's room, or adds to it.
+    Room(RoomChange),
+    /// Sets which movements an account refuses.
+    Restrict {
+        /// An account that the signer keeps.
+        account: AccountId,
+        /// Its new restriction.
+        to: Restriction,
+    },
+}
+
+/// What a `room` asks for. In JSON it is `{"meter": m, "set": n}` or `{"meter": m, "add": d}`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(try_from = "RoomJson", into = "RoomJson")]
+pub struct RoomChange {
+    /// A meter on an account that the signer keeps.
+    pub meter: AccountId,
+    /// Whether `amount` is added to the room, stopping at zero, or else replaces it.
+    pub adds: bool,
+    /// Negative only if it is added.
+    pub amount: i64,
+}
+wire_struct!(RoomChange { meter, adds, amount });
+
+impl RoomChange {
+    /// Sets the room of `meter`.
+    pub fn set(meter: AccountId, room: i64) -> Self {
+        Self { meter, adds: false, amount: room }
+    }
+
+    /// Adds to the room of `meter`, or takes from it as far as zero.
+    pub fn add(meter: AccountId, delta: i64) -> Self {
+        Self { meter, adds: true, amount: delta }
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct RoomJson {
+    meter: AccountId,
+    #[serde(default, deserialize_with = "present", skip_serializing_if = "Option::is_none")]
+    set: Option<AmountJson>,
+    #[serde(default, deserialize_with = "present", skip_serializing_if = "Option::is_none")]
+    add: Option<AmountJson>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct AmountJson(#[serde(with = "amount")] i64);
+
+/// A key that may be absent, but not null.
+fn present<'de, D: Deserializer<'de>>(from: D) -> Result<Option<AmountJson>, D::Error> {
+    AmountJson::deserialize(from).map(Some)
+}
+
+impl TryFrom<RoomJson> for RoomChange {
+    type Error = Malformed;
+
+    fn try_from(json: RoomJson) -> Result<Self, Malformed> {
+        match (json.set, json.add) {
+            (Some(AmountJson(room)), None) => Ok(Self::set(json.meter, room)),
+            (None, Some(AmountJson(delta))) => Ok(Self::add(json.meter, delta)),
+            _ => Err(Malformed("a room needs exactly one of `set` and `add`")),
+        }
+    }
+}
+
+impl From<RoomChange> for RoomJson {
+    fn from(RoomChange { meter, adds, amount }: RoomChange) -> Self {
+        let amount_if = |chosen: bool| chosen.then_some(AmountJson(amount));
+        Self { meter, set: amount_if(!adds), add: amount_if(adds) }
+    }
 }
 
 /// A transaction that borrows its postings from a batch.
@@ -89,7 +168,20 @@ impl<P> Transaction<P> {
     /// Whether it changes what accounts there are or who may use them, and never a balance.
     #[inline]
     pub fn is_amendment(&self) -> bool {
-        matches!(self, Self::Open { .. } | Self::Mandate { .. } | Self::Funder { .. })
+        matches!(self, Self::Open { .. }) || self.amended_account().is_some()
+    }
+
+    /// The one existing account whose profile it may change.
+    #[inline]
+    pub fn amended_account(&self) -> Option<AccountId> {
+        match *self {
+            Self::Mandate { account, .. }
+            | Self::Funder { account, .. }
+            | Self::Cap { account, .. }
+            | Self::Restrict { account, .. } => Some(account),
+            Self::Settle(_) | Self::Sweep { .. } | Self::Room(_) => None,
+            Self::Open { .. } | Self::Noop {} => None,
+        }
     }
 
     /// The same transaction, with its postings held another way.
@@ -104,6 +196,9 @@ impl<P> Transaction<P> {
             }
             Self::Funder { account, from } => Transaction::Funder { account, from },
             Self::Noop {} => Transaction::Noop {},
+            Self::Cap { account, venue } => Transaction::Cap { account, venue },
+            Self::Room(change) => Transaction::Room(change),
+            Self::Restrict { account, to } => Transaction::Restrict { account, to },
         }
     }
 
@@ -124,6 +219,9 @@ impl<P> Transaction<P> {
             },
             4 => Self::Funder { account: reader.take()?, from: reader.take()? },
             5 => Self::Noop {},
+            6 => Self::Cap { account: reader.take()?, venue: reader.take()? },
+            7 => Self::Room(reader.take()?),
+            8 => Self::Restrict { account: reader.take()?, to: reader.take()? },
             _ => return Err(DecodeError::Invalid("kind of transaction")),
         })
     }
@@ -137,12 +235,13 @@ impl Transaction {
 }
 
 impl TransactionRef<'_> {
-    /// Calls `visit` with each account whose balance it names.
+    /// Calls `visit` with each account or meter whose balance it names.
     #[inline(always)]
     pub fn for_each_account(&self, mut visit: impl FnMut(AccountId)) {
         match *self {
             Self::Settle(postings) => postings.iter().for_each(|posting| visit(posting.account)),
             Self::Sweep { from, to, .. } => [from, to].into_iter().for_each(visit),
+            Self::Room(change) => visit(change.meter),
             _ => {}
         }
     }
@@ -164,6 +263,12 @@ impl TransactionRef<'_> {
             Self::Sweep { keep, .. } if keep < 0 => "a sweep cannot keep a negative amount",
             Self::Funder { account, from } if from == Some(account) => {
                 "an account cannot be its own funder"
+            }
+            Self::Room(RoomChange { adds: false, amount: ..0, .. }) => {
+                "a room cannot be set to a negative amount"
+            }
+            Self::Room(RoomChange { amount: i64::MIN, .. }) => {
+                "a change of room must be below 2^63 in size"
             }
             _ => return Ok(()),
         };
@@ -194,6 +299,9 @@ impl Wire for Transaction {
             Self::Mandate { account, venue, allow } => (3u8, (account, (venue, allow))).put(out),
             Self::Funder { account, from } => (4u8, (account, from)).put(out),
             Self::Noop {} => out.push(5),
+            Self::Cap { account, venue } => (6u8, (account, venue)).put(out),
+            Self::Room(change) => (7u8, change).put(out),
+            Self::Restrict { account, to } => (8u8, (account, to)).put(out),
         }
     }
 

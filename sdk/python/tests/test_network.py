@@ -57,7 +57,7 @@ async def test_every_kind_of_transaction_reaches_the_reads_and_the_statement(net
             (Settle({8000: -70, 2000: 70}), Ok((Draw(8000, funder=2, amount=70),))),
             (Sweep(3, to=4, keep=1), Swept(OPENING_BALANCE - 1)),
             (Settle({3: -2, 4: 2}), Failed("insufficient_funds", 3)),
-            (Settle({2000: -1, 4: 1}), Failed("not_authorised")),
+            (Settle({2000: -1, 4: 1}), Failed("not_authorised", 2000)),
             (Noop(), Ok()),
         ]
         [receipt] = await ours.settle(ours.sign([tx for tx, _ in outcomes], first_nonce=0))

@@ -12,8 +12,11 @@ from network import split_frames
 
 from tidewater import (
     Account,
+    AddRoom,
     Answer,
     Batch,
+    Cap,
+    Capped,
     Draw,
     Expired,
     Failed,
@@ -22,6 +25,7 @@ from tidewater import (
     InvalidError,
     Key,
     Mandate,
+    Metered,
     NonceRead,
     Noop,
     Ok,
@@ -29,6 +33,9 @@ from tidewater import (
     Opened,
     Receipt,
     Record,
+    Restrict,
+    RoomChanged,
+    SetRoom,
     Settle,
     Superseded,
     Sweep,
@@ -58,7 +65,13 @@ def cases(vectors: list[Any]) -> pytest.MarkDecorator:
 def account_of(fields: Any) -> Account | None:
     if fields is None:
         return None
-    return Account(**fields | {"balance": int(fields["balance"]), "mandates": tuple(fields["mandates"])})
+    converted = {
+        "balance": int(fields["balance"]),
+        "mandates": tuple(fields["mandates"]),
+        "meters": {one["venue"]: one["meter"] for one in fields["meters"]},
+        "meter_of": fields["meter_of"] and Capped(**fields["meter_of"]),
+    }
+    return Account(**fields | converted)
 
 
 def transaction_of(fields: Any) -> Transaction:
@@ -75,6 +88,14 @@ def transaction_of(fields: Any) -> Transaction:
             return Mandate(**mandate)
         case {"funder": {"account": account, "from": source}}:
             return Funder(account, source)
+        case {"cap": cap}:
+            return Cap(**cap)
+        case {"room": {"meter": meter, "set": room}}:
+            return SetRoom(meter, int(room))
+        case {"room": {"meter": meter, "add": delta}}:
+            return AddRoom(meter, int(delta))
+        case {"restrict": restrict}:
+            return Restrict(**restrict)
     assert fields == {"noop": {}}
     return Noop()
 
@@ -125,7 +146,10 @@ def test_a_batch_is_signed_to_the_same_bytes(case: Any) -> None:
         first_nonce=fields["first_nonce"],
         valid_until_ms=fields["valid_until"],
         after=fields["after"],
+        cosigners=fields.get("cosigners", ()),
     )
+    for cosigner, signature in zip(batch.cosigners, fields.get("cosignatures", ()), strict=True):
+        batch = batch.with_signature(cosigner, unhex(signature))
     batch.check(genesis)
     assert (batch.encoded.hex(), batch.digest.hex()) == (case["bytes"], case["digest"])
 
@@ -175,14 +199,24 @@ def test_receipts() -> None:
     receipts = [Receipt.verify(genesis, unhex(case["bytes"])) for case in RECEIPTS["receipts"]]
     assert [receipt.result.outcomes for receipt in receipts] == [
         (Ok(), Ok((Draw(account=2, funder=0, amount=200),)), Swept(900), Opened(601), Ok(), Ok(), Ok(), Ok()),
-        (Failed("insufficient_funds", 8), Failed("unknown_account"), Failed("unbalanced")),
+        (Failed("insufficient_funds", 8), Failed("unknown_account", 2**32 - 1), Failed("unbalanced")),
         (Ok(),),
+        (
+            Metered(602),
+            RoomChanged(500),
+            RoomChanged(-100),
+            Ok(),
+            Failed("restricted", 6),
+            Failed("over_limit", 602),
+            Failed("not_authorised", 0),
+        ),
     ]
 
 
 def test_a_response_gives_every_kind_of_final_answer() -> None:
     assert wire.listed(wire.sized(batch.encoded) for batch in batches).hex() == RECEIPTS["request"]
-    *receipts, superseded, expired = answers_in(unhex(RECEIPTS["response"]))
+    *receipts, superseded, expired, cosigned = answers_in(unhex(RECEIPTS["response"]))
+    receipts.append(cosigned)
     assert [r.encoded.hex() for r in receipts if isinstance(r, Receipt)] == [
         case["bytes"] for case in RECEIPTS["receipts"]
     ]
@@ -193,7 +227,7 @@ def test_a_response_gives_every_kind_of_final_answer() -> None:
 
 
 def test_a_true_proof_of_something_else_is_no_answer() -> None:
-    receipt, *_, expired = answers_in(unhex(RECEIPTS["response"]))
+    receipt, *_, expired, _ = answers_in(unhex(RECEIPTS["response"]))
     assert isinstance(receipt, Receipt)
     assert isinstance(expired, Expired)
     now_ms = expired.proof.header.timestamp_ms

@@ -62,7 +62,10 @@ impl History {
     }
 }
 
+/// A meter's room is not money, and is in no books.
 fn accounts(state: &State) -> Vec<(AccountId, Account)> {
     let ids = (0..state.account_count()).map(AccountId);
-    ids.filter_map(|id| Some((id, state.account(id)?))).collect()
+    ids.filter_map(|id| Some((id, state.account(id)?)))
+        .filter(|(_, one)| one.meter_of.is_none())
+        .collect()
 }

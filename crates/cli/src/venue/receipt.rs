@@ -7,9 +7,7 @@ use std::{fmt, fs};
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 use tidewater_types::api::{BatchJson, Lookup};
-use tidewater_types::{
-    Batch, BatchResult, Failure as Failed, Height, Outcome, Receipt, Timestamp, Wire,
-};
+use tidewater_types::{Batch, BatchResult, Height, Outcome, Receipt, Timestamp, Wire};
 
 use super::{Genesis, unreadable, unwritable};
 use crate::output::{Failure, Format};
@@ -151,9 +149,11 @@ fn note(outcome: &Outcome) -> Option<String> {
             })
             .collect::<Vec<_>>()
             .join(", "),
-        Outcome::Failed(Failed::InsufficientFunds(account)) => {
-            format!("insufficient_funds in account {account}")
-        }
-        Outcome::Failed(failure) => failure.code().into(),
+        Outcome::Metered(meter) => format!("meter {meter}"),
+        Outcome::RoomChanged(delta) => format!("room changed by {delta}"),
+        Outcome::Failed(failure) => match failure.account() {
+            Some(account) => format!("{} in account {account}", failure.code()),
+            None => failure.code().into(),
+        },
     })
 }

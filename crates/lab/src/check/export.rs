@@ -18,11 +18,13 @@ pub struct Export {
 }
 
 #[derive(Serialize)]
-struct Entry {
+struct Entry<'a> {
     height: Height,
     position: Position,
     venue: VenueId,
     nonce: Nonce,
+    #[serde(skip_serializing_if = "<[_]>::is_empty")]
+    cosigners: &'a [VenueId],
     tx: Instruction,
     outcome: &'static str,
 }
@@ -40,14 +42,15 @@ impl Export {
         let batches: HashMap<_, _> =
             record.batches.iter().map(|batch| (batch.digest(), batch)).collect();
         for result in &record.results {
-            let transactions =
-                batches.get(&result.batch).into_iter().flat_map(|b| b.instructions());
+            let Some(batch) = batches.get(&result.batch) else { continue };
+            let (transactions, cosigners) = (batch.instructions(), &batch.signers().cosigners);
             for ((tx, outcome), index) in transactions.zip(result.outcomes.iter()).zip(0..) {
                 let entry = Entry {
                     height: record.height(),
                     position: result.first_position + index,
                     venue: result.venue,
                     nonce: result.first_nonce + index,
+                    cosigners,
                     tx,
                     outcome: outcome.code(),
                 };
@@ -58,7 +61,7 @@ impl Export {
         Ok(())
     }
 
-    /// Writes the balances of `state`, whose root the validators certified at the last height.
+    /// Writes the balances and rooms of `state`, whose root the validators certified at the last height.
     pub fn finish(mut self, state: &State) -> io::Result<()> {
         writeln!(self.balances, "account,balance")?;
         for (number, account) in (0..).map_while(|n| Some((n, state.account(AccountId(n))?))) {

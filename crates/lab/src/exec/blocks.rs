@@ -71,11 +71,14 @@ impl Cutter<'_> {
             valid_until: Timestamp(u64::MAX),
             after: (self.line.ordered && done > 0).then(|| first_nonce - 1),
         };
-        match Batch::sign(self.chain, self.key, terms, transactions) {
+        let cosigners = &self.line.cosigners;
+        match Batch::draft(self.chain, self.key, terms, cosigners, transactions) {
             Err(BatchError::Oversized(_)) if transactions.len() > 1 => {
                 self.sign_what_fits(done, &transactions[..transactions.len() / 2])
             }
-            signed => Ok(signed?),
+            draft => Ok(cosigners.iter().fold(draft?, |batch, &cosigner| {
+                batch.cosigned(self.chain, cosigner, self.key).expect("it is a cosigner")
+            })),
         }
     }
 }

@@ -14,6 +14,8 @@ pub struct Cycle {
     pub at_ms: u64,
     pub venue: VenueId,
     pub count: usize,
+    /// The venue that co-signs it, and is the other side of its trades.
+    pub cosigner: Option<VenueId>,
 }
 
 /// A venue's part of the volume, in no particular unit: 1/rank.
@@ -53,6 +55,7 @@ pub fn schedule(options: &Options) -> Vec<Cycle> {
             at_ms,
             venue: VenueId(venue as u16),
             count: count as usize,
+            cosigner: None,
         })
     };
     due.into_iter().filter_map(cycle).collect()

@@ -1,12 +1,13 @@
-//! The transactions of a netting cycle. A venue debits only its own accounts and the maker's.
+//! The transactions of a netting cycle. A venue debits only its own accounts, its cosigner's and the
+//! maker's.
 
 use rand::distr::weighted::WeightedIndex;
 use rand::{Rng, RngExt};
 use rand_distr::Distribution;
-use tidewater_types::{AccountId, Posting, Transaction, VenueId};
+use tidewater_types::{AccountId, Posting, Transaction};
 
 use super::books::{ASSETS, Book, Books, CASH, MAKER, Pool, VENUES};
-use super::cycles::weight;
+use super::cycles::{Cycle, weight};
 
 /// Amounts are 1 to 10^6, evenly over the orders of magnitude.
 const AMOUNT_DIGITS: f64 = 6.0;
@@ -28,11 +29,12 @@ impl Mix {
         Self { books, venues, short_maker }
     }
 
-    pub fn draw(&self, venue: VenueId, rng: &mut impl Rng) -> Transaction {
-        let book = &self.books[venue.index()];
+    pub fn draw(&self, cycle: &Cycle, rng: &mut impl Rng) -> Transaction {
+        let book = &self.books[cycle.venue.index()];
+        let seller = cycle.cosigner.map_or(book, |cosigner| &self.books[cosigner.index()]);
         Transaction::Settle(match rng.random_range(0..100) {
             0..40 => self.cash_leg(book, self.any_book(rng), rng).into(),
-            40..90 => self.delivery_against_payment(book, rng),
+            40..90 => self.delivery_against_payment(book, seller, rng),
             90..96 => self.between(book, self.any_book(rng), |book| &book.credit_lines, rng).into(),
             96..99 => return self.sweep(book, rng),
             _ => self.net(book, rng),
@@ -55,10 +57,15 @@ impl Mix {
         }
     }
 
-    fn delivery_against_payment(&self, book: &Book, rng: &mut impl Rng) -> Vec<Posting> {
+    fn delivery_against_payment(
+        &self,
+        buyer: &Book,
+        seller: &Book,
+        rng: &mut impl Rng,
+    ) -> Vec<Posting> {
         let security = rng.random_range(CASH + 1..ASSETS.len());
-        let delivery = self.between(book, book, |book| &book.customers[security], rng);
-        [self.cash_leg(book, book, rng), delivery].concat()
+        let delivery = self.between(seller, buyer, |book| &book.customers[security], rng);
+        [self.cash_leg(buyer, seller, rng), delivery].concat()
     }
 
     fn sweep(&self, book: &Book, rng: &mut impl Rng) -> Transaction {

@@ -39,7 +39,7 @@ pub(super) fn result(result: &mut BatchResult) {
     let flip = |(index, outcome)| match outcome {
         _ if index > 0 => outcome,
         Outcome::Failed(_) => Outcome::Ok,
-        _ => Outcome::Failed(Failure::NotAuthorised),
+        _ => Outcome::Failed(Failure::NotAuthorised(Default::default())),
     };
     result.outcomes = result.outcomes.iter().enumerate().map(flip).collect();
 }

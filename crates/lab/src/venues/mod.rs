@@ -19,7 +19,7 @@ use anyhow::{Context, Result};
 use tidewater_cli::testnet::Testnet;
 use tidewater_client::{Escape, Options, Sender};
 use tidewater_node::DelayProfile;
-use tidewater_types::{AccountId, Height, Transaction, VenueId};
+use tidewater_types::{AccountId, Height, Instruction, VenueId};
 use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio::time::timeout;
@@ -105,7 +105,16 @@ impl Venues {
         let connect = |id| {
             let (testnet, delays, options) =
                 (self.testnet.clone(), self.delays.clone(), options.clone());
-            async move { Ok((id, testnet.connect_venue(id, &delays, options).await?)) }
+            let lines = self.lines.iter().map(|played| &played.line);
+            let signed = lines.filter(|line| line.venue == id && line.is_well_formed());
+            let cosigners: BTreeSet<_> = signed.flat_map(|line| line.cosigners.clone()).collect();
+            async move {
+                let sender = testnet.connect_venue(id, &delays, options).await?;
+                for cosigner in cosigners {
+                    sender.add_cosigner(cosigner, testnet.venue_key(cosigner))?;
+                }
+                Ok((id, sender))
+            }
         };
         let connected = ids.into_iter().map(connect).collect::<JoinSet<_>>().join_all().await;
         Ok(Players(connected.into_iter().collect::<Result<_>>()?))
@@ -231,18 +240,12 @@ fn judge(evidence: &Evidence, replay: &Replay, record: &mut VenuesRecord) {
 fn accounts_to_watch(lines: &[Line], accounts: u64) -> Vec<AccountId> {
     let mut uses = BTreeMap::<AccountId, usize>::new();
     let sample = lines.iter().step_by(lines.len().div_ceil(WATCHED_ACCOUNTS).max(1));
-    for transaction in sample.flat_map(|line| line.transactions().unwrap_or_default()) {
-        let named = match transaction.transaction {
-            Transaction::Settle(postings) => {
-                postings.iter().map(|posting| posting.account).collect()
-            }
-            Transaction::Sweep { from, to, .. } => vec![from, to],
-            Transaction::Mandate { account, .. } | Transaction::Funder { account, .. } => {
-                vec![account]
-            }
-            Transaction::Open { .. } | Transaction::Noop {} => Vec::new(),
-        };
-        named.into_iter().for_each(|account| *uses.entry(account).or_default() += 1);
+    for Instruction { transaction, .. } in
+        sample.flat_map(|line| line.transactions().unwrap_or_default())
+    {
+        let mut note = |account| *uses.entry(account).or_default() += 1;
+        transaction.as_ref().for_each_account(&mut note);
+        transaction.amended_account().into_iter().for_each(note);
     }
     let mut busiest: Vec<_> = uses.into_iter().collect();
     busiest.sort_by_key(|&(_, uses)| std::cmp::Reverse(uses));

@@ -50,6 +50,7 @@ fn cycle_of(line: &Line) -> Option<Cycle> {
         max_batch: line.max_batch,
         first_nonce: line.first_nonce,
         via: line.via.clone(),
+        cosigners: line.cosigners.clone(),
     })
 }
 
@@ -72,14 +73,16 @@ async fn settle(settlement: Settlement, lines: Arc<[Played]>, index: usize) {
     }
 }
 
-/// Whether the answered batches hold just the line's transactions, in order, on consecutive nonces.
+/// Whether the answered batches hold just the line's transactions, in order, on consecutive nonces,
+/// under its cosigners.
 fn is_faithful(line: &Line, settled: &[Settled]) -> bool {
     let batches = || settled.iter().map(|settled| &settled.batch);
     let consecutive = (batches().zip(batches().skip(1)))
         .all(|(batch, next)| *batch.nonces().end() + 1 == next.terms().first_nonce);
     let sent = line.transactions().unwrap_or_default();
     let signed = batches().flat_map(|batch| batch.instructions());
-    consecutive && signed.eq(sent)
+    let cosigned = batches().all(|batch| *batch.signers().cosigners == line.cosigners);
+    consecutive && cosigned && signed.eq(sent)
 }
 
 /// Waits until every line has its answer, or until nothing has come for `patience`.

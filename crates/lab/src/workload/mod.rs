@@ -39,12 +39,14 @@ impl Workload {
     /// Reads the trace, on all cores.
     pub fn trace(&self) -> Result<Trace> {
         let (venues, validators) = (self.ledger.venues, self.scenario.validators);
-        Ok(Trace::read(&self.dir.join(&self.scenario.trace), |line| {
+        let mut trace = Trace::read(&self.dir.join(&self.scenario.trace), |line| {
             Flaw::unless(line.venue.index() < venues, "venue", "is not in the ledger")?;
             let is_known = line.via.iter().all(|id| id.index() < validators);
             Flaw::unless(is_known, "via", "names a validator that the scenario does not have")?;
             Flaw::unless_distinct(line.via.iter().map(|id| (format!("via {id}"), id)))
-        })?)
+        })?;
+        trace.lines.iter_mut().for_each(|line| line.refuse_unknown_cosigners(venues));
+        Ok(trace)
     }
 
     /// What reports call it.

@@ -12,7 +12,7 @@ use rayon::prelude::*;
 use serde::Deserialize;
 use serde::de::IgnoredAny;
 use tidewater_node::{FileError, FileKind};
-use tidewater_types::{Flaw, Instruction, Nonce, Reader, ValidatorId, VenueId, Wire};
+use tidewater_types::{Flaw, Instruction, Nonce, Reader, Signers, ValidatorId, VenueId, Wire};
 
 const TRACE: FileKind = FileKind::new("trace", "bad_trace");
 /// How much of the file is in memory at once, unless one line is longer.
@@ -40,9 +40,11 @@ pub struct Line {
     pub first_nonce: Option<Nonce>,
     /// The validators to send each batch to, in place of the client's first choice.
     pub via: Vec<ValidatorId>,
+    /// The venues that co-sign each of its batches.
+    pub cosigners: Vec<VenueId>,
     /// How many transactions it has.
     pub count: usize,
-    /// The transactions end to end, or what is wrong with the first malformed one.
+    /// The transactions end to end, or why no batch of the line could commit.
     encoded: Result<Bytes, String>,
 }
 
@@ -56,10 +58,17 @@ struct LineJson<T> {
     max_batch: Option<usize>,
     first_nonce: Option<Nonce>,
     via: Option<Vec<ValidatorId>>,
+    cosigners: Option<Vec<VenueId>>,
 }
 
 impl<T> LineJson<T> {
     fn into_line(self, encoded: Result<Bytes, String>) -> Line {
+        let cosigners = self.cosigners.unwrap_or_default();
+        let encoded = if Signers::are_well_formed(self.venue, &cosigners) {
+            encoded
+        } else {
+            Err("its cosigners are not up to 15 other venues, in rising order".into())
+        };
         Line {
             at_ms: self.at_ms as u64,
             venue: self.venue,
@@ -67,6 +76,7 @@ impl<T> LineJson<T> {
             max_batch: self.max_batch,
             first_nonce: self.first_nonce,
             via: self.via.unwrap_or_default(),
+            cosigners,
             count: self.txs.len(),
             encoded,
         }
@@ -86,7 +96,14 @@ impl Line {
         }
     }
 
-    /// Whether every transaction is well-formed, so that the line can be signed.
+    /// Has the line refused, as a malformed one is, if a cosigner is not among so many venues.
+    pub(super) fn refuse_unknown_cosigners(&mut self, venues: usize) {
+        if let Some(stranger) = self.cosigners.iter().find(|id| id.index() >= venues) {
+            self.encoded = Err(format!("its cosigner {stranger} is not in the ledger"));
+        }
+    }
+
+    /// Whether its transactions and cosigners are well-formed, so that the line can be signed.
     pub fn is_well_formed(&self) -> bool {
         self.encoded.is_ok()
     }
@@ -176,5 +193,18 @@ mod tests {
             assert!(line(json).transactions().is_err(), "{json}");
         }
         assert!(Line::parse(br#"{"venue": 1}"#).is_err());
+    }
+
+    #[test]
+    fn cosigners_that_would_drop_a_batch_spoil_only_their_line() {
+        let is_well_formed = |cosigners: &str| {
+            let json =
+                format!(r#"{{"at_ms": 0, "venue": 1, "cosigners": {cosigners}, "txs": []}}"#);
+            let mut line = Line::parse(json.as_bytes()).unwrap();
+            line.refuse_unknown_cosigners(8);
+            line.is_well_formed()
+        };
+        assert_eq!(["[]", "[0, 7]"].map(is_well_formed), [true; 2]);
+        assert_eq!(["[1]", "[7, 3]", "[3, 3]", "[8]"].map(is_well_formed), [false; 4]);
     }
 }

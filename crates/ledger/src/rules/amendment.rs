@@ -1,69 +1,121 @@
-//! `open`, `mandate` and `funder`: the transactions that change profiles.
+//! `open`, `mandate`, `funder`, `cap` and `restrict`: the transactions that change profiles.
+//!
+//! Invariant: none of them can reach a balance, so an executor may carry them all out first.
 
-use tidewater_types::state::{Profile, VenueSet};
+use std::sync::Arc;
+
+use tidewater_types::state::{Capped, Meter, Metering, Profile, Restriction};
 use tidewater_types::{AccountId, AssetId, Failure, Outcome, Transaction, TransactionRef, VenueId};
 
-use crate::State;
+use super::{Directory, require};
+use crate::venues::Venues;
+use crate::{Profiles, State};
 
-/// Carries out `transaction` if it is an amendment, and else returns `None`.
+/// Carries out `transaction` for the batch's own venue if it is an amendment, and else returns
+/// `None`. Cosigners lend it no right.
 #[inline]
 pub fn amend(state: &mut State, signer: VenueId, transaction: TransactionRef) -> Option<Outcome> {
-    let result = match transaction {
-        Transaction::Open { asset } => open(state, signer, asset),
-        Transaction::Mandate { account, venue, allow } => {
-            mandate(state, signer, account, venue, allow)
-        }
-        Transaction::Funder { account, from } => funder(state, signer, account, from),
-        Transaction::Settle(_) | Transaction::Sweep { .. } | Transaction::Noop {} => return None,
-    };
+    if !transaction.is_amendment() {
+        return None;
+    }
+    let State { opening, profiles, venues, .. } = state;
+    let (assets, open_quota, before) = (opening.assets, opening.open_quota, profiles.count());
+    let result = Register { profiles, venues, assets, open_quota }.amend(signer, transaction);
+    state.balances.extend((state.profiles.count() - before) as usize, 0);
     state.summary = None;
     Some(result.unwrap_or_else(Outcome::Failed))
 }
 
-fn open(state: &mut State, signer: VenueId, asset: AssetId) -> Result<Outcome, Failure> {
-    require(asset.index() < state.opening.assets, Failure::UnknownAsset)?;
-    let venue = state.venues.get_mut(signer).ok_or(Failure::UnknownVenue)?;
-    require(venue.opened < state.opening.open_quota, Failure::QuotaExceeded)?;
-    venue.opened += 1;
-    let account = AccountId(state.account_count());
-    let profile = Profile { asset, venue: signer, funder: None, mandates: VenueSet::default() };
-    state.profiles.extend(1, &profile);
-    state.balances.extend(1, 0);
-    Ok(Outcome::Opened(account))
+/// All of the state that an amendment may read or change.
+struct Register<'a> {
+    profiles: &'a mut Profiles,
+    venues: &'a mut Venues,
+    assets: usize,
+    open_quota: u64,
 }
 
-fn mandate(
-    state: &mut State,
-    signer: VenueId,
-    account: AccountId,
-    venue: VenueId,
-    allow: bool,
-) -> Result<Outcome, Failure> {
-    let profile = state.profiles.get(account).ok_or(Failure::UnknownAccount)?;
-    require(venue.index() < state.opening.venues, Failure::UnknownVenue)?;
-    require(profile.venue == signer, Failure::NotAuthorised)?;
-    let amended = Profile { mandates: profile.mandates.with(venue, allow), ..*profile };
-    state.profiles.set(account, amended);
-    Ok(Outcome::Ok)
-}
+type Ruling = Result<Outcome, Failure>;
 
-fn funder(
-    state: &mut State,
-    signer: VenueId,
-    account: AccountId,
-    funder: Option<AccountId>,
-) -> Result<Outcome, Failure> {
-    let profile = state.profiles.get(account).ok_or(Failure::UnknownAccount)?;
-    if let Some(funder) = funder {
-        let funder = state.profiles.get(funder).ok_or(Failure::UnknownAccount)?;
-        require(funder.asset == profile.asset, Failure::AssetMismatch)?;
+impl Register<'_> {
+    fn amend(&mut self, signer: VenueId, transaction: TransactionRef) -> Ruling {
+        match transaction {
+            Transaction::Open { asset } => self.open(signer, asset),
+            Transaction::Mandate { account, venue, allow } => {
+                self.mandate(signer, account, venue, allow)
+            }
+            Transaction::Funder { account, from } => self.funder(signer, account, from),
+            Transaction::Cap { account, venue } => self.cap(signer, account, venue),
+            Transaction::Restrict { account, to } => self.restrict(signer, account, to),
+            Transaction::Settle(_)
+            | Transaction::Sweep { .. }
+            | Transaction::Room(_)
+            | Transaction::Noop {} => unreachable!("it is an amendment"),
+        }
     }
-    require(profile.venue == signer, Failure::NotAuthorised)?;
-    let amended = Profile { funder, ..profile.clone() };
-    state.profiles.set(account, amended);
-    Ok(Outcome::Ok)
-}
 
-fn require(holds: bool, otherwise: Failure) -> Result<(), Failure> {
-    if holds { Ok(()) } else { Err(otherwise) }
+    fn open(&mut self, signer: VenueId, asset: AssetId) -> Ruling {
+        require(asset.index() < self.assets, Failure::UnknownAsset)?;
+        self.take_number(&Profile::new(asset, signer)).map(Outcome::Opened)
+    }
+
+    fn mandate(&mut self, signer: VenueId, id: AccountId, venue: VenueId, allow: bool) -> Ruling {
+        let profile = self.account(id)?;
+        require(self.venues.get(venue).is_some(), Failure::UnknownVenue)?;
+        require(profile.venue == signer, Failure::NotAuthorised(id))?;
+        let amended = Profile { mandates: profile.mandates.with(venue, allow), ..profile.clone() };
+        self.profiles.set(id, amended);
+        Ok(Outcome::Ok)
+    }
+
+    fn funder(&mut self, signer: VenueId, id: AccountId, funder: Option<AccountId>) -> Ruling {
+        let profile = self.account(id)?;
+        if let Some(funder) = funder {
+            require(self.account(funder)?.asset == profile.asset, Failure::AssetMismatch)?;
+        }
+        require(profile.venue == signer, Failure::NotAuthorised(id))?;
+        let amended = Profile { funder, ..profile.clone() };
+        self.profiles.set(id, amended);
+        Ok(Outcome::Ok)
+    }
+
+    fn cap(&mut self, signer: VenueId, id: AccountId, venue: VenueId) -> Ruling {
+        let profile = self.account(id)?.clone();
+        require(self.venues.get(venue).is_some(), Failure::UnknownVenue)?;
+        require(profile.venue == signer && venue != signer, Failure::NotAuthorised(id))?;
+        if let Some(meter) = profile.meter(venue) {
+            return Ok(Outcome::Metered(meter));
+        }
+        let metering = Some(Arc::new(Metering::MeterOf(Capped { account: id, venue })));
+        let meter =
+            self.take_number(&Profile { metering, ..Profile::new(profile.asset, signer) })?;
+
+        let others = profile.meters();
+        let (below, above) = others.split_at(others.partition_point(|other| other.venue < venue));
+        let metering = Metering::Meters([below, &[Meter { venue, meter }], above].concat());
+        self.profiles.set(id, Profile { metering: Some(Arc::new(metering)), ..profile });
+        Ok(Outcome::Metered(meter))
+    }
+
+    fn restrict(&mut self, signer: VenueId, id: AccountId, restriction: Restriction) -> Ruling {
+        let profile = self.account(id)?;
+        require(profile.venue == signer, Failure::NotAuthorised(id))?;
+        let amended = Profile { restriction, ..profile.clone() };
+        self.profiles.set(id, amended);
+        Ok(Outcome::Ok)
+    }
+
+    /// The profile of an account that exists and is not a meter.
+    fn account(&self, id: AccountId) -> Result<&Profile, Failure> {
+        (&*self.profiles).account(id)
+    }
+
+    /// Gives the next account number to `profile`, out of its keeper's quota.
+    fn take_number(&mut self, profile: &Profile) -> Result<AccountId, Failure> {
+        let keeper = self.venues.get_mut(profile.venue).ok_or(Failure::UnknownVenue)?;
+        require(keeper.opened < self.open_quota, Failure::QuotaExceeded)?;
+        keeper.opened += 1;
+        let number = AccountId(self.profiles.count());
+        self.profiles.extend(1, profile);
+        Ok(number)
+    }
 }

@@ -1,11 +1,25 @@
 //! What each transaction does: `docs/ledger.md`, as code.
 //!
-//! There are two kinds. A **transfer** (`settle`, `sweep`) reads profiles and balances, and changes
-//! only balances. An **amendment** (`open`, `mandate`, `funder`) reads and changes only profiles.
-//! So no amendment's outcome depends on any transfer.
+//! There are two kinds. A **transfer** (`settle`, `sweep`, `room`) reads profiles and balances, and
+//! changes only balances. An **amendment** (`open`, `mandate`, `funder`, `cap`, `restrict`) reads
+//! and changes only profiles. The parallel executor rests on two facts about them:
+//!
+//! 1. No amendment reads a balance. It is given a `Register`, which has none.
+//! 2. Whatever the balances, a transfer names the same ones, so a first execution names all that a
+//!    second can read. `tests/footprint.rs` holds every kind of transfer to that.
 
 mod amendment;
+mod movement;
+mod settle;
 mod transfer;
 
 pub use amendment::amend;
-pub use transfer::{View, decide, for_each_movement};
+pub use movement::for_each_movement;
+pub use transfer::{Directory, View, decide};
+
+use tidewater_types::Failure;
+
+#[inline(always)]
+fn require(holds: bool, otherwise: Failure) -> Result<(), Failure> {
+    if holds { Ok(()) } else { Err(otherwise) }
+}

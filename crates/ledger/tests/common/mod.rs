@@ -4,9 +4,10 @@
 mod world;
 
 use tidewater_ledger::Block;
+use tidewater_types::api::BatchJson;
 use tidewater_types::{
     AccountRange, AssetId, Batch, BatchTerms, Digest, Genesis, LedgerFile, Nonce, Position,
-    SecretKey, Timestamp, Transaction, VenueId, Wire, wire,
+    SecretKey, Signature, Timestamp, Transaction, VenueId,
 };
 #[allow(unused_imports, reason = "each test uses a part")]
 pub use world::World;
@@ -32,10 +33,23 @@ pub fn terms(venue: u16, first_nonce: u64) -> BatchTerms {
 
 /// A batch with a blank signature: those are checked before the ledger sees it.
 pub fn batch(terms: BatchTerms, transactions: &[Transaction]) -> Batch {
-    let mut bytes = terms.encode().to_vec();
-    wire::put_list(transactions, &mut bytes);
-    bytes.extend([0; 64]);
-    Batch::parse(bytes.into()).unwrap()
+    cosigned(terms, &[], transactions)
+}
+
+pub fn cosigned(terms: BatchTerms, cosigners: &[u16], transactions: &[Transaction]) -> Batch {
+    let BatchTerms { chain, venue, first_nonce, valid_until, after } = terms;
+    let json = BatchJson {
+        chain,
+        venue,
+        first_nonce,
+        valid_until,
+        after,
+        cosigners: cosigners.iter().copied().map(VenueId).collect(),
+        txs: transactions.iter().cloned().map(Into::into).collect(),
+        signature: Signature::BLANK,
+        cosignatures: vec![Signature::BLANK; cosigners.len()],
+    };
+    json.try_into().unwrap()
 }
 
 pub fn block(batches: &[Batch]) -> Block<'_> {

@@ -4,12 +4,14 @@ use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tidewater_types::{
-    AccountId, AssetId, Batch, Genesis, Mandates, Nonce, Posting, Transaction, VenueId,
+    AccountId, AssetId, Batch, Genesis, Mandates, Nonce, Posting, Restriction, RoomChange,
+    Transaction, VenueId,
 };
 
-use super::{NOW, batch, genesis, range, terms};
+use super::{NOW, batch, cosigned, genesis, range, terms};
 
-const VENUES: u16 = 3;
+/// Enough for a keeper that does not sign, a batch's venue, and two cosigners.
+const VENUES: u16 = 4;
 const HUGE: i64 = i64::MAX;
 
 pub struct World {
@@ -20,6 +22,10 @@ pub struct World {
     next_nonces: [u64; VENUES as usize],
     /// One in this many choices is an odd one: a stranger, an extreme amount, an amendment.
     odd_one_in: u32,
+    /// The meters that the first batches open, by keeper. One world in four has none to start with.
+    meters: [Vec<AccountId>; VENUES as usize],
+    /// Those batches, until they are given out.
+    opening: Vec<Batch>,
 }
 
 impl World {
@@ -49,13 +55,45 @@ impl World {
         }
         let genesis = genesis(VENUES.into(), assets, rng.random_range(0..60), ranges);
         let odd_one_in = *[4, 20, 200].choose(&mut rng).unwrap();
-        Self { genesis, rng, cast, next_nonces: [0; _], odd_one_in }
+        let (next_nonces, meters, opening) = Default::default();
+        let mut world = Self { genesis, rng, cast, next_nonces, odd_one_in, meters, opening };
+        let capped_share = *[0.0, 0.1, 0.5, 0.9].choose(&mut world.rng).unwrap();
+        world.open_meters(capped_share, scarce as i64);
+        world
+    }
+
+    /// Has each keeper cap that share of the other venues on its busy accounts, in one batch.
+    fn open_meters(&mut self, share: f64, scarce: i64) {
+        let mut meter = AccountId(self.genesis.account_count() as u32);
+        let mut first = 0;
+        let keepers = self.genesis.accounts.iter().map(|range| {
+            first += range.count;
+            (AccountId(first - range.count), range.venue)
+        });
+        let busy: Vec<_> = keepers.step_by(2).collect();
+        for keeper in (0..VENUES).map(VenueId) {
+            let mut transactions = vec![Transaction::Noop {}];
+            for &(account, _) in busy.iter().filter(|(_, venue)| *venue == keeper) {
+                for venue in (0..VENUES).map(VenueId).filter(|&venue| venue != keeper) {
+                    if self.rng.random_bool(share) {
+                        let room = RoomChange::set(meter, self.rng.random_range(0..4 * scarce));
+                        transactions
+                            .extend([Transaction::Cap { account, venue }, Transaction::Room(room)]);
+                        self.meters[keeper.index()].push(meter);
+                        meter.0 += 1;
+                    }
+                }
+            }
+            self.next_nonces[keeper.index()] = transactions.len() as u64;
+            self.opening.push(batch(terms(keeper.0, 0), &transactions));
+        }
+        self.genesis.open_quota += self.meters.iter().map(Vec::len).max().unwrap() as u64;
     }
 
     /// Batches of `transactions` in all. Some are to be dropped.
     pub fn batches(&mut self, mut transactions: usize) -> Vec<Batch> {
         let longest = *[1, 10, 300, 1024].choose(&mut self.rng).unwrap();
-        let mut batches = Vec::new();
+        let mut batches = std::mem::take(&mut self.opening);
         while transactions > 0 {
             let count = self.rng.random_range(1..=transactions.min(longest));
             transactions -= count;
@@ -68,7 +106,11 @@ impl World {
                 2 | 3 => terms.after = Some(Nonce(self.rng.random_range(0..*next + 5))),
                 _ => {}
             }
-            batches.push(batch(terms, &(0..count).map(|_| self.transaction()).collect::<Vec<_>>()));
+            let share = *[0.0, 0.0, 0.5].choose(&mut self.rng).unwrap();
+            let others = (0..VENUES).filter(|&other| other != venue && self.rng.random_bool(share));
+            let cosigners: Vec<_> = others.collect();
+            let transactions: Vec<_> = (0..count).map(|_| self.transaction(venue)).collect();
+            batches.push(cosigned(terms, &cosigners, &transactions));
         }
         batches
     }
@@ -77,23 +119,49 @@ impl World {
         self.rng.random_ratio(1, self.odd_one_in)
     }
 
-    fn transaction(&mut self) -> Transaction {
+    fn transaction(&mut self, signer: u16) -> Transaction {
         let asset = self.rng.random_range(0..self.cast.len());
         let [a, b] = self.pair(asset);
         if self.odd() {
             let venue = VenueId(self.rng.random_range(0..=VENUES));
-            return match self.rng.random_range(0..7) {
+            return match self.rng.random_range(0..10) {
                 0 => Transaction::Open { asset: AssetId(self.rng.random_range(0..3)) },
                 1 | 2 => Transaction::Mandate { account: a, venue, allow: self.rng.random() },
                 3 | 4 => Transaction::Funder { account: a, from: Some(b) },
                 5 => Transaction::Funder { account: a, from: None },
+                6 => Transaction::Cap { account: a, venue },
+                7 => {
+                    // Mostly lifted, or soon every account would be closed.
+                    let to = match self.rng.random_range(0..16) {
+                        0 => Restriction::All,
+                        1 => Restriction::Debits,
+                        _ => Restriction::None,
+                    };
+                    Transaction::Restrict { account: a, to }
+                }
+                8 => self.room(b),
                 _ => Transaction::Noop {},
             };
+        }
+        if self.rng.random_ratio(1, 20)
+            && let Some(&meter) = self.meters[usize::from(signer)].choose(&mut self.rng)
+        {
+            return self.room(meter);
         }
         if self.rng.random_ratio(1, 12) {
             return Transaction::Sweep { from: a, to: b, keep: self.amount() - 1 };
         }
         self.settle()
+    }
+
+    fn room(&mut self, meter: AccountId) -> Transaction {
+        let amount = self.amount();
+        Transaction::Room(match self.rng.random_range(0..8) {
+            0 => RoomChange::set(meter, HUGE - amount),
+            1 | 2 => RoomChange::set(meter, amount - 1),
+            3 | 4 => RoomChange::add(meter, 1 - amount),
+            _ => RoomChange::add(meter, amount),
+        })
     }
 
     /// Transfers that are netted by account, so that it balances unless an odd choice spoils it.

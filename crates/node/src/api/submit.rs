@@ -175,9 +175,11 @@ fn parse(headers: &HeaderMap, body: &Bytes, most: usize) -> Result<Vec<Batch>, R
 }
 
 async fn verify(api: &Api, batches: Vec<Batch>) -> Result<Vec<Verified<Batch>>, Refusal> {
-    let _share = api.limits.unchecked_batches.take(batches.len())?;
+    let signatures: usize = batches.iter().map(Batch::signature_count).sum();
+    let _share = api.limits.unchecked_batches.take(signatures.min(MAX_REQUEST_BATCHES))?;
     let mut verified = Vec::with_capacity(batches.len());
-    for some in batches.chunks(CHECKED_TOGETHER) {
+    let most_signatures = batches.iter().map(Batch::signature_count).max().unwrap_or(1);
+    for some in batches.chunks(CHECKED_TOGETHER / most_signatures) {
         if !verified.is_empty() {
             tokio::task::yield_now().await;
         }

@@ -15,21 +15,33 @@ function amountOf(asset, amount) {
 async function account(chain, id) {
   const { account, height } = await askJson(`v1/accounts/${id}`);
   if (!account) return [`Account ${id} has not been opened`, { "As of height": count(height) }];
+  if (account.meter_of) {
+    return [`Meter ${id}`, {
+      Room: amountOf(chain.assets[account.asset], account.balance),
+      Caps: `venue ${account.meter_of.venue} on account ${account.meter_of.account}`,
+      "As of height": count(height),
+    }];
+  }
+  const meters = account.meters.map(({ venue, meter }) => `${meter} for venue ${venue}`);
   return [`Account ${id}`, {
     Balance: amountOf(chain.assets[account.asset], account.balance),
     "Kept by": `venue ${account.venue}`,
     Funder: account.funder === null ? "none" : `account ${account.funder}`,
     Mandates: account.mandates.length ? `venues ${account.mandates.join(", ")}` : "none",
+    Meters: meters.join(", ") || "none",
+    Restriction: account.restriction,
     "As of height": count(height),
   }];
 }
 
-function describe({ opened, swept, drew, failed }) {
+function describe({ opened, swept, drew, metered, room_changed, failed }) {
   const draw = ({ account, funder, amount }) => `account ${account} drew ${count(amount)} from ${funder}`;
   if (opened !== undefined) return `ok: opened account ${opened}`;
   if (swept !== undefined) return `ok: moved ${count(swept)}`;
   if (drew) return `ok: ${drew.map(draw).join(", ")}`;
-  if (typeof failed === "object") return `insufficient_funds in account ${failed.insufficient_funds}`;
+  if (metered !== undefined) return `ok: meter ${metered}`;
+  if (room_changed !== undefined) return `ok: room changed by ${count(room_changed)}`;
+  if (typeof failed === "object") return Object.entries(failed)[0].join(" in account ");
   return failed ?? "ok";
 }
 

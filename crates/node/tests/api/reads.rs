@@ -14,8 +14,10 @@ use crate::network::*;
 async fn an_account_is_read_with_or_without_its_proof() {
     let network = Network::start().await;
     let (_, plain) = network.get(0, "/v1/accounts/12").await;
-    let account =
-        json!({"balance": "1000", "asset": 0, "venue": 1, "funder": null, "mandates": []});
+    let account = json!({
+        "balance": "1000", "asset": 0, "venue": 1, "funder": null, "mandates": [],
+        "restriction": "none", "meters": [], "meter_of": null,
+    });
     assert_eq!(plain, json!({"height": plain["height"], "account": account}));
 
     for (id, expected) in [(12, account), (20, json!(null))] {

@@ -1,15 +1,19 @@
 //! An account: a balance, which changes all the time, and a profile, which hardly ever does.
+//!
+//! A meter takes an account's number too, and its balance is its room. Its profile says whose room
+//! that is, and the profile of the account that it caps lists it.
 
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{AccountId, AssetId, DecodeError, Reader, VenueId, Wire, amount, wire, wire_struct};
+use crate::state::VenueSet;
+use crate::{AccountId, AssetId, Signers, VenueId, amount, wire_enum, wire_struct};
 
 /// Everything that the ledger holds about one account.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Account {
-    /// What it holds. Below 2^63.
+    /// What it holds, or a meter's room. Below 2^63.
     #[serde(with = "amount")]
     pub balance: u64,
     /// What it is an account of.
@@ -20,8 +24,82 @@ pub struct Account {
     pub funder: Option<AccountId>,
     /// The venues that hold a mandate on it, in rising order.
     pub mandates: Vec<VenueId>,
+    /// Which movements it refuses.
+    pub restriction: Restriction,
+    /// The meters on it, in rising order of venue. A mandate with no meter is unlimited.
+    pub meters: Vec<Meter>,
+    /// Whose room it holds, if it is itself a meter. Its balance is then in no asset's supply.
+    pub meter_of: Option<Capped>,
 }
-wire_struct!(Account { balance, asset, venue, funder, mandates });
+wire_struct!(Account { balance, asset, venue, funder, mandates, restriction, meters, meter_of });
+
+/// Which movements an account refuses.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Restriction {
+    /// None.
+    #[default]
+    None,
+    /// Debits, and draws on it as a funder.
+    Debits,
+    /// Credits too.
+    All,
+}
+wire_enum!(Restriction { 0 => None, 1 => Debits, 2 => All });
+
+impl Restriction {
+    /// Whether an account under it may be debited.
+    #[inline]
+    pub fn allows_debits(self) -> bool {
+        self == Self::None
+    }
+
+    /// Whether an account under it may be credited.
+    #[inline]
+    pub fn allows_credits(self) -> bool {
+        self != Self::All
+    }
+
+    /// Its name in `docs/ledger.md`.
+    pub fn code(self) -> &'static str {
+        match self {
+            Self::None => "none",
+            Self::Debits => "debits",
+            Self::All => "all",
+        }
+    }
+}
+
+/// One venue's meter on an account.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Meter {
+    /// Whose room.
+    pub venue: VenueId,
+    /// The number under which that room is held.
+    pub meter: AccountId,
+}
+wire_struct!(Meter { venue, meter });
+
+/// What a meter caps: one venue's use of one account.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Capped {
+    /// The account.
+    pub account: AccountId,
+    /// The venue.
+    pub venue: VenueId,
+}
+wire_struct!(Capped { account, venue });
+
+/// What an account has to do with meters.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Metering {
+    /// It has these on it: one or more, in rising order of venue.
+    Meters(Vec<Meter>),
+    /// It is one.
+    MeterOf(Capped),
+}
+wire_enum!(Metering { 0 => Meters(meters), 1 => MeterOf(capped) });
 
 /// All of an account but its balance.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -34,20 +112,67 @@ pub struct Profile {
     pub funder: Option<AccountId>,
     /// The venues that hold a mandate on it.
     pub mandates: VenueSet,
+    /// Which movements it refuses.
+    pub restriction: Restriction,
+    /// Behind a pointer, since nearly every account has none.
+    pub metering: Option<Arc<Metering>>,
 }
-wire_struct!(Profile { asset, venue, funder, mandates });
+wire_struct!(Profile { asset, venue, funder, mandates, restriction, metering });
 
 impl Profile {
+    /// The profile of an account that has just been opened.
+    pub fn new(asset: AssetId, keeper: VenueId) -> Self {
+        let (mandates, restriction) = Default::default();
+        Self { asset, venue: keeper, funder: None, mandates, restriction, metering: None }
+    }
+
     /// Whether `venue` keeps the account or holds a mandate on it.
     #[inline]
     pub fn may_be_debited_by(&self, venue: VenueId) -> bool {
         self.venue == venue || self.mandates.contains(venue)
     }
 
+    /// On whose right these signers move the account: its keeper's if that is one of them, and
+    /// else that of the first with a mandate, whatever room it has.
+    #[inline]
+    pub fn actor(&self, signers: &Signers) -> Option<VenueId> {
+        if signers.contains(self.venue) {
+            return Some(self.venue);
+        }
+        signers.iter().find(|&signer| self.mandates.contains(signer))
+    }
+
+    /// The meters on the account, in rising order of venue.
+    #[inline]
+    pub fn meters(&self) -> &[Meter] {
+        match self.metering.as_deref() {
+            Some(Metering::Meters(meters)) => meters,
+            _ => &[],
+        }
+    }
+
+    /// The meter that `venue` has on the account. Its keeper never has one.
+    #[inline]
+    pub fn meter(&self, venue: VenueId) -> Option<AccountId> {
+        let meters = self.meters();
+        meters.binary_search_by_key(&venue, |one| one.venue).ok().map(|at| meters[at].meter)
+    }
+
+    /// What it caps, if this is the profile of a meter.
+    #[inline]
+    pub fn meter_of(&self) -> Option<Capped> {
+        match self.metering.as_deref() {
+            Some(&Metering::MeterOf(capped)) => Some(capped),
+            _ => None,
+        }
+    }
+
     /// The account that has this profile and holds `balance`.
     pub fn with_balance(&self, balance: u64) -> Account {
-        let Self { asset, venue, funder, ref mandates } = *self;
-        Account { balance, asset, venue, funder, mandates: mandates.iter().collect() }
+        let Self { asset, venue, funder, restriction, .. } = *self;
+        let (mandates, meters) = (self.mandates.iter().collect(), self.meters().to_vec());
+        let meter_of = self.meter_of();
+        Account { balance, asset, venue, funder, mandates, restriction, meters, meter_of }
     }
 }
 
@@ -60,72 +185,3 @@ pub struct ProfileRun {
     pub profile: Profile,
 }
 wire_struct!(ProfileRun { count, profile });
-
-/// A set of venues: a bitmap whose last byte is not zero. In JSON it is a list.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(from = "Vec<VenueId>", into = "Vec<VenueId>")]
-pub struct VenueSet(Arc<[u8]>);
-
-impl VenueSet {
-    const MAX_BYTES: usize = (1 << u16::BITS) / 8;
-
-    /// Whether `venue` is in the set.
-    #[inline]
-    pub fn contains(&self, venue: VenueId) -> bool {
-        self.0.get(venue.index() / 8).is_some_and(|byte| byte >> (venue.0 % 8) & 1 == 1)
-    }
-
-    /// The set with `venue` in it, or out of it.
-    pub fn with(&self, venue: VenueId, member: bool) -> Self {
-        let mut bitmap = self.0.to_vec();
-        set_bit(&mut bitmap, venue, member);
-        while bitmap.pop_if(|byte| *byte == 0).is_some() {}
-        Self(bitmap.into())
-    }
-
-    /// The venues, in rising order.
-    pub fn iter(&self) -> impl Iterator<Item = VenueId> {
-        (0..self.0.len() * 8).map(|bit| VenueId(bit as u16)).filter(|&venue| self.contains(venue))
-    }
-}
-
-fn set_bit(bitmap: &mut Vec<u8>, venue: VenueId, member: bool) {
-    let (byte, bit) = (venue.index() / 8, venue.0 % 8);
-    bitmap.resize(bitmap.len().max(byte + 1), 0);
-    bitmap[byte] = bitmap[byte] & !(1 << bit) | u8::from(member) << bit;
-}
-
-impl FromIterator<VenueId> for VenueSet {
-    fn from_iter<I: IntoIterator<Item = VenueId>>(venues: I) -> Self {
-        let mut bitmap = Vec::new();
-        venues.into_iter().for_each(|venue| set_bit(&mut bitmap, venue, true));
-        Self(bitmap.into())
-    }
-}
-
-impl From<Vec<VenueId>> for VenueSet {
-    fn from(venues: Vec<VenueId>) -> Self {
-        venues.into_iter().collect()
-    }
-}
-
-impl From<VenueSet> for Vec<VenueId> {
-    fn from(set: VenueSet) -> Self {
-        set.iter().collect()
-    }
-}
-
-impl Wire for VenueSet {
-    fn put(&self, out: &mut Vec<u8>) {
-        wire::put_list(&self.0, out);
-    }
-
-    fn take(reader: &mut Reader<'_>) -> Result<Self, DecodeError> {
-        let len = reader.length(Self::MAX_BYTES, "set of venues")?;
-        match reader.slice(len)? {
-            [] => Ok(Self::default()),
-            [.., 0] => Err(DecodeError::Invalid("set of venues")),
-            bitmap => Ok(Self(bitmap.into())),
-        }
-    }
-}

@@ -7,9 +7,11 @@ mod account;
 pub mod layout;
 mod nonces;
 mod proof;
+mod venue_set;
 
-pub use account::{Account, Profile, ProfileRun, VenueSet};
+pub use account::{Account, Capped, Meter, Metering, Profile, ProfileRun, Restriction};
 pub use nonces::{UsedNonces, VenueState};
 pub use proof::{AccountLeaves, AccountProof, NonceProof, StateSummary};
+pub use venue_set::VenueSet;
 
 pub use crate::protocol::MAX_NONCE_RUNS;

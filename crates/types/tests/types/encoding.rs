@@ -5,6 +5,7 @@ use std::fmt::Debug;
 use bytes::Bytes;
 use proptest::collection::{btree_map, vec};
 use proptest::prelude::*;
+use proptest::sample::select;
 use serde_json::json;
 use tidewater_types::api::*;
 use tidewater_types::*;
@@ -15,6 +16,7 @@ fn transaction() -> impl Strategy<Value = Transaction> {
     let delta = prop_oneof![1..=i64::MAX, -i64::MAX..0, 1..100i64];
     let posting = |(account, delta)| Posting { account: AccountId(account), delta };
     let (low, high) = ((0..9u32).prop_map(AccountId), (9..=u32::MAX).prop_map(AccountId));
+    let any_account = || any::<u32>().prop_map(AccountId);
     prop_oneof![
         btree_map(any::<u32>(), delta, 2..40)
             .prop_map(move |all| Transaction::Settle(all.into_iter().map(posting).collect())),
@@ -29,6 +31,14 @@ fn transaction() -> impl Strategy<Value = Transaction> {
         (low, proptest::option::of(high))
             .prop_map(|(account, from)| Transaction::Funder { account, from }),
         Just(Transaction::Noop {}),
+        (any_account(), any::<u16>().prop_map(VenueId))
+            .prop_map(|(account, venue)| Transaction::Cap { account, venue }),
+        (any_account(), 0..=i64::MAX)
+            .prop_map(|(meter, room)| Transaction::Room(RoomChange::set(meter, room))),
+        (any_account(), -i64::MAX..=i64::MAX)
+            .prop_map(|(meter, delta)| Transaction::Room(RoomChange::add(meter, delta))),
+        (any_account(), select(&[Restriction::None, Restriction::Debits, Restriction::All][..]))
+            .prop_map(|(account, to)| Transaction::Restrict { account, to }),
     ]
 }
 
@@ -96,6 +106,28 @@ fn a_transaction_in_json_may_have_a_reference_and_no_other_key() {
     ] {
         assert!(read(bad).is_err(), "{bad}");
     }
+}
+
+#[test]
+fn a_room_is_set_or_added_to_but_not_both() {
+    let is_good = |fields: &str| {
+        let read = serde_json::from_str::<Instruction>(&format!(r#"{{"room": {{{fields}}}}}"#));
+        read.is_ok_and(|room| room.check().is_ok())
+    };
+    for good in [r#""set": 0"#, r#""add": 0"#, r#""add": "-9223372036854775807""#] {
+        assert!(is_good(&format!(r#""meter": 1, {good}"#)), "{good}");
+    }
+    for bad in [
+        r#""set": -1"#,
+        r#""set": 9223372036854775808"#,
+        r#""add": -9223372036854775808"#,
+        r#""set": 1, "add": 1"#,
+        r#""set": 1, "add": null"#,
+        r#""set": 1, "keep": 1"#,
+    ] {
+        assert!(!is_good(&format!(r#""meter": 1, {bad}"#)), "{bad}");
+    }
+    assert!(!is_good(r#""meter": 1"#));
 }
 
 /// These are the bytes that protocol 4 gave, before there were references, cosigners or decimals.
@@ -211,7 +243,7 @@ proptest! {
 
     #[test]
     fn short_noise_decodes_canonically_or_not_at_all(
-        bytes in vec(prop_oneof![0..6u8, any::<u8>()], 0..8),
+        bytes in vec(prop_oneof![0..10u8, any::<u8>()], 0..8),
     ) {
         assert_canonical::<Instruction>(&bytes);
         assert_canonical::<Outcome>(&bytes);

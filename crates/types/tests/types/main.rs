@@ -1,5 +1,6 @@
 //! Encodings, signatures and proofs, tested from outside the crate.
 
+mod cosigning;
 mod encoding;
 mod fixture;
 mod proofs;

@@ -82,12 +82,11 @@ impl Inbox {
     }
 }
 
-/// Whether the parcel is its carrier's, and every batch in it is its venue's. All or nothing:
+/// Whether the parcel is its carrier's, and every batch in it is its signers'. All or nothing:
 /// finding out which signature is false would be work that a liar could order at will.
 pub(super) fn is_signed(opened: &Opened, shelf: &Shelf, chain: &Chain) -> bool {
-    let unchecked = opened.batches.iter().filter(|batch| !shelf.has_checked(batch));
-    let claims =
-        [opened.claim(chain)].into_iter().chain(unchecked.map(|batch| batch.claim(chain).ok()));
-    let claims: Option<Vec<_>> = claims.collect();
-    claims.is_some_and(|claims| claims.chunks(CHECKED_TOGETHER).all(Claim::all_hold))
+    let Some(mut claims) = opened.claim(chain).map(|carriers| vec![carriers]) else { return false };
+    let mut unchecked = opened.batches.iter().filter(|batch| !shelf.has_checked(batch));
+    unchecked.all(|batch| batch.add_claims(chain, &mut claims).is_ok())
+        && claims.chunks(CHECKED_TOGETHER).all(Claim::all_hold)
 }

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::time::Duration;
 
 use tidewater_consensus::{Orderer, ParcelId, Slot};
-use tidewater_types::{Batch, Committee, Digest, Round, Signature, ValidatorId};
+use tidewater_types::{Batch, Committee, Digest, Round, ValidatorId};
 
 use super::parcel::Opened;
 
@@ -22,8 +22,8 @@ pub(super) struct Held {
 
 /// Where one batch has been seen.
 pub(super) struct Sighting {
-    /// A signature of it that has been checked here, if any has.
-    checked: Option<Signature>,
+    /// Its signatures as they were checked here, if they were.
+    checked: Option<Box<[u8]>>,
     /// When it first came, by the standbys' clock.
     pub(super) seen_at: Duration,
     /// The parcels that hold it, earliest first, and only the latest of each carrier.
@@ -57,9 +57,11 @@ impl Shelf {
         self.bytes
     }
 
-    /// Whether exactly these bytes have had their signature checked. The digest leaves it out.
+    /// Whether exactly these bytes have had their signatures checked. The digest leaves them out,
+    /// so a liar can put a false cosignature on a batch that is known here.
     pub(super) fn has_checked(&self, batch: &Batch) -> bool {
-        self.sighting(batch).is_some_and(|seen| seen.checked == Some(batch.signature()))
+        self.sighting(batch)
+            .is_some_and(|seen| seen.checked.as_deref() == Some(batch.signature_bytes()))
     }
 
     /// Whether a parcel of `slot` has been checked here.
@@ -96,7 +98,7 @@ impl Shelf {
                 || Sighting { checked: None, seen_at: clock, parcels: Vec::with_capacity(1) };
             let sighting = self.sightings.entry(batch.digest()).or_insert_with(unseen);
             if checked {
-                sighting.checked = Some(batch.signature());
+                sighting.checked = Some(batch.signature_bytes().into());
             }
             if !sighting.parcels.contains(&id) {
                 sighting.parcels.retain(|other| other.carrier() != id.carrier());

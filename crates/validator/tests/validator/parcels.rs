@@ -6,11 +6,13 @@
 use std::ops::Range;
 
 use bytes::Bytes;
-use tidewater_types::{AccountId, Effort, Height, Posting, Transaction, Wire};
+use tidewater_types::{
+    AccountId, Batch, Effort, Height, Posting, Reference, Transaction, VenueId, Wire,
+};
 use tidewater_validator::{Message, Parcel};
 
 use crate::liars::Liars;
-use crate::network::{Network, venue_key};
+use crate::network::{Network, cosigner_key, venue_key};
 
 const HONEST: Range<u16> = 0..9;
 
@@ -112,6 +114,41 @@ fn a_parcel_with_one_false_signature_is_acknowledged_by_nobody() {
     parcels.iter().for_each(|parcel| carry(&mut network, parcel, HONEST));
     liars.run_ms(&mut network, 500, HONEST, &[]);
     assert_eq!(parcels.map(|parcel| network.acknowledgers(&parcel).len()), [9, 0]);
+}
+
+/// A noop of venue 0, and the same with the signature of venue 1, its cosigner.
+fn draft_and_cosigned(network: &Network) -> [Batch; 2] {
+    let (chain, noop) = (&network.chain, [Transaction::Noop {}]);
+    let terms = *network.batch(0, u64::MAX, &noop).terms();
+    let draft = Batch::draft(chain, &venue_key(), terms, &[VenueId(1)], &noop).unwrap();
+    [draft.clone(), draft.cosigned(chain, VenueId(1), &cosigner_key()).unwrap()]
+}
+
+#[test]
+fn a_parcel_that_lacks_a_cosignature_is_acknowledged_by_nobody_who_has_seen_it_or_not() {
+    let (mut network, mut liars) = running();
+    let [draft, cosigned] = draft_and_cosigned(&network);
+    let mut acknowledgers = Vec::new();
+    for (carrier, batch) in [(9, &draft), (10, &cosigned), (11, &draft)] {
+        let parcel = network.parcel(liars.round, carrier, &[batch.bytes().clone()]);
+        carry(&mut network, &parcel, HONEST);
+        liars.run_ms(&mut network, 500, HONEST, &[]);
+        acknowledgers.push(network.acknowledgers(&parcel).len());
+    }
+    assert_eq!(acknowledgers, [0, 9, 0]);
+}
+
+#[test]
+fn a_parcel_weighs_every_signature_and_reference() {
+    let network = Network::of(4);
+    let weight = |batch: &Batch| {
+        network.parcel(1, 0, &vec![batch.bytes().clone(); 100]).id().unwrap().weight / 100
+    };
+    let plain = network.batch(0, u64::MAX, &[Transaction::Noop {}]);
+    let named = [Transaction::Noop {}.with_reference(Reference::new("T-4711").unwrap())];
+    let named = Batch::sign(&network.chain, &venue_key(), *plain.terms(), &named).unwrap();
+    assert_eq!(weight(&named), weight(&plain) + 7);
+    assert_eq!(weight(&draft_and_cosigned(&network)[1]), weight(&plain) + 3 + 64 + 512);
 }
 
 #[test]

@@ -10,7 +10,8 @@ use tidewater_types::*;
 
 use crate::{batch, bytes, chain, pin, validator_key, venue_key};
 
-/// The batches of the first height: three that commit, one that is superseded and one that is late.
+/// The batches of the first height: three that commit, one that is superseded, one that is late,
+/// and a co-signed one that commits.
 fn batches(chain: &Chain) -> Vec<Batch> {
     let every_kind = json!([
         {"settle": [[1, -500], [0, 500]], "ref": "T-4711"},
@@ -21,6 +22,15 @@ fn batches(chain: &Chain) -> Vec<Batch> {
         {"funder": {"account": 6, "from": 7}},
         {"funder": {"account": 8, "from": null}},
         {"noop": {}},
+    ]);
+    let limits = json!([
+        {"cap": {"account": 6, "venue": 0}},
+        {"room": {"meter": 602, "set": 500}},
+        {"room": {"meter": 602, "add": -100}},
+        {"restrict": {"account": 6, "to": "debits"}},
+        {"settle": [[6, -1], [0, 1]]},
+        {"room": {"meter": 602, "add": "9223372036854775807"}},
+        {"restrict": {"account": 0, "to": "all"}},
     ]);
     let failures = json!([
         {"settle": [[8, "-9223372036854775807"], [9, "9223372036854775807"]]},
@@ -33,7 +43,15 @@ fn batches(chain: &Chain) -> Vec<Batch> {
         batch(chain, u64::MAX, 20_000, None, json!([{"noop": {}}])),
         batch(chain, 10, 20_000, None, json!([{"noop": {}}, {"noop": {}}])),
         batch(chain, 100, 0, None, json!([{"noop": {}}])),
+        cosigned(chain, &batch(chain, 200, 20_000, None, limits), venue_key(0)),
     ]
+}
+
+/// The same batch with venue 0 as its cosigner, for whom `key` signs.
+fn cosigned(chain: &Chain, alone: &Batch, key: SecretKey) -> Batch {
+    let (cosigner, txs) = (VenueId(0), Vec::from_iter(alone.instructions()));
+    let draft = Batch::draft(chain, &venue_key(1), *alone.terms(), &[cosigner], &txs).unwrap();
+    draft.cosigned(chain, cosigner, &key).unwrap()
 }
 
 fn sign(chain: &Chain, header: &Header, signers: &[u16]) -> Vec<(ValidatorId, Signature)> {
@@ -99,18 +117,47 @@ fn signed_batches() {
         })
     });
 
+    let invalid = bad_batches(&chain, &good).into_iter().map(|(why, bytes)| {
+        let parsed = Batch::parse(bytes.clone().into());
+        let error = parsed
+            .and_then(|one| Batch::verify_all(&[one], &chain).map_err(|bad| bad.1))
+            .unwrap_err();
+        json!({"why": why, "bytes": hex::encode(bytes), "code": error.code()})
+    });
+    pin("batches", json!({"valid": Vec::from_iter(valid), "invalid": Vec::from_iter(invalid)}));
+}
+
+fn bad_batches(chain: &Chain, good: &[Batch]) -> Vec<(&'static str, Vec<u8>)> {
     let (terms, noop) = (*good[4].terms(), [Transaction::Noop {}]);
     let signed =
-        |key, terms| Batch::sign(&chain, &venue_key(key), terms, &noop).unwrap().bytes().to_vec();
+        |key, terms| Batch::sign(chain, &venue_key(key), terms, &noop).unwrap().bytes().to_vec();
     let raw = |terms: BatchTerms, txs: &[u8]| [&terms.encode()[..], txs, &[0; 64]].concat();
-    let invalid = [
+    let drafted = |cosigners: &[VenueId]| {
+        Batch::draft(chain, &venue_key(1), terms, cosigners, &noop).unwrap().bytes().to_vec()
+    };
+    let with_cosigners = |cosigners: &[u8]| {
+        let blanks = vec![0; 64 * cosigners.len()];
+        raw(terms, &[&[0, cosigners.len() as u8], cosigners, &[1, 5], &blanks].concat())
+    };
+    vec![
         ("another venue's key", signed(0, terms)),
         ("another chain", signed(1, BatchTerms { chain: Digest([0; 32]), ..terms })),
         ("an unknown venue", signed(1, BatchTerms { venue: VenueId(2), ..terms })),
         ("a trailing byte", [signed(1, terms), vec![0]].concat()),
         ("no transactions", raw(terms, &[0])),
         ("a padded integer", raw(terms, &[0x81, 0, 5])),
-        ("an unknown kind", raw(terms, &[1, 6])),
+        ("an unknown kind", raw(terms, &[1, 9])),
+        ("a negative room", raw(terms, &[1, 7, 1, 0, 1])),
+        ("an unknown restriction", raw(terms, &[1, 8, 1, 3])),
+        ("a false cosignature", cosigned(chain, &good[4], venue_key(1)).bytes().to_vec()),
+        ("a blank cosignature", drafted(&[VenueId(0)])),
+        ("an unknown cosigner", drafted(&[VenueId(2)])),
+        ("no cosignature", raw(terms, &[0, 1, 0, 1, 5])),
+        ("an empty list of cosigners", raw(terms, &[0, 0, 1, 5])),
+        ("its own venue as a cosigner", with_cosigners(&[1])),
+        ("one cosigner twice", with_cosigners(&[0, 0])),
+        ("cosigners out of order", with_cosigners(&[2, 0])),
+        ("16 cosigners", with_cosigners(&Vec::from_iter(2..18))),
         ("an empty reference", raw(terms, &[1, 0x80, 5])),
         ("a reference with a line break", raw(terms, &[1, 0x81, b'\n', 5])),
         ("a reference of 65 characters", raw(terms, &[&[1, 0xc1], &[b'x'; 65][..], &[5]].concat())),
@@ -118,15 +165,7 @@ fn signed_batches() {
         ("a zero delta", raw(terms, &[1, 0, 2, 1, 0, 2, 0])),
         ("one account twice", raw(terms, &[1, 0, 2, 1, 1, 1, 2])),
         ("a nonce past 64 bits", raw(*good[2].terms(), &[2, 5, 5])),
-    ];
-    let invalid = invalid.map(|(why, bytes)| {
-        let parsed = Batch::parse(bytes.clone().into());
-        let error = parsed
-            .and_then(|one| Batch::verify_all(&[one], &chain).map_err(|bad| bad.1))
-            .unwrap_err();
-        json!({"why": why, "bytes": hex::encode(bytes), "code": error.code()})
-    });
-    pin("batches", json!({"valid": valid.collect::<Vec<_>>(), "invalid": invalid}));
+    ]
 }
 
 #[test]
@@ -182,13 +221,14 @@ fn receipts_and_other_answers() {
         ("its receipt", 2, Answer::Committed(receipt(2))),
         ("the receipt of a batch that took a nonce", 3, Answer::Superseded(receipt(1))),
         ("a nonce unused after valid_until", 4, Answer::Expired(nonces.clone())),
+        ("its receipt", 5, Answer::Committed(receipt(3))),
         ("a changed outcome", 1, Answer::Committed(doctored)),
         ("another batch's receipt", 3, Answer::Committed(receipt(1))),
         ("a receipt that shares no nonce", 3, Answer::Superseded(receipt(0))),
         ("a nonce unused before valid_until", 3, Answer::Expired(nonces.clone())),
     ];
     let (mut encoder, mut stream) = (ReplyEncoder::default(), Vec::new());
-    for (_, index, answer) in &answers[..5] {
+    for (_, index, answer) in &answers[..6] {
         encoder.put(*index, Reply::Final(answer.clone()), &mut stream);
     }
     let answers = answers.map(|(why, index, answer)| {
@@ -209,7 +249,7 @@ fn receipts_and_other_answers() {
             "answers": answers,
             "request": bytes(&record.batches),
             "response": hex::encode(stream),
-            "account_reads": [account(AccountId(6)), account(AccountId(602))],
+            "account_reads": [account(AccountId(6)), account(AccountId(602)), account(AccountId(603))],
             "nonce_read": {"venue": 1, "used": nonces.proof.leaf.used, "bytes": bytes(&nonces)},
         }),
     );

@@ -19,18 +19,33 @@ from .errors import (
 from .genesis import Genesis
 from .header import Header
 from .log import Movement, Record
-from .receipt import Draw, Failed, Ok, Opened, Outcome, Receipt, Result, Swept
+from .receipt import Draw, Failed, Metered, Ok, Opened, Outcome, Receipt, Result, RoomChanged, Swept
 from .sender import Sender
 from .signatures import Key
-from .state import Account, AccountRead, NonceRead
-from .transactions import Funder, Mandate, Noop, Open, Settle, Sweep, Transaction
+from .state import Account, AccountRead, Capped, NonceRead
+from .transactions import (
+    AddRoom,
+    Cap,
+    Funder,
+    Mandate,
+    Noop,
+    Open,
+    Restrict,
+    SetRoom,
+    Settle,
+    Sweep,
+    Transaction,
+)
 from .venue import Venue
 
 __all__ = [
     "Account",
     "AccountRead",
+    "AddRoom",
     "Answer",
     "Batch",
+    "Cap",
+    "Capped",
     "Client",
     "Draw",
     "Expired",
@@ -43,6 +58,7 @@ __all__ = [
     "JournalError",
     "Key",
     "Mandate",
+    "Metered",
     "Movement",
     "NonceRead",
     "NonceTakenError",
@@ -53,8 +69,11 @@ __all__ = [
     "Outcome",
     "Receipt",
     "Record",
+    "Restrict",
     "Result",
+    "RoomChanged",
     "Sender",
+    "SetRoom",
     "Settle",
     "Superseded",
     "Sweep",

@@ -5,7 +5,7 @@ from dataclasses import dataclass
 from typing import Literal, Self
 
 from . import wire
-from .batch import Batch
+from .batch import Batch, identify
 from .errors import require
 from .genesis import Genesis
 from .header import Header, read_certified
@@ -41,15 +41,15 @@ class Record:
         header = read_certified(reader, genesis)
         require(wire.digest("resume", reader.sized()) == header.resume, "a record has a false resume point")
 
-        batches = [(wire.digest("batch", batch[:-64]), batch) for batch in reader.listed(reader.sized)]
-        order = wire.digest("order", b"".join(digest + batch[-64:] for digest, batch in batches))
+        batches = [(*identify(batch), batch) for batch in reader.listed(reader.sized)]
+        order = wire.digest("order", b"".join(digest + signatures for digest, signatures, _ in batches))
         require(order == header.order, "a record's batches are not its header's")
 
         results = reader.listed(lambda: read_result(reader), len(batches))
         reader.finish()
         require(_root([leaf for _, leaf in results]) == header.results, "a record has false results")
 
-        by_digest = dict(batches)
+        by_digest = {digest: batch for digest, _, batch in batches}
         return cls(header, tuple((Batch.decode(by_digest[result.batch]), result) for result, _ in results))
 
     def movements(self) -> Iterator[Movement]:

@@ -18,7 +18,10 @@ FAILURES = (
     "unknown_asset",
     "quota_exceeded",
     "unknown_venue",
+    "restricted",
+    "over_limit",
 )
+NAMING_AN_ACCOUNT = ("unknown_account", "not_authorised", "insufficient_funds", "restricted", "over_limit")
 
 
 @dataclass(frozen=True)
@@ -44,14 +47,26 @@ class Swept:
 
 
 @dataclass(frozen=True)
+class Metered:
+    """The meter that a `Cap` opened, or found open."""
+
+    meter: int
+
+
+@dataclass(frozen=True)
+class RoomChanged:
+    delta: int
+
+
+@dataclass(frozen=True)
 class Failed:
-    """The transaction used its nonce and changed nothing. `account` is the one that was short."""
+    """The transaction used its nonce and changed nothing. `account` is the first that is at fault."""
 
     reason: str
     account: int | None = None
 
 
-Outcome = Ok | Opened | Swept | Failed
+Outcome = Ok | Opened | Swept | Metered | RoomChanged | Failed
 
 
 @dataclass(frozen=True)
@@ -116,5 +131,9 @@ def _read_outcome(reader: wire.Reader) -> Outcome:
             )
         case 4 if (tag := reader.tag()) < len(FAILURES):
             reason = FAILURES[tag]
-            return Failed(reason, reader.unsigned(32) if reason == "insufficient_funds" else None)
+            return Failed(reason, reader.unsigned(32) if reason in NAMING_AN_ACCOUNT else None)
+        case 5:
+            return Metered(reader.unsigned(32))
+        case 6:
+            return RoomChanged(reader.signed())
     raise InvalidError("an outcome is of an unknown kind")

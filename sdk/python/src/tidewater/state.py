@@ -1,25 +1,39 @@
 """The proofs of docs/state-tree.md. A leaf's index comes from our question, never from the answer."""
 
 import struct
-from dataclasses import dataclass
+from collections.abc import Mapping
+from dataclasses import dataclass, field, replace
 from typing import NamedTuple
 
 from . import wire
 from .errors import InvalidError, require
 from .header import Header
+from .transactions import Restriction, read_restriction
 
 BALANCES_PER_LEAF = 16
 PROFILES_PER_PAGE = 1024
 MAX_NONCE_RUNS = 4096
 
 
+class Capped(NamedTuple):
+    """What a meter caps: one venue's use of one account."""
+
+    account: int
+    venue: int
+
+
 @dataclass(frozen=True)
 class Account:
+    """`meters` gives each capped venue's meter. A meter has `meter_of`, and its balance is its room."""
+
     balance: int
     asset: int
     venue: int
     funder: int | None
     mandates: tuple[int, ...]
+    restriction: Restriction = "none"
+    meters: Mapping[int, int] = field(default_factory=dict, hash=False)
+    meter_of: Capped | None = None
 
 
 @dataclass(frozen=True)
@@ -60,25 +74,29 @@ def read_account_proof(reader: wire.Reader, state: bytes, account: int) -> Accou
     _climb(reader, wire.digest("state-balances", balances), leaf, 14, summary.balances)
     (balance,) = struct.unpack_from("<Q", balances, 8 * offset)
 
-    def read_run() -> tuple[int, int, int, int | None, bytes]:
-        return (
-            reader.unsigned(),
-            reader.unsigned(16),
-            reader.unsigned(16),
-            reader.optional(32),
-            reader.sized(),
-        )
-
     start = reader.offset
-    runs = reader.listed(read_run, PROFILES_PER_PAGE)
+    runs = reader.listed(lambda: (reader.unsigned(), *_read_profile(reader)), PROFILES_PER_PAGE)
     page, offset = divmod(account, PROFILES_PER_PAGE)
     _climb(reader, wire.digest("state-profiles", reader.since(start)), page, 11, summary.profiles)
-    for count, asset, venue, funder, bitmap in runs:
+    for count, profile, bitmap in runs:
         if offset < count:
             mandates = tuple(v for v in range(8 * len(bitmap)) if bitmap[v // 8] >> v % 8 & 1)
-            return Account(balance, asset, venue, funder, mandates)
+            return replace(profile, balance=balance, mandates=mandates)
         offset -= count
     raise InvalidError("a page of profiles ends before its account")
+
+
+def _read_profile(reader: wire.Reader) -> tuple[Account, bytes]:
+    """An account with no balance, and the bitmap of its mandates."""
+    asset, venue, funder = reader.unsigned(16), reader.unsigned(16), reader.optional(32)
+    bitmap, restriction = reader.sized(), read_restriction(reader)
+    meters, meter_of = {}, None
+    if reader.flag():
+        if reader.flag():
+            meter_of = Capped(reader.unsigned(32), reader.unsigned(16))
+        else:
+            meters = dict(reader.listed(lambda: (reader.unsigned(16), reader.unsigned(32))))
+    return Account(0, asset, venue, funder, (), restriction, meters, meter_of), bitmap
 
 
 def read_nonce_proof(reader: wire.Reader, state: bytes, venue: int) -> tuple[range, ...]:

@@ -1,7 +1,8 @@
-"""The six transactions of docs/ledger.md. Amounts are integers, in an asset's smallest unit."""
+"""The transactions of docs/ledger.md. Amounts are integers, in an asset's smallest unit."""
 
 from collections.abc import Iterable, Mapping
 from dataclasses import dataclass, field
+from typing import Literal
 
 from . import wire
 from .errors import InvalidError, require
@@ -9,6 +10,9 @@ from .errors import InvalidError, require
 MAX_POSTINGS = 16_384
 MAX_REFERENCE_BYTES = 64
 REFERENCE_MARK = 0x80  # Plus its length. Every kind of transaction has a lower tag.
+
+Restriction = Literal["none", "debits", "all"]
+RESTRICTIONS: tuple[Restriction, ...] = ("none", "debits", "all")
 
 
 @dataclass(frozen=True)
@@ -74,7 +78,39 @@ class Noop(_Referenced):
     """Uses up a nonce, which cancels any batch that has it and has not committed."""
 
 
-Transaction = Settle | Sweep | Open | Mandate | Funder | Noop
+@dataclass(frozen=True)
+class Cap(_Referenced):
+    """Opens the meter that caps a venue's mandate or credit line on an account, with no room."""
+
+    account: int
+    venue: int
+
+
+@dataclass(frozen=True)
+class SetRoom(_Referenced):
+    """Sets a meter's room."""
+
+    meter: int
+    room: int
+
+
+@dataclass(frozen=True)
+class AddRoom(_Referenced):
+    """Adds to a meter's room, or takes from it as far as zero."""
+
+    meter: int
+    delta: int
+
+
+@dataclass(frozen=True)
+class Restrict(_Referenced):
+    """Sets which movements an account refuses."""
+
+    account: int
+    to: Restriction
+
+
+Transaction = Settle | Sweep | Open | Mandate | Funder | Noop | Cap | SetRoom | AddRoom | Restrict
 
 
 def encode_transaction(transaction: Transaction) -> bytes:
@@ -97,6 +133,13 @@ def _encode_fields(transaction: Transaction) -> bytes:
             return b"\4" + wire.unsigned(account, 32) + wire.optional(source, 32)
         case Noop():
             return b"\5"
+        case Cap(account, venue):
+            return b"\6" + wire.unsigned(account, 32) + wire.unsigned(venue, 16)
+        case SetRoom(meter, amount) | AddRoom(meter, amount):
+            adds = isinstance(transaction, AddRoom)
+            return b"\7" + wire.unsigned(meter, 32) + bytes([adds]) + wire.signed(amount)
+        case Restrict(account, to):
+            return b"\x08" + wire.unsigned(account, 32) + bytes([RESTRICTIONS.index(to)])
 
 
 def read_transaction(reader: wire.Reader) -> Transaction:
@@ -123,7 +166,20 @@ def _read_fields(reader: wire.Reader, tag: int, ref: str | None) -> Transaction:
             return Funder(reader.unsigned(32), reader.optional(32), ref=ref)
         case 5:
             return Noop(ref=ref)
+        case 6:
+            return Cap(reader.unsigned(32), reader.unsigned(16), ref=ref)
+        case 7:
+            meter, adds, amount = reader.unsigned(32), reader.flag(), reader.signed()
+            return AddRoom(meter, amount, ref=ref) if adds else SetRoom(meter, amount, ref=ref)
+        case 8:
+            return Restrict(reader.unsigned(32), read_restriction(reader), ref=ref)
     raise InvalidError(f"there is no transaction of kind {tag}")
+
+
+def read_restriction(reader: wire.Reader) -> Restriction:
+    tag = reader.tag()
+    require(tag < len(RESTRICTIONS), "a restriction is of an unknown kind")
+    return RESTRICTIONS[tag]
 
 
 def _check(transaction: Transaction) -> None:
@@ -143,3 +199,9 @@ def _check(transaction: Transaction) -> None:
             require(keep >= 0, "a sweep cannot keep a negative amount")
         case Funder(account, source):
             require(account != source, "an account cannot be its own funder")
+        case SetRoom(_, room):
+            require(room >= 0, "a room cannot be set to a negative amount")
+        case AddRoom(_, delta):
+            require(abs(delta) < 1 << 63, "a change of room is 2^63 or more")
+        case Restrict(_, to):
+            require(to in RESTRICTIONS, "a restriction is none, debits or all")

@@ -62,6 +62,12 @@ class Reader:
         self.offset += count
         return self._data[self.offset - count : self.offset]
 
+    def skip(self, mark: bytes) -> bool:
+        """Takes `mark` if it comes next, and says whether it did."""
+        found = self._data.startswith(mark, self.offset)
+        self.offset += len(mark) * found
+        return found
+
     def tag(self) -> int:
         return self.take(1)[0]
 

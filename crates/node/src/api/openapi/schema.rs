@@ -85,6 +85,32 @@ pub enum Transaction {
         from: Option<u32>,
     },
     Noop {},
+    Cap {
+        account: u32,
+        venue: u16,
+    },
+    Room(RoomChange),
+    Restrict {
+        account: u32,
+        to: Restriction,
+    },
+}
+
+/// Sets a meter's room, or adds to it.
+#[derive(ToSchema)]
+#[serde(untagged, deny_unknown_fields)]
+pub enum RoomChange {
+    Set { meter: u32, set: Amount },
+    Add { meter: u32, add: Amount },
+}
+
+/// Which movements an account refuses.
+#[derive(ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum Restriction {
+    None,
+    Debits,
+    All,
 }
 
 /// A transaction, and what its venue calls it.
@@ -108,9 +134,15 @@ pub struct Batch {
     valid_until: u64,
     /// The batch is dropped unless this nonce is already used.
     after: Option<u64>,
+    /// The other venues that sign it, in rising order.
+    #[schema(max_items = 15, required = false)]
+    cosigners: Vec<u16>,
     #[schema(min_items = 1, max_items = 1024)]
     txs: Vec<Instruction>,
     signature: Signature,
+    /// One for each cosigner, in their order.
+    #[schema(max_items = 15, required = false)]
+    cosignatures: Vec<Signature>,
 }
 
 /// What one response says of one batch.
@@ -190,6 +222,10 @@ pub enum Outcome {
     Swept(Amount),
     Drew(Vec<Draw>),
     Failed(Failure),
+    /// The meter that a `cap` opened, or found open.
+    Metered(u32),
+    /// What a `room` added to its meter.
+    RoomChanged(Amount),
 }
 
 /// A shortfall that a funder covered.
@@ -200,18 +236,20 @@ pub struct Draw {
     amount: Amount,
 }
 
+/// Why a transaction changed nothing. A number is the first account of which that is so.
 #[derive(ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum Failure {
-    UnknownAccount,
+    UnknownAccount(u32),
     Unbalanced,
-    NotAuthorised,
-    /// The account that was short.
+    NotAuthorised(u32),
     InsufficientFunds(u32),
     AssetMismatch,
     UnknownAsset,
     QuotaExceeded,
     UnknownVenue,
+    Restricted(u32),
+    OverLimit(u32),
 }
 
 /// The summary of one height.
@@ -267,6 +305,25 @@ pub struct Account {
     venue: u16,
     funder: Option<u32>,
     mandates: Vec<u16>,
+    restriction: Restriction,
+    /// The meters on it. A mandate with no meter is unlimited.
+    meters: Vec<Meter>,
+    /// Set if it is itself a meter, whose balance is its room.
+    meter_of: Option<Capped>,
+}
+
+/// One venue's meter on an account.
+#[derive(ToSchema)]
+pub struct Meter {
+    venue: u16,
+    meter: u32,
+}
+
+/// What a meter caps: one venue's use of one account.
+#[derive(ToSchema)]
+pub struct Capped {
+    account: u32,
+    venue: u16,
 }
 
 #[derive(ToSchema)]

@@ -1,0 +1,50 @@
+//! The reference against a model that follows `docs/ledger.md` word by word, with no thought of
+//! speed, and the incremental root against one built from nothing by `docs/state-tree.md`.
+
+#[path = "../common/mod.rs"]
+mod common;
+mod model;
+mod root;
+
+use std::collections::BTreeSet;
+
+use common::{World, block};
+use model::Model;
+use rand::RngExt;
+use tidewater_ledger::{Hasher, Partitioning, State, reference};
+use tidewater_types::{AccountId, Outcome};
+
+#[test]
+fn the_reference_follows_the_rules_and_its_root_equals_a_rebuild_with_any_simd() {
+    let hashers = Hasher::available();
+    let mut seen = BTreeSet::new();
+    for seed in 0..120 {
+        let mut world = World::new(seed, [0, 10, 400][seed as usize % 3]);
+        let (mut state, mut model) = (State::genesis(&world.genesis), Model::new(&world.genesis));
+        assert_eq!(state.root(), model.root(), "seed {seed}, genesis");
+        for &hasher in &hashers {
+            for _ in 0..world.rng.random_range(1..4) {
+                let batches = world.batches(300);
+                let executed = reference::execute(&mut state, block(&batches));
+                assert_eq!(executed, model.execute(&batches), "seed {seed}");
+                let outcomes = executed.results.iter().flat_map(|result| result.outcomes.iter());
+                seen.extend(outcomes.map(|outcome| match outcome {
+                    Outcome::Drew(draws) if draws.len() > 2 => "several draws",
+                    outcome => outcome.code(),
+                }));
+            }
+            let root = state.root_with(Partitioning::new(1 + seed as usize % 5), |partitions| {
+                partitions.iter_mut().for_each(|partition| partition.rehash(hasher));
+            });
+            assert_eq!(root, model.root(), "seed {seed}, {hasher:?}");
+        }
+
+        let (root, count) = (state.root(), state.account_count());
+        for id in (0..40).chain(count.saturating_sub(40)..count + 2).map(AccountId) {
+            let expected = model.accounts.get(id.index()).cloned();
+            assert_eq!(state.account(id), expected);
+            assert_eq!(state.prove_account(id).verify(root, id), Ok(expected));
+        }
+    }
+    assert_eq!(seen.len(), 12, "not every outcome came up: {seen:?}");
+}

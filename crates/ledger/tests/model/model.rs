@@ -1,0 +1,247 @@
+//! The ledger's rules, written as they read.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use tidewater_ledger::Executed;
+use tidewater_types::Failure::*;
+use tidewater_types::state::{Capped, Meter};
+use tidewater_types::*;
+
+use crate::common::{NOW, block};
+
+pub struct Model {
+    genesis: Genesis,
+    pub accounts: Vec<Account>,
+    pub used: Vec<BTreeSet<u64>>,
+    pub opened: Vec<u64>,
+}
+
+/// The balances and rooms that a transaction has changed so far.
+type Tentative = BTreeMap<AccountId, i128>;
+
+fn require(holds: bool, otherwise: Failure) -> Result<(), Failure> {
+    if holds { Ok(()) } else { Err(otherwise) }
+}
+
+fn empty(asset: AssetId, venue: VenueId) -> Account {
+    let (balance, funder, mandates, restriction, meters, meter_of) = Default::default();
+    Account { balance, asset, venue, funder, mandates, restriction, meters, meter_of }
+}
+
+fn actor(signers: &[VenueId], account: &Account) -> Option<VenueId> {
+    let keeper = signers.iter().find(|&&signer| signer == account.venue);
+    keeper.or(signers.iter().find(|signer| account.mandates.contains(signer))).copied()
+}
+
+fn meter(venue: VenueId, account: &Account) -> Option<AccountId> {
+    account.meters.iter().find(|one| one.venue == venue).map(|one| one.meter)
+}
+
+impl Model {
+    pub fn new(genesis: &Genesis) -> Self {
+        let venues = genesis.venues.len();
+        let mut accounts = Vec::new();
+        for range in &genesis.accounts {
+            let mandates = match range.mandates.clone() {
+                None => Vec::new(),
+                Some(Mandates::All) => (0..venues as u16).map(VenueId).collect(),
+                Some(Mandates::Venues(venues)) => venues,
+            };
+            let (balance, funder) = (range.balance, range.funder);
+            let account = Account { balance, funder, mandates, ..empty(range.asset, range.venue) };
+            accounts.extend(vec![account; range.count as usize]);
+        }
+        let (used, opened) = (vec![BTreeSet::new(); venues], vec![0; venues]);
+        Self { genesis: genesis.clone(), accounts, used, opened }
+    }
+
+    pub fn execute(&mut self, batches: &[Batch]) -> Executed {
+        let (mut executed, mut position) = (Executed::default(), block(batches).first_position);
+        for batch in batches {
+            let (terms, count) = (batch.terms(), batch.count() as u64);
+            let used = &mut self.used[terms.venue.index()];
+            let nonces = terms.first_nonce.0..terms.first_nonce.0 + count;
+            let drops = [
+                (NOW > terms.valid_until, DropReason::Expired),
+                (nonces.clone().any(|nonce| used.contains(&nonce)), DropReason::NonceUsed),
+                (terms.after.is_some_and(|n| !used.contains(&n.0)), DropReason::AfterUnused),
+            ];
+            if let Some((_, reason)) = drops.into_iter().find(|(applies, _)| *applies) {
+                executed.dropped.push((batch.digest(), reason));
+                continue;
+            }
+            used.extend(nonces);
+            let signers: Vec<_> = batch.signers().iter().collect();
+            let run = |tx| self.run(&signers, tx).unwrap_or_else(Outcome::Failed);
+            executed.results.push(BatchResult {
+                batch: batch.digest(),
+                venue: terms.venue,
+                first_nonce: terms.first_nonce,
+                first_position: position,
+                outcomes: batch.unpack().transactions().map(run).collect(),
+            });
+            position = position + count;
+        }
+        executed
+    }
+
+    fn get(&self, id: AccountId) -> Result<Account, Failure> {
+        let found = self.accounts.get(id.index()).filter(|account| account.meter_of.is_none());
+        found.cloned().ok_or(UnknownAccount(id))
+    }
+
+    fn run(
+        &mut self,
+        signers: &[VenueId],
+        transaction: TransactionRef,
+    ) -> Result<Outcome, Failure> {
+        let signer = signers[0];
+        match transaction {
+            Transaction::Settle(postings) => return self.settle(signers, postings),
+            Transaction::Sweep { from, to, keep } => return self.sweep(signers, from, to, keep),
+            Transaction::Room(change) => return self.room(signer, change),
+            Transaction::Cap { account, venue } => return self.cap(signer, account, venue),
+            Transaction::Open { asset } => {
+                require(asset.index() < self.genesis.assets.len(), UnknownAsset)?;
+                return self.open(empty(asset, signer)).map(Outcome::Opened);
+            }
+            Transaction::Mandate { account, venue, allow } => {
+                let keeper = self.get(account)?.venue;
+                require(venue.index() < self.genesis.venues.len(), UnknownVenue)?;
+                require(keeper == signer, NotAuthorised(account))?;
+                let mandates = &mut self.accounts[account.index()].mandates;
+                mandates.retain(|&holder| holder != venue);
+                mandates.extend(allow.then_some(venue));
+                mandates.sort();
+            }
+            Transaction::Funder { account, from } => {
+                let (own, funder) = (self.get(account)?, from.map(|id| self.get(id)).transpose()?);
+                require(funder.is_none_or(|funder| funder.asset == own.asset), AssetMismatch)?;
+                require(own.venue == signer, NotAuthorised(account))?;
+                self.accounts[account.index()].funder = from;
+            }
+            Transaction::Restrict { account, to } => {
+                require(self.get(account)?.venue == signer, NotAuthorised(account))?;
+                self.accounts[account.index()].restriction = to;
+            }
+            Transaction::Noop {} => {}
+        }
+        Ok(Outcome::Ok)
+    }
+
+    fn open(&mut self, account: Account) -> Result<AccountId, Failure> {
+        require(self.opened[account.venue.index()] < self.genesis.open_quota, QuotaExceeded)?;
+        self.opened[account.venue.index()] += 1;
+        self.accounts.push(account);
+        Ok(AccountId(self.accounts.len() as u32 - 1))
+    }
+
+    fn cap(&mut self, signer: VenueId, id: AccountId, venue: VenueId) -> Result<Outcome, Failure> {
+        let account = self.get(id)?;
+        require(venue.index() < self.genesis.venues.len(), UnknownVenue)?;
+        require(account.venue == signer && venue != signer, NotAuthorised(id))?;
+        if let Some(meter) = meter(venue, &account) {
+            return Ok(Outcome::Metered(meter));
+        }
+        let meter_of = Some(Capped { account: id, venue });
+        let meter = self.open(Account { meter_of, ..empty(account.asset, signer) })?;
+        let meters = &mut self.accounts[id.index()].meters;
+        meters.push(Meter { venue, meter });
+        meters.sort_by_key(|one| one.venue);
+        Ok(Outcome::Metered(meter))
+    }
+
+    fn room(&mut self, signer: VenueId, change: RoomChange) -> Result<Outcome, Failure> {
+        let id = change.meter;
+        let capped = self.accounts.get(id.index()).and_then(|one| one.meter_of);
+        let capped = capped.ok_or(UnknownAccount(id))?;
+        require(self.get(capped.account)?.venue == signer, NotAuthorised(id))?;
+        let before = i128::from(self.accounts[id.index()].balance);
+        let after = (i128::from(change.amount) + if change.adds { before } else { 0 }).max(0);
+        require(after < 1 << 63, OverLimit(id))?;
+        self.accounts[id.index()].balance = after as u64;
+        Ok(Outcome::RoomChanged((after - before) as i64))
+    }
+
+    fn sweep(
+        &mut self,
+        signers: &[VenueId],
+        from: AccountId,
+        to: AccountId,
+        keep: i64,
+    ) -> Result<Outcome, Failure> {
+        let (source, target) = (self.get(from)?, self.get(to)?);
+        require(source.asset == target.asset, AssetMismatch)?;
+        require(actor(signers, &source).is_some(), NotAuthorised(from))?;
+        require(source.restriction == Restriction::None, Restricted(from))?;
+        require(target.restriction != Restriction::All, Restricted(to))?;
+        let moved = source.balance.saturating_sub(keep as u64) as i64;
+        let postings =
+            [(from, -moved), (to, moved)].map(|(account, delta)| Posting { account, delta });
+        self.keep(self.post(signers, &postings)?);
+        Ok(Outcome::Swept(moved as u64))
+    }
+
+    fn settle(&mut self, signers: &[VenueId], postings: &[Posting]) -> Result<Outcome, Failure> {
+        let mut sums = BTreeMap::<_, i128>::new();
+        for posting in postings {
+            *sums.entry(self.get(posting.account)?.asset).or_default() += i128::from(posting.delta);
+        }
+        require(sums.values().all(|&sum| sum == 0), Unbalanced)?;
+        for debit in postings.iter().filter(|posting| posting.delta < 0) {
+            let has_actor = actor(signers, &self.get(debit.account)?).is_some();
+            require(has_actor, NotAuthorised(debit.account))?;
+        }
+        for &Posting { account, delta } in postings {
+            match self.get(account)?.restriction {
+                Restriction::None => {}
+                Restriction::Debits => require(delta > 0, Restricted(account))?,
+                Restriction::All => return Err(Restricted(account)),
+            }
+        }
+        let (mut tentative, mut draws) = (self.post(signers, postings)?, Vec::new());
+        for &Posting { account, .. } in postings {
+            let (own, shortfall) = (self.get(account)?, -tentative[&account]);
+            if shortfall > 0 {
+                let short = InsufficientFunds(account);
+                let funder = own.funder.ok_or(short)?;
+                let source = self.get(funder)?;
+                require(actor(&[own.venue], &source).is_some(), short)?;
+                require(source.restriction == Restriction::None, short)?;
+                for number in [Some(funder), meter(own.venue, &source)].into_iter().flatten() {
+                    require(self.add(&mut tentative, number, -shortfall) >= 0, short)?;
+                }
+                tentative.insert(account, 0);
+                draws.push(Draw { account, funder, amount: shortfall.try_into().unwrap() });
+            }
+        }
+        self.keep(tentative);
+        Ok(if draws.is_empty() { Outcome::Ok } else { Outcome::Drew(draws) })
+    }
+
+    /// Applies each posting to its account, and to its actor's meter.
+    fn post(&self, signers: &[VenueId], postings: &[Posting]) -> Result<Tentative, Failure> {
+        let mut tentative = Tentative::new();
+        for &Posting { account: id, delta } in postings {
+            self.add(&mut tentative, id, delta.into());
+            let account = self.get(id)?;
+            if let Some(meter) = actor(signers, &account).and_then(|actor| meter(actor, &account)) {
+                let room = self.add(&mut tentative, meter, delta.into());
+                require((0..1 << 63).contains(&room), OverLimit(id))?;
+            }
+        }
+        Ok(tentative)
+    }
+
+    fn add(&self, tentative: &mut Tentative, number: AccountId, delta: i128) -> i128 {
+        let held = tentative.entry(number).or_insert(self.accounts[number.index()].balance.into());
+        *held += delta;
+        *held
+    }
+
+    fn keep(&mut self, tentative: Tentative) {
+        for (number, balance) in tentative {
+            self.accounts[number.index()].balance = balance.try_into().unwrap();
+        }
+    }
+}
