@@ -2,7 +2,13 @@
 
 use std::sync::Arc;
 
-use tidewater_types::{Chain, LedgerFile, SecretKey, ValidatorEntry, ValidatorId};
+use bytes::Bytes;
+use tidewater_consensus::{Draft, Graph, Load, Orderer, Slot, Valid, Vertex};
+use tidewater_types::{
+    AccountId, Batch, BatchTerms, Certificate, CertifiedHeader, Chain, Digest, Header, Height,
+    HeightRecord, Kind, LedgerFile, Nonce, Position, Posting, Round, SecretKey, Timestamp,
+    Transaction, ValidatorEntry, ValidatorId, VenueId, Wire,
+};
 
 use crate::{Config, Tuning};
 
@@ -27,4 +33,69 @@ pub(crate) fn config(size: u16) -> Config {
         archive: false,
         trust_forgotten_peers: false,
     }
+}
+
+/// A batch of venue 0 that never expires, with one transaction of about 12 bytes a posting.
+pub(crate) fn batch(chain: &Chain, nonce: u64, postings: u32) -> Batch {
+    let (first_nonce, valid_until) = (Nonce(nonce), Timestamp(u64::MAX));
+    let terms =
+        BatchTerms { chain: chain.id(), venue: VenueId(0), first_nonce, valid_until, after: None };
+    let posting = |account| Posting { account: AccountId(account), delta: i64::MAX };
+    let transactions = [Transaction::Settle((0..postings).map(posting).collect())];
+    Batch::sign(chain, &key(0), terms, &transactions).unwrap()
+}
+
+/// The ordering state after a first height, as if that had brought the load to this.
+pub(crate) fn resume(chain: &Chain, load: Load) -> Bytes {
+    let committee = chain.committee();
+    let mut graph = Graph::new(committee);
+    for round in (1..=4).map(Round) {
+        let everyone = committee.members().collect();
+        let below = (round > Round(1)).then(|| graph.cite(round - 1, everyone, &mut Vec::new()));
+        for author in committee.members() {
+            let (slot, layers) = (Slot { round, author }, Vec::from_iter(below));
+            let vertex =
+                Vertex::sign(chain, &key(author.0), Draft { slot, layers, ..Draft::default() });
+            graph.accept(&Valid::logged(vertex, chain).unwrap(), &[]).unwrap();
+        }
+    }
+    let state = Orderer::genesis(committee, *chain.protocol()).next(&graph).unwrap().resume;
+    [state.strip_suffix(&*Load::default().encode()).unwrap(), &load.encode()].concat().into()
+}
+
+/// The header of a height in which every batch is dropped. It follows no other.
+pub(crate) fn header(height: u64, resume: &Bytes, batches: &[Batch]) -> Header {
+    Header {
+        height: Height(height),
+        previous: Digest::default(),
+        timestamp: Timestamp(0),
+        first_position: Position(0),
+        transactions: 0,
+        order: Batch::order_digest(batches),
+        results: HeightRecord::results_tree(&[]).root(),
+        state: Digest::default(),
+        resume: Header::resume_digest(resume),
+    }
+}
+
+/// Has the last `f + 1` validators sign any header.
+pub(crate) fn certify(chain: &Chain, header: Header) -> Arc<CertifiedHeader> {
+    let signers = chain.committee().members().skip(chain.committee().quorum() - 1);
+    let sign = |id: ValidatorId| (id, key(id.0).sign(Kind::Header, chain, header.digest()));
+    let signatures = signers.map(sign).collect();
+    Arc::new(CertifiedHeader {
+        header,
+        certificate: Certificate { descendants: vec![], signatures },
+    })
+}
+
+/// A certified record of [`header`].
+pub(crate) fn record(
+    chain: &Chain,
+    height: u64,
+    resume: &Bytes,
+    batches: &[Batch],
+) -> HeightRecord {
+    let certified = certify(chain, header(height, resume, batches));
+    HeightRecord { certified, resume: resume.clone(), batches: batches.to_vec(), results: vec![] }
 }

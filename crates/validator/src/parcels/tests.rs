@@ -1,0 +1,165 @@
+//! The bounds of the room's small parts, one at a time.
+
+use bytes::Bytes;
+use tidewater_types::protocol::{MIN_PARCEL_WEIGHT, SIGNATURE_WEIGHT};
+use tidewater_types::{BatchResult, Digest, Header, Outcome, Position, Timestamp};
+
+use super::*;
+use crate::fixture::{batch, certify, config, key, record};
+
+const MIB: usize = 1 << 20;
+
+fn slot(round: u64, carrier: u16) -> Slot {
+    Slot { round: Round(round), author: ValidatorId(carrier) }
+}
+
+fn parcel(round: u64, carrier: u16, batches: &[Batch]) -> Parcel {
+    let bytes = batches.iter().map(Batch::bytes);
+    Parcel::sign(&config(7).chain, &key(carrier), slot(round, carrier), bytes)
+}
+
+fn small(nonce: u64) -> Batch {
+    batch(&config(7).chain, nonce, 2)
+}
+
+fn orderer() -> Orderer {
+    let chain = config(7).chain;
+    Orderer::genesis(chain.committee(), *chain.protocol())
+}
+
+#[test]
+fn the_window_halves_when_a_parcel_lapses_and_grows_by_half_of_one_that_is_ordered() {
+    let id = |round, weight: usize| ParcelId {
+        weight: weight as u32,
+        ..ParcelId::before(slot(round, 0))
+    };
+    let mut window = Window::new(2 * MIB);
+    assert_eq!(window.room(), (MIB, true));
+    // Nothing is collected but round 0.
+    [id(0, MIB), id(1, MIB / 2)].iter().for_each(|parcel| window.sent(parcel));
+    assert_eq!(window.room(), (MIB / 2, false));
+    for _ in 0..2 {
+        window.expire(&orderer());
+        assert_eq!(window.room(), (MIB / 4, false));
+    }
+    window.sent(&id(2, MIB / 4));
+    window.ordered(Round(1));
+    assert_eq!(window.room(), (3 * MIB / 4, false));
+    window.ordered(Round(2));
+    window.sent(&id(0, 1));
+    window.expire(&orderer());
+    assert_eq!(window.room(), (MIN_PARCEL_WEIGHT as usize, true));
+}
+
+#[test]
+fn a_carriers_oldest_parcels_make_way_beyond_32_or_so_many_bytes() {
+    let one = parcel(1, 1, &[small(0)]);
+    assert_eq!(one.bytes(), small(0).bytes().encode().len());
+    for (most_bytes, kept) in [(MIB, 32), (5 * one.bytes(), 5)] {
+        let mut inbox = Inbox::new(config(7).chain.committee(), ValidatorId(0));
+        let add = |round| inbox.add(parcel(round, 1, &[small(0)]), most_bytes);
+        assert_eq!((1..=40).map(add).sum::<u64>(), 40 - kept);
+        assert_eq!(inbox.bytes(), kept as usize * one.bytes());
+        let oldest = inbox.next(|_| true, &Shelf::default(), &orderer()).unwrap();
+        assert_eq!(oldest.slot(), slot(41 - kept, 1));
+    }
+}
+
+#[test]
+fn carriers_have_their_parcels_checked_in_turn_unless_they_must_wait() {
+    let mut inbox = Inbox::new(config(7).chain.committee(), ValidatorId(2));
+    for (round, carrier) in [(1, 1), (2, 1), (1, 3), (2, 3), (1, 4), (1, 5)] {
+        inbox.add(parcel(round, carrier, &[small(0)]), MIB);
+    }
+    let mut take_all = |waits| {
+        let next = || inbox.next(|id| id.0 != waits, &Shelf::default(), &orderer());
+        let taken = Vec::from_iter(std::iter::from_fn(next).map(|parcel| parcel.slot().author.0));
+        (taken, inbox.is_empty())
+    };
+    assert_eq!([take_all(4), take_all(0)], [(vec![3, 5, 1, 3, 1], false), (vec![4], true)]);
+}
+
+#[test]
+fn a_parcel_of_more_batches_than_could_be_within_its_weight_is_not_taken_apart() {
+    let most = (MAX_PARCEL_WEIGHT / SIGNATURE_WEIGHT) as usize;
+    let of =
+        |count| Parcel::sign(&config(7).chain, &key(1), slot(1, 1), &vec![Bytes::new(); count]);
+    assert!(of(most).batches().is_some() && of(most + 1).batches().is_none());
+}
+
+#[test]
+fn each_parcel_is_acknowledged_once_and_carriers_take_turns_for_a_vertex() {
+    let mut shelf = Shelf::default();
+    for (round, carrier) in [(1, 1), (2, 1), (3, 1), (3, 2), (9, 3)] {
+        shelf.put(parcel(round, carrier, &[small(0)]).open().unwrap(), true, Duration::ZERO);
+    }
+    let mut acks =
+        || Vec::from_iter(shelf.acknowledge(Round(8), 3, &orderer()).iter().map(|id| id.slot));
+    assert_eq!(acks(), [slot(1, 1), slot(2, 1), slot(3, 2)]);
+    assert_eq!([acks(), acks()], [vec![slot(3, 1)], vec![]]);
+}
+
+#[test]
+fn a_collected_parcel_leaves_nothing_on_the_shelf() {
+    let (mut shelf, batches) = (Shelf::default(), [small(0)]);
+    let parcels = [(1, 1), (2, 1), (3, 2)].map(|(round, by)| parcel(round, by, &batches));
+    parcels.iter().for_each(|one| shelf.put(one.clone().open().unwrap(), true, Duration::ZERO));
+    for (collected, holders, held) in [(0, 2, 3), (1, 2, 2), (2, 1, 1), (3, 0, 0)] {
+        shelf.collect(Round(collected));
+        assert_eq!(shelf.holders(&batches[0]).count(), holders);
+        assert_eq!(shelf.sighting(&batches[0]).is_some(), holders > 0);
+        assert_eq!(shelf.bytes(), held * parcels[0].bytes());
+    }
+}
+
+/// Takes a height of this time, which commits the batch with this nonce.
+fn commit(spent: &mut Spent, ms: u64, nonce: u64) {
+    let (chain, terms) = (config(7).chain, *small(nonce).terms());
+    let mut record = record(&chain, 1, &Bytes::new(), &[]);
+    record.certified = certify(&chain, Header { timestamp: Timestamp(ms), ..*record.header() });
+    record.results.push(BatchResult {
+        batch: Digest::default(),
+        venue: terms.venue,
+        first_nonce: terms.first_nonce,
+        first_position: Position(0),
+        outcomes: vec![Outcome::Ok].into(),
+    });
+    spent.add(&record);
+}
+
+#[test]
+fn a_batch_that_has_committed_is_dead_at_once_and_waste_two_seconds_later() {
+    let (mut spent, late) = (Spent::default(), parcel(1, 1, &[small(0)]).open().unwrap());
+    for (nonce, ms, is_waste) in [(0, 5000, false), (1, 7000, false), (2, 7001, true)] {
+        commit(&mut spent, ms, nonce);
+        assert!(spent.is_dead(&small(nonce)) && !spent.is_dead(&small(nonce + 1)));
+        let dead = spent.waste_in(&late, &Shelf::default(), |_| true).dead;
+        assert_eq!(dead, if is_waste { weight_of(&small(0)) } else { 0 });
+    }
+}
+
+#[test]
+fn a_checkpoints_nonces_are_added_to_those_of_the_heights_after_it() {
+    let (mut spent, mut used) = (Spent::default(), UsedNonces::default());
+    commit(&mut spent, 0, 5);
+    used.insert(small(0).nonces()).unwrap();
+    spent.jump([(VenueId(0), used)].into());
+    assert_eq!([0, 1, 5].map(|nonce| spent.is_dead(&small(nonce))), [true, false, true]);
+}
+
+#[test]
+fn the_fifth_copy_that_is_on_course_is_charged_and_mostly_waste_costs_a_quarter_of_the_floor() {
+    let (floor, weight, mut shelf) = (100_000, weight_of(&small(0)), Shelf::default());
+    for carrier in 1..=4 {
+        shelf.put(parcel(1, carrier, &[small(0)]).open().unwrap(), true, Duration::ZERO);
+    }
+    let cost = |carrier, nonces: &[u64], on_course| {
+        let batches = Vec::from_iter(nonces.iter().copied().map(small));
+        let opened = parcel(1, carrier, &batches).open().unwrap();
+        Spent::default().waste_in(&opened, &shelf, |_| on_course).cost(floor)
+    };
+    assert_eq!([cost(4, &[0], true), cost(5, &[0], false)], [0, 0]);
+    assert_eq!([cost(5, &[0, 1], true), cost(5, &[1, 1], true)], [weight, weight]);
+    assert_eq!(cost(5, &[0, 1, 1, 2], true), 2 * weight);
+    assert_eq!(cost(5, &[0], true), floor / 4);
+}
