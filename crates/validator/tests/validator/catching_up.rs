@@ -127,7 +127,7 @@ fn a_false_total_is_not_believed_beyond_what_the_certified_height_allows() {
     let mut furthest = None;
     network.run_ms_with(30_000, |network| {
         network.say(liar, absentee, boast.clone());
-        for (_, _, Request { id, query, offset }) in std::mem::take(&mut network.history_requests) {
+        for (_, _, Request { id, query, offset }) in network.history_requests() {
             let Query::Heights { from, .. } = query else { continue };
             let mut bytes = network.record(0, from).encode().to_vec();
             bytes.resize(2 << 20, 0);
@@ -257,7 +257,7 @@ fn lost_heights_are_fetched_from_the_one_peer_that_holds_them() {
         network.forget_heights(0, &lost);
         network.mend(0, lost.clone());
         network.run_ms_with(1000, |network| {
-            for (from, liar, request) in std::mem::take(&mut network.history_requests) {
+            for (from, liar, request) in network.history_requests() {
                 let bytes = forged.encode();
                 let reply = Message::Reply { id: request.id, total: bytes.len() as u64, bytes };
                 network.say(liar, from, reply);

@@ -57,6 +57,53 @@ fn a_peer_that_sends_a_false_signature_is_ignored_for_a_while() {
 }
 
 #[test]
+fn a_peer_that_sends_rubbish_is_ignored_for_five_seconds() {
+    for (after_ms, is_heard) in [(4900, false), (5000, true)] {
+        let (mut network, vertex) = (Network::of(4), Network::of(4).vertex(1, 3, 0, &[]));
+        network.start_holding(0, &[]);
+        network.say_bytes(3, 0, "rubbish".into());
+        network.run_ms(after_ms);
+        network.publish(std::slice::from_ref(&vertex), 0..1);
+        network.run_ms(50);
+        assert_eq!(network.has_accepted(0, &vertex), is_heard);
+    }
+}
+
+#[test]
+fn a_validator_that_has_seen_twins_stops_citing_their_author() {
+    let (mut network, honest, mut liars) = honest_of(7);
+    liars.run_ms(&mut network, 1000, honest.clone(), &[]);
+    let parents = network.proposals(liars.round - 1);
+    network.publish(&[network.vertex(liars.round, 6, 1, &parents)], honest.clone());
+    liars.run_ms(&mut network, 2000, honest, &[]);
+    let cited = network.proposals(liars.round - 1)[0].previous_round();
+    assert!(cited.contains(ValidatorId(5)) && !cited.contains(ValidatorId(6)));
+}
+
+#[test]
+fn an_author_is_doubted_if_its_vertex_comes_well_after_one_that_cites_it() {
+    for (late_ms, is_doubted) in [(70, false), (80, true)] {
+        let mut network = Network::of(4);
+        let first = network.round(1, 1..4, &[]);
+        network.start_holding(0, &first[..2]);
+        network.publish(&[network.vertex(2, 1, 0, &first)], 0..1);
+        network.run_ms(late_ms);
+        network.publish(&first[2..], 0..1);
+        network.run_ms(20);
+        assert_eq!((network.doubts(0, 3), network.doubts(0, 1)), (is_doubted, false));
+    }
+}
+
+#[test]
+fn an_author_that_is_linked_and_sends_nothing_is_doubted_until_it_does() {
+    let (mut network, honest, mut liars) = honest_of(4);
+    network.run_ms(2000);
+    assert!(network.doubts(0, 3) && !network.doubts(0, 2));
+    liars.run_ms(&mut network, 1000, honest, &[]);
+    assert!(!network.doubts(0, 3));
+}
+
+#[test]
 fn rounds_are_quick_with_loaded_liars_linked_to_one() {
     let (mut network, honest, mut liars) = honest_of(31);
     for (liar, other) in

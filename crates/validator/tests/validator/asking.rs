@@ -1,0 +1,181 @@
+//! Whom a validator asks for what it lacks, when, and how often.
+
+use tidewater_consensus::Vertex;
+use tidewater_types::{Height, Round, Transaction};
+use tidewater_validator::{Message, Parcel};
+
+use crate::liars::Liars;
+use crate::network::{Network, plain};
+
+/// Runs, and returns when each request that `picks` was sent, in ms from now, and to whom.
+fn asked(network: &mut Network, ms: u64, picks: fn(&Message) -> bool) -> Vec<(u64, u16)> {
+    let (began_ms, mut asked) = (network.now_ms(), Vec::new());
+    network.overhear();
+    network.run_ms_with(ms, |network| {
+        // It was sent a tick before it came.
+        let at_ms = (network.now_ms() - began_ms).saturating_sub(10);
+        let heard = network.overhear().into_iter().filter(|(from, _, it)| *from == 0 && picks(it));
+        asked.extend(heard.map(|(_, to, _)| (at_ms, to)));
+    });
+    asked
+}
+
+fn for_parents(message: &Message) -> bool {
+    matches!(message, Message::Fetch(fetch) if !fetch.wanted.is_empty())
+}
+
+fn for_rounds(message: &Message) -> bool {
+    matches!(message, Message::Fetch(fetch) if fetch.wanted.is_empty())
+}
+
+/// Validator 0 holds the first round but for one vertex. Returns that, and a second round.
+fn lacking_one(size: u16) -> (Network, Vertex, Vec<Vertex>) {
+    let mut network = Network::of(size);
+    let first = network.round(1, 1..size, &[]);
+    network.start_holding(0, &first[1..]);
+    let second = network.round(2, 2..size, &first);
+    (network, first[0].clone(), second)
+}
+
+#[test]
+fn a_missing_parent_is_asked_of_three_who_cite_it_and_of_twice_as_many_each_tenth_of_a_second() {
+    let (mut network, _, second) = lacking_one(16);
+    network.publish(&second, 0..1);
+    network.run_ms(10);
+    assert_eq!(network.sleep_ms(0), 20);
+    let asked = asked(&mut network, 500, for_parents);
+    let by = |ms| asked.iter().filter(|(at_ms, _)| *at_ms <= ms).count();
+    assert_eq!([10, 20, 110, 120, 210, 220, 320].map(by), [0, 3, 3, 6, 6, 12, 14]);
+}
+
+#[test]
+fn a_peer_is_asked_again_after_a_second_of_silence_or_ever_later_after_useless_answers() {
+    let (mut network, _, second) = lacking_one(7);
+    network.publish(&second[..1], 0..1);
+    assert_eq!(asked(&mut network, 2500, for_parents), [(30, 2), (1030, 2), (2030, 2)]);
+
+    let (mut network, ..) = lacking_one(7);
+    network.publish(&second[..1], 0..1);
+    let mut times_ms = Vec::new();
+    network.run_ms_with(3000, |network| {
+        if network.overhear().iter().any(|(.., message)| for_parents(message)) {
+            times_ms.push(network.now_ms());
+            network.say(2, 0, Message::Fetched(Vec::new()));
+        }
+    });
+    let gaps_ms = Vec::from_iter(times_ms.windows(2).map(|two| two[1] - two[0]));
+    // Each includes the round trip of 20 ms.
+    assert_eq!(gaps_ms, [20, 40, 80, 160, 320, 640, 1280]);
+}
+
+#[test]
+fn what_is_fetched_is_counted() {
+    let (mut network, missing, second) = lacking_one(7);
+    network.publish(&second[..1], 0..1);
+    network.run_ms(50);
+    network.say(2, 0, Message::Fetched(vec![plain(&missing)]));
+    network.run_ms(10);
+    assert!(network.has_accepted(0, &second[0]));
+    assert_eq!(network.status(0).vertices_fetched, 1);
+}
+
+#[test]
+fn a_proved_liar_is_asked_only_in_a_stall() {
+    let (mut network, missing, second) = lacking_one(7);
+    let twin = network.vertex(1, 2, 1, &[]);
+    network.publish(&[twin, second[0].clone()], 0..1);
+    assert_eq!(asked(&mut network, 1000, for_parents), [(600, 2)]);
+    assert!(!network.has_accepted(0, &missing));
+}
+
+#[test]
+fn whole_rounds_are_asked_of_one_peer_at_a_time_when_an_honest_one_is_well_ahead() {
+    for (ahead, round, first_ms) in [(3, 5, 10), (3, 4, 600), (2, 50, 600)] {
+        let (mut network, ..) = lacking_one(7);
+        let progress = Message::Progress { height: Height(0), round: Round(round) };
+        (0..ahead).for_each(|peer| network.say(4 + peer, 0, progress.clone()));
+        assert_eq!(
+            asked(&mut network, 1220, for_rounds)[..2],
+            [(first_ms, 4), (first_ms + 600, 5)]
+        );
+    }
+}
+
+#[test]
+fn a_challenge_is_repeated_every_second_to_those_who_have_not_answered() {
+    let mut network = Network::of(7);
+    network.start(0);
+    let answer = Message::Answer { challenge: [1; 8], forgotten: false, mine: None, yours: None };
+    network.run_ms(100);
+    (1..4).for_each(|peer| network.say(peer, 0, answer.clone()));
+    let asked = asked(&mut network, 2000, |message| matches!(message, Message::Challenge(_)));
+    assert_eq!(asked, [910, 1910].map(|ms| [(ms, 4), (ms, 5), (ms, 6)]).concat());
+}
+
+#[test]
+fn a_challenger_is_shown_its_own_latest_vertex() {
+    let mut network = Network::of(4);
+    let first = network.round(1, 1..4, &[]);
+    let second = network.vertex(2, 3, 0, &first);
+    network.start_holding(0, &[]);
+    network.publish(std::slice::from_ref(&second), 0..1);
+    network.run_ms(100);
+    network.publish(&first, 0..1);
+    network.run_ms(100);
+    network.say(3, 0, Message::Challenge([7; 8]));
+    network.run_ms(20);
+    let shown = network.overhear().into_iter().find_map(|(.., message)| match message {
+        Message::Answer { yours, .. } => yours,
+        _ => None,
+    });
+    assert_eq!(shown, Some(second));
+}
+
+/// Validator 0 is the only real one of seven. Five others acknowledge a parcel that it lacks, and
+/// then go no further.
+fn lacking_a_parcel(rounds: u64) -> (Network, Parcel) {
+    let (mut network, mut others) = (Network::of(7), Liars::new(1..7));
+    network.start_holding(0, &[]);
+    let batch = network.batch(0, u64::MAX, &[Transaction::Noop {}]);
+    let parcel = network.parcel(1, 6, &[batch.bytes().clone()]);
+    for _ in 0..rounds {
+        let acks = Vec::from_iter(parcel.id().filter(|_| others.round == 0));
+        let vertices = others.next(&network, || acks.clone());
+        network.publish(&vertices, 0..1);
+    }
+    (network, parcel)
+}
+
+fn for_parcels(message: &Message) -> bool {
+    matches!(message, Message::FetchParcels(_))
+}
+
+#[test]
+fn a_parcel_is_asked_for_once_it_is_late_or_at_once_if_a_height_needs_it() {
+    for (rounds, first_ms) in [(1, 210), (6, 10)] {
+        let (mut network, _) = lacking_a_parcel(rounds);
+        let asked = asked(&mut network, 4000, for_parcels);
+        let at = |ms: u64| asked.iter().filter(|(at_ms, _)| *at_ms == first_ms + ms).count();
+        assert_eq!(([0, 200, 400].map(at), asked.len()), ([1, 2, 3], 6));
+        assert!((1..=100).contains(&network.sleep_ms(0)));
+    }
+}
+
+#[test]
+fn a_peer_that_never_answered_is_asked_for_the_parcel_again_after_four_seconds() {
+    let (mut network, _) = lacking_a_parcel(6);
+    let asked = asked(&mut network, 5000, for_parcels);
+    let times_ms = asked.iter().filter(|(_, peer)| *peer == 1).map(|(at_ms, _)| *at_ms);
+    assert!(matches!(Vec::from_iter(times_ms)[..], [10, 4010..4700]), "{asked:?}");
+}
+
+#[test]
+fn a_second_true_answer_is_no_offence_and_a_false_one_is() {
+    let (mut network, parcel) = lacking_a_parcel(6);
+    network.run_ms(300);
+    network.say(1, 0, Message::FetchedParcel(network.parcel(1, 6, &[network.replay()])));
+    (2..4).for_each(|peer| network.say(peer, 0, Message::FetchedParcel(parcel.clone())));
+    network.run_ms(20);
+    assert_eq!([1, 2, 3].map(|peer| network.doubts(0, peer)), [true, false, false]);
+    assert_eq!(asked(&mut network, 1000, for_parcels), []);
+}

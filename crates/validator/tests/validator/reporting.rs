@@ -1,0 +1,89 @@
+//! What a validator tells its operator and its links about itself.
+
+use tidewater_types::{ValidatorId, ValidatorSet, Wire};
+use tidewater_validator::{Message, Phase};
+
+use crate::network::{Network, plain};
+
+fn running(size: u16, up: u16) -> Network {
+    let mut network = Network::of(size);
+    (0..up).for_each(|id| network.start(id));
+    network.run_ms(6000);
+    network
+}
+
+#[test]
+fn the_status_counts_proposals_and_anchors() {
+    let network = running(4, 3);
+    let status = network.status(0);
+    let own = Vec::from_iter(network.proposed.values().flat_map(|round| round.get(&0)));
+    let bytes = own.iter().map(|(vertex, _)| Message::Proposal(plain(vertex)).encode().len());
+    assert_eq!((status.validator.0, status.phase), (0, Phase::Running));
+    assert_eq!(
+        (status.proposals as usize, status.proposed_round.0 as usize),
+        (own.len(), own.len())
+    );
+    assert_eq!(status.proposal_overhead_bytes as usize, bytes.sum::<usize>());
+    assert_eq!(status.anchors_committed, status.ordered_height.0);
+    assert!((1..8).contains(&status.anchors_skipped) && status.anchors_indirect == 0);
+    assert!(status.serves_reads && status.certified_timestamp.0 > 5000);
+}
+
+#[test]
+fn the_status_shows_each_peer_and_the_latest_rounds() {
+    let mut network = running(4, 3);
+    network.cut(0, 3);
+    network.run_ms(10);
+    let (status, up) = (network.status(0), (0..3).map(ValidatorId).collect::<ValidatorSet>());
+    let peers = status.peers.iter().map(|peer| (peer.connected, peer.seated, peer.set_aside));
+    assert!(peers.eq([true, true, true, false].map(|up| (up, up, !up))));
+
+    let rounds = status.graph.iter().map(|shown| shown.round.0);
+    assert!(rounds.eq(status.round.0 - 23..=status.round.0 + 1));
+    for shown in &status.graph[..20] {
+        assert_eq!((shown.authors, shown.committed.len(), shown.skipped.len()), (up, 1, 0));
+        assert_eq!(shown.parents, Some(vec![up; 3]));
+    }
+    assert_eq!(running(17, 1).status(0).graph[0].parents, None);
+}
+
+#[test]
+fn a_validator_says_which_phase_it_is_in_and_serves_no_read_before_it_has_signed() {
+    let mut network = running(7, 5);
+    network.start(5);
+    network.start_holding(6, &[]);
+    assert_eq!([5, 6].map(|id| network.status(id).phase), [Phase::Starting, Phase::Forgotten]);
+    let mut phases = Vec::new();
+    network.run_ms_with(3000, |network| {
+        let status = network.status(5);
+        assert!(!status.serves_reads || status.proposals > 0);
+        phases.push(status.phase);
+    });
+    assert!(phases.contains(&Phase::CatchingUp) && network.status(5).serves_reads);
+    assert!(network.status(5).heights_fetched > 16 && network.status(5).network_height.0 > 60);
+}
+
+/// Of 16, a quorum is 11, and one more is too few to spare.
+#[test]
+fn vertices_are_sent_as_critical_by_a_leader_and_by_all_when_votes_are_few() {
+    for (up, critical) in [(12, 12), (13, 1)] {
+        let network = running(16, up);
+        let round = network.status(0).round.0 - 2;
+        assert_eq!(network.critical.range((round, 0)..(round + 1, 0)).count(), critical);
+    }
+}
+
+#[test]
+fn a_running_validator_with_nothing_to_do_sleeps_and_does_not_repeat_itself() {
+    let mut network = running(4, 3);
+    network.overhear();
+    network.run_ms_with(3000, |network| assert!(network.sleep_ms(0) > 0));
+    let is_progress =
+        |(.., message): &(u16, u16, Message)| matches!(message, Message::Progress { .. });
+    assert!(!network.overhear().iter().any(is_progress));
+
+    network.cut(0, 1);
+    network.cut(0, 2);
+    network.run_ms(2500);
+    assert_eq!(network.overhear().iter().filter(|it| it.0 == 0 && is_progress(it)).count(), 2);
+}
