@@ -10,6 +10,7 @@ use std::time::{Duration, Instant};
 
 use tidewater_books::{Moment, Time};
 use tidewater_client::{Log, LogStart};
+use tidewater_types::api::Identity;
 use tidewater_types::{Chain, Height, HeightRecord};
 use tokio::signal::unix::{SignalKind, signal};
 
@@ -32,6 +33,8 @@ pub trait Sink {
 /// Which heights are wanted.
 pub struct Feed {
     pub chain: Arc<Chain>,
+    /// Who is reading.
+    pub identity: Option<Identity>,
     pub first: Height,
     /// Without this, it goes on until SIGTERM or SIGINT.
     pub until: Option<Moment>,
@@ -54,7 +57,7 @@ impl Feed {
 
     fn fetch(&self, out: &SyncSender<HeightRecord>) -> Result<(), Failure> {
         let Some(first) = self.read_history(out)? else { return Ok(()) };
-        with_client(self.chain.clone(), async |client| {
+        with_client(self.chain.clone(), self.identity.clone(), async |client| {
             let listen = |kind| signal(kind).map_err(|error| Failure::new("system", error));
             let mut terminate = listen(SignalKind::terminate())?;
             let mut interrupt = listen(SignalKind::interrupt())?;

@@ -54,6 +54,12 @@ enum Command {
     /// Answers from the books that `index` keeps: references, statements and balances.
     #[command(subcommand)]
     Books(books::Question),
+    /// Makes a key that can read in a venue's name, and can move nothing.
+    Delegate(venue::access::DelegateOptions),
+    /// Prints a header that proves a key to one validator, on one connection within a minute.
+    Credential(venue::access::CredentialOptions),
+    /// Prints the authority for one validator's TLS certificate, for `curl --cacert`.
+    Certificate(venue::access::ValidatorOptions),
     /// Runs one validator, until SIGTERM or SIGINT. SIGHUP has it read its peers' addresses again.
     Node(node::Options),
     /// Makes a validator's or a venue's key.
@@ -82,6 +88,9 @@ fn main() -> ExitCode {
         Command::Statement(options) => venue::statement::run(&options),
         Command::Index(options) => books::index::run(&options),
         Command::Books(question) => books::run(&question),
+        Command::Delegate(options) => venue::access::delegate(&options),
+        Command::Credential(options) => venue::access::credential(&options),
+        Command::Certificate(options) => venue::access::certificate(&options),
         Command::Node(options) => node::run(&options),
         Command::Keygen(role) => operator::keygen::run(role),
         Command::Genesis(step) => operator::genesis::run(&step),

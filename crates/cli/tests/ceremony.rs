@@ -18,8 +18,8 @@ impl Ceremony {
     fn new() -> Self {
         let ceremony = Self(TempDir::new().unwrap());
         ceremony.write("ledger.toml", "venues = 1\nassets = ['USD']");
-        ceremony.run("keygen validator alder --address alder:7400 --api http://alder:7401");
-        ceremony.run("keygen validator birch --address birch:7400 --api http://birch:7401");
+        ceremony.run("keygen validator alder --address alder:7400 --api https://alder:7401");
+        ceremony.run("keygen validator birch --address birch:7400 --api https://birch:7401");
         ceremony.run("keygen venue north");
         ceremony
     }

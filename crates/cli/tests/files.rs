@@ -42,8 +42,8 @@ fn sound_files() -> TempDir {
     write("ledger.toml", LEDGER);
     write("cycle.jsonl", "{\"noop\": {}}\n\n{\"open\": {\"asset\": 0}}\n");
     for arguments in [
-        "keygen validator alder --address alder:7400 --api http://alder:7401",
-        "keygen validator birch --address birch:7400 --api http://birch:7401",
+        "keygen validator alder --address alder:7400 --api https://alder:7401",
+        "keygen validator birch --address birch:7400 --api https://birch:7401",
         "keygen venue north",
         "keygen venue south",
         &ASSEMBLE.replace("other.toml", "genesis.toml"),
@@ -117,7 +117,7 @@ fn a_genesis_file_is_read_strictly() {
         (&birch, &alder),
         (&birch, &north),
         ("birch:7400", "alder:7400"),
-        ("http://birch", "http://alder"),
+        ("https://birch", "https://alder"),
     ] {
         let said = assert_refused(&folder, CONFIRM, "genesis.toml", sound, mistake);
         assert!(said.contains("error[bad_genesis]"), "{said}");

@@ -2,19 +2,20 @@
 
 use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::sync::{Arc, Mutex, MutexGuard};
+use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
 use std::time::Duration;
 
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
-use tidewater_types::api::{Code, Lookup};
+use tidewater_types::api::{Identity, Lookup};
 use tidewater_types::{
     Account, AccountId, CertifiedHeader, Chain, Height, Nonce, ProofError, UsedNonces, ValidatorId,
-    ValidatorSet, VenueId,
+    VenueId,
 };
 use tokio::time::{Instant, sleep_until};
 
 use crate::certificates::Certificates;
+use crate::denials::Denials;
 use crate::link::Link;
 use crate::ranking::{Order, Ranking};
 use crate::{Distance, Error, Fault, Log, LogStart, Observation, Options, Proved, Remote, survey};
@@ -34,6 +35,7 @@ pub struct Client(pub(crate) Arc<Shared>);
 pub(crate) struct Shared {
     chain: Arc<Chain>,
     options: Options,
+    identity: OnceLock<Identity>,
     links: Vec<Link>,
     ranking: Mutex<Ranking>,
     certificates: Certificates,
@@ -55,12 +57,13 @@ impl Client {
         let link = |id: ValidatorId| {
             let url = &chain.genesis().validators[id.index()].api;
             let one_way = options.delays.get(id.index()).copied().unwrap_or_default();
-            Link::new(url, Distance { one_way, packets: options.packets })
+            Link::new(chain.clone(), id, Distance { one_way, packets: options.packets })
                 .ok_or_else(|| Error::BadUrl(id, url.clone()))
         };
         let links: Vec<_> = chain.committee().members().map(link).collect::<Result<_, _>>()?;
         Ok(Self(Arc::new(Shared {
             ranking: Mutex::new(Ranking::new(links.iter().map(|_| rand::random()))),
+            identity: options.identity.clone().map(OnceLock::from).unwrap_or_default(),
             chain,
             options,
             links,
@@ -150,7 +153,7 @@ impl Client {
         let deadline = next_at + self.options().read_timeout;
         let order = self.order().validators;
         let mut last = (order[0], Fault::TimedOut);
-        let (mut asked, mut lacking) = (0, ValidatorSet::default());
+        let (mut asked, mut denials) = (0, Denials::default());
         let (mut pending, mut answers) = (FuturesUnordered::new(), BTreeMap::new());
         while answers.len() < enough {
             tokio::select! {
@@ -174,11 +177,9 @@ impl Client {
                         Err(fault) => fault,
                     };
                     self.ranking().failed(id, &fault, Instant::now());
-                    if fault.code() == Some(Code::NotHeld) {
-                        lacking.insert(id);
-                    }
-                    if asked >= order.len() && self.chain().committee().is_quorum(lacking) {
-                        return Err(Error::NotHeld);
+                    denials.note(id, &fault);
+                    if asked >= order.len() {
+                        denials.check(self.chain().committee())?;
                     }
                     last = (id, fault);
                     let pause = if asked < order.len() { Duration::ZERO } else { READ_PAUSE };
@@ -213,6 +214,15 @@ impl Client {
 
     pub(crate) fn options(&self) -> &Options {
         &self.0.options
+    }
+
+    pub(crate) fn identity(&self) -> Option<&Identity> {
+        self.0.identity.get()
+    }
+
+    /// Has a client that is a stranger prove this identity from now on.
+    pub(crate) fn adopt(&self, identity: Identity) {
+        self.0.identity.get_or_init(|| identity);
     }
 
     pub(crate) fn link(&self, id: ValidatorId) -> &Link {

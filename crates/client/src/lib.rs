@@ -2,7 +2,8 @@
 //!
 //! A [`Client`] finds the nearby validators and reads from them. A [`Venue`] adds a key and a
 //! journal, and settles each cycle at most once for the id that you give it. Neither believes
-//! anything that `f + 1` validators have not signed.
+//! anything that `f + 1` validators have not signed. To read a real chain without a `Venue`, give
+//! the client an [identity](Options::identity).
 //!
 //! ```no_run
 //! # use std::sync::Arc;
@@ -29,6 +30,7 @@ mod client;
 mod cycle;
 mod delay;
 mod delivery;
+mod denials;
 mod error;
 mod journal;
 mod link;
@@ -41,6 +43,7 @@ mod route;
 mod sender;
 mod statement;
 mod survey;
+mod tls;
 mod venue;
 
 /// How a cycle is routed, with no socket or clock, so that the simulator's venues can do the same.

@@ -2,12 +2,12 @@
 
 use std::time::Duration;
 
-use tidewater_types::api::Code;
 use tidewater_types::{
     Header, Height, HeightRecord, Position, Timestamp, ValidatorId, ValidatorSet,
 };
 use tokio::time::{Instant, sleep};
 
+use crate::denials::Denials;
 use crate::{Client, Error, Fault, Heights};
 
 /// How long each request follows the log. One that brings nothing moves on to another validator.
@@ -51,19 +51,18 @@ impl Log {
         Self { client, next, source: None, timestamp: Timestamp(0), lag: Duration::ZERO }
     }
 
-    /// The next height, however long that takes. It fails only if the height has been pruned.
+    /// The next height, however long that takes. It fails only if the height has been pruned, or
+    /// the client may not read.
     ///
     /// Nothing is lost if the future is dropped.
     pub async fn next(&mut self) -> Result<HeightRecord, Error> {
-        let (mut tried, mut lacking) = (ValidatorSet::default(), ValidatorSet::default());
+        let (mut tried, mut denials) = (ValidatorSet::default(), Denials::default());
         loop {
             let untried =
                 || self.client.order().validators.into_iter().find(|&id| !tried.contains(id));
             let current = self.source.as_ref().map(|(id, _)| *id);
             let Some(id) = current.or_else(untried) else {
-                if self.client.chain().committee().is_quorum(lacking) {
-                    return Err(Error::NotHeld);
-                }
+                denials.check(self.client.chain().committee())?;
                 tried = ValidatorSet::default();
                 sleep(PAUSE).await;
                 continue;
@@ -79,8 +78,10 @@ impl Log {
                     return Ok(record);
                 }
                 Ok(None) => {}
-                Err(fault) if fault.code() == Some(Code::NotHeld) => _ = lacking.insert(id),
-                Err(fault) => self.client.ranking().failed(id, &fault, Instant::now()),
+                Err(fault) => {
+                    denials.note(id, &fault);
+                    self.client.ranking().failed(id, &fault, Instant::now());
+                }
             }
             self.source = None;
         }

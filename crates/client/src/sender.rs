@@ -10,7 +10,7 @@ use std::time::SystemTime;
 
 use futures_util::FutureExt;
 use futures_util::future::{BoxFuture, ok, try_join_all};
-use tidewater_types::api::Answer;
+use tidewater_types::api::{Answer, Identity};
 use tidewater_types::{
     Batch, BatchTerms, Instruction, Nonce, SecretKey, Signers, Timestamp, ValidatorId, VenueId,
 };
@@ -51,7 +51,8 @@ pub(crate) struct Course<'a> {
 }
 
 impl Sender {
-    /// A sender that numbers its nonces from `next_nonce`.
+    /// A sender that numbers its nonces from `next_nonce`. A client that has no identity gets this
+    /// venue's.
     pub fn new(
         client: Client,
         id: VenueId,
@@ -61,6 +62,7 @@ impl Sender {
         if client.chain().venue_key(id) != Some(&key.public()) {
             return Err(Error::WrongKey(id));
         }
+        client.adopt(Identity::venue(client.chain(), key.clone()).ok_or(Error::WrongKey(id))?);
         let (cosigners, next_nonce) = (Mutex::default(), Mutex::new(next_nonce));
         Ok(Self(Arc::new(Shared { client, id, key, cosigners, next_nonce })))
     }

@@ -121,10 +121,9 @@ impl Handle {
         self.0.parts.metrics.greeter.incompatible()
     }
 
-    /// The metrics, in the OpenMetrics text format.
-    pub async fn metrics(&self) -> Result<String, Stopped> {
-        let status = self.status().await?;
-        Ok(self.0.parts.metrics.encode(&status, self.store()))
+    /// The metrics, in the OpenMetrics text format. It asks the system for some, and so may block.
+    pub(crate) fn metrics(&self, status: &Status) -> String {
+        self.0.parts.metrics.encode(status, self.store())
     }
 }
 

@@ -6,6 +6,7 @@
 pub mod api;
 mod clock;
 mod error;
+mod front;
 mod greeting;
 mod handle;
 mod heap;
@@ -30,5 +31,5 @@ pub use participant::Participant;
 pub use recent::{Certified, Recent};
 pub use settings::{
     DelayProfile, Emulation, FileError, FileKind, KeyFile, KeyUse, NodeConfig, Partition,
-    Partitions, load_chain, load_ledger, save_genesis,
+    Partitions, Share, load_chain, load_ledger, save_genesis,
 };

@@ -31,8 +31,17 @@ impl Certified {
 
     /// The receipt for the result at `index`.
     pub fn receipt(&self, index: usize) -> Receipt {
-        let tree = self.tree.get_or_init(|| HeightRecord::results_tree(&self.record.results));
-        self.record.receipt(tree, index)
+        self.record.receipt(self.tree(), index)
+    }
+
+    /// Does now the hashing that the first receipt would need.
+    pub(crate) fn with_tree(self: Arc<Self>) -> Arc<Self> {
+        self.tree();
+        self
+    }
+
+    fn tree(&self) -> &MerkleTree {
+        self.tree.get_or_init(|| HeightRecord::results_tree(&self.record.results))
     }
 
     fn bytes(&self) -> usize {

@@ -13,7 +13,7 @@ use tidewater_types::{Height, HeightRecord};
 use super::Where;
 use crate::feed::{Feed, Sink};
 use crate::output::{Failure, Format};
-use crate::venue::{Genesis, known_venue};
+use crate::venue::{Caller, Genesis, known_venue};
 
 /// Each commit rewrites most pages of the open period's entries, so they should not be many.
 const COMMIT_AFTER: Duration = Duration::from_millis(500);
@@ -22,6 +22,8 @@ const COMMIT_AFTER: Duration = Duration::from_millis(500);
 pub struct Options {
     #[command(flatten)]
     genesis: Genesis,
+    #[command(flatten)]
+    caller: Caller,
     #[command(flatten)]
     books: Where,
     /// Keeps only this venue's accounts, and the transactions that concern it.
@@ -60,12 +62,13 @@ pub fn run(options: &Options) -> ExitCode {
 fn index(options: &Options) -> Result<Ending, Failure> {
     let chain = options.genesis.load()?;
     let venue = options.venue.map(|venue| known_venue(&chain, venue)).transpose()?;
+    let identity = options.caller.identity(&chain)?;
     let settings = Settings { venue, period_rows: options.period_rows };
     let opening = || Ok(chain.genesis().ranged_accounts().map(Ok));
     let mut keeper = Bookkeeper::open(&options.books.location, &chain, settings, opening)?;
     tracing::info!(height = %keeper.height(), "opened the books");
     let (first, history) = (keeper.height() + 1, options.history.clone());
-    let feed = Feed { chain: chain.clone(), first, until: options.until, history };
+    let feed = Feed { chain: chain.clone(), identity, first, until: options.until, history };
     feed.pour(&mut keeper, COMMIT_AFTER)?;
     Ok(Ending { height: keeper.height() })
 }

@@ -1,5 +1,6 @@
 //! What one member hands to whoever assembles the genesis. All of it is public.
 
+use std::net::IpAddr;
 use std::path::Path;
 
 use serde::{Deserialize, Serialize};
@@ -55,7 +56,7 @@ impl Written {
         }
         let (address, api) = (address.unwrap_or_default(), api.unwrap_or_default());
         Flaw::unless(host_and_port(&address).is_some(), "address", "must be host:port")?;
-        Flaw::unless(api_host_and_port(&api).is_some(), "api", "must be http://host:port")?;
+        Flaw::unless(api_host_and_port(&api).is_some(), "api", "must be https://host:port")?;
         Ok(Contribution::Validator { usage, key, address, api })
     }
 }
@@ -100,16 +101,27 @@ pub fn host_and_port(address: &str) -> Option<(&str, u16)> {
     (!host.is_empty() && host.chars().all(is_plain)).then_some((host, port))
 }
 
-/// Splits `http://host:port`.
+/// Splits `https://host:port`, or the same with `http`.
 pub fn api_host_and_port(url: &str) -> Option<(&str, u16)> {
-    host_and_port(url.strip_prefix("http://")?)
+    host_and_port(url.strip_prefix("https://").or(url.strip_prefix("http://"))?)
+}
+
+/// Whether what is sent to this URL is hidden from the network, or never reaches one.
+pub fn is_private(url: &str) -> bool {
+    let is_local = |(host, _): (&str, u16)| {
+        let address = host.trim_matches(['[', ']']).parse::<IpAddr>();
+        host == "localhost" || address.is_ok_and(|address| address.is_loopback())
+    };
+    url.starts_with("https://") || api_host_and_port(url).is_some_and(is_local)
 }
 
 pub fn peer_address(text: &str) -> Result<String, String> {
     host_and_port(text).map(|_| text.into()).ok_or_else(|| format!("{text:?} is not host:port"))
 }
 
+/// With no scheme, it is `https`.
 pub fn api_url(text: &str) -> Result<String, String> {
-    let url = api_host_and_port(text).map(|_| text.into());
-    url.ok_or_else(|| format!("{text:?} is not http://host:port"))
+    let url = if text.contains("://") { text.into() } else { format!("https://{text}") };
+    let is_sound = api_host_and_port(&url).is_some();
+    is_sound.then_some(url).ok_or_else(|| format!("{text:?} is not https://host:port"))
 }

@@ -14,7 +14,7 @@ use tidewater_node::{KeyUse, load_chain, load_ledger, save_genesis};
 use tidewater_types::{Chain, Digest, Genesis, ValidatorEntry, amount};
 
 use super::cannot_write;
-use super::contribution::{Contribution, refuse};
+use super::contribution::{Contribution, is_private, refuse};
 use crate::output::{Failure, Format};
 
 #[derive(clap::Subcommand)]
@@ -81,6 +81,9 @@ fn assemble(options: &Assemble) -> Result<Summary, Failure> {
                 if !addresses.insert(address.clone()) || !addresses.insert(api.clone()) =>
             {
                 return Err(refuse(path, "an earlier contribution has the same address"));
+            }
+            Contribution::Validator { api, .. } if !options.test && !is_private(&api) => {
+                return Err(refuse(path, "its `api` would send trades in the clear; use https://"));
             }
             Contribution::Validator { key, address, api, .. } => {
                 validators.push(ValidatorEntry { key, address, api })

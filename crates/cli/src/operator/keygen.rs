@@ -22,7 +22,8 @@ pub enum Role {
         /// Where other validators will connect.
         #[arg(long, value_name = "HOST:PORT", value_parser = peer_address)]
         address: String,
-        /// Where venues will reach the API, as http://HOST:PORT.
+        /// Where venues will reach the API, as HOST:PORT. That means TLS, which http://HOST:PORT
+        /// turns off for a test chain or on loopback.
         #[arg(long, value_name = "URL", value_parser = api_url)]
         api: String,
         #[command(flatten)]

@@ -19,8 +19,10 @@ use anyhow::{Context, Result, ensure};
 use tidewater_client::{Client, Options, Packets, Sender};
 use tidewater_node::{DelayProfile, KeyFile, NodeConfig, load_chain, save_genesis};
 use tidewater_store::Folder;
+use tidewater_types::api::{Delegation, Identity};
 use tidewater_types::{
-    Chain, Domain, LedgerFile, Nonce, Protocol, SecretKey, ValidatorEntry, ValidatorId, VenueId,
+    Chain, Domain, LedgerFile, Nonce, Protocol, SecretKey, Timestamp, ValidatorEntry, ValidatorId,
+    VenueId,
 };
 
 pub use fleet::{Exit, Fleet, Signal, until_interrupted};
@@ -83,6 +85,16 @@ impl Testnet {
         Ok(testnet)
     }
 
+    /// The same chain, with every API reached by TLS.
+    pub fn with_tls(self) -> Result<Self> {
+        let mut genesis = self.chain.genesis().clone();
+        for validator in &mut genesis.validators {
+            validator.api = validator.api.replacen("http:", "https:", 1);
+        }
+        save_genesis(&self.genesis_file(), &genesis)?;
+        Ok(Self { chain: Arc::new(Chain::new(genesis)?), ..self })
+    }
+
     /// The chain.
     pub fn chain(&self) -> &Arc<Chain> {
         &self.chain
@@ -123,6 +135,14 @@ impl Testnet {
         test_key(&self.chain.genesis().name, "venue", venue.index())
     }
 
+    /// A read key of a venue's, which never expires.
+    pub fn reader(&self, venue: VenueId) -> Identity {
+        let key = test_key(&self.chain.genesis().name, "reader", venue.index());
+        let by = (venue, &self.venue_key(venue));
+        let delegation = Delegation::sign(&self.chain, by, key.public(), Timestamp(u64::MAX));
+        Identity::reader(&self.chain, key, delegation).expect("it has just been signed")
+    }
+
     /// Connects a venue from its place in `delays`. It numbers its nonces from 0.
     pub async fn connect_venue(
         &self,
@@ -132,7 +152,8 @@ impl Testnet {
     ) -> Result<Sender> {
         let packets = venue_packets(delays);
         let delays = (0..self.seats.len()).map(|validator| delays.one_way(id.index(), validator));
-        let options = Options { delays: delays.collect(), packets, ..options };
+        let identity = Identity::venue(&self.chain, self.venue_key(id));
+        let options = Options { identity, delays: delays.collect(), packets, ..options };
         let client = Client::connect(self.chain.clone(), options).await?;
         Ok(Sender::new(client, id, self.venue_key(id), Nonce(0))?)
     }

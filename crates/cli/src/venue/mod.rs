@@ -1,5 +1,6 @@
 //! A venue's commands. Each believes only what it has verified against the genesis file.
 
+pub mod access;
 pub mod read;
 pub mod receipt;
 pub mod statement;
@@ -10,7 +11,8 @@ use std::sync::Arc;
 use std::{fmt, io};
 
 use tidewater_client::{Client, Error, Options};
-use tidewater_node::load_chain;
+use tidewater_node::{KeyFile, load_chain};
+use tidewater_types::api::Identity;
 use tidewater_types::{Chain, VenueId};
 
 use crate::output::Failure;
@@ -29,14 +31,31 @@ impl Genesis {
     }
 }
 
+/// Who is reading.
+#[derive(clap::Args)]
+pub struct Caller {
+    /// A venue's key file, or a read key's. Without one you are a stranger, who may read only a
+    /// test chain, and slowly.
+    #[arg(long, value_name = "FILE")]
+    key: Option<PathBuf>,
+}
+
+impl Caller {
+    pub fn identity(&self, chain: &Chain) -> Result<Option<Identity>, Failure> {
+        Ok(self.key.as_ref().map(|path| KeyFile::load_identity(path, chain)).transpose()?)
+    }
+}
+
 /// Connects to the chain, and does one job with the client.
 pub fn with_client<T>(
     chain: Arc<Chain>,
+    identity: Option<Identity>,
     job: impl AsyncFnOnce(Client) -> Result<T, Failure>,
 ) -> Result<T, Failure> {
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build();
     let runtime = runtime.map_err(|error| Failure::new("system", error))?;
-    runtime.block_on(async { job(Client::connect(chain, Options::default()).await?).await })
+    let options = Options { identity, ..Options::default() };
+    runtime.block_on(async { job(Client::connect(chain, options).await?).await })
 }
 
 pub fn known_venue(chain: &Chain, venue: u16) -> Result<VenueId, Failure> {

@@ -12,7 +12,7 @@ use serde::Serialize;
 use tidewater_client::{Client, Movement, Page};
 use tidewater_types::{Height, Timestamp, VenueId};
 
-use super::{Genesis, known_venue, unreadable, unwritable, with_client};
+use super::{Caller, Genesis, known_venue, unreadable, unwritable, with_client};
 use crate::output::{Failure, Format};
 
 /// The cursor is saved after every height with a movement, and after this many without.
@@ -24,6 +24,8 @@ pub struct Options {
     venue: u16,
     #[command(flatten)]
     genesis: Genesis,
+    #[command(flatten)]
+    caller: Caller,
     /// The first height, unless the cursor file says otherwise.
     #[arg(long, value_name = "HEIGHT", default_value_t = 1)]
     from: u64,
@@ -55,7 +57,8 @@ struct Ending {
 pub fn run(options: &Options) -> ExitCode {
     let ending = options.genesis.load().and_then(|chain| {
         let venue = known_venue(&chain, options.venue)?;
-        with_client(chain, async |client| print_all(options, client, venue).await)
+        let identity = options.caller.identity(&chain)?;
+        with_client(chain, identity, async |client| print_all(options, client, venue).await)
     });
     options.format.finish(ending)
 }

@@ -12,7 +12,7 @@ use std::{fmt, fs};
 use serde::Serialize;
 use tidewater_client::{Client, Cycle, Error, JournalError, Settled, Stage, Venue};
 use tidewater_node::KeyFile;
-use tidewater_types::api::Answer;
+use tidewater_types::api::{Answer, Identity};
 use tidewater_types::{Batch, Instruction, Nonce, Receipt, SecretKey, VenueId};
 
 use super::receipt::{self, Summary};
@@ -109,7 +109,8 @@ fn submit(options: &Options) -> Result<Report, Failure> {
     if let Some(folder) = &options.receipts {
         fs::create_dir_all(folder).map_err(|why| unwritable(folder, why))?;
     }
-    with_client(chain, async |client| settle(options, client, id, key, cycle).await)
+    let identity = Identity::venue(&chain, key.clone());
+    with_client(chain, identity, async |client| settle(options, client, id, key, cycle).await)
 }
 
 fn read_cycle(path: &Path) -> Result<Vec<Instruction>, Failure> {

@@ -9,6 +9,7 @@ use anyhow::{Context, Result, ensure};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tidewater_client::Client;
 use tidewater_node::{KeyFile, load_chain, wall_clock};
+use tidewater_types::api::Identity;
 use tidewater_types::{Chain, SecretKey, Timestamp, ValidatorId};
 
 use super::stranger::Stranger;
@@ -64,7 +65,9 @@ async fn unleash(
     key: Option<SecretKey>,
     findings: &Arc<Mutex<Findings>>,
 ) -> Result<()> {
-    let (kind, client) = (options.kind, Client::unsurveyed(chain.clone(), Default::default())?);
+    let identity = key.clone().and_then(|key| Identity::venue(chain, key));
+    let as_itself = tidewater_client::Options { identity, ..Default::default() };
+    let (kind, client) = (options.kind, Client::unsurveyed(chain.clone(), as_itself)?);
     let wait = Duration::from_millis(Timestamp(options.from).since(wall_clock()));
     let start = tokio::time::Instant::now() + wait;
     let stranger = Arc::new(Stranger::new(kind, chain));

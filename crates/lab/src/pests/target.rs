@@ -35,7 +35,7 @@ impl Target {
         id: ValidatorId,
         findings: Arc<Mutex<Findings>>,
     ) -> Result<Self> {
-        let mut addresses = api.trim_start_matches("http://").to_socket_addrs()?;
+        let mut addresses = api.rsplit("://").next().unwrap_or(api).to_socket_addrs()?;
         let address = addresses.find(SocketAddr::is_ipv4);
         let address = address.with_context(|| format!("{api} has no IPv4 address"))?;
         // One for each validator too, since an address has too few ports for all of `idle`.

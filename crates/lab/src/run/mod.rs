@@ -185,6 +185,7 @@ impl<'a> Site<'a> {
         let ours = options.hosts.validators(workload.scenario.committee());
         let disk::Fit { protocol, retention_mb } = disk::fit(options, workload, trace, dir, &ours)?;
         let testnet = Testnet::create(dir, name, &workload.ledger, protocol, seats)?;
+        let testnet = if options.tls { testnet.with_tls()? } else { testnet };
         let run = Run {
             chain: testnet.chain().id(),
             scenario: workload.scenario.clone(),

@@ -26,6 +26,9 @@ pub struct Options {
     /// Keep the validators' logs in OUT/logs even if the run passes.
     #[arg(long)]
     pub keep_logs: bool,
+    /// Have venues reach the validators by TLS, as on a real chain.
+    #[arg(long)]
+    pub tls: bool,
     /// The folder under which validators keep their data during the run [default: OUT].
     #[arg(long, value_name = "DIR")]
     pub data: Option<PathBuf>,

@@ -4,6 +4,7 @@
 //! All of it goes through the validators' public API, so they may be on any machine.
 
 mod follow;
+mod newcomer;
 mod outlook;
 mod play;
 mod probe;
@@ -123,14 +124,14 @@ impl Venues {
     /// Plays the trace by `clock`, waits for the answers, and checks them.
     pub async fn play(self, Players(players): Players, clock: Clock) -> Result<VenuesRecord> {
         let (scenario, lines) = (&self.run.scenario, &self.lines);
-        let outlook =
-            Arc::new(Outlook::new(self.testnet.chain().clone(), self.run.clone(), clock)?);
+        let outlook = Arc::new(Outlook::new(&self.testnet, self.run.clone(), clock)?);
         let follower = self.replayer.follow(outlook.clone());
         let (end, ending) = watch::channel(None);
         let (mut probes, mut counters) = (JoinSet::new(), JoinSet::new());
         let ours =
             Vec::from_iter(scenario.committee().members().filter(|&id| self.share.watches(id)));
         let swarm = Swarm::start(&self.testnet, scenario, &ours, &clock)?;
+        let visits = tokio::spawn(newcomer::visit(outlook.clone()));
         for id in ours {
             if !scenario.liars().contains(id) {
                 probes.spawn(
@@ -176,6 +177,7 @@ impl Venues {
         let replay = follower.finish(evidence.highest(), patience).await?;
         evidence.caught.extend(outlook.caught().into_vec());
         judge(&evidence, &replay, &mut record);
+        visits.await?.add_to(&mut record);
         Ok(record)
     }
 }

@@ -4,7 +4,9 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use anyhow::Result;
+use tidewater_cli::testnet::Testnet;
 use tidewater_client::{Client, Fault, Options, Remote};
+use tidewater_types::api::Identity;
 use tidewater_types::{Chain, Header, Height, Timestamp, ValidatorId, VenueId};
 
 use crate::check::{Promise, Violations};
@@ -18,6 +20,8 @@ pub struct Outlook {
     pub clock: Clock,
     /// The venue that is also a pest.
     pub hostile: Option<VenueId>,
+    /// A read key of the first venue's.
+    pub identity: Identity,
     client: Client,
     seen: Mutex<Seen>,
 }
@@ -31,10 +35,16 @@ struct Seen {
 }
 
 impl Outlook {
-    pub fn new(chain: Arc<Chain>, run: Run, clock: Clock) -> Result<Self> {
+    pub fn new(testnet: &Testnet, run: Run, clock: Clock) -> Result<Self> {
+        let (chain, identity) = (testnet.chain().clone(), testnet.reader(VenueId(0)));
         let hostile = pests::hostile_venue(&run.scenario, chain.genesis().venues.len());
-        let client = Client::unsurveyed(chain, Options::default())?;
-        Ok(Self { run, clock, hostile, client, seen: Mutex::default() })
+        let options = Options { identity: Some(identity.clone()), ..Options::default() };
+        let client = Client::unsurveyed(chain, options)?;
+        Ok(Self { run, clock, hostile, identity, client, seen: Mutex::default() })
+    }
+
+    pub fn chain(&self) -> &Arc<Chain> {
+        self.client.chain()
     }
 
     pub fn validator(&self, id: ValidatorId) -> Remote {

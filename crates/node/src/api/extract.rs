@@ -7,7 +7,7 @@ use axum::body::Body;
 use axum::extract::{self, FromRequestParts};
 use axum::http::header::{ACCEPT, CONTENT_TYPE};
 use axum::http::request::Parts;
-use axum::response::{IntoResponse, Json, Response};
+use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -17,6 +17,10 @@ use tokio::sync::mpsc;
 use tokio::time::{Instant, timeout_at};
 
 use super::Refusal;
+use super::quota::Quota;
+
+/// About how much longer a value is in JSON than in binary.
+pub(super) const JSON_EXPANSION: usize = 4;
 
 /// The values in a path.
 pub(super) struct Path<T>(pub T);
@@ -67,12 +71,39 @@ impl<S: Sync> FromRequestParts<S> for Format {
 }
 
 impl Format {
-    pub fn respond(self, value: impl Wire + Serialize) -> Response {
+    pub async fn respond(
+        self,
+        quota: &Quota,
+        value: impl Wire + Serialize + Send + 'static,
+    ) -> Response {
+        let encoded = value.encode();
         match self {
-            Self::Json => Json(value).into_response(),
-            Self::Binary => binary(value.encode()),
+            Self::Json => json(quota, JSON_EXPANSION * encoded.len(), value).await,
+            Self::Binary => binary(encoded),
         }
     }
+}
+
+/// Writes JSON of about `estimate` bytes, as a job. A byte of it weighs 1.
+pub(super) async fn json(
+    quota: &Quota,
+    estimate: usize,
+    value: impl Serialize + Send + 'static,
+) -> Response {
+    written_json(quota.work(estimate, move || weighed(to_json(&value))).await)
+}
+
+pub(super) fn to_json(value: &impl Serialize) -> Vec<u8> {
+    serde_json::to_vec(value).expect("every key in our JSON is a string")
+}
+
+pub(super) fn weighed(written: Vec<u8>) -> (Vec<u8>, usize) {
+    let weight = written.len();
+    (written, weight)
+}
+
+pub(super) fn written_json(body: impl Into<Body>) -> Response {
+    ([(CONTENT_TYPE, "application/json")], body.into()).into_response()
 }
 
 pub(super) fn binary(body: impl Into<Body>) -> Response {
@@ -80,22 +111,22 @@ pub(super) fn binary(body: impl Into<Body>) -> Response {
 }
 
 /// The writing end of a streamed response. It holds one chunk, so a slow reader slows its writer.
-pub(super) struct Chunks(mpsc::Sender<Bytes>);
+pub(super) struct Chunks(mpsc::Sender<Bytes>, Quota);
 
 impl Chunks {
-    /// Sends a chunk, or returns `None` if the reader has gone.
+    /// Sends a chunk, or returns `None` if the reader has gone, or has left too much unread.
     pub async fn send(&self, chunk: Vec<u8>) -> Option<()> {
-        self.0.send(chunk.into()).await.ok()
+        self.0.send(self.1.hold_response(chunk.into()).ok()?).await.ok()
     }
 }
 
 /// A binary response that `write` fills, until it returns, the reader goes, or `limit` passes.
-pub(super) fn stream<F>(limit: Instant, write: impl FnOnce(Chunks) -> F) -> Response
+pub(super) fn stream<F>(quota: Quota, limit: Instant, write: impl FnOnce(Chunks) -> F) -> Response
 where
     F: Future<Output = Option<()>> + Send + 'static,
 {
     let (sender, mut receiver) = mpsc::channel(1);
-    let writing = timeout_at(limit, write(Chunks(sender.clone())));
+    let writing = timeout_at(limit, write(Chunks(sender.clone(), quota)));
     tokio::spawn(async move {
         tokio::select! {
             _ = writing => {}

@@ -1,23 +1,59 @@
-//! Certified heights by number: from memory if they are recent, and else from the store, whose
-//! reads of the disk happen off the API's thread.
+//! Certified heights by number: from memory if they are recent, and else from the store. Whatever
+//! reads the disk, or costs as much as a height is large, is a job that its caller pays for.
 
 use std::sync::Arc;
 
 use tidewater_store::StoreReader;
-use tidewater_types::Height;
-use tidewater_validator::History;
+use tidewater_types::{CertifiedHeader, Height, HeightRecord};
+use tidewater_validator::{History, weight_of};
 
 use super::Api;
+use super::limits::SEEK_WEIGHT;
 use crate::Certified;
 
+/// What it costs to go through a height once.
+pub(super) fn weight_of_height(record: &HeightRecord) -> usize {
+    SEEK_WEIGHT + record.batches.iter().map(weight_of).sum::<usize>()
+}
+
 impl Api {
-    /// One height, or `None` if it is not held.
+    /// One height, ready to give receipts, or `None` if it is not held.
     pub(super) async fn height(&self, height: Height) -> Option<Arc<Certified>> {
-        if let Some(recent) = self.node.recent().get(height) {
-            return Some(recent);
+        match self.node.recent().get(height) {
+            Some(recent) => Some(recent),
+            None => self.with_height(height, |_| 0, |it| (it.with_tree(), 0)).await,
         }
-        let record = self.on_disk(move |store| store.height(height)).await??;
-        Some(Arc::new(Certified::new(record, Vec::new())))
+    }
+
+    /// One height's header, or `None` if it is not held.
+    pub(super) async fn header(&self, height: Height) -> Option<Arc<CertifiedHeader>> {
+        self.with_height(height, |_| 0, |it| (it.record.certified.clone(), 0)).await
+    }
+
+    /// What `job` makes of one height, or `None` if it is not held. The job gives its weight.
+    ///
+    /// The height is read in the same turn, so a party has only one such in memory.
+    pub(super) async fn with_height<T: Send + 'static>(
+        &self,
+        height: Height,
+        estimate: fn(&HeightRecord) -> usize,
+        job: impl FnOnce(Arc<Certified>) -> (T, usize) + Send + 'static,
+    ) -> Option<T> {
+        let (recent, store) = (self.node.recent().get(height), self.node.store().clone());
+        let estimate = recent.as_ref().map_or(usize::MAX, |it| estimate(&it.record));
+        let work = move || {
+            let (certified, reading) = match recent {
+                Some(recent) => (recent, 0),
+                None => {
+                    let Some(record) = store.height(height) else { return (None, SEEK_WEIGHT) };
+                    let weight = SEEK_WEIGHT + weight_of_height(&record) / 4;
+                    (Arc::new(Certified::new(record, Vec::new())), weight)
+                }
+            };
+            let (value, weight) = job(certified);
+            (Some(value), reading + weight)
+        };
+        self.quota.work(estimate, work).await
     }
 
     /// The highest height that the store holds, or 0.
@@ -30,17 +66,13 @@ impl Api {
         self.stored_height().max(self.node.recent().height())
     }
 
-    /// Runs `read` where it may block. `None` if the validator is stopping.
-    pub(super) async fn on_disk<T: Send + 'static>(
+    /// Runs `search`, which makes so many `seeks` in the store's indexes, where it may block.
+    pub(super) async fn search<T: Send + 'static>(
         &self,
-        read: impl FnOnce(&StoreReader) -> T + Send + 'static,
-    ) -> Option<T> {
-        let turn = self.limits.disk_readers.clone().acquire_owned().await.ok()?;
+        seeks: usize,
+        search: impl FnOnce(&StoreReader) -> T + Send + 'static,
+    ) -> T {
         let store = self.node.store().clone();
-        let read = move || {
-            let _turn = turn;
-            read(&store)
-        };
-        tokio::task::spawn_blocking(read).await.ok()
+        self.quota.work(usize::MAX, move || (search(&store), seeks * SEEK_WEIGHT)).await
     }
 }

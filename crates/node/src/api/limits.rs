@@ -1,97 +1,124 @@
-//! How much all venues together can make a validator hold or do.
+//! Every limit of the API, and what each kind of work weighs. [`super::quota`] shares them out.
 
-use std::sync::Arc;
+use std::fmt;
+use std::time::Duration;
 
-use axum::body::{Body, HttpBody, to_bytes};
-use axum::extract::State;
-use axum::response::Response;
-use bytes::Bytes;
-use tidewater_types::api::Code;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
-
-use super::Refusal;
-
-const RESPONSE_BYTES: usize = 64 << 20;
-/// Room for a read with its proof, so that strangers who fill the pool do not stop those.
-const FREE_RESPONSE_BYTES: usize = 16 << 10;
-
-pub(super) struct Limits {
+/// Something that a party holds for a while.
+#[derive(Clone, Copy)]
+pub(super) enum Pool {
+    /// Requests in progress, and small responses that have not been sent.
+    Requests,
     /// Bytes of requests that have been received and not yet queued or refused.
-    pub body_bytes: Pool,
-    /// Bytes of large responses that are ready and not yet sent. Streams bound themselves.
-    response_bytes: Pool,
-    /// Batches whose signatures are still to be checked. This keeps "retry later" prompt.
-    pub unchecked_batches: Pool,
+    BodyBytes,
+    /// Bytes of large responses that have not been sent.
+    ResponseBytes,
     /// Batches whose answers are awaited.
-    pub waiting_batches: Pool,
-    /// Reads of the state or of history in progress.
-    pub reads: Pool,
+    WaitingBatches,
     /// Responses that follow the log.
-    pub log_streams: Pool,
-    /// Threads that read the disk for the API. Requests queue for these, within their own pool.
-    pub disk_readers: Arc<Semaphore>,
+    LogStreams,
+}
+
+impl Pool {
+    pub const COUNT: usize = 5;
+}
+
+impl fmt::Display for Pool {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(match self {
+            Self::Requests => "open requests",
+            Self::BodyBytes => "room for bodies",
+            Self::ResponseBytes => "room for unread responses",
+            Self::WaitingBatches => "waiting batches",
+            Self::LogStreams => "readers of the log",
+        })
+    }
+}
+
+/// The limits of one class of parties.
+#[derive(Clone, Copy)]
+pub(super) struct Limits {
+    /// The work that a party earns.
+    pub weight_per_s: usize,
+    /// Whether busy parties divide that rate among them, as they must where a name costs nothing.
+    pub is_divided: bool,
+    /// How far ahead of its earnings a party may work.
+    pub burst: Duration,
+    /// Threads for heavy jobs.
+    pub workers: usize,
+    requests: usize,
+    body_bytes: usize,
+    response_bytes: usize,
+    waiting_batches: usize,
+    log_streams: usize,
 }
 
 impl Limits {
-    pub fn new() -> Self {
-        Self {
-            body_bytes: Pool::new(32 << 20, "bytes of requests"),
-            response_bytes: Pool::new(RESPONSE_BYTES, "unread responses"),
-            unchecked_batches: Pool::new(16 << 10, "signatures to check"),
-            waiting_batches: Pool::new(128 << 10, "waiting batches"),
-            reads: Pool::new(1024, "reads"),
-            log_streams: Pool::new(64, "readers of the log"),
-            disk_readers: Arc::new(Semaphore::new(2)),
+    pub fn size_of(&self, pool: Pool) -> usize {
+        match pool {
+            Pool::Requests => self.requests,
+            Pool::BodyBytes => self.body_bytes,
+            Pool::ResponseBytes => self.response_bytes,
+            Pool::WaitingBatches => self.waiting_batches,
+            Pool::LogStreams => self.log_streams,
         }
     }
 }
 
-/// Charges a large response to its pool until the connection has sent it or dropped it.
-pub(super) async fn charge(
-    State(limits): State<Arc<Limits>>,
-    response: Response,
-) -> Result<Response, Refusal> {
-    struct Charged {
-        bytes: Bytes,
-        _share: Share,
-    }
+/// Venues, their readers and the operator.
+pub(super) const MEMBERS: Limits = Limits {
+    weight_per_s: 32 << 20,
+    is_divided: false,
+    burst: Duration::from_millis(250),
+    // A venue and its readers are two parties, and can keep two busy.
+    workers: 3,
+    requests: 4096,
+    body_bytes: 32 << 20,
+    response_bytes: 64 << 20,
+    waiting_batches: 128 << 10,
+    log_streams: 256,
+};
 
-    impl AsRef<[u8]> for Charged {
-        fn as_ref(&self) -> &[u8] {
-            &self.bytes
-        }
-    }
+/// All who have not proved who they are: about 3% of a core, and room for the largest request.
+pub(super) const STRANGERS: Limits = Limits {
+    weight_per_s: 2 << 20,
+    is_divided: true,
+    burst: Duration::from_secs(1),
+    workers: 1,
+    requests: 2048,
+    body_bytes: 9 << 20,
+    response_bytes: 8 << 20,
+    waiting_batches: 64 << 10,
+    log_streams: 32,
+};
 
-    let length = response.body().size_hint().exact().unwrap_or(0) as usize;
-    if length <= FREE_RESPONSE_BYTES {
-        return Ok(response);
-    }
-    let share = limits.response_bytes.take(length.min(RESPONSE_BYTES))?;
-    let (head, body) = response.into_parts();
-    let bytes = to_bytes(body, length).await.map_err(Refusal::not_ready)?;
-    Ok(Response::from_parts(head, Body::from(Bytes::from_owner(Charged { bytes, _share: share }))))
-}
+/// New connections, by address: a thousand a second. Nobody has had the chance to prove anything
+/// yet, so this is apart from the strangers' rate, which an attacker keeps used up.
+pub(super) const ARRIVALS: Limits = Limits { weight_per_s: 1000 * ARRIVAL_WEIGHT, ..STRANGERS };
 
-/// A fixed amount, lent out in shares.
-pub(super) struct Pool {
-    left: Arc<Semaphore>,
-    what: &'static str,
-}
+/// Connections that have sent nothing. Each costs only a descriptor, so holding one is cheaper
+/// than having it come back.
+pub(super) const SILENT_CONNECTIONS: usize = 4096;
+pub(super) const STRANGER_CONNECTIONS: usize = 256;
+pub(super) const MEMBER_CONNECTIONS: usize = 1024;
+pub(super) const CONNECTIONS_OF_ONE_MEMBER: usize = 128;
 
-/// A part of a pool, which returns to it when dropped.
-pub(super) type Share = OwnedSemaphorePermit;
+/// A job up to this weight is done where it is asked for, since a thread would cost as much.
+pub(super) const INLINE_WEIGHT: usize = 32 << 10;
+/// Room for a read with its proof, or for a batch's receipt.
+pub(super) const SMALL_RESPONSE_BYTES: usize = 16 << 10;
 
-impl Pool {
-    fn new(total: usize, what: &'static str) -> Self {
-        Self { left: Arc::new(Semaphore::new(total)), what }
-    }
+/// A TLS handshake, the connection's first bytes, and the check of its first credential.
+pub(super) const ARRIVAL_WEIGHT: usize = 16 << 10;
+pub(super) const ARRIVAL_BYTES: usize = 16 << 10;
+pub(super) const REQUEST_WEIGHT: usize = 4 << 10;
+/// One signature, checked by itself.
+pub(super) const CHECK_WEIGHT: usize = 4 << 10;
+/// A read of the state with its proof, which takes the execution thread's time.
+pub(super) const READ_WEIGHT: usize = 2 << 10;
+/// A lookup in the store's indexes.
+pub(super) const SEEK_WEIGHT: usize = 2 << 10;
 
-    /// Takes `amount` now, or refuses.
-    pub fn take(&self, amount: usize) -> Result<Share, Refusal> {
-        let amount = u32::try_from(amount).unwrap_or(u32::MAX);
-        self.left.clone().try_acquire_many_owned(amount).map_err(|_| {
-            let problem = format!("this validator has too many {}", self.what);
-            Refusal::new(Code::RetryLater, format!("{problem}; retry later, or ask another"))
-        })
-    }
+/// A read or a write of a socket.
+pub(super) fn transfer_weight(bytes: usize) -> usize {
+    256 + bytes / 4
 }

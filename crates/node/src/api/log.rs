@@ -1,26 +1,31 @@
 //! The committed log, and old headers. A response never skips a height: it ends instead.
 
+use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
-use axum::extract::State;
-use axum::response::{IntoResponse, Json, Response};
+use axum::body::Body;
+use axum::response::Response;
+use bytes::Bytes;
 use serde::{Deserialize, Serialize, Serializer};
 use tidewater_types::api::{BatchJson, MAX_WAIT_MS, put_frame};
 use tidewater_types::{Batch, BatchResult, CertifiedHeader, Height, HeightRecord, Position};
 use tokio::time::{Instant, timeout_at};
 use utoipa::IntoParams;
 
-use super::extract::{Format, Path, Query, millis, stream};
+use super::extract::{Format, Path, Query, millis, stream, to_json, weighed, written_json};
+use super::history::weight_of_height;
+use super::limits::Pool;
 use super::openapi::{Refusals, schema};
 use super::{Api, Refusal};
+use crate::Certified;
 
 /// A binary response starts no new height after this long, and is cut off soon after.
 const STREAM_TIME: Duration = Duration::from_millis(MAX_WAIT_MS);
 const TRANSFER_TIME: Duration = Duration::from_secs(20);
 /// A JSON response ends at whichever of these it reaches first.
 const PAGE_HEIGHTS: usize = 256;
-const PAGE_TRANSACTIONS: usize = 16 << 10;
+const PAGE_BYTES: usize = 1 << 20;
 
 #[derive(Default, Deserialize, IntoParams)]
 #[serde(default, deny_unknown_fields)]
@@ -40,15 +45,10 @@ pub(super) struct Options {
     wait_ms: u64,
 }
 
-#[derive(Serialize)]
-struct Page {
-    heights: Vec<RecordJson>,
-}
-
 /// A height in JSON. Its batches are decoded one at a time, as they are written.
-struct RecordJson(Arc<HeightRecord>);
+struct RecordJson<'a>(&'a HeightRecord);
 
-impl Serialize for RecordJson {
+impl Serialize for RecordJson<'_> {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         fn spell_out<S: Serializer>(batches: &[Batch], serializer: S) -> Result<S::Ok, S::Error> {
             serializer.collect_seq(batches.iter().map(BatchJson::from))
@@ -64,7 +64,7 @@ impl Serialize for RecordJson {
             results: &'a [BatchResult],
         }
 
-        let HeightRecord { certified, resume, batches, results } = &*self.0;
+        let HeightRecord { certified, resume, batches, results } = self.0;
         Fields { certified, resume, batches, results }.serialize(serializer)
     }
 }
@@ -82,14 +82,13 @@ impl Serialize for RecordJson {
     ),
 )]
 pub(super) async fn header(
-    State(api): State<Api>,
+    api: Api,
     Path(height): Path<Height>,
     format: Format,
 ) -> Result<Response, Refusal> {
-    let _share = api.limits.reads.take(1)?;
-    let found = api.height(height).await;
+    let found = api.header(height).await;
     let found = found.ok_or_else(|| Refusal::not_held(format_args!("height {height}")))?;
-    Ok(format.respond(found.record.certified.clone()))
+    Ok(format.respond(&api.quota, found).await)
 }
 
 /// Read the committed log
@@ -107,34 +106,40 @@ pub(super) async fn header(
     ),
 )]
 pub(super) async fn log(
-    State(api): State<Api>,
+    api: Api,
     Query(options): Query<Options>,
     format: Format,
 ) -> Result<Response, Refusal> {
     let started = Instant::now();
     let deadline = started + millis("wait_ms", options.wait_ms, MAX_WAIT_MS)?;
-    let share = api.limits.log_streams.take(1)?;
+    let (place, quota) = (api.quota.hold(Pool::LogStreams, 1)?, api.quota.clone());
     let mut cursor = Cursor::at(api, &options).await?;
-
     if format == Format::Json {
-        let (mut heights, mut transactions) = (Vec::new(), 0);
-        while heights.len() < PAGE_HEIGHTS && transactions < PAGE_TRANSACTIONS {
-            let deadline = if heights.is_empty() { deadline } else { started };
-            let Some(record) = cursor.next(deadline).await else { break };
-            transactions += record.batches.iter().map(|batch| batch.count()).sum::<usize>();
-            heights.push(RecordJson(record));
-        }
-        return Ok(Json(Page { heights }).into_response());
+        return cursor.page(deadline).await;
     }
-    Ok(stream(started + STREAM_TIME + TRANSFER_TIME, |chunks| async move {
-        let _share = share;
+    Ok(stream(quota, started + STREAM_TIME + TRANSFER_TIME, |chunks| async move {
+        let _place = place;
         while started.elapsed() < STREAM_TIME {
-            let mut chunk = Vec::new();
-            put_frame(&cursor.next(deadline).await?, &mut chunk);
-            chunks.send(chunk).await?;
+            chunks.send(cursor.next(deadline, Format::Binary).await?).await?;
         }
         Some(())
     }))
+}
+
+/// Writes a height, and says what that weighed.
+fn write(record: &HeightRecord, format: Format) -> (Vec<u8>, usize) {
+    if format == Format::Json {
+        return weighed(to_json(&RecordJson(record)));
+    }
+    // Buffers of a few sizes are used again, where each new size would take megabytes of heap.
+    let bytes = record.batches.iter().map(|batch| batch.bytes().len()).sum::<usize>();
+    let mut chunk = Vec::with_capacity((bytes + (8 << 10)).next_power_of_two());
+    put_frame(record, &mut chunk);
+    (chunk, weight_of_frame(record))
+}
+
+fn weight_of_frame(record: &HeightRecord) -> usize {
+    weight_of_height(record) / 16
 }
 
 struct Cursor {
@@ -154,22 +159,52 @@ impl Cursor {
             Some(position) => start_for(&api, position).await?,
             None => options.from_height.map_or_else(oldest, Height).max(Height(1)),
         };
-        if next <= api.last_height() && api.height(next).await.is_none() {
+        if next <= api.last_height() && api.header(next).await.is_none() {
             return Err(Refusal::not_held(format_args!("height {next}")));
         }
         Ok(Self { api, next, from, left: options.limit.unwrap_or(u64::MAX) })
     }
 
-    async fn next(&mut self, deadline: Instant) -> Option<Arc<HeightRecord>> {
+    /// Heights in JSON. It waits for the first only, and ends early if there is no room for more.
+    async fn page(&mut self, mut deadline: Instant) -> Result<Response, Refusal> {
+        let (mut pieces, mut bytes) = (vec![Bytes::from(r#"{"heights":["#)], 0);
+        for count in 0..PAGE_HEIGHTS {
+            let Some(height) = self.next(deadline, Format::Json).await else { break };
+            bytes += height.len();
+            match self.api.quota.hold(Pool::ResponseBytes, height.capacity()) {
+                Err(refusal) if count == 0 => return Err(refusal),
+                Err(_) => break,
+                Ok(held) => {
+                    pieces.extend((count > 0).then_some(Bytes::from(",")));
+                    pieces.push(held.until_sent(height.into()));
+                }
+            }
+            if bytes >= PAGE_BYTES {
+                break;
+            }
+            deadline = Instant::now();
+        }
+        let pieces = pieces.into_iter().chain([Bytes::from("]}")]).map(Ok::<_, Infallible>);
+        Ok(written_json(Body::from_stream(futures_util::stream::iter(pieces))))
+    }
+
+    async fn next(&mut self, deadline: Instant, format: Format) -> Option<Vec<u8>> {
         self.left = self.left.checked_sub(1)?;
+        let from = self.from;
+        let estimate = if format == Format::Json { weight_of_height } else { weight_of_frame };
+        let job = move |certified: Arc<Certified>| {
+            let is_wanted = from < Some(certified.record.header().next_position());
+            let (bytes, weight) = is_wanted.then(|| write(&certified.record, format)).unzip();
+            (bytes, weight.unwrap_or_default())
+        };
         loop {
             if self.next > self.api.last_height() {
                 timeout_at(deadline, self.api.node.recent().reached(self.next)).await.ok()?;
             }
-            let record = self.api.height(self.next).await?.record.clone();
+            let written = self.api.with_height(self.next, estimate, job).await?;
             self.next = self.next + 1;
-            if self.from.is_none_or(|from| from < record.header().next_position()) {
-                return Some(record);
+            if written.is_some() {
+                return written;
             }
         }
     }
@@ -178,12 +213,12 @@ impl Cursor {
 /// The height that holds `position`, or one shortly before it if the store has not got that far.
 async fn start_for(api: &Api, position: Position) -> Result<Height, Refusal> {
     let stored = api.stored_height();
-    if let Some(Some(height)) = api.on_disk(move |store| store.height_of_position(position)).await {
+    if let Some(height) = api.search(1, move |store| store.height_of_position(position)).await {
         return Ok(height);
     }
-    match api.height(stored).await {
+    match api.header(stored).await {
         None if stored == Height(0) => Ok(Height(1)),
-        Some(last) if last.record.header().next_position() <= position => Ok(stored + 1),
+        Some(last) if last.header.next_position() <= position => Ok(stored + 1),
         _ => Err(Refusal::not_held(format_args!("position {position}"))),
     }
 }

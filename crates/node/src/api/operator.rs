@@ -1,8 +1,8 @@
 //! What a validator says of itself. None of it is certified, and none of it is a read.
 
+use std::sync::Arc;
 use std::time::Duration;
 
-use axum::extract::State;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::{IntoResponse, Json, Response};
 use serde::Serialize;
@@ -10,6 +10,7 @@ use tidewater_types::{Digest, Height, Round, ValidatorId, Versions, Wire};
 use tidewater_validator::{Evidence, Offence, Phase, Status};
 use tokio::time::timeout;
 
+use super::extract::{json, to_json, weighed, written_json};
 use super::openapi::schema;
 use super::{Api, Refusal};
 use crate::greeting::Incompatible;
@@ -23,14 +24,14 @@ const STATUS_TIME: Duration = Duration::from_secs(3);
 const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 
 #[derive(Serialize)]
-struct StatusJson<'a> {
+struct StatusJson {
     chain: Digest,
     versions: Versions,
     incompatible_peers: Vec<Incompatible>,
     /// The oldest height from which the log is held without a break.
     oldest_height: Option<Height>,
     #[serde(flatten)]
-    status: &'a Status,
+    status: Arc<Status>,
 }
 
 #[derive(Serialize)]
@@ -56,12 +57,12 @@ struct Health {
         (status = SERVICE_UNAVAILABLE, description = "`not_ready`", body = schema::Error),
     ),
 )]
-pub(super) async fn status(State(api): State<Api>) -> Result<Response, Refusal> {
-    let (chain, status) = (api.node.chain().id(), &*in_time(api.node.status()).await?);
+pub(super) async fn status(api: Api) -> Result<Response, Refusal> {
+    let (chain, status) = (api.node.chain().id(), in_time(api.node.status()).await?);
     let oldest_height = api.node.store().retained().map(|held| *held.start());
     let (versions, incompatible_peers) = (Versions::OURS, api.node.incompatible_peers());
-    let json = StatusJson { chain, versions, incompatible_peers, oldest_height, status };
-    Ok(Json(json).into_response())
+    let answer = StatusJson { chain, versions, incompatible_peers, oldest_height, status };
+    Ok(json(&api.quota, usize::MAX, answer).await)
 }
 
 /// List proofs of misbehaviour
@@ -74,7 +75,7 @@ pub(super) async fn status(State(api): State<Api>) -> Result<Response, Refusal> 
         (status = SERVICE_UNAVAILABLE, description = "`not_ready`", body = schema::Error),
     ),
 )]
-pub(super) async fn evidence(State(api): State<Api>) -> Result<Response, Refusal> {
+pub(super) async fn evidence(api: Api) -> Result<Response, Refusal> {
     let spell_out = |evidence: &Evidence| EvidenceJson {
         validator: evidence.first.author(),
         round: evidence.first.round(),
@@ -84,7 +85,8 @@ pub(super) async fn evidence(State(api): State<Api>) -> Result<Response, Refusal
             .collect(),
     };
     let status = in_time(api.node.status()).await?;
-    Ok(Json(status.evidence.iter().map(spell_out).collect::<Vec<_>>()).into_response())
+    let write = move || weighed(to_json(&Vec::from_iter(status.evidence.iter().map(spell_out))));
+    Ok(written_json(api.quota.work(usize::MAX, write).await))
 }
 
 /// Check this validator's health
@@ -99,7 +101,7 @@ pub(super) async fn evidence(State(api): State<Api>) -> Result<Response, Refusal
         (status = SERVICE_UNAVAILABLE, description = "`not_ready`, and why", body = schema::Error),
     ),
 )]
-pub(super) async fn health(State(api): State<Api>) -> Result<Response, Refusal> {
+pub(super) async fn health(api: Api) -> Result<Response, Refusal> {
     let status = in_time(api.node.status()).await?;
     let quiet_for = api.node.recent().grew_at().map(|grew_at| grew_at.elapsed());
     match ailment(&status, quiet_for) {
@@ -133,8 +135,10 @@ fn ailment(status: &Status, quiet_for: Option<Duration>) -> Option<String> {
         (status = SERVICE_UNAVAILABLE, description = "`not_ready`", body = schema::Error),
     ),
 )]
-pub(super) async fn metrics(State(api): State<Api>) -> Result<Response, Refusal> {
-    Ok(([(CONTENT_TYPE, OPEN_METRICS)], in_time(api.node.metrics()).await?).into_response())
+pub(super) async fn metrics(api: Api) -> Result<Response, Refusal> {
+    let (status, node) = (in_time(api.node.status()).await?, api.node);
+    let text = api.quota.work(usize::MAX, move || weighed(node.metrics(&status).into())).await;
+    Ok(([(CONTENT_TYPE, OPEN_METRICS)], text).into_response())
 }
 
 async fn in_time<T>(call: impl Future<Output = Result<T, crate::Stopped>>) -> Result<T, Refusal> {

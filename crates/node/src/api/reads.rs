@@ -7,8 +7,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use axum::extract::State;
-use axum::response::{IntoResponse, Json, Response};
+use axum::response::Response;
 use serde::{Deserialize, Serialize};
 use tidewater_ledger::State as Ledger;
 use tidewater_types::api::{AccountRead, Code, Lookup, NonceRead};
@@ -18,12 +17,14 @@ use tidewater_types::{
 use tokio::time::timeout;
 use utoipa::IntoParams;
 
-use super::extract::{Format, Path, Query, binary};
+use super::extract::{Format, Path, Query, binary, json};
+use super::limits::READ_WEIGHT;
 use super::openapi::{Refusals, schema};
 use super::{Api, Refusal};
 
 /// How long a read waits for its height.
 const READ_TIME: Duration = Duration::from_secs(3);
+const JSON_BYTES_FOR_A_RUN: usize = 64;
 
 #[derive(Default, Deserialize, IntoParams)]
 #[serde(default, deny_unknown_fields)]
@@ -66,7 +67,7 @@ struct NoncesJson {
     ),
 )]
 pub(super) async fn account(
-    State(api): State<Api>,
+    api: Api,
     Path(id): Path<AccountId>,
     Query(options): Query<Options>,
     format: Format,
@@ -76,8 +77,10 @@ pub(super) async fn account(
     let (height, read) = (certified.header.height, AccountRead { certified, proof });
     Ok(match format {
         Format::Binary => binary(read.encode()),
-        Format::Json => Json(AccountJson { height, account, proof: options.proof.then_some(read) })
-            .into_response(),
+        Format::Json => {
+            let answer = AccountJson { height, account, proof: options.proof.then_some(read) };
+            json(&api.quota, 0, answer).await
+        }
     })
 }
 
@@ -94,7 +97,7 @@ pub(super) async fn account(
     ),
 )]
 pub(super) async fn used_nonces(
-    State(api): State<Api>,
+    api: Api,
     Path(venue): Path<VenueId>,
     Query(options): Query<Options>,
     format: Format,
@@ -104,7 +107,9 @@ pub(super) async fn used_nonces(
         Format::Binary => binary(read.encode()),
         Format::Json => {
             let (height, used) = (read.certified.header.height, read.proof.leaf.used.clone());
-            Json(NoncesJson { height, used, proof: options.proof.then_some(read) }).into_response()
+            let estimate = JSON_BYTES_FOR_A_RUN * used.runs().len();
+            let answer = NoncesJson { height, used, proof: options.proof.then_some(read) };
+            json(&api.quota, estimate, answer).await
         }
     })
 }
@@ -125,22 +130,22 @@ pub(super) async fn used_nonces(
     ),
 )]
 pub(super) async fn lookup(
-    State(api): State<Api>,
+    api: Api,
     Path((venue, nonce)): Path<(VenueId, Nonce)>,
     Query(options): Query<Options>,
     format: Format,
 ) -> Result<Response, Refusal> {
     // A receipt is true at every height, so it is served even while reads are not.
-    let mut receipt = api.receipt(venue, nonce).await?;
+    let mut receipt = api.receipt(venue, nonce).await;
     if receipt.is_none() {
         let read = api.read_nonces(venue, Height(options.min_height)).await?;
         if !read.proof.leaf.used.contains(nonce) {
-            return Ok(format.respond(Lookup::Unused(read)));
+            return Ok(format.respond(&api.quota, Lookup::Unused(read)).await);
         }
-        receipt = api.receipt(venue, nonce).await?;
+        receipt = api.receipt(venue, nonce).await;
     }
     let receipt = receipt.ok_or_else(|| Refusal::not_held("the height that used that nonce"))?;
-    Ok(format.respond(Lookup::Committed(receipt)))
+    Ok(format.respond(&api.quota, Lookup::Committed(receipt)).await)
 }
 
 /// Read the latest header
@@ -156,12 +161,12 @@ pub(super) async fn lookup(
     ),
 )]
 pub(super) async fn latest_header(
-    State(api): State<Api>,
+    api: Api,
     Query(options): Query<Options>,
     format: Format,
 ) -> Result<Response, Refusal> {
     let (certified, ()) = api.read(Height(options.min_height), |_| ()).await?;
-    Ok(format.respond(certified))
+    Ok(format.respond(&api.quota, certified).await)
 }
 
 impl Api {
@@ -184,7 +189,7 @@ impl Api {
         floor: Height,
         read: impl FnOnce(&Ledger) -> T + Send + 'static,
     ) -> Result<(Arc<CertifiedHeader>, T), Refusal> {
-        let _share = self.limits.reads.take(1)?;
+        self.quota.spend(READ_WEIGHT);
         let recent = self.node.recent();
         let held_until_certified = async {
             recent.reached(floor).await;
@@ -205,17 +210,17 @@ impl Api {
     }
 
     /// The receipt of the batch that used a nonce, if its height is held.
-    async fn receipt(&self, venue: VenueId, nonce: Nonce) -> Result<Option<Receipt>, Refusal> {
-        let _share = self.limits.reads.take(1)?;
+    async fn receipt(&self, venue: VenueId, nonce: Nonce) -> Option<Receipt> {
         let mut heights = self.node.recent().above(self.stored_height());
-        let stored = self.on_disk(move |store| store.height_of_nonces(venue, nonce..=nonce)).await;
-        if let Some(height) = stored.flatten() {
+        let stored =
+            self.search(1, move |store| store.height_of_nonces(venue, nonce..=nonce)).await;
+        if let Some(height) = stored {
             heights.extend(self.height(height).await);
         }
-        Ok(heights.iter().find_map(|certified| {
+        heights.iter().find_map(|certified| {
             let mut results = certified.record.results.iter();
             let at = results.position(|one| one.venue == venue && one.nonces().contains(&nonce))?;
             Some(certified.receipt(at))
-        }))
+        })
     }
 }

@@ -2,17 +2,27 @@
 
 use axum::Json;
 use axum::http::StatusCode;
+use axum::http::header::WWW_AUTHENTICATE;
 use axum::response::{IntoResponse, Response};
-use tidewater_types::api::{ApiError, Code};
+use tidewater_types::Timestamp;
+use tidewater_types::api::{AUTH_SCHEME, ApiError, Code};
 
 use crate::Stopped;
 
-#[derive(Debug)]
-pub(super) struct Refusal(pub ApiError);
+#[derive(Clone, Debug)]
+pub(super) struct Refusal {
+    pub error: ApiError,
+    /// The time for which to make the next credential.
+    pub now: Option<Timestamp>,
+}
 
 impl Refusal {
     pub fn new(code: Code, message: impl ToString) -> Self {
-        Self(ApiError::new(code, message))
+        ApiError::new(code, message).into()
+    }
+
+    pub fn at(self, now: Timestamp) -> Self {
+        Self { now: Some(now), ..self }
     }
 
     pub fn not_held(what: impl std::fmt::Display) -> Self {
@@ -25,6 +35,12 @@ impl Refusal {
     }
 }
 
+impl From<ApiError> for Refusal {
+    fn from(error: ApiError) -> Self {
+        Self { error, now: None }
+    }
+}
+
 impl From<Stopped> for Refusal {
     fn from(stopped: Stopped) -> Self {
         Self::new(Code::NotReady, stopped)
@@ -33,8 +49,13 @@ impl From<Stopped> for Refusal {
 
 impl IntoResponse for Refusal {
     fn into_response(self) -> Response {
-        let status = match self.0.code {
+        let status = match self.error.code {
             Code::BadRequest => StatusCode::BAD_REQUEST,
+            Code::CredentialRequired
+            | Code::BadCredential
+            | Code::StaleCredential
+            | Code::ReplayedCredential => StatusCode::UNAUTHORIZED,
+            Code::NotPermitted | Code::TlsRequired => StatusCode::FORBIDDEN,
             Code::UnknownPath | Code::NotHeld => StatusCode::NOT_FOUND,
             Code::MethodNotAllowed => StatusCode::METHOD_NOT_ALLOWED,
             Code::OversizedRequest | Code::OversizedBatch => StatusCode::PAYLOAD_TOO_LARGE,
@@ -45,6 +66,10 @@ impl IntoResponse for Refusal {
             Code::RetryLater => StatusCode::TOO_MANY_REQUESTS,
             Code::NotReady => StatusCode::SERVICE_UNAVAILABLE,
         };
-        (status, Json(self.0)).into_response()
+        let challenge = (status == StatusCode::UNAUTHORIZED).then(|| {
+            let now = self.now.map(|now| format!(" now={now}")).unwrap_or_default();
+            [(WWW_AUTHENTICATE, format!("{AUTH_SCHEME}{now}"))]
+        });
+        (status, challenge, Json(self.error)).into_response()
     }
 }

@@ -4,10 +4,9 @@
 use std::time::Duration;
 
 use axum::body::Body;
-use axum::extract::State;
 use axum::http::HeaderMap;
 use axum::http::header::CONTENT_TYPE;
-use axum::response::{IntoResponse, Json, Response};
+use axum::response::Response;
 use bytes::Bytes;
 use futures_util::StreamExt;
 use serde::{Deserialize, Serialize};
@@ -15,23 +14,27 @@ use tidewater_types::api::{
     ApiError, BINARY, BatchJson, Code, MAX_HOLD_MS, MAX_JSON_BATCHES, MAX_REQUEST_BATCHES,
     MAX_REQUEST_BYTES, MAX_WAIT_MS, Reply, ReplyEncoder,
 };
-use tidewater_types::{Batch, DecodeError, Reader, Verified};
-use tidewater_validator::QueueFull;
+use tidewater_types::{Batch, Chain, DecodeError, Reader, Verified};
+use tidewater_validator::{QueueFull, weight_of};
 use tokio::time::{Instant, timeout};
 use utoipa::{IntoParams, ToSchema};
 
-use super::extract::{Format, Query, millis, stream};
-use super::limits::Share;
+use super::extract::{Format, JSON_EXPANSION, Query, json, millis, stream};
+use super::limits::{CHECK_WEIGHT, Pool, SMALL_RESPONSE_BYTES};
 use super::openapi::{Refusals, schema};
+use super::party::Party;
+use super::quota::Held;
 use super::waiting::Waiting;
 use super::{Api, Refusal};
 
 /// How long a body may take to arrive, and the last replies to leave.
 const TRANSFER_TIME: Duration = Duration::from_secs(10);
-/// Signatures are checked this many together, and other requests get a turn in between.
+/// Signatures are checked this many together. More would gain little, and take more memory.
 const CHECKED_TOGETHER: usize = 512;
 /// A waiting request counts as at least this many batches.
 const LEAST_SHARE: usize = 32;
+/// The least hold of a batch from anyone but its venue, since they may have taken it from a parcel.
+const UNLESS_SEEN: Duration = Duration::from_millis(1);
 
 #[derive(Default, Deserialize, IntoParams)]
 #[serde(default, deny_unknown_fields)]
@@ -79,22 +82,23 @@ struct Replies {
     ),
 )]
 pub(super) async fn submit(
-    State(api): State<Api>,
+    api: Api,
     Query(options): Query<Options>,
     format: Format,
     headers: HeaderMap,
     body: Body,
 ) -> Result<Response, Refusal> {
     let wait = millis("wait_ms", options.wait_ms, MAX_WAIT_MS)?;
-    let hold = millis("hold_ms", options.hold_ms, MAX_HOLD_MS)?;
-    let too_slow = |_| Refusal::new(Code::BadRequest, "the body took too long to arrive");
-    let (body, _held) = timeout(TRANSFER_TIME, receive(&api, body)).await.map_err(too_slow)??;
+    let mut hold = millis("hold_ms", options.hold_ms, MAX_HOLD_MS)?;
     let most = if format == Format::Json { MAX_JSON_BATCHES } else { MAX_REQUEST_BATCHES };
-    let batches = parse(&headers, &body, most)?;
-    let share = api.limits.waiting_batches.take(batches.len().max(LEAST_SHARE))?;
-    let batches = verify(&api, batches).await?;
+    let (batches, room) = take_in(&api, headers, body, most).await?;
+    let share = api.quota.hold(Pool::WaitingBatches, batches.len().max(LEAST_SHARE))?;
+    if !batches.iter().all(|batch| api.quota.party() == Party::Venue(batch.terms().venue)) {
+        hold = hold.max(UNLESS_SEEN);
+    }
     let deadline = Instant::now() + wait;
     let mut waiting = enqueue(&api, batches, hold).await?;
+    drop(room);
 
     if format == Format::Json {
         let mut replies = Vec::new();
@@ -102,10 +106,11 @@ pub(super) async fn submit(
             replies.extend(more);
         }
         replies.sort_by_key(|(index, _)| *index);
-        let replies = replies.into_iter().map(|(_, reply)| reply).collect();
-        return Ok(Json(Replies { replies }).into_response());
+        let replies = Vec::from_iter(replies.into_iter().map(|(_, reply)| reply));
+        let estimate = SMALL_RESPONSE_BYTES * replies.len();
+        return Ok(json(&api.quota, estimate, Replies { replies }).await);
     }
-    Ok(stream(deadline + TRANSFER_TIME, |chunks| async move {
+    Ok(stream(api.quota, deadline + TRANSFER_TIME, |chunks| async move {
         let (mut encoder, _share) = (ReplyEncoder::default(), share);
         loop {
             let mut chunk = Vec::new();
@@ -117,20 +122,51 @@ pub(super) async fn submit(
     }))
 }
 
+/// A request's batches, and the room that they take until they are queued.
+async fn take_in(
+    api: &Api,
+    headers: HeaderMap,
+    body: Body,
+    most: usize,
+) -> Result<(Vec<Verified<Batch>>, Held), Refusal> {
+    let party = api.quota.party();
+    // One who may hand in nothing is told so before it has sent it all.
+    api.policy.check_submit(party, &[])?;
+    let too_slow = |_| Refusal::new(Code::BadRequest, "the body took too long to arrive");
+    let (body, room) = timeout(TRANSFER_TIME, receive(api, body)).await.map_err(too_slow)??;
+
+    let is_binary = headers.get(CONTENT_TYPE).is_some_and(|media_type| media_type == BINARY);
+    let estimate = body.len() * if is_binary { 1 } else { JSON_EXPANSION };
+    let batches = api.quota.work(estimate, move || (parse(&headers, &body, most), body.len()));
+    let batches = batches.await?;
+    api.policy.check_submit(party, &batches)?;
+
+    let signatures: usize = batches.iter().map(Batch::signature_count).sum();
+    let (chain, alone) = (api.node.chain().clone(), CHECK_WEIGHT * signatures);
+    let check = move || {
+        let verified = verify(&chain, &batches);
+        // Naming a false signature takes a second pass, and no honest venue sends one.
+        let fine = if verified.is_ok() { 0 } else { alone };
+        let beyond_bytes = |batch| weight_of(batch) - batch.bytes().len();
+        (verified, fine + batches.iter().map(beyond_bytes).sum::<usize>())
+    };
+    Ok((api.quota.work(alone / 2, check).await?, room))
+}
+
 /// The whole body, charged to its pool as it arrives.
-async fn receive(api: &Api, body: Body) -> Result<(Bytes, Share), Refusal> {
+async fn receive(api: &Api, body: Body) -> Result<(Bytes, Held), Refusal> {
     let (mut chunks, mut whole) = (body.into_data_stream(), Vec::new());
-    let mut share = api.limits.body_bytes.take(0)?;
+    let mut room = api.quota.hold(Pool::BodyBytes, 0)?;
     while let Some(chunk) = chunks.next().await {
         let chunk = chunk.map_err(|why| Refusal::new(Code::BadRequest, why))?;
         if whole.len() + chunk.len() > MAX_REQUEST_BYTES {
             let message = format!("a request may be {MAX_REQUEST_BYTES} bytes; cut it in two");
             return Err(Refusal::new(Code::OversizedRequest, message));
         }
-        share.merge(api.limits.body_bytes.take(chunk.len())?);
+        room.grow(chunk.len())?;
         whole.extend_from_slice(&chunk);
     }
-    Ok((whole.into(), share))
+    Ok((whole.into(), room))
 }
 
 fn parse(headers: &HeaderMap, body: &Bytes, most: usize) -> Result<Vec<Batch>, Refusal> {
@@ -139,7 +175,7 @@ fn parse(headers: &HeaderMap, body: &Bytes, most: usize) -> Result<Vec<Batch>, R
         let message = || format!("this request may hold {most} batches, not {count}");
         if count <= most { Ok(()) } else { Err(Refusal::new(Code::OversizedRequest, message())) }
     };
-    let bad_batch = |index, error| Refusal(ApiError::bad_batch(index, error));
+    let bad_batch = |index, error| Refusal::from(ApiError::bad_batch(index, error));
     match media_type.and_then(|value| value.split(';').next()).map(str::trim) {
         Some(BINARY) => {
             let garbled =
@@ -174,17 +210,12 @@ fn parse(headers: &HeaderMap, body: &Bytes, most: usize) -> Result<Vec<Batch>, R
     }
 }
 
-async fn verify(api: &Api, batches: Vec<Batch>) -> Result<Vec<Verified<Batch>>, Refusal> {
-    let signatures: usize = batches.iter().map(Batch::signature_count).sum();
-    let _share = api.limits.unchecked_batches.take(signatures.min(MAX_REQUEST_BATCHES))?;
+fn verify(chain: &Chain, batches: &[Batch]) -> Result<Vec<Verified<Batch>>, ApiError> {
     let mut verified = Vec::with_capacity(batches.len());
     let most_signatures = batches.iter().map(Batch::signature_count).max().unwrap_or(1);
     for some in batches.chunks(CHECKED_TOGETHER / most_signatures) {
-        if !verified.is_empty() {
-            tokio::task::yield_now().await;
-        }
-        let refusal = |(index, why)| Refusal(ApiError::bad_batch(verified.len() + index, why));
-        let some = Batch::verify_all(some, api.node.chain()).map_err(refusal)?;
+        let refusal = |(index, why)| ApiError::bad_batch(verified.len() + index, why);
+        let some = Batch::verify_all(some, chain).map_err(refusal)?;
         verified.extend(some);
     }
     Ok(verified)

@@ -10,13 +10,15 @@ use std::ops::RangeInclusive;
 use tidewater_types::api::{Answer, Progress, Reply};
 use tidewater_types::state::MAX_NONCE_RUNS;
 use tidewater_types::{Batch, Digest, DropReason, Height, Nonce, Timestamp, VenueId, Verified};
-use tokio::time::{Instant, timeout_at};
+use tokio::time::{Instant, sleep_until, timeout_at};
 
 use super::Api;
 use crate::Certified;
 
 /// What each batch adds to its request's allowance.
 const ALLOWANCE_FOR_A_BATCH: usize = 64;
+/// What a request's look at one height weighs, beside the batches that it goes through.
+const LOOK_WEIGHT: usize = 32;
 
 /// A batch's venue, its first nonce, and its index in the request.
 type Key = (VenueId, Nonce, usize);
@@ -103,6 +105,10 @@ impl Waiting {
 
     async fn advance(&mut self) {
         self.api.node.recent().reached(self.seen + 1).await;
+        // Looking is work too: a party may have thousands of requests that will never be answered.
+        if let Some(until) = self.api.quota.in_debt_until() {
+            sleep_until(until).await;
+        }
         self.search_recent();
         if self.ready.is_empty() {
             self.prove_expiries().await;
@@ -129,11 +135,11 @@ impl Waiting {
             .filter(|(venue, nonces)| store.may_hold_nonces(*venue, nonces.clone()))
             .collect();
         if !questions.is_empty() {
-            let heights = self.api.on_disk(|store| {
+            let heights = self.api.search(questions.len(), |store| {
                 let find = |(venue, nonces)| store.height_of_nonces(venue, nonces);
                 questions.into_iter().filter_map(find).collect::<BTreeSet<_>>()
             });
-            for height in heights.await.unwrap_or_default() {
+            for height in heights.await {
                 if let Some(certified) = self.api.height(height).await {
                     self.take_receipts(&certified);
                 }
@@ -162,6 +168,7 @@ impl Waiting {
         else {
             return;
         };
+        self.api.quota.spend(LOOK_WEIGHT + certified.record.results.len() + self.wanted.len());
         for (at, result) in certified.record.results.iter().enumerate() {
             let (venue, used) = (result.venue, result.nonces());
             let (from, to) =

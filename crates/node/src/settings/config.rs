@@ -1,11 +1,12 @@
 //! One validator's own settings. The committed order depends on none of them.
 
+use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
-use tidewater_types::Flaw;
+use tidewater_types::{Flaw, VenueId};
 
 use super::{DelayProfile, FileError, FileKind};
 
@@ -26,6 +27,20 @@ pub struct NodeConfig {
     pub peer_listen: SocketAddr,
     /// Where to serve the HTTP API.
     pub api_listen: SocketAddr,
+    /// Where to serve the status, the metrics and the page, in place of `api_listen`. Whoever
+    /// reaches this address may also read everything.
+    pub operator_listen: Option<SocketAddr>,
+    /// An ordinary certificate chain for the API, in PEM. Venues need none.
+    pub tls_certificate: Option<PathBuf>,
+    /// Its private key, in PEM.
+    pub tls_key: Option<PathBuf>,
+    /// Whether callers with no credential may read. Unless set, they may on a test chain only.
+    pub strangers_may_read: Option<bool>,
+    /// Whether anyone but a batch's signers may hand it in. Unless set, on a test chain only.
+    pub strangers_may_submit: Option<bool>,
+    /// The venues that count as several when anything is shared out.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub shares: Vec<Share>,
     /// How fast this machine can send to the others. Parcels and history are held to that pace.
     pub uplink_mbit: u64,
     /// How much history to keep.
@@ -46,6 +61,16 @@ pub struct NodeConfig {
     /// An imitation of a wide-area network, allowed on a test chain only.
     #[serde(skip_serializing_if = "Emulation::is_off")]
     pub emulation: Emulation,
+}
+
+/// One venue's share.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Share {
+    /// The venue.
+    pub venue: VenueId,
+    /// How many venues it counts as.
+    pub share: u32,
 }
 
 /// What the transport does to imitate a wide-area network.
@@ -92,6 +117,12 @@ impl Default for NodeConfig {
             data_dir: "data".into(),
             peer_listen: ([0, 0, 0, 0], 7400).into(),
             api_listen: ([127, 0, 0, 1], 7401).into(),
+            operator_listen: None,
+            tls_certificate: None,
+            tls_key: None,
+            strangers_may_read: None,
+            strangers_may_submit: None,
+            shares: Vec::new(),
             uplink_mbit: 1000,
             retention_mb: 16 << 10,
             archive: false,
@@ -118,6 +149,11 @@ impl NodeConfig {
         CONFIG.save(path, self)
     }
 
+    /// The share of each venue that has been given one.
+    pub fn shares_by_venue(&self) -> BTreeMap<VenueId, u32> {
+        self.shares.iter().map(|entry| (entry.venue, entry.share)).collect()
+    }
+
     fn check(&self) -> Result<(), Flaw> {
         let limits = [
             ("uplink_mbit", self.uplink_mbit, UPLINKS_MBIT),
@@ -130,6 +166,13 @@ impl NodeConfig {
         for (key, value, range) in limits {
             Flaw::unless_within(range, key, value)?;
         }
+        for (at, entry) in self.shares.iter().enumerate() {
+            let is_first = self.shares[..at].iter().all(|earlier| earlier.venue != entry.venue);
+            Flaw::unless(is_first, format!("shares.{at}.venue"), "already has a share")?;
+            Flaw::unless_within(1..=64, format!("shares.{at}.share"), entry.share)?;
+        }
+        let paired = self.tls_certificate.is_some() == self.tls_key.is_some();
+        Flaw::unless(paired, "tls_key", "must be set together with `tls_certificate`")?;
         self.emulation
             .check()
             .map_err(|flaw| Flaw { key: format!("emulation.{}", flaw.key), ..flaw })
@@ -138,7 +181,9 @@ impl NodeConfig {
     /// Takes its relative paths as relative to `folder`.
     pub fn resolve(&mut self, folder: &Path) {
         let files = [&mut self.genesis, &mut self.key_file, &mut self.data_dir];
-        for path in files.into_iter().chain(&mut self.emulation.partitions) {
+        let optional =
+            [&mut self.tls_certificate, &mut self.tls_key, &mut self.emulation.partitions];
+        for path in files.into_iter().chain(optional.into_iter().flatten()) {
             *path = folder.join(&path);
         }
         if let Some(network) = &mut self.emulation.network

@@ -8,6 +8,7 @@ use std::os::unix::fs::{OpenOptionsExt, PermissionsExt};
 use std::path::Path;
 
 use serde::{Deserialize, Serialize};
+use tidewater_types::api::{Delegation, Identity};
 use tidewater_types::{Chain, PublicKey, SecretKey};
 
 use super::{FileError, FileKind};
@@ -32,6 +33,8 @@ pub struct KeyFile {
     pub usage: KeyUse,
     /// The key.
     pub key: SecretKey,
+    /// What makes it a venue's read key, if it is one.
+    pub delegation: Option<Delegation>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -42,17 +45,18 @@ struct Stored {
     public: PublicKey,
     #[serde(with = "hex")]
     secret: [u8; 32],
+    delegation: Option<Delegation>,
 }
 
 impl KeyFile {
     /// Draws a new key at random.
     pub fn generate(usage: KeyUse) -> Self {
-        Self { usage, key: SecretKey::from_seed(rand::random()) }
+        Self { usage, key: SecretKey::from_seed(rand::random()), delegation: None }
     }
 
     /// Marks a key as a test key.
     pub fn test(key: SecretKey) -> Self {
-        Self { usage: KeyUse::Test, key }
+        Self { usage: KeyUse::Test, key, delegation: None }
     }
 
     /// Writes a new file with mode 0600. It is an error if there is one already.
@@ -61,8 +65,9 @@ impl KeyFile {
             usage: self.usage,
             public: self.key.public(),
             secret: *self.key.expose_seed(),
+            delegation: self.delegation.clone(),
         };
-        let text = toml::to_string(&stored).expect("three strings are valid TOML");
+        let text = toml::to_string(&stored).expect("strings and numbers are valid TOML");
         (File::options().write(true).create_new(true).mode(0o600).open(path))
             .and_then(|mut file| {
                 file.write_all(text.as_bytes())?;
@@ -86,16 +91,31 @@ impl KeyFile {
         if key.public() != stored.public {
             return Err(refuse("it is damaged: `public` does not match `secret`"));
         }
-        Ok(Self { usage: stored.usage, key })
+        Ok(Self { usage: stored.usage, key, delegation: stored.delegation })
     }
 
     /// Reads a key that may be used on `chain`.
     pub fn load_for(path: &Path, chain: &Chain) -> Result<SecretKey, FileError> {
-        let Self { usage, key } = Self::load(path)?;
-        if usage == KeyUse::Test && !chain.genesis().test {
+        Ok(Self::load_usable(path, chain)?.key)
+    }
+
+    /// Reads a venue's key or a read key, with which to call `chain`'s validators.
+    pub fn load_identity(path: &Path, chain: &Chain) -> Result<Identity, FileError> {
+        let Self { key, delegation, .. } = Self::load_usable(path, chain)?;
+        let identity = match delegation {
+            Some(delegation) => Identity::reader(chain, key, delegation),
+            None => Identity::venue(chain, key),
+        };
+        let problem = "it is neither a venue's key nor a read key on this chain; check the genesis";
+        identity.ok_or_else(|| KEY.error(path, problem))
+    }
+
+    fn load_usable(path: &Path, chain: &Chain) -> Result<Self, FileError> {
+        let file = Self::load(path)?;
+        if file.usage == KeyUse::Test && !chain.genesis().test {
             let problem = "it is a test key and this is not a test chain; generate a real key";
             return Err(KEY.error(path, problem));
         }
-        Ok(key)
+        Ok(file)
     }
 }

@@ -12,7 +12,7 @@ use std::path::Path;
 
 use tidewater_types::{Chain, Genesis, LedgerFile};
 
-pub use config::{Emulation, NodeConfig};
+pub use config::{Emulation, NodeConfig, Share};
 pub use delay::DelayProfile;
 pub use file::{FileError, FileKind};
 pub use key_file::{KeyFile, KeyUse};

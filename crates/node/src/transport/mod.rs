@@ -40,6 +40,7 @@ use self::link::Link;
 use self::lobby::{LISTENER, Lobby};
 use self::outlet::Outlet;
 use self::tls::Tls;
+pub(crate) use self::tls::pkcs8;
 use self::uplink::Uplink;
 use crate::greeting::Greeter;
 

@@ -44,10 +44,9 @@ impl Tls {
             kx_groups: vec![aws_lc_rs::kx_group::X25519],
             ..aws_lc_rs::default_provider()
         });
-        let secret = PrivatePkcs8KeyDer::from([SECRET_PREFIX, key.expose_seed()].concat());
         let identity = Arc::new(CertifiedKey::new(
             vec![[PUBLIC_PREFIX, &key.public().to_bytes()].concat().into()],
-            provider.key_provider.load_private_key(secret.into())?,
+            provider.key_provider.load_private_key(pkcs8(key).into())?,
         ));
         let protocols = vec![format!("tidewater/{}", chain.id()).into_bytes()];
         let pins = Arc::new(Pins { chain, algorithms: provider.signature_verification_algorithms });
@@ -87,6 +86,11 @@ impl Tls {
         let key = session.peer_certificates().and_then(<[_]>::first);
         self.pins.owner(key.ok_or(Error::NoCertificatesPresented)?)
     }
+}
+
+/// A private key in the form that TLS libraries take.
+pub(crate) fn pkcs8(key: &SecretKey) -> PrivatePkcs8KeyDer<'static> {
+    [SECRET_PREFIX, key.expose_seed()].concat().into()
 }
 
 /// The keys with which one side of a finished handshake seals its packets, and opens the other's.

@@ -1,8 +1,10 @@
 //! The HTTP API and the client library, against real validators in this process.
 
+mod access;
 mod answers;
 mod bad_input;
 mod bounds;
+mod fairness;
 mod journal;
 mod network;
 mod reads;

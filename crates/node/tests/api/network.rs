@@ -81,6 +81,14 @@ impl Network {
     }
 
     pub async fn start_under(protocol: Protocol, adjust: impl Fn(&mut NodeConfig)) -> Self {
+        Self::start_by("http", protocol, adjust).await
+    }
+
+    pub async fn start_by(
+        scheme: &str,
+        protocol: Protocol,
+        adjust: impl Fn(&mut NodeConfig),
+    ) -> Self {
         let folder = tempfile::tempdir().unwrap();
         let key = |id: u16| SecretKey::from_seed([id as u8; 32]);
         let ports = Ports::claim(VALIDATORS.into()).unwrap();
@@ -101,7 +109,7 @@ impl Network {
         let entry = |(id, config): (u16, &NodeConfig)| ValidatorEntry {
             key: key(id).public(),
             address: config.peer_listen.to_string(),
-            api: format!("http://{}", config.api_listen),
+            api: format!("{scheme}://{}", config.api_listen),
         };
         let accounts = |venue| AccountRange {
             count: 10,
@@ -144,6 +152,10 @@ impl Network {
 
     pub fn folder(&self) -> &Path {
         self.folder.path()
+    }
+
+    pub fn address(&self, id: u16) -> SocketAddr {
+        self.configs[id as usize].api_listen
     }
 
     pub fn handle(&self, id: u16) -> Handle {
@@ -217,6 +229,11 @@ impl Network {
         self.http(id, &format!("GET {path}"), "", &[]).await
     }
 
+    pub async fn get_as(&self, id: u16, path: &str, credential: &str) -> (u16, Value) {
+        let header = format!("Authorization: {credential}\r\n");
+        exchange(self.address(id), &format!("GET {path}"), &header, &[]).await
+    }
+
     pub async fn post_json(&self, path: &str, body: &Value) -> (u16, Value) {
         self.http(0, &format!("POST {path}"), "application/json", body.to_string().as_bytes()).await
     }
@@ -225,18 +242,20 @@ impl Network {
         self.http(0, "POST /v1/batches", BINARY, body).await
     }
 
-    /// A request written by hand, so that it can be as wrong as a test likes.
     pub async fn http(&self, id: u16, line: &str, media_type: &str, body: &[u8]) -> (u16, Value) {
-        let mut socket = TcpStream::connect(self.configs[id as usize].api_listen).await.unwrap();
-        let length = body.len();
-        let head =
-            format!("{line} HTTP/1.0\r\nContent-Type: {media_type}\r\nContent-Length: {length}");
-        socket.write_all(&[head.as_bytes(), b"\r\n\r\n", body].concat()).await.unwrap();
-        let mut response = String::new();
-        socket.read_to_string(&mut response).await.unwrap();
-        let (head, body) = response.split_once("\r\n\r\n").unwrap();
-        (head[9..12].parse().unwrap(), serde_json::from_str(body).unwrap_or(body.into()))
+        exchange(self.address(id), line, &format!("Content-Type: {media_type}\r\n"), body).await
     }
+}
+
+/// A request written by hand, so that it can be as wrong as a test likes.
+pub async fn exchange(to: SocketAddr, line: &str, headers: &str, body: &[u8]) -> (u16, Value) {
+    let mut socket = TcpStream::connect(to).await.unwrap();
+    let head = format!("{line} HTTP/1.0\r\n{headers}Content-Length: {}", body.len());
+    socket.write_all(&[head.as_bytes(), b"\r\n\r\n", body].concat()).await.unwrap();
+    let mut response = String::new();
+    socket.read_to_string(&mut response).await.unwrap();
+    let (head, body) = response.split_once("\r\n\r\n").unwrap();
+    (head[9..12].parse().unwrap(), serde_json::from_str(body).unwrap_or(body.into()))
 }
 
 impl Drop for Network {

@@ -34,6 +34,18 @@ pub enum Code {
     NotHeld,
     /// The validator is starting, behind or stuck, and serves no reads.
     NotReady,
+    /// The request came without TLS, to a validator whose URL is `https`.
+    TlsRequired,
+    /// The validator does not let strangers do this.
+    CredentialRequired,
+    /// The credential is false, for another chain or validator, or of a read key that has expired.
+    BadCredential,
+    /// The credential's time is too far from the validator's.
+    StaleCredential,
+    /// The credential has been shown before, on another connection.
+    ReplayedCredential,
+    /// The caller is known, and may not hand in this batch.
+    NotPermitted,
 }
 
 /// The body of every refusal. It is always JSON.

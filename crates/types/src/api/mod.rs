@@ -6,18 +6,22 @@
 
 mod answer;
 mod batch_json;
+mod credential;
 mod error;
 mod read;
 mod stream;
 
 pub use answer::{Answer, Progress, Reply};
 pub use batch_json::BatchJson;
+pub use credential::{AUTH_SCHEME, Credential, CredentialTerms, Delegation, Identity, Signer};
 pub use error::{ApiError, Code};
 pub use read::{AccountRead, Lookup, NonceRead};
 pub use stream::{Frames, ReplyDecoder, ReplyEncoder, put_frame};
 
 /// The media type of every binary request and response.
 pub const BINARY: &str = "application/octet-stream";
+/// The name that a TLS client asks for, to be shown a certificate by the validator's genesis key.
+pub const GENESIS_TLS_NAME: &str = "validator.tidewater.invalid";
 /// The largest body of a request.
 pub const MAX_REQUEST_BYTES: usize = 4 << 20;
 /// The most batches in one request.

@@ -6,12 +6,14 @@ from typing import Self, TypeVar
 
 from . import wire
 from .batch import Batch
+from .credential import Identity
 from .delivery import Answer, Delivery, Expired, Superseded
 from .errors import require
 from .genesis import Genesis
 from .header import Header, read_certified
 from .log import Movement, Record
 from .receipt import Receipt, read_proved_result
+from .signatures import Key
 from .state import AccountRead, NonceRead, read_account_proof, read_nonce_proof
 from .validators import FAULTS, MAX_ANSWER_BYTES, RefusedError, Validators
 
@@ -28,12 +30,22 @@ class Client:
 
     `height` is the highest that it has verified, and no read is from lower. A proof does not show
     that its height is recent, so pass the last `height` as `min_height` after a restart.
+
+    A real chain serves only those who have a `key`: a venue's, or a read key. A `Venue` lends its own.
     """
 
-    def __init__(self, genesis: Genesis, *, min_height: int = 0, patience_s: float = 60) -> None:
+    def __init__(
+        self, genesis: Genesis, *, key: Key | None = None, min_height: int = 0, patience_s: float = 60
+    ) -> None:
         self.genesis = genesis
         self.height = min_height
-        self._validators = Validators([api.rstrip("/") for api in genesis.apis], patience_s)
+        self._validators = Validators(genesis, patience_s)
+        if key:
+            self.adopt(key)
+
+    def adopt(self, key: Key) -> None:
+        """Has a client that is a stranger prove this key from now on."""
+        self._validators.identity = self._validators.identity or Identity(self.genesis, key)
 
     async def __aenter__(self) -> Self:
         return self
@@ -166,7 +178,7 @@ class Client:
         self, path: str, min_height: int, verify: Callable[[wire.Reader], T], api: str, time_limit_s: float
     ) -> T:
         query = {"min_height": min_height}
-        async with self._validators.request(f"{api}/v1/{path}", query, time_limit_s) as body:
+        async with self._validators.request(api, f"/v1/{path}", query, time_limit_s) as body:
             reader = wire.Reader(await body.take(MAX_ANSWER_BYTES))
         answer = verify(reader)
         reader.finish()
@@ -178,7 +190,7 @@ class Client:
         records: list[Record] = []
         page_bytes = 0
         try:
-            async with self._validators.request(f"{api}/v1/log", query, time_limit_s) as body:
+            async with self._validators.request(api, "/v1/log", query, time_limit_s) as body:
                 while len(records) < limit and page_bytes < PAGE_BYTES:
                     if (frame := await body.frame(MAX_RECORD_BYTES)) is None:
                         break

@@ -19,6 +19,10 @@ class UnansweredError(TidewaterError):
     """No validator gave a true answer in time. The cycle may still commit: settle it under the same id."""
 
 
+class NotAdmittedError(TidewaterError):
+    """Most validators refuse this client: it has no key and they serve no strangers, or its key is bad."""
+
+
 class NonceTakenError(TidewaterError):
     """Another batch took a nonce. `answers` says what became of each batch, as some may have committed."""
 

@@ -25,6 +25,7 @@ class Sender:
 
     def __init__(self, client: Client, key: Key, *, lifetime_s: float = 20) -> None:
         self.number = venue_of(client.genesis, key)
+        client.adopt(key)
         self._client = client
         self._key = key
         self._lifetime_ms = round(1000 * lifetime_s)

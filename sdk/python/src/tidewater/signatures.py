@@ -14,6 +14,7 @@ from typing import Self
 from nacl.exceptions import BadSignatureError
 from nacl.signing import SigningKey, VerifyKey
 
+from . import wire
 from .errors import InvalidError
 
 Point = tuple[int, int, int, int]  # The extended coordinates of RFC 8032.
@@ -25,22 +26,29 @@ BASE = b"\x58" + b"\x66" * 31
 
 
 class Key:
-    """A venue's secret key."""
+    """A venue's secret key, or with an encoded `delegation` a key that may only read."""
 
-    def __init__(self, seed: bytes) -> None:
+    def __init__(self, seed: bytes, delegation: bytes | None = None) -> None:
+        self.delegation = delegation
         self._secret = SigningKey(seed)
         self.public = bytes(self._secret.verify_key)
 
     @classmethod
     def load(cls, path: str | Path) -> Self:
         try:
-            return cls(bytes.fromhex(tomllib.loads(Path(path).read_text())["secret"]))
+            fields = tomllib.loads(Path(path).read_text())
+            delegation = _encode_delegation(**fields["delegation"]) if "delegation" in fields else None
+            return cls(bytes.fromhex(fields["secret"]), delegation)
         except (KeyError, TypeError, ValueError):
             # The cause is left out because it could quote the secret.
             raise InvalidError(f"{path} is not a key file: make one with `tidewater keygen`") from None
 
     def sign(self, message: bytes) -> bytes:
         return self._secret.sign(message).signature
+
+
+def _encode_delegation(venue: int, key: str, valid_until: int, signature: str) -> bytes:
+    return wire.unsigned(venue) + bytes.fromhex(key) + wire.unsigned(valid_until) + bytes.fromhex(signature)
 
 
 def signed_message(kind: str, chain: bytes, digest: bytes) -> bytes:

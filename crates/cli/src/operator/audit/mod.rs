@@ -22,8 +22,10 @@ use tidewater_types::api::Code;
 use tidewater_types::{Chain, Digest, Height, Timestamp, ValidatorId};
 
 use self::auditor::{Auditor, Difference};
+use super::contribution::api_url;
 use super::history::Reader;
 use crate::output::{Failure, Format};
+use crate::venue::Caller;
 
 /// How many requests in a row may bring no height before the audit gives up.
 const ATTEMPTS: usize = 3;
@@ -37,6 +39,12 @@ pub struct Options {
     /// The validator whose log to read. It must hold every height, as an archive validator does.
     #[arg(long, value_name = "NUMBER", required_unless_present = "history")]
     validator: Option<u16>,
+    #[command(flatten)]
+    caller: Caller,
+    /// Where to reach it, in place of its URL in the genesis. At its `operator_listen` no key is
+    /// needed.
+    #[arg(long, value_name = "URL", value_parser = api_url)]
+    api: Option<String>,
     /// Reads exported history instead, with no network.
     #[arg(long, value_name = "FOLDER", conflicts_with = "validator")]
     history: Option<PathBuf>,
@@ -84,7 +92,7 @@ fn audit(options: &Options) -> Result<Passed, Failure> {
         let id = ValidatorId(options.validator.expect("one of the two is required"));
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build();
         let runtime = runtime.map_err(|error| Failure::new("system", error))?;
-        runtime.block_on(audit_validator(&mut auditor, &chain, id, last))?;
+        runtime.block_on(audit_validator(&mut auditor, &chain, id, options))?;
     }
     let header = auditor.last().expect("at least one height was asked for");
     Ok(Passed {
@@ -119,17 +127,16 @@ async fn audit_validator(
     auditor: &mut Auditor<'_>,
     chain: &Arc<Chain>,
     id: ValidatorId,
-    last: Option<Height>,
+    options: &Options,
 ) -> Result<(), Failure> {
     if !chain.committee().contains(id) {
         let last = chain.committee().size() - 1;
         let message = format!("there is no validator {id}; they are numbered 0 to {last}");
         return Err(Failure::new("not_in_genesis", message));
     }
-    let client = Client::connect(chain.clone(), tidewater_client::Options::default()).await;
-    let remote = client.map_err(|error| Failure::new("bad_genesis", error))?.validator(id);
+    let remote = reach(chain, id, options)?;
     let held = held_height(&remote, id, chain.id()).await?;
-    let last = last.unwrap_or(held);
+    let last = options.to_height.map_or(held, Height);
 
     let progress = progress_bar(last);
     let mut attempts = 0;
@@ -145,9 +152,28 @@ async fn audit_validator(
     Ok(())
 }
 
-/// Taken from its status, which it gives even while the chain is stalled.
+fn reach(chain: &Arc<Chain>, id: ValidatorId, options: &Options) -> Result<Remote, Failure> {
+    let mut chain = chain.clone();
+    if let Some(api) = &options.api {
+        let mut genesis = chain.genesis().clone();
+        genesis.validators[id.index()].api.clone_from(api);
+        chain = Chain::new(genesis).map_err(|flaw| Failure::new("bad_genesis", flaw))?.into();
+    }
+    let identity = options.caller.identity(&chain)?;
+    let options = tidewater_client::Options { identity, ..Default::default() };
+    Ok(Client::unsurveyed(chain, options)?.validator(id))
+}
+
+/// Taken from its status, which it gives even while the chain is stalled, unless that is kept for
+/// its operator.
 async fn held_height(remote: &Remote, id: ValidatorId, chain: Digest) -> Result<Height, Failure> {
-    let status = remote.status().await.map_err(|fault| explain(fault, id, Height(1)))?;
+    let failed = |fault| explain(fault, id, Height(1));
+    let status = match remote.status().await {
+        Err(fault) if fault.code() == Some(Code::UnknownPath) => {
+            return Ok(remote.latest_header().await.map_err(failed)?.header.height);
+        }
+        status => status.map_err(failed)?,
+    };
     if status["chain"] != chain.to_string().as_str() {
         let message = format!("validator {id} is on chain {}; check the genesis", status["chain"]);
         return Err(Failure::new("wrong_chain", message));
@@ -190,6 +216,9 @@ fn explain(fault: Fault, id: ValidatorId, height: Height) -> Failure {
             "not_held",
             format!("validator {id} does not hold height {height}; audit an archive validator"),
         ),
+        Fault::Refused(refusal) if refusal.code == Code::CredentialRequired => {
+            Failure::new("credential_required", refusal)
+        }
         _ => Failure::new("unanswered", format!("validator {id} gave no height {height}: {fault}")),
     }
 }

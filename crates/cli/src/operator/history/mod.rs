@@ -22,7 +22,7 @@ use self::files::Writer;
 use super::setup::validator_of;
 use crate::feed::Feed;
 use crate::output::{Failure, Format};
-use crate::venue::Genesis;
+use crate::venue::{Caller, Genesis};
 
 #[derive(clap::Subcommand)]
 pub enum Step {
@@ -38,6 +38,8 @@ pub struct Export {
     folder: PathBuf,
     #[command(flatten)]
     genesis: Genesis,
+    #[command(flatten)]
+    caller: Caller,
     /// Where an empty folder starts.
     #[arg(long, value_name = "HEIGHT", default_value_t = 1)]
     #[arg(value_parser = clap::value_parser!(u64).range(1..))]
@@ -86,8 +88,9 @@ pub fn run(step: &Step) -> ExitCode {
 
 fn export(options: &Export) -> Result<Exported, Failure> {
     let chain = options.genesis.load()?;
+    let identity = options.caller.identity(&chain)?;
     let mut writer = Writer::open(&options.folder, &chain, Height(options.from))?;
-    let feed = Feed { chain, first: writer.next(), until: options.until, history: None };
+    let feed = Feed { chain, identity, first: writer.next(), until: options.until, history: None };
     feed.pour(&mut writer, Duration::from_secs(options.file_seconds))?;
     Ok(Exported { height: writer.next() - 1 })
 }

@@ -2,11 +2,12 @@
 
 pub(super) mod schema;
 
-use axum::Json;
+use axum::response::Response;
 use serde_json::{Value, json};
 use utoipa::{IntoResponses, OpenApi};
 
-use super::{log, operator, reads, submit};
+use super::extract::{to_json, weighed, written_json};
+use super::{Api, log, operator, reads, submit};
 
 #[derive(OpenApi)]
 #[openapi(
@@ -14,7 +15,8 @@ use super::{log, operator, reads, submit};
         title = "Tidewater",
         description = "One validator's API. Believe an answer only once you have verified it \
                        against the genesis: docs/formats.md says how. Send \
-                       `Accept: application/octet-stream` for the binary form of a response.",
+                       `Accept: application/octet-stream` for the binary form of a response. \
+                       A venue proves who it is in an `Authorization` header, as docs/api.md says.",
     ),
     tags(
         (name = "venues", description = "Settling, and reads that come with proof"),
@@ -43,6 +45,12 @@ pub(super) enum Refusals {
     /// `bad_request`
     #[response(status = BAD_REQUEST)]
     BadRequest(schema::Error),
+    /// `credential_required`, `bad_credential`, `stale_credential`, `replayed_credential`
+    #[response(status = UNAUTHORIZED)]
+    Unproved(schema::Error),
+    /// `not_permitted`, `tls_required`
+    #[response(status = FORBIDDEN)]
+    Forbidden(schema::Error),
     /// `not_held`, which never means "not committed"
     #[response(status = NOT_FOUND)]
     NotHeld(schema::Error),
@@ -57,11 +65,15 @@ pub(super) enum Refusals {
     NotReady(schema::Error),
 }
 
-pub(super) async fn description() -> Json<Value> {
+pub(super) async fn description(api: Api) -> Response {
+    written_json(api.quota.work(usize::MAX, || weighed(to_json(&describe()))).await)
+}
+
+fn describe() -> Value {
     let mut description = json!(Description::openapi());
     count_tuples(&mut description);
     spell_out_instruction(&mut description["components"]["schemas"]);
-    Json(description)
+    description
 }
 
 /// Gives each kind of transaction its own `ref`, and its fields a name. Generators cannot join

@@ -58,6 +58,12 @@ pub enum Code {
     RetryLater,
     NotHeld,
     NotReady,
+    TlsRequired,
+    CredentialRequired,
+    BadCredential,
+    StaleCredential,
+    ReplayedCredential,
+    NotPermitted,
 }
 
 /// One all-or-nothing change to the ledger. See docs/ledger.md.

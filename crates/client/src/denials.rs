@@ -1,0 +1,39 @@
+//! Refusals of a read that asking again will not change.
+
+use tidewater_types::api::{ApiError, Code};
+use tidewater_types::{Committee, ValidatorId, ValidatorSet};
+
+use crate::{Error, Fault};
+
+/// Who has given such a refusal. Liars alone are never enough to end a read.
+#[derive(Default)]
+pub(crate) struct Denials {
+    lacking: ValidatorSet,
+    forbidding: ValidatorSet,
+    reason: Option<ApiError>,
+}
+
+impl Denials {
+    pub fn note(&mut self, id: ValidatorId, fault: &Fault) {
+        let Fault::Refused(refusal) = fault else { return };
+        match refusal.code {
+            Code::NotHeld => _ = self.lacking.insert(id),
+            Code::CredentialRequired | Code::BadCredential => {
+                self.forbidding.insert(id);
+                self.reason = Some(refusal.clone());
+            }
+            _ => {}
+        }
+    }
+
+    /// The error to give up with, for one who has asked every validator.
+    pub fn check(&self, committee: Committee) -> Result<(), Error> {
+        match &self.reason {
+            _ if committee.is_quorum(self.lacking) => Err(Error::NotHeld),
+            Some(reason) if committee.is_quorum(self.forbidding) => {
+                Err(Error::NotAdmitted(reason.clone()))
+            }
+            _ => Ok(()),
+        }
+    }
+}

@@ -1,0 +1,140 @@
+"""A real chain: TLS, credentials and read keys, for the package and for the commands alike."""
+
+import asyncio
+import os
+import socket
+import ssl
+import subprocess
+import sys
+import time
+from collections.abc import Iterator
+from contextlib import suppress
+from pathlib import Path
+
+import httpx
+import pytest
+import trustme
+from network import PROGRAM
+
+from tidewater import Client, Genesis, Key, NotAdmittedError, Settle, UnansweredError, Venue, link
+
+LEDGER = 'venues = 1\nassets = ["USD"]\naccounts = [{ count = 2, asset = 0, venue = 0, balance = 100 }]\n'
+AUTHORITY = trustme.CA()
+
+
+def tidewater(folder: Path, line: str) -> str:
+    return subprocess.check_output([PROGRAM, *line.split()], cwd=folder, text=True)
+
+
+def free_port() -> int:
+    with socket.create_server(("127.0.0.1", 0)) as server:
+        return int(server.getsockname()[1])
+
+
+@pytest.fixture(scope="module")
+def chain(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Path]:
+    """One validator of a real chain, which has an ordinary certificate too."""
+    folder, port = tmp_path_factory.mktemp("real"), free_port()
+    (folder / "ledger.toml").write_text(LEDGER)
+    tidewater(folder, f"keygen validator alder --address 127.0.0.1:{free_port()} --api 127.0.0.1:{port}")
+    tidewater(folder, "keygen venue north")
+    tidewater(
+        folder, "genesis assemble --name real --ledger ledger.toml alder/validator.toml north/venue.toml"
+    )
+    chain_id = Genesis.load(folder / "genesis.toml").chain.hex()
+    tidewater(folder, f"setup alder --genesis genesis.toml --chain-id {chain_id}")
+    tidewater(folder, "delegate reader.key --key north/venue.key")
+    AUTHORITY.cert_pem.write_to_path(folder / "authority.pem")
+    AUTHORITY.issue_cert("127.0.0.1").private_key_and_cert_chain_pem.write_to_path(folder / "alder/tls.pem")
+    with (folder / "alder/config.toml").open("a") as config:
+        config.write('tls_certificate = "tls.pem"\ntls_key = "tls.pem"\n')
+
+    with subprocess.Popen([PROGRAM, "node", "--config", folder / "alder/config.toml"]) as node:
+        try:
+            while not is_healthy(f"http://127.0.0.1:{port}"):
+                assert node.poll() is None, "the validator did not start"
+                time.sleep(0.05)
+            yield folder
+        finally:
+            node.terminate()
+
+
+def is_healthy(api: str) -> bool:
+    with suppress(httpx.ConnectError):
+        return httpx.get(f"{api}/health", trust_env=False, verify=False).is_success
+    return False
+
+
+async def balance(genesis: Genesis, key: Key | None, patience_s: float = 60) -> int:
+    async with Client(genesis, key=key, patience_s=patience_s) as client:
+        account = (await client.account(1)).account
+        assert account is not None
+        return account.balance
+
+
+def test_a_venue_settles_and_its_read_key_reads_and_a_stranger_is_told_what_it_lacks(chain: Path) -> None:
+    genesis = Genesis.load(chain / "genesis.toml")
+    assert genesis.apis[0].startswith("https://")
+
+    async def settle() -> None:
+        async with Client(genesis) as client:
+            with Venue(client, Key.load(chain / "north/venue.key"), chain / "venue.journal") as venue:
+                await venue.settle("first", [Settle({0: -5, 1: 5})])
+
+    asyncio.run(settle())
+    assert asyncio.run(balance(genesis, Key.load(chain / "reader.key"))) == 105
+    with pytest.raises(NotAdmittedError, match="credential_required"):
+        asyncio.run(balance(genesis, None))
+
+
+@pytest.mark.parametrize("ahead_s", [-3600, 3600])
+def test_a_wrong_clock_is_no_bar(chain: Path, monkeypatch: pytest.MonkeyPatch, ahead_s: int) -> None:
+    monkeypatch.setattr(link, "_now_ms", lambda: int(1000 * (time.time() + ahead_s)))
+    asyncio.run(balance(Genesis.load(chain / "genesis.toml"), Key.load(chain / "reader.key")))
+
+
+def test_a_validator_that_has_not_the_genesis_key_is_told_nothing(chain: Path) -> None:
+    genesis = Genesis.load(chain / "genesis.toml")
+    genesis.validators = (Key(bytes(32)).public,)
+    with pytest.raises(UnansweredError):
+        asyncio.run(balance(genesis, Key.load(chain / "reader.key"), patience_s=1))
+
+
+def test_any_program_can_use_the_ordinary_certificate_and_a_printed_credential_once(chain: Path) -> None:
+    url = f"{Genesis.load(chain / 'genesis.toml').apis[0]}/v1/accounts/1"
+    trusting = ssl.create_default_context(cafile=chain / "authority.pem")
+    name, value = tidewater(chain, "credential 0 --key reader.key").strip().split(": ")
+    first, again = (httpx.get(url, headers={name: value}, verify=trusting, trust_env=False) for _ in "12")
+    assert (first.status_code, again.json()["code"]) == (200, "replayed_credential")
+
+
+def test_the_package_and_the_commands_go_through_a_proxy_that_ends_tls(chain: Path) -> None:
+    api = Genesis.load(chain / "genesis.toml").apis[0]
+    context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+    context.load_cert_chain(chain / "alder/tls.pem")
+    context.set_alpn_protocols(["h2", "http/1.1"])
+    script = (
+        "import asyncio, test_access as t\n"
+        "asyncio.run(t.balance(t.Genesis.load('proxied.toml'), t.Key.load('reader.key')))"
+    )
+    settings = {"SSL_CERT_FILE": "authority.pem", "PYTHONPATH": str(Path(__file__).parent)}
+
+    async def pour(source: asyncio.StreamReader, sink: asyncio.StreamWriter) -> None:
+        with suppress(OSError):
+            while data := await source.read(1 << 16):
+                sink.write(data)
+        sink.close()
+
+    async def relay(from_client: asyncio.StreamReader, to_client: asyncio.StreamWriter) -> None:
+        from_validator, to_validator = await asyncio.open_connection("127.0.0.1", httpx.URL(api).port)
+        await asyncio.gather(pour(from_client, to_validator), pour(from_validator, to_client))
+
+    async def run(*command: str) -> int:
+        async with await asyncio.start_server(relay, "127.0.0.1", ssl=context) as proxy:
+            proxied = f"https://127.0.0.1:{proxy.sockets[0].getsockname()[1]}"
+            (chain / "proxied.toml").write_text((chain / "genesis.toml").read_text().replace(api, proxied))
+            process = await asyncio.create_subprocess_exec(*command, cwd=chain, env=os.environ | settings)
+            return await process.wait()
+
+    assert asyncio.run(run(sys.executable, "-c", script)) == 0
+    assert asyncio.run(run(PROGRAM, "account", "1", "--genesis", "proxied.toml", "--key", "reader.key")) == 0
