@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use tidewater_node::Participant;
-use tidewater_store::{CheckpointWriter, LogWriter, StoreReader};
+use tidewater_store::{CheckpointWriter, LogWriter, Scrubber, StoreReader};
 use tidewater_types::{AccountId, Effort, Height};
 use tidewater_validator::{
     Effect, Execution, Job, Now, Output, Record, Report, Request, Unsent, serve,
@@ -55,6 +55,7 @@ pub(super) struct Process {
     pub log: LogWriter,
     pub checkpoints: CheckpointWriter,
     pub reader: StoreReader,
+    pub scrubber: Scrubber,
     pub started: Duration,
     pub salt: [u8; 8],
     pub certified: Height,
@@ -82,6 +83,8 @@ pub(super) struct Queues {
     pub reads: VecDeque<Read>,
     /// How many steps in a row have asked to be run again at once.
     pub spins: u32,
+    /// How many steps in a row the scrubber has found nothing lacking.
+    pub clean_scrubs: u32,
 }
 
 impl Process {
@@ -162,6 +165,15 @@ impl Process {
         self.counted(|Self { execution, checkpoints, .. }| {
             let step = execution.checkpoint_step();
             step.map_or(Ok(false), |step| checkpoints.write(step).map(|()| true))
+        })
+    }
+
+    /// Has the scrubber read a little more, and says whether the validator has news.
+    pub(super) fn scrub(&mut self) -> bool {
+        self.counted(|Self { scrubber, validator, queues, .. }| {
+            let is_lacking = scrubber.step().map(|heights| validator.mend(heights)).is_some();
+            queues.clean_scrubs = if is_lacking { 0 } else { queues.clean_scrubs + 1 };
+            is_lacking
         })
     }
 

@@ -27,6 +27,8 @@ pub enum Count {
     CrashesInCatchUp,
     /// Disks that were damaged, rolled back or wiped.
     DisksHarmed,
+    /// Times that a scrubber named heights that its disk had lost.
+    HeightsLacked,
     /// Times that an honest validator found that it had forgotten what it signed.
     Forgettings,
     /// Anchor slots that were skipped, summed over honest validators like all below.

@@ -174,6 +174,15 @@ fn reads_and_receipts_hold_through_damaged_full_old_and_empty_disks() {
         .keeps_its_promises_through(&[DisksHarmed, Forgettings, Reads, CheckpointsFetched]);
 }
 
+/// Damage that nobody reads stays hidden until the day that it is needed.
+#[test]
+fn an_archive_finds_and_mends_its_damage_by_itself() {
+    validators(4)
+        .during(2000..2100, [0], KILL)
+        .during(4000..4100, [0], harm(Harm::Damage))
+        .keeps_its_promises_on(8, &[HeightsLacked]);
+}
+
 /// With six validators, `2f + 1` is three, and each half would commit by itself.
 #[test]
 fn an_even_split_commits_nothing_until_it_heals() {

@@ -9,6 +9,7 @@ use super::World;
 use super::hosts::Host;
 use crate::sim::bounds::Refusals;
 use crate::sim::judge::{Promise, Verdict};
+use crate::sim::process::Process;
 use crate::sim::waits::Wait;
 
 /// How long after the calm the chain may take to answer everything, with the traitors still at it.
@@ -19,6 +20,8 @@ const SENTENCE: Duration = Duration::from_secs(60);
 pub(super) const SETTLING: Duration = Duration::from_secs(2);
 /// The watch lasts this many of the longest wait allowed.
 const WAITS_IN_A_WATCH: u32 = 2;
+/// A scrubber takes a step for each segment, and a run makes one at each start.
+const SCRUBS_FOR_A_DISK: u32 = 50;
 
 /// How far a run has come.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -45,7 +48,12 @@ impl World<'_> {
                 let in_time = now < due || now < due + SENTENCE && self.only_the_shunned_lag(calm);
                 Promise::Progress.holds_if(in_time, || self.describe_stall(calm))?;
             }
-            Act::Watch(end) if now >= end => self.act = Act::Over,
+            Act::Watch(end) if now >= end => match self.mending_archive() {
+                Some(id) => Promise::FinalReceipts.holds_if(now < end + RECOVERY_LIMIT, || {
+                    format!("archive validator {id} has not mended its disk by {now:?}")
+                })?,
+                None => self.act = Act::Over,
+            },
             _ => {}
         }
         Ok(())
@@ -86,7 +94,15 @@ impl World<'_> {
         self.recovered_at = Some(now);
         let from = now.max(*self.calm_since.get_or_insert(now + SETTLING));
         let end = self.plan.bounds.map(|bounds| from + bounds.wait * WAITS_IN_A_WATCH);
-        self.act = end.map_or(Act::Over, Act::Watch);
+        self.act = Act::Watch(end.unwrap_or(now));
+    }
+
+    /// An honest archive whose disk was damaged, and whose scrubber has yet to find all of it sound.
+    fn mending_archive(&self) -> Option<ValidatorId> {
+        let is_clean = |process: &Process| process.queues.clean_scrubs >= SCRUBS_FOR_A_DISK;
+        let mut damaged = self.honest().filter(|host| host.was_damaged);
+        let mending = damaged.find(|host| !host.process.as_ref().is_some_and(is_clean));
+        mending.filter(|_| self.plan.retention == Retention::Archive).map(|host| host.id)
     }
 
     /// One that an old disk led to sign twins counts among the `f`.
@@ -180,12 +196,11 @@ impl World<'_> {
             let process = host.process.as_ref().expect("it has served a read since the calm");
             self.tally.add_status(&process.validator.status());
             let first = process.reader.retained().map(|held| *held.start());
-            let is_whole_archive = self.plan.retention == Retention::Archive && !host.was_damaged;
-            Promise::FinalReceipts
-                .holds_if(!is_whole_archive || first == Some(Height(1)), || {
-                    format!("archive validator {} has a gap below height {first:?}", host.id)
-                })?;
-            self.venues.audit(host.id, &process.reader, !host.was_damaged)?;
+            let is_archive = self.plan.retention == Retention::Archive;
+            Promise::FinalReceipts.holds_if(!is_archive || first == Some(Height(1)), || {
+                format!("archive validator {} has a gap below height {first:?}", host.id)
+            })?;
+            self.venues.audit(host.id, &process.reader, is_archive || !host.was_damaged)?;
         }
         self.venues.refuse_forgery()
     }

@@ -125,6 +125,7 @@ impl<'a> World<'a> {
                 return self.audit();
             }
             self.trade()?;
+            self.scrub();
         }
     }
 
