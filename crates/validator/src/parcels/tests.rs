@@ -43,9 +43,9 @@ fn the_window_halves_when_a_parcel_lapses_and_grows_by_half_of_one_that_is_order
         assert_eq!(window.room(), (MIB / 4, false));
     }
     window.sent(&id(2, MIB / 4));
-    window.ordered(Round(1));
+    window.ordered(Round(1), &orderer());
     assert_eq!(window.room(), (3 * MIB / 4, false));
-    window.ordered(Round(2));
+    window.ordered(Round(2), &orderer());
     window.sent(&id(0, 1));
     window.expire(&orderer());
     assert_eq!(window.room(), (MIN_PARCEL_WEIGHT as usize, true));

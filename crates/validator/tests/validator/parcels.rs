@@ -7,7 +7,7 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use tidewater_types::{
-    AccountId, Batch, Effort, Height, Posting, Reference, Transaction, VenueId, Wire,
+    AccountId, Batch, Effort, Height, Posting, Protocol, Reference, Transaction, VenueId, Wire,
 };
 use tidewater_validator::{Message, Parcel};
 
@@ -288,4 +288,18 @@ fn a_link_that_keeps_dropping_does_not_have_parcels_sent_each_time() {
     }
     let bytes: usize = network.sent.iter().map(|(_, bytes)| bytes).sum();
     assert!((1 << 17..16 << 20).contains(&bytes), "{bytes} bytes in ten seconds");
+}
+
+/// Five near validators run through the whole collection depth while a message goes to 6 and back.
+#[test]
+fn a_carrier_whose_parcels_lapse_on_the_way_dates_them_ahead() {
+    let protocol = Protocol { collection_depth: 4, bench_seats: 1, ..Protocol::default() };
+    let mut network = Network::with_protocol(7, protocol);
+    network.far.insert(6, 150);
+    network.tuning.waits.min_round /= 2;
+    [0, 1, 2, 3, 4, 6].into_iter().for_each(|id| network.start(id));
+    network.run_ms(5000);
+    network.submit(6, &network.batch(0, u64::MAX, &[Transaction::Noop {}]), 0);
+    network.run_ms(3000);
+    assert_eq!(network.batches_ordered(0), 1);
 }
