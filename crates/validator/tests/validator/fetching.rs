@@ -4,7 +4,7 @@
 
 use tidewater_consensus::{Citation, Holdings, Layer, Vertex};
 use tidewater_types::{Digest, Round, ValidatorId, Wire};
-use tidewater_validator::{Fetch, Hinted, Message};
+use tidewater_validator::{Fetch, Hinted, Lane, Message};
 
 use crate::liars::Liars;
 use crate::network::{Network, plain};
@@ -301,4 +301,14 @@ fn a_far_validator_keeps_up_with_a_quorum_of_which_it_cannot_hear_some() {
         lag = lag.max(network.status(1).round.since(network.status(6).round));
     });
     assert!(lag <= 6, "it fell {lag} rounds behind");
+}
+
+#[test]
+fn an_answer_of_whole_rounds_goes_behind_parcels_and_one_of_a_few_vertices_ahead() {
+    let network = Network::of(100);
+    let first = network.round(1, 0..100, &[]);
+    let rounds = [network.round(2, 0..100, &first), first].concat();
+    let lane =
+        |sent: &[Vertex]| Lane::of(&Message::Fetched(sent.iter().map(plain).collect()).encode());
+    assert!(lane(&rounds[..4]) < Lane::Parcel && lane(&rounds) > Lane::Parcel);
 }
