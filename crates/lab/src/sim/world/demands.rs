@@ -129,8 +129,10 @@ impl World<'_> {
         let lately = lately.take_while(|wait| wait.since + wait.lasted + super::TICK >= now);
         let waits = lately.copied().chain(self.waits.unfinished(now));
         let longest = waits.filter(|wait| self.is_blameless(wait.carrier)).max_by_key(in_calm);
-        self.longest_wait =
-            self.longest_wait.max(longest.as_ref().map(in_calm).unwrap_or_default());
+        if let Some(wait) = longest.filter(|wait| in_calm(wait) > self.longest_wait) {
+            tracing::info!(?wait, "the longest so far");
+            self.longest_wait = in_calm(&wait);
+        }
         match longest.filter(|wait| in_calm(wait) > bounds.wait) {
             None => Ok(()),
             Some(Wait { carrier, since, lasted }) => Err(Promise::BoundedWait.broken(format!(
