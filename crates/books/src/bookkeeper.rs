@@ -5,7 +5,8 @@
 
 use std::{io, mem};
 
-use tidewater_types::{Account, AccountId, Chain, Height, HeightRecord, VenueId};
+use tidewater_types::state::Profile;
+use tidewater_types::{AccountId, Chain, Height, HeightRecord, VenueId};
 
 use crate::balances::{Balances, last_brought_forward};
 use crate::books::{SCHEMA_VERSION, Summary};
@@ -46,7 +47,7 @@ pub struct Bookkeeper {
 impl Bookkeeper {
     /// Takes up books where they were left. If there are none, it starts them with the `opening`
     /// accounts, which it does not otherwise ask for.
-    pub fn open<Accounts: Iterator<Item = io::Result<Account>>>(
+    pub fn open<Accounts: Iterator<Item = io::Result<(Profile, u64)>>>(
         location: &Location,
         chain: &Chain,
         settings: Settings,
@@ -140,7 +141,7 @@ fn start(
     database: &mut dyn Database,
     chain: &Chain,
     Settings { venue, period_rows }: Settings,
-    opening: impl Iterator<Item = io::Result<Account>>,
+    opening: impl Iterator<Item = io::Result<(Profile, u64)>>,
 ) -> Result<(), Error> {
     const ZERO: Value = Value::Integer(0);
     database.run("BEGIN")?;
@@ -158,9 +159,9 @@ fn start(
     while opening.peek().is_some() {
         let (mut accounts, mut balances) = (Vec::new(), Vec::new());
         for (number, account) in opening.by_ref().take(CHUNK_ROWS) {
-            let Account { balance, asset, venue: keeper, .. } = account.map_err(Error::Opening)?;
-            if venue.is_none_or(|venue| venue == keeper) {
-                accounts.push(row![number, keeper.0, asset.0, ZERO]);
+            let (profile, balance) = account.map_err(Error::Opening)?;
+            if venue.is_none_or(|venue| venue == profile.venue) && profile.meter_of().is_none() {
+                accounts.push(row![number, profile.venue.0, profile.asset.0, ZERO]);
                 balances.extend((balance > 0).then(|| row![ZERO, number, balance]));
             }
         }

@@ -47,6 +47,8 @@ pub struct Referenced {
     pub venue: VenueId,
     /// That venue's nonce, by which its receipt can be fetched.
     pub nonce: Nonce,
+    /// The other venues that signed the batch.
+    pub cosigners: Vec<VenueId>,
     /// What was asked.
     pub transaction: Transaction,
     /// What became of it.
@@ -123,7 +125,8 @@ impl Books {
 
     /// Every transaction in the books that has this reference, in the log's order.
     pub fn referenced(&mut self, reference: &str) -> Result<Vec<Referenced>, Error> {
-        const FIND: &str = "SELECT position, height, timestamp, venue, nonce, body, effects
+        const FIND: &str =
+            "SELECT position, height, timestamp, venue, nonce, body, effects, cosigners
             FROM transactions WHERE period = $1 AND reference = $2";
         let mut found = Vec::new();
         for period in 0..=self.summary.period {
@@ -143,6 +146,8 @@ impl Books {
         let transaction: Transaction = serde_json::from_str(row[5].text()).map_err(damaged)?;
         let effects = row[6].present().map(|effects| serde_json::from_str(effects.text()));
         let outcome = effects.transpose().map_err(damaged)?.unwrap_or(Outcome::Ok);
+        let cosigners = row[7].present().map_or("[]", Value::text);
+        let cosigners = serde_json::from_str(cosigners).map_err(damaged)?;
         let mut movements = Vec::new();
         for_each_movement(transaction.as_ref(), &outcome, |account, amount, cause| {
             movements.push(Movement { account, asset: None, amount, cause });
@@ -156,6 +161,7 @@ impl Books {
             time: Time(Timestamp(row[2].unsigned())),
             venue: VenueId(row[3].unsigned() as u16),
             nonce: Nonce(row[4].unsigned()),
+            cosigners,
             transaction,
             outcome,
             movements,

@@ -19,7 +19,7 @@ pub(crate) const CHUNK_ROWS: usize = 1 << 16;
 pub(crate) struct Rows {
     accounts: Vec<[Value; 4]>,
     heights: Vec<[Value; 4]>,
-    transactions: Vec<[Value; 10]>,
+    transactions: Vec<[Value; 11]>,
     entries: Vec<Entry>,
 }
 
@@ -51,10 +51,12 @@ impl Rows {
         for result in &record.results {
             let BatchResult { venue: signer, first_nonce, first_position, .. } = *result;
             let is_ours = venue.is_none_or(|venue| venue == signer);
-            let instructions =
-                batches.get(&result.batch).into_iter().flat_map(|b| b.instructions());
+            let batch = batches.get(&result.batch).expect("an honest validator signed for this");
+            let cosigners: Vec<_> = batch.signers().iter().filter(|&one| one != signer).collect();
+            let is_cosigned = venue.is_some_and(|venue| cosigners.contains(&venue));
+            let cosigners = (!cosigners.is_empty()).then(|| json(&cosigners));
             for (index, (instruction, outcome)) in
-                (0..).zip(instructions.zip(result.outcomes.iter()))
+                (0..).zip(batch.instructions().zip(result.outcomes.iter()))
             {
                 let Instruction { transaction, reference } = instruction;
                 let position = (first_position + index).0;
@@ -65,7 +67,7 @@ impl Rows {
                     self.accounts.push(row![account.0, signer.0, asset.0, height.0]);
                 }
                 let moved = self.add_entries(position, &transaction, &outcome, balances);
-                if is_ours || moved || names_any(&transaction, balances) {
+                if is_ours || is_cosigned || moved || names_any(&transaction, balances) {
                     self.transactions.push(row![
                         position,
                         period,
@@ -73,6 +75,7 @@ impl Rows {
                         timestamp.0,
                         signer.0,
                         (first_nonce + index).0,
+                        cosigners.clone(),
                         reference.map(|reference| reference.to_string()),
                         outcome.code(),
                         json(&transaction),

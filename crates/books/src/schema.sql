@@ -43,6 +43,7 @@ CREATE TABLE transactions (
   timestamp BIGINT NOT NULL,
   venue     BIGINT NOT NULL, -- whose batch it was in
   nonce     BIGINT NOT NULL, -- from 2^63 up, less 2^64
+  cosigners TEXT,            -- a JSON list of venues, if the batch had any
   reference TEXT,
   outcome   TEXT   NOT NULL, -- 'ok', or the failure's name
   body      TEXT   NOT NULL, -- the transaction, as the API's JSON

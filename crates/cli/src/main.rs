@@ -75,6 +75,8 @@ enum Command {
     History(operator::history::Step),
     /// Replays the whole log on one thread, and names the first difference.
     Audit(operator::audit::Options),
+    /// Audits the log up to a height, and writes every account as it then was.
+    ExportAccounts(operator::audit::Export),
 }
 
 fn main() -> ExitCode {
@@ -97,6 +99,7 @@ fn main() -> ExitCode {
         Command::Setup(options) => operator::setup::run(&options),
         Command::History(step) => operator::history::run(&step),
         Command::Audit(options) => operator::audit::run(&options),
+        Command::ExportAccounts(options) => operator::audit::export(&options),
     }
 }
 

@@ -48,6 +48,7 @@ impl Site {
             protocol: Protocol::default(),
             validators: vec![entry],
             accounts: Vec::new(),
+            accounts_file: None,
         };
         let any_port = ([127, 0, 0, 1], 0).into();
         let config =

@@ -98,6 +98,11 @@ impl Client {
         self.ask(|remote| async move { remote.account(id).await }).await
     }
 
+    /// Who keeps each account of the page that `id` is in. Empty if `id` has not been opened.
+    pub(crate) async fn keepers(&self, id: AccountId) -> Result<Vec<VenueId>, Error> {
+        self.ask(|remote| async move { remote.keepers(id).await }).await
+    }
+
     /// The nonces that a venue has used.
     pub async fn used_nonces(&self, venue: VenueId) -> Result<Proved<UsedNonces>, Error> {
         self.ask(|remote| async move { remote.used_nonces(venue).await }).await

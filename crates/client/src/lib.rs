@@ -33,6 +33,7 @@ mod delivery;
 mod denials;
 mod error;
 mod journal;
+mod keepers;
 mod link;
 mod log;
 mod observer;

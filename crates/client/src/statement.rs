@@ -12,10 +12,8 @@ use tidewater_types::{
     Transaction, TransactionRef, VenueId, amount,
 };
 
+use crate::keepers::Keepers;
 use crate::{Client, Error, Log, LogStart};
-
-/// How many keepers of opened accounts are remembered before starting afresh.
-const REMEMBERED_KEEPERS: usize = 1 << 20;
 
 /// One change to one balance.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
@@ -84,26 +82,18 @@ pub struct Statement {
     log: Log,
     /// A height that has been taken from the log and not yet returned.
     current: Option<HeightRecord>,
-    /// Where each of the genesis's ranges of accounts ends.
-    genesis_ends: Vec<u32>,
-    opened_by: HashMap<AccountId, VenueId>,
+    keepers: Keepers,
 }
 
 impl Client {
     /// The statement of `venue`, from the height `cursor` on.
     pub fn statement(&self, venue: VenueId, cursor: Height) -> Statement {
-        let counts = self.chain().genesis().accounts.iter().map(|range| range.count);
-        let genesis_ends = counts.scan(0, |end, count| {
-            *end += count;
-            Some(*end)
-        });
         Statement {
             client: self.clone(),
             venue,
             log: self.log(LogStart::Height(cursor)),
             current: None,
-            genesis_ends: genesis_ends.collect(),
-            opened_by: HashMap::new(),
+            keepers: Keepers::new(self),
         }
     }
 }
@@ -115,36 +105,11 @@ impl Statement {
             Some(record) => record,
             None => self.current.insert(self.log.next().await?),
         };
-        let (certified, all) = (record.certified.clone(), movements(record));
-        if self.opened_by.len() > REMEMBERED_KEEPERS {
-            self.opened_by.clear();
-        }
-        for result in &record.results {
-            self.opened_by.extend(result.outcomes.iter().filter_map(|outcome| match outcome {
-                Outcome::Opened(account) => Some((account, result.venue)),
-                _ => None,
-            }));
-        }
-        let mut movements = Vec::new();
-        for movement in all {
-            if self.keeper(movement.account).await? == Some(self.venue) {
-                movements.push(movement);
-            }
-        }
+        let (certified, mut movements) = (record.certified.clone(), movements(record));
+        self.keepers.learn(&self.client, movements.iter().map(|moved| moved.account)).await?;
+        movements.retain(|moved| self.keepers.get(moved.account) == Some(self.venue));
         self.current = None;
         Ok(Page { certified, movements })
-    }
-
-    /// An account's keeper never changes, so a read at any later height will do.
-    async fn keeper(&mut self, account: AccountId) -> Result<Option<VenueId>, Error> {
-        let range = self.genesis_ends.partition_point(|&end| end <= account.0);
-        let from_genesis = self.client.chain().genesis().accounts.get(range).map(|one| one.venue);
-        if let Some(keeper) = from_genesis.or_else(|| self.opened_by.get(&account).copied()) {
-            return Ok(Some(keeper));
-        }
-        let keeper = self.client.account(account).await?.value.map(|found| found.venue);
-        self.opened_by.extend(keeper.map(|keeper| (account, keeper)));
-        Ok(keeper)
     }
 }
 

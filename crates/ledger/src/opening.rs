@@ -8,7 +8,8 @@ pub(crate) struct Opening {
     pub assets: usize,
     pub venues: usize,
     pub open_quota: u64,
-    /// For each range of accounts, its end and the balance that they start with.
+    /// For each range of accounts, its end and the balance that they start with. Those of a file
+    /// count as starting empty, so that a snapshot can be read without the file.
     ranges: Vec<(usize, u64)>,
 }
 
@@ -18,11 +19,12 @@ impl Opening {
             *end += range.count as usize;
             Some((*end, range.balance))
         });
+        let listed = genesis.accounts_file.map(|file| (file.count as usize, 0));
         Self {
             assets: genesis.assets.len(),
             venues: genesis.venues.len(),
             open_quota: genesis.open_quota,
-            ranges: ranges.collect(),
+            ranges: ranges.chain(listed).collect(),
         }
     }
 

@@ -6,6 +6,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
+use foldhash::HashSet;
 use tidewater_types::state::layout::{self, PAGE_ACCOUNTS, PROFILE_DEPTH};
 use tidewater_types::state::{Profile, ProfileRun};
 use tidewater_types::{AccountId, Digest};
@@ -18,6 +19,7 @@ pub struct Profiles {
     pages: Vec<Arc<Page>>,
     count: usize,
     has_meters: bool,
+    interner: Interner,
     changed: BTreeSet<usize>,
     tree: Tree,
 }
@@ -27,67 +29,95 @@ pub struct Profiles {
 pub(crate) struct Page {
     /// Most pages have one run, and it is read without following another pointer.
     first: Profile,
-    /// The other runs, each with the offset of its first account.
-    rest: Vec<(usize, Profile)>,
+    /// For each of the other runs, the offset of its first account, and its profile.
+    starts: Vec<u16>,
+    rest: Vec<Arc<Profile>>,
     len: usize,
+}
+
+/// Lets runs that are far apart share one profile. Where each customer has an account of each
+/// asset, every account is a run: 20 million of those take 200 MB this way, and 960 without.
+#[derive(Default)]
+pub(crate) struct Interner(HashSet<Arc<Profile>>);
+
+impl Interner {
+    /// It starts afresh after this many. Profiles that are all different gain nothing from it.
+    const MOST_REMEMBERED: usize = 1 << 16;
+
+    fn share(&mut self, profile: &Profile) -> Arc<Profile> {
+        if let Some(shared) = self.0.get(profile) {
+            return shared.clone();
+        }
+        if self.0.len() == Self::MOST_REMEMBERED {
+            self.0.clear();
+        }
+        let shared = Arc::new(profile.clone());
+        self.0.insert(shared.clone());
+        shared
+    }
 }
 
 impl Page {
     fn uniform(len: usize, profile: Profile) -> Self {
-        Self { first: profile, rest: Vec::new(), len }
+        Self { first: profile, starts: Vec::new(), rest: Vec::new(), len }
     }
 
     /// The page of `runs`, if there are any.
-    pub fn from_runs(runs: Vec<ProfileRun>) -> Option<Self> {
+    pub fn from_runs(runs: Vec<ProfileRun>, interner: &mut Interner) -> Option<Self> {
         let mut runs = runs.into_iter();
         let mut page = runs.next().map(|run| Self::uniform(run.count.into(), run.profile))?;
-        runs.for_each(|run| page.extend(run.count.into(), &run.profile));
+        runs.for_each(|run| page.extend(run.count.into(), &run.profile, interner));
         Some(page)
     }
 
     pub fn runs(&self) -> Vec<ProfileRun> {
-        let starts = [(0, &self.first)].into_iter().chain(self.rest.iter().map(|(at, p)| (*at, p)));
-        let ends = self.rest.iter().map(|(start, _)| *start).chain([self.len]);
-        let run = |((start, profile), end): ((usize, &Profile), usize)| ProfileRun {
-            count: (end - start) as u16,
+        let ends = self.starts.iter().copied().chain([self.len as u16]);
+        let mut start = 0;
+        let run = |(profile, end): (&Profile, u16)| ProfileRun {
+            count: end - std::mem::replace(&mut start, end),
             profile: profile.clone(),
         };
-        starts.zip(ends).map(run).collect()
+        self.profiles().zip(ends).map(run).collect()
+    }
+
+    fn profiles(&self) -> impl DoubleEndedIterator<Item = &Profile> {
+        [&self.first].into_iter().chain(self.rest.iter().map(|profile| &**profile))
     }
 
     fn has_meters(&self) -> bool {
-        let mut profiles = self.rest.iter().map(|(_, profile)| profile).chain([&self.first]);
-        profiles.any(|profile| profile.metering.is_some())
+        self.profiles().any(|profile| profile.metering.is_some())
     }
 
     #[inline]
     fn get(&self, offset: usize) -> &Profile {
-        match self.rest.partition_point(|(start, _)| *start <= offset) {
+        match self.starts.partition_point(|&start| usize::from(start) <= offset) {
             0 => &self.first,
-            run => &self.rest[run - 1].1,
+            run => &self.rest[run - 1],
         }
     }
 
-    fn extend(&mut self, count: usize, profile: &Profile) {
-        if self.rest.last().map_or(&self.first, |(_, last)| last) != profile {
-            self.rest.push((self.len, profile.clone()));
+    fn extend(&mut self, count: usize, profile: &Profile, interner: &mut Interner) {
+        if self.profiles().next_back() != Some(profile) {
+            self.starts.push(self.len as u16);
+            self.rest.push(interner.share(profile));
         }
         self.len += count;
     }
 
     /// Only the boundaries just before and just after `offset` can come or go.
-    fn set(&mut self, offset: usize, profile: Profile) {
+    fn set(&mut self, offset: usize, profile: Profile, interner: &mut Interner) {
         let next = (offset + 1 < self.len).then(|| self.get(offset + 1));
-        let boundary_after = next.filter(|&next| *next != profile).map(|p| (offset + 1, p.clone()));
-        let boundary_before = if offset == 0 {
+        let after = next.filter(|&next| *next != profile).map(|p| (offset + 1, interner.share(p)));
+        let before = if offset == 0 {
             self.first = profile;
             None
         } else {
-            (*self.get(offset - 1) != profile).then_some((offset, profile))
+            (*self.get(offset - 1) != profile).then(|| (offset, interner.share(&profile)))
         };
-        let from = self.rest.partition_point(|(start, _)| *start < offset);
-        let to = self.rest.partition_point(|(start, _)| *start <= offset + 1);
-        self.rest.splice(from..to, boundary_before.into_iter().chain(boundary_after));
+        let from = self.starts.partition_point(|&start| usize::from(start) < offset);
+        let to = self.starts.partition_point(|&start| usize::from(start) <= offset + 1);
+        self.starts.splice(from..to, before.iter().chain(&after).map(|&(start, _)| start as u16));
+        self.rest.splice(from..to, before.into_iter().chain(after).map(|(_, profile)| profile));
     }
 }
 
@@ -96,7 +126,8 @@ impl Profiles {
         let count = pages.iter().map(|page| page.len).sum();
         let has_meters = pages.iter().any(|page| page.has_meters());
         let changed = (0..pages.len()).collect();
-        Self { count, has_meters, changed, pages, tree: Tree::new(PROFILE_DEPTH) }
+        let (interner, tree) = (Interner::default(), Tree::new(PROFILE_DEPTH));
+        Self { count, has_meters, interner, changed, pages, tree }
     }
 
     /// Whether there is any meter. None is ever removed.
@@ -133,7 +164,9 @@ impl Profiles {
             let offset = self.count % PAGE_ACCOUNTS;
             let added = (end - self.count).min(PAGE_ACCOUNTS - offset);
             match self.pages.last_mut() {
-                Some(last) if offset > 0 => Arc::make_mut(last).extend(added, profile),
+                Some(last) if offset > 0 => {
+                    Arc::make_mut(last).extend(added, profile, &mut self.interner)
+                }
                 _ => push_page(&mut self.pages, Page::uniform(added, profile.clone())),
             }
             self.changed.insert(self.pages.len() - 1);
@@ -144,7 +177,11 @@ impl Profiles {
     /// Replaces the profile of `account`, which exists.
     pub(crate) fn set(&mut self, account: AccountId, profile: Profile) {
         let page = account.index() / PAGE_ACCOUNTS;
-        Arc::make_mut(&mut self.pages[page]).set(account.index() % PAGE_ACCOUNTS, profile);
+        Arc::make_mut(&mut self.pages[page]).set(
+            account.index() % PAGE_ACCOUNTS,
+            profile,
+            &mut self.interner,
+        );
         self.changed.insert(page);
     }
 

@@ -23,8 +23,9 @@ pub struct State {
 
 impl State {
     /// The state at height 0, with its root fresh. [`tidewater_types::Chain`] has checked
-    /// `genesis`.
+    /// `genesis`. One that names a file of accounts needs a [`crate::Listing`] instead.
     pub fn genesis(genesis: &Genesis) -> Self {
+        assert!(genesis.accounts_file.is_none(), "the accounts are in a file");
         let opening = Opening::new(genesis);
         let mut balances = Balances::reserve(opening.capacity(), opening.accounts());
         let mut profiles = Profiles::from_pages(Vec::new());
@@ -55,6 +56,17 @@ impl State {
     /// An account, if it exists.
     pub fn account(&self, id: AccountId) -> Option<Account> {
         Some(self.profiles.get(id)?.with_balance(self.balances.get(id)))
+    }
+
+    /// How much there is of each asset, which never changes. This reads every account.
+    pub fn supplies(&self) -> Vec<u64> {
+        let mut supplies = vec![0; self.opening.assets];
+        for id in (0..self.account_count()).map(AccountId) {
+            if let Some(profile) = self.profiles.get(id).filter(|one| one.meter_of().is_none()) {
+                supplies[profile.asset.index()] += self.balances.get(id);
+            }
+        }
+        supplies
     }
 
     /// A venue's used nonces, if it exists.

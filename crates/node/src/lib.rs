@@ -30,6 +30,7 @@ pub use node::Node;
 pub use participant::Participant;
 pub use recent::{Certified, Recent};
 pub use settings::{
-    DelayProfile, Emulation, FileError, FileKind, KeyFile, KeyUse, NodeConfig, Partition,
-    Partitions, Share, load_chain, load_ledger, save_genesis,
+    Accounts, DelayProfile, Emulation, FileError, FileKind, KeyFile, KeyUse, NodeConfig, Partition,
+    Partitions, Share, load_chain, load_ledger, opening_state, save_accounts, save_genesis,
+    survey_accounts,
 };

@@ -15,14 +15,14 @@ use crate::recovery::discard;
 use crate::{Options, StoreError, StoreReader};
 
 /// A height that the state stands at, and its collection round. `None` is the genesis.
-type Reached = Option<(Arc<HeightRecord>, Round)>;
+pub(crate) type Reached = Option<(Arc<HeightRecord>, Round)>;
 
 /// Executes logged heights for as long as they follow one another.
 pub(crate) fn replay(
     reader: &StoreReader,
+    (state, mut reached): (State, Reached),
     options: &Options,
 ) -> Result<(Execution, Reached), StoreError> {
-    let (state, mut reached) = restore_newest(reader, &options.chain)?;
     let header = reached.as_ref().map(|(record, _)| *record.header());
     let mut execution = Execution::new(options.chain.clone(), options.threads, state, header);
     let mut next = header.map_or(Height(1), |header| header.height + 1);
@@ -34,16 +34,19 @@ pub(crate) fn replay(
     Ok((execution, reached))
 }
 
-fn restore_newest(reader: &StoreReader, chain: &Chain) -> io::Result<(State, Reached)> {
+pub(crate) fn restore_newest(
+    reader: &StoreReader,
+    chain: &Chain,
+) -> io::Result<Option<(State, Reached)>> {
     for checkpoint in reader.checkpoints().iter().rev() {
         if let Some((state, record)) = restore(checkpoint, chain) {
-            return Ok((state, Some((record, checkpoint.collected()))));
+            return Ok(Some((state, Some((record, checkpoint.collected())))));
         }
         // It must not stay, or the log that it seems to replace could be pruned.
         reader.0.catalogue.lock().checkpoints.pop();
         discard(&*reader.0.disk, Name::Checkpoint(checkpoint.height))?;
     }
-    Ok((State::genesis(chain.genesis()), None))
+    Ok(None)
 }
 
 fn restore(checkpoint: &Checkpoint, chain: &Chain) -> Option<(State, Arc<HeightRecord>)> {

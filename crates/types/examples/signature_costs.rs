@@ -43,6 +43,7 @@ fn main() {
         protocol: Default::default(),
         validators: public.iter().map(entry).collect(),
         accounts: Vec::new(),
+        accounts_file: None,
     };
     let chain = Chain::new(genesis).expect("the genesis is well-formed");
 

@@ -51,6 +51,7 @@ impl LedgerFile {
             protocol: Protocol::default(),
             validators,
             accounts: self.accounts.clone(),
+            accounts_file: None,
         }
     }
 }

@@ -1,12 +1,16 @@
 """Against real validators, some of which die."""
 
+import json
 import os
 import signal
+import subprocess
 import time
 from collections import Counter
+from pathlib import Path
+from unittest import mock
 
 import pytest
-from network import OPENING_BALANCE, Network
+from network import OPENING_BALANCE, PROGRAM, Network
 
 from tidewater import (
     Account,
@@ -15,6 +19,7 @@ from tidewater import (
     Draw,
     Failed,
     Funder,
+    Genesis,
     InvalidError,
     Mandate,
     NonceRead,
@@ -80,6 +85,33 @@ async def test_every_kind_of_transaction_reaches_the_reads_and_the_statement(net
                 for movement in movements:
                     changes[movement.account] += movement.delta
     assert changes == {2: -70, 3: 1 - OPENING_BALANCE, 4: OPENING_BALANCE - 1, 8000: 5}
+
+
+async def test_a_statement_makes_one_read_for_a_page_of_opened_accounts(network: Network) -> None:
+    opened = range(8000, 8500)
+    async with Client(network.genesis) as client:
+        ours, theirs = (Sender(client, key) for key in network.keys[:2])
+        await ours.settle(ours.sign([Open(0)] * 250, first_nonce=0))
+        await theirs.settle(theirs.sign([Open(0)] * 250, first_nonce=0))
+        await ours.settle(ours.sign([Settle({0: -1, account: 1}) for account in opened], first_nonce=250))
+        with mock.patch.object(client, "_read", wraps=client._read) as read:
+            statement = client.statement(1, until=client.height)
+            credited = [movement.account async for _, movements in statement for movement in movements]
+    assert (credited, read.call_count) == (list(opened[250:]), 2)
+
+
+def test_the_chain_id_covers_a_file_of_accounts_that_is_never_read(tmp_path: Path) -> None:
+    def run(arguments: str) -> bytes:
+        return subprocess.check_output([PROGRAM, *arguments.split(), "--json"], cwd=tmp_path)
+
+    (tmp_path / "ledger.toml").write_text("venues = 1\nassets = ['USD']")
+    (tmp_path / "accounts.csv").write_text("account,asset,venue,balance\n0,0,0,5\n")
+    run("keygen validator alder --address 127.0.0.1:7400 --api http://127.0.0.1:7401")
+    run("keygen venue north")
+    files = "--ledger ledger.toml --accounts accounts.csv alder/validator.toml north/venue.toml"
+    assembled = json.loads(run(f"genesis assemble --name harbour {files}"))
+    (tmp_path / "accounts.csv").unlink()
+    assert Genesis.load(tmp_path / "genesis.toml").chain.hex() == assembled["chain_id"]
 
 
 async def test_a_long_ordered_cycle_commits_in_order_and_once(network: Network) -> None:

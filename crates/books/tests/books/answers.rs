@@ -5,10 +5,11 @@ use std::{env, fs};
 use serde_json::{Value, json};
 use tidewater_books::{Books, Error, Moment, Settings, Time, camt};
 use tidewater_types::{
-    AccountId, AccountRange, Asset, Batch, Height, Instruction, Timestamp, VenueId, Wire, wire,
+    AccountId, AccountRange, Asset, Batch, Height, Instruction, Timestamp, Transaction, VenueId,
+    Wire, wire,
 };
 
-use crate::common::{genesis, range, terms};
+use crate::common::{cosigned, genesis, range, terms};
 use crate::databases::sql;
 use crate::history::History;
 use crate::{in_both, open};
@@ -93,6 +94,18 @@ fn a_venues_books_hold_what_concerns_it_and_no_more() {
         assert_eq!(code(books.statement(AccountId(3), end, end)), "unknown_account");
         assert_eq!(code(books.holdings(VenueId(1), cut)), "other_books");
         assert_eq!(code(day(2).keeper(location, EVERYONE)), "other_books");
+    });
+}
+
+#[test]
+fn a_venues_books_hold_what_it_cosigned() {
+    in_both(|location| {
+        let (mut history, noop) = (day(2), [Transaction::Noop {}]);
+        let batches = vec![cosigned(terms(1, 0), &[], &noop), cosigned(terms(1, 1), &[0], &noop)];
+        history.add(Timestamp(MORNING + 2000), batches);
+        history.enter_all(location, Settings { venue: Some(VenueId(0)), ..EVERYONE });
+        let found = sql(location, "SELECT nonce, cosigners FROM transactions WHERE height = 3");
+        assert_eq!(found, [["1", "[0]"].map(|text| Some(text.to_owned()))]);
     });
 }
 

@@ -1,13 +1,13 @@
 //! `tidewater index`: keeps the books up to date. It can be killed at any moment.
 
-use std::fmt;
 use std::path::PathBuf;
 use std::process::ExitCode;
 use std::time::Duration;
+use std::{fmt, io};
 
 use serde::Serialize;
 use tidewater_books::{Bookkeeper, Moment, Settings};
-use tidewater_node::start_logging;
+use tidewater_node::{Accounts, start_logging};
 use tidewater_types::{Height, HeightRecord};
 
 use super::Where;
@@ -35,6 +35,9 @@ pub struct Options {
     /// Takes what it can from exported history, and only the rest from validators.
     #[arg(long, value_name = "FOLDER")]
     history: Option<PathBuf>,
+    /// For new books: the opening accounts, if the genesis names a file of them.
+    #[arg(long, value_name = "FILE", default_value = "accounts.csv")]
+    accounts: PathBuf,
     /// For new books: the rows of a period, which should fit in the database's cache.
     #[arg(long, value_name = "ROWS", default_value_t = Settings::PERIOD_ROWS)]
     #[arg(value_parser = clap::value_parser!(u64).range(1..1 << 32))]
@@ -64,7 +67,12 @@ fn index(options: &Options) -> Result<Ending, Failure> {
     let venue = options.venue.map(|venue| known_venue(&chain, venue)).transpose()?;
     let identity = options.caller.identity(&chain)?;
     let settings = Settings { venue, period_rows: options.period_rows };
-    let opening = || Ok(chain.genesis().ranged_accounts().map(Ok));
+    let opening = || {
+        let open = |file| Accounts::open(&options.accounts, Some(file)).map_err(io::Error::other);
+        let listed = chain.genesis().accounts_file.map(open).transpose()?.into_iter().flatten();
+        let listed = listed.map(|account| account.map_err(io::Error::other));
+        Ok(chain.genesis().ranged_accounts().map(Ok).chain(listed))
+    };
     let mut keeper = Bookkeeper::open(&options.books.location, &chain, settings, opening)?;
     tracing::info!(height = %keeper.height(), "opened the books");
     let (first, history) = (keeper.height() + 1, options.history.clone());

@@ -6,12 +6,14 @@
 use std::collections::BTreeSet;
 use std::fmt;
 use std::io::ErrorKind;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
 use serde::Serialize;
-use tidewater_node::{KeyUse, load_chain, load_ledger, save_genesis};
-use tidewater_types::{Chain, Digest, Genesis, ValidatorEntry, amount};
+use tidewater_node::{
+    KeyUse, load_chain, load_ledger, opening_state, save_genesis, survey_accounts,
+};
+use tidewater_types::{AccountsFile, Chain, Digest, Genesis, ValidatorEntry, amount};
 
 use super::cannot_write;
 use super::contribution::{Contribution, is_private, refuse};
@@ -36,6 +38,9 @@ pub struct Assemble {
     /// The assets and opening balances.
     #[arg(long, value_name = "FILE")]
     ledger: PathBuf,
+    /// The opening accounts as CSV, in place of the ledger file's. The genesis has only its digest.
+    #[arg(long, value_name = "FILE")]
+    accounts: Option<PathBuf>,
     /// The file to write.
     #[arg(long, value_name = "FILE", default_value = "genesis.toml")]
     out: PathBuf,
@@ -53,6 +58,9 @@ pub struct Confirm {
     /// Your own contribution, which must be in it unchanged.
     #[arg(long, value_name = "FILE")]
     contribution: Option<PathBuf>,
+    /// The file of accounts that the genesis names, to check it and add up its supplies.
+    #[arg(long, value_name = "FILE")]
+    accounts: Option<PathBuf>,
     #[command(flatten)]
     format: Format,
 }
@@ -98,18 +106,21 @@ fn assemble(options: &Assemble) -> Result<Summary, Failure> {
     }
 
     let draft = ledger.test_genesis(&options.name, venues, validators);
-    let chain = Chain::new(Genesis { test: options.test, ..draft })
+    let accounts_file = options.accounts.as_deref().map(survey_accounts).transpose()?;
+    let chain = Chain::new(Genesis { test: options.test, accounts_file, ..draft })
         .map_err(|error| Failure::new("bad_genesis", format!("in the genesis, {error}")))?;
     if options.out.exists() {
         return Err(cannot_write(&options.out, ErrorKind::AlreadyExists.into()));
     }
+    let summary = Summary::new(&chain, options.accounts.as_deref())?;
     save_genesis(&options.out, chain.genesis())?;
-    Ok(Summary::new(&chain, None))
+    Ok(summary)
 }
 
 fn confirm(options: &Confirm) -> Result<Summary, Failure> {
     let chain = load_chain(&options.genesis)?;
-    let Some(path) = &options.contribution else { return Ok(Summary::new(&chain, None)) };
+    let summary = Summary::new(&chain, options.accounts.as_deref())?;
+    let Some(path) = &options.contribution else { return Ok(summary) };
     let (contribution, genesis) = (Contribution::load(path)?, chain.genesis());
     let number = match &contribution {
         Contribution::Validator { key, address, api, .. } => (genesis.validators.iter())
@@ -120,7 +131,7 @@ fn confirm(options: &Confirm) -> Result<Summary, Failure> {
         let problem = "is missing from this genesis, or was changed; do not accept it";
         Failure::new("not_in_genesis", format!("{} {problem}", path.display()))
     })?;
-    Ok(Summary::new(&chain, Some(Member { role: contribution.role(), number })))
+    Ok(Summary { you: Some(Member { role: contribution.role(), number }), ..summary })
 }
 
 #[derive(Serialize)]
@@ -132,6 +143,8 @@ struct Summary {
     max_faulty: usize,
     venues: usize,
     accounts: u64,
+    accounts_file: Option<AccountsFile>,
+    /// Empty if they are in a file of accounts that was not given.
     assets: Vec<Asset>,
     you: Option<Member>,
 }
@@ -150,19 +163,33 @@ struct Member {
     number: usize,
 }
 
+/// Nothing, if they can be known only from a file of accounts and that is not given.
+fn supplies(chain: &Chain, accounts: Option<&Path>) -> Result<Vec<u64>, Failure> {
+    let genesis = chain.genesis();
+    match (genesis.accounts_file, accounts) {
+        (Some(_), Some(path)) => Ok(opening_state(chain, path)?.supplies()),
+        (Some(_), None) => Ok(Vec::new()),
+        (None, Some(_)) => Err(Failure::new("bad_genesis", "it names no file of accounts")),
+        (None, None) => {
+            let mut supplies = vec![0; genesis.assets.len()];
+            for range in &genesis.accounts {
+                supplies[range.asset.index()] += u64::from(range.count) * range.balance;
+            }
+            Ok(supplies)
+        }
+    }
+}
+
 impl Summary {
-    fn new(chain: &Chain, you: Option<Member>) -> Self {
+    fn new(chain: &Chain, accounts: Option<&Path>) -> Result<Self, Failure> {
         let genesis = chain.genesis();
-        let asset = |of: &tidewater_types::Asset| Asset {
+        let asset = |(of, supply): (&tidewater_types::Asset, u64)| Asset {
             name: of.name.clone(),
             decimals: of.decimals,
-            supply: 0,
+            supply,
         };
-        let mut assets: Vec<_> = genesis.assets.iter().map(asset).collect();
-        for range in &genesis.accounts {
-            assets[range.asset.index()].supply += u64::from(range.count) * range.balance;
-        }
-        Self {
+        let assets = genesis.assets.iter().zip(supplies(chain, accounts)?).map(asset).collect();
+        Ok(Self {
             chain_id: chain.id(),
             name: genesis.name.clone(),
             test: genesis.test,
@@ -170,9 +197,10 @@ impl Summary {
             max_faulty: chain.committee().max_faulty(),
             venues: genesis.venues.len(),
             accounts: genesis.account_count(),
+            accounts_file: genesis.accounts_file,
             assets,
-            you,
-        }
+            you: None,
+        })
     }
 }
 
@@ -184,6 +212,11 @@ impl fmt::Display for Summary {
         writeln!(f, "Validators  {}, of which {} may fail", self.validators, self.max_faulty)?;
         writeln!(f, "Venues      {}", self.venues)?;
         writeln!(f, "Accounts    {}", self.accounts)?;
+        if let Some(file) = self.accounts_file {
+            let checked =
+                if self.assets.is_empty() { "NOT checked: pass --accounts" } else { "checked" };
+            writeln!(f, "Their file  {} ({checked})", file.digest)?;
+        }
         for Asset { name, decimals, supply } in &self.assets {
             let asset = tidewater_types::Asset { name: name.clone(), decimals: *decimals };
             writeln!(f, "Supply      {}", asset.display(*supply))?;

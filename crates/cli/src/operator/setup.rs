@@ -4,17 +4,18 @@
 //! signed" only in exchange for the key's [`ticket`].
 
 use std::fmt;
+use std::fs::{self, File};
 use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
 use serde::Serialize;
-use tidewater_node::{KeyFile, NodeConfig, load_chain, save_genesis};
+use tidewater_node::{KeyFile, NodeConfig, load_chain, opening_state, save_genesis};
 use tidewater_store::{Disk, Folder, StoreError};
 use tidewater_types::{Chain, Digest, PublicKey, ValidatorEntry, ValidatorId};
 
 use super::contribution::{api_host_and_port, host_and_port};
-use super::{ticket, write_new};
+use super::{cannot_write, ticket, write_new};
 use crate::output::{Failure, Format};
 
 const EXAMPLE_CONFIG: &str = include_str!("../../../../deploy/config.toml");
@@ -29,6 +30,9 @@ pub struct Options {
     /// The chain id, as the other members have confirmed it.
     #[arg(long, value_name = "ID")]
     chain_id: String,
+    /// The file of accounts, if the genesis names one. It is checked, and a copy put in the folder.
+    #[arg(long, value_name = "FILE")]
+    accounts: Option<PathBuf>,
     /// Keep all history.
     #[arg(long)]
     archive: bool,
@@ -83,6 +87,9 @@ fn set_up(options: &Options) -> Result<Ready, Failure> {
     let key = KeyFile::load_for(&config.key_file, &chain)?.public();
     let validator = validator_of(&chain, &key)?;
 
+    if chain.genesis().accounts_file.is_some() {
+        install_accounts(&chain, options.accounts.as_deref(), &config.accounts_file)?;
+    }
     let data = prepare(&config.data_dir, &chain, validator, &key)?;
     save_genesis(&config.genesis, chain.genesis())?;
     if !has_config {
@@ -97,6 +104,23 @@ pub(super) fn validator_of(chain: &Chain, key: &PublicKey) -> Result<ValidatorId
     found.ok_or_else(|| {
         Failure::new("not_in_genesis", format!("no validator of this genesis has key {key}"))
     })
+}
+
+/// This comes before the key is called new, which it can be only once.
+fn install_accounts(chain: &Chain, given: Option<&Path>, path: &Path) -> Result<(), Failure> {
+    let Some(given) = given else {
+        let message = "this genesis names a file of accounts; pass it as --accounts";
+        let missing = || Failure::new("bad_accounts_file", message);
+        return if path.exists() {
+            Ok(opening_state(chain, path).map(drop)?)
+        } else {
+            Err(missing())
+        };
+    };
+    opening_state(chain, given)?;
+    let draft = path.with_added_extension("draft");
+    let copied = fs::copy(given, &draft).and_then(|_| File::open(&draft)?.sync_all());
+    copied.and_then(|()| fs::rename(&draft, path)).map_err(|error| cannot_write(path, error))
 }
 
 fn defaults(dir: &Path) -> NodeConfig {

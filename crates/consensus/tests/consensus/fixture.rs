@@ -76,6 +76,7 @@ impl Fixture {
             protocol,
             validators: keys.iter().map(entry).collect(),
             accounts: Vec::new(),
+            accounts_file: None,
         };
         Self { chain: Chain::new(genesis).unwrap(), venue, keys }
     }

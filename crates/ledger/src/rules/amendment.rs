@@ -88,11 +88,7 @@ impl Register<'_> {
         let metering = Some(Arc::new(Metering::MeterOf(Capped { account: id, venue })));
         let meter =
             self.take_number(&Profile { metering, ..Profile::new(profile.asset, signer) })?;
-
-        let others = profile.meters();
-        let (below, above) = others.split_at(others.partition_point(|other| other.venue < venue));
-        let metering = Metering::Meters([below, &[Meter { venue, meter }], above].concat());
-        self.profiles.set(id, Profile { metering: Some(Arc::new(metering)), ..profile });
+        self.profiles.set(id, profile.with_meter(Meter { venue, meter }));
         Ok(Outcome::Metered(meter))
     }
 

@@ -19,6 +19,8 @@ const UPLINKS_MBIT: RangeInclusive<u64> = 1..=1_000_000;
 pub struct NodeConfig {
     /// The genesis file.
     pub genesis: PathBuf,
+    /// The opening accounts, if the genesis names a file. It is not read once there is a checkpoint.
+    pub accounts_file: PathBuf,
     /// The validator's key file. Its key says which validator of the genesis this is.
     pub key_file: PathBuf,
     /// The folder for the log and the checkpoints.
@@ -113,6 +115,7 @@ impl Default for NodeConfig {
     fn default() -> Self {
         Self {
             genesis: "genesis.toml".into(),
+            accounts_file: "accounts.csv".into(),
             key_file: "validator.key".into(),
             data_dir: "data".into(),
             peer_listen: ([0, 0, 0, 0], 7400).into(),
@@ -180,7 +183,8 @@ impl NodeConfig {
 
     /// Takes its relative paths as relative to `folder`.
     pub fn resolve(&mut self, folder: &Path) {
-        let files = [&mut self.genesis, &mut self.key_file, &mut self.data_dir];
+        let files =
+            [&mut self.genesis, &mut self.accounts_file, &mut self.key_file, &mut self.data_dir];
         let optional =
             [&mut self.tls_certificate, &mut self.tls_key, &mut self.emulation.partitions];
         for path in files.into_iter().chain(optional.into_iter().flatten()) {

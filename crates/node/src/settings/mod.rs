@@ -1,7 +1,8 @@
 //! The files that a validator starts from: its config, its key and the genesis.
 //!
-//! All are TOML, and are read through [`FileKind::load`], which ignores nothing.
+//! All but the accounts are TOML, and are read through [`FileKind::load`], which ignores nothing.
 
+mod accounts_file;
 mod config;
 mod delay;
 mod file;
@@ -12,6 +13,7 @@ use std::path::Path;
 
 use tidewater_types::{Chain, Genesis, LedgerFile};
 
+pub use accounts_file::{Accounts, opening_state, save_accounts, survey_accounts};
 pub use config::{Emulation, NodeConfig, Share};
 pub use delay::DelayProfile;
 pub use file::{FileError, FileKind};

@@ -34,7 +34,7 @@ pub struct Account {
 wire_struct!(Account { balance, asset, venue, funder, mandates, restriction, meters, meter_of });
 
 /// Which movements an account refuses.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Restriction {
     /// None.
@@ -71,7 +71,7 @@ impl Restriction {
 }
 
 /// One venue's meter on an account.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Meter {
     /// Whose room.
     pub venue: VenueId,
@@ -81,7 +81,7 @@ pub struct Meter {
 wire_struct!(Meter { venue, meter });
 
 /// What a meter caps: one venue's use of one account.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Capped {
     /// The account.
     pub account: AccountId,
@@ -91,7 +91,7 @@ pub struct Capped {
 wire_struct!(Capped { account, venue });
 
 /// What an account has to do with meters.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Metering {
     /// It has these on it: one or more, in rising order of venue.
@@ -102,7 +102,7 @@ pub enum Metering {
 wire_enum!(Metering { 0 => Meters(meters), 1 => MeterOf(capped) });
 
 /// All of an account but its balance.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Profile {
     /// What it is an account of.
     pub asset: AssetId,
@@ -156,6 +156,14 @@ impl Profile {
     pub fn meter(&self, venue: VenueId) -> Option<AccountId> {
         let meters = self.meters();
         meters.binary_search_by_key(&venue, |one| one.venue).ok().map(|at| meters[at].meter)
+    }
+
+    /// The same, with a meter for a venue that has none.
+    pub fn with_meter(&self, meter: Meter) -> Self {
+        let others = self.meters();
+        let (below, above) = others.split_at(others.partition_point(|one| one.venue < meter.venue));
+        let metering = Metering::Meters([below, &[meter], above].concat());
+        Self { metering: Some(Arc::new(metering)), ..self.clone() }
     }
 
     /// What it caps, if this is the profile of a meter.

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use crate::{DecodeError, Reader, VenueId, Wire, wire};
 
 /// A set of venues: a bitmap whose last byte is not zero. In JSON it is a list.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(from = "Vec<VenueId>", into = "Vec<VenueId>")]
 pub struct VenueSet(Arc<[u8]>);
 

@@ -1,5 +1,6 @@
 """Submits and reads, verifying every answer and going elsewhere when one is missing or false."""
 
+import asyncio
 from collections.abc import AsyncIterator, Callable, Sequence
 from functools import partial
 from typing import Self, TypeVar
@@ -14,7 +15,14 @@ from .header import Header, read_certified
 from .log import Movement, Record
 from .receipt import Receipt, read_proved_result
 from .signatures import Key
-from .state import AccountRead, NonceRead, read_account_proof, read_nonce_proof
+from .state import (
+    PROFILES_PER_PAGE,
+    AccountRead,
+    NonceRead,
+    read_account_proof,
+    read_keepers,
+    read_nonce_proof,
+)
 from .validators import FAULTS, MAX_ANSWER_BYTES, RefusedError, Validators
 
 T = TypeVar("T")
@@ -22,6 +30,7 @@ T = TypeVar("T")
 PAGE_HEIGHTS = 256
 PAGE_BYTES = 4 << 20
 PAGE_WAIT_MS = 500
+READS_AT_ONCE = 16
 MAX_RECORD_BYTES = 256 << 20
 
 
@@ -138,19 +147,26 @@ class Client:
         The cursor is the header's height: store it with its movements, and pass it as `after`.
         """
         self._check_venue(venue)
-        opened: dict[int, int | None] = {}
+        # A keeper never changes, so a read from now holds for any height, and for a whole page.
+        pages: dict[int, Sequence[int]] = {}
 
-        async def keeper(account: int) -> int | None:
-            if (at_genesis := self.genesis.keeper(account)) is not None:
-                return at_genesis
-            if account not in opened:
-                # A keeper never changes, so a read from now holds for any height of the log.
-                read = await self.account(account)
-                opened[account] = read.account.venue if read.account else None
-            return opened[account]
+        def keeper(account: int) -> int | None:
+            page, offset = divmod(account, PROFILES_PER_PAGE)
+            keepers = pages.get(page, ())
+            return keepers[offset] if offset < len(keepers) else self.genesis.keeper(account)
 
         async for record in self.log(after=after, until=until):
-            yield record.header, [m for m in record.movements() if await keeper(m.account) == venue]
+            movements = list(record.movements())
+            unknown = (m.account for m in movements if keeper(m.account) is None)
+            wanted = list({account // PROFILES_PER_PAGE: account for account in unknown}.values())
+            for start in range(0, len(wanted), READS_AT_ONCE):
+                pages.update(await asyncio.gather(*map(self._keepers, wanted[start : start + READS_AT_ONCE])))
+            yield record.header, [m for m in movements if keeper(m.account) == venue]
+
+    async def _keepers(self, account: int) -> tuple[int, Sequence[int]]:
+        return account // PROFILES_PER_PAGE, await self._read(
+            f"accounts/{account}", lambda reader, header: read_keepers(reader, header.state, account)
+        )
 
     def _saw(self, header: Header) -> None:
         self.height = max(self.height, header.height)

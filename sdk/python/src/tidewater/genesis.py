@@ -22,6 +22,7 @@ PROTOCOL = (
     "checkpoint_transactions",
 )
 GENESIS = ("name", "test", "open_quota", "assets", "venues", "protocol", "validators", "accounts")
+ACCOUNTS_FILE = ("digest", "count")
 VALIDATOR = ("key", "address", "api")
 RANGE = ("count", "asset", "venue", "balance", "mandates", "funder")
 
@@ -31,7 +32,7 @@ class Genesis:
 
     def __init__(self, fields: Mapping[str, Any]) -> None:
         # Any version will do: what a venue verifies is covered by the chain id, or fails to verify.
-        _require_known(fields, (*GENESIS, "protocol_version"))
+        _require_known(fields, (*GENESIS, "protocol_version", "accounts_file"))
         _require_known(fields["protocol"], PROTOCOL)
         for validator in fields["validators"]:
             _require_known(validator, VALIDATOR)
@@ -55,7 +56,8 @@ class Genesis:
             + wire.listed(self.venues)
             + b"".join(wire.unsigned(fields["protocol"][name]) for name in PROTOCOL)
             + wire.listed(self.validators)
-            + wire.listed(map(_encode_range, fields["accounts"])),
+            + wire.listed(map(_encode_range, fields["accounts"]))
+            + _encode_accounts_file(fields.get("accounts_file")),
         )
         self._range_ends: list[int] = list(accumulate(accounts["count"] for accounts in fields["accounts"]))
         self._range_keepers: list[int] = [accounts["venue"] for accounts in fields["accounts"]]
@@ -72,7 +74,7 @@ class Genesis:
         return Decimal(f"{amount}e-{self.decimals[asset]}")
 
     def keeper(self, account: int) -> int | None:
-        """The venue that keeps an account, or None if the genesis does not have that account."""
+        """The venue that keeps an account, or None if no range of the genesis has that account."""
         index = bisect_right(self._range_ends, account)
         return self._range_keepers[index] if index < len(self._range_keepers) else None
 
@@ -104,6 +106,15 @@ def _asset(asset: str | Mapping[str, Any]) -> tuple[str, int]:
 
 def _encode_asset(name: str, decimals: int) -> bytes:
     return wire.sized(name.encode() + (bytes([0xFF, decimals]) if decimals else b""))
+
+
+def _encode_accounts_file(file: Mapping[str, Any] | None) -> bytes:
+    if file is None:
+        return b""
+    _require_known(file, ACCOUNTS_FILE)
+    digest = bytes.fromhex(file["digest"])
+    require(len(digest) == 32, "a digest is not 32 bytes")
+    return digest + wire.unsigned(file["count"], 32)
 
 
 def _encode_range(accounts: Mapping[str, Any]) -> bytes:

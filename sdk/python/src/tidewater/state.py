@@ -1,7 +1,8 @@
 """The proofs of docs/state-tree.md. A leaf's index comes from our question, never from the answer."""
 
 import struct
-from collections.abc import Mapping
+from array import array
+from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, field, replace
 from typing import NamedTuple
 
@@ -63,6 +64,27 @@ class _Summary(NamedTuple):
 
 
 def read_account_proof(reader: wire.Reader, state: bytes, account: int) -> Account | None:
+    if (leaves := _read_leaves(reader, state, account)) is None:
+        return None
+    (balance, runs), offset = leaves, account % PROFILES_PER_PAGE
+    for count, profile, bitmap in runs:
+        if offset < count:
+            mandates = tuple(v for v in range(8 * len(bitmap)) if bitmap[v // 8] >> v % 8 & 1)
+            return replace(profile, balance=balance, mandates=mandates)
+        offset -= count
+    raise InvalidError("a page of profiles ends before its account")
+
+
+def read_keepers(reader: wire.Reader, state: bytes, account: int) -> Sequence[int]:
+    """From the proof of one account, who keeps each account of its page."""
+    _, runs = _read_leaves(reader, state, account) or (0, ())
+    return array("H", (profile.venue for count, profile, _ in runs for _ in range(count)))
+
+
+def _read_leaves(
+    reader: wire.Reader, state: bytes, account: int
+) -> tuple[int, Sequence[tuple[int, Account, bytes]]] | None:
+    """The account's balance, and the runs of its page of profiles."""
     summary = _read_summary(reader, state)
     exists = account < summary.accounts
     require(reader.flag() == exists, "a proof is wrong about whether its account exists")
@@ -76,14 +98,9 @@ def read_account_proof(reader: wire.Reader, state: bytes, account: int) -> Accou
 
     start = reader.offset
     runs = reader.listed(lambda: (reader.unsigned(), *_read_profile(reader)), PROFILES_PER_PAGE)
-    page, offset = divmod(account, PROFILES_PER_PAGE)
-    _climb(reader, wire.digest("state-profiles", reader.since(start)), page, 11, summary.profiles)
-    for count, profile, bitmap in runs:
-        if offset < count:
-            mandates = tuple(v for v in range(8 * len(bitmap)) if bitmap[v // 8] >> v % 8 & 1)
-            return replace(profile, balance=balance, mandates=mandates)
-        offset -= count
-    raise InvalidError("a page of profiles ends before its account")
+    page = wire.digest("state-profiles", reader.since(start))
+    _climb(reader, page, account // PROFILES_PER_PAGE, 11, summary.profiles)
+    return balance, runs
 
 
 def _read_profile(reader: wire.Reader) -> tuple[Account, bytes]:

@@ -27,8 +27,13 @@ pub struct Auditor<'a> {
 }
 
 impl<'a> Auditor<'a> {
-    pub fn new(chain: &'a Chain) -> Self {
-        Self { chain, state: State::genesis(chain.genesis()), last: None }
+    pub fn new(chain: &'a Chain, opening: State) -> Self {
+        Self { chain, state: opening, last: None }
+    }
+
+    /// The state after the last height that passed.
+    pub fn state(&self) -> &State {
+        &self.state
     }
 
     /// The last header that passed.

@@ -9,6 +9,7 @@ mod auditor;
 mod tests;
 
 use std::fmt;
+use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use std::sync::Arc;
@@ -17,11 +18,12 @@ use std::time::Duration;
 use indicatif::{ProgressBar, ProgressStyle};
 use serde::Serialize;
 use tidewater_client::{Client, Fault, LogStart, Remote};
-use tidewater_node::load_chain;
+use tidewater_node::{load_chain, opening_state, save_accounts, survey_accounts};
 use tidewater_types::api::Code;
-use tidewater_types::{Chain, Digest, Height, Timestamp, ValidatorId};
+use tidewater_types::{AccountsFile, Chain, Digest, Height, Timestamp, ValidatorId};
 
 use self::auditor::{Auditor, Difference};
+use super::cannot_write;
 use super::contribution::api_url;
 use super::history::Reader;
 use crate::output::{Failure, Format};
@@ -36,6 +38,9 @@ pub struct Options {
     /// The genesis file.
     #[arg(long, value_name = "FILE", default_value = "genesis.toml")]
     genesis: PathBuf,
+    /// The opening accounts, if the genesis names a file of them.
+    #[arg(long, value_name = "FILE", default_value = "accounts.csv")]
+    accounts: PathBuf,
     /// The validator whose log to read. It must hold every height, as an archive validator does.
     #[arg(long, value_name = "NUMBER", required_unless_present = "history")]
     validator: Option<u16>,
@@ -55,6 +60,14 @@ pub struct Options {
     format: Format,
 }
 
+#[derive(clap::Args)]
+pub struct Export {
+    /// The file to write, in the form that `genesis assemble --accounts` takes.
+    out: PathBuf,
+    #[command(flatten)]
+    audit: Options,
+}
+
 #[derive(Serialize)]
 struct Passed {
     heights: Height,
@@ -62,6 +75,8 @@ struct Passed {
     timestamp: Timestamp,
     header: Digest,
     state_root: Digest,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    exported: Option<AccountsFile>,
 }
 
 impl fmt::Display for Passed {
@@ -69,7 +84,8 @@ impl fmt::Display for Passed {
         writeln!(f, "No difference in heights 1 to {}.", self.heights)?;
         writeln!(f, "Transactions  {}", self.transactions)?;
         writeln!(f, "Last header   {}", self.header)?;
-        write!(f, "State root    {}", self.state_root)
+        write!(f, "State root    {}", self.state_root)?;
+        self.exported.iter().try_for_each(|file| write!(f, "\nExported      {file}"))
     }
 }
 
@@ -80,12 +96,20 @@ impl From<Difference> for Failure {
 }
 
 pub fn run(options: &Options) -> ExitCode {
-    options.format.finish(audit(options))
+    options.format.finish(audit(options, None))
 }
 
-fn audit(options: &Options) -> Result<Passed, Failure> {
+pub fn export(options: &Export) -> ExitCode {
+    options.audit.format.finish(audit(&options.audit, Some(&options.out)))
+}
+
+/// Only a state that has matched its certified root is ever exported.
+fn audit(options: &Options, export_to: Option<&Path>) -> Result<Passed, Failure> {
+    if let Some(path) = export_to.filter(|path| path.exists()) {
+        return Err(cannot_write(path, ErrorKind::AlreadyExists.into()));
+    }
     let (chain, last) = (Arc::new(load_chain(&options.genesis)?), options.to_height.map(Height));
-    let mut auditor = Auditor::new(&chain);
+    let mut auditor = Auditor::new(&chain, opening_state(&chain, &options.accounts)?);
     if let Some(folder) = &options.history {
         audit_files(&mut auditor, &chain, folder, last)?;
     } else {
@@ -94,6 +118,7 @@ fn audit(options: &Options) -> Result<Passed, Failure> {
         let runtime = runtime.map_err(|error| Failure::new("system", error))?;
         runtime.block_on(audit_validator(&mut auditor, &chain, id, options))?;
     }
+    let export = |path| save_accounts(path, auditor.state()).and_then(|()| survey_accounts(path));
     let header = auditor.last().expect("at least one height was asked for");
     Ok(Passed {
         heights: header.height,
@@ -101,6 +126,7 @@ fn audit(options: &Options) -> Result<Passed, Failure> {
         timestamp: header.timestamp,
         header: header.digest(),
         state_root: header.state,
+        exported: export_to.map(export).transpose()?,
     })
 }
 

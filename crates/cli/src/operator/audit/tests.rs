@@ -43,7 +43,7 @@ fn two_payments(chain: &Chain, key: &SecretKey, first_nonce: u64) -> Batch {
 fn audit(doctor: impl Fn(&mut Header, &mut HeightRecord)) -> Option<String> {
     let chain = chain();
     let (mut state, mut previous) = (State::genesis(chain.genesis()), chain.id());
-    let mut auditor = Auditor::new(&chain);
+    let mut auditor = Auditor::new(&chain, State::genesis(chain.genesis()));
     for height in 1..=2 {
         let (timestamp, first_position) = (Timestamp(10 * height), Position(2 * height - 2));
         let batches = vec![two_payments(&chain, &key(0), first_position.0)];

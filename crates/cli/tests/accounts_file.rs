@@ -1,0 +1,161 @@
+//! A chain whose genesis names a file of accounts, from the ceremony to the next chain's file.
+
+use std::fs;
+use std::process::{Child, Command, Stdio};
+
+use serde_json::{Value, json};
+use tempfile::TempDir;
+use tidewater_cli::testnet::Ports;
+
+const ASSEMBLE: &str = "genesis assemble --name harbour --ledger ledger.toml \
+    alder/validator.toml north/venue.toml south/venue.toml --accounts";
+const ACCOUNTS: &str = "account,asset,venue,balance,funder,mandates
+0,0,0,15,2,
+1,1,1,7,,0
+2,0,0,1000,,
+3,0,1,4,,
+";
+
+struct Site {
+    folder: TempDir,
+    node: Option<Child>,
+    _ports: Ports,
+}
+
+impl Site {
+    fn new() -> Self {
+        let ports = Ports::claim(1).unwrap();
+        let (peers, api) = (ports.seats()[0].port, ports.seats()[0].port + 1);
+        let site = Self { folder: TempDir::new().unwrap(), node: None, _ports: ports };
+        site.write("ledger.toml", "venues = 2\nassets = ['USD', 'GILT']");
+        site.write("opening.csv", ACCOUNTS);
+        let at = format!("--address 127.0.0.1:{peers} --api http://127.0.0.1:{api}");
+        for member in [&format!("validator alder {at}"), "venue north", "venue south"] {
+            site.run(&format!("keygen {member}"));
+        }
+        site
+    }
+
+    fn write(&self, name: &str, text: &str) {
+        fs::write(self.folder.path().join(name), text).unwrap();
+    }
+
+    fn read(&self, name: &str) -> String {
+        fs::read_to_string(self.folder.path().join(name)).unwrap()
+    }
+
+    fn command(&self, arguments: &str) -> Command {
+        let mut command = Command::new(env!("CARGO_BIN_EXE_tidewater"));
+        command.current_dir(&self.folder).args(arguments.split_whitespace());
+        command
+    }
+
+    /// The first line that it prints.
+    fn run(&self, arguments: &str) -> Value {
+        let output = self.command(arguments).arg("--json").output().unwrap();
+        let printed = String::from_utf8(output.stdout).unwrap();
+        printed.lines().next().unwrap_or_else(|| panic!("{arguments}")).parse().unwrap()
+    }
+
+    #[track_caller]
+    fn refuses(&self, arguments: &str, words: &str) {
+        let error = self.run(arguments)["error"].take();
+        assert_eq!(error["code"], "bad_accounts_file", "{error}");
+        assert!(error["message"].as_str().unwrap().contains(words), "{error}");
+    }
+
+    /// Gives the command that sets the validator up.
+    fn assemble(&self) -> String {
+        let chain_id = self.run(&format!("{ASSEMBLE} opening.csv"))["chain_id"].take();
+        format!(
+            "setup alder --archive --genesis genesis.toml --chain-id {}",
+            chain_id.as_str().unwrap()
+        )
+    }
+}
+
+impl Drop for Site {
+    fn drop(&mut self) {
+        if let Some(node) = &mut self.node {
+            _ = node.kill().and_then(|()| node.wait());
+        }
+    }
+}
+
+#[test]
+fn clients_need_no_file_and_the_state_is_exported_in_its_form() {
+    let mut site = Site::new();
+    let setup = site.assemble();
+    assert_eq!(site.run(&format!("{setup} --accounts opening.csv"))["data"], "never_signed");
+    let node = site.command("node --config alder/config.toml").stderr(Stdio::null()).spawn();
+    site.node = Some(node.unwrap());
+
+    let cycle = [
+        json!({"settle": [[0, -20], [3, 20]]}),
+        json!({"cap": {"account": 2, "venue": 1}}),
+        json!({"room": {"meter": 4, "set": 50}}),
+        json!({"restrict": {"account": 0, "to": "debits"}}),
+    ];
+    site.write("cycle.jsonl", &cycle.map(|line| line.to_string()).join("\n"));
+    let submitted = site.run("submit cycle.jsonl --key north/venue.key --journal j --id a");
+    let height = &submitted["batches"][0]["height"];
+    let credit = site.run(&format!("statement 1 --key south/venue.key --from {height}"));
+    assert_eq!([&credit["account"], &credit["delta"]], [&json!(3), &json!("20")]);
+
+    site.refuses("index --until 1", "accounts.csv");
+    site.run(&format!("index --key north/venue.key --accounts opening.csv --until {height}"));
+    let statement = site.run("books statement 2");
+    assert_eq!([&statement["opening"], &statement["closing"]], ["1000", "995"]);
+
+    let export =
+        "export-accounts next.csv --accounts opening.csv --validator 0 --key north/venue.key";
+    let exported = site.run(&format!("{export} --to-height {height}"))["exported"].take();
+    let lines =
+        "0,0,0,0,2,,debits,,\n1,1,1,7,,0,,,\n2,0,0,995,,,,,\n3,0,1,24,,,,,\n4,0,0,50,,,,2,1\n";
+    assert_eq!(site.read("next.csv").split_once('\n').unwrap().1, lines);
+    assert_eq!(site.run(export)["error"]["code"], "file_exists");
+    let next = site.run(&format!("{ASSEMBLE} next.csv --out next.toml"));
+    assert_eq!(next["accounts_file"], exported);
+    assert_eq!([&next["assets"][0]["supply"], &next["assets"][1]["supply"]], ["1019", "7"]);
+}
+
+#[test]
+fn no_other_file_passes_for_the_one_that_the_genesis_names() {
+    let site = Site::new();
+    let setup = site.assemble();
+    assert_eq!(site.run("genesis confirm genesis.toml")["assets"], json!([]));
+    site.write("other.csv", &ACCOUNTS.replace("15", "16").replace("1000", "999"));
+    site.refuses(&setup, "--accounts");
+    for command in ["genesis confirm genesis.toml", &setup, "index", "audit --validator 0"] {
+        site.refuses(&format!("{command} --accounts other.csv"), "but the genesis names");
+    }
+    assert_eq!(site.run("books balances 0")["error"]["code"], "no_books");
+    let other = site.run(&format!("{ASSEMBLE} other.csv --out other.toml"));
+    assert!(!setup.contains(other["chain_id"].as_str().unwrap()));
+
+    assert_eq!(site.run(&format!("{setup} --accounts opening.csv"))["data"], "never_signed");
+    site.write("alder/accounts.csv", &site.read("other.csv"));
+    let said = site.command("node --config alder/config.toml").output().unwrap().stderr;
+    assert!(String::from_utf8(said).unwrap().contains("error[bad_accounts_file]"));
+}
+
+#[test]
+fn a_mistake_in_the_file_is_named() {
+    let site = Site::new();
+    let mistakes = [
+        ("funder", "fonder", "line 1"),
+        ("asset,venue", "venue,asset", "line 1"),
+        ("2,0,0,1000", "5,0,0,1000", "line 4"),
+        ("1000", "10.00", "line 4: `balance`"),
+        ("1000", "-1", "line 4: `balance`"),
+        ("1000,,", "1000", "line: 4"),
+        ("15,2", "15,1", "account 0 has a funder"),
+        ("3,0,1", "3,0,2", "account 3 names an unknown venue"),
+    ];
+    for (right, wrong, words) in mistakes {
+        site.write("wrong.csv", &ACCOUNTS.replace(right, wrong));
+        site.refuses(&format!("{ASSEMBLE} wrong.csv"), words);
+    }
+    site.write("ledger.toml", "venues = 2\nassets = ['USD', 'GILT']\naccounts = [{ count = 1, asset = 0, venue = 0, balance = 1 }]");
+    assert_eq!(site.run(&format!("{ASSEMBLE} opening.csv"))["error"]["code"], "bad_genesis");
+}

@@ -1,0 +1,95 @@
+//! The state at height 0 of a chain whose genesis names a file of accounts, built one at a time.
+//!
+//! Whoever wrote the file need not be trusted: it gives only a state that transactions could have.
+
+use tidewater_types::state::{Meter, Profile, VenueState};
+use tidewater_types::{AccountId, Genesis};
+
+use crate::opening::Opening;
+use crate::venues::Venues;
+use crate::{Balances, Profiles, State};
+
+/// An account that no chain can start with, and why.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("account {0} {1}")]
+pub struct Unfit(pub AccountId, pub &'static str);
+
+/// The accounts that have been listed so far.
+pub struct Listing {
+    opening: Opening,
+    balances: Balances,
+    profiles: Profiles,
+    supplies: Vec<u64>,
+}
+
+impl Listing {
+    /// Starts on a checked genesis that has an `accounts_file`.
+    pub fn new(genesis: &Genesis) -> Self {
+        let opening = Opening::new(genesis);
+        Self {
+            balances: Balances::reserve(opening.capacity(), opening.accounts()),
+            profiles: Profiles::from_pages(Vec::new()),
+            supplies: vec![0; opening.assets],
+            opening,
+        }
+    }
+
+    /// Adds the next account. One that has meters lists none: each adds itself when it comes.
+    pub fn push(&mut self, profile: &Profile, balance: u64) -> Result<(), Unfit> {
+        assert!(profile.meters().is_empty());
+        let id = AccountId(self.profiles.count());
+        let require = |holds: bool, problem| if holds { Ok(()) } else { Err(Unfit(id, problem)) };
+        require(id.index() < self.opening.accounts(), "is more than the genesis counts")?;
+        require(profile.asset.index() < self.opening.assets, "holds an unknown asset")?;
+        let mut venues = profile.mandates.iter().chain([profile.venue]);
+        require(venues.all(|venue| venue.index() < self.opening.venues), "names an unknown venue")?;
+        require(balance < 1 << 63, "holds 2^63 or more")?;
+        if profile.meter_of().is_some() {
+            self.attach_meter(id, profile).map_err(|problem| Unfit(id, problem))?;
+        } else {
+            let supply = &mut self.supplies[profile.asset.index()];
+            require(*supply + balance < 1 << 63, "takes its asset's supply to 2^63 or more")?;
+            *supply += balance;
+        }
+        self.profiles.extend(1, profile);
+        self.balances.extend(1, balance);
+        Ok(())
+    }
+
+    fn attach_meter(&mut self, meter: AccountId, profile: &Profile) -> Result<(), &'static str> {
+        let capped = profile.meter_of().expect("it is a meter");
+        let account = self.profiles.get(capped.account).filter(|one| one.meter_of().is_none());
+        let account = account.ok_or("is a meter on no earlier account")?;
+        let metering = profile.metering.clone();
+        if *profile != (Profile { metering, ..Profile::new(account.asset, account.venue) }) {
+            return Err("is a meter, so it must have its account's asset and venue, and no more");
+        }
+        let is_other = capped.venue.index() < self.opening.venues && capped.venue != account.venue;
+        if !is_other || account.meter(capped.venue).is_some() {
+            return Err("is a meter for an unknown venue, the keeper, or one that has a meter");
+        }
+        self.profiles.set(capped.account, account.with_meter(Meter { venue: capped.venue, meter }));
+        Ok(())
+    }
+
+    /// The state, with its root fresh.
+    pub fn finish(self) -> Result<State, Unfit> {
+        let count = self.profiles.count();
+        if (count as usize) < self.opening.accounts() {
+            return Err(Unfit(AccountId(count), "is missing"));
+        }
+        // A funder may come after the account that it funds.
+        for id in (0..count).map(AccountId) {
+            let account = self.profiles.get(id).expect("numbers are dense");
+            let is_fit = |funder| {
+                let found = self.profiles.get(funder).filter(|_| funder != id);
+                found.is_some_and(|one| one.asset == account.asset && one.meter_of().is_none())
+            };
+            if !account.funder.is_none_or(is_fit) {
+                return Err(Unfit(id, "has a funder that is not another account of its asset"));
+            }
+        }
+        let venues = Venues::new(vec![VenueState::default(); self.opening.venues]);
+        Ok(State::assemble(self.opening, self.balances, self.profiles, venues))
+    }
+}

@@ -1,0 +1,212 @@
+//! The file of opening accounts that a genesis may name by its digest: CSV, with a line for each.
+//!
+//! It is only ever streamed, and whether it is the right file is known only at its end. So nothing
+//! that was read may be kept unless the reader has finished without an error.
+
+use std::fs::File;
+use std::io::{self, BufWriter, Read, Write};
+use std::path::{Path, PathBuf};
+use std::str::FromStr;
+use std::sync::Arc;
+
+use csv::StringRecord;
+use tidewater_ledger::{Listing, State, Unfit};
+use tidewater_types::state::{Capped, Metering, Profile, Restriction, VenueSet};
+use tidewater_types::{AccountId, AccountsFile, AssetId, Chain, Digest, VenueId};
+
+use super::{FileError, FileKind};
+
+const ACCOUNTS: FileKind = FileKind::new("accounts file", "bad_accounts_file");
+/// A file has these columns in this order, and may leave out any from `funder` on.
+const COLUMNS: [&str; 9] = [
+    "account",
+    "asset",
+    "venue",
+    "balance",
+    "funder",
+    "mandates",
+    "restriction",
+    "meter_on",
+    "meter_for",
+];
+const REQUIRED_COLUMNS: usize = 4;
+
+/// The state at height 0. `accounts_file` is read only if the genesis names one.
+pub fn opening_state(chain: &Chain, accounts_file: &Path) -> Result<State, FileError> {
+    let Some(expected) = chain.genesis().accounts_file else {
+        return Ok(State::genesis(chain.genesis()));
+    };
+    let unfit = |unfit: Unfit| ACCOUNTS.error(accounts_file, unfit);
+    let mut listing = Listing::new(chain.genesis());
+    for account in Accounts::open(accounts_file, Some(expected))? {
+        let (profile, balance) = account?;
+        listing.push(&profile, balance).map_err(unfit)?;
+    }
+    listing.finish().map_err(unfit)
+}
+
+/// How a genesis would name this file.
+pub fn survey_accounts(path: &Path) -> Result<AccountsFile, FileError> {
+    let mut accounts = Accounts::open(path, None)?;
+    accounts.try_for_each(|account| account.map(drop))?;
+    Ok(accounts.found())
+}
+
+/// Writes every account of `state`, meters included. The file appears only when it is whole.
+pub fn save_accounts(path: &Path, state: &State) -> Result<(), FileError> {
+    let draft = path.with_added_extension("draft");
+    let write = || -> io::Result<()> {
+        let mut out = BufWriter::new(File::create(&draft)?);
+        writeln!(out, "{}", COLUMNS.join(","))?;
+        (0..state.account_count()).try_for_each(|id| write_line(state, AccountId(id), &mut out))?;
+        out.into_inner()?.sync_all()?;
+        std::fs::rename(&draft, path)
+    };
+    write().map_err(|error| ACCOUNTS.error(path, error))
+}
+
+fn write_line(state: &State, id: AccountId, out: &mut impl Write) -> io::Result<()> {
+    let account = state.account(id).expect("numbers are dense");
+    let funder = account.funder.map(|funder| funder.to_string()).unwrap_or_default();
+    let mandates: Vec<_> = account.mandates.iter().map(VenueId::to_string).collect();
+    let (asset, venue, mandates) = (account.asset, account.venue, mandates.join(" "));
+    write!(out, "{id},{asset},{venue},{},{funder},{mandates},", account.balance)?;
+    if account.restriction != Restriction::None {
+        write!(out, "{}", account.restriction.code())?;
+    }
+    match account.meter_of {
+        Some(Capped { account, venue }) => writeln!(out, ",{account},{venue}"),
+        None => writeln!(out, ",,"),
+    }
+}
+
+/// Each account's profile and balance, in order. Only [`opening_state`] judges what they say.
+pub struct Accounts {
+    path: PathBuf,
+    expected: Option<AccountsFile>,
+    reader: csv::Reader<Hashed>,
+    /// Where each of [`COLUMNS`] is, if it is there.
+    places: [Option<usize>; COLUMNS.len()],
+    line: StringRecord,
+    count: u32,
+}
+
+struct Hashed(File, blake3::Hasher);
+
+impl Read for Hashed {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        let count = self.0.read(buffer)?;
+        self.1.update(&buffer[..count]);
+        Ok(count)
+    }
+}
+
+impl Accounts {
+    /// If the file is not the one that is `expected`, the last item is an error.
+    pub fn open(path: &Path, expected: Option<AccountsFile>) -> Result<Self, FileError> {
+        let file = File::open(path).map_err(|error| ACCOUNTS.error(path, error))?;
+        let mut reader = csv::ReaderBuilder::new()
+            .buffer_capacity(1 << 20)
+            .from_reader(Hashed(file, blake3::Hasher::new()));
+        let heading = reader.headers().map_err(|error| ACCOUNTS.error(path, error))?;
+        let places = COLUMNS.map(|column| heading.iter().position(|name| name == column));
+        if places[..REQUIRED_COLUMNS].contains(&None)
+            || !places.into_iter().flatten().eq(0..heading.len())
+        {
+            let (required, optional) = COLUMNS.split_at(REQUIRED_COLUMNS);
+            let (required, optional) = (required.join(","), optional.join(","));
+            let problem = format!("the heading must be `{required}`, and then any of `{optional}`");
+            return Err(ACCOUNTS.error(path, problem).at_line(1));
+        }
+        Ok(Self { path: path.into(), expected, reader, places, line: <_>::default(), count: 0 })
+    }
+
+    fn found(&self) -> AccountsFile {
+        AccountsFile {
+            digest: Digest(self.reader.get_ref().1.finalize().into()),
+            count: self.count,
+        }
+    }
+
+    fn read(&mut self) -> Result<Option<(Profile, u64)>, FileError> {
+        let more = self.reader.read_record(&mut self.line);
+        if !more.map_err(|error| ACCOUNTS.error(&self.path, error))? {
+            return self.check_digest().map(|()| None);
+        }
+        let line = self.line.position().map_or(0, |position| position.line() as usize);
+        let refuse = |problem| ACCOUNTS.error(&self.path, problem).at_line(line);
+        let account = self.parse().map_err(refuse)?;
+        self.count = self.count.checked_add(1).ok_or_else(|| refuse("too many accounts".into()))?;
+        Ok(Some(account))
+    }
+
+    fn check_digest(&self) -> Result<(), FileError> {
+        let found = self.found();
+        let Some(expected) = self.expected.filter(|&expected| expected != found) else {
+            return Ok(());
+        };
+        let problem = format!("it has {found}, but the genesis names a file with {expected}");
+        Err(ACCOUNTS.error(&self.path, problem))
+    }
+
+    fn parse(&self) -> Result<(Profile, u64), String> {
+        let cell = |at: usize| Cell(COLUMNS[at], self.places[at].map_or("", |at| &self.line[at]));
+        let [id, asset, venue, balance, funder, mandates, restriction, meter_on, meter_for] =
+            std::array::from_fn(cell);
+        if id.number::<u32>()? != self.count {
+            return Err(format!("account {} must come next: numbers have no gaps", self.count));
+        }
+        let metering = match (meter_on.optional()?, meter_for.optional()?) {
+            (None, None) => None,
+            (Some(account), Some(venue)) => {
+                let capped = Capped { account: AccountId(account), venue: VenueId(venue) };
+                Some(Arc::new(Metering::MeterOf(capped)))
+            }
+            _ => return Err("a meter needs both `meter_on` and `meter_for`".into()),
+        };
+        let profile = Profile {
+            asset: AssetId(asset.number()?),
+            venue: VenueId(venue.number()?),
+            funder: funder.optional()?.map(AccountId),
+            mandates: mandates.venues()?,
+            restriction: restriction.restriction()?,
+            metering,
+        };
+        Ok((profile, balance.number()?))
+    }
+}
+
+impl Iterator for Accounts {
+    type Item = Result<(Profile, u64), FileError>;
+
+    fn next(&mut self) -> Option<Self::Item> {
+        self.read().transpose()
+    }
+}
+
+/// A column's name, and its text on one line.
+#[derive(Clone, Copy)]
+struct Cell<'a>(&'static str, &'a str);
+
+impl Cell<'_> {
+    fn number<T: FromStr>(self) -> Result<T, String> {
+        self.1.parse().map_err(|_| format!("`{}` must be a whole number within its range", self.0))
+    }
+
+    fn optional<T: FromStr>(self) -> Result<Option<T>, String> {
+        (!self.1.is_empty()).then(|| self.number()).transpose()
+    }
+
+    fn venues(self) -> Result<VenueSet, String> {
+        if self.1.is_empty() {
+            return Ok(VenueSet::default());
+        }
+        self.1.split(' ').map(|venue| Cell(self.0, venue).number().map(VenueId)).collect()
+    }
+
+    fn restriction(self) -> Result<Restriction, String> {
+        let all = [Restriction::None, Restriction::Debits, Restriction::All];
+        let found = all.into_iter().find(|one| self.1.is_empty() || one.code() == self.1);
+        found.ok_or_else(|| format!("`{}` must be none, debits or all", self.0))
+    }
+}
