@@ -122,13 +122,14 @@ impl CheckpointWriter {
         let file = BlockReader::open(disk, Name::Checkpoint(height))?;
 
         let superseded: Vec<_> = {
-            let checkpoints = &mut self.shared.catalogue.lock().checkpoints;
+            let mut catalogue = self.shared.catalogue.lock();
+            let checkpoints = &mut catalogue.checkpoints;
             checkpoints.retain(|checkpoint| checkpoint.height != height);
             checkpoints.push(Arc::new(Checkpoint { height, file, footer }));
             checkpoints.sort_by_key(|checkpoint| checkpoint.height);
-            checkpoints.drain(..checkpoints.len().saturating_sub(KEPT)).collect()
+            (KEPT..checkpoints.len()).map(|_| catalogue.retire_oldest_checkpoint()).collect()
         };
-        superseded.iter().try_for_each(|old| disk.remove(&Name::Checkpoint(old.height).to_string()))
+        self.shared.remove(&superseded)
     }
 }
 

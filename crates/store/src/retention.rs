@@ -70,7 +70,7 @@ impl Catalogue {
             match unneeded {
                 Some(gone) => pruned.extend([Name::Segment(gone.number), Name::Index(gone.number)]),
                 None if self.checkpoints.len() > 1 => {
-                    pruned.push(Name::Checkpoint(self.checkpoints.remove(0).height));
+                    pruned.push(self.retire_oldest_checkpoint());
                 }
                 None => break,
             }

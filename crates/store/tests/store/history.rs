@@ -131,6 +131,19 @@ fn the_two_newest_checkpoints_are_served() {
 }
 
 #[test]
+fn a_small_checkpoint_is_served_for_a_while_after_it_is_removed() {
+    let mut store = start(&disk_after(5, ROOMY), ROOMY);
+    let mut is_served_after = |heights: &[u64]| {
+        heights
+            .iter()
+            .for_each(|&height| SCRIPT.scene(height).write_checkpoint(&mut store).unwrap());
+        store.reader.piece(Height(16), 0).is_some()
+    };
+    assert!(is_served_after(&[16, 32, 48, 64]));
+    assert!(!is_served_after(&[32; 128]));
+}
+
+#[test]
 fn a_checkpoint_from_peers_lets_the_log_skip_heights() {
     let disk = disk_after(5, ROOMY);
     let mut store = start(&disk, ROOMY);
