@@ -6,7 +6,7 @@
 
 use std::collections::VecDeque;
 
-use tidewater_consensus::Orderer;
+use tidewater_consensus::{Orderer, Slot};
 use tidewater_types::{Chain, Claim, Committee, ValidatorId, ValidatorSet};
 
 use super::parcel::{Opened, Parcel};
@@ -37,6 +37,11 @@ impl Inbox {
 
     pub(super) fn bytes(&self) -> usize {
         self.waiting.iter().flatten().map(Parcel::bytes).sum()
+    }
+
+    /// The first parcel of `slot` that waits.
+    pub(super) fn in_slot(&self, slot: Slot) -> Option<&Parcel> {
+        self.waiting[slot.author.index()].iter().find(|parcel| parcel.slot() == slot)
     }
 
     /// Takes a parcel from its carrier, and returns how many of its oldest had to make way.

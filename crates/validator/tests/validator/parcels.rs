@@ -290,6 +290,24 @@ fn a_link_that_keeps_dropping_does_not_have_parcels_sent_each_time() {
     assert!((1 << 17..16 << 20).contains(&bytes), "{bytes} bytes in ten seconds");
 }
 
+#[test]
+fn a_parcel_that_was_left_unread_is_not_fetched_when_it_is_ordered() {
+    let (mut network, mut liars) = (Network::of(13), Liars::new(9..13));
+    network.tuning.waste.total_per_s /= 100;
+    HONEST.for_each(|id| network.start(id));
+    liars.run_ms(&mut network, 1500, HONEST, &[]);
+    let dead = vec![network.replay(); 6];
+    let debt = network.parcel(liars.round - 1, 9, &dead);
+    let good = network.parcel(liars.round, 9, &[noop(&network, 0)]);
+    carry(&mut network, &debt, 8..9);
+    carry(&mut network, &good, HONEST);
+    liars.run_ms(&mut network, 20, HONEST, &[]);
+    network.starved.insert(8);
+    liars.run_ms(&mut network, 580, HONEST, &[]);
+    assert!(!network.acknowledgers(&good).contains(&8));
+    assert_eq!((network.batches_ordered(8), network.status(8).heights_fetched), (1, 0));
+}
+
 /// Five near validators run through the whole collection depth while a message goes to 6 and back.
 #[test]
 fn a_carrier_whose_parcels_lapse_on_the_way_dates_them_ahead() {
