@@ -14,7 +14,7 @@ use tidewater_types::{
     AccountId, AccountProof, Batch, Chain, Digest, Height, HeightRecord, Round, ValidatorId,
     ValidatorSet, VenueId, Wire,
 };
-use tidewater_validator::{HeaderSignature, Memory, Parcel, Recovered};
+use tidewater_validator::{HeaderSignature, Hinted, Memory, Parcel, Recovered};
 
 /// What must hold in every run. The first five are those of `docs/promises.md`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
@@ -175,7 +175,10 @@ impl Judge {
             Memory::Forgotten => None,
         };
         let harmed = (self.forgetful | self.rolled_back).contains(validator);
-        if harmed && remembered.is_some_and(|round| round < sent) {
+        // A backup can hold a vertex that was signed and never synced, whose round was then signed again.
+        let is_superseded = matches!(memory, Memory::LastSigned(Hinted { vertex, .. })
+            if self.sent_vertices.get(&vertex.slot()).is_some_and(|sent| *sent != vertex.digest()));
+        if harmed && (is_superseded || remembered.is_some_and(|round| round < sent)) {
             self.rolled_back.insert(validator);
         }
         Promise::NoTwins.holds_if(harmed || remembered >= Some(sent), || {
