@@ -34,7 +34,7 @@ pub enum Rigour {
 
 impl Rigour {
     /// What the protocol stands up to. The tests hold it to this, and `sim` does by default.
-    pub const MET: Self = Self::Modest;
+    pub const MET: Self = Self::Full;
 }
 
 /// Timers from half the usual to half as much again, and budgets down to half. A round's waits

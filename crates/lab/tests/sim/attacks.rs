@@ -4,11 +4,11 @@ use std::fs;
 use std::path::Path;
 
 use rayon::prelude::*;
+use tidewater_lab::sim::Count;
 use tidewater_lab::sim::attack::Attack;
-use tidewater_lab::sim::{Count, Rigour};
 
 #[test]
-fn every_attack_that_was_found_is_safe_and_at_full_rigour_within_bounds() {
+fn every_attack_that_was_found_is_safe_and_within_bounds() {
     let folder = fs::read_dir(Path::new(env!("CARGO_MANIFEST_DIR")).join("attacks")).unwrap();
     let paths: Vec<_> = folder.map(|entry| entry.unwrap().path()).collect();
     assert!(!paths.is_empty());
@@ -17,7 +17,6 @@ fn every_attack_that_was_found_is_safe_and_at_full_rigour_within_bounds() {
         let figures = attack.play();
         assert!(figures.tally.of(Count::Lies) > 0, "{path:?} told no lie");
         assert_eq!(figures.violation, None, "{path:?}");
-        let is_owed = Rigour::MET == Rigour::Full;
-        assert!(!is_owed || figures.are_within(attack.bounds()), "{path:?}: {figures:?}");
+        assert!(figures.are_within(attack.bounds()), "{path:?}: {figures:?}");
     });
 }
