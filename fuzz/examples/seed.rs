@@ -6,7 +6,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use serde::Serialize;
 use tidewater_consensus::{Holdings, Slot};
-use tidewater_fuzz::world::{SALT, WORLD, key};
+use tidewater_fuzz::world::{ACCOUNT, SALT, WORLD, key};
 use tidewater_fuzz::{folder, join};
 use tidewater_store::{SimulatedDisk, initialise, open};
 use tidewater_types::api::*;
@@ -41,8 +41,18 @@ fn main() {
     write("snapshot", pieces.chain([tagged(u8::MAX, &WORLD.manifest)]));
     write("folder", [false, true].map(data_folder));
     write("journal", [journal()]);
+    write("draft", [draft()]);
     write("api", requests());
     write("validator", scripts());
+}
+
+/// The co-signed batch, with a read of its venue's nonces and one of an account.
+fn draft() -> Bytes {
+    let mut bytes = b"tidewater draft 1\n".to_vec();
+    WORLD.batches[1].put(&mut bytes);
+    Some(WORLD.nonces.clone()).put(&mut bytes);
+    wire::put_list(&[(ACCOUNT, WORLD.account.encode())], &mut bytes);
+    bytes.into()
 }
 
 fn write(target: &str, seeds: impl IntoIterator<Item = Bytes>) {

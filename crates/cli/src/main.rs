@@ -41,7 +41,12 @@ enum Command {
     Localnet(localnet::Options),
     /// Settles a cycle from a JSON Lines file, at most once for its id, and verifies its receipts.
     Submit(venue::submit::Options),
-    /// Reads an account, with proof.
+    /// Settles one batch together with other venues, who each sign it.
+    #[command(subcommand)]
+    Cosign(venue::cosign::Step),
+    /// Lets another venue debit an account, up to a cap.
+    Mandate(venue::mandate::Options),
+    /// Reads an account or a meter, with proof.
     Account(venue::read::AccountOptions),
     /// Looks up what became of a venue's nonce.
     Nonce(venue::read::NonceOptions),
@@ -84,6 +89,8 @@ fn main() -> ExitCode {
         Command::Demo(options) => with_local_network(demo::run(&options)),
         Command::Localnet(options) => with_local_network(localnet::run(&options)),
         Command::Submit(options) => venue::submit::run(&options),
+        Command::Cosign(step) => venue::cosign::run(&step),
+        Command::Mandate(options) => venue::mandate::run(&options),
         Command::Account(options) => venue::read::account(&options),
         Command::Nonce(options) => venue::read::nonce(&options),
         Command::Verify(options) => venue::receipt::run(&options),

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
-use tidewater_types::api::{Identity, Lookup};
+use tidewater_types::api::{AccountRead, Identity, Lookup};
 use tidewater_types::{
     Account, AccountId, CertifiedHeader, Chain, Height, Nonce, ProofError, UsedNonces, ValidatorId,
     VenueId,
@@ -101,6 +101,11 @@ impl Client {
     /// Who keeps each account of the page that `id` is in. Empty if `id` has not been opened.
     pub(crate) async fn keepers(&self, id: AccountId) -> Result<Vec<VenueId>, Error> {
         self.ask(|remote| async move { remote.keepers(id).await }).await
+    }
+
+    /// A verified read of an account, to be shown to someone else.
+    pub(crate) async fn account_read(&self, id: AccountId) -> Result<AccountRead, Error> {
+        self.ask(|remote| async move { Ok(remote.read_account(id).await?.0) }).await
     }
 
     /// The nonces that a venue has used.

@@ -22,6 +22,8 @@
 //! # Ok(()) }
 //! ```
 //!
+//! Two venues settle a trade together through a [`Draft`]: see [`Venue::draft`].
+//!
 //! A cycle passes through `venue`, `cycle` (cutting), `sender` (signing), `journal`, `route` (who
 //! gets what), `delivery` (until it is answered), `remote` (one validator's API) and `link`.
 
@@ -31,6 +33,7 @@ mod cycle;
 mod delay;
 mod delivery;
 mod denials;
+mod draft;
 mod error;
 mod journal;
 mod keepers;
@@ -56,6 +59,7 @@ pub mod routing {
 pub use client::Client;
 pub use cycle::{Cycle, Settled};
 pub use delay::{Distance, Packets, delayed};
+pub use draft::{Draft, DraftError};
 pub use error::{Error, Fault};
 pub use journal::{JournalError, Stage};
 pub use log::{Log, LogStart};

@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::{Arc, Mutex};
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 
 use futures_util::FutureExt;
 use futures_util::future::{BoxFuture, ok, try_join_all};
@@ -94,7 +94,8 @@ impl Sender {
         let (first_nonce, sender) = (self.take_nonces(&cycle)?, self.clone());
         let settlement = async move {
             let cycle = Arc::new(cycle);
-            let batches = sender.sign_all(cycle.clone(), cuts, first_nonce).await?;
+            let valid_for = sender.client().options().valid_for;
+            let batches = sender.sign_all(cycle.clone(), cuts, first_nonce, valid_for).await?;
             let forced = cycle.first_nonce.is_some();
             let course = Course { via: &cycle.via, forced, renewed: &|_| ok(()).boxed() };
             sender.deliver_all(&batches, &course).await
@@ -143,7 +144,7 @@ impl Sender {
         course: &Course<'_>,
     ) -> Result<Vec<Settled>, Error> {
         let chained = is_chained(batches);
-        let parts = self.route(course, chained, batches).into_iter().map(|part| {
+        let parts = self.route(course.via, chained, batches).into_iter().map(|part| {
             let batches = batches[part.batches.clone()].to_vec();
             (batches, part)
         });
@@ -158,6 +159,14 @@ impl Sender {
             settled.extend(try_join_all(all).await?.into_iter().flatten());
         }
         Ok(settled)
+    }
+
+    /// Gets the final answer of a batch that cannot be signed again here.
+    pub(crate) async fn deliver_as_signed(&self, batch: Batch) -> Result<Settled, Error> {
+        let batches = vec![batch];
+        let part = self.route(&[], false, &batches).swap_remove(0);
+        let mut delivered = Delivery::new(self.client().clone(), batches).run(&part).await?;
+        Ok(delivered.settled.swap_remove(0))
     }
 
     /// Delivers a part, signing again whatever is proved expired. A batch is `stranded`, and is
@@ -185,7 +194,7 @@ impl Sender {
             }
             let batches = self.sign_again(&expired)?;
             (course.renewed)(batches.clone()).await?;
-            part = self.route(course, chained, &batches[..1]).swap_remove(0);
+            part = self.route(course.via, chained, &batches[..1]).swap_remove(0);
             delivered = delivery(batches).run(&part).await?;
             for (old, new) in expired.iter_mut().zip(delivered.settled) {
                 **old = new;
@@ -198,8 +207,10 @@ impl Sender {
         cycle: Arc<Cycle>,
         cuts: Vec<Range<usize>>,
         first_nonce: Nonce,
+        valid_for: Duration,
     ) -> Result<Vec<Batch>, Error> {
-        let (chain, valid_until) = (self.client().chain().id(), self.valid_until(Timestamp(0)));
+        let (chain, valid_until) =
+            (self.client().chain().id(), valid_until(Timestamp(0), valid_for));
         let terms = BatchTerms { chain, venue: self.0.id, first_nonce, valid_until, after: None };
         let signer = |cuts: &[Range<usize>]| {
             let (sender, cycle, cuts) = (self.clone(), cycle.clone(), cuts.to_vec());
@@ -243,32 +254,53 @@ impl Sender {
 
     fn sign_again(&self, expired: &[&mut Settled]) -> Result<Vec<Batch>, Error> {
         let chain_time = expired.iter().map(|one| one.answer.certified().header.timestamp).max();
-        let valid_until = self.valid_until(chain_time.unwrap_or_default());
-        let sign = |one: &&mut Settled| {
-            let transactions: Vec<_> = one.batch.instructions().collect();
-            let terms = BatchTerms { valid_until, ..*one.batch.terms() };
-            self.sign_batch(terms, &one.batch.signers().cosigners, &transactions)
-        };
+        let valid_for = self.client().options().valid_for;
+        let valid_until = valid_until(chain_time.unwrap_or_default(), valid_for);
+        let sign = |one: &&mut Settled| self.sign_anew(&one.batch, valid_until);
         let batches = expired.iter().map(sign).collect::<Result<Vec<_>, _>>()?;
         self.client().observe(Observation::Signed(&batches));
         Ok(batches)
     }
 
-    fn route(&self, course: &Course<'_>, chained: bool, batches: &[Batch]) -> Vec<Part> {
+    /// The same batch with another time, which may be signed only once it is proved expired.
+    pub(crate) fn sign_anew(
+        &self,
+        expired: &Batch,
+        valid_until: Timestamp,
+    ) -> Result<Batch, Error> {
+        let terms = BatchTerms { valid_until, ..*expired.terms() };
+        self.sign_batch(
+            terms,
+            &expired.signers().cosigners,
+            &Vec::from_iter(expired.instructions()),
+        )
+    }
+
+    /// Another venue's batch with our signature, if it names us as a cosigner.
+    pub(crate) fn cosign(&self, batch: &Batch) -> Option<Batch> {
+        let theirs = Some(batch).filter(|batch| batch.terms().venue != self.0.id)?;
+        theirs.cosigned(self.client().chain(), self.0.id, &self.0.key)
+    }
+
+    fn route(&self, via: &[ValidatorId], chained: bool, batches: &[Batch]) -> Vec<Part> {
         let route = Route {
             order: self.client().order(),
             escape: &self.client().options().escape,
-            via: course.via,
+            via,
             chained,
         };
         route.parts(&batches.iter().map(|batch| batch.bytes().len()).collect::<Vec<_>>())
     }
+}
 
-    /// Counts from the chain's time if that is ahead, so that a slow clock cannot expire every try.
-    fn valid_until(&self, chain_time: Timestamp) -> Timestamp {
-        let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
-        chain_time.max(Timestamp(now)) + self.client().options().valid_for.as_millis() as u64
-    }
+/// Counts from the chain's time if that is ahead, so that a slow clock cannot expire every try.
+pub(crate) fn valid_until(chain_time: Timestamp, valid_for: Duration) -> Timestamp {
+    chain_time.max(now()) + valid_for.as_millis().try_into().unwrap_or(u64::MAX)
+}
+
+/// The time by this machine's clock.
+pub(crate) fn now() -> Timestamp {
+    Timestamp(SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64)
 }
 
 /// Whether these batches of one cycle must commit in their order.

@@ -3,6 +3,7 @@
 
 Kill it at any moment and run it again. It never pays twice, because each cycle has an id that is
 the same in every run, and the journal ties that id to its batch before anyone else has seen it.
+With `--deals` it first settles its deals with other venues, which run this same program.
 """
 
 import argparse
@@ -11,6 +12,8 @@ import csv
 import sys
 from collections import Counter, defaultdict
 from pathlib import Path
+
+from deals import read_deals, settle_deal
 
 from tidewater import Client, Failed, Genesis, Key, Receipt, Settle, TidewaterError, Venue
 
@@ -91,7 +94,9 @@ async def reconcile(
 
 async def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("trades", type=Path, help="a CSV file like trades.csv")
+    parser.add_argument("trades", type=Path, nargs="?", help="a CSV file like trades.csv")
+    parser.add_argument("--deals", type=Path, help="a CSV file like deals.csv")
+    parser.add_argument("--tray", type=Path, default=Path("tray"), help="where drafts of deals are exchanged")
     parser.add_argument("--genesis", type=Path, required=True)
     parser.add_argument("--key", type=Path, required=True)
     parser.add_argument("--journal", type=Path, required=True, help="the key's journal, made if missing")
@@ -103,14 +108,20 @@ async def main() -> None:
     )
     options = parser.parse_args()
 
-    cycles = net(options.trades)
-    if not cycles:
-        raise BooksError("these trades net to nothing")
+    cycles = net(options.trades) if options.trades else []
+    deals = read_deals(options.deals) if options.deals else []
+    if not cycles and not deals:
+        raise BooksError("there are no deals, and the trades net to nothing")
     accounts = {account for cycle in cycles for account in cycle.postings}
     async with Client(Genesis.load(options.genesis)) as client:
         with Venue(client, Key.load(options.key), options.journal) as venue:
             if options.skip_used_nonces:
                 await venue.skip_used_nonces()
+            for deal in (deal for deal in deals if venue.number in (deal.buyer, deal.seller)):
+                receipt = await settle_deal(venue, client.genesis, options.day, deal, options.tray)
+                print(f"deal {deal.settle.ref}: height {receipt.header.height}", flush=True)
+            if not cycles:
+                return
             opening = {account: await proved_balance(client, venue, account) for account in accounts}
             receipts = await settle_day(venue, options.day, cycles)
             await reconcile(client, venue, opening, cycles, receipts)

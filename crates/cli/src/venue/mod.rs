@@ -1,6 +1,9 @@
 //! A venue's commands. Each believes only what it has verified against the genesis file.
 
 pub mod access;
+pub mod cosign;
+mod desk;
+pub mod mandate;
 pub mod read;
 pub mod receipt;
 pub mod statement;
@@ -52,10 +55,13 @@ pub fn with_client<T>(
     identity: Option<Identity>,
     job: impl AsyncFnOnce(Client) -> Result<T, Failure>,
 ) -> Result<T, Failure> {
-    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build();
-    let runtime = runtime.map_err(|error| Failure::new("system", error))?;
     let options = Options { identity, ..Options::default() };
-    runtime.block_on(async { job(Client::connect(chain, options).await?).await })
+    block_on(async { job(Client::connect(chain, options).await?).await })
+}
+
+fn block_on<T>(job: impl Future<Output = Result<T, Failure>>) -> Result<T, Failure> {
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build();
+    runtime.map_err(|error| Failure::new("system", error))?.block_on(job)
 }
 
 pub fn known_venue(chain: &Chain, venue: u16) -> Result<VenueId, Failure> {

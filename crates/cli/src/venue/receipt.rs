@@ -9,7 +9,7 @@ use serde_json::Value;
 use tidewater_types::api::{BatchJson, Lookup};
 use tidewater_types::{Batch, BatchResult, Height, Outcome, Receipt, Timestamp, Wire};
 
-use super::{Genesis, unreadable, unwritable};
+use super::{Genesis, cosign, unreadable, unwritable};
 use crate::output::{Failure, Format};
 
 /// How many outcomes with something to say are spelled out for a person.
@@ -20,6 +20,9 @@ pub struct Options {
     /// One receipt, in JSON or binary: as `submit`, `nonce` or the Python package saves it, or as
     /// the API gives it.
     receipt: PathBuf,
+    /// Also checks that it is the receipt of this co-signed draft.
+    #[arg(long, value_name = "FILE")]
+    draft: Option<PathBuf>,
     #[command(flatten)]
     genesis: Genesis,
     #[command(flatten)]
@@ -60,6 +63,11 @@ fn verify(options: &Options) -> Result<Summary, Failure> {
     let batch = batch.map(Batch::try_from).transpose().map_err(|why| false_receipt(&why))?;
     if batch.is_some_and(|batch| batch.digest() != receipt.result.batch) {
         return Err(false_receipt(&"its batch is not the one that committed"));
+    }
+    let draft = options.draft.as_deref().map(cosign::read).transpose()?;
+    if draft.is_some_and(|draft| draft.batch().digest() != receipt.result.batch) {
+        let message = format!("{} is true, but is of another batch than the draft", path.display());
+        return Err(Failure::new("false_receipt", message));
     }
     Ok(Summary::from(&receipt))
 }

@@ -9,14 +9,14 @@ mod syncs;
 #[cfg(test)]
 mod tests;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::path::Path;
 
 use bytes::Bytes;
 use tidewater_types::api::Answer;
 use tidewater_types::wire::TRUSTED;
-use tidewater_types::{Batch, Digest, Nonce, VenueId, Wire, wire_enum};
+use tidewater_types::{Batch, BatchTerms, Digest, Nonce, Reader, VenueId, Wire, wire_enum};
 
 use self::file::JournalFile;
 pub(crate) use self::file::Owner;
@@ -117,8 +117,12 @@ pub(crate) struct Recorded {
 /// Where each cycle's entries are.
 #[derive(Default)]
 struct Index {
+    venue: VenueId,
     cycles: BTreeMap<String, (Stage, Vec<u64>)>,
     next_nonce: Nonce,
+    /// The id under which each batch of another venue was co-signed, and all those ids.
+    cosigned: BTreeMap<Digest, String>,
+    cosigned_ids: BTreeSet<String>,
 }
 
 impl Index {
@@ -126,22 +130,32 @@ impl Index {
         self.cycles.get(id).map_or(Stage::New, |&(stage, _)| stage)
     }
 
-    /// A cycle is begun once, renewed any number of times, and answered once.
+    /// A cycle is begun once, renewed any number of times, and answered once. Only another venue's
+    /// batch is renewed after its answer: that was `expired`, and the venue has drafted it again.
     fn allows(&self, id: &str, event: &Event) -> bool {
         match event {
             Event::Begun { next_nonce, .. } => {
                 self.stage(id) == Stage::New && *next_nonce >= self.next_nonce
             }
+            Event::Renewed(_) if self.cosigned_ids.contains(id) => true,
             Event::Renewed(_) | Event::Answered(_) => self.stage(id) == Stage::Unfinished,
         }
     }
 
     fn add(&mut self, id: String, event: &Event, offset: u64) {
+        if let Event::Begun { batches, .. } | Event::Renewed(batches) = event
+            && let [batch] = &batches[..]
+            && Reader::new(batch).take().is_ok_and(|terms: BatchTerms| terms.venue != self.venue)
+            && let Ok(batch) = Batch::parse(batch.clone())
+        {
+            self.cosigned.insert(batch.digest(), id.clone());
+            self.cosigned_ids.insert(id.clone());
+        }
         let (stage, offsets) = self.cycles.entry(id).or_insert((Stage::Unfinished, Vec::new()));
         offsets.push(offset);
         match event {
             Event::Begun { next_nonce, .. } => self.next_nonce = *next_nonce,
-            Event::Renewed(_) => {}
+            Event::Renewed(_) => *stage = Stage::Unfinished,
             Event::Answered(_) => *stage = Stage::Finished,
         }
     }
@@ -156,7 +170,7 @@ pub(crate) struct Journal {
 impl Journal {
     /// Opens the file, or creates it, and checks all of it.
     pub fn open(path: &Path, owner: Owner) -> Result<Self, JournalError> {
-        let mut index = Index::default();
+        let mut index = Index { venue: owner.venue, ..Index::default() };
         let file = JournalFile::open(path, owner, |offset, entry| {
             match <(String, Event)>::decode(&entry) {
                 Ok((id, event)) if index.allows(&id, &event) => index.add(id, &event, offset),
@@ -180,6 +194,11 @@ impl Journal {
         self.index.stage(id)
     }
 
+    /// The id under which another venue's batch was co-signed, if it was.
+    pub fn cosigned_as(&self, batch: Digest) -> Option<&str> {
+        self.index.cosigned.get(&batch).map(String::as_str)
+    }
+
     /// The ids of the unfinished cycles, oldest first.
     pub fn unfinished(&self) -> Vec<String> {
         let cycles = self.index.cycles.iter();
@@ -197,7 +216,8 @@ impl Journal {
         Ok(Some(cycle))
     }
 
-    /// Records a new cycle, whose nonces all lie below `next_nonce`.
+    /// Records a new cycle, whose nonces all lie below `next_nonce`, or a batch of another venue,
+    /// which takes none of ours.
     pub fn begin(
         &mut self,
         id: String,
@@ -208,7 +228,8 @@ impl Journal {
         let is_ours = |batch: &Batch| {
             ours.contains(batch.nonces().start()) && ours.contains(batch.nonces().end())
         };
-        assert!(batches.iter().all(is_ours), "two cycles share a nonce");
+        let mut own = batches.iter().filter(|batch| batch.terms().venue == self.index.venue);
+        assert!(own.all(is_ours), "two cycles share a nonce");
         self.append(id, Event::Begun { next_nonce, batches: bytes_of(batches) })
     }
 
@@ -240,6 +261,7 @@ impl Recorded {
                 self.batches = batches.into_iter().map(parse).collect::<Option<_>>()?;
             }
             Event::Renewed(batches) => {
+                self.answers = None;
                 let nonces = |batch: &Batch| batch.nonces().into_inner();
                 for bytes in batches {
                     let batch = parse(bytes)?;

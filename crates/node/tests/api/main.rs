@@ -4,6 +4,7 @@ mod access;
 mod answers;
 mod bad_input;
 mod bounds;
+mod cosigning;
 mod fairness;
 mod journal;
 mod network;

@@ -7,7 +7,9 @@ movement that they return has been verified.
 from .batch import Batch
 from .client import Client
 from .delivery import Answer, Expired, Superseded
+from .draft import Draft
 from .errors import (
+    FailedError,
     IdReusedError,
     InvalidError,
     JournalError,
@@ -48,9 +50,11 @@ __all__ = [
     "Cap",
     "Capped",
     "Client",
+    "Draft",
     "Draw",
     "Expired",
     "Failed",
+    "FailedError",
     "Funder",
     "Genesis",
     "Header",

@@ -80,7 +80,9 @@ class Client:
         require(0 <= account < 1 << 32, f"{account} is not an account's number")
         return await self._read(
             f"accounts/{account}",
-            lambda reader, header: AccountRead(header, read_account_proof(reader, header.state, account)),
+            lambda reader, header: AccountRead(
+                header, read_account_proof(reader, header.state, account), reader.since(0)
+            ),
         )
 
     async def nonces(self, venue: int) -> NonceRead:
@@ -115,7 +117,7 @@ class Client:
         def verify(reader: wire.Reader) -> Receipt | NonceRead:
             unused, header = reader.flag(), read_certified(reader, self.genesis)
             if unused:
-                read = NonceRead(header, read_nonce_proof(reader, header.state, venue))
+                read = NonceRead(header, read_nonce_proof(reader, header.state, venue), reader.since(1))
                 require(header.height >= min_height, "a read is from an earlier height")
                 require(
                     not read.all_used(range(nonce, nonce + 1)), "a nonce is said to be unused, and is not"

@@ -39,6 +39,10 @@ class IdReusedError(TidewaterError):
     """The journal has another cycle under this id. Nothing was sent."""
 
 
+class FailedError(TidewaterError):
+    """A transaction on which a further step depends has failed. Mend that, and use a new id."""
+
+
 class JournalError(TidewaterError):
     """The journal cannot be used. `code` is one of those in docs/venues.md."""
 

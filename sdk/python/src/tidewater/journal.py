@@ -17,7 +17,7 @@ from enum import IntEnum
 from pathlib import Path
 
 from . import wire
-from .batch import Batch
+from .batch import Batch, identify, read_terms
 from .errors import InvalidError, JournalError
 
 MAGIC = b"tidewater journal\n"
@@ -65,6 +65,11 @@ class Recorded:
     batches: list[Batch]
     answers: Sequence[bytes] | None = None
 
+    @property
+    def is_cosigned(self) -> bool:
+        """Whether it was drafted or co-signed here, and so is one batch that is never signed alone."""
+        return any(batch.cosigners for batch in self.batches)
+
 
 class Journal:
     """Locked against every other opener. For one thread at a time."""
@@ -75,6 +80,9 @@ class Journal:
         self._owner = chain, venue
         self._offsets: dict[str, list[int]] = {}
         self._finished: set[str] = set()
+        # The id under which each batch of another venue was co-signed, by digest.
+        self.cosigned: dict[bytes, str] = {}
+        self._cosigned_ids: set[str] = set()
         self._length = HEAD_BYTES  # Where the last entry that counts ends.
         self._broken = False
         with self._io():
@@ -97,13 +105,15 @@ class Journal:
         if cycle_id not in self._offsets:
             return None
         batches: dict[range, Batch] = {}
+        answers = None
         for offset in self._offsets[cycle_id]:
             with self._io():
                 entry, _ = self._read(offset)
             if entry.event == Event.ANSWERED:
                 if len(entry.items) != len(batches):
                     raise self._damaged(offset)
-                return Recorded(list(batches.values()), entry.items)
+                answers = entry.items
+                continue
             try:
                 signed = {batch.nonces: batch for batch in map(Batch.decode, entry.items)}
             except InvalidError:
@@ -111,7 +121,8 @@ class Journal:
             if entry.event == Event.RENEWED and not signed.keys() <= batches.keys():
                 raise self._damaged(offset)
             batches.update(signed)
-        return Recorded(list(batches.values()))
+            answers = None
+        return Recorded(list(batches.values()), answers)
 
     def append(self, entry: Entry) -> None:
         """Returns only when the entry would survive a loss of power."""
@@ -202,7 +213,12 @@ class Journal:
         return _checksummed(HEAD.pack(MAGIC, VERSION, *self._owner, length))
 
     def _allows(self, entry: Entry) -> bool:
-        """A cycle is begun once, renewed any number of times, and answered once."""
+        """A cycle is begun once, renewed any number of times, and answered once.
+
+        Only another venue's batch is renewed after its answer: that was `expired`, and it was drafted again.
+        """
+        if entry.event == Event.RENEWED and entry.cycle_id in self._cosigned_ids:
+            return True
         if entry.event == Event.BEGUN:
             return entry.cycle_id not in self._offsets and entry.next_nonce >= self.next_nonce
         return entry.cycle_id in self._offsets and entry.cycle_id not in self._finished
@@ -212,6 +228,12 @@ class Journal:
         self.next_nonce = max(self.next_nonce, entry.next_nonce)
         if entry.event == Event.ANSWERED:
             self._finished.add(entry.cycle_id)
+            return
+        self._finished.discard(entry.cycle_id)
+        with suppress(InvalidError):  # A batch that makes no sense is refused when its cycle is read.
+            if len(entry.items) == 1 and read_terms(wire.Reader(entry.items[0]))[1] != self._owner[1]:
+                self.cosigned[identify(entry.items[0])[0]] = entry.cycle_id
+                self._cosigned_ids.add(entry.cycle_id)
 
     @contextmanager
     def _io(self) -> Iterator[None]:

@@ -9,7 +9,7 @@ from .client import Client
 from .delivery import Answer, Expired, Superseded
 from .errors import NonceTakenError, TooManyRunsError, UnansweredError, require
 from .receipt import Receipt
-from .signatures import Key
+from .signatures import Key, signed_message
 from .state import MAX_NONCE_RUNS, NonceRead
 from .transactions import Transaction
 
@@ -55,6 +55,9 @@ class Sender:
         expiry. Keep the latest for each first nonce on disk, and settle those after a crash.
         """
         require(all(batch.venue == self.number for batch in batches), "a batch is another venue's")
+        require(
+            not any(batch.cosigners for batch in batches), "a co-signed batch cannot be signed again alone"
+        )
 
         async def save_all(unsent: Sequence[Batch]) -> None:
             for batch in unsent:
@@ -88,6 +91,38 @@ class Sender:
             unsent = {index: self._sign_again(unsent[index], proof) for index, proof in expired.items()}
             await renewed(list(unsent.values()))
         return list(answers.values())
+
+    def draft(
+        self,
+        transactions: Sequence[Transaction],
+        cosigners: Sequence[int],
+        *,
+        first_nonce: int,
+        valid_for_s: float,
+        chain_time_ms: int = 0,
+    ) -> Batch:
+        """Signs one batch, and leaves its cosigners' signatures blank."""
+        now_ms = max(time.time_ns() // 1_000_000, chain_time_ms)
+        batch = Batch.sign(
+            self._client.genesis,
+            self._key,
+            transactions,
+            first_nonce=first_nonce,
+            valid_until_ms=now_ms + round(1000 * valid_for_s),
+            cosigners=cosigners,
+        )
+        batch.check(self._client.genesis, blanks=True)
+        return batch
+
+    def cosign(self, batch: Batch) -> Batch:
+        """Lends another venue's batch every right of this one. Nothing here stops a second payment."""
+        batch.check(self._client.genesis, blanks=True)
+        require(
+            self.number in batch.cosigners, f"a draft does not ask for the signature of venue {self.number}"
+        )
+        return batch.with_signature(
+            self.number, self._key.sign(signed_message("batch", batch.chain, batch.digest))
+        )
 
     def _sign_again(self, old: Batch, proof: NonceRead) -> Batch:
         return self._sign(old.transactions, old.nonces.start, old.after, proof.header.timestamp_ms)

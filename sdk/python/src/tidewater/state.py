@@ -43,6 +43,7 @@ class AccountRead:
 
     header: Header
     account: Account | None
+    encoded: bytes = field(default=b"", repr=False, compare=False)
 
 
 @dataclass(frozen=True)
@@ -51,6 +52,7 @@ class NonceRead:
 
     header: Header
     used: tuple[range, ...]
+    encoded: bytes = field(default=b"", repr=False, compare=False)
 
     def all_used(self, nonces: range) -> bool:
         return any(run.start <= nonces.start and nonces.stop <= run.stop for run in self.used)

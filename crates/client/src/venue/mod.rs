@@ -4,14 +4,17 @@
 //! a transaction keeps its nonce for ever, and the chain commits each nonce at most once. So after
 //! any error or crash the right thing to do is always the same: settle it again, under the same id.
 
+mod capping;
+mod cosigning;
+
 use std::collections::HashMap;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Weak};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use futures_util::FutureExt;
 use tidewater_types::api::Answer;
-use tidewater_types::{Batch, Nonce, ProofError, SecretKey, ValidatorId, VenueId};
+use tidewater_types::{Batch, Nonce, SecretKey, ValidatorId, VenueId};
 use tokio::sync::{Mutex, OwnedMutexGuard};
 
 use crate::journal::{Journal, JournalError, Owner, Recorded, Stage};
@@ -53,6 +56,11 @@ impl Venue {
         })))
     }
 
+    /// Its number.
+    pub fn id(&self) -> VenueId {
+        self.0.sender.id()
+    }
+
     /// Its client.
     pub fn client(&self) -> &Client {
         self.0.sender.client()
@@ -64,9 +72,7 @@ impl Venue {
     /// that is unfinished, the same batches are sent again. Either way the transactions must be the
     /// same as before, and as ordered. The future may be dropped at any moment.
     pub async fn settle(&self, id: &str, cycle: Cycle) -> Result<Vec<Settled>, Error> {
-        if !(1..=MAX_ID_BYTES).contains(&id.len()) {
-            return Err(Error::BadCycle("its id must be 1 to 255 bytes"));
-        }
+        check_id(id)?;
         if cycle.first_nonce.is_some() {
             return Err(Error::BadCycle("only the journal may choose its nonces"));
         }
@@ -78,15 +84,20 @@ impl Venue {
         let recorded = match self.recorded(id).await? {
             Some(recorded) if cycle.is_signed_as(&recorded.batches) => recorded,
             Some(_) => return Err(Error::IdReused(id.into())),
-            None => self.begin(id, cycle).await?,
+            None => self.begin(id, cycle, self.client().options().valid_for).await?,
         };
         self.finish(id, recorded, &via).await
     }
 
     /// The same for a cycle that is in the journal, for a caller who no longer has its transactions.
+    /// A co-signed one is [concluded](Venue::conclude).
     pub async fn resume(&self, id: &str) -> Result<Vec<Settled>, Error> {
-        let _turn = self.turn(id).await;
+        let turn = self.turn(id).await;
         let recorded = self.recorded(id).await?.ok_or_else(|| Error::UnknownId(id.into()))?;
+        if recorded.is_cosigned() {
+            drop(turn);
+            return Ok(vec![self.conclude(id, &[]).await?]);
+        }
         self.finish(id, recorded, &[]).await
     }
 
@@ -118,7 +129,7 @@ impl Venue {
     }
 
     /// Gives a new cycle its nonces, signs it and records it.
-    async fn begin(&self, id: &str, cycle: Cycle) -> Result<Recorded, Error> {
+    async fn begin(&self, id: &str, cycle: Cycle, valid_for: Duration) -> Result<Recorded, Error> {
         let cuts = cycle.cut()?;
         let floor = self.floor().await?;
         // Held from here to the sync, so that a crash leaves no gap in the nonces: the chain
@@ -127,7 +138,7 @@ impl Venue {
         let first_nonce = journal.next_nonce().max(floor);
         let next_nonce = first_nonce.0.checked_add(cycle.transactions.len() as u64);
         let next_nonce = Nonce(next_nonce.ok_or(Error::BadCycle("its nonces would pass 64 bits"))?);
-        let batches = self.0.sender.sign_all(Arc::new(cycle), cuts, first_nonce).await?;
+        let batches = self.0.sender.sign_all(Arc::new(cycle), cuts, first_nonce, valid_for).await?;
         let (id, signed) = (id.to_owned(), batches.clone());
         self.on_disk(journal, move |journal| journal.begin(id, &signed, next_nonce)).await?;
         Ok(Recorded { batches, answers: None })
@@ -162,11 +173,7 @@ impl Venue {
     ) -> Result<Vec<Settled>, Error> {
         if let Some(answers) = answers {
             let all = batches.into_iter().zip(answers);
-            let settled = all.map(|(batch, answer)| self.verify_again(batch, answer));
-            return settled.collect::<Result<_, _>>().map_err(|why| {
-                let why = format!("an answer that it has for cycle {id:?} is false: {why}");
-                self.failed(std::io::Error::other(why).into())
-            });
+            return all.map(|(batch, answer)| self.verify_again(id, batch, answer)).collect();
         }
         // Or after a crash the venue would take its own receipt for another batch's.
         let renewed = |batches: Vec<Batch>| {
@@ -176,16 +183,22 @@ impl Venue {
         };
         let course = Course { via, forced: false, renewed: &renewed };
         let settled = self.0.sender.deliver_all(&batches, &course).await?;
-        let (id, answers) = (id.to_owned(), settled.iter().map(|one| one.answer.clone()));
-        let answers: Vec<_> = answers.collect();
-        self.on_disk(self.lock().await, move |journal| journal.finish(id, &answers)).await?;
+        self.record_answers(id, settled.iter().map(|one| one.answer.clone()).collect()).await?;
         Ok(settled)
     }
 
+    async fn record_answers(&self, id: &str, answers: Vec<Answer>) -> Result<(), Error> {
+        let id = id.to_owned();
+        self.on_disk(self.lock().await, move |journal| journal.finish(id, &answers)).await
+    }
+
     /// This also keeps the client's reads from going back behind the receipt.
-    fn verify_again(&self, batch: Batch, mut answer: Answer) -> Result<Settled, ProofError> {
-        self.client().verify(answer.certified_mut())?;
-        answer.verify_path(&batch)?;
+    fn verify_again(&self, id: &str, batch: Batch, mut answer: Answer) -> Result<Settled, Error> {
+        let verified = self.client().verify(answer.certified_mut());
+        verified.and_then(|()| answer.verify_path(&batch)).map_err(|why| {
+            let why = format!("an answer that it has for cycle {id:?} is false: {why}");
+            self.failed(std::io::Error::other(why).into())
+        })?;
         Ok(Settled { batch, answer, validator: None, verified_at: Instant::now() })
     }
 
@@ -225,4 +238,9 @@ impl Venue {
     fn failed(&self, source: JournalError) -> Error {
         Error::Journal { path: self.0.path.clone(), source }
     }
+}
+
+fn check_id(id: &str) -> Result<(), Error> {
+    let fits = (1..=MAX_ID_BYTES).contains(&id.len());
+    if fits { Ok(()) } else { Err(Error::BadCycle("its id must be 1 to 255 bytes")) }
 }

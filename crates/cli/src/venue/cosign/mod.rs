@@ -1,0 +1,236 @@
+//! `tidewater cosign`: one batch that several venues sign, each under an id of its own.
+//!
+//! A draft's file is only a copy of what its venue's journal has, so whatever fails, running the
+//! same command again mends it.
+
+mod review;
+
+use std::io::{self, Write};
+use std::path::{Path, PathBuf};
+use std::process::ExitCode;
+use std::time::Duration;
+use std::{fmt, fs};
+
+use serde::Serialize;
+use tidewater_client::{Draft, Error, Settled};
+use tidewater_types::{Digest, VenueId, Wire};
+
+use self::review::Review;
+use super::desk::{Desk, Nonces};
+use super::submit::{Fate, read_cycle};
+use super::{Genesis, known_venue, unreadable, unwritable};
+use crate::output::{Failure, Format};
+
+#[derive(clap::Subcommand)]
+pub enum Step {
+    /// Signs a batch that other venues must sign too, and writes the draft to hand to them.
+    Draft(DraftOptions),
+    /// Says in plain words what signing a draft would agree to. It needs no network and no key.
+    Review(ReviewOptions),
+    /// Co-signs a draft, at most once for your id. It needs no network.
+    Sign(SignOptions),
+    /// Sends the batch once every signature is here, or else waits for another signer to. Verifies
+    /// its receipt.
+    Settle(SettleOptions),
+    /// Cancels your own draft, unless it has committed.
+    Withdraw(EndOptions),
+}
+
+#[derive(clap::Args)]
+pub struct DraftOptions {
+    /// The transactions, one a line. Put both sides of a trade in one `settle`.
+    cycle: PathBuf,
+    /// A venue that must sign too. Give it once for each, up to 15.
+    #[arg(long, value_name = "VENUE", required = true)]
+    cosigner: Vec<u16>,
+    /// Where to write the draft.
+    #[arg(long, value_name = "FILE")]
+    out: PathBuf,
+    /// How long the batch can commit. After that, the same command drafts it again.
+    #[arg(long, value_name = "SECONDS", default_value_t = 120)]
+    valid_for: u64,
+    #[command(flatten)]
+    desk: Desk,
+    #[command(flatten)]
+    nonces: Nonces,
+    #[command(flatten)]
+    format: Format,
+}
+
+#[derive(clap::Args)]
+pub struct ReviewOptions {
+    /// The draft.
+    draft: PathBuf,
+    /// Your venue's number.
+    #[arg(long)]
+    venue: u16,
+    #[command(flatten)]
+    genesis: Genesis,
+    #[command(flatten)]
+    format: Format,
+}
+
+#[derive(clap::Args)]
+pub struct SignOptions {
+    /// The draft.
+    draft: PathBuf,
+    /// The digest that `review` showed, so that you sign just what you have read.
+    #[arg(long, value_name = "DIGEST")]
+    agree: String,
+    /// Where to write the draft with your signature.
+    #[arg(long, value_name = "FILE")]
+    out: PathBuf,
+    /// Refuses a draft that is valid for longer than this, since you cannot cancel it.
+    #[arg(long, value_name = "SECONDS", default_value_t = 600)]
+    max_valid_for: u64,
+    #[command(flatten)]
+    desk: Desk,
+    #[command(flatten)]
+    format: Format,
+}
+
+#[derive(clap::Args)]
+pub struct SettleOptions {
+    /// Copies of the draft that have other venues' signatures.
+    drafts: Vec<PathBuf>,
+    #[command(flatten)]
+    end: EndOptions,
+}
+
+#[derive(clap::Args)]
+pub struct EndOptions {
+    #[command(flatten)]
+    desk: Desk,
+    /// Saves the batch with its receipt in this folder, as VENUE-NONCE.json.
+    #[arg(long, value_name = "DIR")]
+    receipts: Option<PathBuf>,
+    #[command(flatten)]
+    format: Format,
+}
+
+/// A draft that has been written.
+#[derive(Serialize)]
+struct Written {
+    file: PathBuf,
+    digest: Digest,
+    unsigned: Vec<VenueId>,
+}
+
+#[derive(Serialize)]
+#[serde(transparent)]
+struct Ending(Fate);
+
+pub fn run(step: &Step) -> ExitCode {
+    match step {
+        Step::Draft(options) => options.format.finish(draft(options)),
+        Step::Review(options) => options.format.finish(review(options)),
+        Step::Sign(options) => options.format.finish(sign(options)),
+        Step::Settle(options) => options.end.finish(settle(options), true),
+        Step::Withdraw(options) => options.finish(withdraw(&options.desk), false),
+    }
+}
+
+fn draft(options: &DraftOptions) -> Result<Written, Failure> {
+    let (desk, transactions) = (&options.desk, read_cycle(&options.cycle)?);
+    let mut cosigners: Vec<_> = options.cosigner.iter().copied().map(VenueId).collect();
+    cosigners.sort_unstable();
+    let draft = desk.load()?.online(async |open| {
+        let drafted = async {
+            options.nonces.skip_if_allowed(desk, &open.venue).await?;
+            let valid_for = Duration::from_secs(options.valid_for);
+            open.venue.draft(&desk.id, transactions, &cosigners, valid_for).await
+        };
+        open.in_time(&desk.id, drafted).await
+    })?;
+    write(&options.out, &draft)
+}
+
+fn review(options: &ReviewOptions) -> Result<Review, Failure> {
+    let chain = options.genesis.load()?;
+    let reader = known_venue(&chain, options.venue)?;
+    Ok(Review::new(&read(&options.draft)?, chain, reader).map_err(Error::from)?)
+}
+
+fn sign(options: &SignOptions) -> Result<Written, Failure> {
+    let (desk, draft) = (&options.desk, read(&options.draft)?);
+    if draft.batch().digest().to_string() != options.agree {
+        let file = options.draft.display();
+        let message = format!("{file} is not the draft that you agreed to; review it again");
+        return Err(Failure::new("bad_draft", message));
+    }
+    let signed = desk.load()?.offline(async |open| {
+        if open.venue.is_new().await {
+            let (journal, warning) =
+                (desk.journal.display(), "and knows of nothing that was co-signed");
+            _ = writeln!(io::stderr(), "warning: the journal {journal} is new, {warning}");
+        }
+        Ok(open.venue.cosign(&desk.id, &draft, Duration::from_secs(options.max_valid_for)).await?)
+    })?;
+    write(&options.out, &signed)
+}
+
+fn settle(options: &SettleOptions) -> Result<Settled, Failure> {
+    let drafts = options.drafts.iter().map(|path| read(path)).collect::<Result<Vec<_>, _>>()?;
+    let id = &options.end.desk.id;
+    options
+        .end
+        .desk
+        .load()?
+        .online(async |open| open.in_time(id, open.venue.conclude(id, &drafts)).await)
+}
+
+fn withdraw(desk: &Desk) -> Result<Settled, Failure> {
+    desk.load()?.online(async |open| open.in_time(&desk.id, open.venue.withdraw(&desk.id)).await)
+}
+
+impl EndOptions {
+    /// Reports the batch's answer, and fails unless it committed just if it was `meant_to`.
+    fn finish(&self, settled: Result<Settled, Failure>, meant_to: bool) -> ExitCode {
+        let as_meant = settled.as_ref().is_ok_and(|one| one.receipt().is_some() == meant_to);
+        let fate = settled.and_then(|settled| Fate::keep(&settled, self.receipts.as_deref()));
+        let code = self.format.finish(fate.map(Ending));
+        if as_meant { code } else { ExitCode::FAILURE }
+    }
+}
+
+pub fn read(path: &Path) -> Result<Draft, Failure> {
+    let bytes = fs::read(path).map_err(|why| unreadable(path, why))?;
+    Draft::decode(&bytes.into()).map_err(|why| unreadable(path, why))
+}
+
+/// The file appears whole, so a cosigner that watches for it never reads a part.
+fn write(path: &Path, draft: &Draft) -> Result<Written, Failure> {
+    let fresh = path.with_added_extension("new");
+    let written = fs::write(&fresh, draft.encode()).and_then(|()| fs::rename(&fresh, path));
+    written.map_err(|why| unwritable(path, why))?;
+    Ok(Written { file: path.into(), digest: draft.batch().digest(), unsigned: draft.unsigned() })
+}
+
+impl fmt::Display for Written {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "wrote {}, which ", self.file.display())?;
+        match &self.unsigned[..] {
+            [] => write!(f, "has every signature"),
+            unsigned => write!(f, "waits for {}", review::venues(unsigned)),
+        }
+    }
+}
+
+impl fmt::Display for Ending {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match &self.0 {
+            Fate::Committed(summary) => write!(f, "{summary}"),
+            Fate::Superseded { .. } => {
+                write!(
+                    f,
+                    "NOT committed, and it never will be: its venue has withdrawn it (verified)"
+                )
+            }
+            Fate::Expired { .. } => write!(
+                f,
+                "NOT committed: it has expired (verified). Its venue should draft it again under \
+                 the same id, or withdraw it"
+            ),
+        }
+    }
+}

@@ -1,0 +1,66 @@
+//! `tidewater mandate`: grants a mandate that is never without its cap.
+
+use std::fmt;
+use std::process::ExitCode;
+
+use serde::Serialize;
+use tidewater_types::{AccountId, VenueId, amount};
+
+use super::desk::{Desk, Nonces};
+use super::known_venue;
+use crate::output::{Failure, Format};
+
+#[derive(clap::Args)]
+pub struct Options {
+    /// An account that you keep.
+    account: u32,
+    /// The venue that may then debit it, and draw on it as a funder.
+    #[arg(long)]
+    venue: u16,
+    /// The most that it may take, less what it pays back, in the asset's smallest unit. This
+    /// replaces any room that it has.
+    #[arg(long, value_name = "AMOUNT")]
+    room: u64,
+    #[command(flatten)]
+    desk: Desk,
+    #[command(flatten)]
+    nonces: Nonces,
+    #[command(flatten)]
+    format: Format,
+}
+
+#[derive(Serialize)]
+struct Report {
+    account: AccountId,
+    venue: VenueId,
+    meter: AccountId,
+    #[serde(with = "amount")]
+    room: u64,
+}
+
+pub fn run(options: &Options) -> ExitCode {
+    options.format.finish(grant(options))
+}
+
+fn grant(options: &Options) -> Result<Report, Failure> {
+    let (desk, account, room) = (&options.desk, AccountId(options.account), options.room);
+    desk.load()?.online(async |open| {
+        let venue = known_venue(open.venue.client().chain(), options.venue)?;
+        let granted = async {
+            options.nonces.skip_if_allowed(desk, &open.venue).await?;
+            open.venue.grant_capped(&desk.id, account, venue, room).await
+        };
+        Ok(Report { account, venue, meter: open.in_time(&desk.id, granted).await?, room })
+    })
+}
+
+impl fmt::Display for Report {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { account, venue, meter, room } = self;
+        write!(
+            f,
+            "venue {venue} was given a mandate on account {account}, with {room} of room in meter \
+             {meter} (verified)"
+        )
+    }
+}

@@ -1,0 +1,83 @@
+//! What `tidewater cosign review` tells a cosigner about drafts that are meant to mislead it.
+
+use std::fs;
+use std::path::Path;
+use std::process::Command;
+
+use tempfile::TempDir;
+use tidewater_cli::testnet::LocalNetwork;
+use tidewater_types::{VenueId, Wire};
+
+const PROGRAM: &str = env!("CARGO_BIN_EXE_tidewater");
+const LEDGER: &str = "
+venues = 3
+assets = [{ name = 'USD', decimals = 2 }]
+accounts = [
+    { count = 1, asset = 0, venue = 0, balance = 0 },
+    { count = 1, asset = 0, venue = 1, balance = 1000 },
+    { count = 1, asset = 0, venue = 2, balance = 1000, mandates = [1] },
+]";
+const CYCLE: &str = r#"{"settle": [[0, -5], [1, 5]], "ref": "you get \"much\""}
+{"settle": [[2, -250], [9, -1], [0, 251]]}
+{"sweep": {"from": 1, "to": 0, "keep": 100}}
+{"funder": {"account": 0, "from": 1}}
+"#;
+const WORDS: &str = r#"Venue 0 asks venue 1 to co-sign. You are venue 1.
+
+1. Transaction "you get \"much\"", all or nothing:
+   venue 0 pays 0.05 USD from account 0
+   you get 0.05 USD in account 1
+
+2. Transaction, all or nothing:
+   YOU MAY PAY 2.50 USD from account 2, by your mandate on it: its keeper, venue 2, does not sign
+   YOU MAY PAY 1 of some asset's smallest unit from account 9: the draft does not prove whose that is
+   venue 0 gets 2.51 USD in account 0
+
+3. Transaction, all or nothing:
+   YOU PAY EVERYTHING above 1.00 USD from account 1
+   venue 0 gets all that in account 0
+
+4. Transaction, all or nothing:
+   with the rights of venue 0 alone: {"funder":{"account":0,"from":1}}
+
+Each transaction STANDS ALONE: one in which you pay can succeed while another fails.
+"#;
+
+#[tokio::test]
+async fn every_debit_that_may_be_the_cosigners_is_named_with_no_network() {
+    let (folder, ledger) = (TempDir::new().unwrap(), toml::from_str(LEDGER).unwrap());
+    let network = LocalNetwork::start(Path::new(PROGRAM), folder.path(), 4, &ledger, "none");
+    let network = network.await.unwrap();
+    let run = |arguments: &str| {
+        let mut command = Command::new(PROGRAM);
+        let output = command.current_dir(&folder).args(arguments.split(' ')).output().unwrap();
+        String::from_utf8([output.stdout, output.stderr].concat()).unwrap()
+    };
+    for venue in [0, 1] {
+        network.testnet.save_venue_key(VenueId(venue)).unwrap();
+    }
+    let file = |name| folder.path().join(name);
+    fs::write(file("cycle"), CYCLE).unwrap();
+    run("cosign draft cycle --cosigner 1 --out draft --key venues/venue-0.key --journal 0 --id a");
+    drop(network);
+
+    let words = run("cosign review draft --venue 1");
+    assert!(words.starts_with(WORDS), "{words}");
+    assert!(run("cosign review draft --venue 2").starts_with("error[bad_draft]"));
+
+    let true_bytes = fs::read(file("draft")).unwrap();
+    let mut spoiled = true_bytes.clone();
+    spoiled[true_bytes.len() / 2] ^= 1;
+    fs::write(file("spoiled"), spoiled).unwrap();
+    assert!(run("cosign review spoiled --venue 1").starts_with("error["));
+    let draft = tidewater_client::Draft::decode(&true_bytes.into()).unwrap();
+    fs::write(file("bare"), tidewater_client::Draft::from(draft.batch().clone()).encode()).unwrap();
+    assert_eq!(run("cosign review bare --venue 1").matches("YOU MAY PAY").count(), 4);
+
+    let sign = "cosign sign draft --out signed --key venues/venue-1.key --journal 1 --id b --agree";
+    assert!(run(&format!("{sign} {}", "0".repeat(64))).starts_with("error[bad_draft]"));
+    let digest = words.split_whitespace().last().unwrap();
+    assert!(
+        run(&format!("{sign} {digest}")).starts_with("wrote signed, which has every signature")
+    );
+}

@@ -1,0 +1,252 @@
+//! Settling one batch together with other venues, at most once for each signer's own id.
+//!
+//! One venue drafts and signs first. Each cosigner then signs, and whoever has every signature may
+//! send the batch. So the last to sign need not wait on anyone, or leave anyone a free option.
+//!
+//! Invariant: a signature is in the journal before it leaves, and under one id there is never more
+//! than one batch that can still commit.
+
+use std::collections::BTreeSet;
+use std::time::{Duration, Instant};
+
+use futures_util::future::ok;
+use futures_util::{FutureExt, StreamExt, TryStreamExt, stream};
+use tidewater_types::api::{Answer, Lookup, NonceRead};
+use tidewater_types::{
+    Batch, BatchTerms, Instruction, Signers, Timestamp, Transaction, VenueId, Wire,
+};
+
+use super::{Venue, check_id};
+use crate::draft::MAX_DESCRIBED;
+use crate::journal::{Journal, Recorded};
+use crate::sender::{Course, now, valid_until};
+use crate::{Cycle, Draft, DraftError, Error, Settled};
+
+/// How many accounts are read at a time, to describe them in a draft.
+const READS_AT_ONCE: usize = 8;
+/// How often a signer that cannot send the batch asks what has become of it.
+const WATCH_EVERY: Duration = Duration::from_millis(250);
+/// Once in this many times it asks `f + 1` validators, so that a near liar cannot keep it waiting
+/// with an old read.
+const WIDELY_ONE_IN: u32 = 16;
+
+impl Venue {
+    /// Signs one batch that `cosigners` must sign too, and gives the draft to hand to them.
+    ///
+    /// For the same id it gives the same batch again, until that is proved to have expired. It is
+    /// then signed anew, on the same nonces, and the draft carries the proof. End every draft with
+    /// [`Venue::conclude`] or [`Venue::withdraw`]: until then its nonces are a gap.
+    pub async fn draft(
+        &self,
+        id: &str,
+        transactions: Vec<Instruction>,
+        cosigners: &[VenueId],
+        valid_for: Duration,
+    ) -> Result<Draft, Error> {
+        check_id(id)?;
+        let known = cosigners.iter().all(|&one| self.client().chain().venue_key(one).is_some());
+        if cosigners.is_empty() || !known || !Signers::are_well_formed(self.id(), cosigners) {
+            return Err(Error::BadCycle("cosigners must be 1 to 15 other venues, in rising order"));
+        }
+        let cycle = Cycle { cosigners: cosigners.into(), ..Cycle::new(transactions) };
+        if cycle.cut()?.len() != 1 {
+            return Err(Error::BadCycle(
+                "a draft is one batch: 1 to 1,024 transactions in 256 KiB",
+            ));
+        }
+        let _turn = self.turn(id).await;
+        let mut draft = match self.recorded(id).await? {
+            None => self.begin(id, cycle, valid_for).await?.batches.swap_remove(0).into(),
+            Some(mut recorded) if cycle.is_signed_as(&recorded.batches) => match recorded.answers {
+                None => self.draft_again(id, recorded.batches.swap_remove(0), valid_for).await?,
+                Some(_) => recorded.batches.swap_remove(0).into(),
+            },
+            Some(_) => return Err(Error::IdReused(id.into())),
+        };
+        self.describe_accounts(&mut draft).await?;
+        Ok(draft)
+    }
+
+    /// Signs another venue's draft, at most once for `id`, and gives it back with that signature.
+    /// This asks nobody, so it works on a machine with no network.
+    ///
+    /// **The signature lends the batch every right of this venue**, so first see that its
+    /// transactions are what was agreed. Take `id` from your own books: a second draft of the same
+    /// trade is refused only if it is signed under the same id.
+    pub async fn cosign(&self, id: &str, draft: &Draft, longest: Duration) -> Result<Draft, Error> {
+        check_id(id)?;
+        let chain = self.client().chain();
+        draft.verify(chain)?;
+        let batch = self.0.sender.cosign(draft.batch()).ok_or(DraftError::NotAsked(self.id()))?;
+
+        let _turn = self.turn(id).await;
+        let earlier = self.recorded(id).await?;
+        match earlier.as_ref().map(|earlier| &earlier.batches[..]) {
+            Some([same]) if same.digest() == batch.digest() => {
+                return Ok(Draft { batch, ..draft.clone() });
+            }
+            Some([earlier]) if draft.renews(earlier) && draft.proves_expired(earlier, chain) => {}
+            Some([earlier]) if draft.renews(earlier) => return Err(DraftError::NotExpired.into()),
+            Some(_) => return Err(Error::IdReused(id.into())),
+            None => {}
+        }
+        let left = Duration::from_millis(batch.terms().valid_until.since(now()));
+        if left > longest {
+            return Err(DraftError::TooLong(left.as_secs()).into());
+        }
+        // Held from the look to the sync, or two ids could each find the batch unsigned.
+        let journal = self.lock().await;
+        if let Some(other) = journal.cosigned_as(batch.digest()) {
+            return Err(DraftError::SignedBefore(other.into()).into());
+        }
+        let (id, signed) = (id.to_owned(), [batch.clone()]);
+        let record = move |journal: &mut Journal| match earlier {
+            Some(_) => journal.renew(id, &signed),
+            None => journal.begin(id, &signed, journal.next_nonce()),
+        };
+        self.on_disk(journal, record).await?;
+        Ok(Draft { batch, ..draft.clone() })
+    }
+
+    /// The final answer for the batch that was drafted or co-signed under `id`.
+    ///
+    /// If the journal and `drafts` have every signature between them, this sends the batch.
+    /// Otherwise it waits for another signer to do so, or for the batch to expire. After `Expired`,
+    /// nothing has moved, and the batch's venue may [draft](Venue::draft) it again.
+    pub async fn conclude(&self, id: &str, drafts: &[Draft]) -> Result<Settled, Error> {
+        let (batch, mut recorded) = self.cosigned(id).await?;
+        let mut whole = Draft::from(batch);
+        drafts.iter().try_for_each(|draft| whole.merge(draft, self.client().chain()))?;
+        loop {
+            if let Some(answer) = recorded {
+                return self.verify_again(id, whole.batch, answer);
+            }
+            // The wait may be long, so it is out of turn: another call may bring the signatures.
+            let settled = if whole.unsigned().is_empty() {
+                self.0.sender.deliver_as_signed(whole.batch.clone()).await?
+            } else {
+                self.watch(whole.batch.clone()).await?
+            };
+            let _turn = self.turn(id).await;
+            let latest;
+            (latest, recorded) = self.cosigned(id).await?;
+            if latest.digest() != whole.batch.digest() {
+                // It was renewed meanwhile, and what superseded it may be that very trade.
+                whole = latest.into();
+            } else if recorded.is_none() {
+                // Our own draft stays unfinished when it expires: its nonces have still to be used.
+                let is_ours = latest.terms().venue == self.id();
+                if !(is_ours && matches!(settled.answer, Answer::Expired(_))) {
+                    self.record_answers(id, vec![settled.answer.clone()]).await?;
+                }
+                return Ok(settled);
+            }
+        }
+    }
+
+    /// Uses up the nonces of this venue's draft, so that it can never commit, and gives its answer.
+    /// That is `Superseded`, or **`Committed` if a cosigner sent it first**.
+    pub async fn withdraw(&self, id: &str) -> Result<Settled, Error> {
+        let _turn = self.turn(id).await;
+        let (batch, answer) = self.cosigned(id).await?;
+        if batch.terms().venue != self.id() {
+            return Err(Error::BadCycle("only the venue that drafted it can withdraw it"));
+        }
+        if let Some(answer) = answer {
+            return self.verify_again(id, batch, answer);
+        }
+        let sender = &self.0.sender;
+        let valid_until = valid_until(Timestamp(0), self.client().options().valid_for);
+        let noops = vec![Transaction::Noop {}.into(); batch.count()];
+        let noops = sender.sign_batch(BatchTerms { valid_until, ..*batch.terms() }, &[], &noops)?;
+        // They move nothing, so the journal need not know how often they were signed.
+        let course = Course { via: &[], forced: false, renewed: &|_| ok(()).boxed() };
+        let settled = sender.deliver_all(&[noops], &course).await?.swap_remove(0);
+        let (Answer::Committed(receipt) | Answer::Superseded(receipt)) = settled.answer else {
+            unreachable!("a batch that waits for no other is signed again when it expires");
+        };
+        let answer = Answer::from_receipt(receipt, batch.digest());
+        self.record_answers(id, vec![answer.clone()]).await?;
+        Ok(Settled { batch, answer, ..settled })
+    }
+
+    /// The one batch of `id`, and its answer if the journal has it.
+    async fn cosigned(&self, id: &str) -> Result<(Batch, Option<Answer>), Error> {
+        let mut recorded = self.recorded(id).await?.ok_or_else(|| Error::UnknownId(id.into()))?;
+        if !recorded.is_cosigned() {
+            return Err(Error::IdReused(id.into()));
+        }
+        let answer = recorded.answers.and_then(|mut answers| answers.pop());
+        Ok((recorded.batches.swap_remove(0), answer))
+    }
+
+    /// The draft of a batch that has no answer yet, signed anew if it has expired.
+    async fn draft_again(
+        &self,
+        id: &str,
+        batch: Batch,
+        valid_for: Duration,
+    ) -> Result<Draft, Error> {
+        let Lookup::Unused(read) = self.look_up(&batch, true).await? else {
+            return Ok(batch.into());
+        };
+        // The read goes with a batch that has not expired too, which may itself be a renewal.
+        let mut draft = Draft { nonces: Some(read.clone()), ..batch.clone().into() };
+        if has_expired(&batch, &read) {
+            let valid_until = valid_until(read.certified.header.timestamp, valid_for);
+            draft.batch = self.0.sender.sign_anew(&batch, valid_until)?;
+            let (id, renewed) = (id.to_owned(), [draft.batch.clone()]);
+            self.on_disk(self.lock().await, move |journal| journal.renew(id, &renewed)).await?;
+        }
+        Ok(draft)
+    }
+
+    async fn describe_accounts(&self, draft: &mut Draft) -> Result<(), Error> {
+        let mut named = BTreeSet::new();
+        for transaction in draft.batch.transactions() {
+            transaction.as_ref().for_each_account(|account| _ = named.insert(account));
+        }
+        let read = |id| async move {
+            self.client().account_read(id).await.map(|read| (id, read.encode()))
+        };
+        let reads = stream::iter(named).take(MAX_DESCRIBED).map(read);
+        draft.accounts = reads.buffered(READS_AT_ONCE).try_collect().await?;
+        Ok(())
+    }
+
+    /// Waits for the answer of a batch that only another can send.
+    async fn watch(&self, batch: Batch) -> Result<Settled, Error> {
+        let mut asked = 0u32;
+        let answer = loop {
+            asked += 1;
+            match self.look_up(&batch, asked.is_multiple_of(WIDELY_ONE_IN)).await? {
+                Lookup::Committed(receipt) => break Answer::from_receipt(receipt, batch.digest()),
+                Lookup::Unused(read) if has_expired(&batch, &read) => break Answer::Expired(read),
+                Lookup::Unused(_) => tokio::time::sleep(WATCH_EVERY).await,
+            }
+        };
+        Ok(Settled { batch, answer, validator: None, verified_at: Instant::now() })
+    }
+
+    /// What has become of the batch's first nonce. If it asks `widely`, that is no older than what
+    /// some honest validator has, since no read goes back behind a verified height.
+    async fn look_up(&self, batch: &Batch, widely: bool) -> Result<Lookup, Error> {
+        let BatchTerms { venue, first_nonce, .. } = *batch.terms();
+        if widely {
+            self.client().latest_used_nonces(venue).await?;
+        }
+        self.client().lookup(venue, first_nonce).await
+    }
+}
+
+/// `unused` is a verified read in which one of the batch's nonces is unused.
+fn has_expired(batch: &Batch, unused: &NonceRead) -> bool {
+    unused.certified.header.timestamp > batch.terms().valid_until
+}
+
+impl Recorded {
+    /// Whether it was drafted or co-signed here, and so is one batch that is never signed alone.
+    pub(super) fn is_cosigned(&self) -> bool {
+        matches!(&self.batches[..], [batch] if batch.signature_count() > 1)
+    }
+}

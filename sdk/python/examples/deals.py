@@ -1,0 +1,97 @@
+"""The example venue's deals with other venues, which it does not trust.
+
+Each side has the deal in its own books. The buyer drafts it as one `Settle`, so the cash and the bonds
+move together. The seller signs only a draft that is just what its books say, and then sends it.
+Drafts go through a folder here, and could go by any other way.
+"""
+
+import asyncio
+import csv
+from dataclasses import dataclass
+from pathlib import Path
+
+from tidewater import Answer, Draft, Expired, Genesis, Ok, Receipt, Settle, TidewaterError, Venue
+
+VALID_FOR_S = 60
+MOST_DRAFTS = 3
+LOOK_EVERY_S = 0.1
+
+
+class DealError(TidewaterError):
+    """A deal has not settled, and a person must look."""
+
+
+@dataclass(frozen=True)
+class Deal:
+    buyer: int
+    seller: int
+    settle: Settle
+
+
+def read_deals(path: Path) -> list[Deal]:
+    deals = []
+    with path.open(newline="") as file:
+        for row in csv.DictReader(file):
+            ref, deal = row.pop("ref"), {column: int(value) for column, value in row.items()}
+            bonds, cash = deal["quantity"], deal["quantity"] * deal["price"]
+            postings = [
+                (deal["buyer_cash"], -cash),
+                (deal["seller_cash"], cash),
+                (deal["seller_bonds"], -bonds),
+                (deal["buyer_bonds"], bonds),
+            ]
+            deals.append(Deal(deal["buyer"], deal["seller"], Settle(postings, ref=ref)))
+    return deals
+
+
+async def settle_deal(venue: Venue, genesis: Genesis, day: str, deal: Deal, tray: Path) -> Receipt:
+    deal_id, file = f"{day}/{deal.settle.ref}", tray / f"{day}-{deal.settle.ref}.draft"
+    if venue.number == deal.buyer:
+        answer = await buy(venue, deal_id, deal, file)
+    else:
+        answer = await sell(venue, genesis, deal_id, deal, file)
+    if not isinstance(answer, Receipt):
+        raise DealError(f"deal {deal_id} was withdrawn, and moved nothing")
+    if not isinstance(outcome := answer.result.outcomes[0], Ok):
+        raise DealError(f"deal {deal_id} moved nothing: {outcome}")
+    return answer
+
+
+async def buy(venue: Venue, deal_id: str, deal: Deal, file: Path) -> Answer:
+    for _ in range(MOST_DRAFTS):
+        draft = await venue.draft(deal_id, [deal.settle], [deal.seller], valid_for_s=VALID_FOR_S)
+        await asyncio.to_thread(hand_over, draft, file)
+        if not isinstance(answer := await venue.conclude(deal_id), Expired):
+            return answer
+    return await venue.withdraw(deal_id)
+
+
+async def sell(venue: Venue, genesis: Genesis, deal_id: str, deal: Deal, file: Path) -> Answer:
+    seen = b""
+    for _ in range(MOST_DRAFTS):
+        draft = await next_draft(genesis, file, seen)
+        seen = draft.batch.digest
+        if draft.batch.venue != deal.buyer or draft.batch.transactions != (deal.settle,):
+            raise DealError(f"the draft of {deal_id} is not what was agreed; nothing was signed")
+        await venue.cosign(deal_id, draft, longest_s=2 * VALID_FOR_S)
+        if not isinstance(answer := await venue.conclude(deal_id), Expired):
+            return answer
+    raise DealError(f"deal {deal_id} expired {MOST_DRAFTS} times")
+
+
+def hand_over(draft: Draft, file: Path) -> None:
+    """The file appears whole."""
+    file.parent.mkdir(exist_ok=True)
+    fresh = file.with_suffix(".new")
+    fresh.write_bytes(draft.encode())
+    fresh.replace(file)
+
+
+async def next_draft(genesis: Genesis, file: Path, seen: bytes) -> Draft:
+    for _ in range(round(MOST_DRAFTS * VALID_FOR_S / LOOK_EVERY_S)):
+        if await asyncio.to_thread(file.exists):
+            draft = Draft.verify(genesis, await asyncio.to_thread(file.read_bytes))
+            if draft.batch.digest != seen:
+                return draft
+        await asyncio.sleep(LOOK_EVERY_S)
+    raise DealError(f"no new draft came in {file}")
