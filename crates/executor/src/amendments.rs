@@ -50,18 +50,28 @@ impl Amendments {
 #[derive(Clone, Copy)]
 pub(crate) struct ProfileVersions<'a> {
     pub latest: &'a Profiles,
-    pub amendments: &'a Amendments,
+    /// `None` if the stretch has none, as nearly all have not.
+    amendments: Option<&'a Amendments>,
 }
 
 impl<'a> ProfileVersions<'a> {
+    pub fn new(latest: &'a Profiles, amendments: &'a Amendments) -> Self {
+        Self { latest, amendments: (amendments.count > 0).then_some(amendments) }
+    }
+
     /// The profiles just before the transaction at `place`.
     #[inline]
     pub fn at(self, place: Place) -> ProfilesAt<'a> {
         ProfilesAt { versions: self, place }
     }
 
-    fn past(self, account: AccountId, place: Place) -> Option<&'a Profile> {
-        let Amendments { first_opened, opened, replaced, .. } = self.amendments;
+    fn past(
+        self,
+        amendments: &'a Amendments,
+        account: AccountId,
+        place: Place,
+    ) -> Option<&'a Profile> {
+        let Amendments { first_opened, opened, replaced, .. } = amendments;
         if let Some(nth) = account.index().checked_sub(*first_opened)
             && *opened.get(nth)? > place
         {
@@ -85,10 +95,9 @@ pub(crate) struct ProfilesAt<'a> {
 impl<'a> Directory<'a> for ProfilesAt<'a> {
     #[inline]
     fn profile(&self, number: AccountId) -> Option<&'a Profile> {
-        if self.versions.amendments.count == 0 {
-            self.versions.latest.get(number)
-        } else {
-            self.versions.past(number, self.place)
+        match self.versions.amendments {
+            None => self.versions.latest.get(number),
+            Some(amendments) => self.versions.past(amendments, number, self.place),
         }
     }
 

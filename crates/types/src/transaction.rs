@@ -276,7 +276,20 @@ impl TransactionRef<'_> {
     }
 }
 
+#[inline]
 fn repeats_an_account(postings: &[Posting]) -> bool {
+    // Accounts whose numbers differ in their last six bits differ, and in most settles all do.
+    let (mut seen, mut seen_twice) = (0u64, 0);
+    for posting in postings {
+        let bit = 1 << (posting.account.0 % 64);
+        seen_twice |= seen & bit;
+        seen |= bit;
+    }
+    seen_twice != 0 && compare_accounts(postings)
+}
+
+/// Whether any two postings have one account.
+fn compare_accounts(postings: &[Posting]) -> bool {
     const WORTH_SORTING: usize = 32;
     if postings.len() < WORTH_SORTING {
         return (1..postings.len())

@@ -9,7 +9,7 @@ use super::transfer::actors_meter;
 
 /// Calls `add` with every change to a balance or a room that `transaction` makes when it has
 /// `outcome`. They are in range only once all are added, so they are to be added modulo 2^64.
-#[inline]
+#[inline(always)]
 pub fn for_each_movement<'a>(
     directory: impl Directory<'a>,
     signers: &Signers,
@@ -18,12 +18,24 @@ pub fn for_each_movement<'a>(
     mut add: impl FnMut(AccountId, i64),
 ) {
     for_each_posting(transaction, outcome, &mut add);
-    if directory.may_have_meters() {
-        for_each_posting(transaction, outcome, |account, delta| {
-            let meter = directory.profile(account).and_then(|of| actors_meter(of, signers));
-            meter.into_iter().for_each(|meter| add(meter, delta));
-        });
+    if directory.may_have_meters() || matches!(outcome, Outcome::Drew(_)) {
+        for_each_consequence(directory, signers, transaction, outcome, &mut add);
     }
+}
+
+/// What follows from the postings, or from a `room`: the movements of meters, and draws.
+#[inline(never)]
+fn for_each_consequence<'a>(
+    directory: impl Directory<'a>,
+    signers: &Signers,
+    transaction: TransactionRef,
+    outcome: &Outcome,
+    add: &mut impl FnMut(AccountId, i64),
+) {
+    for_each_posting(transaction, outcome, |account, delta| {
+        let meter = directory.profile(account).and_then(|of| actors_meter(of, signers));
+        meter.into_iter().for_each(|meter| add(meter, delta));
+    });
     match (transaction, outcome) {
         (_, Outcome::Drew(draws)) => {
             for draw in draws {

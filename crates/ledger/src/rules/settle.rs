@@ -23,13 +23,17 @@ pub(super) fn settle<'a>(
     // needed.
     let (mut grouped, mut group_asset, mut group_sum) = (true, None, 0i128);
     for &Posting { account, delta } in postings {
-        let profile = directory.account(account)?;
+        let profile = directory.profile(account).ok_or(Failure::UnknownAccount(account))?;
+        // One test for all that is rare, since every posting passes here.
+        if profile.metering.is_some() | (profile.restriction != Restriction::None) {
+            directory.account(account)?;
+            limited = true;
+        }
         grouped &= (group_sum == 0) | (group_asset == Some(profile.asset));
         group_asset = Some(profile.asset);
         group_sum += i128::from(delta);
-        limited |= profile.metering.is_some() | (profile.restriction != Restriction::None);
         if delta < 0 {
-            if profile.actor(signers).is_none() {
+            if !profile.may_be_debited_by(signers.venue) && profile.actor(signers).is_none() {
                 unauthorised.get_or_insert(account);
             }
             covered &= view.holds(account, delta.unsigned_abs());
@@ -62,6 +66,7 @@ fn each_asset_balances<'a>(
 }
 
 /// Restrictions, and then caps.
+#[inline(never)]
 fn check_limits<'a>(
     view: &mut impl View<'a>,
     signers: &Signers,
@@ -104,6 +109,7 @@ pub(super) fn credit_line<'a>(
 
 /// A draw never overdraws a funder, so the short accounts are exactly those short of their own
 /// debit.
+#[inline(never)]
 fn cover_shortfalls<'a>(
     view: &mut impl View<'a>,
     signers: &Signers,
