@@ -52,7 +52,7 @@ export work crates pass packages targets tests timeout_s
 
 # cargo-mutants' own copies lose the files' times, and so each would build every dependency again.
 mkdir -p "$work/job-0"
-tar --exclude=./.git --exclude=target -c . | tar -x -C "$work/job-0"
+tar --exclude=./.git --exclude=target -c . | tar -x --touch -C "$work/job-0"
 cd "$work/job-0"
 if [ "$list" ]; then survivors=$(cat "$list"); else survivors=$(cargo mutants --list $crates); fi
 for pass in ${PASSES:-quick simulator slow}; do
