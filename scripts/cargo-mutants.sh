@@ -41,11 +41,12 @@ choose_tests() {
 # Tries one mutant in this job's copy, and adds it to caught, missed, timeout or unviable.txt.
 try() {
     cd "$work/job-$JOB"
-    local pattern=$(sed 's/[][\\.*+?(){}|^$]/\\&/g' <<< "$1")
+    # It is chosen as a shard of one, since `--re` lets through every mutant that deletes a field.
+    local file=--file=${1%%:*}
+    local shard=$(cargo mutants --list $crates "$file" | it=$1 awk '$0 == ENVIRON["it"] { at = NR } END { print at - 1 "/" NR }')
     RUST_TEST_THREADS=1 cargo mutants --in-place --baseline=skip --timeout="$timeout_s" $crates \
-        --file="${1%%:*}" --re="^$pattern\$" ${packages//--/--test-} ${targets//--/--cargo-arg=--} \
-        -- -- $tests >&2
-    for verdict in $(grep -lxF "$1" mutants.out/*.txt); do echo "$1" >> "$work/$pass/${verdict#*/}"; done
+        "$file" --shard="$shard" ${packages//--/--test-} ${targets//--/--cargo-arg=--} -- -- $tests >&2
+    for verdict in $(grep -slxF "$1" mutants.out/*.txt); do echo "$1" >> "$work/$pass/${verdict#*/}"; done
 }
 export -f try
 export work crates pass packages targets tests timeout_s
