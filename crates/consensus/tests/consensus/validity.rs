@@ -29,6 +29,8 @@ fn each_vertex_of_a_mixed_lot_gets_its_own_verdict() {
     let weighing = |weight| acking(vec![ParcelId { weight, ..of(1, 0) }]);
     let citing = |round, layers| fixture.sign(slot(round, 0), 0, layers, Vec::new());
     let whole = layers(&parents)[0];
+    let but_one = layers(&parents[..3])[0];
+    let one_in = |round| Layer { round: Round(round), ..layers(&parents[3..])[0] };
     let strangers = [0, 1, 2, 9].map(ValidatorId).into_iter().collect();
     let mut spoiled = citing(2, vec![whole]).encode().to_vec();
     let in_signature = spoiled.len() - 40;
@@ -57,6 +59,8 @@ fn each_vertex_of_a_mixed_lot_gets_its_own_verdict() {
         (citing(1, vec![whole]), "forged"),
         (citing(3, vec![whole]), "forged"),
         (citing(3, vec![Layer { round: Round(2), ..whole }, whole]), "forged"),
+        (citing(2, vec![but_one, one_in(1)]), "forged"),
+        (citing(2, vec![but_one, one_in(0)]), "forged"),
         (citing(2, vec![Layer { authors: strangers, ..whole }]), "forged"),
     ];
     let (lot, expected): (Vec<_>, Vec<_>) = cases.into_iter().unzip();

@@ -23,6 +23,7 @@ fn a_checkpoint_is_due_when_the_height_the_position_or_the_load_passes_a_multipl
     assert_eq!(by_height.map(|height| is_due(height, some, some)), only_the_second);
     assert_eq!(around(3 * positions).map(|span| is_due(1, span, some)), only_the_second);
     assert_eq!(around(3 * 128 * positions).map(|span| is_due(1, some, span)), only_the_second);
+    assert!(!is_due(1, some, around(3 * positions)[1]));
 }
 
 /// Heights from 1 upwards, and no checkpoint.
@@ -80,7 +81,7 @@ fn reads_open_with_the_first_height_that_says_so_and_stay_open() {
 fn a_replay_that_does_not_end_as_its_header_says_halts() {
     let chain = config(4).chain;
     let start = || Execution::new(chain.clone(), 1, State::genesis(chain.genesis()), None);
-    let batches = vec![batch(&chain, 0, 2)];
+    let batches = vec![batch(&chain, 0, 2), batch(&chain, 1, 2)];
     let Computed { header, executed, .. } =
         start().execute(Timestamp(0), batches.clone(), Bytes::new());
     let replay = |header, results| {
@@ -91,7 +92,7 @@ fn a_replay_that_does_not_end_as_its_header_says_halts() {
         halt.map(|halt| halt.part).ok_or(execution.transactions())
     };
     let (other, results) = (header.order, || executed.results.clone());
-    assert_eq!(replay(header, results()), Err(1));
+    assert_eq!(replay(header, results()), Err(2));
     assert_eq!(replay(Header { previous: other, ..header }, results()), Ok("previous header"));
     assert_eq!(replay(header, Vec::new()), Ok("list of results"));
     assert_eq!(replay(Header { state: other, ..header }, results()), Ok("state root"));

@@ -2,10 +2,14 @@
 
 use bytes::Bytes;
 use tidewater_types::protocol::{MIN_PARCEL_WEIGHT, SIGNATURE_WEIGHT};
-use tidewater_types::{BatchResult, Digest, Header, Outcome, Position, Timestamp};
+use tidewater_types::{
+    BatchResult, BatchTerms, Digest, Header, Outcome, Position, Timestamp, Transaction,
+};
 
 use super::*;
 use crate::fixture::{batch, certify, config, key, record};
+use crate::outbox::Outbox;
+use crate::peers::Peers;
 
 const MIB: usize = 1 << 20;
 
@@ -162,4 +166,81 @@ fn the_fifth_copy_that_is_on_course_is_charged_and_mostly_waste_costs_a_quarter_
     assert_eq!([cost(5, &[0, 1], true), cost(5, &[1, 1], true)], [weight, weight]);
     assert_eq!(cost(5, &[0, 1, 1, 2], true), 2 * weight);
     assert_eq!(cost(5, &[0], true), floor / 4);
+}
+
+#[test]
+fn a_batch_may_still_commit_at_the_very_time_until_which_it_is_valid() {
+    let (chain, mut spent) = (config(7).chain, Spent::default());
+    let terms = BatchTerms { valid_until: Timestamp(5000), ..*small(9).terms() };
+    let expiring = Batch::sign(&chain, &key(0), terms, &[Transaction::Noop {}]).unwrap();
+    let opened = parcel(1, 1, std::slice::from_ref(&expiring)).open().unwrap();
+    for (nonce, ms) in [(0, 5000), (1, 5001)] {
+        commit(&mut spent, ms, nonce);
+        let is_waste = spent.waste_in(&opened, &Shelf::default(), |_| true).dead > 0;
+        assert_eq!([spent.is_dead(&expiring), is_waste], [ms > 5000; 2]);
+    }
+}
+
+#[test]
+fn a_parcel_stays_checked_and_ordered_however_it_comes_again() {
+    let (mut shelf, opened) = (Shelf::default(), parcel(1, 1, &[small(0)]).open().unwrap());
+    shelf.put(opened.clone(), false, Duration::ZERO);
+    shelf.note_ordered(&opened.id);
+    [true, false]
+        .into_iter()
+        .for_each(|checked| shelf.put(opened.clone(), checked, Duration::ZERO));
+    assert!(shelf.has_checked_slot(slot(1, 1)) && shelf.get(&opened.id).unwrap().ordered);
+    assert_eq!(shelf.bytes(), opened.parcel.bytes());
+}
+
+/// Validator 0's room, and the turn in which it is stepped.
+fn room() -> (Parcels, Turn) {
+    let config = config(7);
+    let peers = Peers::new(config.chain.committee(), config.id, config.tuning);
+    let turn = Turn { now: Duration::ZERO, peers, outbox: Outbox::default() };
+    (Parcels::new(&config, Vec::new(), Duration::ZERO), turn)
+}
+
+#[test]
+fn no_more_than_twice_a_carriers_window_is_fetched_early_and_nothing_once_it_is_collected() {
+    let (mut parcels, _) = room();
+    let heavy = |round| ParcelId { weight: MAX_PARCEL_WEIGHT, ..ParcelId::before(slot(round, 1)) };
+    parcels.expect(&Vec::from_iter((1..=30).map(heavy)), &orderer(), Duration::ZERO);
+    let wanted = |parcels: &Parcels| parcels.fetcher.wanted_of(ValidatorId(1)).count();
+    assert_eq!(wanted(&parcels), (2 * 64usize).div_ceil(7));
+    parcels.certified(&record(&config(7).chain, 1, &Bytes::new(), &[]), Round(17));
+    assert_eq!(wanted(&parcels), 2);
+}
+
+#[test]
+fn a_dead_parcel_costs_its_carrier_a_quarter_of_its_weight_and_a_false_one_the_floor_and_its_weight()
+ {
+    let (chain, waste) = (config(7).chain, config(7).tuning.waste);
+    let repeated = vec![batch(&chain, 0, 10_000); 2];
+    let (dead, weight) = (parcel(1, 1, &repeated), weight_of(&repeated[0]));
+    let unsigned = Parcel::sign(&chain, &key(2), slot(1, 1), [repeated[0].bytes()]);
+    for (bad, cost) in [(dead, weight / 2), (unsigned, waste.burst + weight)] {
+        let (mut parcels, mut turn) = room();
+        let mut expected = turn.peers.get(ValidatorId(1)).waste;
+        for _ in 0..3 {
+            parcels.admit(bad.clone(), &mut turn);
+            expected.spend(cost, turn.now);
+        }
+        assert_eq!(turn.peers.get(ValidatorId(1)).waste.wait(turn.now), expected.wait(turn.now));
+    }
+}
+
+#[test]
+fn only_copies_that_are_ordered_or_have_just_been_seen_count_against_another() {
+    for (ms, is_ordered, is_charged) in [(449, false, true), (450, false, false), (450, true, true)]
+    {
+        let (mut parcels, _) = room();
+        for copy in (1..=5).flat_map(|carrier| parcel(1, carrier, &[small(0)]).open()) {
+            parcels.shelf.put(copy.clone(), true, Duration::ZERO);
+            is_ordered.then(|| parcels.shelf.note_ordered(&copy.id));
+        }
+        parcels.clock.showed = Duration::from_millis(ms);
+        let last = parcel(1, 6, &[small(0)]).open().unwrap();
+        assert_eq!(parcels.waste_in(&last, Duration::ZERO).cost(0) > 0, is_charged);
+    }
 }

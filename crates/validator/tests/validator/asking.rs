@@ -69,6 +69,15 @@ fn a_peer_is_asked_again_after_a_second_of_silence_or_ever_later_after_useless_a
 }
 
 #[test]
+fn a_vertex_more_than_three_rounds_ahead_is_not_asked_about() {
+    for (round, is_asked) in [(4, true), (5, false)] {
+        let (mut network, _, second) = lacking_one(7);
+        network.publish(&[network.vertex(round, 2, 0, &second)], 0..1);
+        assert_eq!(!asked(&mut network, 500, for_parents).is_empty(), is_asked);
+    }
+}
+
+#[test]
 fn what_is_fetched_is_counted() {
     let (mut network, missing, second) = lacking_one(7);
     network.publish(&second[..1], 0..1);
@@ -122,13 +131,16 @@ fn a_challenger_is_shown_its_own_latest_vertex() {
     network.run_ms(100);
     network.publish(&first, 0..1);
     network.run_ms(100);
+    let third = network.vertex(3, 3, 0, &network.round(2, 1..4, &first));
+    network.publish(std::slice::from_ref(&third), 0..1);
+    network.run_ms(100);
     network.say(3, 0, Message::Challenge([7; 8]));
     network.run_ms(20);
     let shown = network.overhear().into_iter().find_map(|(.., message)| match message {
         Message::Answer { yours, .. } => yours,
         _ => None,
     });
-    assert_eq!(shown, Some(second));
+    assert_eq!(shown, Some(third));
 }
 
 /// Validator 0 is the only real one of seven. Five others acknowledge a parcel that it lacks, and

@@ -1,9 +1,10 @@
 //! A validator believes no answer that it cannot check, and gives none without a bound.
 
-use tidewater_types::{Height, Protocol};
-use tidewater_validator::{Message, Query, Request};
+use tidewater_consensus::Vertex;
+use tidewater_types::{Height, Protocol, Wire};
+use tidewater_validator::{Message, Phase, Query, Request};
 
-use crate::network::Network;
+use crate::network::{Network, plain};
 
 /// An old answer says what the validator had signed then. Believing it lets an old disk sign twins.
 #[test]
@@ -17,6 +18,48 @@ fn an_answer_to_an_earlier_starts_challenge_clears_nobody() {
         network.run_ms(1000);
         assert_eq!(network.status(0).proposals > 0, challenge == THIS_START);
     }
+}
+
+/// A liar could otherwise keep a validator from signing, with any vertex of a late round.
+#[test]
+fn only_a_vertex_that_it_signed_itself_shows_a_validator_that_it_has_forgotten() {
+    let [own, anothers] = [0, 1].map(|author| Network::of(4).vertex(1, author, 0, &[]));
+    let mut spoiled = own.encode().to_vec();
+    *spoiled.last_mut().unwrap() ^= 1;
+    let spoiled = Vertex::decode(&spoiled.into()).unwrap();
+    for (yours, is_believed) in [(own, true), (anothers, false), (spoiled, false)] {
+        let mut network = Network::of(4);
+        network.start(0);
+        let (challenge, yours) = ([1; 8], Some(yours));
+        network.say(1, 0, Message::Answer { challenge, forgotten: false, mine: None, yours });
+        network.run_ms(10);
+        assert_eq!(network.status(0).phase == Phase::Forgotten, is_believed);
+        assert_eq!(
+            (network.forgettings(0) == 1, !network.doubts(0, 1)),
+            (is_believed, is_believed)
+        );
+    }
+}
+
+#[test]
+fn a_running_validator_that_meets_a_later_vertex_of_its_own_marks_that_each_time_and_signs_above_it()
+ {
+    let mut network = Network::of(4);
+    (0..4).for_each(|id| network.start(id));
+    network.run_ms(1000);
+    let round = network.status(0).round.0;
+    let parents = network.proposals(round);
+    for ahead in [8, 9] {
+        let layer = network.vertex(round + ahead, 0, 0, &parents).layers()[0];
+        network.say(1, 0, Message::Relay(plain(&network.sign(round + ahead, 0, vec![layer]))));
+        network.run_ms(10);
+    }
+    assert_eq!((network.status(0).phase, network.forgettings(0)), (Phase::Forgotten, 2));
+    let signed = network.status(0).proposed_round.0;
+    network.run_ms(3000);
+    let skipped = signed + 1..=round + 9;
+    assert!(network.proposed.range(skipped).all(|(_, by)| !by.contains_key(&0)));
+    assert_eq!(network.status(0).phase, Phase::Running);
 }
 
 /// Validator 0 comes back, and for five seconds all the history that it is served is unsigned.

@@ -73,6 +73,43 @@ fn parked_twins_count_too_and_go_with_their_senders_link() {
     assert_eq!(network.status(0).parked_bytes, 0);
 }
 
+#[test]
+fn no_check_is_spent_on_a_vertex_that_is_held_parked_or_beyond_its_senders_room() {
+    let mut network = alone(|network| network.tuning.parked_bytes = 1);
+    let (held, parked) = (network.vertex(1, 3, 0, &[]), dangling(&network, 2, 3, 0));
+    let no_room = dangling(&network, 3, 3, 0);
+    let checks = [&held, &parked, &held, &parked, &no_room].map(|vertex| {
+        network.publish(std::slice::from_ref(vertex), 0..1);
+        Effort::of(|| network.run_ms(100)).1.total()
+    });
+    assert_eq!(checks, [1, 1, 0, 0, 0]);
+    let mut roomy = alone(|_| ());
+    let checks = [(); 2].map(|()| {
+        roomy.publish(std::slice::from_ref(&parked), 0..1);
+        Effort::of(|| roomy.run_ms(100)).1.total()
+    });
+    assert_eq!(checks, [1, 0]);
+}
+
+/// The validator has proposed in round 2 and waits for a quorum, which one vertex cannot bring.
+#[test]
+fn a_vertex_waits_to_be_checked_with_others_and_less_long_if_a_parent_is_missing() {
+    for (has_gap, waits_ms) in [(false, 90), (true, 20)] {
+        let mut network = Network::of(7);
+        network.start(0);
+        let answer =
+            Message::Answer { challenge: [1; 8], forgotten: false, mine: None, yours: None };
+        (1..5).for_each(|peer| network.say(peer, 0, answer.clone()));
+        let first = network.round(1, 1..7, &[]);
+        network.publish(&first[..5], 0..1);
+        network.run_ms(500);
+        let second = network.vertex(2, 1, 0, &first[..5 + usize::from(has_gap)]);
+        network.publish(&[second], 0..1);
+        assert_eq!(Effort::of(|| network.run_ms(10)).1.total(), 0);
+        assert_eq!(network.sleep_ms(0), waits_ms);
+    }
+}
+
 /// About twenty twins at once, and one a second.
 const FEW_TWINS: Allowance = Allowance { total_per_s: 5000, burst: 25_000 };
 

@@ -74,10 +74,14 @@ fn a_validator_that_has_seen_twins_stops_citing_their_author() {
     let (mut network, honest, mut liars) = honest_of(7);
     liars.run_ms(&mut network, 1000, honest.clone(), &[]);
     let parents = network.proposals(liars.round - 1);
-    network.publish(&[network.vertex(liars.round, 6, 1, &parents)], honest.clone());
+    network.publish(&[network.vertex(liars.round, 6, 1, &parents)], 0..1);
     liars.run_ms(&mut network, 2000, honest, &[]);
-    let cited = network.proposals(liars.round - 1)[0].previous_round();
-    assert!(cited.contains(ValidatorId(5)) && !cited.contains(ValidatorId(6)));
+    // One doubt makes no suspect, so the rest cite it still.
+    let cites = |id: usize| {
+        let latest = (liars.round - 10..liars.round).map(|round| network.proposals(round));
+        latest.filter(|round| round[id].previous_round().contains(ValidatorId(6))).count()
+    };
+    assert!(cites(0) < 5 && cites(1) == 10, "{} and {}", cites(0), cites(1));
 }
 
 #[test]

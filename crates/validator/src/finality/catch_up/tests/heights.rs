@@ -123,6 +123,8 @@ fn a_height_that_one_peer_lacks_is_all_that_is_asked_for_and_of_the_others_first
     assert_eq!(absentee.after_ms(249), []);
     let again = absentee.after_ms(1);
     assert_eq!((ranges(&again), peers_of(&again)), (vec![1..=1], vec![2]));
+    absentee.answer(again[0], absentee.heights(1..=1, 0));
+    assert_eq!(range(&absentee.after_ms(10)[0]), 2..=100);
 }
 
 /// One whose heights may each take up to 100 MiB.
