@@ -48,6 +48,11 @@ minutes, with the whole file in the page cache, but it took twice the CPU and wa
 | The market maker's 71,681 lines in 100 heights | 0.17 s | 0.37 s |
 | 333,334 balances as of a past height | 1.7 s | 5.3 s |
 
+`standard` has no references, and three minutes bring no balance forward at that size. So a second run played `capped`, in which a
+tenth of the transactions have a reference and a tenth of the batches are co-signed, with 2 million accounts: 170 s at 40,120 tx/s, in a
+build with assertions on, at a load of 55 to 61. SQLite stayed 244 to 999 ms behind and PostgreSQL 259 to 1,120. Each brought 2 million
+balances forward once, which samples 10 s apart did not show.
+
 ## Balances
 | | |
 | --- | --- |

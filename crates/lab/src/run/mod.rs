@@ -16,7 +16,7 @@ use anyhow::{Context, Result, ensure};
 use rayon::prelude::*;
 use tidewater_cli::testnet::{self, Ports, Scratch, Seat, Testnet};
 use tidewater_node::{Emulation, NodeConfig, wall_clock};
-use tidewater_types::{Timestamp, ValidatorId};
+use tidewater_types::{Timestamp, ValidatorId, VenueId};
 
 use crate::clock::Clock;
 use crate::host::{self, Programs, Supervisor, Validators, meter};
@@ -186,6 +186,8 @@ impl<'a> Site<'a> {
         let disk::Fit { protocol, retention_mb } = disk::fit(options, workload, trace, dir, &ours)?;
         let testnet = Testnet::create(dir, name, &workload.ledger, protocol, seats)?;
         let testnet = if options.tls { testnet.with_tls()? } else { testnet };
+        // So that a command from outside, such as `tidewater index`, can follow the run as a venue.
+        testnet.save_venue_key(VenueId(workload.ledger.venues as u16 - 1))?;
         let run = Run {
             chain: testnet.chain().id(),
             scenario: workload.scenario.clone(),
