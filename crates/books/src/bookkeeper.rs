@@ -6,7 +6,7 @@
 use std::{io, mem};
 
 use tidewater_types::state::Profile;
-use tidewater_types::{AccountId, Chain, Height, HeightRecord, VenueId};
+use tidewater_types::{AccountId, Chain, Height, HeightRecord, Timestamp, VenueId};
 
 use crate::balances::{Balances, last_brought_forward};
 use crate::books::{SCHEMA_VERSION, Summary};
@@ -40,6 +40,7 @@ pub struct Bookkeeper {
     /// As it will be after the next commit.
     summary: Summary,
     committed: Height,
+    timestamp: Timestamp,
     balances: Balances,
     pending: Rows,
 }
@@ -70,6 +71,7 @@ impl Bookkeeper {
         Ok(Self {
             database,
             committed: summary.height,
+            timestamp: end.time.0,
             summary,
             balances,
             pending: Rows::default(),
@@ -81,12 +83,18 @@ impl Bookkeeper {
         self.summary.height
     }
 
+    /// Whether the heights that have been entered are all that come before `moment`.
+    pub fn has_passed(&self, moment: Moment) -> bool {
+        moment.is_passed_by(self.summary.height, self.timestamp)
+    }
+
     /// Enters the next height, which has been verified. Nobody sees it before the next commit.
     pub fn enter(&mut self, record: &HeightRecord) -> Result<(), Error> {
         let summary = &mut self.summary;
         if record.header().previous.to_string() != summary.header {
             return Err(Error::Forked(record.height()));
         }
+        self.timestamp = record.header().timestamp;
         let before = self.pending.len();
         self.pending.add(record, summary.period, summary.venue, &mut self.balances);
         summary.filled_rows += (self.pending.len() - before) as u64;

@@ -146,11 +146,13 @@ async fn no_row_is_lost_or_doubled_wherever_the_indexer_or_its_database_is_kille
 #[tokio::test]
 async fn answers_come_as_tables_json_and_csv() {
     let folder = TempDir::new().unwrap();
-    let (_network, venue) = network(&folder).await;
+    let (network, venue) = network(&folder).await;
     let height = settle(&venue, json!([{"settle": [[1, -250], [21, 250]], "ref": "=T,1"}])).await;
     let asked = command(&folder, "books balances 0 --json").output().unwrap();
     assert!(String::from_utf8(asked.stdout).unwrap().contains("no_books"));
     run(&folder, "index --until now");
+    drop(network);
+    run(&folder, "index --until 2020-01-01");
 
     let statement: Value = run(&folder, "books statement 1 --json").parse().unwrap();
     let lines = statement["lines"].as_array().unwrap().iter();

@@ -52,7 +52,10 @@ fn wants_tls(config: &Config) -> bool {
     };
     match config.get_ssl_mode() {
         SslMode::Disable => false,
-        SslMode::Prefer => config.get_hosts().iter().any(is_remote),
+        SslMode::Prefer => {
+            config.get_hosts().iter().any(is_remote)
+                || config.get_hostaddrs().iter().any(|address| !address.is_loopback())
+        }
         _ => true,
     }
 }
@@ -160,6 +163,7 @@ mod tests {
         assert!(wants("postgresql://db.example/books"));
         assert!(wants("postgresql://localhost/books?sslmode=require"));
         assert!(!wants("postgresql://db.example/books?sslmode=disable"));
+        assert!(wants("postgresql://localhost/books?hostaddr=192.0.2.1"));
         assert!(!wants("postgresql://localhost/books"));
         assert!(!wants("postgresql:///books?host=/run/postgresql"));
     }

@@ -77,7 +77,9 @@ fn index(options: &Options) -> Result<Ending, Failure> {
     tracing::info!(height = %keeper.height(), "opened the books");
     let (first, history) = (keeper.height() + 1, options.history.clone());
     let feed = Feed { chain: chain.clone(), identity, first, until: options.until, history };
-    feed.pour(&mut keeper, COMMIT_AFTER)?;
+    if !options.until.is_some_and(|until| keeper.has_passed(until)) {
+        feed.pour(&mut keeper, COMMIT_AFTER)?;
+    }
     Ok(Ending { height: keeper.height() })
 }
 

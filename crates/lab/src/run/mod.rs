@@ -187,7 +187,7 @@ impl<'a> Site<'a> {
         let testnet = Testnet::create(dir, name, &workload.ledger, protocol, seats)?;
         let testnet = if options.tls { testnet.with_tls()? } else { testnet };
         // So that a command from outside, such as `tidewater index`, can follow the run as a venue.
-        testnet.save_venue_key(VenueId(workload.ledger.venues as u16 - 1))?;
+        testnet.save_venue_key(VenueId((workload.ledger.venues - 1) as u16))?;
         let run = Run {
             chain: testnet.chain().id(),
             scenario: workload.scenario.clone(),
