@@ -39,6 +39,13 @@ A room of 2 MiB a height is about what a validator's budget for serving parcels 
 - A peer that asked for a parcel which had been collected got no answer (`sim --validators 9 --seeds 3684
   --rigour full`). It is now told how far the chain has come, as it is for vertices.
 
+- An independent review found that a liar could answer a fetch with a twin, at once, and so stay first among those
+  asked: 1.2 s a height at 150 validators. Only the parcel that was asked for now counts as an answer.
+- It also found that a carrier could repeat its own batches in every round for two seconds, uncharged, since only its
+  latest parcel of a batch counted as a copy.
+- A vertex acknowledges `n` parcels, which is just the rate at which slots come. Once every carrier was busy, a burst
+  stayed in the queue for ever: seven rounds, at 7 validators. A carrier now rests while its own parcels wait.
+
 ## Left
 Liars with a hostile venue can fill whole heights with parcels that only 52 honest validators get. Those 52 keep
 up, and can certify. The other 49 fall behind, and must take heights from them.

@@ -62,10 +62,26 @@ where a bench of eight allowed `f/8`. No single wait is longer than before.
 ## Private vertices
 Two fixed rules became proportions.
 - A vertex was private if it brought in over 2 kB of one author's vertices that were three rounds old. `hoard`
-  stayed just inside that, with vertices fifteen times the usual size. Now an author's share is four vertices
-  of the round's median size, whatever their age.
+  stayed just inside that, with vertices fifteen times the usual size. Now an author's share is counted in
+  bytes, whatever their age.
 - The wait against private vertices was 800 ms, and most rounds of a second were that wait. Now it is the time that
   the fetches would take: 240 ms, and 8 for each mebibyte. Nor is it kept up for peers that we ourselves doubt.
+
+## What an independent review broke
+It found no fork and no halt in the first form (`931ada5`), and five faults within ten minutes.
+
+| The fault | Now |
+| --- | --- |
+| An unseated leader was struck from rounds that had been voted on. Its deputy was then judged for a round in which nobody had waited for it, and that fed itself. | A named round never changes. |
+| An anchor is judged four rounds on, which with two leaders is by its own author. A liar could cite its certificates late, and keep its seat. | `f + 1` vertices must have cited them in time. |
+| An author's share was four vertices of the median size. Liars gave `f` honest validators much to acknowledge, so that those were never cited, and counted as absent. | The share holds two vertices that liars have filled. A hoard can be 420 kB at 150 validators, where that rule allowed 110 and the one before 1,100. |
+| A standby took `k` acknowledgements for safe, though a scarce parcel may never find room. | Safe means common. |
+| A liar that leads and never fails had half of all rounds take 427 ms, for ever. With eight turns it had an eighth. | Slow leaders retire. |
+
+For the last we weighed giving each leader the longer wait only now and then. But liars can make an honest anchor need
+it too, so every slot could then be made to fail. The pace cannot be pinned on one leader either, since a liar can be late
+with its votes as well as its anchor. So both go, and the next pair is honest four times in nine. That takes 16 rounds
+a try. It mends the long run, and does nothing for the p99 of the first minute.
 
 ## What did not help
 - **Sending many private vertices along** in place of waiting (`MAX_SENT_ALONG`, up to 20 kB). `hoard` went from 2,068

@@ -30,6 +30,10 @@ impl Readiness {
         Self { committee, prompt_acks, room, present }
     }
 
+    pub(crate) fn is_common(&self, holders: ValidatorSet) -> bool {
+        (self.present - holders).len() <= self.committee.max_faulty()
+    }
+
     /// Those of `tallies` that may be ordered, in rising order.
     ///
     /// A parcel is **common** once all but `f` of those present acknowledge it. The honest alone
@@ -42,10 +46,10 @@ impl Readiness {
         let faulty = self.committee.max_faulty();
         let (mut ready, mut scarce) = (Vec::new(), Vec::new());
         for (parcel, holders) in tallies {
-            let lacking = (self.present - holders).len();
-            if lacking <= faulty {
+            if self.is_common(holders) {
                 ready.push(parcel);
             } else if holders.len() >= self.prompt_acks {
+                let lacking = (self.present - holders).len();
                 let for_each_honest_holder = (u64::from(parcel.weight) * lacking as u64)
                     .div_ceil((holders.len() - faulty) as u64);
                 scarce.push((Reverse(holders.len()), parcel, for_each_honest_holder));

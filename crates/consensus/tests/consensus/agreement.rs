@@ -122,7 +122,9 @@ fn search(seed: u64, coverage: &mut Coverage) {
         ..Protocol::default()
     };
     let size = *[4, 4, 4, 5, 6, 7, 7, 8, 9, 10].choose(&mut rng).unwrap();
-    let fixture = Fixture::new(size, protocol);
+    // At the slower pace, leaders retire.
+    let mut fixture = Fixture::new(size, protocol);
+    fixture.round_ms = [100, 1000][seed as usize % 2];
     let all = hostile_graph(&fixture, &mut rng).into_iter();
     let all = all.map(|built| (built.vertex().citation(), built)).collect();
     let mut search = Search { seed, rng, fixture, log: Vec::new(), coverage };

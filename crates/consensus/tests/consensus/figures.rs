@@ -28,6 +28,8 @@ figures!(
     next_in_line_anchors_when_the_first_is_skipped,
     slots_behind_a_committed_one_do_not_matter,
     only_the_first_in_line_is_judged,
+    a_deputy_is_not_judged_for_a_round_in_which_it_was_not_waited_for,
+    anchor_whose_certificates_are_held_back_loses_its_seat,
     committee_of_six,
     parcel_is_ordered_once_it_has_its_acknowledgements,
     only_identical_acknowledgements_add_up,
@@ -42,5 +44,5 @@ figures!(
 fn the_f_fastest_or_slowest_clocks_do_not_set_the_time() {
     let mut figure = Figure::run("validators a b c d e f g\nrounds 1-4: all cite all");
     let first = figure.orderer.next(&figure.graph).unwrap();
-    assert!((1002..=1004).contains(&first.timestamp.0), "{:?}", first.timestamp);
+    assert!((102..=104).contains(&first.timestamp.0), "{:?}", first.timestamp);
 }

@@ -9,6 +9,8 @@ use tidewater_types::{
 };
 
 pub struct Fixture {
+    /// How far the clocks go in a round.
+    pub round_ms: u64,
     pub chain: Chain,
     pub venue: SecretKey,
     keys: Vec<SecretKey>,
@@ -78,7 +80,7 @@ impl Fixture {
             accounts: Vec::new(),
             accounts_file: None,
         };
-        Self { chain: Chain::new(genesis).unwrap(), venue, keys }
+        Self { round_ms: 100, chain: Chain::new(genesis).unwrap(), venue, keys }
     }
 
     /// Signs anything. Vertices that differ only in `twin` are twins.
@@ -87,7 +89,8 @@ impl Fixture {
     }
 
     pub fn sign_draft(&self, draft: Draft) -> Vertex {
-        let timestamp = Timestamp(draft.slot.round.0 * 1000 + u64::from(draft.slot.author.0));
+        let timestamp =
+            Timestamp(draft.slot.round.0 * self.round_ms + u64::from(draft.slot.author.0));
         Vertex::sign(
             &self.chain,
             &self.keys[draft.slot.author.index()],

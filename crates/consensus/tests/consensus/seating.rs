@@ -1,6 +1,7 @@
 //! Who has a seat on the bench, and who anchors when nobody on it does.
 
 use tidewater_consensus::Orderer;
+use tidewater_types::protocol::{NAMED_ROUNDS, SLOW_ROUND_MS};
 use tidewater_types::{Protocol, Round, ValidatorId, ValidatorSet};
 
 use crate::notation::{Figure, set};
@@ -77,7 +78,7 @@ fn all_of_f_can_lose_their_seats_and_come_back() {
          order all heights
          the bench is a b c e g",
     );
-    assert_eq!(in_line(&figure, 7), set("abceg"));
+    assert_eq!(in_line(&figure, 12), set("abceg"));
     for round in 7..80 {
         figure.extend(&format!("round {round}: all cite all \n order all heights"));
         assert_eq!(figure.orderer.bench() == set("abceg"), round < 68);
@@ -92,4 +93,29 @@ fn far_past_the_last_anchor_one_slot_rotates_over_everybody() {
     assert!(turn(14).all(|anchors| anchors.len() == 1));
     assert_eq!(turn(14).fold(ValidatorSet::default(), |all, one| all | one), set("abcdefg"));
     assert!(turn(14).ne(turn(21)));
+}
+
+/// The leaders after each stretch of so many rounds at some pace.
+fn leaders_after(stretches: &[(u64, u64)]) -> Vec<ValidatorSet> {
+    let (mut figure, mut round) = (Figure::run("validators a b c d e f g"), 0);
+    let mut leaders = Vec::new();
+    for &(rounds, round_ms) in stretches {
+        figure.fixture.round_ms = round_ms;
+        for _ in 0..rounds {
+            round += 1;
+            add_round(&mut figure, round, None);
+        }
+        let first = |ahead| figure.orderer.lineup(figure.orderer.round() + ahead)[0];
+        leaders.push([NAMED_ROUNDS - 1, NAMED_ROUNDS].map(first).into_iter().collect());
+    }
+    assert!(figure.orderer.reputations().iter().all(|reputation| reputation.strikes == 0));
+    leaders
+}
+
+#[test]
+fn slow_leaders_retire_in_pairs_without_a_strike_and_brisk_ones_stay() {
+    assert_eq!(leaders_after(&[(60, SLOW_ROUND_MS)]), [set("df")]);
+    // Each pair has the named rounds to take over, and is then timed.
+    let slow = [17, 3, 13, 3].map(|rounds| (rounds, SLOW_ROUND_MS + 1));
+    assert_eq!(leaders_after(&slow), ["df", "eb", "eb", "cg"].map(set));
 }

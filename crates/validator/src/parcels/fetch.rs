@@ -75,14 +75,25 @@ impl Fetcher {
         self.wanted = self.wanted.split_off(&ParcelId::after(round));
     }
 
-    /// Takes it that `peer` has sent a parcel of `slot`. Returns whether that is worth opening.
-    pub(super) fn answered(&mut self, peer: ValidatorId, slot: Slot, now: Duration) -> bool {
+    /// Whether `peer` has been asked for a parcel of `slot`, and has not answered.
+    pub(super) fn awaits(&self, peer: ValidatorId, slot: Slot) -> bool {
+        let mut onwards = self.outstanding[peer.index()].range(ParcelId::before(slot)..);
+        onwards.next().is_some_and(|(id, _)| id.slot == slot)
+    }
+
+    /// Takes it that `peer` has sent a parcel, and returns whether it was asked for that one. A twin
+    /// puts it last, or liars could stay the quickest to answer without ever serving.
+    pub(super) fn answered(&mut self, peer: ValidatorId, id: &ParcelId, now: Duration) -> bool {
         let requests = &mut self.outstanding[peer.index()];
-        let Some((_, asked_at)) = requests.extract_if(.., |id, _| id.slot == slot).next() else {
-            return false;
+        let asked_at = requests.remove(id);
+        self.response[peer.index()] = match asked_at {
+            Some(asked_at) => now - asked_at,
+            None => {
+                requests.retain(|asked, _| asked.slot != id.slot);
+                self.tuning.answer_within * GIVEN_UP_AFTER
+            }
         };
-        self.response[peer.index()] = now - asked_at;
-        self.wanted.range(ParcelId::before(slot)..).next().is_some_and(|(id, _)| id.slot == slot)
+        asked_at.is_some()
     }
 
     pub(super) fn ask(&mut self, acks: &Acknowledgements, turn: &mut Turn) {

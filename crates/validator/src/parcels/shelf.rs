@@ -138,6 +138,12 @@ impl Shelf {
         acks.into_iter().collect()
     }
 
+    /// Whether the carrier of `slot` has a parcel there or earlier that is yet to be acknowledged.
+    pub(super) fn is_unacknowledged_up_to(&self, slot: Slot) -> bool {
+        let due = self.unacknowledged.range(..ParcelId::after(slot.round));
+        due.into_iter().any(|id| id.carrier() == slot.author)
+    }
+
     /// Forgets the parcels at or below the collection round of a certified height.
     pub(super) fn collect(&mut self, round: Round) {
         let kept = self.held.split_off(&ParcelId::after(round));

@@ -137,7 +137,7 @@ fn a_batch_that_has_committed_is_dead_at_once_and_waste_two_seconds_later() {
     for (nonce, ms, is_waste) in [(0, 5000, false), (1, 7000, false), (2, 7001, true)] {
         commit(&mut spent, ms, nonce);
         assert!(spent.is_dead(&small(nonce)) && !spent.is_dead(&small(nonce + 1)));
-        let dead = spent.waste_in(&late, &Shelf::default(), |_| true).dead;
+        let dead = spent.waste_in(&late, &Shelf::default(), |_| true, |_| false).dead;
         assert_eq!(dead, if is_waste { weight_of(&small(0)) } else { 0 });
     }
 }
@@ -160,7 +160,7 @@ fn the_fifth_copy_that_is_on_course_is_charged_and_mostly_waste_costs_a_quarter_
     let cost = |carrier, nonces: &[u64], on_course| {
         let batches = Vec::from_iter(nonces.iter().copied().map(small));
         let opened = parcel(1, carrier, &batches).open().unwrap();
-        Spent::default().waste_in(&opened, &shelf, |_| on_course).cost(floor)
+        Spent::default().waste_in(&opened, &shelf, |_| on_course, |_| false).cost(floor)
     };
     assert_eq!([cost(4, &[0], true), cost(5, &[0], false)], [0, 0]);
     assert_eq!([cost(5, &[0, 1], true), cost(5, &[1, 1], true)], [weight, weight]);
@@ -176,7 +176,7 @@ fn a_batch_may_still_commit_at_the_very_time_until_which_it_is_valid() {
     let opened = parcel(1, 1, std::slice::from_ref(&expiring)).open().unwrap();
     for (nonce, ms) in [(0, 5000), (1, 5001)] {
         commit(&mut spent, ms, nonce);
-        let is_waste = spent.waste_in(&opened, &Shelf::default(), |_| true).dead > 0;
+        let is_waste = spent.waste_in(&opened, &Shelf::default(), |_| true, |_| false).dead > 0;
         assert_eq!([spent.is_dead(&expiring), is_waste], [ms > 5000; 2]);
     }
 }

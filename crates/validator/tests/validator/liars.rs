@@ -15,12 +15,15 @@ pub struct Liars {
     pub lag_ms: u64,
     /// Whom their vertices doubt.
     pub doubts: ValidatorSet,
+    /// Whom they never cite.
+    pub passed_over: ValidatorSet,
     last: Vec<Vertex>,
 }
 
 impl Liars {
     pub fn new(ids: Range<u16>) -> Self {
-        Self { ids, round: 0, lag_ms: 0, doubts: ValidatorSet::default(), last: Vec::new() }
+        let (doubts, passed_over, last) = Default::default();
+        Self { ids, round: 0, lag_ms: 0, doubts, passed_over, last }
     }
 
     /// Their next vertices, or none until there is a quorum to cite.
@@ -31,6 +34,7 @@ impl Liars {
     ) -> Vec<Vertex> {
         let sent = network.proposed.get(&self.round).into_iter().flat_map(|round| round.values());
         let heard = sent.filter(|(_, ms)| ms + self.lag_ms <= network.now_ms());
+        let heard = heard.filter(|(vertex, _)| !self.passed_over.contains(vertex.author()));
         let parents: Vec<_> = heard.map(|(vertex, _)| vertex).chain(&self.last).cloned().collect();
         if self.round > 0 && parents.len() < network.chain.committee().quorum() {
             return Vec::new();

@@ -7,7 +7,8 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use tidewater_types::{
-    AccountId, Batch, Effort, Height, Posting, Protocol, Reference, Transaction, VenueId, Wire,
+    AccountId, Batch, Effort, Height, Posting, Protocol, Reference, Transaction, ValidatorId,
+    VenueId, Wire,
 };
 use tidewater_validator::{Message, Parcel};
 
@@ -51,6 +52,53 @@ fn a_parcel_that_one_honest_validator_holds_is_neither_ordered_nor_fetched() {
     assert_eq!(network.acknowledgers(&parcel).len(), 1);
     assert!(HONEST.into_iter().all(|id| network.status(id).parcels_fetched == 0));
     assert_eq!(network.batches_ordered(0), 0);
+}
+
+/// The liars answer every request at once, with a twin that the asker has already.
+#[test]
+fn a_peer_that_answers_with_another_parcel_is_not_asked_first_again() {
+    let (mut network, mut liars) = running();
+    let mut wait_ms = |nonce| {
+        let [parcel, twin] = [nonce, nonce + 1]
+            .map(|nonce| network.parcel(liars.round, 9, &[noop(&network, nonce)]));
+        carry(&mut network, &parcel, 0..5);
+        carry(&mut network, &twin, 8..9);
+        let (start, fetched) = (network.now_ms(), network.status(8).parcels_fetched);
+        while network.status(8).parcels_fetched == fetched {
+            (9..13).for_each(|liar| network.say(liar, 8, Message::FetchedParcel(twin.clone())));
+            liars.run_ms(&mut network, 10, HONEST, &[parcel.id().unwrap()]);
+        }
+        network.now_ms() - start
+    };
+    let waits_ms = [0, 2, 4, 6, 8, 10].map(&mut wait_ms);
+    assert!(waits_ms[5] < 400, "{waits_ms:?}");
+}
+
+/// Each liar sends a light parcel in every round to the same `f` honest validators, whose vertices
+/// are then five times the usual size. Were those left uncited, they would count as absent.
+#[test]
+fn liars_cannot_have_the_honest_left_out_by_giving_them_much_to_acknowledge() {
+    let (mut network, mut liars) = (Network::of(64), Liars::new(43..64));
+    (0..43).for_each(|id| network.start(id));
+    liars.run_ms(&mut network, 500, 0..43, &[]);
+    liars.passed_over = (22..43).map(ValidatorId).collect();
+    let (mut nonces, mut acks, mut last) = (0.., Vec::new(), liars.round);
+    while liars.round < 50 {
+        liars.run_ms(&mut network, 10, 0..43, &acks);
+        if std::mem::replace(&mut last, liars.round) == liars.round {
+            continue;
+        }
+        for (liar, nonce) in liars.ids.clone().zip(&mut nonces) {
+            let parcel = network.parcel(liars.round, liar, &[noop(&network, nonce)]);
+            let is_for_one = (liars.round, liar) == (30, 43);
+            acks.extend(parcel.id().filter(|_| is_for_one));
+            carry(&mut network, &parcel, if is_for_one { 0..1 } else { 22..43 });
+        }
+    }
+    assert_eq!(network.batches_ordered(0), 0, "a parcel with one honest holder was ordered");
+    assert!((0..43).all(|id| network.proposals(49).iter().any(|vertex| {
+        vertex.author().0 == 0 && vertex.previous_round().contains(ValidatorId(id))
+    })));
 }
 
 #[test]
@@ -195,6 +243,35 @@ fn replays_are_held_to_the_floor_and_fresh_batches_are_not() {
         (0..20).map(batch).collect()
     };
     assert!(ordered_of(fresh, |_| HONEST) > 40 * 20 * 1024);
+}
+
+/// Each is carried again for two seconds, which is as long as it passes for a standby's late copy.
+#[test]
+fn a_carrier_that_repeats_its_own_batches_is_held_to_the_floor() {
+    let posting = |account| Posting { account: AccountId(account), delta: i64::MAX };
+    let wide = [Transaction::Settle((0..14_000).map(posting).collect())];
+    let batch = |network: &Network, turn| network.batch(turn / 15, u64::MAX, &wide).bytes().clone();
+    let ordered = ordered_of(|network, turn| vec![batch(network, turn)], |_| HONEST);
+    assert!((800_000..4_500_000).contains(&ordered), "{ordered} bytes");
+}
+
+/// Every carrier is handed a batch at every tick. So each spends its burst at once, and then has a
+/// parcel in every round, which is all that a vertex can acknowledge.
+#[test]
+fn a_backlog_of_acknowledgements_drains_although_every_carrier_stays_busy() {
+    let mut network = Network::of(7);
+    (0..7).for_each(|id| network.start(id));
+    network.run_ms(1500);
+    let mut nonces = 0..;
+    for _ in 0..300 {
+        for (id, nonce) in (0..7).zip(&mut nonces) {
+            network.submit(id, &network.batch(nonce, u64::MAX, &[Transaction::Noop {}]), 0);
+        }
+        network.run_ms(10);
+    }
+    let last = network.proposals(network.status(0).round.0).remove(0);
+    let ages = last.acks().iter().map(|ack| last.round().since(ack.slot.round));
+    assert!(ages.clone().max().is_some_and(|age| age <= 2), "{:?}", Vec::from_iter(ages));
 }
 
 #[test]

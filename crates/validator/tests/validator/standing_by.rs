@@ -1,6 +1,8 @@
 //! A standby carries a batch when its first carrier does not, and only then.
 
-use tidewater_types::{Batch, BatchTerms, Nonce, Timestamp, Transaction, VenueId};
+use tidewater_types::{
+    AccountId, Batch, BatchTerms, Nonce, Posting, Timestamp, Transaction, VenueId,
+};
 
 use tidewater_validator::Message;
 
@@ -72,6 +74,26 @@ fn parcels_that_only_the_standbys_see_delay_a_batch_by_a_second_at_most() {
         network.tell(carrier, 0..2, Message::Parcel(orphan));
         liars.run_ms(&mut network, 400, 0..9, &[]);
     }
+    assert!(network.batches_ordered(0) > 0);
+}
+
+/// The liars and the two standbys are `k`, and two holders are too few for so heavy a parcel.
+#[test]
+fn a_scarce_parcel_that_no_height_has_room_for_does_not_pass_for_safe() {
+    let (mut network, mut liars) = (Network::of(13), Liars::new(9..13));
+    (0..9).for_each(|id| network.start(id));
+    liars.run_ms(&mut network, 1000, 0..9, &[]);
+    let posting = |account| Posting { account: AccountId(account), delta: i64::MAX };
+    let wide = [Transaction::Settle((0..14_000).map(posting).collect())];
+    let batches = [0, 1, 2].map(|nonce| network.batch(nonce, u64::MAX, &wide));
+    for batch in &batches {
+        network.submit(0, batch, 200);
+        network.submit(1, batch, 300);
+    }
+    let parcel = network.parcel(liars.round, 9, &batches.map(|batch| batch.bytes().clone()));
+    let acks = [parcel.id().unwrap()];
+    network.tell(9, 0..2, Message::Parcel(parcel));
+    liars.run_ms(&mut network, 1200, 0..9, &acks);
     assert!(network.batches_ordered(0) > 0);
 }
 
