@@ -3,7 +3,9 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use tidewater_consensus::{Graph, Holdings, Layer, Obstacle, Orderer, Parking, Valid, Vertex};
+use tidewater_consensus::{
+    Citation, Graph, Holdings, Layer, Obstacle, Orderer, Parking, Valid, Vertex,
+};
 use tidewater_types::{Chain, Protocol, Round, ValidatorId, ValidatorSet};
 
 use crate::fixture::{Built, Fixture, layers, parcel, slot};
@@ -148,6 +150,21 @@ fn each_peers_copy_is_charged_to_it_and_goes_with_it_and_a_slot_shows_the_vertex
         assert_eq!(lot.parking.bytes(), copies * charge);
         assert_eq!(lot.parking.in_slot(slot(2, 0)).count(), copies.min(1));
     }
+}
+
+/// They are not charged for, and a liar could send new ones for ever.
+#[test]
+fn hints_at_slots_that_a_parked_vertex_does_not_cite_are_not_kept() {
+    let mut lot = Lot::new(1 << 20);
+    let first = lot.first.clone();
+    let vertex = lot.park((2, 0), &Vec::from_iter(&first), 1).citation();
+    let held = |lot: &Lot| format!("{:?}", lot.parking.sent_by(ValidatorId(1)).next());
+    let (before, hints) = (
+        held(&lot),
+        [(1, 9), (7, 0)].map(|(round, by)| Citation { slot: slot(round, by), ..vertex }),
+    );
+    assert!(lot.parking.admit_again(vertex, &hints, ValidatorId(1), Duration::ZERO));
+    assert_eq!(held(&lot), before);
 }
 
 #[test]

@@ -42,6 +42,19 @@ fn an_answer_is_bounded_in_bytes_and_in_vertices() {
 }
 
 #[test]
+fn each_vertex_that_a_request_asks_about_is_paid_for_though_none_is_sent() {
+    let mut network = Network::of(32);
+    network.start_holding(0, &[]);
+    let unknown = network.vertex(1, 1, 0, &[]);
+    let request = fetch(&[&unknown; 255], Holdings::default());
+    network.run_ms_with(2000, |network| network.say(1, 0, request.clone()));
+    // Each costs 128 KiB, of 2 MiB at once and 1 MiB a second.
+    let answers =
+        network.overhear().into_iter().filter(|(.., it)| matches!(it, Message::Fetched(_)));
+    assert_eq!(answers.count(), 32);
+}
+
+#[test]
 fn a_full_slice_of_history_fits_a_message() {
     let reply = Message::Reply { id: u64::MAX, total: u64::MAX, bytes: vec![0; 2 << 20].into() };
     assert!((reply.encode().len()..3 << 20).contains(&MAX_MESSAGE_BYTES));

@@ -2,7 +2,7 @@
 
 use tidewater_consensus::Vertex;
 use tidewater_types::{Height, Round, Transaction};
-use tidewater_validator::{Message, Parcel};
+use tidewater_validator::{Allowance, Message, Parcel};
 
 use crate::liars::Liars;
 use crate::network::{Network, plain};
@@ -74,6 +74,24 @@ fn a_vertex_more_than_three_rounds_ahead_is_not_asked_about() {
         let (mut network, _, second) = lacking_one(7);
         network.publish(&[network.vertex(round, 2, 0, &second)], 0..1);
         assert_eq!(!asked(&mut network, 500, for_parents).is_empty(), is_asked);
+    }
+}
+
+#[test]
+fn a_peer_is_not_asked_again_before_its_answer_has_been_read_and_its_twins_paid_for() {
+    // A twin costs about 1,250 bytes. With no limit, one is read at each step.
+    for (burst, within_ms) in [(1 << 20, 200..220), (1, 1200..1300)] {
+        let mut network = Network::of(7);
+        network.tuning.step_relays = 1;
+        network.tuning.twins = Allowance { total_per_s: 7000, burst };
+        let first = network.round(1, 1..7, &[]);
+        network.start_holding(0, &first[1..]);
+        network.publish(&[network.vertex(2, 2, 0, &first)], 0..1);
+        network.run_ms(50);
+        let twins = (1..=20).map(|twin| plain(&network.vertex(1, 6, twin, &[])));
+        network.say(2, 0, Message::Fetched(twins.collect()));
+        let (at_ms, _) = asked(&mut network, 2000, for_parents)[0];
+        assert!(within_ms.contains(&at_ms), "after {at_ms} ms");
     }
 }
 

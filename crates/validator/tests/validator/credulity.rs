@@ -4,6 +4,7 @@ use tidewater_consensus::Vertex;
 use tidewater_types::{Height, Protocol, Wire};
 use tidewater_validator::{Message, Phase, Query, Request};
 
+use crate::liars::Liars;
 use crate::network::{Network, plain};
 
 /// An old answer says what the validator had signed then. Believing it lets an old disk sign twins.
@@ -60,6 +61,37 @@ fn a_running_validator_that_meets_a_later_vertex_of_its_own_marks_that_each_time
     let skipped = signed + 1..=round + 9;
     assert!(network.proposed.range(skipped).all(|(_, by)| !by.contains_key(&0)));
     assert_eq!(network.status(0).phase, Phase::Running);
+}
+
+/// Their answers were enough while its disk seemed sound, and are not once it has forgotten too.
+#[test]
+fn one_that_finds_out_that_it_has_forgotten_signs_nothing_on_the_word_of_others_that_have() {
+    let (mut network, mut others) = (Network::of(4), Liars::new(1..4));
+    network.start(0);
+    let answer = Message::Answer { challenge: [1; 8], forgotten: true, mine: None, yours: None };
+    (1..4).for_each(|peer| network.say(peer, 0, answer.clone()));
+    network.run_ms(100);
+    assert_eq!(network.status(0).proposals, 1);
+
+    let later = network.vertex(3, 0, 0, &network.round(1, 1..4, &[]));
+    network.say(1, 0, Message::Relay(plain(&later)));
+    network.run_ms(100);
+    others.run_ms(&mut network, 500, 0..1, &[]);
+    assert!(network.status(0).round.0 > 10 && network.status(0).proposals == 1);
+}
+
+/// A height that orders either may be older than one at which it has already answered a read.
+#[test]
+fn reads_are_opened_neither_by_its_own_old_vertices_nor_by_others_that_copy_its_salt() {
+    let (mut network, mut rounds) = (Network::of(4), vec![Vec::new()]);
+    for round in 1..10 {
+        let salt = |author| if author == 0 { 0 } else { u64::from_le_bytes([1; 8]) };
+        let sign = |author| network.vertex(round, author, salt(author), rounds.last().unwrap());
+        rounds.push((0..4).map(sign).collect());
+    }
+    network.start_holding(0, &rounds.concat());
+    network.run_ms(100);
+    assert!(network.status(0).ordered_height.0 > 3 && !network.status(0).serves_reads);
 }
 
 /// Validator 0 comes back, and for five seconds all the history that it is served is unsigned.

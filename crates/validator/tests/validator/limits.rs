@@ -315,8 +315,11 @@ fn execution_is_handed_only_so_many_bytes_and_so_many_heights() {
 
     let mut network = running(|_| ());
     network.stuck.insert(0);
+    network.run_ms(100);
+    let executed = network.height(0);
     network.run_ms(10_000);
-    assert_eq!(network.jobs(0), 64);
+    // Peers' copies of those heights wait too, so that they can be compared with ours.
+    assert_eq!((network.jobs(0), network.height(0)), (64, executed));
 }
 
 #[test]
@@ -330,6 +333,16 @@ fn nothing_is_held_of_a_batch_once_its_round_is_collected() {
     assert!(network.status(1).parcel_bytes > 0 && network.status(0).queued_bytes == 0);
     network.run_ms(3000);
     assert!((0..4).all(|id| network.status(id).parcel_bytes == 0));
+}
+
+#[test]
+fn a_venues_share_of_the_queue_comes_back_as_its_batches_are_ordered() {
+    let mut network = running(|_| ());
+    for nonce in 0..8 {
+        network.submit(0, &wide(&network, nonce), 0);
+        network.run_ms(1000);
+    }
+    assert_eq!(network.batches_ordered(1), 8);
 }
 
 #[test]

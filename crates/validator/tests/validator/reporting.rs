@@ -15,10 +15,10 @@ fn running(size: u16, up: u16) -> Network {
 #[test]
 fn the_status_counts_proposals_and_anchors() {
     let network = running(4, 3);
-    let status = network.status(0);
-    let own = Vec::from_iter(network.proposed.values().flat_map(|round| round.get(&0)));
+    let status = network.status(1);
+    let own = Vec::from_iter(network.proposed.values().flat_map(|round| round.get(&1)));
     let bytes = own.iter().map(|(vertex, _)| Message::Proposal(plain(vertex)).encode().len());
-    assert_eq!((status.validator.0, status.phase), (0, Phase::Running));
+    assert_eq!((status.validator.0, status.phase), (1, Phase::Running));
     assert_eq!(
         (status.proposals as usize, status.proposed_round.0 as usize),
         (own.len(), own.len())
@@ -77,7 +77,10 @@ fn vertices_are_sent_as_critical_by_a_leader_and_by_all_when_votes_are_few() {
 fn a_running_validator_with_nothing_to_do_sleeps_and_does_not_repeat_itself() {
     let mut network = running(4, 3);
     network.overhear();
-    network.run_ms_with(3000, |network| assert!(network.sleep_ms(0) > 0));
+    let mut sleeps_ms = Vec::new();
+    network.run_ms_with(3000, |network| sleeps_ms.push(network.sleep_ms(0)));
+    // It wakes for its next proposal.
+    assert_eq!(sleeps_ms.iter().min(), Some(&10));
     let is_progress =
         |(.., message): &(u16, u16, Message)| matches!(message, Message::Progress { .. });
     assert!(!network.overhear().iter().any(is_progress));

@@ -70,6 +70,19 @@ fn a_peer_that_sends_rubbish_is_ignored_for_five_seconds() {
 }
 
 #[test]
+fn a_doubt_ends_after_ten_seconds_and_a_conviction_after_sixty() {
+    let mut network = Network::of(4);
+    network.start_holding(0, &[]);
+    network.say_bytes(2, 0, "rubbish".into());
+    network.publish(&[0, 1].map(|twin| network.vertex(1, 3, twin, &[])), 0..1);
+    let standing = [10_000, 10, 49_990, 10].map(|ms| {
+        network.run_ms(ms);
+        (network.doubts(0, 2), network.suspects(0, 3))
+    });
+    assert_eq!(standing, [(true, true), (false, true), (false, true), (false, false)]);
+}
+
+#[test]
 fn a_validator_that_has_seen_twins_stops_citing_their_author() {
     let (mut network, honest, mut liars) = honest_of(7);
     liars.run_ms(&mut network, 1000, honest.clone(), &[]);
