@@ -1,7 +1,7 @@
 //! The bounds of the room's small parts, one at a time.
 
 use bytes::Bytes;
-use tidewater_types::protocol::{MIN_PARCEL_WEIGHT, SIGNATURE_WEIGHT};
+use tidewater_types::protocol::SIGNATURE_WEIGHT;
 use tidewater_types::{
     BatchResult, BatchTerms, Digest, Header, Outcome, Position, Timestamp, Transaction,
 };
@@ -52,7 +52,7 @@ fn the_window_halves_when_a_parcel_lapses_and_grows_by_half_of_one_that_is_order
     window.ordered(Round(2), &orderer());
     window.sent(&id(0, 1));
     window.expire(&orderer());
-    assert_eq!(window.room(), (MIN_PARCEL_WEIGHT as usize, true));
+    assert_eq!(window.room(), (MIB / 16, true));
 }
 
 #[test]

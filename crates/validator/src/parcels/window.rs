@@ -10,10 +10,13 @@ use std::collections::BTreeMap;
 
 use tidewater_consensus::{Orderer, ParcelId};
 use tidewater_types::Round;
-use tidewater_types::protocol::{MAX_PARCEL_WEIGHT, MIN_PARCEL_WEIGHT};
+use tidewater_types::protocol::MAX_PARCEL_WEIGHT;
 
 use super::HORIZON_ROUNDS;
 
+/// About one full batch. A parcel this light did not lapse for its weight, and a window of one small
+/// batch would take seconds to open again. It is within what peers take of dead batches at once.
+const NARROWEST: usize = 64 << 10;
 /// What a lapse adds to the lead. Too long a lead is paid for in waiting, a round for a round.
 const LEAD_FOR_A_LAPSE: u64 = 2;
 /// Peers that are a little behind us must not drop a parcel for being too far ahead.
@@ -69,7 +72,7 @@ impl Window {
         let before = self.weight_under_way();
         let lapsed = self.under_way.extract_if(..=orderer.collected(), |_, _| true);
         if let Some(too_short) = lapsed.map(|(_, parcel)| parcel.lead).max() {
-            self.weight = (self.weight.min(before) / 2).max(MIN_PARCEL_WEIGHT as usize);
+            self.weight = (self.weight.min(before) / 2).max(NARROWEST);
             self.lead = (too_short + LEAD_FOR_A_LAPSE).clamp(self.lead, MAX_LEAD);
         }
     }
