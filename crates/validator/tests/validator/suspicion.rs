@@ -2,9 +2,9 @@
 
 use std::ops::Range;
 
-use tidewater_consensus::{Draft, Layer};
+use tidewater_consensus::{Draft, Holdings, Layer};
 use tidewater_types::{AccountId, Digest, Effort, Posting, Round, Transaction, ValidatorId, Wire};
-use tidewater_validator::{Message, Offence};
+use tidewater_validator::{Allowance, Fetch, Message, Offence};
 
 use crate::liars::Liars;
 use crate::network::{Network, plain};
@@ -41,6 +41,26 @@ fn twins_convict_their_author_for_a_time_and_again_if_it_goes_on() {
     assert_eq!(sign_twins(&mut network), first);
     network.run_ms(62_000);
     assert!(sign_twins(&mut network) > first);
+}
+
+#[test]
+fn a_convicted_peer_is_served_far_less_until_its_sentence_ends() {
+    let mut network = Network::of(4);
+    network.tuning.relayed_out = Allowance { total_per_s: 1 << 20, burst: 1 << 10 };
+    (0..3).for_each(|id| network.start(id));
+    let everything = Message::Fetch(Fetch { wanted: Vec::new(), held: Holdings::default() });
+    let served = |network: &mut Network| {
+        network.relays_to.clear();
+        network.run_ms_with(8000, |network| network.say(3, 0, everything.clone()));
+        network.relays_to[&3]
+    };
+    let before = served(&mut network);
+    let round = network.status(0).round.0;
+    let twins = [0, 1].map(|twin| network.vertex(round + 1, 3, twin, &network.proposals(round)));
+    network.publish(&twins, 0..1);
+    assert!((1..before / 8).contains(&served(&mut network)));
+    network.run_ms(60_000);
+    assert!(served(&mut network) > before / 2);
 }
 
 #[test]
