@@ -5,8 +5,8 @@ Under its full demands the simulator failed about one seed in 300, nearly always
 had traced them. All figures here are our own.
 
 A failure is a poor signal: a mend shifts every later random choice, so the seed passes whether or not the cause is gone.
-Two of the nine seeds that we started from passed before we had changed anything. So we judged each mend by a direct test
-that fails without it, and by fresh sweeps. A sweep now also names its *near misses*, where a wait took two thirds of its bound.
+Two of the nine seeds that we started from passed before we had changed anything. So we judged the mends by direct tests,
+and by fresh sweeps. A sweep now also names its *near misses*, where a wait took two thirds of its bound.
 
 | After | Sizes | Seeds | Failed |
 | --- | --- | --- | --- |
@@ -28,6 +28,7 @@ Seeds are given as size/number. They replay only on the commit of their row abov
 | Seeds | Cause | Mend |
 | --- | --- | --- |
 | 4/3939, 4/3185, 5/1275, 5/3667, 11/2893, 13/2778 | A validator could not hear a liar that a near quorum kept citing. An answer held only the history that was asked about, so it gained one round for each round trip, and fell ever further behind. Nor was it sent vertices along, since its doubts were read from a graph that its vertices no longer reached. | An answer also brings the *sequels*: the later vertices of the same authors. Doubts are read from the peer's proposal. In the test, the lag is 4 rounds where it was 34. |
+| 16/3119 | The fixed wait of 800 ms against private vertices, under `forge`. | [It is now in proportion](lineups.md#private-vertices). |
 | 7/11161, 8/21336 | Lost packets made suspects of the honest, for good. | [Probation](forgiving.md#doubts) |
 | 16/20828, 10/20954, 10/43548 | Waits that had grown in a fault stayed long, and liars used them up. | [They fall](forgiving.md#waits) |
 | 7/11126, 7/42456 | A bench of one was silent, and was waited for in all eight named rounds. | A leader that has been skipped is not waited for again. |

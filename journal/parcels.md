@@ -91,7 +91,7 @@ tidewater-lab sim --validators 4..=16 --seeds 1000..4459 --rigour full
 Seed 2930 is mended, above. In nine a batch waited too long, by up to 1.6 s: 1275, 2778, 2893, 3119, 3185,
 3667, 3939, 4170 and 4225. In 3684 a validator asked an honest peer for three parcels of a liar's and got no
 answer. The collection depth there is 4, so the peer had probably dropped them, and there is no message to say
-so. None of those ten has been traced to its end.
+so. [A later page](meeting-the-bounds.md) traces them.
 
 ## Not tried yet
 Acknowledging by bitmap, as Starfish does, which is smaller and about a round slower. Coded pieces, for

@@ -2,7 +2,7 @@
 //!
 //! In the committees of seven, 0 is under attack, 1 is the honest peer, and 5 and 6 lie.
 
-use tidewater_consensus::{Citation, Holdings, Layer, Vertex};
+use tidewater_consensus::{Citation, Draft, Holdings, Layer, Vertex};
 use tidewater_types::{Digest, Round, ValidatorId, Wire};
 use tidewater_validator::{Fetch, Hinted, Lane, Message};
 
@@ -301,6 +301,24 @@ fn a_far_validator_keeps_up_with_a_quorum_of_which_it_cannot_hear_some() {
         lag = lag.max(network.status(1).round.since(network.status(6).round));
     });
     assert!(lag <= 6, "it fell {lag} rounds behind");
+}
+
+/// Its vertices come too late to be accepted, so the graph never shows whom it doubts.
+#[test]
+fn a_peer_that_is_far_behind_is_sent_the_authors_that_it_doubts() {
+    let mut network = Network::of(13);
+    (0..12).for_each(|id| network.start(id));
+    network.run_ms(5000);
+    let stale = network.vertex(2, 12, 1, &network.proposals(1));
+    let doubts = [ValidatorId(1)].into_iter().collect();
+    let stale = network.sign_draft(Draft { doubts, ..stale.draft().clone() });
+    network.say(12, 0, Message::Proposal(plain(&stale)));
+    let wanted = vec![network.proposals(network.status(0).round.0)[0].citation()];
+    network.say(12, 0, Message::Fetch(Fetch { wanted, held: Holdings::default() }));
+    network.run_ms(100);
+    network.sent.clear();
+    network.run_ms(500);
+    assert!(!network.sent.is_empty());
 }
 
 #[test]
