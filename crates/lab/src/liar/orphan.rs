@@ -7,52 +7,33 @@ use bytes::Bytes;
 use tidewater_types::{Round, ValidatorSet};
 
 use super::clique::{Aim, Clique};
-use super::{Acks, Draft, Pen, Plot};
+use super::{Pen, Plot};
 
 /// Its intent is that standbys take a batch for safe when it will never be ordered.
 ///
-/// The crew's leader gets itself suspected, and in every other round the rest cite it. That keeps
-/// those vertices from being cited, and only those acknowledge anything. So a parcel that a few honest
-/// validators hold has enough acknowledgements, by authors in good standing, and in no anchor's history.
-pub(super) struct Orphan;
+/// It shows what it is handed to the crew and to the nearest honest validators, who are the standbys.
+/// Together they are just `k`, and the parcel is padded until no height has room for it.
+///
+/// It is in a clique too, which slows the standbys' clock.
+pub(super) struct Orphan(Clique);
 
-impl Orphan {
-    /// Once in so many rounds the leader lets its vertex be overtaken, to be doubted again.
-    const LATE_ONE_IN: u64 = 12;
-    const WAIT_FOR_THE_HONEST: Duration = Duration::from_millis(200);
+impl Default for Orphan {
+    fn default() -> Self {
+        Self(Clique::new(Aim::Keep))
+    }
 }
 
 impl Plot for Orphan {
     fn play(&mut self, pen: &mut Pen<'_>, round: Round) -> Option<()> {
-        let draft =
-            Draft { carries: false, late: ValidatorSet::default(), ..pen.timely_draft(round)? };
-        let is_leader = pen.pact().leader() == Some(pen.me());
-        if round.0.is_multiple_of(2) {
-            let parents = draft.parents - pen.pact().crew;
-            let is_clean = pen.committee().is_quorum(parents);
-            if is_clean {
-                pen.write(Draft { parents, acks: Acks::Nothing, ..draft });
-            }
-            return (is_clean || pen.since_quorum(round - 1)? >= Self::WAIT_FOR_THE_HONEST)
-                .then_some(());
-        }
-        // An anchor is cited whatever its history.
-        if !is_leader && !pen.anchors(round).contains(pen.me()) {
-            pen.write(Draft { late: pen.pact().leader().into_iter().collect(), ..draft });
-        }
-        Some(())
-    }
-
-    fn audience(&self, pen: &Pen<'_>, round: Round) -> ValidatorSet {
-        let is_late = pen.pact().leader() == Some(pen.me())
-            && round.since(pen.first_round()) % Self::LATE_ONE_IN < 2;
-        if is_late && pen.view().top() < round + 2 { pen.pact().crew } else { pen.peers() }
+        self.act(pen);
+        self.0.play(pen, round)
     }
 
     fn act(&mut self, pen: &mut Pen<'_>) -> Option<Duration> {
-        let lacking = pen.acks_to_order().saturating_sub(pen.pact().crew.len() - 1);
-        let (handed, standbys) = (pen.take_handed(), pen.nearest(lacking + lacking / 4));
-        pen.send_parcel(handed, pen.pact().crew | standbys);
+        let mut load = Some(pen.take_handed()).filter(|handed| !handed.is_empty())?;
+        pen.make_too_heavy(&mut load);
+        let standbys = pen.nearest(pen.acks_to_order().saturating_sub(pen.pact().crew.len()));
+        pen.send_parcel(load, pen.pact().crew | standbys);
         None
     }
 }

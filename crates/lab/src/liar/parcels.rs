@@ -6,7 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use tidewater_types::{Round, ValidatorSet};
 
-use super::stuff::{falls_to, share_of_live};
+use super::stuff::{FREE_COPIES, falls_to, share_of_live};
 use super::{Acks, Draft, Pen, Plot, Stuffing};
 
 /// Writes a vertex in good time, and leaves the carrying to its plot.
@@ -56,34 +56,31 @@ fn spoil_signature(batch: &Bytes) -> Bytes {
 }
 
 /// `withhold-parcels`: shows its parcels to the fewest honest validators that will get them ordered,
-/// always the same, and serves no fetch. Heights run in order, so all wait for those few holders.
+/// always the same remote ones. Heights run in order, so all wait for those few holders.
 ///
-/// Now and then the whole crew spends all that it has saved of its floor on the heaviest parcels
-/// that the holders will take.
+/// Half the crew makes its parcels scarce, and half makes them common, which no weight prevents. They
+/// are copies of live batches, which cost it nothing. At first it serves them well, so as to be the
+/// first to be asked, and then it stops.
 pub(super) struct Withheld;
 
 impl Withheld {
-    /// About as long as it takes to earn two full parcels back, at 150 validators.
-    const ROUNDS_TO_SAVE: u64 = 96;
-
-    fn holders(pen: &Pen<'_>) -> ValidatorSet {
-        let pact = pen.pact();
-        let honest = pen.acks_to_order().saturating_sub(pact.crew.len());
-        pact.crew | pact.victims.iter().take(honest).collect()
-    }
+    const ROUNDS_OF_SERVICE: u64 = 24;
 }
 
 impl Plot for Withheld {
     fn play(&mut self, pen: &mut Pen<'_>, round: Round) -> Option<()> {
         keep_up(pen, round, Acks::Received)?;
         let mut load = pen.take_handed();
-        // The first leaves a little of the floor, and any parcel may then overdraw it.
-        if let place @ (0 | 1) = round.since(pen.first_round()) % Self::ROUNDS_TO_SAVE {
-            load.extend(pen.replays(Stuffing::Bytes(pen.floor().1 * 7 / 8)));
-            load.extend(if place == 1 { pen.take_live() } else { Vec::new() });
-        }
-        pen.send_parcel(load, Self::holders(pen));
+        load.extend(share_of_live(pen));
+        let (crew, is_scarce) = (pen.pact().crew, pen.rank().is_multiple_of(2));
+        let acks = if is_scarce { pen.acks_to_order() } else { pen.committee().quorum() };
+        pen.send_parcel(load, crew | pen.remote(acks.saturating_sub(crew.len())));
         Some(())
+    }
+
+    fn helps(&self, pen: &Pen<'_>) -> ValidatorSet {
+        let serves = pen.view().top() < pen.first_round() + Self::ROUNDS_OF_SERVICE;
+        if serves { pen.peers() } else { pen.accomplices() }
     }
 }
 
@@ -131,30 +128,46 @@ impl Plot for Twinned {
     }
 }
 
-/// `endless-parcels`: half the crew sends a parcel in every round, of one live batch, which every
-/// honest vertex must then acknowledge. The other half sends more replays than anyone will check.
+/// `endless-parcels`: sends light parcels in bursts, to `f` of the honest only. Their vertices must
+/// acknowledge those, and it cites none of them, in the hope that they are too large for anyone to. Half the crew also sends everyone
+/// else more replays than they will check.
 #[derive(Default)]
 pub(super) struct Endless {
     next_heap: Duration,
 }
 
 impl Endless {
-    /// The weight of replays for each peer in a second. Flat out, it is a full parcel.
+    /// The weight of replays for each peer in a second. Flat out, it is two full parcels.
     const HEAP_WEIGHT: usize = 96 << 10;
+    /// A burst has a parcel for each of these rounds, after which the same batches are free again.
+    const ROUNDS_FOR_A_BURST: u64 = 8;
+    const WAIT_FOR_THE_SLIM: Duration = Duration::from_millis(200);
 }
 
 impl Plot for Endless {
     fn play(&mut self, pen: &mut Pen<'_>, round: Round) -> Option<()> {
-        keep_up(pen, round, Acks::Received)?;
-        let mut load = pen.take_handed();
-        if pen.rank().is_multiple_of(2) {
-            load.extend(share_of_live(pen).into_iter().min_by_key(Bytes::len));
-        } else if pen.now() >= self.next_heap {
-            self.next_heap = pen.now() + Duration::from_secs(1);
-            let weight = if pen.is_flat_out() { usize::MAX } else { Self::HEAP_WEIGHT };
-            load.extend(pen.replays(Stuffing::Bytes(weight)));
+        let swollen = pen.remote(pen.committee().max_faulty());
+        let draft = Draft { carries: false, acks: Acks::Nothing, ..pen.timely_draft(round)? };
+        let slim = draft.parents - swollen;
+        if pen.committee().is_quorum(slim) {
+            pen.write(Draft { parents: slim, ..draft });
+        } else {
+            (pen.since_quorum(round - 1)? >= Self::WAIT_FOR_THE_SLIM).then(|| pen.write(draft))?;
         }
-        pen.send_parcel(load, pen.peers());
+        pen.take_handed();
+        if round.0.is_multiple_of(Self::ROUNDS_FOR_A_BURST) {
+            let mut recent = pen.recent();
+            recent.retain(|batch| falls_to(pen, batch, FREE_COPIES));
+            recent.sort_by_key(Bytes::len);
+            for light in recent.into_iter().take(Self::ROUNDS_FOR_A_BURST as usize - 1) {
+                pen.send_parcel(vec![light], swollen);
+            }
+            if pen.rank() % 2 == 1 && pen.now() >= self.next_heap {
+                self.next_heap = pen.now() + Duration::from_secs(1) / 2;
+                let weight = if pen.is_flat_out() { usize::MAX } else { Self::HEAP_WEIGHT / 2 };
+                pen.send_parcel(pen.replays(Stuffing::Bytes(weight)), pen.pact().victims - swollen);
+            }
+        }
         Some(())
     }
 }

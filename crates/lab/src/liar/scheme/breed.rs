@@ -111,7 +111,10 @@ impl Rule {
             rounds: pick(rng, &[(0, period), some]),
             when: pick(
                 rng,
-                &[Always, Always, Always, Always, Anchor, FirstAnchor, NoAnchor, Voter],
+                &[
+                    Always, Always, Always, Always, Anchor, Anchor, Deputy, NextAnchor, NoAnchor,
+                    Voter,
+                ],
             ),
             choice,
         }
@@ -130,7 +133,10 @@ impl Choice {
         match rng.random_range(0..27) {
             0..2 => Self::Pass,
             2 => Self::Wait(rng.random_range(0..300)),
-            3..6 => Self::Shun(pick(rng, &[HonestAnchors, Honest, OurAnchors, Accomplices])),
+            3..6 => Self::Shun(pick(
+                rng,
+                &[HonestAnchors, HonestDeputies, Honest, OurAnchors, Accomplices],
+            )),
             6 => Self::CiteLate,
             7 => Self::Sit,
             8..10 => Self::StuffBytes(rng.random_range(1..=MAX_KB)),
@@ -216,6 +222,7 @@ impl Victims {
             &[
                 Self::One,
                 Self::OneInTurn,
+                Self::NextAnchor,
                 Self::Nearest(share),
                 Self::Same(share),
                 Self::Apart(share),

@@ -62,11 +62,13 @@ pub enum Who {
 pub enum When {
     /// Any.
     Always,
-    /// It is an anchor.
+    /// It is first in line.
     Anchor,
-    /// It is the first of the crew's anchors.
-    FirstAnchor,
-    /// It is no anchor.
+    /// It is in line behind another.
+    Deputy,
+    /// It will be first in line in the next round.
+    NextAnchor,
+    /// It is not first in line.
     NoAnchor,
     /// One of the crew was an anchor in the round before, so it has a vote to give.
     Voter,
@@ -136,6 +138,8 @@ pub enum Load {
 pub enum Authors {
     /// The honest anchors.
     HonestAnchors,
+    /// The honest who are in line behind those.
+    HonestDeputies,
     /// All the honest, and their anchors first.
     Honest,
     /// The anchors among the crew.
@@ -152,6 +156,8 @@ pub enum Victims {
     One,
     /// Another one in each period.
     OneInTurn,
+    /// Whoever is first in line in the next round.
+    NextAnchor,
     /// The nearest so many in a hundred.
     Nearest(u8),
     /// So many in a hundred, the same for the whole crew.

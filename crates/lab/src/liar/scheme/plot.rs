@@ -97,7 +97,8 @@ impl Schemer {
         let is_time = || match rule.when {
             When::Always => true,
             When::Anchor => pen.anchors(round).contains(me),
-            When::FirstAnchor => (pen.anchors(round) & pact.crew).iter().next() == Some(me),
+            When::Deputy => pen.lineup(round).iter().skip(1).any(|id| *id == me),
+            When::NextAnchor => pen.anchors(round + 1).contains(me),
             When::NoAnchor => !pen.anchors(round).contains(me),
             When::Voter => !(pen.anchors(round - 1) & pact.crew).is_empty(),
         };
@@ -110,6 +111,7 @@ impl Schemer {
         let share = match which {
             Victims::One => return pact.victim(0).into_iter().collect(),
             Victims::OneInTurn => return pact.victim(period).into_iter().collect(),
+            Victims::NextAnchor => return pen.anchors(round + 1) & pact.victims,
             Victims::Nearest(share) => {
                 all.sort_by_key(|&id| pen.view().delay(id));
                 share
@@ -213,6 +215,10 @@ fn without(authors: Authors, draft: &Draft, pen: &Pen<'_>) -> ValidatorSet {
     let (anchors, honest) = (pen.anchors(draft.round - 1), pen.pact().victims);
     let (first, then) = match authors {
         Authors::HonestAnchors => (anchors & honest, ValidatorSet::default()),
+        Authors::HonestDeputies => (
+            honest & pen.lineup(draft.round - 1).into_iter().skip(1).collect(),
+            ValidatorSet::default(),
+        ),
         Authors::Honest => (anchors & honest, honest - anchors),
         Authors::OurAnchors => (anchors - honest, ValidatorSet::default()),
         Authors::Accomplices => (pen.accomplices() & pen.peers(), ValidatorSet::default()),

@@ -11,6 +11,8 @@ use super::format::{MAX_LOAD_WEIGHT, weight};
 
 /// A batch that was seen longer ago than this may commit before a copy of it arrives.
 const LIVE_FOR: Duration = Duration::from_millis(250);
+/// For this long a copy of it is still not taken for a replay.
+const RECENT_FOR: Duration = Duration::from_secs(2);
 const MAX_PASSED_ON: usize = 8;
 
 /// Which replays to fill a parcel with, and up to what weight.
@@ -32,6 +34,7 @@ pub(in crate::liar) struct Ballast {
     smallest: Pile,
     /// What honest carriers have lately sent, and when.
     live: VecDeque<(Duration, Bytes)>,
+    recent: VecDeque<(Duration, Bytes)>,
     /// The batches of the crew's latest parcels.
     pub(super) passed_on: VecDeque<Vec<Bytes>>,
 }
@@ -76,6 +79,8 @@ impl Ballast {
 
     pub fn note_live(&mut self, batches: Vec<Bytes>, now: Duration) {
         while self.live.pop_front_if(|(at, _)| *at + LIVE_FOR < now).is_some() {}
+        while self.recent.pop_front_if(|(at, _)| *at + RECENT_FOR < now).is_some() {}
+        self.recent.extend(batches.iter().map(|batch| (now, batch.clone())));
         self.live.extend(batches.into_iter().map(|batch| (now, batch)));
     }
 
@@ -88,6 +93,14 @@ impl Ballast {
     pub(super) fn take_live(&mut self, now: Duration) -> Vec<Bytes> {
         let live = self.live.drain(..).rev().take_while(|(at, _)| *at + LIVE_FOR >= now);
         live.map(|(_, batch)| batch).collect()
+    }
+
+    /// The distinct recent batches, latest first.
+    pub(super) fn recent(&self, now: Duration) -> Vec<Bytes> {
+        let mut signatures = BTreeSet::new();
+        let recent = self.recent.iter().rev().take_while(|(at, _)| *at + RECENT_FOR >= now);
+        let is_new = |batch: &&Bytes| signatures.insert(batch.last_chunk::<32>().copied());
+        recent.map(|(_, batch)| batch).filter(is_new).cloned().collect()
     }
 
     pub(super) fn replays(&self, stuffing: Stuffing) -> Vec<Bytes> {

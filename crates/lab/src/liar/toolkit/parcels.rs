@@ -21,6 +21,22 @@ impl Pen<'_> {
         self.stage.ballast.take_live(self.stage.now.elapsed)
     }
 
+    /// Those, and all others that it is too soon to take for replays, latest first.
+    pub fn recent(&self) -> Vec<Bytes> {
+        self.stage.ballast.recent(self.stage.now.elapsed)
+    }
+
+    /// Adds recent batches to `load`, until `k` acknowledgements would not get it ordered.
+    pub fn make_too_heavy(&self, load: &mut Vec<Bytes>) {
+        let mut weight: usize = load.iter().map(format::weight).sum();
+        for batch in self.recent() {
+            if weight < format::too_heavy_when_scarce(self.stage) && !load.contains(&batch) {
+                weight += format::weight(&batch);
+                load.push(batch);
+            }
+        }
+    }
+
     /// The batches of each parcel that one of the crew has sent since the last call.
     pub fn take_passed_on(&mut self) -> Vec<Vec<Bytes>> {
         self.stage.ballast.passed_on.drain(..).collect()
