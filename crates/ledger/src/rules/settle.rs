@@ -18,7 +18,7 @@ pub(super) fn settle<'a>(
     postings: &[Posting],
 ) -> Result<Outcome, Failure> {
     let directory = view.directory();
-    let (mut unauthorised, mut covered, mut limited) = (None, true, false);
+    let (mut plain, mut covered) = (true, true);
     // Postings usually come in groups of one asset that each sum to zero, and then no table is
     // needed.
     let (mut grouped, mut group_asset, mut group_sum) = (true, None, 0i128);
@@ -27,33 +27,37 @@ pub(super) fn settle<'a>(
         // One test for all that is rare, since every posting passes here.
         if profile.metering.is_some() | (profile.restriction != Restriction::None) {
             directory.account(account)?;
-            limited = true;
+            plain = false;
         }
         grouped &= (group_sum == 0) | (group_asset == Some(profile.asset));
         group_asset = Some(profile.asset);
         group_sum += i128::from(delta);
         if delta < 0 {
-            if !profile.may_be_debited_by(signers.venue) && profile.actor(signers).is_none() {
-                unauthorised.get_or_insert(account);
-            }
+            // Whatever else may allow or forbid it is left to `check_rights_and_limits`.
+            plain &= profile.may_be_debited_by(signers.venue);
             covered &= view.holds(account, delta.unsigned_abs());
-            if let Some(CreditLine { funder, meter }) = credit_line(directory, profile) {
-                view.may_ask(funder);
-                meter.into_iter().for_each(|meter| view.may_ask(meter));
+            if profile.funder.is_some() {
+                name_credit_line(view, profile);
             }
         }
     }
     let balanced = group_sum == 0 && (grouped || each_asset_balances(directory, postings)?);
     require(balanced, Failure::Unbalanced)?;
-    if let Some(account) = unauthorised {
-        return Err(Failure::NotAuthorised(account));
-    }
-    if limited {
-        check_limits(view, signers, postings)?;
+    if !plain {
+        check_rights_and_limits(view, signers, postings)?;
     }
     if covered { Ok(Outcome::Ok) } else { cover_shortfalls(view, signers, postings) }
 }
 
+#[inline(never)]
+fn name_credit_line<'a>(view: &mut impl View<'a>, debited: &Profile) {
+    if let Some(CreditLine { funder, meter }) = credit_line(view.directory(), debited) {
+        view.may_ask(funder);
+        meter.into_iter().for_each(|meter| view.may_ask(meter));
+    }
+}
+
+#[inline(never)]
 fn each_asset_balances<'a>(
     directory: impl Directory<'a>,
     postings: &[Posting],
@@ -65,26 +69,27 @@ fn each_asset_balances<'a>(
     Ok(sums.all_zero())
 }
 
-/// Restrictions, and then caps.
+/// Actors, then restrictions, and then caps.
 #[inline(never)]
-fn check_limits<'a>(
+fn check_rights_and_limits<'a>(
     view: &mut impl View<'a>,
     signers: &Signers,
     postings: &[Posting],
 ) -> Result<(), Failure> {
-    let mut over_limit = None;
+    let (mut restricted, mut over_limit) = (None, None);
     for &Posting { account, delta } in postings {
         let profile = view.directory().account(account)?;
+        require(delta > 0 || profile.actor(signers).is_some(), Failure::NotAuthorised(account))?;
         let restriction = profile.restriction;
-        let allowed =
-            if delta < 0 { restriction.allows_debits() } else { restriction.allows_credits() };
-        require(allowed, Failure::Restricted(account))?;
+        if !restriction.allows_credits() || delta < 0 && !restriction.allows_debits() {
+            restricted.get_or_insert(Failure::Restricted(account));
+        }
         // It goes on past the first that is over: with other balances, it would ask about the rest.
         if actors_meter(profile, signers).is_some_and(|meter| !has_room(view, meter, delta)) {
-            over_limit.get_or_insert(account);
+            over_limit.get_or_insert(Failure::OverLimit(account));
         }
     }
-    over_limit.map_or(Ok(()), |account| Err(Failure::OverLimit(account)))
+    restricted.or(over_limit).map_or(Ok(()), Err)
 }
 
 /// What a draw for one account takes from.

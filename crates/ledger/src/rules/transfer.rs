@@ -87,6 +87,7 @@ pub(super) fn has_room<'a>(view: &mut impl View<'a>, meter: AccountId, delta: i6
     }
 }
 
+#[inline(never)]
 fn sweep<'a>(
     view: &mut impl View<'a>,
     signers: &Signers,
@@ -115,6 +116,7 @@ fn sweep<'a>(
     Ok(Outcome::Swept(amount))
 }
 
+#[inline(never)]
 fn room<'a>(
     view: &mut impl View<'a>,
     signer: VenueId,
