@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
-use tidewater_types::{Committee, Digest, Round, ValidatorId, ValidatorSet};
+use tidewater_types::{Committee, Digest, Round, ValidatorId};
 
 use crate::{Citation, Graph, Hint, Obstacle, Slot, Valid, Vertex};
 
@@ -52,17 +52,6 @@ impl Parked {
     /// What it was waiting for at the last try.
     pub fn obstacle(&self) -> Obstacle {
         self.obstacle
-    }
-
-    /// The authors whose vertices it may be waiting for.
-    fn awaited(&self, graph: &Graph) -> ValidatorSet {
-        match self.obstacle {
-            Obstacle::Missing => graph.missing(self.vertex()).map(|slot| slot.author).collect(),
-            Obstacle::Mismatch(round) => {
-                let layer = self.vertex().layers().iter().find(|layer| layer.round == round);
-                layer.map(|layer| layer.authors).unwrap_or_default()
-            }
-        }
     }
 
     fn charge(&self) -> usize {
@@ -189,17 +178,6 @@ impl Parking {
     pub fn sent_by(&self, source: ValidatorId) -> impl Iterator<Item = &Parked> {
         let vertices = self.shares[source.index()].vertices.iter();
         vertices.map(move |citation| &self.parked[&(*citation, source)])
-    }
-
-    /// Who has sent its own vertex of `round`, which cannot be waiting for one of the `suspects`.
-    pub fn repairing(&self, graph: &Graph, round: Round, suspects: ValidatorSet) -> ValidatorSet {
-        let [first, last] =
-            [0, u16::MAX].map(|author| slot_copies(Slot { round, author: ValidatorId(author) }));
-        let own = self.parked.range(*first.start()..=*last.end()).map(|(_, entry)| entry);
-        own.filter(|entry| entry.source == entry.vertex().author())
-            .filter(|entry| (entry.awaited(graph) & suspects).is_empty())
-            .map(|entry| entry.source)
-            .collect()
     }
 
     /// Forgets the copies of a peer that can no longer be asked about them.

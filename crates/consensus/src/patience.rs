@@ -58,8 +58,8 @@ impl Patience {
     }
 
     /// Takes our proposal in `round`, whose quorum of parents `took` this long from our proposal
-    /// before. Returns whether failures are now counted afresh.
-    pub(crate) fn adapt(&mut self, round: Round, took: Duration) -> bool {
+    /// before.
+    pub(crate) fn adapt(&mut self, round: Round, took: Duration) {
         let enough = (0..self.doublings).find(|doublings| took <= self.brisk * (1 << doublings));
         let (length, most) = self.run;
         self.run = enough.map_or((0, 0), |doublings| (length + 1, most.max(doublings)));
@@ -75,10 +75,9 @@ impl Patience {
             self.run_needed = shortest_run(self.committee).max(self.run_needed / 2);
             (self.doublings.saturating_sub(1), false)
         } else {
-            return false;
+            return;
         };
         (self.since, self.failed, self.run) = (round, ValidatorSet::default(), (0, 0));
-        true
     }
 }
 

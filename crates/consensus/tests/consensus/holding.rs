@@ -6,7 +6,7 @@ use std::time::Duration;
 use tidewater_consensus::{
     Citation, Graph, Holdings, Layer, Obstacle, Orderer, Parking, Valid, Vertex,
 };
-use tidewater_types::{Chain, Protocol, Round, ValidatorId, ValidatorSet};
+use tidewater_types::{Chain, Protocol, Round, ValidatorId};
 
 use crate::fixture::{Built, Fixture, layers, parcel, slot};
 use crate::notation::{Figure, set};
@@ -100,26 +100,6 @@ impl Lot {
         ));
         vertex
     }
-
-    fn repairing(&self, suspects: &str) -> ValidatorSet {
-        self.parking.repairing(&self.graph, Round(2), set(suspects))
-    }
-}
-
-#[test]
-fn a_vertex_is_under_repair_if_its_author_sent_it_and_it_cannot_be_waiting_for_a_suspect() {
-    let mut lot = Lot::new(1 << 20);
-    let ([a, b, c, d], twin) = (
-        <[_; 4]>::try_from(lot.first.clone()).ok().unwrap(),
-        lot.fixture.build(slot(1, 2), 1, vec![]),
-    );
-    lot.park((2, 0), &[&a, &b, &d], 0);
-    lot.park((2, 1), &[&a, &b, &twin], 1);
-    lot.park((2, 2), &[&a, &c, &d], 3);
-    assert_eq!(
-        ["", "d", "c", "a"].map(|suspects| lot.repairing(suspects)),
-        ["ab", "b", "a", "a"].map(set)
-    );
 }
 
 #[test]
