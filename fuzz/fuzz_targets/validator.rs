@@ -47,6 +47,7 @@ fn start() -> Validator {
             queue_bytes: 1 << 20,
             ..Tuning::default()
         },
+        shares: [].into(),
         trust_forgotten_peers: false,
         archive: false,
     };

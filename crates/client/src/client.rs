@@ -14,6 +14,7 @@ use tidewater_types::{
 };
 use tokio::time::{Instant, sleep_until};
 
+use crate::backoff::Backoff;
 use crate::certificates::Certificates;
 use crate::denials::Denials;
 use crate::link::Link;
@@ -38,6 +39,7 @@ pub(crate) struct Shared {
     identity: OnceLock<Identity>,
     links: Vec<Link>,
     ranking: Mutex<Ranking>,
+    backoff: Backoff,
     certificates: Certificates,
     verified_height: AtomicU64,
 }
@@ -67,6 +69,7 @@ impl Client {
             chain,
             options,
             links,
+            backoff: Backoff::default(),
             certificates: Certificates::default(),
             verified_height: AtomicU64::new(0),
         })))
@@ -233,6 +236,10 @@ impl Client {
     /// Has a client that is a stranger prove this identity from now on.
     pub(crate) fn adopt(&self, identity: Identity) {
         self.0.identity.get_or_init(|| identity);
+    }
+
+    pub(crate) fn backoff(&self) -> &Backoff {
+        &self.0.backoff
     }
 
     pub(crate) fn link(&self, id: ValidatorId) -> &Link {

@@ -3,7 +3,7 @@
 //! Sending a batch again is always safe, so the only question is when it is worth the bytes. It
 //! goes to one more validator at once when one fails, after a pause when failures repeat, and on a
 //! slowing timer while nothing is heard. A validator that is merely busy is replaced only if nobody
-//! else holds the part, or overload would feed itself. The first good answer wins.
+//! else holds the part, and then the whole venue backs off, or overload would feed itself. The first good answer wins.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -112,6 +112,9 @@ impl Delivery {
 
     /// Sends the batches to the part's recipients, and then to whoever it takes.
     pub async fn run(mut self, part: &Part) -> Result<Delivered, Error> {
+        let (client, bytes) = (self.client.clone(), self.batches.iter().map(|it| it.bytes().len()));
+        let _out = client.backoff().admit(bytes.sum()).await;
+        self.started = Instant::now();
         self.first_recipients = part.recipients.len();
         part.recipients.iter().for_each(|one| self.send(one.validator, one.hold, one.far));
         let (mut widening, mut widen_at) = (part.widening, self.started + part.widening.after);
@@ -282,6 +285,7 @@ impl Delivery {
 
     fn turned_away(&mut self) {
         if self.holders().is_empty() {
+            self.client.backoff().crowded_out();
             self.send_again(UNLESS_SEEN, MAX_BUSY_PAUSE);
         }
     }

@@ -27,6 +27,7 @@
 //! A cycle passes through `venue`, `cycle` (cutting), `sender` (signing), `journal`, `route` (who
 //! gets what), `delivery` (until it is answered), `remote` (one validator's API) and `link`.
 
+mod backoff;
 mod certificates;
 mod client;
 mod cycle;

@@ -31,6 +31,7 @@ pub(crate) fn config(size: u16) -> Config {
         salt: [0; 8],
         tuning: Tuning::default(),
         archive: false,
+        shares: [].into(),
         trust_forgotten_peers: false,
     }
 }

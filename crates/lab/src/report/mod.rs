@@ -112,6 +112,7 @@ struct Report {
     last_15_s_cycle_ms: Waits,
     tx_ms: Waits,
     worst_venue_p99_ms: f64,
+    small_venues_cycle_ms: Waits,
     longest_stall_ms: u64,
     unanswered: usize,
     cpu_us_per_tx: f64,
@@ -191,6 +192,7 @@ impl Report {
             last_15_s_cycle_ms: Waits::of(last.map(|line| line.cycle_ms)),
             tx_ms: Waits::of_counts(&venues.tx_waits, venues.tx_unanswered),
             worst_venue_p99_ms: worst_venue_p99_ms(&timed),
+            small_venues_cycle_ms: small_venues_cycle_waits(&timed),
             longest_stall_ms: longest_stall_ms(
                 outstanding(merged),
                 &venues.committed,
@@ -270,12 +272,23 @@ fn cycle_waits(lines: &[LineRecord]) -> Waits {
     Waits::of(lines.iter().map(|line| line.cycle_ms))
 }
 
-fn worst_venue_p99_ms(timed: &[LineRecord]) -> f64 {
+fn by_venue(lines: &[LineRecord]) -> Vec<Vec<LineRecord>> {
     let mut by_venue = BTreeMap::<VenueId, Vec<_>>::new();
-    for line in timed {
+    for line in lines {
         by_venue.entry(line.venue).or_default().push(*line);
     }
-    by_venue.values().map(|lines| cycle_waits(lines).p99).fold(0.0, f64::max)
+    by_venue.into_values().collect()
+}
+
+/// Of the half of the venues that offered the fewest transactions.
+fn small_venues_cycle_waits(timed: &[LineRecord]) -> Waits {
+    let mut venues = by_venue(timed);
+    venues.sort_by_key(|lines| lines.iter().map(|line| line.txs).sum::<u64>());
+    cycle_waits(&venues[..venues.len().div_ceil(2)].concat())
+}
+
+fn worst_venue_p99_ms(timed: &[LineRecord]) -> f64 {
+    by_venue(timed).iter().map(|lines| cycle_waits(lines).p99).fold(0.0, f64::max)
 }
 
 fn outstanding(Merged { venues, .. }: &Merged) -> Vec<(u64, u64)> {

@@ -118,6 +118,9 @@ pub(super) const READ_WEIGHT: usize = 2 << 10;
 /// A lookup in the store's indexes.
 pub(super) const SEEK_WEIGHT: usize = 2 << 10;
 
+/// How often a party that does nothing else may wake the thread that orders.
+pub(super) const INTERRUPTS_PER_S: usize = 1000;
+
 /// A read or a write of a socket.
 pub(super) fn transfer_weight(bytes: usize) -> usize {
     256 + bytes / 4

@@ -58,7 +58,7 @@ struct Health {
     ),
 )]
 pub(super) async fn status(api: Api) -> Result<Response, Refusal> {
-    let (chain, status) = (api.node.chain().id(), in_time(api.node.status()).await?);
+    let (chain, status) = (api.node.chain().id(), ask_status(&api).await?);
     let oldest_height = api.node.store().retained().map(|held| *held.start());
     let (versions, incompatible_peers) = (Versions::OURS, api.node.incompatible_peers());
     let answer = StatusJson { chain, versions, incompatible_peers, oldest_height, status };
@@ -84,7 +84,7 @@ pub(super) async fn evidence(api: Api) -> Result<Response, Refusal> {
             .map(|vertex| hex::encode(vertex.encode()))
             .collect(),
     };
-    let status = in_time(api.node.status()).await?;
+    let status = ask_status(&api).await?;
     let write = move || weighed(to_json(&Vec::from_iter(status.evidence.iter().map(spell_out))));
     Ok(written_json(api.quota.work(usize::MAX, write).await))
 }
@@ -102,7 +102,7 @@ pub(super) async fn evidence(api: Api) -> Result<Response, Refusal> {
     ),
 )]
 pub(super) async fn health(api: Api) -> Result<Response, Refusal> {
-    let status = in_time(api.node.status()).await?;
+    let status = ask_status(&api).await?;
     let quiet_for = api.node.recent().grew_at().map(|grew_at| grew_at.elapsed());
     match ailment(&status, quiet_for) {
         Some(ailment) => Err(Refusal::not_ready(ailment)),
@@ -136,13 +136,13 @@ fn ailment(status: &Status, quiet_for: Option<Duration>) -> Option<String> {
     ),
 )]
 pub(super) async fn metrics(api: Api) -> Result<Response, Refusal> {
-    let (status, node) = (in_time(api.node.status()).await?, api.node);
+    let (status, node) = (ask_status(&api).await?, api.node);
     let text = api.quota.work(usize::MAX, move || weighed(node.metrics(&status).into())).await;
     Ok(([(CONTENT_TYPE, OPEN_METRICS)], text).into_response())
 }
 
-async fn in_time<T>(call: impl Future<Output = Result<T, crate::Stopped>>) -> Result<T, Refusal> {
-    Ok(timeout(STATUS_TIME, call)
-        .await
-        .map_err(|_| Refusal::not_ready("has stopped ordering"))??)
+async fn ask_status(api: &Api) -> Result<Arc<Status>, Refusal> {
+    api.quota.interrupt();
+    let status = timeout(STATUS_TIME, api.node.status()).await;
+    Ok(status.map_err(|_| Refusal::not_ready("has stopped ordering"))??)
 }

@@ -236,6 +236,7 @@ async fn enqueue(
     if live.is_empty() {
         return Ok(waiting);
     }
+    api.quota.interrupt();
     let queued = api.node.submit(live, hold).await?;
     if queued.iter().filter(|queued| queued.is_err()).count() == batches.len() {
         return Err(Refusal::new(Code::RetryLater, QueueFull));

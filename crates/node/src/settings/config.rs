@@ -55,8 +55,10 @@ pub struct NodeConfig {
     pub min_round_ms: u64,
     /// The longest that messages wait to be handled together. With 0, each is handled as it comes.
     pub max_bulk_ms: u64,
-    /// How much of venues' batches to hold until they are ordered.
+    /// How much weight of venues' batches to hold until they are ordered.
     pub queue_mb: usize,
+    /// How much weight a venue may have carried in a second, however little the others send.
+    pub venue_mb_s: usize,
     /// The override for when more than `f` validators have lost their disks at once. Read
     /// `docs/operations.md` before setting it.
     pub trust_forgotten_peers: bool,
@@ -132,7 +134,8 @@ impl Default for NodeConfig {
             execution_threads: 1,
             min_round_ms: 50,
             max_bulk_ms: 8,
-            queue_mb: 16,
+            queue_mb: 32,
+            venue_mb_s: 2,
             trust_forgotten_peers: false,
             emulation: Emulation::default(),
         }
@@ -165,6 +168,7 @@ impl NodeConfig {
             ("min_round_ms", self.min_round_ms, 0..=10_000),
             ("max_bulk_ms", self.max_bulk_ms, 0..=100),
             ("queue_mb", self.queue_mb as u64, 1..=4096),
+            ("venue_mb_s", self.venue_mb_s as u64, 1..=4096),
         ];
         for (key, value, range) in limits {
             Flaw::unless_within(range, key, value)?;

@@ -38,7 +38,7 @@ fn the_window_halves_when_a_parcel_lapses_and_grows_by_half_of_one_that_is_order
         ..ParcelId::before(slot(round, 0))
     };
     let mut window = Window::new(2 * MIB);
-    assert_eq!(window.room(), (MIB, true));
+    assert_eq!(window.room(), (2 * MIB, true));
     // Nothing is collected but round 0.
     [id(0, MIB), id(1, MIB / 2)].iter().for_each(|parcel| window.sent(parcel));
     assert_eq!(window.room(), (MIB / 2, false));

@@ -10,7 +10,6 @@ use std::collections::BTreeMap;
 
 use tidewater_consensus::{Orderer, ParcelId};
 use tidewater_types::Round;
-use tidewater_types::protocol::MAX_PARCEL_WEIGHT;
 
 use super::HORIZON_ROUNDS;
 
@@ -40,10 +39,9 @@ impl Window {
         Self { widest, weight: widest, lead: 0, under_way: BTreeMap::new() }
     }
 
-    /// The weight for the next parcel, and whether it may take one batch that is heavier.
+    /// The weight that may yet be sent, and whether the next parcel may take one batch that is heavier.
     pub(super) fn room(&self) -> (usize, bool) {
-        let room = self.weight.saturating_sub(self.weight_under_way());
-        (room.min(MAX_PARCEL_WEIGHT as usize), self.under_way.is_empty())
+        (self.weight.saturating_sub(self.weight_under_way()), self.under_way.is_empty())
     }
 
     /// How many rounds past our last vertex the next parcel may name.

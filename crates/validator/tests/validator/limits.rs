@@ -327,7 +327,7 @@ fn nothing_is_held_of_a_batch_once_its_round_is_collected() {
     let mut network = running(|_| ());
     let batch = wide(&network, 0);
     network.submit(0, &batch, 0);
-    assert!((1..=512).contains(&(network.status(0).queued_bytes - batch.bytes().len())));
+    assert_eq!(network.status(0).queued_bytes, weight_of(&batch));
     network.run_ms(2000);
     network.submit(0, &batch, 0);
     assert!(network.status(1).parcel_bytes > 0 && network.status(0).queued_bytes == 0);
@@ -346,9 +346,24 @@ fn a_venues_share_of_the_queue_comes_back_as_its_batches_are_ordered() {
 }
 
 #[test]
+fn a_carrier_keeps_in_its_queue_what_its_uplink_could_not_take() {
+    // Seven tenths of that, for each of three peers, is about two wide batches a second.
+    let mut network = running(|network| {
+        (network.tuning.uplink_mbit, network.tuning.queue_bytes) = (12, 16 << 20);
+    });
+    (0..8).for_each(|nonce| network.submit(0, &wide(&network, nonce), 0));
+    network.run_ms(1500);
+    let sent = network.status(1).parcel_bytes / wide(&network, 0).bytes().len();
+    assert!((3..=4).contains(&sent), "{sent}");
+    network.run_ms(4000);
+    assert_eq!(network.batches_ordered(1), 8);
+}
+
+#[test]
 fn a_carrier_sends_a_window_at_a_time_and_more_as_each_parcel_is_ordered() {
     let mut network = running(|network| {
         (network.tuning.window_weight, network.tuning.queue_bytes) = (4 << 20, 16 << 20);
+        network.tuning.venue_weight_per_s = 1 << 30;
     });
     (0..12).for_each(|nonce| network.submit(0, &wide(&network, nonce), 0));
     network.run_ms(100);

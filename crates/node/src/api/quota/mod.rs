@@ -21,7 +21,7 @@ use tokio::time::{Instant, sleep_until};
 
 use self::workers::Workers;
 use super::Refusal;
-use super::limits::{INLINE_WEIGHT, Limits, Pool, SMALL_RESPONSE_BYTES};
+use super::limits::{INLINE_WEIGHT, INTERRUPTS_PER_S, Limits, Pool, SMALL_RESPONSE_BYTES};
 use super::party::Party;
 
 /// However much one job cost, its party is heard again after this long.
@@ -120,6 +120,11 @@ impl Quota {
         books.repaid_at = add(books.repaid_at, alone / CEILING);
         let tab = books.tab(self.party);
         tab.repaid_at = add(tab.repaid_at, alone * sharing);
+    }
+
+    /// Pays for waking the thread that orders, which may cost that thread a whole step.
+    pub fn interrupt(&self) {
+        self.spend(self.class.limits.weight_per_s / INTERRUPTS_PER_S);
     }
 
     /// When the party will be out of debt, unless it is now.

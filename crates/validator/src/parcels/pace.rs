@@ -1,0 +1,218 @@
+//! How fast each venue's batches are carried, by all carriers together.
+//!
+//! Every validator executes everything, so a venue that floods slows all the others whoever carries
+//! for it. Hence the rule: **a venue may have as much weight carried as all the others together, or
+//! a fixed rate if that is more.** Each carrier sees every parcel, and so applies it by itself.
+//!
+//! Carriers cannot see what the others are sending at this instant. So they draw lots for who goes
+//! first, and none sends much before it has had time to see the others' parcels.
+//!
+//! Times are on the standbys' clock, which is slow when rounds are.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use tidewater_types::VenueId;
+
+use crate::Config;
+
+/// What a venue has had carried fades by one part in `MEMORY / FADE_EVERY` each time.
+const MEMORY: Duration = Duration::from_secs(4);
+const FADE_EVERY: Duration = Duration::from_millis(100);
+/// How far ahead of its rate a venue may be, which covers a cycle of a fifth of the chain's load.
+/// Each carrier allows up to [`BY_LOT`] more, so they do not all resume at one instant.
+const BURST: Duration = Duration::from_millis(1250);
+const BY_LOT: Duration = Duration::from_secs(1);
+/// A restarted validator may take replays for new batches, and must not hold that against a venue.
+const MAX_DEBT: Duration = Duration::from_secs(30);
+/// About how long a parcel takes to be seen.
+const UNSEEN_FOR: Duration = Duration::from_millis(100);
+/// In that time a carrier sends a quiet venue's fixed rate over this, which is about a full batch.
+const LEAST_UNSEEN_PARTS: usize = 32;
+/// What all carriers together may, in seconds of the venue's rate. An honest cycle goes to an
+/// eighth of them, so this is sixteen times its burst.
+const MOST_UNSEEN_S: usize = 20;
+/// A surge waits by lot for up to this long for each validator, so that few go before any is seen.
+const SURGE_SLOT: Duration = Duration::from_millis(4);
+/// A vertex acknowledges no more parcels than there are carriers. A venue that kept every carrier
+/// sending light ones built a backlog that never drained, and added 600 ms to everyone's wait. So it
+/// has two such parcels of each carrier a quarter of its gap apart, and then one in each gap.
+const LIGHT_PARCEL: usize = 256 << 10;
+/// And a parcel costs a venue at least this, for the acknowledgement that every vertex must carry.
+pub(super) const LEAST_PARCEL_CHARGE: usize = 32 << 10;
+const LOTS: usize = 1 << 16;
+
+pub(super) struct Pace {
+    least_per_s: usize,
+    light_gap: Duration,
+    shares: BTreeMap<VenueId, u32>,
+    validators: usize,
+    salt: u64,
+    venues: BTreeMap<VenueId, Usage>,
+    /// The sum of every venue's [`Pace::counted`].
+    counted: usize,
+    faded_at: Duration,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Usage {
+    /// The weight that has been carried for it, fading.
+    recent: usize,
+    /// When it will have earned all that any carrier has sent.
+    repaid_at: Duration,
+    /// How much we may send for it in the time that a parcel takes to be seen.
+    unseen: usize,
+    /// When all that we have sent will have been seen.
+    seen_at: Duration,
+    /// When it will have earned the light parcels that we sent for it, and may have the next.
+    light_repaid_at: Duration,
+    next_light_at: Duration,
+}
+
+impl Pace {
+    pub(super) fn new(config: &Config) -> Self {
+        Self {
+            least_per_s: config.tuning.venue_weight_per_s,
+            light_gap: config.tuning.light_parcel_gap,
+            shares: config.shares.clone(),
+            validators: config.chain.committee().size(),
+            salt: u64::from_le_bytes(config.salt) ^ u64::from(config.id.0) << 48,
+            venues: BTreeMap::new(),
+            counted: 0,
+            faded_at: Duration::ZERO,
+        }
+    }
+
+    pub(super) fn share(&self, venue: VenueId) -> usize {
+        self.shares.get(&venue).map_or(1, |&share| share as usize)
+    }
+
+    /// Where a batch comes among others that are due: the lowest first, so the smallest venue's.
+    ///
+    /// Up to half is added by lot. Otherwise a venue's turn would come at the same instant at every
+    /// validator that holds its batch, and all of them would carry it.
+    pub(super) fn place(&self, venue: VenueId, weight: usize, clock: Duration) -> usize {
+        let carried = (self.recent(venue) + weight) / self.share(venue);
+        carried + carried * self.lot(venue, clock) / (2 * LOTS)
+    }
+
+    /// The weight that has lately been carried for a venue.
+    pub(super) fn recent(&self, venue: VenueId) -> usize {
+        self.usage(venue).recent
+    }
+
+    /// From when the venue is within its rate.
+    pub(super) fn released_at(&self, venue: VenueId, clock: Duration) -> Duration {
+        self.usage(venue)
+            .repaid_at
+            .saturating_sub(BURST + scaled(BY_LOT, self.lot(venue, clock), LOTS))
+    }
+
+    /// From when we may send more for it.
+    pub(super) fn may_go_at(&self, venue: VenueId, clock: Duration) -> Duration {
+        let seen_enough_at = self.usage(venue).seen_at.saturating_sub(UNSEEN_FOR);
+        self.released_at(venue, clock).max(seen_enough_at)
+    }
+
+    /// From when a parcel may be sent for its sake. Its batches may join another's at any time.
+    pub(super) fn may_start_at(&self, venue: VenueId) -> Duration {
+        self.usage(venue).next_light_at
+    }
+
+    /// Takes it that we are sending a parcel of this `weight` for its sake.
+    pub(super) fn started(&mut self, venue: VenueId, weight: usize, clock: Duration) {
+        self.charge(venue, LEAST_PARCEL_CHARGE.saturating_sub(weight), clock);
+        if weight < LIGHT_PARCEL {
+            let usage = self.venues.entry(venue).or_default();
+            let owed = usage.light_repaid_at.max(clock);
+            (usage.next_light_at, usage.light_repaid_at) =
+                (owed.max(clock + self.light_gap / 4), owed + self.light_gap);
+        }
+    }
+
+    /// Takes it that a venue, which had nothing due here, now has this much `waiting`.
+    ///
+    /// What is usual for it may go at once. When it is far more, every other carrier may have been
+    /// handed as much, so we wait by lot and then start slowly.
+    pub(super) fn begin(&mut self, venue: VenueId, waiting: usize, clock: Duration) {
+        let (recent, least) = (self.recent(venue), self.least_unseen(venue));
+        let wait = scaled(SURGE_SLOT * self.validators as u32, self.lot(venue, clock), LOTS);
+        let usage = self.venues.entry(venue).or_default();
+        usage.unseen = least.max(2 * recent);
+        if waiting > 4 * (recent + least) {
+            usage.seen_at = usage.seen_at.max(clock + UNSEEN_FOR + wait);
+        }
+    }
+
+    /// Charges a venue for weight that any carrier has sent.
+    pub(super) fn charge(&mut self, venue: VenueId, weight: usize, clock: Duration) {
+        self.fade(clock);
+        let time = scaled(Duration::from_secs(1), weight, self.rate(venue));
+        self.counted -= self.counted(venue);
+        let usage = self.venues.entry(venue).or_default();
+        usage.recent += weight;
+        usage.repaid_at = (usage.repaid_at.max(clock) + time).min(clock + MAX_DEBT);
+        self.counted += self.counted(venue);
+    }
+
+    /// Charges a venue for weight that we are sending.
+    pub(super) fn carry(&mut self, venue: VenueId, weight: usize, clock: Duration) {
+        let most = (MOST_UNSEEN_S * self.rate(venue) / self.validators).min(self.rate(venue) / 2);
+        let least = self.least_unseen(venue);
+        self.charge(venue, weight, clock);
+        let usage = self.venues.entry(venue).or_default();
+        let time = scaled(UNSEEN_FOR, weight, usage.unseen.min(most).max(least));
+        usage.seen_at = usage.seen_at.max(clock) + time;
+        usage.unseen += weight / 2;
+    }
+
+    pub(super) fn fade(&mut self, clock: Duration) {
+        let parts = (MEMORY.as_millis() / FADE_EVERY.as_millis()) as usize;
+        let times =
+            (clock.saturating_sub(self.faded_at).as_millis() / FADE_EVERY.as_millis()) as u32;
+        if times == 0 {
+            return;
+        }
+        self.faded_at += FADE_EVERY * times;
+        self.venues.retain(|_, usage| {
+            // Nothing is left of any weight after this many.
+            for _ in 0..times.min(1000) {
+                usage.recent -= usage.recent.div_ceil(parts);
+            }
+            usage.recent > 0 || usage.repaid_at.max(usage.seen_at) > clock
+        });
+        self.counted = self.venues.keys().map(|&venue| self.counted(venue)).sum();
+    }
+
+    fn least_unseen(&self, venue: VenueId) -> usize {
+        self.least_per_s * self.share(venue) / LEAST_UNSEEN_PARTS
+    }
+
+    fn rate(&self, venue: VenueId) -> usize {
+        let others = (self.counted - self.counted(venue)) / MEMORY.as_secs() as usize;
+        self.least_per_s.max(others) * self.share(venue)
+    }
+
+    /// How much a venue adds to the others' rates. With no cap, two that flood would lift each other.
+    fn counted(&self, venue: VenueId) -> usize {
+        let most = self.least_per_s * MEMORY.as_secs() as usize * self.share(venue);
+        self.recent(venue).min(most)
+    }
+
+    /// One of [`LOTS`]. It is drawn anew each second, so no carrier is always last.
+    fn lot(&self, venue: VenueId, clock: Duration) -> usize {
+        let mut bits = self.salt ^ u64::from(venue.0) << 32 ^ clock.as_secs();
+        for _ in 0..2 {
+            bits = (bits ^ bits >> 32).wrapping_mul(0x9e37_79b9_7f4a_7c15);
+        }
+        (bits >> 48) as usize % LOTS
+    }
+
+    fn usage(&self, venue: VenueId) -> Usage {
+        self.venues.get(&venue).copied().unwrap_or_default()
+    }
+}
+
+fn scaled(time: Duration, times: usize, over: usize) -> Duration {
+    Duration::from_nanos((time.as_nanos() * times as u128 / over as u128) as u64)
+}
