@@ -17,6 +17,7 @@ and by fresh sweeps. A sweep now also names its *near misses*, where a wait took
 | [Lineups](lineups.md), [waits that fall](forgiving.md#waits), and the lead | 4 to 12 | 5,575 from 40000 | 1 |
 | A floor under the window | 4 to 16 | 3,211 from 50000 | 1, the judge's |
 | The inbox and small checkpoints, without that floor | 4 to 16 | 2,851 from 53000 | 1 |
+| The floor again, and [stricter liars](what-liars-may-ask-for.md#two-liars-had-gone-soft) | 4 to 16 | 3,604 from 200000 | 1 |
 
 ```sh
 tidewater-lab sim --validators 4..=10 --seeds 10000..14054 --rigour full
@@ -36,6 +37,7 @@ Seeds are given as size/number. They replay only on the commit of their row abov
 | 9/20821, a near miss | We took it that a far carrier's parcels lapsed on the way, and a direct test shows that they can, every time. | After a lapse it names a later round. |
 | 14/55546 | One lapse closed a carrier's window to one small batch, and a backlog took seconds to open it. | The window stays at 64 KiB or more. |
 | 11/45061 | A parcel that waited unread in the inbox was thrown away when it was ordered, and then fetched, too late. | It is taken from the inbox. |
+| 16/202578 | After a stall of 12 s several honest carriers carried the same backlog, and were in debt for it. Their next batches were left unread for seconds. | A debtor's light parcels are read if they hold no waste. |
 | 4/10185 | Checkpoints came every 210 ms, and a far validator needed longer than two of them to fetch one. | Up to 512 KiB of removed checkpoints are still served. |
 
 ## Choices
@@ -45,6 +47,8 @@ answer is made. After one lost packet at 150 validators, each of three answers w
 **Dating parcels ahead, and not slowing the rounds.** The quorum could wait for whoever is too far behind, but then any
 liar could make every round last its whole wait. We could also have called a collection depth of 4 a wrong draw. A genesis
 may have it, so it should work. At the default depth the lead stays 0 unless parcels really lapse.
+
+**Clean parcels of a debtor, and not a cap on debt.** With a cap, a liar would pay the same for a mebibyte of copies as for a few.
 
 **Small checkpoints only.** A lease on whichever checkpoint is being fetched would help large ones too, but liars would
 hold it for ever, at the price of a whole checkpoint of disk. A large one must still be fetched within two intervals.

@@ -7,7 +7,7 @@
 use std::collections::VecDeque;
 
 use tidewater_consensus::{Orderer, Slot};
-use tidewater_types::{Chain, Claim, Committee, ValidatorId, ValidatorSet};
+use tidewater_types::{Chain, Claim, Committee, Round, ValidatorId, ValidatorSet};
 
 use super::parcel::{Opened, Parcel};
 use super::shelf::Shelf;
@@ -19,6 +19,8 @@ const CHECKED_TOGETHER: usize = 256;
 
 pub(super) struct Inbox {
     waiting: Vec<VecDeque<Parcel>>,
+    /// The highest round of each carrier's that has had a glance.
+    glanced: Vec<Round>,
     /// The carriers that have any.
     carriers: ValidatorSet,
     /// The carrier that was last taken.
@@ -28,7 +30,8 @@ pub(super) struct Inbox {
 impl Inbox {
     pub(super) fn new(committee: Committee, me: ValidatorId) -> Self {
         let waiting = vec![VecDeque::new(); committee.size()];
-        Self { waiting, carriers: ValidatorSet::default(), turn: me }
+        let glanced = vec![Round(0); committee.size()];
+        Self { waiting, glanced, carriers: ValidatorSet::default(), turn: me }
     }
 
     pub(super) fn is_empty(&self) -> bool {
@@ -37,6 +40,20 @@ impl Inbox {
 
     pub(super) fn bytes(&self) -> usize {
         self.waiting.iter().flatten().map(Parcel::bytes).sum()
+    }
+
+    /// Those who have a parcel waiting.
+    pub(super) fn carriers(&self) -> ValidatorSet {
+        self.carriers
+    }
+
+    /// A carrier's next parcel of at most `bytes`, which stays here. No round is shown twice.
+    pub(super) fn glance(&mut self, carrier: ValidatorId, bytes: usize) -> Option<Parcel> {
+        let glanced = &mut self.glanced[carrier.index()];
+        let is_new = |parcel: &&Parcel| parcel.slot().round > *glanced && parcel.bytes() <= bytes;
+        let parcel = self.waiting[carrier.index()].iter().find(is_new)?;
+        *glanced = parcel.slot().round;
+        Some(parcel.clone())
     }
 
     /// The first parcel of `slot` that waits.

@@ -375,22 +375,40 @@ fn a_link_that_keeps_dropping_does_not_have_parcels_sent_each_time() {
     assert!((1 << 17..16 << 20).contains(&bytes), "{bytes} bytes in ten seconds");
 }
 
-#[test]
-fn a_parcel_that_was_left_unread_is_not_fetched_when_it_is_ordered() {
+/// Carrier 9 is deep in debt with validator 8, and with no other.
+fn in_debt() -> (Network, Liars) {
     let (mut network, mut liars) = (Network::of(13), Liars::new(9..13));
     network.tuning.waste.total_per_s /= 100;
     HONEST.for_each(|id| network.start(id));
     liars.run_ms(&mut network, 1500, HONEST, &[]);
     let dead = vec![network.replay(); 6];
     let debt = network.parcel(liars.round - 1, 9, &dead);
-    let good = network.parcel(liars.round, 9, &[noop(&network, 0)]);
     carry(&mut network, &debt, 8..9);
+    (network, liars)
+}
+
+#[test]
+fn a_carrier_in_debt_has_a_light_parcel_read_if_it_holds_no_waste() {
+    let (mut network, mut liars) = in_debt();
+    let dead = network.batch(1, 0, &[Transaction::Noop {}]).bytes().clone();
+    let wasteful = network.parcel(liars.round, 9, &[noop(&network, 2), dead]);
+    let clean = network.parcel(liars.round + 1, 9, &[noop(&network, 0)]);
+    [&wasteful, &clean].into_iter().for_each(|parcel| carry(&mut network, parcel, 8..9));
+    liars.run_ms(&mut network, 500, HONEST, &[]);
+    assert_eq!([&wasteful, &clean].map(|parcel| network.acknowledgers(parcel).len()), [0, 1]);
+}
+
+#[test]
+fn a_parcel_that_was_left_unread_is_not_fetched_when_it_is_ordered() {
+    let (mut network, mut liars) = in_debt();
+    let dead = network.batch(1, 0, &[Transaction::Noop {}]).bytes().clone();
+    let good = network.parcel(liars.round, 9, &[noop(&network, 0), dead]);
     carry(&mut network, &good, HONEST);
     liars.run_ms(&mut network, 20, HONEST, &[]);
     network.starved.insert(8);
     liars.run_ms(&mut network, 580, HONEST, &[]);
     assert!(!network.acknowledgers(&good).contains(&8));
-    assert_eq!((network.batches_ordered(8), network.status(8).heights_fetched), (1, 0));
+    assert_eq!((network.batches_ordered(8), network.status(8).heights_fetched), (2, 0));
 }
 
 /// Five near validators run through the whole collection depth while a message goes to 6 and back.

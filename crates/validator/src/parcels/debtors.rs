@@ -1,0 +1,42 @@
+//! Reading the parcels of a carrier that is in debt, where they are light and hold no waste.
+//!
+//! The honest run up debts too: after a stall, several of them carry the same backlog. Their next
+//! batches must not wait until that is paid off. A liar gains only what any carrier in credit has,
+//! and one light parcel opened in vain for each round.
+
+use tidewater_consensus::Orderer;
+
+use super::{Parcel, Parcels, widest_window};
+use crate::turn::Turn;
+
+/// One full batch is less.
+const LIGHT_BYTES: usize = 32 << 10;
+
+impl Parcels {
+    /// `weights` are what each carrier has here unordered.
+    pub(super) fn check_debtors(
+        &mut self,
+        weights: &mut [usize],
+        orderer: &Orderer,
+        turn: &mut Turn,
+    ) {
+        let (limit, floor) = (2 * widest_window(&self.config), self.config.tuning.waste.burst);
+        for carrier in self.inbox.carriers().iter() {
+            while weights[carrier.index()] < limit
+                && !turn.peers.get(carrier).waste.allows(turn.now)
+                && let Some(parcel) = self.inbox.glance(carrier, LIGHT_BYTES)
+            {
+                let slot = parcel.slot();
+                let is_clean = |parcel: Parcel| {
+                    parcel.open().is_some_and(|it| self.waste_in(&it, turn.now).cost(floor) == 0)
+                };
+                if orderer.is_open(slot)
+                    && !self.shelf.has_checked_slot(slot)
+                    && is_clean(parcel.clone())
+                {
+                    weights[carrier.index()] += self.admit(parcel, turn);
+                }
+            }
+        }
+    }
+}
