@@ -11,6 +11,16 @@ use crate::decide::{abstainers, candidates, certifies};
 use crate::trust::{Region, Trust};
 use crate::{Graph, Orderer, Slot, Vertex};
 
+/// The authors whose vertices peers may lack, and which are cited only for a goal.
+#[derive(Clone, Copy)]
+pub(crate) struct Wariness {
+    /// Whatever rests on their vertices is avoided too.
+    pub(crate) suspects: ValidatorSet,
+    /// These may have died while sending, and reached only the nearest. After a crash of many,
+    /// citing their last vertices made the far ones fetch in one more round, of 300 to 500 ms.
+    pub(crate) unlinked: ValidatorSet,
+}
+
 /// The parents that a proposal would have if it were made now.
 pub(crate) struct Parents<'a> {
     graph: &'a Graph,
@@ -20,6 +30,7 @@ pub(crate) struct Parents<'a> {
     /// The vertices of the previous round, from those that we like best to all that we hold.
     tiers: [ValidatorSet; 3],
     private: Region,
+    unlinked: ValidatorSet,
     /// The authors to cite, from the previous round downwards.
     pub(crate) layers: Vec<(Round, ValidatorSet)>,
     /// Our history once they are cited, and what is new in it.
@@ -33,7 +44,7 @@ impl<'a> Parents<'a> {
         graph: &'a Graph,
         orderer: &Orderer,
         trust: &Trust,
-        suspects: ValidatorSet,
+        Wariness { suspects, unlinked }: Wariness,
         anchor: Option<ValidatorId>,
         Slot { round, author: me }: Slot,
     ) -> Self {
@@ -42,7 +53,7 @@ impl<'a> Parents<'a> {
         let mut history = trust.cited.clone();
         let mut added = history.extend(graph, round - 1, owed & held);
         let private = history.private(graph, suspects, round);
-        let public = held - private.firsts(round - 1);
+        let public = held - private.firsts(round - 1) - (unlinked - owed);
         let tiers = [public, public | (held - suspects), held];
 
         let goals = goals(graph, orderer, round);
@@ -63,6 +74,7 @@ impl<'a> Parents<'a> {
             goals,
             tiers,
             private,
+            unlinked,
             layers: vec![(round - 1, cited)],
             history,
             added,
@@ -95,7 +107,7 @@ impl<'a> Parents<'a> {
         let mut passed = self.layers[0].1;
         for (at, _) in self.graph.rows().rev().skip_while(|(at, _)| *at + 1 >= self.round) {
             let held = self.graph.authors(at) - passed;
-            let mut late = held - self.history.firsts(at) - self.private.firsts(at);
+            let mut late = held - self.history.firsts(at) - self.private.firsts(at) - self.unlinked;
             // The last layer is kept free for our own.
             if self.layers.len() + 1 >= MAX_LAYERS {
                 late = ValidatorSet::default();
