@@ -1,5 +1,7 @@
 //! A standby carries a batch when its first carrier does not, and only then.
 
+use std::time::Duration;
+
 use tidewater_types::{
     AccountId, Batch, BatchTerms, Nonce, Posting, Timestamp, Transaction, VenueId,
 };
@@ -95,6 +97,36 @@ fn a_scarce_parcel_that_no_height_has_room_for_does_not_pass_for_safe() {
     network.tell(9, 0..2, Message::Parcel(parcel));
     liars.run_ms(&mut network, 1200, 0..9, &acks);
     assert!(network.batches_ordered(0) > 0);
+}
+
+/// How long until a standby's copy is ordered, if a liar that carries the batch first has `shown` its
+/// parcel to that standby alone, or to nobody. The standby's uplink takes `upload_ms` more than usual.
+fn ms_until_ordered(shown: bool, upload_ms: u64) -> u64 {
+    let (mut network, mut liars) = (Network::of(4), Liars::new(3..4));
+    let batch = network.batch(0, u64::MAX, &NOOPS);
+    network.tuning.waits.to_send_a_mib +=
+        Duration::from_millis((upload_ms << 20) / (4 * batch.bytes().len() as u64));
+    (0..3).for_each(|id| network.start(id));
+    liars.run_ms(&mut network, 1000, 0..3, &[]);
+    let started_ms = network.now_ms();
+    network.submit(0, &batch, 300);
+    if shown {
+        let orphan = network.parcel(liars.round, 3, &[batch.bytes().clone()]);
+        network.tell(3, 0..1, Message::Parcel(orphan));
+    }
+    while network.batches_ordered(0) == 0 {
+        assert!(network.now_ms() < started_ms + 5000, "it was never ordered");
+        liars.run_ms(&mut network, 10, 0..3, &[]);
+    }
+    network.now_ms() - started_ms
+}
+
+#[test]
+fn a_standby_allows_for_the_time_that_a_thin_uplink_takes() {
+    for shown in [false, true] {
+        let longer_ms = ms_until_ordered(shown, 300) - ms_until_ordered(shown, 0);
+        assert!((200..=450).contains(&longer_ms), "{longer_ms} ms longer, shown: {shown}");
+    }
 }
 
 #[test]
