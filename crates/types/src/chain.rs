@@ -69,10 +69,12 @@ impl Chain {
         Ok(Self { id: genesis.chain_id(), genesis, tables: OnceLock::new() })
     }
 
-    /// Checks validators' signatures from tables from now on, which take 300 kB for each. No verdict
-    /// changes. See [`crate::Claim::are_quicker_from_tables`].
+    /// From now on checks signatures from tables, which take 300 kB for each key: the validators',
+    /// and at most as many venues'. No verdict changes. See [`crate::Claim::are_quicker_from_tables`].
     pub fn tabulate_keys(&self) {
-        let keys = self.genesis.validators.iter().map(|entry| &entry.key);
+        let Genesis { validators, venues, .. } = &self.genesis;
+        let keys =
+            validators.iter().map(|entry| &entry.key).chain(venues.iter().take(validators.len()));
         self.tables.get_or_init(|| Tables::new(keys));
     }
 

@@ -19,6 +19,8 @@ use crate::{Chain, Digest, Domain, Kind, PublicKey, Signature};
 const WEIGHTS: Domain = Domain::new("tidewater/signature-weights");
 /// Fewer claims than this are quicker to check one by one.
 const WORTH_COMBINING: usize = 3;
+/// With this many, the library is as quick as the tables, which false claims would only add to.
+const TOO_MANY_FOR_TABLES: usize = 256;
 
 /// The claim that a key signed a digest.
 pub struct Claim<'a> {
@@ -133,7 +135,8 @@ impl<'a> Claim<'a> {
 
     /// The claims that are left for the library, once the chain's tables have been tried.
     fn unconfirmed<'b>(claims: &[&'b Self]) -> Vec<&'b Self> {
-        let Some(tables) = claims.first().and_then(|claim| claim.tables) else {
+        let tables = claims.first().and_then(|claim| claim.tables);
+        let Some(tables) = tables.filter(|_| claims.len() < TOO_MANY_FOR_TABLES) else {
             return claims.to_vec();
         };
         let confirmed = tables.confirm(&Vec::from_iter(claims.iter().map(|claim| claim.signed())));
