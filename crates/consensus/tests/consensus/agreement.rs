@@ -10,7 +10,7 @@ use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tidewater_consensus::{
-    Citation, Commit, Draft, Graph, Orderer, ParcelId, Valid, Verdict, Vertex, decide,
+    Citation, Commit, Decision, Draft, Graph, Orderer, ParcelId, Valid, Verdict, Vertex, decide,
 };
 use tidewater_types::protocol::MAX_PARCEL_WEIGHT;
 use tidewater_types::{Protocol, Round, Timestamp, ValidatorId};
@@ -35,6 +35,8 @@ struct Coverage {
     compared: u64,
     indirect_commits: u64,
     indirect_skips: u64,
+    /// Heights whose anchor was not first in line.
+    deputies: u64,
     jumps: u64,
     parcels: u64,
 }
@@ -96,6 +98,8 @@ impl Search<'_> {
                 _ => self.coverage.indirect_commits += 1,
             }
         }
+        let is_deputy = |last: &[Decision; 2]| last[0].slot.round == last[1].slot.round;
+        self.coverage.deputies += u64::from(commit.decisions.last_chunk().is_some_and(is_deputy));
         let vertices = commit.vertices.iter().map(Vertex::citation).collect();
         let Commit { height, timestamp, parcels, resume, .. } = commit;
         self.coverage.parcels += parcels.len() as u64;
@@ -150,9 +154,10 @@ fn no_view_of_a_hostile_graph_forks() {
     let mut coverage = Coverage::default();
     (0..seeds).for_each(|seed| search(seed, &mut coverage));
     println!("{seeds} seeds: {coverage:?}");
-    let Coverage { compared, indirect_commits, indirect_skips, jumps, parcels } = coverage;
+    let Coverage { compared, indirect_commits, indirect_skips, deputies, jumps, parcels } =
+        coverage;
     assert!(compared.min(parcels) > 40 * seeds, "{coverage:?}");
-    assert!(indirect_commits.min(indirect_skips).min(jumps) > seeds, "{coverage:?}");
+    assert!(indirect_commits.min(indirect_skips).min(deputies).min(jumps) > seeds, "{coverage:?}");
 }
 
 /// A validator looks at an open slot on every step. If that took twins times twins, this would not

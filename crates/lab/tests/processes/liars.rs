@@ -27,6 +27,17 @@ promises_hold_against! {
     withhold_parcels: "withhold-parcels",
 }
 
+/// The faulty of the generated workloads never lead.
+#[test]
+fn promises_hold_when_both_leaders_lie() {
+    for behaviour in ["silent-anchor", "equivocate", "split"] {
+        let liars = format!(r#"{{ at_s = 1, validators = [3, 5], behaviour = "{behaviour}" }}"#);
+        let scenario = format!("validators = 7\nnetwork = \"world\"\nliars = [{liars}]");
+        let report = Bench::generated("standard", 6).with("scenario.toml", &scenario).passes(&[]);
+        assert!(count(&report["lies"][behaviour]) > 0);
+    }
+}
+
 #[test]
 fn a_liar_that_wrote_its_own_vertices_can_go_on_to_another_behaviour() {
     let scenario = r#"

@@ -17,6 +17,17 @@ fn commits_agree_under_collection_with_twins_and_odd_orders_of_delivery() {
         .keeps_its_promises_through(&[Convictions, AnchorsSkipped, AnchorsIndirect]);
 }
 
+/// The same, where it is anchors that have twins.
+#[test]
+fn commits_agree_under_collection_when_the_leaders_have_twins() {
+    validators(7)
+        .traitors([LEADERS[0]], Traitor::Twin)
+        .traitors([LEADERS[1]], liar(Behaviour::Equivocate))
+        .during(0..8000, 0..7, storm(0.0, 500))
+        .during(2000..4000, [2], Fault::Hoarding)
+        .keeps_its_promises_through(&[Convictions, AnchorsSkipped, AnchorsIndirect]);
+}
+
 /// Sui, November 2024 and May 2026. The venues always send extreme amounts and cancel batches; here
 /// everyone must also replay them all.
 #[test]
@@ -68,7 +79,7 @@ fn vertices_that_were_synced_and_never_heard_are_sent_again_after_a_restart() {
 #[test]
 fn the_anchor_schedule_survives_a_restart() {
     validators(7)
-        .traitors([3, 5], liar(Behaviour::SilentAnchor)) // The first two leaders.
+        .traitors(LEADERS, liar(Behaviour::SilentAnchor))
         .protocol(|protocol| protocol.anchor_pool_percent = 100)
         .during(2000..2100, [2], KILL)
         .during(3000..3100, [0, 4], power_cut(Moment::Now))
@@ -138,6 +149,27 @@ fn liars_in_every_third_slot_do_not_stop_the_commits() {
                 (protocol.anchors_per_round, protocol.anchor_pool_percent) = (1, 100)
             })
             .keeps_its_promises_through(&[Lies, Receipts]);
+    }
+}
+
+/// With both leaders, liars hold every named round, and each slot's judge is theirs too.
+#[test]
+fn liars_in_every_slot_do_not_stop_the_commits() {
+    use Behaviour::*;
+    for anchors_per_round in [1, 7] {
+        for (behaviour, sign) in [
+            (SilentAnchor, AnchorsSkipped),
+            (Split, AnchorsIndirect),
+            (Withhold, Lies),
+            (Slow, Lies),
+            (Drag, Lies),
+        ] {
+            validators(7)
+                .traitors(LEADERS, liar(behaviour))
+                .protocol(|protocol| protocol.anchors_per_round = anchors_per_round)
+                .load_until(15_000)
+                .keeps_its_promises_through(&[sign, Receipts]);
+        }
     }
 }
 

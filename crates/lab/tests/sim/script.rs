@@ -10,6 +10,9 @@ use tidewater_types::{Protocol, ValidatorId};
 /// Each scenario is played with this many different networks and loads.
 const SEEDS: u64 = 3;
 
+/// The first leaders of six to ten validators.
+pub const LEADERS: [u16; 2] = [3, 5];
+
 pub const KILL: Fault = Fault::Crash(Crash { moment: Moment::Now, power_cut: false, harm: None });
 
 pub fn power_cut(moment: Moment) -> Fault {

@@ -153,7 +153,8 @@ fn the_wait_does_not_spiral_when_liars_keep_their_slots_open() {
         if attack.network.status(attack.witness).anchors_indirect > 0 {
             let leader = |ahead| attack.orderer.lineup(attack.orderer.round() + ahead)[0];
             assert!((1..=NAMED_ROUNDS).all(|ahead| leader(ahead).0 >= attack.f));
-            struck += attack.orderer.reputations().iter().filter(|one| one.strikes > 0).count();
+            let liars = &attack.orderer.reputations()[..usize::from(attack.f)];
+            struck += liars.iter().filter(|liar| liar.strikes > 0).count();
         }
     }
     assert!(struck >= 3, "no liars led");

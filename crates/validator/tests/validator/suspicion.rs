@@ -103,6 +103,18 @@ fn a_doubt_ends_after_ten_seconds_and_a_conviction_after_sixty() {
 }
 
 #[test]
+fn an_author_whose_twins_everyone_has_seen_is_cited_by_nobody() {
+    let (mut network, honest, mut liars) = honest_of(7);
+    liars.run_ms(&mut network, 1000, honest.clone(), &[]);
+    let parents = network.proposals(liars.round - 1);
+    network.publish(&[network.vertex(liars.round, 6, 1, &parents)], honest.clone());
+    liars.run_ms(&mut network, 2000, honest, &[]);
+    for cited in network.proposals(liars.round - 1).iter().map(|vertex| vertex.previous_round()) {
+        assert!(cited.contains(ValidatorId(5)) && !cited.contains(ValidatorId(6)));
+    }
+}
+
+#[test]
 fn a_validator_that_has_seen_twins_stops_citing_their_author() {
     let (mut network, honest, mut liars) = honest_of(7);
     liars.run_ms(&mut network, 1000, honest.clone(), &[]);
