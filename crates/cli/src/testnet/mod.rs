@@ -16,7 +16,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use tidewater_client::{Client, Options, Packets, Sender};
+use tidewater_client::{Client, Options, Packets, Remote, Sender};
 use tidewater_node::{DelayProfile, KeyFile, NodeConfig, load_chain, save_genesis};
 use tidewater_store::Folder;
 use tidewater_types::api::{Delegation, Identity};
@@ -24,6 +24,7 @@ use tidewater_types::{
     Chain, Domain, LedgerFile, Nonce, Protocol, SecretKey, Timestamp, ValidatorEntry, ValidatorId,
     VenueId,
 };
+use tokio::task::JoinSet;
 
 pub use fleet::{Exit, Fleet, Signal, until_interrupted};
 pub use local::LocalNetwork;
@@ -200,11 +201,14 @@ impl Testnet {
 /// Waits until every validator has committed a vertex of its own, and so serves reads.
 pub async fn ready(chain: &Arc<Chain>) -> Result<()> {
     let client = Client::unsurveyed(chain.clone(), Options::default())?;
-    for validator in chain.committee().members().map(|id| client.validator(id)) {
+    let serves = |validator: Remote| async move {
         while validator.latest_header().await.is_err() {
-            tokio::time::sleep(Duration::from_millis(50)).await;
+            tokio::time::sleep(Duration::from_millis(250)).await;
         }
-    }
+    };
+    // All at once: across the world, a new connection to each of 150 in turn takes most of a minute.
+    let validators = chain.committee().members().map(|id| client.validator(id));
+    validators.map(serves).collect::<JoinSet<_>>().join_all().await;
     Ok(())
 }
 
