@@ -16,7 +16,9 @@ use std::path::Path;
 use bytes::Bytes;
 use tidewater_types::api::Answer;
 use tidewater_types::wire::TRUSTED;
-use tidewater_types::{Batch, BatchTerms, Digest, Nonce, Reader, VenueId, Wire, wire_enum};
+use tidewater_types::{
+    Batch, BatchTerms, Digest, Nonce, Reader, Timestamp, VenueId, Wire, wire_enum,
+};
 
 use self::file::JournalFile;
 pub(crate) use self::file::Owner;
@@ -112,6 +114,8 @@ pub(crate) struct Recorded {
     pub batches: Vec<Batch>,
     /// One for each batch, if it is finished.
     pub answers: Option<Vec<Answer>>,
+    /// The latest time until which a batch that has been replaced was valid.
+    pub replaced_until: Option<Timestamp>,
 }
 
 /// Where each cycle's entries are.
@@ -266,7 +270,9 @@ impl Recorded {
                 for bytes in batches {
                     let batch = parse(bytes)?;
                     let place = self.batches.binary_search_by_key(&nonces(&batch), nonces).ok()?;
-                    self.batches[place] = batch;
+                    let replaced = std::mem::replace(&mut self.batches[place], batch);
+                    self.replaced_until =
+                        self.replaced_until.max(Some(replaced.terms().valid_until));
                 }
             }
             Event::Answered(answers) if answers.len() == self.batches.len() => {

@@ -47,7 +47,11 @@ fn everything_survives_any_number_of_restarts() {
         assert_eq!(journal.next_nonce(), Nonce(60));
         assert_eq!(journal.unfinished(), ["f", "e", "d", "c", "b", "a"]);
         assert_eq!([journal.stage("empty"), journal.stage("g")], [Stage::Finished, Stage::New]);
-        let renewed = Recorded { batches: vec![batch(10, 9)], answers: None };
+        let renewed = Recorded {
+            batches: vec![batch(10, 9)],
+            answers: None,
+            replaced_until: Some(Timestamp(8)),
+        };
         assert_eq!(journal.cycle("e").unwrap(), Some(renewed));
     }
 }

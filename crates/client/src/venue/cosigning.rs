@@ -58,7 +58,7 @@ impl Venue {
         let mut draft = match self.recorded(id).await? {
             None => self.begin(id, cycle, valid_for).await?.batches.swap_remove(0).into(),
             Some(mut recorded) if cycle.is_signed_as(&recorded.batches) => match recorded.answers {
-                None => self.draft_again(id, recorded.batches.swap_remove(0), valid_for).await?,
+                None => self.draft_again(id, recorded, valid_for).await?,
                 Some(_) => recorded.batches.swap_remove(0).into(),
             },
             Some(_) => return Err(Error::IdReused(id.into())),
@@ -184,11 +184,21 @@ impl Venue {
     async fn draft_again(
         &self,
         id: &str,
-        batch: Batch,
+        mut recorded: Recorded,
         valid_for: Duration,
     ) -> Result<Draft, Error> {
-        let Lookup::Unused(read) = self.look_up(&batch, true).await? else {
-            return Ok(batch.into());
+        let batch = recorded.batches.swap_remove(0);
+        // Validators' reads lag a little. One from before an expiry that we know of proves nothing,
+        // and the draft would be of no use to a cosigner.
+        let lapsed = Some(batch.terms().valid_until).filter(|&until| until <= now());
+        let read = loop {
+            let Lookup::Unused(read) = self.look_up(&batch, true).await? else {
+                return Ok(batch.into());
+            };
+            if Some(read.certified.header.timestamp) > lapsed.max(recorded.replaced_until) {
+                break read;
+            }
+            tokio::time::sleep(WATCH_EVERY).await;
         };
         // The read goes with a batch that has not expired too, which may itself be a renewal.
         let mut draft = Draft { nonces: Some(read.clone()), ..batch.clone().into() };

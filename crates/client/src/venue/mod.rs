@@ -141,7 +141,7 @@ impl Venue {
         let batches = self.0.sender.sign_all(Arc::new(cycle), cuts, first_nonce, valid_for).await?;
         let (id, signed) = (id.to_owned(), batches.clone());
         self.on_disk(journal, move |journal| journal.begin(id, &signed, next_nonce)).await?;
-        Ok(Recorded { batches, answers: None })
+        Ok(Recorded { batches, ..Recorded::default() })
     }
 
     /// A journal that was lost, or restored from an old copy, has forgotten ids that were paid, and
@@ -168,7 +168,7 @@ impl Venue {
     async fn finish(
         &self,
         id: &str,
-        Recorded { batches, answers }: Recorded,
+        Recorded { batches, answers, .. }: Recorded,
         via: &[ValidatorId],
     ) -> Result<Vec<Settled>, Error> {
         if let Some(answers) = answers {

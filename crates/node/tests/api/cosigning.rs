@@ -155,9 +155,9 @@ async fn one_who_waits_on_a_draft_that_is_renewed_is_told_of_its_payment() {
     let mut waiting = Box::pin(buyer.conclude("trade", &[]));
     // It has asked the journal for the first draft, and now sleeps until the second has committed.
     assert!((&mut waiting).now_or_never().is_none());
-    let renew = async || buyer.draft("trade", trade(7), &SELLER, LONG).await.unwrap();
-    eventually(async || renew().await.batch() != first.batch()).await;
-    let signed = seller.cosign("trade", &renew().await, LONG * 2).await.unwrap();
+    let second = buyer.draft("trade", trade(7), &SELLER, LONG).await.unwrap();
+    assert_ne!(second.batch(), first.batch(), "a draft that has expired is not given out again");
+    let signed = seller.cosign("trade", &second, LONG * 2).await.unwrap();
     let sold = conclude(&seller, "trade", &[signed]).await;
     assert_eq!(result(timeout(PATIENCE, waiting).await.unwrap().unwrap().answer), result(sold));
 }

@@ -64,6 +64,7 @@ class Recorded:
 
     batches: list[Batch]
     answers: Sequence[bytes] | None = None
+    replaced_until_ms: int = -1  # The latest time until which a batch that has been replaced was valid.
 
     @property
     def is_cosigned(self) -> bool:
@@ -105,7 +106,7 @@ class Journal:
         if cycle_id not in self._offsets:
             return None
         batches: dict[range, Batch] = {}
-        answers = None
+        answers, replaced_until_ms = None, -1
         for offset in self._offsets[cycle_id]:
             with self._io():
                 entry, _ = self._read(offset)
@@ -120,9 +121,11 @@ class Journal:
                 raise self._damaged(offset) from None
             if entry.event == Event.RENEWED and not signed.keys() <= batches.keys():
                 raise self._damaged(offset)
+            replaced = (batches[nonces].valid_until_ms for nonces in signed if nonces in batches)
+            replaced_until_ms = max([replaced_until_ms, *replaced])
             batches.update(signed)
             answers = None
-        return Recorded(list(batches.values()), answers)
+        return Recorded(list(batches.values()), answers, replaced_until_ms)
 
     def append(self, entry: Entry) -> None:
         """Returns only when the entry would survive a loss of power."""

@@ -144,7 +144,7 @@ class Venue:
             ):
                 raise _reused(cycle_id)
             elif recorded.answers is None:
-                draft = await self._draft_again(cycle_id, recorded.batches[0], valid_for_s)
+                draft = await self._draft_again(cycle_id, recorded, valid_for_s)
             else:
                 draft = Draft(recorded.batches[0])
         return await self._described(draft)
@@ -298,10 +298,17 @@ class Venue:
             self._client.height = max(self._client.height, answer.header.height)
         return batch, answer
 
-    async def _draft_again(self, cycle_id: str, batch: Batch, valid_for_s: float) -> Draft:
+    async def _draft_again(self, cycle_id: str, recorded: Recorded, valid_for_s: float) -> Draft:
         """The draft of a batch that has no answer yet, signed anew if it has expired."""
-        if isinstance(read := await self._look_up(batch, widely=True), Receipt):
-            return Draft(batch)
+        [batch] = recorded.batches
+        # Validators' reads lag a little, and one from before an expiry that we know of proves nothing.
+        lapsed_ms = batch.valid_until_ms if batch.valid_until_ms <= 1000 * time.time() else -1
+        while True:
+            if isinstance(read := await self._look_up(batch, widely=True), Receipt):
+                return Draft(batch)
+            if read.header.timestamp_ms > max(lapsed_ms, recorded.replaced_until_ms):
+                break
+            await asyncio.sleep(WATCH_EVERY_S)
         if (now_ms := read.header.timestamp_ms) > batch.valid_until_ms:
             batch = self._sender.draft(
                 batch.transactions,
