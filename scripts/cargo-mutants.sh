@@ -23,17 +23,18 @@ export CARGO_PROFILE_DEV_DEBUG=false RUST_BACKTRACE=0
 host=$(rustc --print host-tuple | tr a-z- A-Z_)
 export "CARGO_TARGET_${host}_RUNNER=prlimit --data=$((6 << 30)) env RUSTC_BOOTSTRAP=1"
 
+# A mutant that runs out of time counts as caught, so each limit is several times what a busy machine needs.
 choose_tests() {
     case $1 in
     quick)
         packages=$crates targets='--lib --test=consensus --test=validator --test=vectors'
-        tests=${slow[*]/#/--skip=} timeout_s=90 ;;
+        tests=${slow[*]/#/--skip=} timeout_s=300 ;;
     simulator)
         packages=--package=tidewater-lab targets='--test=sim --features=remember-verdicts'
-        tests= timeout_s=400 ;;
+        tests= timeout_s=900 ;;
     slow)
         packages=$crates targets='--test=consensus --test=validator --test=model'
-        tests="${slow[*]} order::" timeout_s=700 ;;
+        tests="${slow[*]} order::" timeout_s=1500 ;;
     esac
     tests="-Zunstable-options --fail-fast $tests"
 }
