@@ -7,7 +7,7 @@ use tidewater_types::{
 };
 
 use super::*;
-use crate::fixture::{batch, certify, config, key, record};
+use crate::fixture::{batch, certify, config, key, record, resume};
 use crate::outbox::Outbox;
 use crate::peers::Peers;
 
@@ -243,4 +243,29 @@ fn only_copies_that_are_ordered_or_have_just_been_seen_count_against_another() {
         let last = parcel(1, 6, &[small(0)]).open().unwrap();
         assert_eq!(parcels.waste_in(&last, Duration::ZERO).cost(0) > 0, is_charged);
     }
+}
+
+#[test]
+fn the_lead_grows_with_each_lapse_up_to_half_the_horizon_and_falls_when_a_parcel_is_early() {
+    let chain = config(7).chain;
+    let at_round_two = Orderer::resume(&chain, &resume(&chain, Default::default())).unwrap();
+    let mut window = Window::new(MIB);
+    let leads = [0, 0, 0, 0, 0, 1, 2, 2].map(|round| {
+        window.sent(&ParcelId::before(slot(round, 0)));
+        window.expire(&at_round_two);
+        window.ordered(Round(round), &at_round_two);
+        window.lead()
+    });
+    assert_eq!(leads, [2, 4, 6, 8, 8, 8, 7, 6]);
+}
+
+#[test]
+fn what_a_checkpoint_has_committed_leaves_the_queue() {
+    let ((mut parcels, _), mut used) = (room(), UsedNonces::default());
+    parcels.submit(Verified::vouch(small(0)), Duration::ZERO, Duration::ZERO).unwrap();
+    used.insert(small(0).nonces()).unwrap();
+    parcels.jumped([(VenueId(0), used)].into());
+    let mut status = Status::default();
+    parcels.describe(&mut status);
+    assert_eq!(status.queued_bytes, 0);
 }

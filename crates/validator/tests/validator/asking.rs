@@ -96,9 +96,21 @@ fn a_peer_is_not_asked_again_before_its_answer_has_been_read_and_its_twins_paid_
 }
 
 #[test]
+fn a_vertex_that_cannot_be_mended_does_not_keep_later_ones_from_being_asked_about() {
+    let (mut network, _, second) = lacking_one(7);
+    network.publish(&[second[0].clone(), network.vertex(3, 2, 0, &second)], 0..1);
+    network.run_ms(1500);
+    let wanted = network.overhear().into_iter().filter_map(|(.., message)| match message {
+        Message::Fetch(fetch) if !fetch.wanted.is_empty() => Some(fetch.wanted.len()),
+        _ => None,
+    });
+    assert_eq!(Vec::from_iter(wanted), [1, 2]);
+}
+
+#[test]
 fn what_is_fetched_is_counted() {
     let (mut network, missing, second) = lacking_one(7);
-    network.publish(&second[..1], 0..1);
+    network.publish(&second[..2], 0..1);
     network.run_ms(50);
     network.say(2, 0, Message::Fetched(vec![plain(&missing)]));
     network.run_ms(10);

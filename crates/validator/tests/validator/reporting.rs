@@ -1,7 +1,7 @@
 //! What a validator tells its operator and its links about itself.
 
 use tidewater_types::{ValidatorId, ValidatorSet, Wire};
-use tidewater_validator::{Message, Phase};
+use tidewater_validator::{Lane, Message, Phase};
 
 use crate::network::{Network, plain};
 
@@ -89,4 +89,28 @@ fn a_running_validator_with_nothing_to_do_sleeps_and_does_not_repeat_itself() {
     network.cut(0, 2);
     network.run_ms(2500);
     assert_eq!(network.overhear().iter().filter(|it| it.0 == 0 && is_progress(it)).count(), 2);
+}
+
+/// Only validator 0 executes, so rounds go on and nothing is certified.
+#[test]
+fn a_validator_repeats_its_signatures_while_nothing_is_certified() {
+    let mut network = running(4, 3);
+    network.stuck.extend([1, 2]);
+    network.run_ms(500);
+    network.overhear();
+    network.run_ms(2000);
+    let next = network.height(0) + 1;
+    let is_repeat = |(from, _, message): &(u16, u16, Message)| matches!(message, Message::Signature(it) if *from == 0 && it.height.0 == next);
+    assert_eq!(network.overhear().iter().filter(|it| is_repeat(it)).count(), 2);
+}
+
+#[test]
+fn what_a_round_waits_for_has_the_first_lane() {
+    let vertex = plain(&Network::of(4).vertex(1, 0, 0, &[]));
+    let messages =
+        [Message::Proposal(vertex.clone()), Message::Relay(vertex), Message::Challenge([0; 8])];
+    assert_eq!(
+        messages.map(|it| Lane::of(&it.encode())),
+        [Lane::Round, Lane::Round, Lane::Control]
+    );
 }

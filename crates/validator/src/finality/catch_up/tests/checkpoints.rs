@@ -247,3 +247,19 @@ fn a_download_that_the_graph_has_overtaken_is_abandoned() {
         assert_eq!(matches!(absentee.tasks.last(), Some(Task::Abandon)), ordered == 1000);
     }
 }
+
+#[test]
+fn a_checkpoint_of_the_very_next_height_is_taken_and_one_that_is_passed_is_not() {
+    let mut absentee = Absentee::offered([1; 6]);
+    let asked = absentee.fetches_after_ms(10)[0];
+    absentee.after_ms(10);
+    absentee.send_manifest(asked, 1);
+    absentee.after_ms(10);
+    assert!(matches!(absentee.tasks[..], [Task::Restore { .. }]));
+
+    let mut absentee = Absentee::offered([1; 6]);
+    absentee.after_ms(10);
+    absentee.reach(5);
+    absentee.after_ms(10);
+    assert!(!absentee.is_downloading(1));
+}

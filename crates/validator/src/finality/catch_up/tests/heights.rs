@@ -166,6 +166,15 @@ fn a_long_answer_goes_on_only_as_far_as_the_certified_height_that_was_asked_for_
     }
 }
 
+/// Each slice earns a new timeout, so a liar could otherwise take for ever over one answer.
+#[test]
+fn a_slice_that_is_neither_full_nor_the_last_ends_an_answer() {
+    let mut absentee = with_heavy_heights(4);
+    let first = absentee.after_ms(0)[0];
+    absentee.send_slice(first, 9 << 20, absentee.heights(1..=1, 0).into());
+    assert!(!peers_of(&absentee.after_ms(50)).contains(&first.0));
+}
+
 #[test]
 fn long_answers_take_turns_within_256_mib_and_one_that_is_not_needed_makes_way() {
     let mut absentee = with_heavy_heights(7);
