@@ -270,3 +270,23 @@ fn lost_heights_are_fetched_from_the_one_peer_that_holds_them() {
         |id| Vec::from_iter(network.records(id).take(20).map(|one| (*one.header(), &one.resume)));
     assert_eq!(headers(0), headers(4));
 }
+
+/// Otherwise the two would never be compared, and a divergence at that height would go unnoticed.
+#[test]
+fn a_peers_copy_of_a_height_that_is_being_executed_here_waits_for_the_result() {
+    let mut source = Network::of(4);
+    (0..4).for_each(|id| source.start(id));
+    source.run_ms(1000);
+    let (mut network, bytes) = (Network::of(4), source.record(0, Height(1)).encode());
+    network.stuck.insert(0);
+    network.start_holding(0, &Vec::from_iter((1..=4).flat_map(|round| source.proposals(round))));
+    network.say(1, 0, Message::Progress { height: Height(1), round: Round(0) });
+    network.run_ms(700);
+    let (.., Request { id, .. }) = network.history_requests()[0];
+    network.say(1, 0, Message::Reply { id, total: bytes.len() as u64, bytes });
+    network.run_ms(100);
+    assert_eq!((network.status(0).ordered_height.0, network.height(0)), (1, 0));
+    network.stuck.clear();
+    network.run_ms(20);
+    assert_eq!(network.height(0), 1);
+}

@@ -144,3 +144,15 @@ fn a_copy_that_is_dropped_is_put_down_to_its_carrier() {
     assert_eq!((status.transactions_committed, dropped[1] + dropped[2], dropped[5]), (2, 2, 3));
     assert_eq!(dropped.iter().sum::<u64>(), 5);
 }
+
+#[test]
+fn while_rounds_go_on_a_standby_wakes_and_carries_just_as_its_hold_ends() {
+    for hold_ms in [330, 350, 370] {
+        let (mut network, batch) = running_network();
+        network.submit(0, &batch, hold_ms);
+        network.run_ms(hold_ms - 10);
+        assert_eq!((network.status(0).parcel_bytes, network.sleep_ms(0)), (0, 10));
+        network.run_ms(10);
+        assert!(network.status(0).parcel_bytes > 0);
+    }
+}
