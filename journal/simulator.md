@@ -70,7 +70,7 @@ Three times a seed failed and the fault was in the demand. No seed, load or faul
   incident is breaking that very disk.
 
 ## Planted bugs
-`SEEDS=0..300 scripts/plant-bugs.sh`, sizes 4 to 16. The patches are in `crates/lab/planted-bugs`. They
+`SEEDS=0..300 scripts/mutants.sh`, sizes 4 to 16. The patches are in `crates/lab/mutants`. They
 ran one at a time over half an hour in which the code was still changing, so the counts will differ.
 
 | Bug | Seeds that fail | By which check |

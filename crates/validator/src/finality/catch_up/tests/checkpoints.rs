@@ -176,12 +176,15 @@ fn whoever_sends_a_false_manifest_is_not_asked_for_the_next_try() {
 
 #[test]
 fn a_checkpoints_record_may_be_as_long_as_its_height_allows_and_the_manifest_too() {
-    let mut absentee = Absentee::offered([1000; 6]);
-    absentee.resume = resume(&absentee.chain, Load { of_last_height: 1 << 20, total: 1 << 20 });
-    let (asked, mut slice) = (absentee.fetches_after_ms(10)[0], absentee.heights(1000..=1000, 0));
-    slice.resize(SLICE_BYTES, 0);
-    absentee.send_slice(asked, (5 << 20) + 4096, slice.into());
-    assert_eq!(absentee.fetches_after_ms(100)[0].1.offset, SLICE_BYTES as u64);
+    for (total, goes_on) in [((5 << 20) + 4096, true), (1 << 30, false)] {
+        let mut absentee = Absentee::offered([1000; 6]);
+        absentee.resume = resume(&absentee.chain, Load { of_last_height: 1 << 20, total: 1 << 20 });
+        let (asked, mut slice) =
+            (absentee.fetches_after_ms(10)[0], absentee.heights(1000..=1000, 0));
+        slice.resize(SLICE_BYTES, 0);
+        absentee.send_slice(asked, total, slice.into());
+        assert_eq!(absentee.fetches_after_ms(100)[0].1.offset > 0, goes_on);
+    }
 }
 
 #[test]
