@@ -100,5 +100,5 @@ cargo run --example first_cycle target/debug/tidewater 31
 ```
 
 That times a new client, the journal's check on `f + 1` validators, and 1,000 transactions, from each of eight regions
-of `internet`. At a load average of 77 it took 905 to 1,382 ms, and 945 to 1,412 with one validator stopped. We did not
-time it at 150, nor the Python package.
+of `internet`. At a load average of 77 it took 905 to 1,382 ms, and 945 to 1,412 with one validator stopped. At 150, on
+a quiet machine, it took 828 to 1,168. We did not time the Python package.

@@ -55,7 +55,7 @@ cargo run --release -p tidewater-types --example signature_costs tables
 On the quiet machine that example gives 11 µs in lots of 10 or 50, where the library gives 50 and 39.
 
 ## The choice
-The first tables were only library calls, and we would have liked to keep them. But dalek's points have
+The first tables (commit `e05380c`) were only library calls, and we would have liked to keep them. But dalek's points have
 a `z`, so each takes 160 bytes and nine multiplications to add. The second have 120 bytes and seven. The
 price is one addition formula and a square root of our own. The field arithmetic under them is Fiat
 Cryptography's, which is proved, and whose bounds are types here.
@@ -63,6 +63,8 @@ Cryptography's, which is proved, and whose bounds are types here.
 The tables never refuse a signature: what they do not confirm goes to the library. So a mistake in them
 would almost surely cost only time, and validators with and without them agree. Every test of signatures
 runs both ways, and the tables are tested against dalek on points of every order.
+
+Venues' signatures come one or two to a parcel, and were then 2% of the machine, so their keys got tables too.
 
 With AVX-512 the library is the quicker, at 3.0 µs a transaction against 3.6 (one run each, of which the
 first had slower rounds), and no tables are made.
