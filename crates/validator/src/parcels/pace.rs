@@ -20,9 +20,7 @@ use crate::Config;
 const MEMORY: Duration = Duration::from_secs(4);
 const FADE_EVERY: Duration = Duration::from_millis(100);
 /// How far ahead of its rate a venue may be, which covers a cycle of a fifth of the chain's load.
-/// Each carrier allows up to [`BY_LOT`] more, so they do not all resume at one instant.
-const BURST: Duration = Duration::from_millis(1250);
-const BY_LOT: Duration = Duration::from_secs(1);
+const BURST: Duration = Duration::from_millis(1750);
 /// A restarted validator may take replays for new batches, and must not hold that against a venue.
 const MAX_DEBT: Duration = Duration::from_secs(30);
 /// About how long a parcel takes to be seen.
@@ -32,8 +30,8 @@ const LEAST_UNSEEN_PARTS: usize = 32;
 /// What all carriers together may, in seconds of the venue's rate. An honest cycle goes to an
 /// eighth of them, so this is sixteen times its burst.
 const MOST_UNSEEN_S: usize = 20;
-/// A surge waits by lot for up to this long for each validator, so that few go before any is seen.
-const SURGE_SLOT: Duration = Duration::from_millis(4);
+/// The longest wait by lot.
+const MAX_WAIT: Duration = Duration::from_secs(10);
 /// A vertex acknowledges no more parcels than there are carriers. A venue that kept every carrier
 /// sending light ones built a backlog that never drained, and added 600 ms to everyone's wait. So it
 /// has two such parcels of each carrier a quarter of its gap apart, and then one in each gap.
@@ -60,6 +58,8 @@ struct Usage {
     recent: usize,
     /// When it will have earned all that any carrier has sent.
     repaid_at: Duration,
+    /// Whether it has run past its rate, so that other carriers may be waiting with us.
+    is_contended: bool,
     /// How much we may send for it in the time that a parcel takes to be seen.
     unseen: usize,
     /// When all that we have sent will have been seen.
@@ -102,16 +102,15 @@ impl Pace {
     }
 
     /// From when the venue is within its rate.
-    pub(super) fn released_at(&self, venue: VenueId, clock: Duration) -> Duration {
-        self.usage(venue)
-            .repaid_at
-            .saturating_sub(BURST + scaled(BY_LOT, self.lot(venue, clock), LOTS))
+    pub(super) fn released_at(&self, venue: VenueId) -> Duration {
+        self.usage(venue).repaid_at.saturating_sub(BURST)
     }
 
-    /// From when we may send more for it.
-    pub(super) fn may_go_at(&self, venue: VenueId, clock: Duration) -> Duration {
-        let seen_enough_at = self.usage(venue).seen_at.saturating_sub(UNSEEN_FOR);
-        self.released_at(venue, clock).max(seen_enough_at)
+    /// From when we may send a batch of this `weight` for it.
+    pub(super) fn may_go_at(&self, venue: VenueId, weight: usize, clock: Duration) -> Duration {
+        let Usage { seen_at, is_contended, .. } = self.usage(venue);
+        let wait = if is_contended { self.wait(venue, weight, clock) } else { Duration::ZERO };
+        (self.released_at(venue) + wait).max(seen_at.saturating_sub(UNSEEN_FOR))
     }
 
     /// From when a parcel may be sent for its sake. Its batches may join another's at any time.
@@ -130,15 +129,17 @@ impl Pace {
         }
     }
 
-    /// Takes it that a venue, which had nothing due here, now has this much `waiting`.
+    /// Takes it that a venue, which had nothing due here, now has this much `waiting`, the
+    /// `first` batch included.
     ///
     /// What is usual for it may go at once. When it is far more, every other carrier may have been
     /// handed as much, so we wait by lot and then start slowly.
-    pub(super) fn begin(&mut self, venue: VenueId, waiting: usize, clock: Duration) {
+    pub(super) fn begin(&mut self, venue: VenueId, first: usize, waiting: usize, clock: Duration) {
         let (recent, least) = (self.recent(venue), self.least_unseen(venue));
-        let wait = scaled(SURGE_SLOT * self.validators as u32, self.lot(venue, clock), LOTS);
+        let wait = self.wait(venue, first, clock);
         let usage = self.venues.entry(venue).or_default();
         usage.unseen = least.max(2 * recent);
+        usage.is_contended &= usage.repaid_at > clock;
         if waiting > 4 * (recent + least) {
             usage.seen_at = usage.seen_at.max(clock + UNSEEN_FOR + wait);
         }
@@ -152,6 +153,7 @@ impl Pace {
         let usage = self.venues.entry(venue).or_default();
         usage.recent += weight;
         usage.repaid_at = (usage.repaid_at.max(clock) + time).min(clock + MAX_DEBT);
+        usage.is_contended |= usage.repaid_at > clock + BURST;
         self.counted += self.counted(venue);
     }
 
@@ -197,6 +199,15 @@ impl Pace {
     fn counted(&self, venue: VenueId) -> usize {
         let most = self.least_per_s * MEMORY.as_secs() as usize * self.share(venue);
         self.recent(venue).min(most)
+    }
+
+    /// A wait by lot, such that if every carrier has a batch of this `weight`, those leave at the
+    /// venue's rate although nobody sees any. With lots over one second, 150 carriers sent the widest
+    /// ten times as fast as that, which made parcels slower to be seen, and so on.
+    fn wait(&self, venue: VenueId, weight: usize, clock: Duration) -> Duration {
+        let all = self.validators * weight.max(LEAST_PARCEL_CHARGE);
+        let longest = scaled(Duration::from_secs(1), all, self.rate(venue)).min(MAX_WAIT);
+        scaled(longest, self.lot(venue, clock), LOTS)
     }
 
     /// One of [`LOTS`]. It is drawn anew each second, so no carrier is always last.

@@ -196,13 +196,14 @@ impl Queue {
             offers.iter().filter_map(|(&venue, offer)| turn(&self.pace, venue, offer)).collect();
         let (mut batches, mut packed) = (Vec::new(), 0);
         while let Some(Reverse((_, venue))) = turns.pop() {
-            if self.pace.may_go_at(venue, clock) > clock {
-                self.look_at(self.pace.may_go_at(venue, clock));
-                continue;
-            }
             let line = self.lines.get_mut(&venue).expect("it made an offer");
             let offer = offers.get_mut(&venue).expect("it has a turn");
             let ((arrival, weight), left) = (offer.due[0], room.weight.saturating_sub(packed));
+            let may_go_at = self.pace.may_go_at(venue, weight, clock);
+            if may_go_at > clock {
+                look_at(&mut self.due, may_go_at);
+                continue;
+            }
             let entry = line.entries.get_mut(&arrival).expect("it was offered");
             let fits = room.bytes > 0 && (weight <= left || room.takes_any && batches.is_empty());
             if !fits && !entry.stage.is_standby() {
@@ -237,10 +238,12 @@ impl Queue {
 
     /// The venue for whose sake a parcel may be sent now. If none, it sets when there will be one.
     fn starter(&mut self, offers: &BTreeMap<VenueId, Offer>, clock: Duration) -> Option<VenueId> {
-        let waiting = offers.iter().filter(|(_, offer)| !offer.due.is_empty());
+        let waiting =
+            offers.iter().filter_map(|(&venue, offer)| Some((venue, offer.due.front()?.1)));
         let (at, _, venue) = waiting
-            .map(|(&venue, _)| {
-                let at = self.pace.may_go_at(venue, clock).max(self.pace.may_start_at(venue));
+            .map(|(venue, weight)| {
+                let at =
+                    self.pace.may_go_at(venue, weight, clock).max(self.pace.may_start_at(venue));
                 (at.max(clock), self.pace.place(venue, 0, clock), venue)
             })
             .min()?;
@@ -260,7 +263,7 @@ impl Queue {
         self.pace.fade(clock);
         self.due = None;
         let offer = |(&venue, line): (&VenueId, &mut Line)| {
-            let resumed = self.blocked_at.max(self.pace.released_at(venue, clock));
+            let resumed = self.blocked_at.max(self.pace.released_at(venue));
             let mut offer = Offer { due: VecDeque::new(), under_way: 0 };
             if line.rests_until > clock {
                 look_at(&mut self.due, line.rests_until);
@@ -297,7 +300,7 @@ impl Queue {
             } else if line.held_back_since.is_none() {
                 let waiting = offer.due.iter().map(|&(_, weight)| weight).sum();
                 line.held_back_since = Some(clock);
-                self.pace.begin(venue, waiting, clock);
+                self.pace.begin(venue, offer.due[0].1, waiting, clock);
             }
             (venue, offer)
         };

@@ -63,13 +63,22 @@ fn venues(queue: &mut Queue, window: usize, at_ms: u64) -> Vec<u16> {
 /// The weight that `validators` carry in each 100 ms for the `flooders`, each of whom keeps every
 /// queue full. A parcel is seen 100 ms later. Honest venues have `honest` carried in each second.
 fn carried(validators: u16, flooders: u16, honest: usize, adjust: fn(&mut Config)) -> Vec<usize> {
+    let supply = |venue| (0..120).map(move |n| sized(venue, n * 1024, 1024));
+    carried_of(validators, &Vec::from_iter((0..flooders).flat_map(supply)), honest, 100, adjust)
+}
+
+fn carried_of(
+    validators: u16,
+    supply: &[Batch],
+    honest: usize,
+    unseen_ms: usize,
+    adjust: fn(&mut Config),
+) -> Vec<usize> {
     let mut config = config(validators);
     adjust(&mut config);
     let own = |id| Queue::new(&Config { id: ValidatorId(id), ..config.clone() });
     let mut queues: Vec<_> = (0..validators).map(own).collect();
-    let supply = |venue| (0..120).map(move |n| sized(venue, n * 1024, 1024));
-    let supply: Vec<_> = (0..flooders).flat_map(supply).collect();
-    let mut unseen = VecDeque::from(vec![Vec::<(usize, Batch)>::new(); 5]);
+    let mut unseen = VecDeque::from(vec![Vec::<(usize, Batch)>::new(); unseen_ms / 20]);
     let step = |at_ms| {
         let (seen, mut sent) = (unseen.pop_front().unwrap(), Vec::new());
         for (id, queue) in queues.iter_mut().enumerate() {
@@ -147,6 +156,16 @@ fn a_venue_that_floods_every_carrier_gets_the_same_rate_however_many_there_are()
         let worst = carried.iter().max().unwrap();
         assert!(*worst < 4 * MB, "{worst} in a tenth of a second, at {validators}");
     }
+}
+
+#[test]
+fn wide_batches_that_are_slow_to_be_seen_do_not_leave_in_waves() {
+    let chain = config(1).chain;
+    let supply = Vec::from_iter((0..16).map(|nonce| crate::fixture::batch(&chain, nonce, 9000)));
+    let carried = carried_of(150, &supply, MB, 500, |_| {});
+    let worst =
+        carried[100..].windows(10).map(|second| second.iter().sum::<usize>()).max().unwrap();
+    assert!(worst < 7 * MB, "{worst} in a second");
 }
 
 #[test]
