@@ -18,6 +18,10 @@ and by fresh sweeps. A sweep now also names its *near misses*, where a wait took
 | A floor under the window | 4 to 16 | 3,211 from 50000 | 1, the judge's |
 | The inbox and small checkpoints, without that floor | 4 to 16 | 2,851 from 53000 | 1 |
 | The floor again, and [stricter liars](what-liars-may-ask-for.md#two-liars-had-gone-soft) | 4 to 16 | 3,604 from 200000 | 1 |
+| | 4 to 31 | 1,140 from 300000 | 0 |
+| Debtors' parcels, and liars aimed again | 4 to 14 | 2,432 from 500000 | 0 |
+| [One deadline](one-deadline.md), at `3f7f3b4` | 4 to 14 | 3,932 from 600000 | 0 |
+| | 4 to 31 | 1,453 from 700000 | 1, [not mended there](#left) |
 
 ```sh
 tidewater-lab sim --validators 4..=10 --seeds 10000..14054 --rigour full
@@ -68,3 +72,10 @@ was sent. Disks that were never harmed are judged as before.
 ## The scrubber
 The simulator now runs it on every disk that has been damaged, and a damaged archive must end with no gap and every receipt.
 Before, it was excused. In 4,015 seeds scrubbers named lost heights 2,212 times, and all were mended.
+
+## Left
+At `3f7f3b4`, seed 12/701436 waited 1.9 s where 1.89 is allowed, and the two nearest misses (14/603690, 11/601498) look alike. The
+bench had shrunk to one liar. It was a suspect, but with no deputy behind it, it was still waited for in every named round.
+
+The aim is 20,000 seeds at 4 to 31 validators and 50 at 150, on one commit. That has not been run. A seed took 2.2 s of a core in
+the first case, and about 100 s in the second, where seeds 0 and 1 passed. So it costs some 14 core-hours.
