@@ -128,3 +128,76 @@ undecided slots chained by threes for 15 rounds. After that the bench held no li
 Liars share no channel, and do not know by how much the waits have grown. None now cuts a link, since an
 author without one is doubted by all; the search for attacks still does. None races an honest carrier
 with copies of its own parcel.
+
+## Again, at two leaders and one deadline
+[Lineups](lineups.md) and [common and scarce parcels](common-and-scarce.md) changed what there is to
+aim at, so an independent reviewer read them cold and aimed the liars once more. The defences were mended
+twice meanwhile, and each time the liars followed. All figures are our own, from the simulator. **No run
+broke a promise of safety.**
+
+Who leads now matters more than anything else. At 31 validators the liars hold both leading seats on
+seed 0, one on seed 3, and none on seed 6. These are cycle p99 and the longest cycle in ms, over 60 s
+with the onset, at `ccd7e72`. Bold is over the target: 1,600 and 3,000, or 2,500 and 4,500 for `split`,
+`equivocate` and the mixes.
+
+```sh
+tidewater-lab measure NAME --scaled --rate 2000 --seconds 62 --fault-at-s 12 --seeds 0
+tidewater-lab measure NAME --scaled --rate 6000 --seconds 11 --fault-at-s 3 --validators 100
+```
+
+| | Both lead | One | None | At 100, for 9 s |
+| --- | --- | --- | --- | --- |
+| `equivocate` | **3,860**, 4,250 | **2,646**, 3,296 | 1,282, 1,566 | **3,082**, 3,117 |
+| `split` | **3,634**, 4,158 | **2,690**, 3,682 | 1,426, 1,557 | |
+| `unseat` | **4,259**, **5,579** | **2,690**, **3,682** | 1,426, 1,557 | **2,803**, **3,196** |
+| `smother` | **2,536**, **3,018** | **2,314**, 2,635 | **1,843**, 1,984 | |
+| `burden` | **2,597**, **3,246** | 1,541, 1,799 | **1,711**, 2,503 | **2,785**, 2,807 |
+| `drag` | **1,817**, 2,020 | 1,400, 1,580 | 1,230, 1,290 | |
+| `hoard` | **1,727**, 2,274 | 1,336, 1,763 | 1,300, 1,651 | **1,667**, 1,668 |
+| `orphan` | 1,212, 1,315 | **1,691**, 1,766 | **1,672**, 1,750 | |
+| `slow` | 1,536, 1,717 | 1,411, 1,517 | 1,251, 1,353 | |
+| `withhold` | 1,321, 1,545 | 1,008, 1,144 | 1,173, 1,443 | |
+| `withhold-parcels` | 1,040, 1,213 | | | 1,511, 1,608 |
+
+The rest were run on seed 0 alone, and were within their targets: `standard` 725, `crash` 1,102, `silent`
+1,443, `false-parcels` 1,399, `endless-parcels` 1,385, `forge` 1,376, `poison` 1,374, `twin-parcels` 1,291,
+`silent-anchor` 1,233, the other seven under 1,000, `liars` 1,677, `besieged` 1,792 and `all-liars` 1,980. The
+share of duplicates was 0.15 at most. A run at 100 is mostly its onset, and all these rates are low.
+
+Shorter runs on other seeds were worse: `unseat` 3,581 with no liar leading at first, and 0.38 duplicates
+under `smother`. Three seeds do not bound anything.
+
+### What bit
+[The faults that reading found](lineups.md#what-an-independent-review-broke) are told there. These needed a run.
+
+| The hole | Found by | What was done |
+| --- | --- | --- |
+| An anchor lacked only its author's own last vertex, which lacked a scapegoat's. Only the scapegoat was doubted, so every round that a liar led took 427 ms. | `drag`, 3,347 | Retiring slow leaders was not enough, since it draws again until liars lead. [Now there is one deadline](one-deadline.md). |
+| All liars sign twins in every round, for the same two camps. One validator doubts an honest peer for a lost packet, so does not wait for it, and cites a convict. The other camp then mends that history at about a round for each round trip. | The search: one rule, and a wait of 11.9 s at 13 validators | **Open**, at 10.7 s. `equivocate` now does this. |
+| Mules far from the next leader cite what it lacks. The crew cites that too, and so is asked first, and never answers. The leader signs late, and loses its seat. | `unseat` | **Open.** |
+| A leader that has failed keeps its slots in the named rounds, and liars behind it are never judged. | `split`, `unseat` | **Open.** Two such leaders hold up eight rounds. |
+| A full vertex is cited if nothing of its author is older, so a quarter of the liars have one fetched in every round. | `burden` | **Open.** |
+
+The search was `attack --validators 13 --seed 1 --means timing,secrecy,parcels,twins`, for 480 trials. Without
+twins it found no wait over 2.5 s. Its one rule, with a period of 1, is
+`{ who = "all", rounds = [0, 1], when = "always", do = { twin = { nearest = 42 } } }`.
+
+### Wrong guesses
+- That twins should be spent one liar at a time. All at once is far worse, and a twin for every peer is milder
+  than one for two camps, since nobody can then accept what rests on them.
+- That a hoard which fits the share would hurt more than one that does not. The mean p99 of six seeds was 1,471
+  against 1,663.
+- That the mule should be the leader. With the one deadline it is better to make the leader fetch.
+- That serving parcels well, and then stopping, would keep liars first among those asked. It was 1,154 and 1,417
+  at 64 validators, against 1,299 and 1,294 for never serving.
+- That a late anchor costs its author nothing. The crew's own votes overtook it, and had it suspected.
+
+### Tests that had lost their bite
+Many tests name their liars, and with two leaders those no longer anchored. The faulty of the workloads at seven
+validators are 0 and 1, and the leaders are 3 and 5. The kept attacks had one leader or none. Those tests stay, and
+beside them are ones in which liars hold both seats.
+
+### Not tried
+Dragging just under the pace at which leaders retire, which would last for ever and is milder than `drag`. Holding
+back certificates until one honest validator can cite them. Any of these liars at 150 validators, or under load on real
+processes.
