@@ -42,12 +42,12 @@ too. But it answers a fault with a burst of traffic, and liars could order it by
 ## Thin uplinks
 At 200 Mbit/s a full batch takes 107 ms longer to reach everyone, and standbys took that for a carrier's fault:
 3.3% of transactions were carried twice (seed 234). A standby now adds that time to its waits, going by its own
-uplink and the batch's size, which no liar can change. Three full runs then gave 0.6%, 0.8% and 4.6%.
+uplink and the batch's size, which no liar can change. Four full runs then gave 0.3%, 0.6%, 0.8% and 4.6%.
 
 That is no cure. In one run of 30 s, while other tenants took 5% of the machine, the share was 28% and the p99
 1,680 ms. Our guess is that a near standby then copies a whole cycle, and is late with its own parcels in turn.
-Carriers have since been made to keep in their queue what their uplink cannot take. The run with 0.8% had that,
-and a host that was as busy.
+Carriers have since been made to keep in their queue what their uplink cannot take. The runs with 0.3% and 0.8% had
+that, the second on a host that was as busy.
 
 ## What did not help
 | Tried | p50 / p99 | Without it | |
@@ -62,6 +62,9 @@ and a host that was as busy.
 The last row was a wrong guess of ours: that copies were what kept the machine full. On a quiet host there were none.
 
 ## Left
+Three of six full runs of `standard` had a stall of 706 to 740 ms, which set their p99. We first put that down to the
+host's other tenants, and then it came on a quiet one. Those runs had no logs. The next step is to catch it with them.
+
 Where the two leaders are matters more than any of this. In a rough model of `world`, a leader in São Paulo costs
 120 ms, one in Stockholm 50, and one in Mumbai 20. At 150 the first two are in Virginia and Mumbai. A leader's
 score includes the votes that it is owed, so the review at round 64 is likely to keep one that is badly placed.
