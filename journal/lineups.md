@@ -65,7 +65,7 @@ Two fixed rules became proportions.
   stayed just inside that, with vertices fifteen times the usual size. Now an author's share is counted in
   bytes, whatever their age.
 - The wait against private vertices was 800 ms, and most rounds of a second were that wait. Now it is the time that
-  serving them would take, at 8 ms a mebibyte. Nor is it kept up for peers that we ourselves doubt.
+  serving them would take, at 8 ms a mebibyte.
 
 ## What an independent review broke
 It found no fork and no halt in the first form (`931ada5`), and five faults within ten minutes.

@@ -31,6 +31,29 @@ tidewater-lab measure drag split unseat --validators 31 --seeds 1..9 --rate 1000
 So the longer wait is gone, with the three sets that kept account of it. `6b7748d` still has it. We had
 [added it](the-bench.md#wrong-guesses) when a flat 240 ms failed, and never tried a flat 340.
 
+## What that uncovered
+The search for attacks then found waits of 11.9 s, from the simplest liar of all: everyone signs twins in every round.
+Three things met. A validator that doubted one honest peer, for a lost packet, gave up hope of it and cited a proved liar
+at once. That brought in eight rounds of twins. And twins were repaired one round for each round trip, which made the honest
+late, so that the liars were cited again.
+
+The first was our own shortcut of an hour before, and is gone. For the rest, the mean p99 of seeds 0 to 5:
+
+| An answer brings the twins beneath | Further wait against citing a liar | ms |
+| --- | --- | --- |
+| No | 400 | 3,936 |
+| Yes | none | 3,906 |
+| **Yes** | **400** | **2,241** |
+| Yes | 660 | 2,241 |
+
+```sh
+tidewater-lab measure crates/lab/attacks/twins-13-1.toml --validators 31 --seeds 0..6 --rate 1300 --seconds 15 \
+  --fault-at-s 3 --scaled
+```
+
+So we had been wrong to shorten the old 800 ms for everything. It is needed against liars' own vertices, and was harmful only
+when an honest vertex had already brought those in.
+
 ## Is the rest needed?
 We switched off each other defence in turn, before this change. The same measure, on seeds 1 to 6 and 16 s.
 

@@ -82,10 +82,9 @@ impl<'a> Parents<'a> {
     }
 
     /// Whether some goal could be met, or met from a better tier, by those who are still `coming`.
-    /// The `doubtful` among them can improve no tier.
-    pub(crate) fn could_improve(&self, coming: ValidatorSet, doubtful: ValidatorSet) -> bool {
+    pub(crate) fn could_improve(&self, coming: ValidatorSet, suspects: ValidatorSet) -> bool {
         let committee = self.graph.committee();
-        let hopes = [coming - doubtful, coming - doubtful, coming];
+        let hopes = [coming - suspects, coming - suspects, coming];
         self.goals.iter().any(|goal| {
             let mut chances = self.tiers.iter().map(|tier| *goal & *tier).zip(hopes);
             let best = chances.find(|(held, hope)| committee.is_quorum(*held | *hope));

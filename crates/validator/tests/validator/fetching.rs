@@ -120,6 +120,33 @@ fn a_vertex_cannot_be_padded_with_hints() {
     assert!(Message::decode(&padded.encode()).is_err());
 }
 
+/// The liar has two chains of twelve rounds, and has shown one to each.
+#[test]
+fn a_chain_of_twins_is_not_repaired_one_round_for_each_round_trip() {
+    let mut network = Network::of(7);
+    let (mut common, mut below, mut chains) = (Vec::new(), Vec::new(), [Vec::new(), Vec::new()]);
+    for round in 1..=12 {
+        for (twin, chain) in (0..).zip(&mut chains) {
+            let parents = with(&below, &Vec::from_iter(chain.last()));
+            chain.push(network.vertex(round, 6, twin, &parents));
+        }
+        below = network.round(round, 0..5, &below);
+        common.extend(below.clone());
+    }
+    let honest = network.vertex(13, 1, 0, &with(&below, &[&chains[1][11]]));
+    let holding = |chain: &[Vertex]| {
+        let mut vertices = [&common, chain].concat();
+        vertices.sort_by_key(Vertex::round);
+        vertices
+    };
+    network.start_holding(0, &holding(&chains[0]));
+    network.start_holding(1, &with(&holding(&chains[1]), &[&honest]));
+
+    network.say(1, 0, Message::Proposal(plain(&honest)));
+    network.run_ms(150);
+    assert!(network.has_accepted(0, &honest));
+}
+
 #[test]
 fn a_chain_of_large_twins_does_not_crowd_the_wanted_vertex_out_of_an_answer() {
     let mut network = Network::of(34);
