@@ -137,6 +137,10 @@ impl Cases {
             let lost = now.strikes > self.reputations[id].strikes;
             self.note("seat lost on a skip", lost && skipped.contains(&id));
             self.note("seat lost for want of certificates", lost && !skipped.contains(&id));
+            self.note(
+                "leader retired",
+                !lost && now.aside_until > self.reputations[id].aside_until,
+            );
             self.note("seat lost twice", now.strikes > 1);
         }
     }

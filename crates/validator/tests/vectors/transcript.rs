@@ -56,6 +56,7 @@ fn the_transcript_goes_through_every_rare_case() {
         "seat lost on a skip",
         "seat lost for want of certificates",
         "seat lost twice",
+        "leader retired",
         "Expired",
         "NonceUsed",
         "AfterUnused",
