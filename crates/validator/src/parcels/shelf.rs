@@ -123,7 +123,6 @@ impl Shelf {
         round: Round,
         most: usize,
         orderer: &Orderer,
-        is_announced: impl Fn(&ParcelId) -> bool,
     ) -> Vec<ParcelId> {
         self.unacknowledged.retain(|id| orderer.is_open(id.slot));
         let mut turns = BTreeMap::<ValidatorId, usize>::new();
@@ -132,12 +131,8 @@ impl Shelf {
             *turn += 1;
             (*turn, *id)
         };
-        let due: BTreeSet<_> = self
-            .unacknowledged
-            .range(..ParcelId::after(round))
-            .filter(|id| is_announced(id))
-            .map(in_turn)
-            .collect();
+        let due: BTreeSet<_> =
+            self.unacknowledged.range(..ParcelId::after(round)).map(in_turn).collect();
         let acks: BTreeSet<_> = due.into_iter().take(most).map(|(_, id)| id).collect();
         self.unacknowledged.retain(|id| !acks.contains(id));
         acks.into_iter().collect()
