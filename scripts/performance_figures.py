@@ -14,7 +14,7 @@ FIGURES = Path(__file__).resolve().parent.parent / "docs/figures"
 RUNS = FIGURES / "runs.jsonl"
 KEPT = """passed validators timed_s offered_tps committed_tps cycle_ms worst_venue_p99_ms
 longest_stall_ms unanswered cpu_us_per_tx peak_rss_mb sent_kb_s vertex_overhead_bytes
-catch_up_s stages_ms""".split()
+catch_up_s stages_ms result commit last_15_s_cycle_ms duplicate_share""".split()
 
 
 def runs(series):
