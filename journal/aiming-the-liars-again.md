@@ -201,3 +201,26 @@ beside them are ones in which liars hold both seats.
 Dragging just under the pace at which leaders retire, which would last for ever and is milder than `drag`. Holding
 back certificates until one honest validator can cite them. Any of these liars at 150 validators, or under load on real
 processes.
+
+## After the mends
+The builder's own figures for `f155741`, by the attacker's command and with its liars: p99 and the longest cycle, in ms. Nobody has
+aimed the liars again at this commit.
+
+```sh
+tidewater-lab measure NAME --validators 31 --scaled --rate 2000 --seconds 62 --fault-at-s 12 --seeds 0
+```
+
+| Liars hold | Both leading seats (seed 0) | One (seed 3) | None (seed 6) | Target |
+| --- | --- | --- | --- | --- |
+| `equivocate` | 1,066, 1,418 | 1,031, 1,163 | 1,096, 1,296 | 2,500, 4,500 |
+| `split` | **2,819**, 3,199 | 2,359, 2,802 | 1,402, 1,533 | 2,500, 4,500 |
+| `unseat` | **4,298, 5,553** | **2,359**, 2,802 | 1,402, 1,533 | 1,600, 3,000 |
+| `smother` | **2,536, 3,018** | **2,314**, 2,635 | **1,843**, 1,984 | 1,600, 3,000 |
+| `burden` | **2,353**, 2,747 | **1,614**, 1,902 | 1,558, 1,726 | 1,600, 3,000 |
+| `drag` | **1,817**, 2,020 | 1,400, 1,580 | 1,230, 1,290 | 1,600, 3,000 |
+| `hoard` | **1,673**, 2,257 | 1,412, 2,039 | 1,405, 1,790 | 1,600, 3,000 |
+| `orphan` | 1,212, 1,315 | **1,691**, 1,766 | **1,672**, 1,750 | 1,600, 3,000 |
+| `withhold` | 1,498, 1,798 | 1,010, 1,169 | 1,340, 1,644 | 1,600, 3,000 |
+
+Liars can still unseat an honest leader. They show a vertex to a far validator, cite it themselves, and so take the first turns
+to be asked for it, and never answer. Asking a near neighbour that probably holds it is the next thing to try.

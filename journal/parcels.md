@@ -94,5 +94,4 @@ answer. The collection depth there is 4, so the peer had probably dropped them, 
 so. [A later page](meeting-the-bounds.md) traces them.
 
 ## Not tried yet
-Acknowledging by bitmap, as Starfish does, which is smaller and about a round slower. Coded pieces, for
-thin uplinks. Both are real trade-offs, and we have no figures of our own for either.
+Coded pieces, for thin uplinks. That is a real trade-off, and we have no figures of our own for it.

@@ -8,6 +8,9 @@ and up to 22,245 at 31. It proposed a small bench whose members keep their seats
 waits that grow only on evidence that `f` liars cannot make. This replaces
 [the earlier schedule](anchor-schedule.md).
 
+Since this page, [two leaders with deputies](lineups.md) have replaced the eight turns, and
+[the deadline is no longer put off](one-deadline.md).
+
 ## How many
 Our own figures, from the simulator: p99 in ms on seeds 0 and 1.
 
