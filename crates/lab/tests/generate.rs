@@ -230,6 +230,8 @@ fn every_workload_can_be_as_small_as_its_venues_allow() {
             seconds: Some(1),
             ..options(name, dir.path())
         };
-        assert_eq!(executed(&generated(&tiny)).len(), 50);
+        // The keeper begins with a cap and its room for each of the other venues.
+        let grants = if name == Name::Capped { 2 * 59 } else { 0 };
+        assert_eq!(executed(&generated(&tiny)).len(), 50 + grants);
     }
 }
