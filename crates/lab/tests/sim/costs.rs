@@ -31,8 +31,7 @@ fn lost_packets_slow_a_load() {
         (0..5).map(of).sum::<u64>() / 5
     };
     let [none, some, more] = [0.0, 0.05, 0.1].map(wait);
-    // Among four, the protocol hides most of a light loss, so the margin is asked of the heavy one.
-    assert!(some > none + 50 && more > some + 150 && more > none + 350, "{none}, {some}, {more}");
+    assert!(some > none + 100 && more > some + 150 && more > none + 350, "{none}, {some}, {more}");
 }
 
 #[test]
