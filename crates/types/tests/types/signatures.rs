@@ -249,3 +249,89 @@ proptest! {
         prop_assert!(verdicts(&chain, &cases).into_iter().eq(damage.iter().map(Option::is_none)));
     }
 }
+
+#[test]
+fn review_differential() {
+    let h = |a: u64, b: u64| {
+        Scalar::from_bytes_mod_order_wide(
+            &Sha512::digest([a.to_le_bytes(), b.to_le_bytes()].concat()).into(),
+        )
+    };
+    let small = small_order_encodings();
+    let mut keys: Vec<([u8; 32], Scalar)> = small.iter().map(|k| (*k, Scalar::ZERO)).collect();
+    for (i, t) in EIGHT_TORSION.iter().enumerate() {
+        for j in 0..2 {
+            let a = h(i as u64, j);
+            keys.push(((EdwardsPoint::mul_base(&a) + t).compress().0, a));
+        }
+    }
+    for e in 0..19u8 {
+        for top in [0x7f, 0xff] {
+            let mut y = [0xff; 32];
+            y[0] = 0xed + e;
+            y[31] = top;
+            if !small.contains(&y) {
+                keys.push((y, Scalar::ZERO));
+            }
+        }
+    }
+    for y in 2..8u8 {
+        let mut k = [0; 32];
+        k[0] = y;
+        keys.push((k, Scalar::ZERO));
+    }
+    let plain = chain_of(keys.iter().map(|k| k.0));
+    let tab = chain_of(keys.iter().map(|k| k.0));
+    tab.tabulate_keys();
+    let msg = message(&plain);
+    let (mut n, mut good, mut blank) = (0, 0, 0);
+    for (i, (key, a)) in keys.iter().enumerate() {
+        let mut rs: Vec<([u8; 32], Scalar)> = small.iter().map(|r| (*r, Scalar::ZERO)).collect();
+        for (j, t) in EIGHT_TORSION.iter().enumerate() {
+            for r in [
+                Scalar::ONE,
+                -Scalar::ONE,
+                h(100 + i as u64, j as u64),
+                h(900 + i as u64, j as u64),
+            ] {
+                rs.push(((EdwardsPoint::mul_base(&r) + t).compress().0, r));
+            }
+        }
+        let mut sigs = vec![[0; 64]];
+        for (r, nonce) in rs {
+            for flip in [0, 0x80] {
+                let mut r = r;
+                r[31] ^= flip;
+                let s = nonce
+                    + Scalar::from_bytes_mod_order_wide(
+                        &Sha512::digest([&r[..], key, &msg].concat()).into(),
+                    ) * a;
+                let mut big = s.to_bytes();
+                let mut carry = 0;
+                for (byte, add) in big.iter_mut().zip(hex::decode(ORDER).unwrap()) {
+                    [*byte, carry] =
+                        (u16::from(*byte) + u16::from(add) + u16::from(carry)).to_le_bytes();
+                }
+                let mut top = s.to_bytes();
+                top[31] |= 0x80;
+                for s in [s.to_bytes(), (-s).to_bytes(), (s + Scalar::ONE).to_bytes(), big, top] {
+                    sigs.push(join(r, s));
+                }
+            }
+        }
+        let pk = PublicKey::from_bytes(*key);
+        let want: Vec<_> = sigs.iter().map(|s| zebra_accepts(*key, *s, &msg)).collect();
+        blank += want[0] as u32;
+        for chain in [&plain, &tab] {
+            let claim = |s: &[u8; 64]| Claim::new(Kind::Header, chain, DIGEST, &pk, &Signature(*s));
+            let claims: Vec<_> = sigs.iter().map(claim).collect();
+            assert_eq!(claims.chunks(50).flat_map(Claim::which_hold).collect::<Vec<_>>(), want);
+            let goods: Vec<_> =
+                sigs.iter().zip(&want).filter(|x| *x.1).map(|x| claim(x.0)).collect();
+            assert!(Claim::all_hold(&goods));
+        }
+        n += want.len();
+        good += want.iter().filter(|x| **x).count();
+    }
+    println!("keys {} cases {n} valid {good} blank-valid {blank}", keys.len());
+}
