@@ -21,12 +21,13 @@ import (
 
 // Options is the size and shape of a run. The flags in main.go describe each.
 type Options struct {
-	Programs, Dir, Delays, Schedule           string
+	Programs, Dir, Delays, Schedule, Plot     string
 	Seed                                      uint64
+	Liars                                     []int
 	Validators, Venues, Accounts              int
 	Rate, BatchSize                           int
 	OpenQuota, CheckpointHeights, MaxThreads  int
-	RereadHeights, Recalls                    int
+	RereadHeights, Recalls, RetentionMB       int
 	Hold, Patience, ReadEvery, FullLoadAtMost time.Duration
 }
 
@@ -73,15 +74,19 @@ func Run(ctx context.Context, o Options) (*record.Record, error) {
 	defer giveUp()
 	d := &driver{Options: o, ctx: ctx, http1: newClient(false), http2: newClient(true),
 		processes: make([]*process, o.Validators), served: make([]atomic.Uint64, o.Validators)}
-	schedule := schedules(d.Validators, d.f())[d.Schedule]
+	schedule := schedules(d.Validators, d.f(), d.Plot)[d.Schedule]
 	if schedule == nil {
 		return nil, fmt.Errorf("there is no schedule %q", d.Schedule)
+	}
+	if d.Liars != nil && len(d.all())-len(without(d.all(), d.Liars)) != d.f() {
+		return nil, fmt.Errorf("%v are not f of the validators", d.Liars)
 	}
 	if err := os.Mkdir(d.Dir, 0o755); err != nil {
 		return nil, err
 	}
 	d.dice = d.newDice(scheduleDice, 0)
 	d.liars = d.dice.Perm(d.Validators)[:d.f()]
+	copy(d.liars, d.Liars)
 	d.ceremony()
 	d.record.Started = time.Now()
 	d.start(d.all())
