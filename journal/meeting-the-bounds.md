@@ -73,9 +73,20 @@ was sent. Disks that were never harmed are judged as before.
 The simulator now runs it on every disk that has been damaged, and a damaged archive must end with no gap and every receipt.
 Before, it was excused. In 4,015 seeds scrubbers named lost heights 2,212 times, and all were mended.
 
-## Left
+## The full sweep
 At `3f7f3b4`, seed 12/701436 waited 1.9 s where 1.89 is allowed, and the two nearest misses (14/603690, 11/601498) look alike. The
 bench had shrunk to one liar. It was a suspect, but with no deputy behind it, it was still waited for in every named round.
+Those three pass since `2dc9d73`.
 
-The aim is 20,000 seeds at 4 to 31 validators and 50 at 150, on one commit. That has not been run. A seed took 2.2 s of a core in
-the first case, and about 100 s in the second, where seeds 0 and 1 passed. So it costs some 14 core-hours.
+An independent sweep of `f155741` then ran 20,000 seeds at 4 to 31 validators, and 43 at 150. Seven more at 150 did not end in the time that it had.
+
+```sh
+tidewater-lab sim --validators 4..=31 --seeds 1000000..1020000
+tidewater-lab sim --validators 150 --seeds 2000000..2000050
+```
+
+- **12/1001792 was a real loss of data.** A start pruned old segments before it had begun the new one. After a checkpoint from
+  peers that could be all of them, and a loss of power just then took the last own vertex. The validator knew that it had forgotten,
+  so it signed no twin, but it counted among the `f`. The two steps are now in the other order (`801877b`).
+- **Eight seeds wait too long, and are not traced:** 26/1000322, 8/1019148, 24/1004828, 10/1011310, 30/1013402, 12/1003696,
+  31/1018611 and 150/2000048. The last had waited 4.2 s where 3.5 is allowed.
