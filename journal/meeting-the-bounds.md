@@ -21,7 +21,7 @@ and by fresh sweeps. A sweep now also names its *near misses*, where a wait took
 | | 4 to 31 | 1,140 from 300000 | 0 |
 | Debtors' parcels, and liars aimed again | 4 to 14 | 2,432 from 500000 | 0 |
 | [One deadline](one-deadline.md), at `3f7f3b4` | 4 to 14 | 3,932 from 600000 | 0 |
-| | 4 to 31 | 1,453 from 700000 | 1, [not mended there](#left) |
+| | 4 to 31 | 1,453 from 700000 | 1, [not mended there](#the-full-sweep) |
 
 ```sh
 tidewater-lab sim --validators 4..=10 --seeds 10000..14054 --rigour full
