@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Checks the documents' links, and runs their marked shell blocks.
 
-    scripts/check_docs.py [--programs DIR] [DOCUMENT...]
+    scripts/check_docs.py [--programs DIR | --links-only] [DOCUMENT...]
 
 The blocks of one document that follow `<!-- run -->` are one bash script. It starts in an empty
 folder, with the built programs on its PATH and the repository's root in $CLONE. Whatever it leaves
@@ -73,12 +73,16 @@ def main():
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument("documents", nargs="*", type=Path)
     parser.add_argument("--programs", type=Path, default=ROOT / "target/release")
+    parser.add_argument("--links-only", action="store_true")
     options = parser.parse_args()
     tracked = subprocess.check_output(["git", "ls-files", "*.md"], cwd=ROOT, text=True).splitlines()
     problems = [
         f"{document}: {problem}"
         for document in options.documents or [ROOT / name for name in tracked]
-        for problem in [*broken_links(document), *failed_commands(document, options.programs.resolve())]
+        for problem in [
+            *broken_links(document),
+            *([] if options.links_only else failed_commands(document, options.programs.resolve())),
+        ]
     ]
     sys.exit("\n".join(problems) or None)
 

@@ -1,0 +1,14 @@
+// Package known marks a test as expected to fail, because of a bug in the README's known issues.
+package known
+
+import "testing"
+
+// Issue passes while the bug still causes an error, and fails the test once it no longer does.
+func Issue(t testing.TB, name string, caused error) {
+	t.Helper()
+	if caused == nil {
+		t.Errorf("known issue %s no longer shows: make this an ordinary test, and take it out of the README", name)
+		return
+	}
+	t.Logf("known issue %s: %v", name, caused)
+}
