@@ -40,7 +40,7 @@ def is_free(port):
 def forge(file, drafter, nonce):
     """Rewrites a draft as its venue could with no journal. Nothing but the nonce sets it apart."""
     genesis = Genesis.load("genesis.toml")
-    honest = Draft.verify(genesis, Path(file).read_bytes())
+    honest = Draft.verify_offline(genesis, Path(file).read_bytes())
     terms = dict(first_nonce=nonce, valid_until_ms=honest.batch.valid_until_ms, cosigners=honest.batch.cosigners)
     batch = Batch.sign(genesis, Key.load(key(drafter)), honest.batch.transactions, **terms)
     return Path(file).write_bytes(Draft(batch, honest.nonces, honest.reads).encode())

@@ -90,3 +90,21 @@ tidewater-lab sim --validators 150 --seeds 2000000..2000050
   so it signed no twin, but it counted among the `f`. The two steps are now in the other order (`801877b`).
 - **Eight seeds wait too long, and are not traced:** 26/1000322, 8/1019148, 24/1004828, 10/1011310, 30/1013402, 12/1003696,
   31/1018611 and 150/2000048. The last had waited 4.2 s where 3.5 is allowed. One was [traced later](quiet-validators.md#a-withheld-parcel).
+
+## Those seeds again
+At 34ef07c all eight pass, and so do 17/181 with `--rigour cargo` and 16/350, which had failed on drafts. That says little, since every change shifts a seed's run.
+Four are over two thirds of their bound, and we traced them with `sim --validators N --seeds S --trace`.
+
+| Seed | Of its bound | Cause |
+| --- | ---: | --- |
+| 26/1000322, `unseat` | 94% | The leader set has one member, a liar. One of its slots stays undecided and the next seven are skipped, so nothing commits until the rotation begins. Not mended. |
+| 31/1018611, `withhold-parcels` | 88% | The only honest holder had been down, and so ranked at 6 s. The first liar had been silent for less, so it was asked for every parcel, and the honest holder for none. Only the stall timer brought the heights. |
+| 30/1013402, `withhold-parcels` | 78% | Alike: every holder ranked at 1.5 s or more, and the same few were asked first each time. |
+| 16/350, `hoard` | 70% | The rate limiter held a batch of 640 bytes for 1.7 s. Each of ten probes a second is charged 32 KiB, against the least window of 1 MiB, and a stall leaves their parcels under way. Not mended. |
+
+Now, of holders that are all slower than we would wait, the one that owes the fewest answers is asked first. That adds no request and no number. The two seeds fell to 77% and 60%.
+With no earlier fault it changes nothing: the longest cycles of `measure withhold-parcels --validators 31 --scaled --rate 500 --seconds 12 --fault-at-s 2 --seeds 0..6` are the same to the millisecond.
+It is no bound, since the honest holder may still be the last of `f + 1` to be tried. The bound is the stall timer's.
+
+**A sweep of 570 seeds at the same commit found one that fails `progress`:** 23/243. A validator on an old disk signed twins in round 1, and was convicted before any vertex of its own was ordered, so it
+served no reads. The judge allows such a validator 60 s more, but a conviction now lasts up to 2,048 rounds. We left both as they are.

@@ -152,6 +152,8 @@ batches that it ever decoded, up to 4 MiB, and the last row is too noisy to say.
 them from the balances, and its cost in CPU has not been measured at 150 validators and 20,000,000 accounts.
 
 ## What is left
+Later pages take up [overload](standbys-in-overload.md) and [the pests](which-pest-costs-what.md).
+
 - **That 201 MB fails the lab's bound on memory,** which is 187.5 at four validators. Those had seven execution threads each. With
   one it was 164, and with seven and a window of 3 MiB still 191. The bound has no term for threads, and has not been changed.
 - **`pests` misses its targets on real machines,** as above. The strangers among the pests should speak TLS where the validators ask for it, and

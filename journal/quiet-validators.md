@@ -111,3 +111,7 @@ python sdk/python/examples/cycle_time.py N
 
 Neither client's own links were delayed. Python adds about 200 ms, and its first cycle at 150 took 2.9 s against 1.3. The aim of 50 ms for a block is
 missed. In one trace the two long blocks were at the first request, and in a full garbage collection while a repeated id was read from the journal.
+
+**That is now met** (70b8ab8): the longest block was 25 ms, where it had been 143, with four validators on a busy machine. Timing each pass of the loop and each collection showed two causes.
+The HTTP libraries import half of themselves at the first request, which took 70 ms, and a client now has a thread do that when it is entered. And full garbage collections took 42 to 51 ms, whichever thread set them off.
+We set them off ourselves, with a tracked object for each encoded transaction and for each one read back from the journal. Both are now plain bytes. A program whose own objects cause a full collection still pays for it.

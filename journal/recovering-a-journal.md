@@ -58,9 +58,11 @@ other nonces, and both attempts can commit.
 | **The file states its own inode and the time of its last write** | Chosen. No program can set a file's change time back, so a copy knows that it is one, and is recovered before it is used. |
 
 A false alarm, as after `mv` or `chmod`, costs 25 s and nothing else. A snapshot of a whole disk restores the change time too, so
-[that case](../docs/venues.md#if-nobody-notices-a-rollback) is left to whoever restores it.
+[that case](../docs/venues.md#sessions) is left to whoever restores it.
 
 ## Nothing may still commit
+This was wrong, and [a fence](fencing-a-journal.md) has replaced it.
+
 A recovery sends nothing. It waits until a certified time has passed the 20 s for which a `Venue` may sign, and 5 s for clocks, and then until each
 noted trade has committed or expired. Using up the forgotten nonces would be quicker, but the venue does not know how many there were, and
 a cosigner cannot use the drafter's. A recovery that signs nothing can also be killed and run again with no record of its own.

@@ -41,7 +41,7 @@ Four validators at 400,000 tx/s for 15 s, with one execution thread each. Every 
 | 83dadd7 | 281, 276, 297 | 222, 224, 234 | 632, 631, 664 | 677, 718, 852 |
 
 The ordering thread's median is 3% above that of 4b490fc, but the three ranges overlap, so these runs show neither its
-regression nor a cure. The p99 is worse than at 4b490fc, as it was at 68054f5, and we did not find out why.
+regression nor a cure. [Twelve later runs of each](a-million-a-second.md#the-ordering-thread-has-not-won-its-time-back) show the regression. The p99 is worse than at 4b490fc, as it was at 68054f5, and we did not find out why.
 
 ## Designs for the target
 Execution + root on 16 threads. The first two rows are of three runs, and the others of 18 on another machine of the same kind.

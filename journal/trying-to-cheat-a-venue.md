@@ -3,7 +3,8 @@
 An independent check of 5266de4, by someone who had written none of it, tried to make a venue believe or pay something false.
 **It succeeded in four ways.** None needs a lying validator to forge anything: three are in [the recovery](recovering-a-journal.md),
 and one is in [the ceremony](a-ceremony-that-trusts-nobody.md). The mends are that check's own.
-**[A second check](#a-second-check) then attacked them, and succeeded in six ways. [A third](#a-third-check) succeeded in two more.**
+**[A second check](#a-second-check) then attacked them, and succeeded in six ways. [A third](#a-third-check) succeeded in two more,
+[a fourth](#a-fourth-check) in three, and [a fifth](#a-fifth-check) in eight.**
 
 ## What fell
 All figures are that check's, with four validators, in the dev profile. Each test fails with the program and package of 5266de4.
@@ -177,4 +178,129 @@ Every mend has added an inference, in two languages.
 
 The epoch is the smaller change, and we would build it before mending this layer again.
 
+## A fourth check
+A fourth independent check, of 34ef07c, attacked the third check's mends and `/v1/clock`. **It succeeded in three ways against a venue that followed the
+documents.** Two pay an id twice, and need a wrong clock and a lost journal. The third is in the example venue. With right clocks, and one journal at a time,
+it found no way to make the command or a library pay twice or say anything false.
+
+All figures are this check's own, with four validators, in the dev profile, on a crowded machine. Each row's test fails without its mend.
+With the mends, `test_many_lost_journals.py` and `once.py` with seed 7 each passed in one run.
+
+```sh
+.ci/attacks target/debug test_fast_clock.py test_standby.py
+TIDEWATER=target/debug/tidewater pytest sdk/python/tests/test_cosigning.py
+```
+
+| What happened | The result | The mend |
+| --- | --- | --- |
+| The known gap: two journals at once co-sign one draft under two ids. | After a recovery both ids had the receipt | c60899c names both as conflicts, and refuses them. |
+| 1. A running program's clock is slewed 60 s forward, as by a false time server. Slewing moves the monotonic clock too, so the certified time that was carried by it agreed. A validator keeps the batch, and the journal is lost and recovered. The slew was simulated as one step. | Paid 201 of 101 | 872dc7d [carries no time forward](#dating-a-batch-with-no-clock). |
+| 2. Every clock is 60 s fast for a moment, and the venue's stays so for 30 s after the validators' are put right. The chain's time stands still meanwhile, but the venue's copy of it ran on. The recovery's own clock is right. | Paid 201 of 101 | The same. |
+| 3. The example seller signs a deal and dies. The buyer has it paid, and then takes its draft out of the tray, or puts another there. The seller is run again. | "did not settle", or "nothing was signed", though it had delivered | dda0213 has `deals.py` ask its journal first. |
+
+The first two were played with the Python package. Rust had the same rule, and its test shows only that a batch was dated past a certified time.
+
+### Dating a batch with no clock
+| Option | |
+| --- | --- |
+| Carry the time by a clock that is never slewed, such as `CLOCK_MONOTONIC_RAW` | Not built. It mends the first way and not the second, and would be the third guess about a clock. |
+| Carry nothing, and ask nothing | Not built. A venue whose cycles are over 20 s apart would sign, sync and send each one twice. |
+| **Carry nothing, and ask when idle** | Chosen. A batch ends at most 20 s past the latest certified time that the client has verified. If that is over 10 s old, the venue first asks one validator for its latest header. |
+
+Safety no longer rests on any clock of the machine that signs, and the allowances for lead and for drift are gone. A false answer only makes the batch expire and be signed again.
+The price, which was not measured, is one round trip and one certificate for a venue that has been idle for 10 s, and at most 500 ms if the validator is silent. A batch now
+lives for 10 to 20 s. The two unit tests of `clock.rs` went with that file. The attacks on a fast and on a drifting clock in `test_standby.py` pass unchanged.
+
+### What fell outside the rules
+These were played once each, with scripts that were not kept, and are not mended. The documents now say the first two plainly.
+
+| The venue | What happened |
+| --- | --- |
+| Goes back to its first machine with no recovery, 22 s after the standby paid. It is refused with `journal_behind`, and tries again while a liar and a lagging validator are nearest. | Paid 201 of 101. The refusal is not remembered, and the promises had said that only the first 20 s are at risk. |
+| Pays one id from two journals at once, and later restores a copy. The copy's first use recovers it. | The conflict is found and never named, by that recovery or a later one. The id gives `id_reused`, whose message asks for a new id. |
+| Recovers on a standby while the first program is frozen and not stopped. That wakes, and repeats an id. | Paid 201 of 101. |
+
+### What held
+These were played.
+
+- **Losses at any step.** In `test_lineages.py`, 40 venues leave ids unfinished across losses, and restore backups of journals that later recoveries never saw. The drafter offers
+  twins, expired drafts and one draft for several equal deals. No id was paid twice, and no answer was false: 2,894 steps with 439 losses at 34ef07c
+  (`MINUTES=5 SEED=1`), and 4,325 with 629 after the mends (`MINUTES=8 SEED=2`). It catches a Python recovery that ignores notes. **It does not catch one that skips the
+  25 s wait**, so it says little about timing.
+- **A real stall.** Two validators were stopped for 48 s. A batch was signed and kept after 40 s of that, and the command began a recovery with a clock 10 minutes slow. The id was paid once.
+- **Drafts at the edges**, on nonces at 2^63 and 2^64 − 1 and with a time of 0, were recovered rightly, and refused under a new id.
+- **Rust, Python and Go** agreed on 30,441 hostile cases from new seeds (those of `.ci/differential 99001 99003`).
+
+By reading only, nothing was found in `adopt_twin`, the refusal of a spent draft, the median of clocks, `review`, `verify`, the chain id, `confirm`, exported history or the books.
+The Go code was not read. Comments said that only privacy rests on TLS, which is not so of `/v1/clock` or of counting `f + 1` answers, and they are corrected.
+
+One test failed during this work, at a load of about 90: a Python journal that had just been closed gave `journal_busy`. A child that another thread was starting still had its descriptor, and so
+its lock. With a thread that only starts children, 1,962 of 2,000 openings failed so, and none do since 514d4f0. The Rust library closes its file in the same way, and is not mended.
+
+### The epoch is still the answer
+The mend of the clocks takes an inference away, but the recovery still infers that old batches are dead from the validators' unsigned clocks. Each case outside the rules is a second journal
+that the chain cannot refuse. [An epoch for each venue](#one-choice-is-behind-nearly-all-of-them) would end the first two ways, the known gap and those three, so this check added no inference for them.
+
 **Nobody else has attacked this check's mends,** and no check has yet failed to find something.
+
+That design has since been built, as [a generation for each venue](fencing-a-journal.md), and the clocks above are gone.
+
+## A fifth check
+A fifth independent check, of d49268e, attacked [generations](fencing-a-journal.md) and [the following of hand-overs](following-hand-overs.md). **It found no way past a fence, and
+succeeded in eight other ways.** Six need a retired validator's key and a liar, one needs the venue's stolen key, and one a wrong clock and a backup that is restored with no recovery.
+On a chain that has retired no key, it did not cheat a venue that kept its own key and ran the recovery.
+
+All figures are this check's own, in the dev profile, on 32 cores at a load of 25 to 80. Each was played on real processes, through the command and the package, but for the books, which only the command has.
+
+```sh
+.ci/attacks target/debug test_retired_keys.py test_stolen_key.py
+```
+
+### What fell, and is mended
+Each row's test fails with the program and package of d49268e. With the mends, all of `check/attacks` and the package's tests passed in one run each. The fifth mend came after that, and the two files above were run again.
+
+| What happened | The venue was told | The mend |
+| --- | --- | --- |
+| 1. A cosigner signs a draft. With a retired key the drafter forges a read of the ended epoch, by which it had committed a fence, and offers a renewal that has already expired. The cosigner allows renewals, as the example does. The first draft then commits. | `expired`, so "nothing has moved", each time that it asked, though it had paid | A renewal's proof of expiry must chain to its hand-over. |
+| 2. A new client reaches only the liar and the retired key, and looks up a nonce. Only an answer of "unused" had confirmed the epoch. | That another venue's payment had committed, verified | A lookup confirms the epoch first. |
+| 3. The same client asks for the statement of an epoch that it knows to have ended. The log is true, but the proof of who keeps an account is of the next epoch, which has ended too. | That there was no movement, verified | So does that read. |
+| 4. `index --history` is given `--trust` with the digest that was the latest when the venue was set up. The option made it ask no validator, so it was less safe than with none. | Books that took in a forged log | It always asks. **So a chain with a council can no longer be indexed from files with no quorum in reach.** |
+| 5. The store of exported history gives a forged file when it is first opened, and the true one when the headers are followed to the hand-over. | Books without a payment | The walk keeps one digest in 64, and no height is given out until it leads to one. |
+| 6. A thief has the key, and sees a batch on its way. It puts that batch's label and nonces on a payment of its own. The venue's journal is whole. | That its cycle had committed, with the thief's receipt | A batch is taken for a cycle's only if its transactions are the cycle's: in `settle`, in a recovery, and when holes are filled. |
+
+The first is the price of a choice in the fence. A proof of expiry used to need a time, and no header of an ended epoch can have a late one. A generation has no such bound.
+
+### What fell, and is not mended
+The documents had claimed more in both cases, and now say this.
+
+| What happened | The result | Why it stays |
+| --- | --- | --- |
+| 7. Of four validators one lies, one has been replaced and its key has leaked, and an honest one has been cut off since before the hand-over. Those three are a quorum of the old epoch, and a client that slept hears only them. | **A new id was reported paid, and was not.** The documents had said that this takes a quorum of keys. It takes `n − 3f` retired ones, which is three of 150. | The honest validator could refuse to vouch while it sees no progress, but the same quorum can run the old epoch on for it. Only a digest from elsewhere tells the two chains apart. A test named `test_what_remains…` plays it. |
+| 8. A backup is written while the clock is 15 s fast, and is put back over the journal 13 s later, with a batch on its way and no recovery. The fast clock was simulated, by its stamp. | Paid 201 of 101. The file did not know that it was a copy. | The window is 3 s, and no stamp that is inside the file can close it. The recovery, which the steps ask for, does. |
+
+One more is outside what was claimed. A venue that does not know of a theft gets `journal_behind`, and recovers as it is told to. Its journal then has the thief's batches, `--disown-from 1` disowns none,
+and an id that the thief has claimed stays unusable. The documents now say to start from an older copy.
+
+### What held
+These were played, with scripts that were not kept.
+
+- **Fences, new keys and two languages together.** Eight venues settled, drafted and co-signed at random, through the command and the package on the same journals. They lost journals, restored backups with and without a
+  recovery, went back to old journals, and woke frozen programs. A liar kept batches and replayed them, and the council replaced some venue's key every few seconds. No payment was made twice, every one that was reported
+  had been made, and none that was called superseded had.
+
+  | | Payments | Journals lost, frozen or restored | Changes of epoch |
+  | --- | ---: | ---: | ---: |
+  | d49268e, with a script that failed to restart a venue after its new key | 584 | 471 | 32 |
+  | d49268e | 420 | 329 | 25 |
+  | With the mends, but for the fifth | 400 | 329 | 18 |
+
+  With the fence taken out of the Python recovery, the same script failed within two minutes.
+- **An old key across its replacement.** A thief sent 283 batches, some with holds of up to 2 s, from before the decree until after the hand-over. Of those 15 committed, and none in the new epoch.
+
+By reading only, nothing was found in the ledger's rule for fences, in racing or replayed fences, in what validators infer of generations, or in the checks of a hand-over. Also by reading, and left:
+a batch that is waiting for its answer never confirms the epoch again, nor does a read with `at_least`, and an `audit` of files protects no height after its trusted digest. The Go verifier was not attacked, and nothing ran at more than five validators.
+
+**Nobody else has attacked these mends, and still no check has failed to find something.** The faults have moved from the journal to the epochs. The first four have one cause: each reader must remember to confirm the epoch or to
+chain a header, and the plain check of a certificate does neither. We would make that check refuse by default, and have the few callers that can do without it say so.
+
+That is now [built](one-gate-for-every-header.md), and the eighth way is [closed](a-session-for-each-program.md).

@@ -178,7 +178,7 @@ def test_an_altered_address_is_refused(members: Workspace, true: str, forged: st
 
 def test_the_signatures_cannot_be_left_out(members: Workspace) -> None:
     unsigned = assemble(members).split("[signatures]")[0].replace(API, "https://assembler.example:7401")
-    assert_refused_by_every_reader(members, unsigned, "one for each validator")
+    assert_refused_by_every_reader(members, unsigned, "one for each member")
 
 
 def test_north_never_calls_the_assemblers_host(members: Workspace) -> None:

@@ -95,7 +95,7 @@ def test_a_lie_beside_a_true_receipt_is_refused(net: Workspace, receipt: Any) ->
 
 def test_no_value_in_a_receipt_can_be_changed(net: Workspace, rich_receipt: Any) -> None:
     for forged in with_one_change(rich_receipt):
-        assert refusal(net, forged) in ("false_receipt", "unreadable_file")
+        assert refusal(net, forged) in ("false_receipt", "unreadable_file", "unknown_epoch")
 
 
 def test_an_unknown_key_is_refused_at_any_depth(net: Workspace, rich_receipt: Any) -> None:

@@ -68,7 +68,7 @@ class North:
 
     def signed(self) -> Batch:
         """A dropped batch is in the log with every signature, so North has this once South has sent it."""
-        return Draft.verify(self.genesis, (self.workspace.folder / "signed.draft").read_bytes()).batch
+        return Draft.verify_offline(self.genesis, (self.workspace.folder / "signed.draft").read_bytes()).batch
 
 
 @pytest.fixture
@@ -137,7 +137,7 @@ async def test_an_honest_draft_lives_for_seconds_and_its_drafter_is_told(
 ) -> None:
     workspace.write("trade.jsonl", '{"settle": [[3, -10], [1, 10]]}\n')
     said = workspace.run(f"cosign draft trade.jsonl --cosigner 1 --out trade.draft {venue(0)} --id T-1")
-    by_command = Draft.verify(north.genesis, (workspace.folder / "trade.draft").read_bytes())
+    by_command = Draft.verify_offline(north.genesis, (workspace.folder / "trade.draft").read_bytes())
     with Venue(north.client, workspace.key(1), workspace.folder / "python.journal") as south:
         by_package = await south.draft("T-2", [TRADE], [0])
     for draft in by_command, by_package:

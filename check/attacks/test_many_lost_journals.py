@@ -30,7 +30,6 @@ pytestmark = pytest.mark.anyio
 VENUES, LOSSES_FOR_A_VENUE = 67, 3
 ROGUE = VENUES  # Each venue keeps the account of its own number, and pays the rogue's.
 BALANCE = 10**12
-# Some drafts outlive the 25 s for which a recovery waits in any case.
 LONGEST_DRAFT_S = 32
 MAX_TRADE = 3  # Transactions in one trade.
 assert VENUES * LOSSES_FOR_A_VENUE >= 200
@@ -71,6 +70,7 @@ class World:
         self.tasks.create_task(send())
 
     async def offer(self, job: Job, venue: int, nonce: int, life_s: float) -> Draft:
+        await self.rogue.read_generation(venue)
         read = await self.client.latest_nonces(ROGUE)
         terms = {"first_nonce": nonce, "valid_for_s": life_s, "chain_time_ms": read.header.timestamp_ms}
         job.offers[nonce] = Draft(self.rogue.draft(job.payments, [venue], **terms), read)
@@ -166,7 +166,7 @@ class Desk:
                 job.name,
             ]
             await self.command("cosign", "draft", self.cycle_file(job), *options)
-            draft = Draft.verify(self.world.client.genesis, self.path("draft").read_bytes())
+            draft = Draft.verify_offline(self.world.client.genesis, self.path("draft").read_bytes())
         return self.world.rogue.cosign(draft.batch)
 
     async def cosign(self, job: Job, draft: Draft) -> Batch:
@@ -175,7 +175,7 @@ class Desk:
         (file := self.path("draft")).write_bytes(draft.encode())
         options = ["--agree", draft.batch.digest.hex(), "--max-valid-for", 60, "--allow-renewal"]
         await self.command("cosign", "sign", file, *options, "--out", file, "--id", job.name)
-        return Draft.verify(self.world.client.genesis, file.read_bytes()).batch
+        return Draft.verify_offline(self.world.client.genesis, file.read_bytes()).batch
 
     async def start(self, job: Job) -> None:
         """Begins a job. A trade's batch is left with the rogue."""
@@ -207,13 +207,24 @@ class Desk:
     async def press(self, job: Job, nonce: int) -> None:
         """The rogue has the trade paid on this nonce, unless the venue refuses to sign."""
         try:
-            while isinstance(await self.send(await self.cosign(job, job.offers[nonce])), Expired):
+            while await self.needs_renewal(job, job.offers[nonce]):
                 await self.world.offer(job, self.number, nonce, 20)
         except RefusedError as refusal:
             if refusal.args[0] != "id_reused":
                 raise
             if nonce == max(job.offers):
                 del job.offers[nonce]
+
+    async def needs_renewal(self, job: Job, offer: Draft) -> bool:
+        try:
+            return isinstance(await self.send(await self.cosign(job, offer)), Expired)
+        except RefusedError as refusal:
+            if "names generation" not in refusal.args[1]:
+                raise
+        # A recovery has ended the offer. What replaces it must prove that it has expired.
+        while (await self.world.client.latest()).timestamp_ms <= offer.batch.valid_until_ms:  # noqa: ASYNC110
+            await asyncio.sleep(1)
+        return True
 
     async def send(self, batch: Batch) -> Answer:
         self.world.held.append(batch)

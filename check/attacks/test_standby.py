@@ -2,7 +2,8 @@
 
 The usual cause is a standby: it recovers a journal of its own while the first machine is down, and settles
 for a while. Then it is stopped, and the first machine comes back. At 5266de4 each of these went wrong
-but the last two, which did at ec0714f. The six before those did at 24b2c2a too.
+but the last three. Of those the last did at 34ef07c, and the others at ec0714f. The six before them did at
+24b2c2a too.
 """
 
 import asyncio
@@ -93,6 +94,12 @@ class Desk:
         return account.balance - 1_000_000
 
 
+async def as_clones(first: Venue, second: Venue) -> None:
+    """Puts two programs in one session, as if a running machine had been cloned with its memory."""
+    await first.check_journal()
+    second._sender.session, second._is_checked = first._sender.session, True
+
+
 @pytest.fixture
 async def desks(net: Workspace) -> AsyncIterator[list[Desk]]:
     async with Client(net.genesis()) as client:
@@ -115,15 +122,15 @@ async def test_a_standby_has_used_the_nonces_of_a_cycle_that_was_never_sent(desk
     assert await asyncio.gather(*map(mend, desks)) == [(None, 101)] * 2
 
 
-async def test_the_first_machine_has_used_nonces_that_the_standby_took_for_a_gap(desks: list[Desk]) -> None:
+async def test_the_first_machine_cannot_use_nonces_that_the_standby_took_for_a_gap(desks: list[Desk]) -> None:
     async def play(desk: Desk) -> tuple[str | None, int]:
         await desk.begin("first", "rent", [payment(desk.number, 100)])
         await desk.pay("first", "after", 1)
         await desk.recover("standby")
-        assert await desk.pay("first", "rent", 100) is None
+        assert await desk.pay("first", "rent", 100) == "journal_behind"
         return await desk.pay("standby", "rent", 100), await desk.paid()
 
-    assert await asyncio.gather(*map(play, desks)) == [("journal_behind", 101)] * 2
+    assert await asyncio.gather(*map(play, desks)) == [(None, 101)] * 2
 
 
 @pytest.mark.parametrize("step", ["settle", "withdraw"])
@@ -153,7 +160,7 @@ async def test_a_recovery_finds_the_forgotten_batch_that_superseded_a_draft(
 async def test_a_batch_that_was_signed_by_a_fast_clock_does_not_outlive_a_recovery(
     desks: list[Desk], monkeypatch: pytest.MonkeyPatch
 ) -> None:
-    """The clock is an hour fast for one cycle, and is then put right. Rust has this test in `clock.rs`."""
+    """The clock is an hour fast for one cycle, and is then put right."""
     desk, true_ns = desks[1], time.time_ns
     await desk.pay("lost", "before", 1)
     async with Unlucky(desk.client.genesis) as unlucky:
@@ -281,12 +288,10 @@ async def test_one_draft_is_not_booked_for_two_equal_deals(desks: list[Desk]) ->
 
 
 async def test_a_trade_that_was_paid_under_another_label_is_not_called_superseded(desks: list[Desk]) -> None:
-    """The drafter gives each machine the same trade with a label of its own, so their notes are alike."""
+    """The drafter gives two journals of one generation the same trade, each with a label of its own."""
     rogue = Sender(desks[0].client, desks[0].net.key(2))
 
     async def play(desk: Desk) -> tuple[list[bool], int]:
-        await desk.pay("first", "before", 1)
-        await desk.recover("standby")
         read, trade = await desk.client.latest_nonces(2), [payment(desk.number, 100)]
         terms = {"first_nonce": desk.number, "valid_for_s": 15, "chain_time_ms": read.header.timestamp_ms}
         one, twin = (Draft(rogue.draft(trade, [desk.number], label=it, **terms), read) for it in (b"1", b"2"))
@@ -298,7 +303,7 @@ async def test_a_trade_that_was_paid_under_another_label_is_not_called_supersede
             await venue.conclude("deal")
         return [await desk.has_committed("first", "deal") for _ in range(2)], await desk.paid()
 
-    assert await asyncio.gather(*map(play, desks)) == [([True, True], 101)] * 2
+    assert await asyncio.gather(*map(play, desks)) == [([True, True], 100)] * 2
 
 
 async def test_a_trade_that_was_paid_long_ago_is_not_booked_for_a_new_deal(desks: list[Desk]) -> None:
@@ -308,7 +313,7 @@ async def test_a_trade_that_was_paid_long_ago_is_not_booked_for_a_new_deal(desks
     async def play(desk: Desk) -> None:
         await desk.begin("first", "unsent", [payment(desk.number, 1)])
         with desk.open("first") as first, desk.open("standby") as standby:
-            await standby.check_journal()
+            await as_clones(first, standby)
             for nonce, venue in enumerate((first, standby), 2 * desk.number):
                 read = await desk.client.latest_nonces(2)
                 trade = [Settle({4000: -100, 2000 * desk.number + 1: 100})]
@@ -327,3 +332,35 @@ async def test_a_trade_that_was_paid_long_ago_is_not_booked_for_a_new_deal(desks
                 await venue.cosign("fresh", draft)
 
     assert await asyncio.gather(*map(play, desks), return_exceptions=True) == [None] * 2
+
+
+@pytest.mark.parametrize("journal", ["first", "new"])
+async def test_one_draft_that_two_journals_signed_under_two_ids_is_a_conflict(
+    desks: list[Desk], journal: str
+) -> None:
+    """The recovery finds both ids in the log, or one there and one in the journal that it starts from."""
+    rogue = Sender(desks[0].client, desks[0].net.key(2))
+
+    async def play(desk: Desk) -> tuple[list[str], list[str | None]]:
+        read, trade = await desk.client.latest_nonces(2), [Settle({4000: -100, 2000 * desk.number + 1: 100})]
+        terms = {"valid_for_s": 15, "chain_time_ms": read.header.timestamp_ms}
+        draft = Draft(rogue.draft(trade, [desk.number], first_nonce=desk.number, **terms), read)
+        await desk.begin("first", "unsent", [payment(desk.number, 1)])
+        with desk.open("first") as first, desk.open("standby") as standby:
+            await as_clones(first, standby)
+            await first.cosign("deal-1", draft)
+            await standby.cosign("deal-2", draft)
+            await first.conclude("deal-1")
+
+        if desk.number == 0:
+            line = f"journal recover --key net/venues/venue-0.key --journal {journal}-0 --json"
+            found = json.loads((await asyncio.to_thread(desk.net.attempt, line)).stdout)
+        else:
+            found = vars(await Venue.recover(desk.client, desk.net.key(1), desk.net.folder / f"{journal}-1"))
+        booked = []
+        for name in "deal-1", "deal-2":
+            with suppress(JournalError):
+                booked += [name] * await desk.has_committed(journal, name)
+        return sorted(found["conflicts"]), booked
+
+    assert await asyncio.gather(*map(play, desks)) == [(["deal-1", "deal-2"], [])] * 2

@@ -62,17 +62,31 @@ class Workspace(ExitStack):
             time.sleep(0.05)
         return process
 
-    def start_network(self, ledger: str | None = None, validators: int = 4) -> None:
+    def start_network(self, ledger: str | None = None, validators: int = 4, *, council: bool = False) -> None:
         """Starts a chain in `net/`, and puts its `genesis.toml` where commands look for it.
 
         `ledger` is the text of a ledger file. By default, venue n keeps the accounts from 2000n on.
         """
         options = ["--validators", str(validators), "--dir", "net"]
+        if council:
+            options += ["--council", "1/1"]
         if ledger:
             options += ["--ledger", self.write("ledger.toml", ledger).name]
         self.callback(shutil.rmtree, self.folder / "net", ignore_errors=True)
         self.start("tidewater", "localnet", *options, until_exists="net/localnet.json")
         shutil.copy(self.folder / "net/genesis.toml", self.folder)
+
+    def decree(self, *orders: dict[str, Any]) -> None:
+        """Has the only councillor sign orders and venue 3 hand them in, and waits for the new epoch."""
+        self.write("orders.jsonl", "\n".join(map(json.dumps, orders)))
+        digest = self.json("council draft orders.jsonl --out decree.json")["digest"]
+        [councillor] = json.loads((self.folder / "net/localnet.json").read_text())["council"]
+        self.run(
+            f"council sign decree.json --key {councillor['key_file']} --agree {digest} --out decree.json"
+        )
+        self.run(f"council submit decree.json {venue(3)} --id {digest}")
+        while self.json("epochs")["pending"]:
+            time.sleep(0.1)
 
     def genesis(self, name: str = "genesis.toml") -> Genesis:
         return Genesis.load(self.folder / name)

@@ -38,12 +38,20 @@ func (d *driver) submit(v int, hold time.Duration, batches ...*wire.Batch) []wir
 	r := request{client: d.http2, accept: binaryType, contentType: binaryType, body: wire.Request(x.Batches...),
 		path:    fmt.Sprintf("/v1/batches?wait_ms=%d&hold_ms=%d", wait.Milliseconds(), hold.Milliseconds()),
 		timeout: 2 * wait}
-	if rand.IntN(50) == 0 {
+	if d.verifier.Genesis.Council != nil {
+		r.path += fmt.Sprint("&epoch=", d.verifier.Latest().Epoch)
+	}
+	if rand.IntN(50) == 0 && batches[0].Txs[0].Kind != wire.Decreed {
 		r.client, r.contentType, r.body = d.http1, jsonType, wire.JSONRequest(batches...)
 	}
 	if answered := d.exchange(x, r); answered.Status == http.StatusOK {
 		replies, _ := wire.DecodeReplies(answered.Body, len(batches))
-		return replies
+		return slices.DeleteFunc(replies, func(a wire.Answer) bool {
+			if a.HandOver != nil {
+				d.verifier.Push(a.HandOver)
+			}
+			return a.HandOver != nil
+		})
 	}
 	return nil
 }
@@ -61,7 +69,7 @@ func (d *driver) deliver(b *wire.Batch) wire.Fate {
 		for _, hold := range []time.Duration{hold, hold + standBy} {
 			d.requests.Go(func() {
 				var r reply
-				for _, answer := range d.submit(rand.IntN(d.Validators), hold, b) {
+				for _, answer := range d.submit(d.anyValidator(), hold, b) {
 					r.fate, _ = d.verifier.Fate(ticket, answer)
 					r.pending = answer.Progress == "pending"
 					if r.fate == wire.Committed {
@@ -76,7 +84,9 @@ func (d *driver) deliver(b *wire.Batch) wire.Fate {
 		for range 2 {
 			r := <-replies
 			if r.fate != wire.NotFinal {
-				d.locked(func() { d.finished = append(d.finished, b) })
+				if b.Venue < uint64(len(d.keys)) { // A venue that was admitted later may lose its key.
+					d.locked(func() { d.finished = append(d.finished, b) })
+				}
 				return r.fate
 			}
 			if r.pending {
@@ -123,7 +133,7 @@ func (d *driver) scatter() {
 	}
 	for part := range slices.Chunk(batches, 1024) {
 		final := make([]bool, len(part))
-		for _, reply := range d.submit(rand.IntN(d.Validators), 0, part...) {
+		for _, reply := range d.submit(d.anyValidator(), 0, part...) {
 			fate, _ := d.verifier.Fate(part[reply.Index].Ticket(), reply)
 			final[reply.Index] = fate != wire.NotFinal
 		}

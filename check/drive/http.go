@@ -41,7 +41,7 @@ func (d *driver) exchange(x record.Exchange, r request) *record.Exchange {
 	if r.body != nil {
 		method = http.MethodPost
 	}
-	url := d.verifier.Genesis.Validators[x.Validator].API + r.path
+	url := d.apis[x.Validator] + r.path
 	message, err := http.NewRequestWithContext(ctx, method, url, bytes.NewReader(r.body))
 	must(err)
 	message.Header.Set("Accept", r.accept)
@@ -76,6 +76,8 @@ func (d *driver) get(x record.Exchange) *record.Exchange {
 		r.path = "/v1/headers/latest"
 	case record.Header:
 		r.path = fmt.Sprint("/v1/headers/", x.Subject)
+	case record.Epochs:
+		r.path = fmt.Sprint("/v1/epochs?from=", x.Subject)
 	case record.Evidence:
 		r.path, r.accept = "/v1/evidence", jsonType
 	}

@@ -42,7 +42,7 @@ func (d *driver) tryLimits(ctx context.Context) {
 		[]wire.Tx{{Kind: wire.Funder, Account: l.line, From: wire.Some(l.pool)}, {Kind: wire.Noop}}, false)
 	for sleep(ctx, 2*d.ReadEvery) {
 		if l.meter == 0 {
-			l.meter = d.meterOn(l.dice.IntN(d.Validators), l.pool)
+			l.meter = d.meterOn(d.all()[l.dice.IntN(d.Validators)], l.pool)
 		}
 		send(l.several(l.banks), l.several(l.brokers), l.dice.IntN(3) == 0)
 	}

@@ -13,6 +13,7 @@ func (t *trial) admit(s *Seen) {
 	if s.Garbled != nil {
 		t.verifies(s, s.Garbled)
 	}
+	t.judgeStrays(s)
 	switch {
 	case s.Ask == record.Submit:
 		t.admitReplies(s)

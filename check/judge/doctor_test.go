@@ -28,12 +28,26 @@ func sample(t *testing.T) doctor {
 	return doctor{facts, t}
 }
 
-func (d doctor) certify(c *wire.Certified) {
+// verifier knows every hand-over in the record.
+func (d doctor) verifier() *wire.Verifier {
+	v := wire.NewVerifier(d.Genesis)
+	for _, s := range d.Seen {
+		for _, h := range s.HandOvers {
+			v.Push(h)
+		}
+	}
+	return v
+}
+
+// certify has a header signed by the whole committee of its epoch.
+func (d doctor) certify(c *wire.Certified) { d.signAs(c, d.verifier().Charter(c.Epoch).Sitting()...) }
+
+func (d doctor) signAs(c *wire.Certified, signers ...uint64) {
 	c.Descendants, c.Votes = nil, nil
-	for v, seed := range d.Seeds {
-		message := wire.Message("tidewater/header", d.Genesis.ChainID(), c.Digest())
-		signature := ed25519.Sign(ed25519.NewKeyFromSeed(seed), message)
-		c.Votes = append(c.Votes, wire.Vote{Validator: uint64(v), Signature: [64]byte(signature)})
+	for _, v := range slices.Sorted(slices.Values(signers)) {
+		message := wire.Message("tidewater/header", d.Genesis.ChainID(), c.Epoch, c.Digest())
+		signature := ed25519.Sign(ed25519.NewKeyFromSeed(d.Seeds[v]), message)
+		c.Votes = append(c.Votes, wire.Vote{Validator: v, Signature: [64]byte(signature)})
 	}
 }
 
@@ -60,11 +74,13 @@ func (d doctor) provedRead() *Seen {
 	return d.last(func(s *Seen) bool { return s.Account != nil && s.Account.Balances != nil })
 }
 
-// receipted is the submission of an ordinary batch that got its receipt.
+// receipted is the submission of an ordinary batch that got its receipt in the last epoch. A forged
+// height of an ended one would only be refused, since it leads to no hand-over.
 func (d doctor) receipted() *Seen {
+	last := d.verifier().Latest().Epoch
 	return d.last(func(s *Seen) bool {
 		return s.Ask == record.Submit && len(s.Answers) == 1 && s.Answers[0].Receipt != nil &&
-			s.Answers[0].Receipt.Result.Batch == wire.BatchDigest(s.Batches[0]) &&
+			s.Answers[0].Receipt.Epoch == last && s.Answers[0].Receipt.Result.Batch == wire.BatchDigest(s.Batches[0]) &&
 			len(s.Answers[0].Receipt.Result.Outcomes) > 1
 	})
 }
@@ -96,6 +112,12 @@ func (d doctor) rewrite(change func(*wire.Entry)) {
 	}
 }
 
+// backdate gives that height the earliest time that its epoch allows.
+func (d doctor) backdate() {
+	ends := d.verifier().Ends()
+	d.rewrite(func(e *wire.Entry) { e.Timestamp = ends[len(ends)-1].Timestamp })
+}
+
 // commit slips a batch into the log, as if it had succeeded.
 func (d doctor) commit(b *wire.Batch) {
 	d.rewrite(func(e *wire.Entry) {
@@ -111,7 +133,8 @@ func (d doctor) move() {
 	original := d.receipted()
 	result := original.Answers[0].Receipt.Result
 	result.FirstPosition++
-	certified := &wire.Certified{Header: wire.Header{Height: 1 << 30, Results: result.Leaf()}}
+	certified := &wire.Certified{Header: original.Answers[0].Receipt.Header}
+	certified.Height, certified.Results = 1<<30, result.Leaf()
 	d.certify(certified)
 	d.Seen = append(d.Seen, &Seen{Exchange: original.Exchange,
 		Answers: []wire.Answer{{Receipt: &wire.Receipt{Certified: certified, Result: result}}}})

@@ -20,6 +20,10 @@ type Facts struct {
 	*record.Record
 	Genesis *wire.Genesis
 	Seen    []*Seen // in the order in which they ended
+
+	// From outside the record: more hand-overs, and the digest of one that must be among them all.
+	Known   []*wire.HandOver
+	Trusted *wire.Digest
 }
 
 // Seen is a decoded exchange. Which fields are set depends on what was asked.
@@ -28,13 +32,14 @@ type Seen struct {
 	Garbled error
 	Refusal string // the status and code
 
-	Answers []wire.Answer // replies, or one lookup
-	Account *wire.AccountRead
-	Plain   *PlainRead
-	Nonces  *wire.NonceRead
-	Header  *wire.Certified
-	Entries []*wire.Entry
-	Accused []struct{ Validator int }
+	Answers   []wire.Answer // replies, or one lookup
+	Account   *wire.AccountRead
+	Plain     *PlainRead
+	Nonces    *wire.NonceRead
+	Header    *wire.Certified
+	Entries   []*wire.Entry
+	HandOvers []*wire.HandOver
+	Accused   []struct{ Validator int }
 }
 
 // PlainRead is an account in JSON.
@@ -86,6 +91,18 @@ func (s *Seen) decode() (err error) {
 	switch s.Ask {
 	case record.Submit:
 		s.Answers, err = wire.DecodeReplies(s.Body, len(s.Batches))
+		for _, a := range s.Answers {
+			if a.HandOver != nil {
+				s.HandOvers = append(s.HandOvers, a.HandOver)
+			}
+		}
+		s.Answers = slices.DeleteFunc(s.Answers, func(a wire.Answer) bool { return a.HandOver != nil })
+	case record.Epochs:
+		page, err := wire.Decode(s.Body, wire.ReadEpochsPage)
+		if err == nil {
+			s.HandOvers = page
+		}
+		return err
 	case record.Lookup:
 		var answer wire.Answer
 		if answer, err = wire.Decode(s.Body, wire.ReadLookup); err == nil {
@@ -132,11 +149,10 @@ func (f *Facts) suffered(harm record.Harm, validator int, by record.Time) bool {
 
 func (f *Facts) honest(s *Seen) bool { return !f.suffered(record.Lying, s.Validator, s.End) }
 
-// hasQuorum says whether n − f validators were up and joined at some instant, counting liars or not.
-func (f *Facts) hasQuorum(at record.Time, countLiars bool) bool {
-	n := len(f.Genesis.Validators)
+// hasQuorum says whether n − f of a committee were up and joined at some instant, counting liars or not.
+func (f *Facts) hasQuorum(sitting []int, at record.Time, countLiars bool) bool {
 	const inside, cutOff, out = 0, 1, 2
-	place := make([]int, n)
+	place := map[int]int{}
 	for _, fault := range f.Faults {
 		for _, v := range fault.Validators {
 			switch {
@@ -154,8 +170,8 @@ func (f *Facts) hasQuorum(at record.Time, countLiars bool) bool {
 		}
 	}
 	var count [3]int
-	for _, p := range place {
-		count[p]++
+	for _, v := range sitting {
+		count[place[v]]++
 	}
-	return max(count[inside], count[cutOff]) >= n-f.Genesis.MaxFaulty()
+	return max(count[inside], count[cutOff]) >= len(sitting)-(len(sitting)-1)/3
 }

@@ -11,37 +11,38 @@ import (
 // replay runs the log on this check's own ledger, and compares every result, root and read with it.
 func (t *trial) replay() {
 	state := ledger.New(t.Genesis)
-	supply, _ := state.Supply()
 	for height := uint64(1); t.log[height] != nil; height++ {
 		entry := t.log[height]
-		var results []wire.Result
+		if !t.hold(SerialResults, entry.Epoch == state.Epoch(), "height %d is of epoch %d", height, entry.Epoch) {
+			break
+		}
+		var batches []*wire.Batch
 		for _, bytes := range entry.Batches {
-			b, err := t.signedBatch(bytes)
-			if err != nil {
-				continue
+			if b, err := t.signedBatch(bytes, entry.Epoch); err == nil {
+				batches = append(batches, b)
 			}
-			if result, reason := state.Apply(b, entry.Timestamp); reason == "" {
-				results = append(results, result)
-			} else {
-				t.dropped[drop{b.Digest(), reason}] = true
-				t.count("batches ordered and dropped", reason)
-			}
+		}
+		results, drops := state.Run(batches, entry.Timestamp)
+		for _, drop := range drops {
+			t.dropped[drop] = true
+			t.count("batches ordered and dropped", drop.Reason)
 		}
 		t.hold(SerialResults, wire.ResultsRoot(results) == entry.Results, "the outcomes differ at height %d", height)
 		t.hold(SerialResults, state.Root() == entry.State, "the state root differs at height %d", height)
 		for _, c := range t.claims[height] {
-			t.judgeClaim(c, height, state, supply)
+			t.judgeClaim(c, height, state)
 		}
 		delete(t.claims, height)
+		t.hold(SerialResults, state.Follow(entry.Header), "height %d ends its epoch for no decree that is due", height)
 	}
 	for height, claims := range t.claims {
 		t.hold(ReadsAreTrue, false, "%v names height %d, which is not in the log", claims[0].by, height)
 	}
 	final, fits := state.Supply()
-	t.hold(SupplyIsKept, fits && slices.Equal(supply, final), "the supply went from %v to %v", supply, final)
+	t.hold(SupplyIsKept, fits && slices.Equal(state.Issued, final), "%v was issued, and there is %v", state.Issued, final)
 }
 
-func (t *trial) judgeClaim(c claim, height uint64, state *ledger.State, supply []uint64) {
+func (t *trial) judgeClaim(c claim, height uint64, state *ledger.State) {
 	if c.venue != nil {
 		t.hold(ReadsAreTrue, c.venue.Digest() == state.Venues[c.id].Digest(),
 			"%v: the nonces of venue %d are not those of height %d", c.by, c.id, height)
@@ -50,7 +51,7 @@ func (t *trial) judgeClaim(c claim, height uint64, state *ledger.State, supply [
 	truth := state.Account(c.id)
 	t.hold(ReadsAreTrue, *c.account == truth, "%v: account %d at height %d is %+v, not %+v",
 		c.by, c.id, height, truth, *c.account)
-	most := supply[truth.Asset]
+	most := state.Issued[truth.Asset]
 	if truth.IsMeter {
 		most = math.MaxInt64 // A room is in no supply.
 	}

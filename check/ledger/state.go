@@ -12,6 +12,9 @@ import (
 type State struct {
 	Position uint64 // the next to be given
 	Venues   []wire.VenueLeaf
+	Issued   []uint64 // how much there should be of each asset
+
+	council
 
 	genesis  *wire.Genesis
 	balances []uint64
@@ -22,20 +25,27 @@ type State struct {
 
 // New gives the state at genesis.
 func New(g *wire.Genesis) *State {
-	s := &State{genesis: g, Venues: make([]wire.VenueLeaf, len(g.Venues))}
+	s := &State{genesis: g, Issued: make([]uint64, len(g.Assets)), council: council{chain: g.ChainID(), handOver: g.ChainID(),
+		test: g.Test, charter: g.FirstCharter(), assets: g.FirstAssets(), suspended: wire.Venues{}}}
 	for _, r := range g.Accounts {
 		profile := &wire.Profile{Asset: r.Asset, Keeper: r.Venue, Funder: r.FunderOption()}
 		for _, venue := range g.Mandated(r) {
 			profile.SetMandate(venue, true)
 		}
+		s.Issued[r.Asset] += r.Count * r.Balance
 		for range r.Count {
 			s.add(r.Balance, profile)
 		}
 	}
-	for venue := range s.Venues {
-		s.venueTree.touch(uint64(venue))
-	}
+	s.growVenues()
 	return s
+}
+
+func (s *State) growVenues() {
+	for len(s.Venues) < len(s.charter.Venues) {
+		s.venueTree.touch(uint64(len(s.Venues)))
+		s.Venues = append(s.Venues, wire.VenueLeaf{})
+	}
 }
 
 // Account gives an account as a read would.
@@ -48,7 +58,7 @@ func (s *State) Account(id uint64) wire.Account {
 
 // Supply sums each asset's balances. It fails if a balance or a sum is not below 2^63.
 func (s *State) Supply() (supply []uint64, ok bool) {
-	supply = make([]uint64, len(s.genesis.Assets))
+	supply = make([]uint64, len(s.assets))
 	for id, balance := range s.balances {
 		if s.profiles[id].IsMeter {
 			continue
@@ -90,6 +100,7 @@ func (s *State) Root() wire.Digest {
 		Balances: s.balanceTree.root(wire.BalanceDepth, s.balanceLeaf),
 		Profiles: s.profileTree.root(wire.ProfileDepth, s.profileLeaf),
 		Venues:   s.venueTree.root(wire.VenueDepth, func(i uint64) wire.Digest { return s.Venues[i].Digest() }),
+		Council:  s.council.digest(),
 	}.Root()
 }
 

@@ -44,11 +44,16 @@ type leg struct {
 	debit bool
 }
 
-// post checks rights, restrictions and caps, in that order, and applies the legs tentatively.
+// post checks rights, suspensions, restrictions and caps, in that order, and applies the legs tentatively.
 func (s *State) post(signers []uint64, legs []leg) (t tentative, failure wire.Outcome) {
 	for _, l := range legs {
 		if l.debit && !s.actor(signers, l.Account).Set {
 			return t, naming(wire.NotAuthorised, l.Account)
+		}
+	}
+	for _, l := range legs {
+		if keeper := s.profiles[l.Account].Keeper; l.debit && s.suspended[keeper] {
+			return t, wire.Outcome{Tag: wire.Suspended, Value: keeper}
 		}
 	}
 	for _, l := range legs {
@@ -98,8 +103,8 @@ func (s *State) settle(signers []uint64, postings []wire.Posting) wire.Outcome {
 		if balance := t.changed[p.Account]; balance.Sign() < 0 {
 			draw := wire.Draw{Account: p.Account, Funder: s.profiles[p.Account].Funder.Value,
 				Amount: new(big.Int).Neg(balance).Uint64()}
-			if !t.cover(p.Account) {
-				return naming(wire.InsufficientFunds, p.Account)
+			if failure := t.cover(p.Account); failure.Tag != wire.OK {
+				return failure
 			}
 			outcome.Tag, outcome.Draws = wire.Drew, append(outcome.Draws, draw)
 		}
@@ -109,19 +114,22 @@ func (s *State) settle(signers []uint64, postings []wire.Posting) wire.Outcome {
 }
 
 // cover draws an account's shortfall from its funder, on the right and the room of its keeper.
-func (t tentative) cover(id uint64) bool {
+func (t tentative) cover(id uint64) (failure wire.Outcome) {
 	keeper, funder := t.profiles[id].Keeper, t.profiles[id].Funder
 	if !funder.Set || !t.actor([]uint64{keeper}, funder.Value).Set ||
 		t.profiles[funder.Value].Restriction != wire.Unrestricted {
-		return false
+		return naming(wire.InsufficientFunds, id)
+	}
+	if lender := t.profiles[funder.Value].Keeper; t.suspended[lender] {
+		return wire.Outcome{Tag: wire.Suspended, Value: lender}
 	}
 	for _, source := range []wire.Option{funder, t.profiles[funder.Value].Meter(keeper)} {
 		if source.Set && t.move(source.Value, t.changed[id]).Sign() < 0 {
-			return false
+			return naming(wire.InsufficientFunds, id)
 		}
 	}
 	t.changed[id].SetInt64(0)
-	return true
+	return failure
 }
 
 func (s *State) sweep(signers []uint64, from, to, keep uint64) wire.Outcome {

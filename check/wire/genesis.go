@@ -18,7 +18,26 @@ type Genesis struct {
 	Protocol   Protocol
 	Validators []Validator
 	Accounts   []Range
-	Signatures Signatures
+	Council    *Council
+	Names      ByRole
+	Signatures ByRole // of each member's contribution, in hexadecimal
+}
+
+// ByRole has something for each member, in their order.
+type ByRole struct{ Validators, Venues, Councillors []string }
+
+// Council is who may change the chain.
+type Council struct {
+	Threshold byte
+	NoticeS   *uint64 `toml:"notice_s" json:"notice_s"`
+	Members   []Digest
+}
+
+func (c *Council) notice() uint64 {
+	if c.NoticeS == nil {
+		return 86_400
+	}
+	return *c.NoticeS
 }
 
 // Protocol holds the settings that all validators share.
@@ -65,9 +84,6 @@ func ReadGenesis(text string) (*Genesis, error) {
 	return g, err
 }
 
-// MaxFaulty is f.
-func (g *Genesis) MaxFaulty() int { return (len(g.Validators) - 1) / 3 }
-
 // Mandated lists the venues that hold a mandate on a range.
 func (g *Genesis) Mandated(r Range) (venues []uint64) {
 	if r.Mandates == "all" {
@@ -93,17 +109,24 @@ func number(value any) uint64 {
 	return 0
 }
 
-// assetIdentity is what the chain id covers of an asset.
-func assetIdentity(asset any) []byte {
-	table, isTable := asset.(map[string]any)
-	if !isTable {
-		return fmt.Append(nil, asset)
+// FirstAssets lists the assets of the genesis.
+func (g *Genesis) FirstAssets() (assets []Asset) {
+	for _, asset := range g.Assets {
+		if table, isTable := asset.(map[string]any); isTable {
+			assets = append(assets, Asset{fmt.Sprint(table["name"]), byte(number(table["decimals"]))})
+		} else {
+			assets = append(assets, Asset{Name: fmt.Sprint(asset)})
+		}
 	}
-	identity := fmt.Append(nil, table["name"])
-	if decimals := number(table["decimals"]); decimals > 0 {
-		identity = append(identity, 0xff, byte(decimals))
+	return assets
+}
+
+// identity is what the chain id covers of an asset.
+func (a Asset) identity() []byte {
+	if a.Decimals == 0 {
+		return []byte(a.Name)
 	}
-	return identity
+	return append([]byte(a.Name), 0xff, a.Decimals)
 }
 
 // FunderOption is the range's funder, if it has one.
@@ -117,8 +140,8 @@ func (r Range) FunderOption() Option {
 // ChainID is the digest that every signature on this chain covers.
 func (g *Genesis) ChainID() Digest {
 	w := Writer{}.Bytes([]byte(g.Name)).Bool(g.Test).Uint(g.OpenQuota).Count(len(g.Assets))
-	for _, asset := range g.Assets {
-		w = w.Bytes(assetIdentity(asset))
+	for _, asset := range g.FirstAssets() {
+		w = w.Bytes(asset.identity())
 	}
 	w = w.Count(len(g.Venues))
 	for _, key := range g.Venues {
@@ -145,5 +168,19 @@ func (g *Genesis) ChainID() Digest {
 		}
 		w = w.Option(r.FunderOption())
 	}
-	return Hash("tidewater/chain", w)
+	id, members := Hash("tidewater/chain", w), g.FirstCharter().Members()
+	if g.Council == nil && !slices.ContainsFunc(members, func(m Member) bool { return m.Name != "" }) {
+		return id
+	}
+	w = Writer{}.Raw(id[:]).Bool(g.Council != nil)
+	if g.Council != nil {
+		w = w.Byte(g.Council.Threshold).Uint(g.Council.notice()).Count(len(g.Council.Members))
+		for _, key := range g.Council.Members {
+			w = w.Raw(key[:])
+		}
+	}
+	for _, member := range members {
+		w = w.Text(member.Name)
+	}
+	return Hash("tidewater/chain-founding", w)
 }

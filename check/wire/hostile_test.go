@@ -16,6 +16,9 @@ type questions struct {
 	*Verifier
 	Account, Venue, Nonce uint64
 	Batches               []hexBytes
+	// The same chain with a council, and its two true hand-overs.
+	Founding  Genesis
+	HandOvers []hexBytes `json:"hand_overs"`
 }
 
 // Go must refuse what Rust refuses, and read the rest as Rust does. The cases are those of
@@ -57,7 +60,19 @@ func decoded[T any](encoded []byte, read func(*Reader) T, then func(T) (string, 
 
 func (q questions) read(kind string, encoded []byte) (string, error) {
 	switch kind {
-	case "batch":
+	case "hand_over":
+		q.Verifier = q.knowing(1)
+		return decoded(encoded, ReadHandOver, func(h *HandOver) (string, error) {
+			err := q.Push(h)
+			return q.sayEpoch(), err
+		})
+	case "ended":
+		q.Verifier = q.knowing(2)
+		return q.read("header", encoded)
+	case "crossing":
+		q.Verifier = q.knowing(0)
+		return q.replies(encoded)
+	case "batch", "decree":
 		return q.batch(encoded)
 	case "header":
 		return decoded(encoded, ReadCertified, func(c *Certified) (string, error) { return sayHeader(c), q.Certified(c) })
@@ -88,6 +103,35 @@ func (q questions) read(kind string, encoded []byte) (string, error) {
 	panic("there is no kind " + kind)
 }
 
+func (q questions) knowing(count int) *Verifier {
+	v := NewVerifier(&q.Founding)
+	for _, encoded := range q.HandOvers[:count] {
+		if h, err := Decode(encoded, ReadHandOver); err != nil || v.Push(h) != nil {
+			panic("a true hand-over is refused")
+		}
+	}
+	return v
+}
+
+func (q questions) sayEpoch() string {
+	c := q.Latest()
+	said := fmt.Appendf(nil, "epoch %d digest %v validators", c.Epoch, q.Link(c.Epoch))
+	for _, number := range c.Sitting() {
+		said = fmt.Appendf(said, " %d:%s:%x", number, sayMember(c.Validators[number]), c.APIs[number])
+	}
+	said = append(said, " venues"...)
+	for number, member := range c.Venues {
+		said = fmt.Appendf(said, " %s:%v", sayMember(member), c.Removed[uint64(number)])
+	}
+	said = fmt.Appendf(said, " council %d", c.Threshold)
+	for _, member := range c.Councillors {
+		said = fmt.Append(said, " ", sayMember(member))
+	}
+	return string(said)
+}
+
+func sayMember(m Member) string { return fmt.Sprintf("%v:%x", m.Key, m.Name) }
+
 func (q questions) batch(encoded []byte) (string, error) {
 	b, err := DecodeBatch(encoded)
 	if err != nil {
@@ -96,7 +140,7 @@ func (q questions) batch(encoded []byte) (string, error) {
 	if !bytes.Equal(b.Encode(), encoded) {
 		return "a batch that encodes otherwise", nil
 	}
-	return fmt.Sprintf("venue %d nonces %d-%d digest %v", b.Venue, b.FirstNonce, b.Nonces().Last, b.Digest()), q.Batch(b)
+	return fmt.Sprintf("venue %d nonces %d-%d digest %v", b.Venue, b.FirstNonce, b.Nonces().Last, b.Digest()), q.Batch(b, 0)
 }
 
 // journalled reads an answer as a venue's journal keeps it: the tag of its fate, and then its proof.
@@ -124,6 +168,10 @@ func (q questions) replies(body []byte) (string, error) {
 	}
 	var said []string
 	for _, reply := range replies {
+		if reply.HandOver != nil {
+			err = errors.Join(err, q.Push(reply.HandOver))
+			continue
+		}
 		if reply.Progress != "" {
 			said = append(said, "not final")
 			continue
@@ -158,7 +206,9 @@ func sayResult(r Result) string {
 	for _, o := range r.Outcomes {
 		said := []byte(o.Tag.String())
 		switch {
-		case o.Tag.namesAccount() || o.Tag == Swept:
+		case o.Tag == Listed:
+			said = fmt.Appendf(said, " %d %d", o.Asset, o.Value)
+		case o.Tag.namesAccount() || o.Tag == Swept || o.Tag == Suspended:
 			said = fmt.Appendf(said, " %d", o.Value)
 		case o.Tag == RoomChanged:
 			said = fmt.Appendf(said, " %d", o.Change)

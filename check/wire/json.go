@@ -29,6 +29,12 @@ func JSONRequest(batches ...*Batch) []byte {
 			"valid_until": b.ValidUntil, "after": b.After.json(), "txs": txs,
 			"cosigners": b.Signers()[1:], "signature": signatures[0], "cosignatures": signatures[1:],
 		})
+		if len(b.Generations) > 0 {
+			all[len(all)-1]["generations"], all[len(all)-1]["fence"] = b.Generations, b.Fence
+		}
+		if b.Session.Set {
+			all[len(all)-1]["session"] = b.Session.Value
+		}
 		if len(b.Label) > 0 {
 			all[len(all)-1]["label"] = hex.EncodeToString(b.Label)
 		}

@@ -2,6 +2,7 @@ package wire
 
 import (
 	"bytes"
+	"crypto/ed25519"
 	"encoding/hex"
 	"errors"
 	"fmt"
@@ -11,20 +12,20 @@ import (
 	"strings"
 
 	"filippo.io/edwards25519"
-	"github.com/hdevalence/ed25519consensus"
 )
 
-// Signatures holds the signature of each member's contribution, in hexadecimal and in their order.
-type Signatures struct{ Validators, Venues []string }
-
 var hostAndPort = regexp.MustCompile(`^([-A-Za-z0-9_.:\[\]]+):([1-9][0-9]*)$`)
+var plainName = regexp.MustCompile(`^([!-~]+( [!-~]+)*)?$`)
 
 // CheckMembers refuses a weak key, a key or an address that is given twice, and a member that has not
 // signed its entry. A test chain may have no signatures at all, and may use plain HTTP.
 func (g *Genesis) CheckMembers() error {
-	keys, places := slices.Clone(g.Venues), []string{}
+	charter, keys, places := g.FirstCharter(), []Digest{}, []string{}
+	for _, member := range charter.Members() {
+		keys = append(keys, member.Key)
+	}
 	for _, v := range g.Validators {
-		keys, places = append(keys, v.Key), append(places, "address "+v.Address, "api "+v.API)
+		places = append(places, "address "+v.Address, "api "+v.API)
 	}
 	if weak := slices.IndexFunc(keys, isWeak); weak >= 0 {
 		return fmt.Errorf("%v is a weak key", keys[weak])
@@ -32,28 +33,75 @@ func (g *Genesis) CheckMembers() error {
 	if repeats(keys) || repeats(places) {
 		return errors.New("a key or an address is given twice")
 	}
-	signed := g.Signatures
-	if g.Test && len(signed.Validators)+len(signed.Venues) == 0 {
+	if g.Council != nil && !IsMajority(g.Council.Threshold, len(g.Council.Members)) {
+		return errors.New("the council's threshold is not a majority of 1 to 32")
+	}
+	counts := [...]int{len(g.Validators), len(g.Venues), len(charter.Councillors)}
+	for role, names := range g.Names.lists() {
+		given := slices.DeleteFunc(slices.Clone(names), func(name string) bool { return name == "" })
+		if len(names) > counts[role] || repeats(given) || slices.ContainsFunc(given, isBadName) {
+			return errors.New("a name is malformed, given twice, or of no member")
+		}
+	}
+	if g.Test && len(slices.Concat(g.Signatures.lists()...)) == 0 {
 		return nil
 	}
-	if len(signed.Validators) != len(g.Validators) || len(signed.Venues) != len(g.Venues) {
-		return errors.New("the signatures must be one for each validator and each venue")
-	}
-	for i, v := range g.Validators {
-		if host(v.Address) == "" || !g.allowsAPI(v.API) {
-			return fmt.Errorf("validator %d has a malformed address, or uses plain HTTP", i)
+	members := charter.Members()
+	for role, signatures := range g.Signatures.lists() {
+		if len(signatures) != counts[role] {
+			return errors.New("the signatures must be one for each member")
 		}
-		role := Writer{}.Byte(0).Bytes([]byte(v.Address)).Bytes([]byte(v.API))
-		if !g.contributed(role, v.Key, signed.Validators[i]) {
-			return fmt.Errorf("validator %d has not signed its entry", i)
+		for i, text := range signatures {
+			c := Contribution{Role: Role(role), Member: members[i]}
+			if c.Role == AsValidator {
+				c.Address, c.API = g.Validators[i].Address, g.Validators[i].API
+			}
+			signature, err := hex.DecodeString(text)
+			copy(c.Signature[:], signature)
+			asTest := c
+			asTest.TestKey = true
+			if err != nil || len(signature) != 64 || !(c.IsGood(g.Test) || asTest.IsGood(g.Test)) {
+				return fmt.Errorf("the entry of key %v is malformed, or its member has not signed it", c.Key)
+			}
 		}
-	}
-	for i, key := range g.Venues {
-		if !g.contributed(Writer{}.Byte(1), key, signed.Venues[i]) {
-			return fmt.Errorf("venue %d has not signed its entry", i)
-		}
+		members = members[counts[role]:]
 	}
 	return nil
+}
+
+func (b ByRole) lists() [][]string { return [][]string{b.Validators, b.Venues, b.Councillors} }
+
+// IsMajority says whether a council may have this threshold and this size.
+func IsMajority(threshold byte, size int) bool {
+	return size/2 < int(threshold) && int(threshold) <= size && size <= MaxCouncillors
+}
+
+func isBadName(name string) bool { return len(name) > 64 || !plainName.MatchString(name) }
+
+// IsGood says whether a sound key has signed a well-formed contribution that the chain allows. Only a
+// test chain allows a test key, or plain HTTP beyond the loopback.
+func (c Contribution) IsGood(testChain bool) bool {
+	if c.Role == AsValidator && (host(c.Address) == "" || !allowsAPI(c.API, testChain)) {
+		return false
+	}
+	return (testChain || !c.TestKey) && !isBadName(c.Name) && !isWeak(c.Key) && isSigned(c.Key, c.message(), c.Signature)
+}
+
+// Sign makes it the contribution of a key.
+func (c Contribution) Sign(key ed25519.PrivateKey) Contribution {
+	c.Key = Digest(key.Public().(ed25519.PublicKey))
+	c.Signature = [64]byte(ed25519.Sign(key, c.message()))
+	return c
+}
+
+// message names no chain, since a contribution may be older than any.
+func (c Contribution) message() []byte {
+	const kind = "tidewater/contribution"
+	w := c.offer()
+	if c.Name != "" {
+		w = w.Text(c.Name)
+	}
+	return Message(kind, Digest{}, 0, Hash(kind, w))
 }
 
 // isWeak is true of all but the canonical encoding of a point of prime order.
@@ -88,21 +136,8 @@ func host(address string) string {
 	return found[1]
 }
 
-func (g *Genesis) allowsAPI(url string) bool {
+func allowsAPI(url string, testChain bool) bool {
 	scheme, rest, _ := strings.Cut(url, "://")
 	isLoopback := slices.Contains([]string{"localhost", "127.0.0.1", "[::1]"}, host(rest))
-	return host(rest) != "" && (scheme == "https" || scheme == "http" && (g.Test || isLoopback))
-}
-
-// contributed says whether key signed this role, as a real key or, on a test chain, as a test key.
-func (g *Genesis) contributed(role Writer, key Digest, text string) bool {
-	const kind = "tidewater/contribution"
-	signature, err := hex.DecodeString(text)
-	signedAs := func(testKey bool) bool {
-		digest := Hash(kind, role, Writer{}.Bool(testKey), key[:])
-		noChainAndEpoch := make([]byte, 32+8)
-		message := Writer{}.Byte(byte(len(kind))).Raw([]byte(kind)).Raw(noChainAndEpoch).Raw(digest[:])
-		return ed25519consensus.Verify(key[:], message, signature)
-	}
-	return err == nil && (signedAs(false) || g.Test && signedAs(true))
+	return host(rest) != "" && (scheme == "https" || scheme == "http" && (testChain || isLoopback))
 }

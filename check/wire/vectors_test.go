@@ -49,12 +49,12 @@ func TestBatches(t *testing.T) {
 	v := verifier(t)
 	for i, c := range file.Valid {
 		b, err := DecodeBatch(c.Bytes)
-		if err != nil || v.Batch(b) != nil || b.Digest() != c.Digest || string(b.Encode()) != string(c.Bytes) {
+		if err != nil || v.Batch(b, 0) != nil || b.Digest() != c.Digest || string(b.Encode()) != string(c.Bytes) {
 			t.Errorf("valid batch %d does not come back the same: %v", i, err)
 		}
 	}
 	for _, c := range file.Invalid {
-		if b, err := DecodeBatch(c.Bytes); err == nil && v.Batch(b) == nil {
+		if b, err := DecodeBatch(c.Bytes); err == nil && v.Batch(b, 0) == nil {
 			t.Errorf("accepted %s", c.Why)
 		}
 	}
@@ -74,6 +74,53 @@ func TestCertificates(t *testing.T) {
 		certified, err := Decode(c.Bytes, ReadCertified)
 		if valid := err == nil && v.Certified(certified) == nil; valid != c.Valid {
 			t.Errorf("%s: valid is %v", c.Why, valid)
+		}
+	}
+}
+
+func TestHandOversAndTheHeadersBetween(t *testing.T) {
+	type cases []struct {
+		Why   string
+		Known int
+		Valid bool
+		Bytes hexBytes
+	}
+	var file struct {
+		Genesis   Genesis
+		Chain     Digest                     `json:"chain_id"`
+		HandOvers []struct{ Bytes hexBytes } `json:"hand_overs"`
+		Pushed    cases                      `json:"hand_over_cases"`
+		Headers   cases                      `json:"header_cases"`
+	}
+	load(t, "epochs.json", &file)
+	if err := file.Genesis.CheckMembers(); err != nil || file.Genesis.ChainID() != file.Chain {
+		t.Fatal("the genesis is refused, or has another id: ", err)
+	}
+	push := func(v *Verifier, encoded []byte) error {
+		h, err := Decode(encoded, ReadHandOver)
+		if err != nil {
+			t.Fatal(err)
+		}
+		return v.Push(h)
+	}
+	knowing := func(count int) *Verifier {
+		v := NewVerifier(&file.Genesis)
+		for _, h := range file.HandOvers[:count] {
+			if err := push(v, h.Bytes); err != nil {
+				t.Fatal(err)
+			}
+		}
+		return v
+	}
+	for _, c := range file.Pushed {
+		if err := push(knowing(c.Known), c.Bytes); (err == nil) != c.Valid {
+			t.Errorf("%s: %v", c.Why, err)
+		}
+	}
+	for _, c := range file.Headers {
+		certified, _ := Decode(c.Bytes, ReadCertified)
+		if err := knowing(c.Known).Certified(certified); (err == nil) != c.Valid {
+			t.Errorf("%s: %v", c.Why, err)
 		}
 	}
 }

@@ -6,13 +6,15 @@ use std::sync::Arc;
 use bytes::Bytes;
 use serde::Serialize;
 use tidewater_consensus::{Draft, Equivocation, Slot, Vertex};
+use tidewater_fuzz::epochs::STORY;
 use tidewater_fuzz::world::{ACCOUNT, SALT, WORLD, key};
 use tidewater_fuzz::{folder, join};
 use tidewater_store::{SimulatedDisk, initialise, open};
 use tidewater_types::api::*;
 use tidewater_types::*;
 use tidewater_validator::{
-    CheckpointWrite, Fetch, Hinted, Holdings, Log, Message, Parcel, Query, Record, Request, Words,
+    CheckpointWrite, EpochRound, Fetch, Hinted, Holdings, Log, Message, Parcel, Query, Record,
+    Request, Words,
 };
 
 fn main() {
@@ -22,8 +24,9 @@ fn main() {
     write("parcel", WORLD.parcels.iter().chain([&liars_parcel()]).map(Wire::encode));
     write("fetch", [fetch().encode()]);
     write("resume", WORLD.records.iter().map(|record| record.resume.clone()));
-    write("batch", WORLD.batches.iter().map(|batch| batch.bytes().clone()));
-    write("batch_json", WORLD.batches.iter().map(|batch| json(&BatchJson::from(batch))));
+    let batches = WORLD.batches.iter().chain(&STORY.batches);
+    write("batch", batches.clone().map(|batch| batch.bytes().clone()));
+    write("batch_json", batches.map(|batch| json(&BatchJson::from(batch))));
 
     let lookups: Vec<_> = WORLD
         .receipts()
@@ -35,6 +38,11 @@ fn main() {
     let others = [json(&WORLD.account), json(&ApiError::new(Code::NotHeld, "no"))];
     write("answers_json", replies().iter().map(json).chain(lookups.iter().map(json)).chain(others));
     write("replies", replies().windows(2).map(response));
+
+    let (page, decrees) = (EpochsPage::of(&STORY.epochs, Epoch(0)), &STORY.decrees);
+    let reads = STORY.reads.iter().flat_map(|read| [read.encode(), json(read)]);
+    write("epochs", reads.chain([page.encode(), json(&page)]));
+    write("decree", decrees.iter().flat_map(|decree| [decree.encode(), json(decree)]));
 
     write("link_packets", [link_script()]);
     let pieces = WORLD.pieces.iter().map(|(index, piece)| tagged(*index as u8, piece));
@@ -48,10 +56,11 @@ fn main() {
 
 /// The co-signed batch, with a read of its venue's nonces and one of an account.
 fn draft() -> Bytes {
-    let mut bytes = b"tidewater draft 1\n".to_vec();
+    let mut bytes = b"tidewater draft 2\n\0".to_vec();
     WORLD.batches[1].put(&mut bytes);
     Some(WORLD.nonces.clone()).put(&mut bytes);
     wire::put_list(&[(ACCOUNT, WORLD.account.encode())], &mut bytes);
+    None::<Bytes>.put(&mut bytes);
     bytes.into()
 }
 
@@ -144,11 +153,11 @@ fn data_folder(with_checkpoint: bool) -> Bytes {
     let disk = SimulatedDisk::default();
     initialise(&disk, &WORLD.chain, ValidatorId(0)).unwrap();
     let start = || open(Arc::new(disk.clone()), &folder::options()).unwrap();
-    let (mut store, collected) = (start(), Round(0));
+    let (mut store, collected) = (start(), EpochRound::default());
     let first = [
-        Record::Parcel(WORLD.parcels[0].clone()),
-        Record::Accepted(WORLD.vertices[0].clone()),
-        Record::Signed(WORLD.vertices[1].clone()),
+        Record::Parcel(Epoch(0), WORLD.parcels[0].clone()),
+        Record::Accepted(Epoch(0), WORLD.vertices[0].clone()),
+        Record::Signed(Epoch(0), WORLD.vertices[1].clone()),
     ];
     let heights =
         WORLD.records.iter().map(|record| Record::Height { record: record.clone(), collected });

@@ -51,9 +51,10 @@ fn start() -> Validator {
         trust_forgotten_peers: false,
         lift_history_bound: false,
         archive: false,
+        may_rehearse: false,
+        refused_decrees: [].into(),
     };
-    let (memory, vertices, parcels) = (Memory::NeverSigned, Vec::new(), Vec::new());
-    let recovered = Recovered { memory, height: None, vertices, said: Vec::new(), parcels };
+    let recovered = Recovered::at_genesis(WORLD.chain.clone(), Memories::never_signed());
     let mut validator = Validator::new(config, recovered, at(0));
     (1..4).for_each(|peer| validator.connected(ValidatorId(peer)));
     validator
@@ -95,17 +96,17 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
         }
         for effect in validator.step(at(now_ms)) {
             match effect {
-                Effect::Send(_, message) | Effect::Broadcast(message, _) => {
+                Effect::Send(_, message) | Effect::Broadcast(_, message, _) => {
                     assert!(
                         message.len() <= MAX_MESSAGE_BYTES && Message::decode(&message).is_ok()
                     );
                 }
-                Effect::Append(Record::Signed(Hinted { vertex, .. })) => {
+                Effect::Append(Record::Signed(_, Hinted { vertex, .. })) => {
                     assert!(std::mem::replace(&mut last_signed, vertex.round()) < vertex.round());
                     assert!(vertex.acks().iter().all(|id| logged.get(&id.slot) == Some(id)));
                     assert!(Valid::logged(vertex, &WORLD.chain).is_ok());
                 }
-                Effect::Append(Record::Parcel(parcel)) => {
+                Effect::Append(Record::Parcel(_, parcel)) => {
                     let is_true = |bytes| WORLD.batches.iter().any(|batch| batch.bytes() == bytes);
                     assert!(parcel.batches().unwrap().iter().all(is_true));
                     assert!(logged.insert(parcel.slot(), parcel.id().unwrap()).is_none());

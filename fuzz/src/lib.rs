@@ -1,5 +1,6 @@
 //! What the fuzz targets share: the checks, a small true history, and the layout of their inputs.
 
+pub mod epochs;
 pub mod folder;
 pub mod world;
 
@@ -41,8 +42,13 @@ fn within<T>(allowed: usize, input: &[u8], work: impl FnOnce() -> T) -> T {
 
 /// Decodes in bounded memory. Whatever decodes must encode to the very same bytes.
 pub fn decode<T: Wire>(input: &[u8]) -> Option<T> {
+    decode_beyond(FREE_HEAP_BYTES, input)
+}
+
+/// The same, for a value whose bounded lists may take `free_bytes`.
+pub fn decode_beyond<T: Wire>(free_bytes: usize, input: &[u8]) -> Option<T> {
     let bytes = Bytes::copy_from_slice(input);
-    let allowed = FREE_HEAP_BYTES + HEAP_BYTES_FOR_A_DECODED_BYTE * input.len();
+    let allowed = free_bytes + HEAP_BYTES_FOR_A_DECODED_BYTE * input.len();
     let value = within(allowed, input, || T::decode(&bytes)).ok()?;
     assert_eq!(value.encode(), input, "a value has two encodings");
     Some(value)

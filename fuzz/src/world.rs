@@ -60,8 +60,7 @@ fn chain() -> Chain {
         protocol: Protocol { collection_depth: 4, ..Protocol::default() },
         validators: (0..4).map(entry).collect(),
         accounts: vec![accounts(1, 1000, None), accounts(3, 10, Some(AccountId(0)))],
-        accounts_file: None,
-        signatures: Default::default(),
+        ..Default::default()
     };
     Chain::new(genesis).unwrap()
 }
@@ -120,6 +119,7 @@ fn graph(chain: &Chain, parcels: &[Parcel]) -> Graph {
                 accusations: ValidatorSet::default(),
                 convicts: ValidatorSet::default(),
                 complaints: ValidatorSet::default(),
+                ready: None,
                 acks: Vec::from_iter(parcels.get(round.0 as usize - 1).and_then(Parcel::id)),
             };
             let vertex = Vertex::sign(chain, &key(author.0), draft);
@@ -154,6 +154,8 @@ fn heights(
             results: HeightRecord::results_tree(&results).root(),
             state: state.root(),
             resume: Header::resume_digest(&commit.resume),
+            epoch: Default::default(),
+            decree: None,
         };
         let sign = |id| (ValidatorId(id), key(id).sign(Kind::Header, chain, header.digest()));
         let certificate =

@@ -61,7 +61,7 @@ impl Flood {
 impl Lie for Flood {
     fn observe(&mut self, effect: &Effect) {
         match effect {
-            Effect::Append(Record::Signed(own)) => {
+            Effect::Append(Record::Signed(_, own)) => {
                 self.round = own.vertex.round();
                 self.parcels.extend(own.vertex.acks());
                 self.parcels.drain(..self.parcels.len().saturating_sub(FETCHED_PARCELS));

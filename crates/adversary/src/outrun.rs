@@ -1,7 +1,7 @@
 //! `outrun`: gives one honest validator a certified height that nobody else can derive, and then makes
 //! everyone need that height.
 //!
-//! A lying primary's anchor gets a few honest votes, so only the liars' abstentions can skip it. They show
+//! A few honest validators support a lying primary's anchor, so only the liars' abstentions can skip it. They show
 //! those to one **mule**, and sign the resulting header for it alone. The mule's collection round is then ahead
 //! of the others', so it cites vertices whose parents in that round do not exist. The liars fall silent, and
 //! every quorum needs the mule's vertex, which nobody can accept without the height.
@@ -9,15 +9,16 @@
 //! Only the mule will serve that height. The liars all claim to have it, and never answer.
 
 use tidewater_consensus::Slot;
+use tidewater_types::protocol::WAVE_ROUNDS;
 use tidewater_types::{Round, ValidatorSet};
 
-use super::clique::due;
+use super::abstain::past;
 use super::{Draft, Pen, Plot};
 
 /// The liars strike once in so many rounds, if one of them is then a primary.
 const CYCLE: u64 = 40;
 /// They write again so many rounds after a strike.
-const OVER: u64 = 9;
+const OVER: u64 = 10;
 
 #[derive(Default)]
 pub(super) struct Outrun {
@@ -29,16 +30,23 @@ impl Plot for Outrun {
     fn play(&mut self, pen: &mut Pen<'_>, round: Round) -> Option<()> {
         let crew = pen.pact().crew;
         self.strike.take_if(|strike| round >= *strike + OVER);
-        if round.0 >= CYCLE && round.0 % CYCLE < 2 && !(pen.anchors(round) & crew).is_empty() {
+        if round.0 >= CYCLE
+            && [0, WAVE_ROUNDS].contains(&(round.0 % CYCLE))
+            && !(pen.anchors(round) & crew).is_empty()
+        {
             self.strike.get_or_insert(round);
         }
         let (late, carries, to) = (ValidatorSet::EMPTY, false, pen.furthest() | crew);
         match self.strike.map(|strike| (strike, round.since(strike))) {
             None | Some((_, 0)) => pen.write(Draft { late, ..pen.timely_draft(round)? }),
-            Some((_, 1)) => pen.write(Draft { to, carries, ..pen.clean_draft(round)? }),
+            // The leader's own vote is its only one, and the supporters are those who get that in time.
+            Some((strike, 1)) if pen.anchors(strike).contains(pen.me()) => {
+                pen.write(Draft { late, ..pen.draft(round) });
+            }
+            Some((_, 2)) => pen.write(Draft { to, carries, ..pen.clean_draft(round)? }),
             // Only an author's latest vertex is cited late, so the mule gives none of the abstentions away.
-            Some((_, 2)) => pen.write(pen.clean_draft(round)?),
-            Some((strike, 3)) => {
+            Some((_, 3)) => pen.write(pen.clean_draft(round)?),
+            Some((strike, 4)) => {
                 let draft = Draft { to, carries, ..pen.clean_draft(round)? };
                 let slot = Slot { round: strike - pen.collection_depth(), author: pen.me() };
                 let invented = pen.invent(slot);
@@ -51,12 +59,15 @@ impl Plot for Outrun {
     }
 
     fn audience(&self, pen: &Pen<'_>, round: Round) -> ValidatorSet {
-        if self.strike == Some(round) && pen.anchors(round).contains(pen.me()) {
-            due(pen, round, pen.remote(pen.committee().max_faulty() / 3))
-        } else if self.strike == Some(round - 1) {
-            (pen.peers() - pen.furthest()) | pen.view().authors(round + 1)
-        } else {
-            pen.peers()
+        let leads = self.strike.is_some_and(|strike| pen.anchors(strike).contains(pen.me()));
+        match self.strike.and_then(|strike| round.0.checked_sub(strike.0)) {
+            Some(0) if leads => past(pen, round),
+            Some(1) if leads => {
+                let supporters = pen.nearest(pen.committee().max_faulty() / 3) - pen.furthest();
+                past(pen, round) | (supporters & pen.view().authors(round))
+            }
+            Some(2) => (pen.peers() - pen.furthest()) | pen.view().authors(round + 1),
+            _ => pen.peers(),
         }
     }
 

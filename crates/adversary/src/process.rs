@@ -13,6 +13,7 @@ use tidewater_node::{
 use tidewater_types::{MAX_VALIDATORS, SecretKey, Timestamp, ValidatorId, ValidatorSet};
 use tidewater_workload::Behaviour;
 
+use super::old_keys::OldKeys;
 use super::{Liar, Part, Role, api};
 
 const CUE_INTERVAL: Duration = Duration::from_millis(50);
@@ -42,6 +43,9 @@ pub struct Options {
     /// The key file of an accomplice, with which it may sign twins. Give one for each.
     #[arg(long, value_name = "FILE")]
     pub accomplice_key: Vec<PathBuf>,
+    /// The key file of a validator that will be unseated, with which `old-keys` then signs.
+    #[arg(long, value_name = "FILE")]
+    pub leaver_key: Vec<PathBuf>,
     /// Where to keep the count of lies, as JSON.
     #[arg(long, value_name = "FILE")]
     pub tally: PathBuf,
@@ -66,17 +70,15 @@ fn crew(list: &str) -> anyhow::Result<ValidatorSet> {
     list.split(',').map(member).collect()
 }
 
-/// Reads the key files, and finds whose each is.
-fn lent_keys(files: &[PathBuf], genesis: &Path) -> anyhow::Result<Vec<(ValidatorId, SecretKey)>> {
+fn load_keys(files: &[PathBuf]) -> anyhow::Result<Vec<SecretKey>> {
+    files.iter().map(|file| Ok(KeyFile::load(file)?.key)).collect()
+}
+
+/// Those of `keys` that are in the genesis, and whose each is.
+fn lent_keys(keys: &[SecretKey], genesis: &Path) -> anyhow::Result<Vec<(ValidatorId, SecretKey)>> {
     let chain = load_chain(genesis)?;
-    let read = |file: &PathBuf| {
-        let key = KeyFile::load(file)?.key;
-        let public = key.public();
-        let owner =
-            chain.committee().members().find(|id| chain.validator_key(*id) == Some(&public));
-        Ok((owner.with_context(|| format!("{} is no validator's key", file.display()))?, key))
-    };
-    files.iter().map(read).collect()
+    let owned = |key: &SecretKey| Some((chain.charter().validator_of(&key.public())?, key.clone()));
+    Ok(keys.iter().filter_map(owned).collect())
 }
 
 /// What a liar's `--tally` file holds.
@@ -110,7 +112,9 @@ pub fn run(options: &Options) -> anyhow::Result<()> {
     // A liar that is restarted goes on counting.
     role.count(Tally::read(&options.tally).lies as usize);
     let mut config = NodeConfig::load(&options.config)?;
-    role.lend_keys(lent_keys(&options.accomplice_key, &config.genesis)?);
+    let accomplice_keys = load_keys(&options.accomplice_key)?;
+    role.lend_keys(lent_keys(&accomplice_keys, &config.genesis)?);
+    let old_keys = OldKeys::new(accomplice_keys, load_keys(&options.leaver_key)?);
     let links = Links::interposed(&mut config, options.tally.with_file_name("links.toml"));
     let (directed, script) = (role.clone(), options.clone());
     thread::Builder::new().name("role".into()).spawn(move || direct(&directed, &script, links))?;
@@ -127,7 +131,7 @@ pub fn run(options: &Options) -> anyhow::Result<()> {
             },
             move |router, node| {
                 let config = borrow.recv().expect("the validator is wrapped first");
-                api::wrap(router, config, node.clone(), api_role)
+                api::wrap(router, config, node.clone(), api_role, old_keys)
             },
         )
     };

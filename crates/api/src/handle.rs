@@ -3,16 +3,17 @@
 //! Each call waits its turn for a permit, so venues can never queue unbounded work for the threads
 //! that order and execute.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use tidewater_ledger::State;
 use tidewater_store::StoreReader;
 use tidewater_types::{Batch, Chain, Height, IncompatiblePeer, ValidatorId, Verified};
-use tidewater_validator::{Execution, QueueFull, Status};
+use tidewater_validator::{Declined, Execution, Status};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
 
-use crate::Recent;
+use crate::{KnownEpochs, Recent};
 
 const CALLS_IN_FLIGHT: usize = 64;
 
@@ -44,7 +45,7 @@ pub trait Backend: Send + Sync {
         &self,
         batches: Vec<Verified<Batch>>,
         hold: Duration,
-        reply: Reply<Vec<Result<(), QueueFull>>>,
+        reply: Reply<Vec<Result<(), Declined>>>,
     );
 
     /// Asks the ordering thread for its status.
@@ -56,6 +57,10 @@ pub trait Backend: Send + Sync {
     /// The peers that have no link because they have another version.
     fn incompatible_peers(&self) -> Vec<IncompatiblePeer>;
 
+    /// The highest version of the protocol that this program can run, and that each peer could when it last
+    /// linked.
+    fn protocols(&self) -> (u32, BTreeMap<ValidatorId, u32>);
+
     /// The metrics, in the OpenMetrics text format.
     fn metrics(&self, status: &Status, store: &StoreReader) -> String;
 }
@@ -65,7 +70,7 @@ pub trait Backend: Send + Sync {
 pub struct Handle(Arc<Inner>);
 
 struct Inner {
-    chain: Arc<Chain>,
+    epochs: KnownEpochs,
     id: ValidatorId,
     store: StoreReader,
     recent: Recent,
@@ -78,7 +83,7 @@ struct Inner {
 impl Handle {
     /// A handle to validator `id`, whose threads `backend` reaches.
     pub fn new(
-        chain: Arc<Chain>,
+        epochs: KnownEpochs,
         id: ValidatorId,
         store: StoreReader,
         recent: Recent,
@@ -86,7 +91,7 @@ impl Handle {
     ) -> Self {
         let permits = || Arc::new(Semaphore::new(CALLS_IN_FLIGHT));
         Self(Arc::new(Inner {
-            chain,
+            epochs,
             id,
             store,
             recent,
@@ -96,9 +101,14 @@ impl Handle {
         }))
     }
 
-    /// The chain.
-    pub fn chain(&self) -> &Arc<Chain> {
-        &self.0.chain
+    /// The chain, in the latest epoch that the validator knows.
+    pub fn chain(&self) -> Arc<Chain> {
+        self.0.epochs.latest()
+    }
+
+    /// Every epoch that it knows.
+    pub fn epochs(&self) -> &KnownEpochs {
+        &self.0.epochs
     }
 
     /// Which validator this is.
@@ -123,7 +133,7 @@ impl Handle {
         &self,
         batches: Vec<Verified<Batch>>,
         hold: Duration,
-    ) -> Result<Vec<Result<(), QueueFull>>, Stopped> {
+    ) -> Result<Vec<Result<(), Declined>>, Stopped> {
         let send = |reply| self.0.backend.submit(batches, hold, reply);
         call(&self.0.ordering_calls, send).await
     }
@@ -150,6 +160,11 @@ impl Handle {
     /// The peers that have no link because they have another version.
     pub(crate) fn incompatible_peers(&self) -> Vec<IncompatiblePeer> {
         self.0.backend.incompatible_peers()
+    }
+
+    /// See [`Backend::protocols`].
+    pub(crate) fn protocols(&self) -> (u32, BTreeMap<ValidatorId, u32>) {
+        self.0.backend.protocols()
     }
 
     /// The metrics, in the OpenMetrics text format. It asks the system for some, and so may block.

@@ -5,6 +5,8 @@
 //! then does or holds is charged to that [`party`]'s [`quota`], so a party can delay only itself.
 
 mod admit;
+mod ancestors;
+mod epochs;
 mod extract;
 #[cfg(test)]
 mod fixture;
@@ -36,9 +38,11 @@ use tidewater_types::Timestamp;
 use tidewater_types::api::Code;
 
 use self::admit::Caller;
+pub use self::epochs::KnownEpochs;
 pub use self::handle::{Backend, Handle, Reply, Stopped};
 use self::party::{Party, Policy};
 use self::quota::{Class, Quota};
+use self::reads::ShownCouncil;
 pub use self::recent::{Certified, Recent};
 use self::refusal::Refusal;
 pub use self::server::{Interface, Server, TlsError, authority_pem};
@@ -70,10 +74,12 @@ pub fn routes(node: Handle, config: &NodeConfig, interface: Interface) -> Router
         .route("/v1/venues/{venue}/nonces/{nonce}", get(reads::lookup))
         .route("/v1/headers/latest", get(reads::latest_header))
         .route("/v1/headers/{height}", get(log::header))
-        .route("/v1/clock", get(reads::clock))
+        .route("/v1/ancestors", get(ancestors::ancestors))
         .route("/v1/log", get(log::log));
     let mut routes = Router::new()
         .route("/v1/batches", post(submit::submit))
+        .route("/v1/council", get(reads::council).layer(Extension(ShownCouncil::default())))
+        .route("/v1/epochs", get(epochs::epochs))
         .route("/v1/token", get(token::token))
         .route("/health", get(operator::health))
         .route("/openapi.json", get(openapi::description));
@@ -83,7 +89,7 @@ pub fn routes(node: Handle, config: &NodeConfig, interface: Interface) -> Router
             .route("/v1/status", get(operator::status))
             .route("/v1/evidence", get(operator::evidence))
             .route("/metrics", get(operator::metrics));
-        routes = routes.merge(page::router(node.chain(), node.id()).with_state(()));
+        routes = routes.merge(page::router(&node.chain(), node.id()).with_state(()));
     }
     let only_readers = map_request_with_state(policy, admit::only_readers);
     let routes = routes.merge(for_readers.route_layer(only_readers));

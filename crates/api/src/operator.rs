@@ -1,13 +1,16 @@
 //! The handlers for operators: status, evidence, health and metrics. These give one validator's own
 //! view, and none of it is certified.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use axum::http::header::CONTENT_TYPE;
 use axum::response::{IntoResponse, Json, Response};
 use serde::Serialize;
-use tidewater_types::{Digest, Height, IncompatiblePeer, Round, ValidatorId, Versions, Wire};
+use tidewater_types::{
+    Digest, Epoch, Height, IncompatiblePeer, Round, ValidatorId, Versions, Wire,
+};
 use tidewater_validator::{Phase, Status};
 use tokio::time::timeout;
 
@@ -26,6 +29,9 @@ struct StatusJson {
     chain: Digest,
     versions: Versions,
     incompatible_peers: Vec<IncompatiblePeer>,
+    peer_protocols: BTreeMap<ValidatorId, u32>,
+    /// The version of the protocol that the latest epoch runs.
+    charter_version: u32,
     /// The oldest height from which the log is held without a break.
     oldest_height: Option<Height>,
     #[serde(flatten)]
@@ -42,6 +48,7 @@ struct EvidenceJson {
 #[derive(Serialize)]
 struct Health {
     height: Height,
+    epoch: Epoch,
 }
 
 /// Read this validator's status
@@ -57,8 +64,19 @@ struct Health {
 pub(super) async fn status(api: Api) -> Result<Response, Refusal> {
     let (chain, status) = (api.node.chain().id(), ask_status(&api).await?);
     let oldest_height = api.node.store().retained().map(|held| *held.start());
-    let (versions, incompatible_peers) = (Versions::OURS, api.node.incompatible_peers());
-    let answer = StatusJson { chain, versions, incompatible_peers, oldest_height, status };
+    let ((protocol, peer_protocols), charter_version) =
+        (api.node.protocols(), api.node.chain().version());
+    let (versions, incompatible_peers) =
+        (Versions { protocol, ..Versions::OURS }, api.node.incompatible_peers());
+    let answer = StatusJson {
+        chain,
+        versions,
+        incompatible_peers,
+        peer_protocols,
+        charter_version,
+        oldest_height,
+        status,
+    };
     Ok(json(&api.quota, usize::MAX, answer).await)
 }
 
@@ -103,7 +121,10 @@ pub(super) async fn health(api: Api) -> Result<Response, Refusal> {
     let quiet_for = api.node.recent().grew_at().map(|grew_at| grew_at.elapsed());
     match ailment(&status, quiet_for, api.timers.unhealthy_after) {
         Some(ailment) => Err(Refusal::not_ready(ailment)),
-        None => Ok(Json(Health { height: status.certified_height }).into_response()),
+        None => {
+            let (height, epoch) = (status.certified_height, api.node.chain().epoch());
+            Ok(Json(Health { height, epoch }).into_response())
+        }
     }
 }
 
@@ -116,6 +137,8 @@ fn ailment(
     Some(match (status.phase, quiet_for) {
         (Phase::Starting, _) => "is waiting for a quorum to say what it last signed".into(),
         (Phase::Forgotten, _) => "has forgotten what it signed, and may not sign yet".into(),
+        (Phase::Joining, _) => "has no seat yet".into(),
+        (Phase::Retired, _) => "has been unseated".into(),
         (Phase::CatchingUp, _) => format!("is catching up, {behind} heights behind"),
         _ if behind > BEHIND_BY => format!("is {behind} heights behind"),
         (_, Some(quiet)) if quiet > unhealthy_after => {

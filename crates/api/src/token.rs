@@ -15,7 +15,7 @@ use super::{Refusal, wall_clock};
 struct Token {
     /// Send it as `Authorization: Bearer <token>`.
     token: String,
-    /// When it expires, in milliseconds since 1970. A restart of the validator ends it sooner.
+    /// When it expires, in milliseconds since 1970. A restart or a change of epoch ends it sooner.
     valid_until: u64,
 }
 

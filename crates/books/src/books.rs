@@ -149,7 +149,7 @@ impl Books {
         let cosigners = row[7].present().map_or("[]", Value::text);
         let cosigners = serde_json::from_str(cosigners).map_err(damaged)?;
         let (mut moved, mut movements) = (Vec::new(), Vec::new());
-        for_each_movement(transaction.as_ref(), &outcome, |account, amount, cause| {
+        for_each_movement(&transaction, &outcome, |account, amount, cause| {
             moved.push((account, amount, cause));
         });
         for (account, amount, cause) in moved {

@@ -2,9 +2,10 @@
 
 use std::collections::HashMap;
 
-use tidewater_client::{Cause, for_each_movement};
+use tidewater_client::{Cause, for_each_movement, listings};
 use tidewater_types::{
-    AccountId, BatchResult, Header, HeightRecord, Instruction, Outcome, Transaction, VenueId,
+    AccountId, AssetId, BatchResult, Header, HeightRecord, Instruction, Outcome, Transaction,
+    VenueId,
 };
 
 use crate::Error;
@@ -17,6 +18,7 @@ pub(crate) const CHUNK_ROWS: usize = 1 << 16;
 /// Rows that have not been written. They are all of one period.
 #[derive(Default)]
 pub(crate) struct Rows {
+    assets: Vec<[Value; 3]>,
     accounts: Vec<[Value; 4]>,
     asset_runs: Vec<[Value; 2]>,
     heights: Vec<[Value; 4]>,
@@ -61,18 +63,32 @@ impl Rows {
             {
                 let Instruction { transaction, reference } = instruction;
                 let position = (first_position + index).0;
-                if let (Transaction::Open { asset }, &Outcome::Opened(account)) =
-                    (&transaction, &outcome)
-                {
-                    if is_ours {
+                let mut open = |account: AccountId, keeper: VenueId, asset: AssetId| {
+                    if venue.is_none_or(|venue| venue == keeper) {
                         balances.keep(account, 0);
-                        self.accounts.push(row![account.0, signer.0, asset.0, height.0]);
+                        self.accounts.push(row![account.0, keeper.0, asset.0, height.0]);
                     } else {
                         self.asset_runs.push(row![account.0, asset.0]);
                     }
+                };
+                if let (&Transaction::Open { asset }, &Outcome::Opened(account)) =
+                    (&transaction, &outcome)
+                {
+                    open(account, signer, asset);
+                }
+                for (asset, account, new) in listings(&transaction, &outcome) {
+                    self.assets.push(row![asset.0, new.name.clone(), new.decimals]);
+                    open(account, new.venue, asset);
                 }
                 let moved = self.add_entries(position, &transaction, &outcome, balances);
-                if is_ours || is_cosigned || moved || names_any(&transaction, balances) {
+                // A decree can suspend any venue, so it is in everyone's books.
+                let has_passed = batch.is_decree() && !matches!(outcome, Outcome::Failed(_));
+                if is_ours
+                    || is_cosigned
+                    || has_passed
+                    || moved
+                    || names_any(&transaction, balances)
+                {
                     self.transactions.push(row![
                         position,
                         period,
@@ -100,7 +116,7 @@ impl Rows {
         balances: &mut Balances,
     ) -> bool {
         let (first, mut lines) = (self.entries.len(), 0..);
-        for_each_movement(transaction.as_ref(), outcome, |account, delta, cause| {
+        for_each_movement(transaction, outcome, |account, delta, cause| {
             let line = lines.next().expect("the range has no end");
             if balances.get(account).is_some() {
                 let amount = delta.try_into().expect("no more than a posting or a balance moves");
@@ -118,6 +134,7 @@ impl Rows {
 
     /// Writes them within the caller's transaction.
     pub fn write(mut self, database: &mut dyn Database, period: u64) -> Result<(), Error> {
+        database.insert("assets", &self.assets)?;
         database.insert("accounts", &self.accounts)?;
         database.insert("asset_runs", &self.asset_runs)?;
         database.insert("heights", &self.heights)?;

@@ -43,7 +43,7 @@ pub struct Line<'a> {
     pub nonce: Nonce,
     /// The transaction's reference.
     pub reference: Option<&'a str>,
-    /// `posting`, `draw` or `sweep`.
+    /// `posting`, `draw`, `sweep` or `listing`.
     pub cause: &'a str,
     /// Negative for a debit.
     #[serde(serialize_with = "amount::serialize")]

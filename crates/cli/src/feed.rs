@@ -10,22 +10,22 @@ use std::time::{Duration, Instant};
 
 use tidewater_books::{Moment, Time};
 use tidewater_client::{Client, Error, LogStart};
-use tidewater_types::api::Identity;
-use tidewater_types::{Chain, Height, HeightRecord};
+use tidewater_types::{Epochs, Height, HeightRecord};
 use tokio::signal::unix::{SignalKind, signal};
 
-use crate::operator::history::Reader;
 use crate::output::Failure;
-use crate::venue::with_client;
+use crate::venue::Access;
 use crate::when::When;
 
 const HEIGHTS_AHEAD: usize = 64;
 const REPORT_EVERY: Duration = Duration::from_secs(10);
 
+type Item = (HeightRecord, Arc<Epochs>);
+
 /// Where heights go.
 pub trait Sink {
-    /// Takes the next height.
-    fn take(&mut self, record: &HeightRecord) -> Result<(), Failure>;
+    /// Takes the next height, which was verified by `epochs`.
+    fn take(&mut self, record: &HeightRecord, epochs: &Epochs) -> Result<(), Failure>;
 
     /// Makes all that it has taken durable.
     fn commit(&mut self) -> Result<(), Failure>;
@@ -33,13 +33,11 @@ pub trait Sink {
 
 /// Which heights are wanted.
 pub struct Feed {
-    pub chain: Arc<Chain>,
-    /// Who is reading.
-    pub identity: Option<Identity>,
+    pub access: Access,
     pub first: Height,
     /// Without this, it goes on until SIGTERM or SIGINT.
     pub until: Option<When>,
-    /// Exported history, which is read to its end before any validator is asked.
+    /// Exported history, which is read to its end before any validator is asked for a height.
     pub history: Option<PathBuf>,
 }
 
@@ -56,9 +54,9 @@ impl Feed {
         fetcher.join().expect("it does not panic")
     }
 
-    fn fetch(&self, out: &SyncSender<HeightRecord>) -> Result<(), Failure> {
+    fn fetch(mut self, out: &SyncSender<Item>) -> Result<(), Failure> {
         let Some(first) = self.read_history(out)? else { return Ok(()) };
-        with_client(self.chain.clone(), self.identity.clone(), async |client| {
+        self.access.online(async |client| {
             let listen = |kind| signal(kind).map_err(|error| Failure::new("system", error));
             let mut terminate = listen(SignalKind::terminate())?;
             let mut interrupt = listen(SignalKind::interrupt())?;
@@ -74,11 +72,12 @@ impl Feed {
     }
 
     /// Returns the height to ask validators for, unless no more are wanted.
-    fn read_history(&self, out: &SyncSender<HeightRecord>) -> Result<Option<Height>, Failure> {
+    fn read_history(&mut self, out: &SyncSender<Item>) -> Result<Option<Height>, Failure> {
         let Some(folder) = &self.history else { return Ok(Some(self.first)) };
-        let mut reader = Reader::open(folder, self.chain.clone(), Some(self.first))?;
+        let mut reader = self.access.history(folder, Some(self.first))?;
+        let epochs = Arc::new(reader.epochs().clone());
         while let Some(record) = reader.next()? {
-            if !hand_over(record, self.until, out) {
+            if !pass_on((record, epochs.clone()), self.until, out) {
                 return Ok(None);
             }
         }
@@ -89,14 +88,14 @@ impl Feed {
         &self,
         client: &Client,
         first: Height,
-        out: &SyncSender<HeightRecord>,
+        out: &SyncSender<Item>,
     ) -> Result<(), Failure> {
         let until = match self.until {
             Some(When::Now) => Some(When::At(Moment::Height(wait_for_present(client).await?))),
             until => until,
         };
         let mut log = client.log(LogStart::Height(first));
-        while hand_over(log.next().await?, until, out) {
+        while pass_on((log.next().await?, client.epochs()), until, out) {
             // Heights that have already arrived would otherwise keep a signal from being seen.
             tokio::task::yield_now().await;
         }
@@ -108,7 +107,11 @@ impl Feed {
 async fn wait_for_present(client: &Client) -> Result<Height, Error> {
     loop {
         match client.latest_header().await {
-            Err(error @ (Error::NotCurrent { .. } | Error::Unanswered { .. })) => {
+            Err(
+                error @ (Error::NotCurrent { .. }
+                | Error::Unanswered { .. }
+                | Error::Unconfirmed(_)),
+            ) => {
                 tracing::warn!("{error}");
             }
             latest => return Ok(latest?.header.height),
@@ -117,14 +120,14 @@ async fn wait_for_present(client: &Client) -> Result<Height, Error> {
 }
 
 /// Says whether more are wanted.
-fn hand_over(record: HeightRecord, until: Option<When>, out: &SyncSender<HeightRecord>) -> bool {
-    let (height, timestamp) = (record.height(), record.header().timestamp);
-    out.send(record).is_ok()
+fn pass_on(item: Item, until: Option<When>, out: &SyncSender<Item>) -> bool {
+    let (height, timestamp) = (item.0.height(), item.0.header().timestamp);
+    out.send(item).is_ok()
         && !matches!(until, Some(When::At(until)) if until.is_passed_by(height, timestamp))
 }
 
 fn drain(
-    heights: &Receiver<HeightRecord>,
+    heights: &Receiver<Item>,
     sink: &mut impl Sink,
     patience: Duration,
 ) -> Result<(), Failure> {
@@ -132,8 +135,8 @@ fn drain(
     loop {
         let wake_at = due.map_or(report_at, |due: Instant| due.min(report_at));
         match heights.recv_timeout(wake_at.saturating_duration_since(Instant::now())) {
-            Ok(record) => {
-                sink.take(&record)?;
+            Ok((record, epochs)) => {
+                sink.take(&record, &epochs)?;
                 last = Some(*record.header());
                 due.get_or_insert(Instant::now() + patience);
             }

@@ -1,6 +1,7 @@
 //! `tidewater`: what operators and venues run. It holds no code that lies.
 
 mod books;
+mod council;
 mod demo;
 mod feed;
 mod localnet;
@@ -71,12 +72,17 @@ enum Command {
     Certificate(venue::access::ValidatorOptions),
     /// Runs one validator, until SIGTERM or SIGINT. SIGHUP has it read its peers' addresses again.
     Node(node::Options),
-    /// Makes a validator's or a venue's key.
+    /// Makes a validator's, a venue's or a councillor's key.
     #[command(subcommand)]
     Keygen(operator::keygen::Role),
     /// Assembles or confirms a genesis file.
     #[command(subcommand)]
     Genesis(operator::genesis::Step),
+    /// Drafts, reviews, signs or hands in a decree, by which the council changes the chain.
+    #[command(subcommand)]
+    Council(council::Step),
+    /// Follows the hand-overs to the present epoch, and shows its members and the pending decrees.
+    Epochs(council::epochs::Options),
     /// Writes a validator's config, and prepares its data folder.
     Setup(operator::setup::Options),
     /// Exports certified heights to files, or restores an archive validator from them.
@@ -108,6 +114,8 @@ fn main() -> ExitCode {
         Command::Node(options) => node::run(&options),
         Command::Keygen(role) => operator::keygen::run(role),
         Command::Genesis(step) => operator::genesis::run(&step),
+        Command::Council(step) => council::run(&step),
+        Command::Epochs(options) => council::epochs::run(&options),
         Command::Setup(options) => operator::setup::run(&options),
         Command::History(step) => operator::history::run(&step),
         Command::Audit(options) => operator::audit::run(&options),

@@ -1,8 +1,8 @@
 //! Recovering a journal when every validator has pruned the heights at which its key settled.
 
+use std::fs;
 use std::path::Path;
 use std::process::{Command, Stdio};
-use std::{fs, thread};
 
 use serde_json::{Value, json};
 use tempfile::TempDir;
@@ -107,11 +107,10 @@ async fn a_pruned_log_is_refused_unless_history_or_a_copy_has_what_it_lacks() {
         run(folder, &format!("history export history --until {expired}"))["height"].take();
     fill_disks_until_pruned(&testnet, exported.as_u64().unwrap()).await;
 
-    let [alone, with_history, from_copy] = thread::scope(|scope| {
-        let recover = |options| move || run(folder, &format!("journal recover {NORTH} {options}"));
-        let all = ["empty", "rebuilt --history history", "copy"].map(|it| scope.spawn(recover(it)));
-        all.map(|recovery| recovery.join().unwrap())
-    });
+    // Each that succeeds fences those before it.
+    let [alone, from_copy, with_history] = ["empty", "copy", "rebuilt --history history"]
+        .map(|options| run(folder, &format!("journal recover {NORTH} {options}")));
+    assert_eq!(with_history["generation"], 2, "a recovery that lacks a height fences nobody");
     assert_eq!(alone["error"]["code"], "not_held");
     assert_eq!(submit("empty")["error"]["code"], "journal_behind");
     assert_eq!(

@@ -5,12 +5,15 @@ use std::io::{Read, Write};
 use std::net::TcpStream;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
+use std::time::Duration;
 
 use serde_json::{Value, json};
 use tempfile::TempDir;
 use tidewater_cli::testnet::{LocalNetwork, Signal};
-use tidewater_client::{Client, Options};
-use tidewater_types::{Height, ValidatorId, VenueId};
+use tidewater_client::{Client, Cycle, Options, Stage, Venue};
+use tidewater_node::KeyFile;
+use tidewater_types::{Height, Instruction, ValidatorId, VenueId};
+use tokio::time::timeout;
 
 const PROGRAM: &str = env!("CARGO_BIN_EXE_tidewater");
 const SUBMIT: &str = "submit cycle.jsonl --key venues/venue-0.key --journal journal";
@@ -168,12 +171,27 @@ async fn an_interrupted_cycle_is_finished_and_not_repeated_and_holds_up_no_other
     let stopped = [1, 2].map(ValidatorId);
     // Reads are served from now on, even without a quorum.
     desk.submit("first");
-    desk.network.fleet.signal(&stopped, Signal::STOP);
     let length = || fs::metadata(desk.path("journal")).unwrap().len();
     let before = length();
-    while length() == before {
-        assert_eq!(desk.submit("a --timeout 3")["error"]["code"], "unanswered");
+    // A command that starts without a quorum signs nothing, so this program starts before that is lost.
+    let client =
+        Client::connect(desk.network.testnet.chain().clone(), Options::default()).await.unwrap();
+    let key = KeyFile::load_for(&desk.path("venues/venue-0.key"), &client.chain()).unwrap();
+    let venue = Venue::open(client, VenueId(0), key, &desk.path("journal")).unwrap();
+    venue.check_journal().await.unwrap();
+    desk.network.fleet.signal(&stopped, Signal::STOP);
+    let lines = CYCLE.lines().filter(|line| !line.is_empty());
+    let cycle =
+        Cycle::new(lines.map(|line| serde_json::from_str::<Instruction>(line).unwrap()).collect());
+    while venue.stage("a").await == Stage::New {
+        assert!(timeout(Duration::from_secs(3), venue.settle("a", cycle.clone())).await.is_err());
     }
+    drop(venue);
+    let interrupted = length();
+    for id in ["a", "c"] {
+        assert_eq!(desk.submit(&format!("{id} --timeout 3"))["error"]["code"], "unanswered");
+    }
+    assert!(before < interrupted && interrupted == length());
     desk.network.fleet.signal(&stopped[1..], Signal::CONT);
 
     let other = desk.submit("b");

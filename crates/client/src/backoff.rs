@@ -1,8 +1,11 @@
 //! How much a venue has out at once, so that overload does not feed itself.
 //!
-//! There is no limit until some part finds no room at any validator. Then, as in TCP, the whole
+//! There is no limit until some part finds no room at any validator, or is very late. Then, as in TCP, the whole
 //! venue's window halves, and grows again with each answer. What does not fit waits here, in order,
 //! where it costs the validators nothing.
+//!
+//! A part that has had to wait goes to no standbys until it is overdue. They would save it a fraction of
+//! that wait, and reading five copies of everything took half of an overloaded validator's processor.
 
 use std::sync::{Mutex, MutexGuard};
 use std::time::Duration;
@@ -34,21 +37,24 @@ struct Window {
 pub(crate) struct Out<'a> {
     backoff: &'a Backoff,
     bytes: usize,
+    /// Whether the window was full when it came.
+    pub has_waited: bool,
 }
 
 impl Backoff {
     /// Waits until a part of this size may be sent.
     pub async fn admit(&self, bytes: usize) -> Out<'_> {
+        let has_waited = self.line.try_lock().is_err() || self.window().is_full();
         let _next = self.line.lock().await;
         while self.window().is_full() {
             self.freed.notified().await;
         }
         self.window().out_bytes += bytes;
-        Out { backoff: self, bytes }
+        Out { backoff: self, bytes, has_waited }
     }
 
-    /// Takes it that every validator that had a part has said to retry later. One validator's word
-    /// is not enough, or any liar could hold the venue back.
+    /// Takes it that every validator that had a part has said to retry later, or that a part is very
+    /// late. One validator's word is not enough, or any liar could hold the venue back.
     pub fn crowded_out(&self) {
         let (mut window, now) = (self.window(), Instant::now());
         if window.limit.is_none_or(|(_, halved_at)| now >= halved_at + HALVED_ONCE_IN) {
@@ -108,5 +114,17 @@ mod tests {
             backoff.crowded_out();
         }
         assert_eq!(backoff.window().limit.unwrap().0, LEAST_WINDOW_BYTES);
+    }
+
+    #[tokio::test]
+    async fn only_a_part_that_found_the_window_full_has_waited() {
+        let backoff = Backoff::default();
+        backoff.crowded_out();
+        let out = fill(&backoff);
+        assert!(out.len() == 2 && out.iter().all(|part| !part.has_waited));
+        let mut next = std::pin::pin!(backoff.admit(PART));
+        assert!(next.as_mut().now_or_never().is_none());
+        drop(out);
+        assert!(next.await.has_waited);
     }
 }

@@ -1,26 +1,28 @@
 //! The client: its links, what it knows of each validator, and reads that get past bad ones.
 
 use std::collections::BTreeMap;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::Ordering;
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
 use std::time::Duration;
 
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
-use tidewater_types::api::Identity;
+use tidewater_types::api::{Identity, NonceRead};
 use tidewater_types::{
-    CertifiedHeader, Chain, Height, ProofError, UsedNonces, ValidatorId, VenueId,
+    CertifiedHeader, Committee, Epochs, Height, ProofError, ValidatorId, VenueId,
 };
 use tokio::sync::{Notify, watch};
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, sleep_until, timeout};
 
+use crate::ancestry::Ancestry;
 use crate::backoff::Backoff;
-use crate::certificates::Certificates;
-use crate::clock::ChainClock;
 use crate::denials::Denials;
+use crate::following::View;
+use crate::freshness::Freshness;
 use crate::link::Link;
 use crate::routing::{Order, Ranking};
-use crate::{Distance, Error, Fault, Log, LogStart, Observation, Options, Proved, Remote, survey};
+use crate::survey::START_TIME;
+use crate::{Error, Fault, Log, LogStart, Observation, Options, Remote, survey};
 
 /// A read that has had no answer for this long is put to as many validators again.
 const READ_PATIENCE: Duration = Duration::from_millis(500);
@@ -35,64 +37,61 @@ const READ_PAUSE: Duration = Duration::from_millis(200);
 pub struct Client(pub(crate) Arc<Shared>);
 
 pub(crate) struct Shared {
-    chain: Arc<Chain>,
+    pub(crate) view: watch::Sender<Arc<View>>,
+    /// Held while a hand-over is verified, and while a quorum is asked for later ones.
+    pub(crate) learning: Mutex<()>,
+    pub(crate) confirming: tokio::sync::Mutex<()>,
+    freshness: Mutex<Freshness>,
+    ancestry: Mutex<Ancestry>,
     options: Options,
     identity: OnceLock<Identity>,
-    links: Vec<Link>,
     ranking: Mutex<Ranking>,
     /// Tells the survey that the ranking may want a check.
     pub(crate) wakes_survey: Arc<Notify>,
     /// Tells whoever waits that a validator has gone down, come back, or been measured.
     pub(crate) health_news: watch::Sender<()>,
     backoff: Backoff,
-    certificates: Certificates,
-    pub(crate) clock: ChainClock,
-    verified_height: AtomicU64,
 }
 
 impl Client {
     /// Finds the nearest validators. It goes on measuring the others in the background, and keeps
     /// a connection to each. Validators that are down are not an error.
-    pub async fn connect(chain: Arc<Chain>, options: Options) -> Result<Self, Error> {
-        let client = Self::unsurveyed(chain, options)?;
-        survey::start(&client).await;
+    ///
+    /// `known` is the genesis's [`Chain`](tidewater_types::Chain), or [`Epochs`] that go further.
+    pub async fn connect(known: impl Into<Epochs>, options: Options) -> Result<Self, Error> {
+        let client = Self::unsurveyed(known, options)?;
+        // So that a venue that has been admitted, or given a new key, finds itself in the charter.
+        _ = tokio::join!(survey::start(&client), timeout(START_TIME, client.confirm_epoch()));
+        client.reach_trusted().await?;
         Ok(client)
     }
 
     /// A client that measures nothing and dials only when asked: for one who names each
     /// [`Client::validator`] itself, as a monitor does.
-    pub fn unsurveyed(chain: Arc<Chain>, options: Options) -> Result<Self, Error> {
-        let link = |id: ValidatorId| {
-            let url = &chain.genesis().validators[id.index()].api;
-            let one_way = options.delays.get(id.index()).copied().unwrap_or_default();
-            let outages = options.outages.get(id.index()).cloned();
-            Link::new(chain.clone(), id, Distance { one_way, packets: options.packets }, outages)
-                .ok_or_else(|| Error::BadUrl(id, url.clone()))
-        };
-        let links: Vec<_> = chain.committee().members().map(link).collect::<Result<_, _>>()?;
+    pub fn unsurveyed(known: impl Into<Epochs>, options: Options) -> Result<Self, Error> {
+        let mut epochs = known.into();
+        options.epochs_file.iter().try_for_each(|file| file.load_into(&mut epochs))?;
+        let (committee, now) = (epochs.latest().committee(), Instant::now());
+        let mut ranking = Ranking::new((0..committee.span()).map(|_| rand::random()), now);
+        ranking.seat(committee.set(), |_| rand::random());
         Ok(Self(Arc::new(Shared {
-            ranking: Mutex::new(Ranking::new(links.iter().map(|_| rand::random()), Instant::now())),
+            view: watch::Sender::new(Arc::new(View::first(epochs, &options)?)),
+            learning: Mutex::default(),
+            confirming: Default::default(),
+            freshness: Mutex::default(),
+            ancestry: Mutex::default(),
+            ranking: Mutex::new(ranking),
             wakes_survey: Arc::default(),
             health_news: watch::Sender::default(),
             identity: options.identity.clone().map(OnceLock::from).unwrap_or_default(),
-            chain,
             options,
-            links,
             backoff: Backoff::default(),
-            certificates: Certificates::default(),
-            clock: ChainClock::default(),
-            verified_height: AtomicU64::new(0),
         })))
     }
 
-    /// The chain.
-    pub fn chain(&self) -> &Arc<Chain> {
-        &self.0.chain
-    }
-
-    /// One validator of the committee, for asking it and no other.
+    /// One validator, for asking it and no other. It is unreachable until the client knows of an epoch
+    /// in which it sits.
     pub fn validator(&self, id: ValidatorId) -> Remote {
-        assert!(self.chain().committee().contains(id), "there is no validator {id}");
         Remote::new(self.clone(), id)
     }
 
@@ -103,7 +102,7 @@ impl Client {
 
     /// The highest height whose certificate this client has verified.
     pub fn verified_height(&self) -> Height {
-        Height(self.0.verified_height.load(Ordering::Relaxed))
+        Height(self.view().verified_height.load(Ordering::Relaxed))
     }
 
     /// The header of one height.
@@ -118,11 +117,10 @@ impl Client {
 
     /// The latest of `f + 1` validators' reads, so no older than what some honest validator has.
     /// Unlike [`Client::used_nonces`] it waits for no commit, and may miss the last few.
-    pub(crate) async fn latest_used_nonces(&self, venue: VenueId) -> Result<UsedNonces, Error> {
-        let enough = self.chain().committee().max_faulty() + 1;
-        let question = |remote: Remote| async move { remote.used_nonces(venue).await };
-        let reads = self.ask_several(enough, Height(0), question).await?;
-        Ok(reads.into_iter().max_by_key(Proved::height).expect("one at least").value)
+    pub(crate) async fn latest_nonce_read(&self, venue: VenueId) -> Result<NonceRead, Error> {
+        let question = |remote: Remote| async move { Ok(remote.read_nonces(venue).await?.0) };
+        let reads = self.ask_several(Committee::one_honest, Height(0), question).await?;
+        Ok(reads.into_iter().max_by_key(|read| read.certified.header.height).expect("one at least"))
     }
 
     pub(crate) async fn ask<T, F>(
@@ -133,13 +131,43 @@ impl Client {
     where
         F: Future<Output = Result<T, Fault>>,
     {
-        Ok(self.ask_several(1, floor, question).await?.swap_remove(0))
+        Ok(self.ask_several(|_| 1, floor, question).await?.swap_remove(0))
     }
 
     /// Puts a question to more and more validators, until `enough` different ones have answered
-    /// from `floor` or above.
+    /// from `floor` or above. At a change of epoch it starts again, with the new committee.
     pub(crate) async fn ask_several<T, F>(
         &self,
+        enough: fn(&Committee) -> usize,
+        floor: Height,
+        question: impl Fn(Remote) -> F,
+    ) -> Result<Vec<T>, Error>
+    where
+        F: Future<Output = Result<T, Fault>>,
+    {
+        let mut views = self.0.view.subscribe();
+        loop {
+            let committee = views.borrow_and_update().epochs.latest().committee();
+            let answers = tokio::select! {
+                answers = self.ask_committee(committee, enough(&committee), floor, &question) => answers,
+                _ = views.changed() => continue,
+            };
+            // The last answer may itself have brought the hand-over.
+            if !views.has_changed().expect("the client has the sender") {
+                return answers.map_err(|error| match error {
+                    Error::Unanswered { .. } if !self.has_trusted() => Error::Untrusted,
+                    Error::Unanswered { .. } if !self.is_fresh() => {
+                        Error::Unconfirmed(self.chain().epoch())
+                    }
+                    error => error,
+                });
+            }
+        }
+    }
+
+    async fn ask_committee<T, F>(
+        &self,
+        committee: Committee,
         enough: usize,
         floor: Height,
         question: impl Fn(Remote) -> F,
@@ -178,7 +206,7 @@ impl Client {
                     self.ranking().failed(id, &fault, Instant::now());
                     denials.note(id, &fault);
                     if asked >= order.len() {
-                        denials.check(self.chain().committee())?;
+                        denials.check(committee)?;
                     }
                     last = (id, fault);
                     let pause = if asked < order.len() { Duration::ZERO } else { READ_PAUSE };
@@ -192,11 +220,15 @@ impl Client {
         Ok(answers.into_values().collect())
     }
 
-    /// Checks that a header is final. See [`Certificates::verify`].
-    pub(crate) fn verify(&self, certified: &mut Arc<CertifiedHeader>) -> Result<(), ProofError> {
-        self.0.certificates.verify(self.chain(), certified)?;
-        self.0.verified_height.fetch_max(certified.header.height.0, Ordering::Relaxed);
-        self.0.clock.saw(certified.header.timestamp, std::time::Instant::now());
+    /// Checks a header's signatures, and **not that retired keys did not make them**. That is enough only
+    /// for what [`Remote`] has passed, and what the journal has kept of that.
+    pub(crate) fn verify_offline(
+        &self,
+        certified: &mut Arc<CertifiedHeader>,
+    ) -> Result<(), ProofError> {
+        let view = self.view();
+        view.certificates.verify(&view.epochs, certified)?;
+        view.verified_height.fetch_max(certified.header.height.0, Ordering::Relaxed);
         Ok(())
     }
 
@@ -207,7 +239,9 @@ impl Client {
 
     /// A killed validator shows by its closed connection, before anything is sent to it.
     pub(crate) fn note_broken_links(&self) {
-        let broken = self.chain().committee().members().filter(|&id| self.link(id).is_broken());
+        let view = self.view();
+        let is_broken = |&id: &ValidatorId| view.link(id).is_some_and(|link| link.is_broken());
+        let broken = view.epochs.latest().committee().members().filter(is_broken);
         broken.for_each(|id| self.ranking().health.lost(id));
     }
 
@@ -226,7 +260,7 @@ impl Client {
     }
 
     /// Has a client that is a stranger prove this identity from now on.
-    pub(crate) fn adopt(&self, identity: Identity) {
+    pub fn adopt(&self, identity: Identity) {
         self.0.identity.get_or_init(|| identity);
     }
 
@@ -234,8 +268,18 @@ impl Client {
         &self.0.backoff
     }
 
-    pub(crate) fn link(&self, id: ValidatorId) -> &Link {
-        &self.0.links[id.index()]
+    pub(crate) fn link(&self, id: ValidatorId) -> Result<Arc<Link>, Fault> {
+        let unknown =
+            || Fault::Unreachable("no known epoch gives it a URL that can be called".into());
+        self.view().link(id).cloned().ok_or_else(unknown)
+    }
+
+    pub(crate) fn freshness(&self) -> MutexGuard<'_, Freshness> {
+        self.0.freshness.lock().expect("no panic under the lock")
+    }
+
+    pub(crate) fn ancestry(&self) -> MutexGuard<'_, Ancestry> {
+        self.0.ancestry.lock().expect("no panic under the lock")
     }
 
     pub(crate) fn ranking(&self) -> MutexGuard<'_, Ranking> {

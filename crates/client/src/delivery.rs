@@ -1,23 +1,29 @@
 //! Gets a verified final answer for every batch of one part, whatever validators do.
 //!
 //! [`Recipients`] say whom to ask and when. This makes those requests, and verifies what comes back.
-//! The first good answer wins. If every validator that had the part is busy, the whole venue backs
-//! off, or overload would feed itself.
+//! The first good answer wins. If every validator that had the part is busy, or the answer is very late,
+//! the whole venue backs off, or overload would feed itself.
 
+use std::pin::pin;
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::future::BoxFuture;
 use futures_util::stream::FuturesUnordered;
 use futures_util::{FutureExt, StreamExt};
 use tidewater_types::api::{Answer, ApiError, Code, Progress, Reply};
-use tidewater_types::{Batch, DropReason, ValidatorId};
-use tokio::time::{Instant, sleep_until};
+use tidewater_types::{Batch, Chain, DropReason, ProofError, ValidatorId};
+use tokio::time::{Instant, sleep, sleep_until};
 
-use crate::routing::{Part, Recipient, Recipients, Setback};
+use crate::backoff::Out;
+use crate::routing::{Escape, Part, Recipient, Recipients, Setback};
 use crate::{Client, Error, Fault, Observation, Replies, Settled};
 
 /// How long each validator is asked to wait for the answers.
 const WAIT: Duration = Duration::from_secs(10);
+/// No liars make a part this late, so the chain is full or has stopped. Validators' queues hold enough
+/// that requests time out, and are sent again, long before all of them refuse a part.
+const CONGESTED_AFTER: Duration = Duration::from_secs(5);
 
 /// What became of a part.
 pub(crate) struct Delivered {
@@ -41,6 +47,8 @@ type Heard = Result<Option<(Replies, (usize, Reply))>, Fault>;
 
 struct Delivery {
     client: Client,
+    /// An epoch under whose keys the signatures are good.
+    signed_under: Arc<Chain>,
     recipients: Recipients,
     batches: Vec<Batch>,
     settled: Vec<Option<Settled>>,
@@ -49,16 +57,25 @@ struct Delivery {
     too_many_runs: bool,
 }
 
+/// Waits until the venue has room for a part of these batches.
+pub(crate) async fn admit<'a>(client: &'a Client, batches: &[Batch]) -> Out<'a> {
+    client.backoff().admit(bytes_of(batches)).await
+}
+
 /// Sends a part's batches to its first recipients, and then to whoever it takes.
 pub(crate) async fn deliver(
     client: &Client,
+    signed_under: Arc<Chain>,
     batches: Vec<Batch>,
     part: Part,
+    out: &Out<'_>,
 ) -> Result<Delivered, Error> {
-    let _out = client.backoff().admit(bytes_of(&batches)).await;
+    let usual = client.options().escape;
+    let escape = if out.has_waited { Escape { standbys: 0, ..usual } } else { usual };
     let delivery = Delivery {
         client: client.clone(),
-        recipients: Recipients::new(part, client.options().escape, &client.order(), Instant::now()),
+        signed_under,
+        recipients: Recipients::new(part, escape, &client.order(), Instant::now()),
         settled: vec![None; batches.len()],
         unanswered: batches.len(),
         batches,
@@ -75,15 +92,21 @@ fn bytes_of(batches: &[Batch]) -> usize {
 impl Delivery {
     async fn run(mut self) -> Result<Delivered, Error> {
         let mut health_news = self.client.0.health_news.subscribe();
-        self.recipients.first().to_vec().into_iter().for_each(|one| self.send(one));
+        let head_start = self.recipients.head_start();
+        for one in self.recipients.first().to_vec() {
+            self.send(one, if one.hold.is_zero() { Duration::ZERO } else { head_start });
+        }
+        let mut congestion = pin!(sleep(CONGESTED_AFTER).fuse());
         while self.unanswered > 0 {
+            self.check_keys()?;
             let more = self.recipients.poll(&self.client.ranking(), Instant::now());
-            more.into_iter().for_each(|one| self.send(one));
+            more.into_iter().for_each(|one| self.send(one, Duration::ZERO));
             let deadline = self.recipients.deadline(&self.client.ranking());
             tokio::select! {
                 biased;
                 Some((attempt, heard)) = self.listening.next() => self.hear(attempt, heard)?,
                 _ = health_news.changed() => {}
+                () = &mut congestion => self.client.backoff().crowded_out(),
                 () = sleep_until(deadline) => {}
             }
         }
@@ -92,8 +115,8 @@ impl Delivery {
         Ok(Delivered { settled, too_many_runs: self.too_many_runs })
     }
 
-    /// Sends every batch that has no answer, in order.
-    fn send(&mut self, Recipient { validator, hold, .. }: Recipient) {
+    /// Sends every batch that has no answer, in order, `after` a pause.
+    fn send(&mut self, Recipient { validator, hold, .. }: Recipient, after: Duration) {
         let places: Vec<_> =
             (0..self.batches.len()).filter(|&place| self.settled[place].is_none()).collect();
         let batches: Vec<_> = places.iter().map(|&place| self.batches[place].clone()).collect();
@@ -103,7 +126,27 @@ impl Delivery {
 
         let (attempt, remote) =
             (Attempt { validator, places, holds_all: true }, self.client.validator(validator));
-        self.listen(attempt, async move { remote.submit(batches, hold, WAIT).await });
+        self.listen(attempt, async move {
+            if !after.is_zero() {
+                sleep(after).await;
+            }
+            remote.submit(batches, hold, WAIT).await
+        });
+    }
+
+    /// Every validator refuses a batch whose signer has been given another key, so it would go round for
+    /// ever. It may have committed before that.
+    fn check_keys(&mut self) -> Result<(), Error> {
+        let (before, now) = (&self.signed_under, self.client.chain());
+        if before.epoch() != now.epoch() {
+            let mut signers =
+                self.batches.iter().flat_map(|batch| Vec::from_iter(batch.signers().iter()));
+            if let Some(signer) = signers.find(|&id| before.venue_key(id) != now.venue_key(id)) {
+                return Err(Error::Rekeyed(signer));
+            }
+            self.signed_under = now;
+        }
+        Ok(())
     }
 
     fn listen(
@@ -136,7 +179,10 @@ impl Delivery {
         }
         let committee = self.client.chain().committee();
         let all_asked = self.recipients.sent() > committee.size();
-        if self.unanswered > 0 && all_asked && committee.is_quorum(self.recipients.lacking()) {
+        if self.unanswered > 0
+            && all_asked
+            && committee.is_quorum(self.recipients.lacking() & committee.set())
+        {
             return Err(Error::NotHeld);
         }
         Ok(())
@@ -153,7 +199,10 @@ impl Delivery {
             let place = attempt.places[index];
             match reply {
                 _ if self.settled[place].is_some() => {}
-                Reply::Final(answer) => self.answered(attempt.validator, place, answer)?,
+                Reply::Final(mut answer) => {
+                    let verdict = replies.verify(index, &mut answer);
+                    self.answered(attempt.validator, place, answer, verdict)?;
+                }
                 Reply::NotFinal(progress) => self.told(attempt, place, progress),
             }
             next = replies.arrived_unverified()?;
@@ -165,11 +214,10 @@ impl Delivery {
         &mut self,
         validator: ValidatorId,
         place: usize,
-        mut answer: Answer,
+        answer: Answer,
+        verdict: Result<(), ProofError>,
     ) -> Result<(), Fault> {
         let batch = &self.batches[place];
-        let verdict =
-            self.client.verify(answer.certified_mut()).and_then(|()| answer.verify_path(batch));
         self.client.observe(Observation::Answered { validator, batch, answer: &answer, verdict });
         verdict?;
         let verified_at = std::time::Instant::now();
@@ -199,9 +247,15 @@ impl Delivery {
 
     fn turned_away(&mut self, attempt: &mut Attempt) {
         self.set_back(attempt, Setback::LetGo);
-        if !self.recipients.is_held() {
+        let have_enough_said_so = self.recipients.sent() >= self.usual_recipients();
+        if have_enough_said_so && !self.recipients.is_held() {
             self.client.backoff().crowded_out();
         }
+    }
+
+    /// How many a part goes to when the venue is not backing off.
+    fn usual_recipients(&self) -> usize {
+        (1 + self.client.options().escape.standbys).min(self.client.chain().committee().size())
     }
 
     /// Only an attempt's first setback counts, so a liar cannot cause a request with each reply.

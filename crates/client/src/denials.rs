@@ -29,8 +29,8 @@ impl Denials {
     /// The error to give up with, for one who has asked every validator.
     pub fn check(&self, committee: Committee) -> Result<(), Error> {
         match &self.reason {
-            _ if committee.is_quorum(self.lacking) => Err(Error::NotHeld),
-            Some(reason) if committee.is_quorum(self.forbidding) => {
+            _ if committee.is_quorum(self.lacking & committee.set()) => Err(Error::NotHeld),
+            Some(reason) if committee.is_quorum(self.forbidding & committee.set()) => {
                 Err(Error::NotAdmitted(reason.clone()))
             }
             _ => Ok(()),

@@ -25,7 +25,8 @@ pub(crate) struct Keepers {
 
 impl Keepers {
     pub fn new(client: &Client) -> Self {
-        let ranges = client.chain().genesis().accounts.iter().scan(0, |end, range| {
+        let chain = client.chain();
+        let ranges = chain.genesis().accounts.iter().scan(0, |end, range| {
             *end += range.count;
             Some((*end, (range.venue, range.asset)))
         });

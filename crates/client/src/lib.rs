@@ -28,21 +28,26 @@
 //!
 //! A journal that is lost or old is rebuilt from the chain: see [`Venue::recover`].
 //!
+//! When the council changes the validators, a client follows by itself: see [`Client::confirm_epoch`].
+//!
 //! Two venues settle a trade together through a [`Draft`]: see [`Venue::draft`].
 //!
 //! A cycle passes through `venue`, `cycle` (cutting), `sender` (signing), `journal`, `routing` (who
 //! gets what), `delivery` (until it is answered), `remote` (one validator's API) and `link`.
 
+mod ancestry;
 mod backoff;
 mod certificates;
 mod client;
-mod clock;
 mod cycle;
 mod delay;
 mod delivery;
 mod denials;
 mod draft;
+mod epochs_file;
 mod error;
+mod following;
+mod freshness;
 mod journal;
 mod keepers;
 mod label;
@@ -65,6 +70,7 @@ pub use client::Client;
 pub use cycle::{Cycle, Settled};
 pub use delay::{Distance, Packets, delayed};
 pub use draft::{Consent, Draft, DraftError};
+pub use epochs_file::EpochsFile;
 pub use error::{Error, Fault};
 pub use journal::{JournalError, Stage};
 pub use log::{Log, LogStart};
@@ -75,5 +81,5 @@ pub use reads::Reads;
 pub use remote::{Heights, Proved, Remote, Replies};
 pub use routing::Escape;
 pub use sender::{Sender, Settlement};
-pub use statement::{Cause, Movement, Page, Statement, for_each_movement};
-pub use venue::{History, MAX_BATCH_LIFE, MAX_ID_BYTES, Recovery, Venue};
+pub use statement::{Cause, Movement, Page, Statement, for_each_movement, listings};
+pub use venue::{FormerKeys, History, MAX_ID_BYTES, Recovery, Venue};

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use futures_util::TryFutureExt;
 use tidewater_types::api::Code;
-use tidewater_types::{CertifiedHeader, Height, Timestamp};
+use tidewater_types::{CertifiedHeader, Committee, Height, Timestamp};
 use tokio::time::sleep;
 
 use crate::{Client, Error, Fault, Remote, sender};
@@ -32,48 +32,26 @@ impl Client {
     /// The first takes about as long as a commit. If the chain is stalled it cannot be met, and the
     /// error is [`Error::NotCurrent`], with the height that meets the second.
     ///
-    /// The client's later reads are of this height or above.
+    /// It is of an epoch that is [confirmed](Client::confirm_epoch), and the client's later reads are of
+    /// this height or above.
     pub async fn latest_header(&self) -> Result<Arc<CertifiedHeader>, Error> {
         let called_at = sender::now();
         let fresh = self.ask(Height(0), |remote| self.header_stamped_after(called_at, remote));
         let fresh = async { Ok(fresh.await) };
         let (vouched, fresh) = tokio::try_join!(self.header_of_an_honest_validator(), fresh)?;
-        let Ok(fresh) = fresh else {
-            let (height, timestamp) = (vouched.header.height, vouched.header.timestamp);
-            return Err(Error::NotCurrent { height, age_ms: sender::now().since(timestamp) });
-        };
-        Ok(std::cmp::max_by_key(vouched, fresh, |certified| certified.header.height))
+        let Ok(fresh) = fresh else { return Err(not_current(&vouched)) };
+        Ok(std::cmp::max_by_key(vouched, fresh, |one| (one.header.epoch, one.header.height)))
     }
 
     /// The highest of the latest headers of `f + 1` validators.
     pub(crate) async fn header_of_an_honest_validator(
         &self,
     ) -> Result<Arc<CertifiedHeader>, Error> {
-        self.highest_header(self.chain().committee().one_honest()).await
-    }
-
-    /// The highest of the latest headers of `n - f` validators. Any quorum that carries the chain on
-    /// has an honest validator among these, so `f` liars and `f` that lag cannot make it old.
-    pub(crate) async fn header_of_a_quorum(&self) -> Result<Arc<CertifiedHeader>, Error> {
-        self.highest_header(self.chain().committee().quorum()).await
-    }
-
-    /// The time by the clocks of `n - f` validators, which run on when the chain does not. With the
-    /// `f` highest left out, it is neither ahead of every honest clock nor behind them all.
-    pub(crate) async fn clock_of_a_quorum(&self) -> Result<Timestamp, Error> {
-        let committee = self.chain().committee();
-        let clock = |remote: Remote| async move { remote.clock().await };
-        let mut clocks = self.ask_several(committee.quorum(), Height(0), clock).await?;
-        clocks.sort_unstable();
-        Ok(clocks[clocks.len() - committee.one_honest()])
-    }
-
-    async fn highest_header(&self, among: usize) -> Result<Arc<CertifiedHeader>, Error> {
         let latest = |remote: Remote| async move { remote.latest_header().await };
         let highest = |headers: Vec<Arc<CertifiedHeader>>| {
             headers.into_iter().max_by_key(|one| one.header.height).expect("one at least")
         };
-        self.ask_several(among, Height(0), latest).map_ok(highest).await
+        self.ask_several(Committee::one_honest, Height(0), latest).map_ok(highest).await
     }
 
     /// Follows one validator's headers until one is stamped after `time`.
@@ -93,4 +71,8 @@ impl Client {
             }
         }
     }
+}
+
+fn not_current(CertifiedHeader { header, .. }: &CertifiedHeader) -> Error {
+    Error::NotCurrent { height: header.height, age_ms: sender::now().since(header.timestamp) }
 }

@@ -1,10 +1,15 @@
 //! Verified reads of the state: as it is now, or as it was at some height above a floor.
 
-use tidewater_types::api::{AccountRead, Lookup, NonceRead};
-use tidewater_types::{Account, AccountId, Height, HeightRecord, Nonce, UsedNonces, VenueId};
+use std::sync::Arc;
+
+use tidewater_types::api::{AccountRead, CouncilRead, Lookup, NonceRead};
+use tidewater_types::state::CouncilState;
+use tidewater_types::{
+    Account, AccountId, Asset, Committee, Height, HeightRecord, Nonce, UsedNonces, VenueId,
+};
 
 use crate::keepers::Kept;
-use crate::{Client, Error, Proved};
+use crate::{Client, Error, Proved, Remote};
 
 /// Reads that may be of any height from a floor upwards. See [`Client::at_least`].
 #[derive(Clone, Copy)]
@@ -28,11 +33,31 @@ impl Client {
 
     /// The receipt of the batch that used a nonce, or proof that none has by now. A receipt is true
     /// for ever, so only the second waits for [`Client::latest_header`].
+    ///
+    /// A receipt of an epoch that has ended takes a request for every 256 heights up to its hand-over.
     pub async fn lookup(&self, venue: VenueId, nonce: Nonce) -> Result<Lookup, Error> {
         match self.at_least(Height(0)).lookup(venue, nonce).await? {
             Lookup::Unused(_) => self.now().await?.lookup(venue, nonce).await,
             committed => Ok(committed),
         }
+    }
+
+    /// What the council has decided, with its proof: the latest of a quorum's reads. It needs no
+    /// credential, and waits for no commit.
+    pub async fn council(&self) -> Result<(CouncilRead, Arc<CouncilState>), Error> {
+        let question = |remote: Remote| async move { remote.council().await };
+        let reads = self.ask_several(Committee::quorum, Height(0), question).await?;
+        let latest = reads.into_iter().max_by_key(|(_, state)| (state.charter.epoch, state.serial));
+        Ok(latest.expect("one at least"))
+    }
+
+    /// The assets, by number: those of the genesis, and then those that the council has listed.
+    pub async fn assets(&self) -> Result<Vec<Asset>, Error> {
+        let chain = self.chain();
+        if chain.genesis().council.is_none() {
+            return Ok(chain.genesis().assets.clone());
+        }
+        Ok(self.council().await?.1.assets.clone())
     }
 
     /// Reads that reflect everything that was final when this was called.
@@ -53,6 +78,7 @@ impl Client {
 
     /// One verified height of the log.
     pub(crate) async fn record(&self, height: Height) -> Result<HeightRecord, Error> {
+        self.ancestor(height).await?;
         self.ask(Height(0), |remote| async move { remote.record(height).await }).await
     }
 
@@ -80,6 +106,14 @@ impl Reads<'_> {
 
     /// The receipt of the batch that used a nonce, or proof that none had.
     pub async fn lookup(self, venue: VenueId, nonce: Nonce) -> Result<Lookup, Error> {
-        self.client.ask(self.floor, |remote| async move { remote.lookup(venue, nonce).await }).await
+        let question = |remote: Remote| async move { remote.lookup(venue, nonce).await };
+        loop {
+            let walked = self.client.ancestry().pages();
+            match self.client.ask(self.floor, question).await {
+                // The walk from a hand-over back to an old receipt may outlast one read.
+                Err(Error::Unanswered { .. }) if self.client.ancestry().pages() > walked => {}
+                lookup => return lookup,
+            }
+        }
     }
 }

@@ -8,8 +8,8 @@ use std::sync::Arc;
 
 use serde::Serialize;
 use tidewater_types::{
-    AccountId, AssetId, CertifiedHeader, Height, HeightRecord, Nonce, Outcome, Position, Reference,
-    Transaction, TransactionRef, VenueId, amount,
+    AccountId, AssetId, CertifiedHeader, Height, HeightRecord, NewAsset, Nonce, Order, Outcome,
+    Position, Reference, Transaction, VenueId, amount,
 };
 
 use crate::keepers::Keepers;
@@ -48,6 +48,8 @@ pub enum Cause {
     Draw,
     /// A `sweep`.
     Sweep,
+    /// The council listed an asset, and its supply came into being.
+    Listing,
 }
 
 impl Cause {
@@ -57,6 +59,7 @@ impl Cause {
             Self::Posting => "posting",
             Self::Draw => "draw",
             Self::Sweep => "sweep",
+            Self::Listing => "listing",
         }
     }
 }
@@ -128,7 +131,7 @@ fn movements(record: &HeightRecord) -> Vec<Movement> {
             batches.get(&result.batch).into_iter().flat_map(|one| one.instructions());
         for (index, (one, outcome)) in (0..).zip(transactions.zip(result.outcomes.iter())) {
             let (position, nonce) = (result.first_position + index, result.first_nonce + index);
-            for_each_movement(one.transaction.as_ref(), &outcome, |account, delta, cause| {
+            for_each_movement(&one.transaction, &outcome, |account, delta, cause| {
                 let (signer, asset, reference) = (result.venue, AssetId(0), one.reference.clone());
                 all.push(Movement {
                     position,
@@ -148,7 +151,7 @@ fn movements(record: &HeightRecord) -> Vec<Movement> {
 
 /// Calls `moved` with each change that a transaction made to a balance, in order.
 pub fn for_each_movement(
-    transaction: TransactionRef<'_>,
+    transaction: &Transaction,
     outcome: &Outcome,
     mut moved: impl FnMut(AccountId, i128, Cause),
 ) {
@@ -163,10 +166,33 @@ pub fn for_each_movement(
                 moved(draw.account, draw.amount.into(), Cause::Draw);
             }
         }
-        (Transaction::Sweep { from, to, .. }, &Outcome::Swept(amount @ 1..)) => {
+        (&Transaction::Sweep { from, to, .. }, &Outcome::Swept(amount @ 1..)) => {
             moved(from, -i128::from(amount), Cause::Sweep);
             moved(to, amount.into(), Cause::Sweep);
         }
-        _ => {}
+        _ => {
+            for (_, account, new) in listings(transaction, outcome).filter(|it| it.2.supply > 0) {
+                moved(account, new.supply.into(), Cause::Listing);
+            }
+        }
     }
+}
+
+/// Each asset that a transaction listed, with its number and the account that holds its supply.
+pub fn listings<'a>(
+    transaction: &'a Transaction,
+    outcome: &Outcome,
+) -> impl Iterator<Item = (AssetId, AccountId, &'a NewAsset)> + use<'a> {
+    let (orders, asset, account) = match (transaction, outcome) {
+        (Transaction::Decree(decree), Outcome::Listed { asset, account }) => {
+            (&decree.orders[..], asset.0, account.0)
+        }
+        _ => (&[][..], 0, 0),
+    };
+    let listed = orders.iter().filter_map(|order| match order {
+        Order::List(new) => Some(new),
+        _ => None,
+    });
+    let numbers = (asset..=u16::MAX).zip(account..=u32::MAX);
+    listed.zip(numbers).map(|(new, (asset, account))| (AssetId(asset), AccountId(account), new))
 }

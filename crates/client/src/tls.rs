@@ -1,8 +1,9 @@
 //! Making sure that the other end of an `https` connection is the validator that was dialled.
 //!
-//! A validator's key in the genesis is the one authority for its certificate. A proxy in front of
-//! it cannot have such a certificate, so an ordinary one for the URL's host is taken too. Only
-//! privacy rests on either: every answer is verified whoever gave it.
+//! A validator's key is the one authority for its certificate. A proxy in front of it cannot have
+//! such a certificate, so an ordinary one for the URL's host is taken too. Every proof is verified
+//! whoever gave it. What rests on the certificate is privacy, and that answers which are counted as
+//! different validators' are so: their latest heights and epochs, and their clocks.
 
 use std::io;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};

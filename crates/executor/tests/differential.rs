@@ -6,6 +6,7 @@
 #[path = "../../ledger/tests/common/mod.rs"]
 mod common;
 
+use common::council::{Politics, with_council};
 use common::{World, batch, block, genesis, range, terms};
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
@@ -70,6 +71,24 @@ fn generated_blocks_agree_at_1_to_32_threads() {
             });
         }
     });
+}
+
+#[test]
+fn blocks_with_decrees_and_suspended_venues_agree_across_epochs() {
+    for seed in 0..32 {
+        let (mut world, mut politics) = (World::new(seed, 30), Politics::new(seed));
+        let mut pair = Pair::new(&with_council(world.genesis.clone()), 1 + seed as usize % 8);
+        for number in 0..BLOCKS_A_SEED {
+            let size = *[40, 400, 2000].choose(&mut world.rng).unwrap();
+            let mut batches = world.batches(size);
+            politics.meddle(pair.state.council(), &mut batches);
+            assert!(pair.results_agree(&batches), "seed {seed}, block {number}");
+            assert!(number % 7 == 3 || pair.roots_agree(), "seed {seed}, root {number}");
+            if let Some(last) = politics.close(pair.state.council()) {
+                assert!(pair.state.follow(&last) && pair.expected.follow(&last));
+            }
+        }
+    }
 }
 
 #[test]

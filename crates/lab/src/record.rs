@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::{AddAssign, Range};
 
 use serde::{Deserialize, Serialize};
-use tidewater_types::{Digest, Height, Protocol, ValidatorId, VenueId};
+use tidewater_types::{Digest, Epoch, Height, Protocol, ValidatorId, VenueId};
 use tidewater_workload::{Behaviour, PestKind, Scenario, to_ms};
 
 use crate::check::Violation;
@@ -187,6 +187,10 @@ pub struct VenuesRecord {
     pub catch_ups: Vec<CatchUp>,
     /// Some of the headers that were replayed, to compare with other machines'.
     pub milestones: BTreeSet<(Height, Digest)>,
+    /// The epochs of the replayed log.
+    pub epochs: Vec<EpochRecord>,
+    /// What became of each of the scenario's decrees, if this machine handed them in.
+    pub decrees: Vec<DecreeRecord>,
     /// When the run stopped waiting for answers.
     pub ended_ms: u64,
     /// Broken promises.
@@ -195,6 +199,34 @@ pub struct VenuesRecord {
     pub unchecked: Vec<String>,
     /// What went wrong without breaking a promise.
     pub warnings: Vec<String>,
+}
+
+/// One epoch of the chain.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct EpochRecord {
+    /// Its number.
+    pub epoch: Epoch,
+    /// Its first height.
+    pub first_height: Height,
+    /// Its committee.
+    pub validators: Vec<ValidatorId>,
+    /// The version that its charter names.
+    pub protocol_version: u32,
+    /// The committed time of its last height, if it has ended.
+    pub ended_ms: Option<u64>,
+}
+
+/// What became of one decree.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct DecreeRecord {
+    /// Its serial, if it committed.
+    pub serial: Option<u64>,
+    /// The code of its outcome, likewise.
+    pub outcome: Option<String>,
+    /// When it was due.
+    pub due_ms: u64,
+    /// How long after that all of it had taken effect, by the chain's time.
+    pub effective_ms: Option<u64>,
 }
 
 /// What became of one line.

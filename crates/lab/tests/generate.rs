@@ -171,6 +171,19 @@ fn venues_offer_the_rate_by_rank_every_few_seconds() {
 }
 
 #[test]
+fn open_bell_is_the_timed_part_of_standard_and_nothing_before_it() {
+    let lines = |name| {
+        let dir = tempfile::tempdir().unwrap();
+        let trace =
+            generated(&Options { rate: 1000, ..options(name, dir.path()) }).trace().unwrap();
+        Vec::from_iter(trace.lines.iter().map(|line| (line.at_ms, line.venue)))
+    };
+    let mut timed = lines(Name::Standard);
+    timed.retain(|(at_ms, _)| *at_ms >= 10_000);
+    assert_eq!(lines(Name::OpenBell), timed);
+}
+
+#[test]
 fn a_seed_gives_the_same_files_and_another_seed_others() {
     let trace = |seed| {
         let dir = tempfile::tempdir().unwrap();
@@ -204,7 +217,7 @@ fn the_liars_of_each_workload_are_those_that_its_name_says() {
     };
     let behaviours = |name| Vec::from_iter(scenario(name).liars.iter().map(|l| l.behaviour));
     for &behaviour in Behaviour::value_variants() {
-        let name = Name::from_str(&behaviour.to_string(), false).unwrap();
+        let name = Name::called(&behaviour.to_string()).unwrap();
         assert_eq!(behaviours(name), [behaviour]);
         assert_eq!(scenario(name).liars[0].validators, scenario(Name::Crash).faults[0].validators);
     }
@@ -221,7 +234,7 @@ fn the_liars_of_each_workload_are_those_that_its_name_says() {
 
 #[test]
 fn every_workload_can_be_as_small_as_its_venues_allow() {
-    for &name in Name::value_variants() {
+    for name in Name::all() {
         let dir = tempfile::tempdir().unwrap();
         let tiny = Options {
             validators: 1,

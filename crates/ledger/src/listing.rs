@@ -2,7 +2,7 @@
 //!
 //! Whoever wrote the file need not be trusted: it gives only a state that transactions could have.
 
-use tidewater_types::state::{Meter, Profile, VenueState};
+use tidewater_types::state::{CouncilState, Meter, Profile, VenueState};
 use tidewater_types::{AccountId, Genesis};
 
 use crate::opening::Opening;
@@ -20,6 +20,7 @@ pub struct Listing {
     balances: Balances,
     profiles: Profiles,
     supplies: Vec<u64>,
+    council: CouncilState,
 }
 
 impl Listing {
@@ -30,6 +31,7 @@ impl Listing {
             balances: Balances::reserve(opening.capacity(), opening.accounts()),
             profiles: Profiles::from_pages(Vec::new()),
             supplies: vec![0; opening.assets],
+            council: CouncilState::first(genesis),
             opening,
         }
     }
@@ -90,6 +92,6 @@ impl Listing {
             }
         }
         let venues = Venues::new(vec![VenueState::default(); self.opening.venues]);
-        Ok(State::assemble(self.opening, self.balances, self.profiles, venues))
+        Ok(State::assemble(self.opening, self.balances, self.profiles, venues, self.council))
     }
 }

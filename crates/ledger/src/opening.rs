@@ -5,6 +5,7 @@ use std::ops::Range;
 use tidewater_types::Genesis;
 
 pub(crate) struct Opening {
+    /// How many assets and venues there are at genesis. The council may add more.
     pub assets: usize,
     pub venues: usize,
     pub open_quota: u64,
@@ -33,7 +34,7 @@ impl Opening {
         self.ranges.last().map_or(0, |&(end, _)| end)
     }
 
-    /// How many accounts there can ever be.
+    /// How many accounts there can be, unless the council admits a venue or lists an asset.
     pub fn capacity(&self) -> usize {
         self.accounts() + self.venues * self.open_quota as usize
     }

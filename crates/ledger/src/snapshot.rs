@@ -1,14 +1,14 @@
 //! Writing out the state as it was at one root, a piece at a time, while blocks go on running.
 //!
-//! There is a piece for every 65,536 accounts, and then one for every eight venues. The bytes
-//! follow from the state alone, so every validator makes the same ones.
+//! There is a piece for every 65,536 accounts, then one for every eight venues, and last the
+//! council's state. The bytes follow from the state alone, so every validator makes the same ones.
 
 use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use tidewater_types::state::VenueState;
 use tidewater_types::state::layout::{ARITY, PAGE_ACCOUNTS};
+use tidewater_types::state::{CouncilState, VenueState};
 use tidewater_types::{Digest, Wire, wire_struct};
 
 use crate::profiles::Page;
@@ -30,8 +30,10 @@ pub(crate) struct Manifest {
     pub nodes: Vec<(Digest, Digest)>,
     /// The leaves of the venue tree.
     pub venues: Vec<Digest>,
+    /// The digest of the council's state.
+    pub council: Digest,
 }
-wire_struct!(Manifest { accounts, nodes, venues });
+wire_struct!(Manifest { accounts, nodes, venues, council });
 
 /// The accounts of one piece, when there are `count` in all.
 pub(crate) fn piece_accounts(piece: usize, count: u32) -> Range<usize> {
@@ -43,6 +45,8 @@ pub(crate) struct Snapshot {
     accounts: u32,
     pages: Vec<Arc<Page>>,
     venues: Vec<VenueState>,
+    /// `None` once it has been written.
+    council: Option<Arc<CouncilState>>,
     next_piece: usize,
     balances: Vec<u64>,
     opening_balances: Vec<u64>,
@@ -57,17 +61,19 @@ impl State {
         let nodes = (0..(accounts as usize).div_ceil(PIECE_ACCOUNTS))
             .map(|at| (balances.node(PIECE_SHARD_LEVEL, at), profiles.node(PIECE_PAGE_LEVEL, at)))
             .collect();
-        let venues = (0..self.opening.venues).map(|at| self.venues.tree().node(0, at)).collect();
+        let venues =
+            (0..self.venues.all().len()).map(|at| self.venues.tree().node(0, at)).collect();
         self.balances.freeze();
         self.snapshot = Some(Snapshot {
             accounts,
             pages: self.profiles.pages().to_vec(),
             venues: self.venues.all().to_vec(),
+            council: Some(self.council.clone()),
             next_piece: 0,
             balances: Vec::new(),
             opening_balances: Vec::new(),
         });
-        Manifest { accounts, nodes, venues }.encode()
+        Manifest { accounts, nodes, venues, council: self.council_digest }.encode()
     }
 
     /// The next piece of the state as it was at [`State::begin_snapshot`], with its number.
@@ -82,9 +88,12 @@ impl State {
             self.opening.balances(accounts.clone(), &mut snapshot.opening_balances);
             self.balances.thaw(accounts, &mut snapshot.balances);
             put_differences(&snapshot.balances, &snapshot.opening_balances, &mut piece);
-        } else {
-            let venues = snapshot.venues.chunks(PIECE_VENUES).nth(index - account_pieces)?;
+        } else if let Some(venues) =
+            snapshot.venues.chunks(PIECE_VENUES).nth(index - account_pieces)
+        {
             venues.iter().for_each(|venue| venue.put(&mut piece));
+        } else {
+            snapshot.council.take()?.put(&mut piece);
         }
         snapshot.next_piece += 1;
         self.snapshot = Some(snapshot);

@@ -1,13 +1,14 @@
 //! The adapter through which the HTTP API calls on the validator's threads.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::mpsc::Sender;
 use std::time::Duration;
 
 use tidewater_api::{Backend, Reply};
 use tidewater_store::StoreReader;
-use tidewater_types::{Batch, IncompatiblePeer, Verified};
-use tidewater_validator::{Execution, QueueFull, Status};
+use tidewater_types::{Batch, IncompatiblePeer, ValidatorId, Verified};
+use tidewater_validator::{Declined, Execution, Status};
 
 use crate::metrics::Metrics;
 use crate::threads::{Inbox, Input, Task};
@@ -24,7 +25,7 @@ impl Backend for Threads {
         &self,
         batches: Vec<Verified<Batch>>,
         hold: Duration,
-        reply: Reply<Vec<Result<(), QueueFull>>>,
+        reply: Reply<Vec<Result<(), Declined>>>,
     ) {
         self.ordering.send(Input::Submit { batches, hold, reply });
     }
@@ -39,6 +40,10 @@ impl Backend for Threads {
 
     fn incompatible_peers(&self) -> Vec<IncompatiblePeer> {
         self.metrics.greeter.incompatible()
+    }
+
+    fn protocols(&self) -> (u32, BTreeMap<ValidatorId, u32>) {
+        self.metrics.greeter.protocols()
     }
 
     fn metrics(&self, status: &Status, store: &StoreReader) -> String {

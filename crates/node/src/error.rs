@@ -6,7 +6,7 @@ use std::net::SocketAddr;
 use tidewater_api::TlsError;
 use tidewater_store::StoreError;
 use tidewater_types::PublicKey;
-use tidewater_validator::Halt;
+use tidewater_validator::{Halt, Stop};
 
 use crate::FileError;
 
@@ -17,7 +17,9 @@ pub enum NodeError {
     #[error(transparent)]
     File(#[from] FileError),
     /// The key is no validator's.
-    #[error("the key {0} is not a validator's in this genesis; check `key_file` and `genesis`")]
+    #[error(
+        "the key {0} is not a validator's in this genesis; check `key_file` and `genesis`, or set `number` if a decree is to seat it"
+    )]
     NotAValidator(Box<PublicKey>),
     /// The config of a real chain has this setting, which is for tests.
     #[error("`{0}` works on a test chain only; remove it from the config file")]
@@ -38,6 +40,14 @@ pub enum NodeError {
     /// The validator's own result differs from a certified one.
     #[error(transparent)]
     Diverged(#[from] Halt),
+    /// The chain has gone on to an epoch that this program cannot run.
+    #[error(transparent)]
+    UpgradeNeeded(Stop),
+    /// The validator has retired, and its key file could not be erased.
+    #[error(
+        "this validator has retired, but its key is still there ({0}); erase the key file yourself"
+    )]
+    KeyNotErased(io::Error),
     /// The system refused a thread, a poller or the like.
     #[error("the system refused a resource ({0}); check the limits on threads, files and memory")]
     System(io::Error),
@@ -68,6 +78,8 @@ impl NodeError {
             Self::Listen { .. } => "cannot_listen",
             Self::Store(error) => error.code(),
             Self::Diverged(_) => "diverged",
+            Self::UpgradeNeeded(_) => "upgrade_needed",
+            Self::KeyNotErased(_) => "key_not_erased",
             Self::System(_) => "system",
             Self::ThreadDied(_) => "thread_died",
         }

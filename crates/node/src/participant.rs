@@ -4,8 +4,8 @@ use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use bytes::Bytes;
-use tidewater_types::{Batch, Height, ValidatorId, Verified};
-use tidewater_validator::{Effect, Now, QueueFull, Report, Status, Synced, Validator};
+use tidewater_types::{Batch, HandOver, Height, ValidatorId, Verified};
+use tidewater_validator::{Declined, Effect, Now, Report, Status, Synced, Validator};
 
 /// What the ordering thread drives: a [`Validator`], or something wrapped around one.
 pub trait Participant {
@@ -19,8 +19,10 @@ pub trait Participant {
     fn synced(&mut self, synced: Synced);
     /// See [`Validator::executed`].
     fn executed(&mut self, report: Report);
+    /// See [`Validator::learn`].
+    fn learn(&mut self, hand_over: HandOver);
     /// See [`Validator::submit`].
-    fn submit(&mut self, batch: Verified<Batch>, hold: Duration) -> Result<(), QueueFull>;
+    fn submit(&mut self, batch: Verified<Batch>, hold: Duration) -> Result<(), Declined>;
     /// See [`Validator::mend`].
     fn mend(&mut self, heights: RangeInclusive<Height>);
     /// See [`Validator::step`].
@@ -52,7 +54,11 @@ impl Participant for Validator {
         self.executed(report);
     }
 
-    fn submit(&mut self, batch: Verified<Batch>, hold: Duration) -> Result<(), QueueFull> {
+    fn learn(&mut self, hand_over: HandOver) {
+        self.learn(hand_over);
+    }
+
+    fn submit(&mut self, batch: Verified<Batch>, hold: Duration) -> Result<(), Declined> {
         self.submit(batch, hold)
     }
 

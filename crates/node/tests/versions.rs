@@ -12,6 +12,7 @@ use tidewater_types::{Chain, LedgerFile, SecretKey, ValidatorEntry, ValidatorId,
 
 const OURS: Versions = Versions::OURS;
 const NEWER_PROTOCOL: Versions = Versions { protocol: OURS.protocol + 1, ..OURS };
+const OLDER_PROTOCOL: Versions = Versions { protocol: Versions::OLDEST.protocol - 1, ..OURS };
 const OLDER_LINKS: Versions = Versions { links: OURS.links - 1, ..OURS };
 const NODE: ValidatorId = ValidatorId(0);
 const PEER: ValidatorId = ValidatorId(1);
@@ -30,7 +31,7 @@ fn get(api: SocketAddr, path: &str) -> String {
 }
 
 #[test]
-fn a_peer_of_another_version_is_refused_and_shown_until_it_changes() {
+fn a_peer_of_too_old_a_version_is_refused_and_shown_until_it_changes() {
     let any_port = ([127, 0, 0, 1], 0).into();
     let listener = TcpListener::bind(any_port).unwrap();
     listener.set_nonblocking(true).unwrap();
@@ -58,9 +59,9 @@ fn a_peer_of_another_version_is_refused_and_shown_until_it_changes() {
     let refused =
         |of, ours, theirs| json!([{"validator": PEER, "of": of, "ours": ours, "theirs": theirs}]);
     for (versions, shown) in [
-        (NEWER_PROTOCOL, refused("protocol", OURS.protocol, NEWER_PROTOCOL.protocol)),
+        (OLDER_PROTOCOL, refused("protocol", OURS.protocol, OLDER_PROTOCOL.protocol)),
         (OLDER_LINKS, refused("links", OURS.links, OLDER_LINKS.links)),
-        (Versions { data_folder: 99, ..OURS }, json!([])),
+        (Versions { data_folder: 99, ..NEWER_PROTOCOL }, json!([])),
     ] {
         let (greeter, listener) = (Greeter::new(versions), listener.try_clone().unwrap());
         let emulator = Emulator::new(&Emulation::default()).unwrap();
@@ -68,22 +69,20 @@ fn a_peer_of_another_version_is_refused_and_shown_until_it_changes() {
             &chain,
             PEER,
             &key(PEER.0),
-            greeter.clone(),
+            greeter,
             listener,
             &NodeConfig::default(),
             emulator,
         )
         .unwrap();
         let (started, mut linked) = (Instant::now(), false);
-        while status()["incompatible_peers"] != shown
-            || (!linked && greeter.incompatible().is_empty())
-        {
+        let count = shown.as_array().unwrap().len();
+        while status()["incompatible_peers"] != shown || (count == 0 && !linked) {
             assert!(started.elapsed() < PATIENCE, "gave up waiting for {shown}");
             mesh.flush(Instant::now());
             let mut events = mesh.receive(Duration::from_millis(10)).unwrap();
             linked |= events.any(|event| event == Event::Connected(NODE));
         }
-        let count = shown.as_array().unwrap().len();
         assert_eq!(linked, count == 0);
         let metrics = get(node.api_address(), "/metrics");
         assert!(metrics.contains(&format!("tidewater_peers_incompatible {count}")), "{metrics}");

@@ -6,7 +6,7 @@ use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
-use tidewater_types::{Flaw, VenueId};
+use tidewater_types::{Flaw, MAX_VALIDATORS, ValidatorId, VenueId};
 
 use super::{DelayProfile, FileError, FileKind, Timers};
 
@@ -23,6 +23,18 @@ pub struct NodeConfig {
     pub accounts_file: PathBuf,
     /// The validator's key file. Its key says which validator of the genesis this is.
     pub key_file: PathBuf,
+    /// The number under which a decree seats this validator. One of the genesis needs none.
+    pub number: Option<ValidatorId>,
+    /// The URLs of some validators' APIs. They are asked for hand-overs, as all known ones are, at a start
+    /// and in a stall. A validator that has slept until every address that it knows is gone needs one.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub seeds: Vec<String>,
+    /// The serials of decrees for which this validator will not say that it is ready.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub refuse_decrees: Vec<u64>,
+    /// Be able to run the version with which an upgrade is rehearsed. It is allowed on a test chain only.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub rehearse_next_version: bool,
     /// The folder for the log and the checkpoints.
     pub data_dir: PathBuf,
     /// Where to listen for other validators.
@@ -142,6 +154,10 @@ impl Default for NodeConfig {
             genesis: "genesis.toml".into(),
             accounts_file: "accounts.csv".into(),
             key_file: "validator.key".into(),
+            number: None,
+            seeds: Vec::new(),
+            refuse_decrees: Vec::new(),
+            rehearse_next_version: false,
             data_dir: "data".into(),
             peer_listen: ([0, 0, 0, 0], 7400).into(),
             api_listen: ([127, 0, 0, 1], 7401).into(),
@@ -189,6 +205,7 @@ impl NodeConfig {
             ("uplink_mbit", self.uplink_mbit, UPLINKS_MBIT),
             ("retention_mb", self.retention_mb, 1..=1 << 30),
             ("execution_threads", self.execution_threads as u64, 1..=64),
+            ("number", self.number.unwrap_or_default().0.into(), 0..=MAX_VALIDATORS as u64 - 1),
             ("queue_mb", self.queue_mb as u64, 1..=4096),
             ("venue_window_mb", self.venue_window_mb as u64, 1..=4096),
         ];
@@ -199,6 +216,10 @@ impl NodeConfig {
             let is_first = self.shares[..at].iter().all(|earlier| earlier.venue != entry.venue);
             Flaw::unless(is_first, format!("shares.{at}.venue"), "already has a share")?;
             Flaw::unless_within(1..=64, format!("shares.{at}.share"), entry.share)?;
+        }
+        for (at, seed) in self.seeds.iter().enumerate() {
+            let is_url = seed.starts_with("https://") || seed.starts_with("http://");
+            Flaw::unless(is_url, format!("seeds.{at}"), "must be like https://host:port")?;
         }
         let paired = self.tls_certificate.is_some() == self.tls_key.is_some();
         Flaw::unless(paired, "tls_key", "must be set together with `tls_certificate`")?;

@@ -118,6 +118,7 @@ impl Timers {
 /// Most timers repeat something, so 0 would have a thread spin.
 fn allowed_ms(key: &str) -> RangeInclusive<u64> {
     match key {
+        "trust_ended_epoch_ms" => 0..=30 * 86_400_000,
         "min_round_ms" => 0..=10_000,
         "max_bulk_ms" => 0..=100,
         _ => 1..=600_000,

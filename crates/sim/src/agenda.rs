@@ -1,8 +1,9 @@
 //! The event queue and the simulated clock. Events of one instant happen in the order in which they
 //! were scheduled.
 
-use std::collections::BTreeMap;
-use std::collections::btree_map::OccupiedEntry;
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
+use std::collections::binary_heap::PeekMut;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -39,11 +40,17 @@ pub(super) enum Event {
     Venue(Turn),
 }
 
+/// The low bits of a key, which say where its event is kept.
+const PLACE_BITS: u32 = 26;
+
 #[derive(Default)]
 pub(super) struct Agenda {
     now: Duration,
-    /// By nanosecond, and then by order of setting.
-    events: BTreeMap<(u64, u64), Event>,
+    /// From the high bits down: the nanosecond, the order of setting, and a place in `events`.
+    /// Sorting whole events took a twentieth of a run.
+    keys: BinaryHeap<Reverse<u128>>,
+    events: Vec<Option<Event>>,
+    vacant: Vec<usize>,
     set: u64,
 }
 
@@ -53,8 +60,15 @@ impl Agenda {
     }
 
     pub(super) fn at(&mut self, time: Duration, event: Event) {
+        let place = self.vacant.pop().unwrap_or_else(|| {
+            self.events.push(None);
+            self.events.len() - 1
+        });
+        self.events[place] = Some(event);
         self.set += 1;
-        self.events.insert((time.max(self.now).as_nanos() as u64, self.set), event);
+        assert!(place >> PLACE_BITS == 0 && self.set >> (64 - PLACE_BITS) == 0, "too many events");
+        let low = self.set << PLACE_BITS | place as u64;
+        self.keys.push(Reverse(time.max(self.now).as_nanos() << 64 | u128::from(low)));
     }
 
     pub(super) fn after(&mut self, delay: Duration, event: Event) {
@@ -63,9 +77,14 @@ impl Agenda {
 
     /// Moves time on to the next event, or to `end` if there is none by then.
     pub(super) fn advance(&mut self, end: Duration) -> Option<Event> {
-        let next = self.events.first_entry().filter(|next| next.key().0 <= end.as_nanos() as u64);
-        let next = next.map(OccupiedEntry::remove_entry);
-        self.now = next.as_ref().map_or(end, |((nanos, _), _)| Duration::from_nanos(*nanos));
-        next.map(|(_, event)| event)
+        let next = self.keys.peek_mut().filter(|next| next.0 >> 64 <= end.as_nanos());
+        let Some(Reverse(key)) = next.map(PeekMut::pop) else {
+            self.now = end;
+            return None;
+        };
+        self.now = Duration::from_nanos((key >> 64) as u64);
+        let place = key as usize % (1 << PLACE_BITS);
+        self.vacant.push(place);
+        self.events[place].take()
     }
 }

@@ -52,9 +52,10 @@ impl Bounds {
         };
         let target = if is_mild { TARGETS.0 } else { TARGETS.1 };
         let delay = plan.links.longest_delay().max(LEAST_DELAY);
+        let size = plan.committees().map(|members| members.len()).max().unwrap_or(plan.size);
         let memory_bytes =
-            MEMORY_BYTES + MEMORY_BYTES_FOR_A_PEER * plan.size + bytes_for_load(plan.rate) as usize;
-        let sizes = (plan.size, plan.traitors.len());
+            MEMORY_BYTES + MEMORY_BYTES_FOR_A_PEER * size + bytes_for_load(plan.rate) as usize;
+        let sizes = (size, plan.traitors.len());
         Self {
             wait: target.mul_f64(delay.div_duration_f64(Links::INTERNET.longest_delay())),
             memory_bytes,

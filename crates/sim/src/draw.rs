@@ -35,10 +35,12 @@ pub enum Rigour {
     /// The same faults, but `f` liars all attack the bounds on history and memory, and are first given
     /// the time to strike.
     Cargo,
+    /// `Full`, or in one seed of eight `Cargo`, and in three seeds of four some changes of epoch as well.
+    Epochs,
 }
 
 impl Rigour {
-    /// What the protocol stands up to. The tests hold it to this, and `sim` does by default.
+    /// What the protocol stands up to. The tests hold it to this within one epoch.
     pub const MET: Self = Self::Full;
 }
 
@@ -71,6 +73,9 @@ fn draw_tuning(mut tuning: Tuning, rng: &mut impl Rng) -> Tuning {
 impl Plan {
     /// The plan of a seed.
     pub fn draw(size: usize, seed: u64, rigour: Rigour) -> Self {
+        if rigour == Rigour::Epochs {
+            return Self::draw_with_changes(size, seed);
+        }
         let mut plan = Self::draw_trouble(size, seed);
         // A stream of its own, so that a seed has the same incidents at either rigour.
         let rng = &mut ChaCha8Rng::seed_from_u64(seed ^ (size as u64) << 48);

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use tidewater_consensus::Slot;
-use tidewater_types::{Batch, Digest, HeightRecord, ValidatorId, ValidatorSet};
+use tidewater_types::{Batch, Digest, Epoch, HeightRecord, ValidatorId, ValidatorSet};
 
 /// What one host has done.
 #[derive(Clone, Copy, Debug, Default)]
@@ -29,12 +29,14 @@ pub(super) struct Gauges {
     pub committed: u64,
     /// When each height was first certified, and how many transactions it committed.
     pub heights: Vec<(Duration, u64)>,
+    /// When each epoch's last height was first certified.
+    pub hand_overs: Vec<Duration>,
     /// The size of all the batches that were ordered.
     pub ordered_bytes: u64,
     /// Those that an honest validator carried after another had.
     pub duplicated: u64,
     /// The traitors' vertices that honest validators have fetched from each other.
-    pub cargo: HashMap<Slot, HashSet<Digest>>,
+    pub cargo: HashMap<(Epoch, Slot), HashSet<Digest>>,
     /// Who has carried each batch, by the end of its signature.
     carriers: HashMap<[u8; 16], ValidatorSet>,
 }

@@ -9,8 +9,9 @@ use std::alloc::{GlobalAlloc, Layout};
 use std::cell::Cell;
 use std::io;
 
-use mimalloc::MiMalloc;
 use tidewater_store::{Disk, File};
+
+use super::recycler::Recycler;
 
 #[global_allocator]
 static ALLOCATOR: Counting = Counting;
@@ -49,31 +50,31 @@ impl Meter {
 struct Counting;
 
 #[allow(unsafe_code)]
-// SAFETY: each call goes to mimalloc as it came. Counting neither allocates nor unwinds: the cell
+// SAFETY: each call goes to the recycler as it came. Counting neither allocates nor unwinds: the cell
 // is initialised by a constant, and has no destructor.
 unsafe impl GlobalAlloc for Counting {
     unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
         Meter::add(layout.size() as isize);
         // SAFETY: the caller's promises are passed on.
-        unsafe { MiMalloc.alloc(layout) }
+        unsafe { Recycler.alloc(layout) }
     }
 
     unsafe fn alloc_zeroed(&self, layout: Layout) -> *mut u8 {
         Meter::add(layout.size() as isize);
         // SAFETY: as above.
-        unsafe { MiMalloc.alloc_zeroed(layout) }
+        unsafe { Recycler.alloc_zeroed(layout) }
     }
 
     unsafe fn realloc(&self, block: *mut u8, layout: Layout, size: usize) -> *mut u8 {
         Meter::add(size as isize - layout.size() as isize);
         // SAFETY: as above.
-        unsafe { MiMalloc.realloc(block, layout, size) }
+        unsafe { Recycler.realloc(block, layout, size) }
     }
 
     unsafe fn dealloc(&self, block: *mut u8, layout: Layout) {
         Meter::add(-(layout.size() as isize));
         // SAFETY: as above.
-        unsafe { MiMalloc.dealloc(block, layout) }
+        unsafe { Recycler.dealloc(block, layout) }
     }
 }
 

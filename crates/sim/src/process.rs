@@ -10,7 +10,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use tidewater_node::Participant;
 use tidewater_store::{CheckpointWriter, LogWriter, Scrubber, StoreReader};
-use tidewater_types::{AccountId, Effort, Height};
+use tidewater_types::{AccountId, Effort, Epochs, Height, ValidatorSet};
 use tidewater_validator::{
     Effect, Execution, Job, Now, Output, Record, Report, Request, Unsent, serve,
 };
@@ -19,6 +19,7 @@ use super::cost::{self, Traffic};
 use super::heap::Meter;
 use super::judge::Read;
 use super::network::Letter;
+use super::plan::Milestone;
 
 /// The threads of a node.
 #[derive(Clone, Copy, Debug)]
@@ -59,6 +60,11 @@ pub(super) struct Process {
     pub started: Duration,
     pub salt: [u8; 8],
     pub certified: Height,
+    /// What its API knows, and when it last certified a height or asked another's API for hand-overs.
+    pub epochs: Epochs,
+    pub sought_at: Duration,
+    /// Those with whom its transport may link.
+    pub roster: ValidatorSet,
     pub queues: Queues,
     pub meter: Meter,
 }
@@ -76,7 +82,9 @@ pub(super) struct Queues {
     pub jobs: VecDeque<Job>,
     /// What the job that is taking its time will report.
     pub reports: Vec<Report>,
-    pub enclosed: Vec<Letter>,
+    pub enclosed: Vec<(ValidatorSet, Letter)>,
+    /// The steps of a change of epoch that the effects so far have shown.
+    pub milestones: Vec<Milestone>,
     /// When it last signed a vertex.
     pub signed_at: Option<Duration>,
     /// Answers that wait for their height to be certified.

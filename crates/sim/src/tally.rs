@@ -36,6 +36,10 @@ pub enum Count {
     AnchorsSkipped,
     /// Slots that were decided through a later anchor.
     AnchorsIndirect,
+    /// Traitors that have been replaced as primaries. Only [`Figures`](crate::Figures) has this and the next.
+    TraitorsStruck,
+    /// Traitors that have the first slot of a scheduled round, at the end of a run.
+    TraitorsLeading,
     /// Heights that were taken from peers.
     HeightsFetched,
     /// Checkpoints that were taken from peers.
@@ -48,6 +52,18 @@ pub enum Count {
     CargoBytes,
     /// The distinct vertices among those, leaving out the first of each slot.
     CargoTwins,
+    /// Changes of epoch that took effect.
+    EpochChanges,
+    /// Decrees of a charter that passed, and were made void by another.
+    VoidCharters,
+    /// Leavers that were released.
+    Retirements,
+    /// Validators that stopped because their program lacked the next version.
+    UpgradesMissed,
+    /// Hand-overs that validators were given by an API, for want of a peer.
+    HandOversSought,
+    /// Times that every victim of an incident stopped at a step of a change of epoch.
+    CrashesInChange,
     /// Requests for vertices in the last second of a run.
     FinalFetches,
 }

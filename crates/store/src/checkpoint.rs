@@ -7,8 +7,8 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use tidewater_types::wire::TRUSTED;
-use tidewater_types::{Height, HeightRecord, Round, Wire, wire_struct};
-use tidewater_validator::CheckpointWrite;
+use tidewater_types::{Height, HeightRecord, Wire, wire_struct};
+use tidewater_validator::{CheckpointWrite, EpochRound};
 
 use crate::Disk;
 use crate::blocks::{BlockReader, BlockWriter, Span};
@@ -22,7 +22,7 @@ const WRITE_BYTES: usize = 256 << 10;
 const SYNC_BYTES: u64 = 4 << 20;
 
 struct Footer {
-    collected: Round,
+    collected: EpochRound,
     /// The height's record and the manifest.
     head: Span,
     /// In order of index.
@@ -45,7 +45,7 @@ impl Checkpoint {
     }
 
     /// Vertices at or below this round are not needed to go on from it.
-    pub(crate) fn collected(&self) -> Round {
+    pub(crate) fn collected(&self) -> EpochRound {
         self.footer.collected
     }
 
@@ -100,7 +100,7 @@ impl CheckpointWriter {
     fn begin(
         &mut self,
         record: Arc<HeightRecord>,
-        collected: Round,
+        collected: EpochRound,
         manifest: Bytes,
     ) -> io::Result<()> {
         let disk = &*self.shared.disk;

@@ -5,17 +5,16 @@
 
 use std::sync::Arc;
 
-use tidewater_consensus::Orderer;
-use tidewater_types::{Chain, HeightRecord, ValidatorId};
-use tidewater_validator::{Log, Record};
+use tidewater_types::{Chain, Epochs, HandOver, HeightRecord, ProofError, ValidatorId};
+use tidewater_validator::{EpochRound, Log, Record};
 
 use crate::entry::Owner;
 use crate::recovery::survey;
-use crate::{Disk, LogWriter, Retention, StoreError, StoreReader};
+use crate::{Disk, LogWriter, Retention, StoreError, StoreReader, hand_overs};
 
 /// An open data folder that takes heights. It can be cut short at any point, and begun again.
 pub struct Import {
-    chain: Arc<Chain>,
+    epochs: Epochs,
     log: LogWriter,
     reader: StoreReader,
 }
@@ -28,10 +27,28 @@ impl Import {
         validator: ValidatorId,
     ) -> Result<Self, StoreError> {
         let owner = Owner { chain: chain.id(), validator };
-        let (shared, memory) = survey(disk, owner)?;
+        let (shared, memories) = survey(disk, owner)?;
+        let epochs = hand_overs::read(&*shared.disk, chain)?;
         shared.write_indexes()?;
-        let log = LogWriter::start(shared.clone(), owner, Retention::Archive, memory)?;
-        Ok(Self { chain, log, reader: StoreReader(shared) })
+        let log = LogWriter::start(shared.clone(), owner, Retention::Archive, memories)?;
+        Ok(Self { epochs, log, reader: StoreReader(shared) })
+    }
+
+    /// The epochs whose hand-overs the folder holds.
+    pub fn epochs(&self) -> &Epochs {
+        &self.epochs
+    }
+
+    /// Verifies a hand-over, and keeps it if it is new. It must come before any height of the next epoch.
+    pub fn add_hand_over(
+        &mut self,
+        hand_over: HandOver,
+    ) -> Result<Result<(), ProofError>, StoreError> {
+        let pushed = self.epochs.push(hand_over.clone());
+        if pushed == Ok(true) {
+            self.log.append(Record::HandOver(hand_over))?;
+        }
+        Ok(pushed.map(drop))
     }
 
     /// Logs a height that has been verified, unless the folder can already read it. Says whether
@@ -40,8 +57,8 @@ impl Import {
         if self.reader.logged(record.height()).is_some() {
             return Ok(false);
         }
-        let after = Orderer::resume(&self.chain, &record.resume);
-        let collected = after.expect("an honest validator encoded it").collected();
+        let collected = EpochRound::collected_by(&record, &self.epochs);
+        let collected = collected.expect("its epoch is known, and an honest validator encoded it");
         self.log.append(Record::Height { record: record.into(), collected })?;
         Ok(true)
     }

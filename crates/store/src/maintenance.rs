@@ -11,7 +11,7 @@ use std::io;
 use std::sync::Arc;
 use std::sync::mpsc::{self, Receiver, Sender, TryRecvError};
 
-use tidewater_types::Round;
+use tidewater_validator::EpochRound;
 
 use crate::catalogue::Shared;
 use crate::compaction::compact;
@@ -26,7 +26,7 @@ pub(crate) struct Job {
     /// The segment that has just been started, durably.
     pub open_segment: u64,
     /// The collection round that a start would reach from the full segments alone.
-    pub released: Round,
+    pub released: EpochRound,
 }
 
 impl Job {

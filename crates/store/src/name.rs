@@ -1,12 +1,13 @@
 //! What the files are called, and which versions wrote them.
 //!
 //! Every name ends in the data folder's version and the protocol's, as in `log-000000000007.f3.p5`.
+//! The protocol's is that of the first epoch, so an upgrade renames nothing and can be undone.
 //! That ending never changes its form. It is not in the contents, because bytes that this program
 //! cannot read look like damage, and damage makes a validator forget what it signed.
 
 use std::fmt;
 
-use tidewater_types::{Height, VersionMismatch, Versioned, Versions};
+use tidewater_types::{Epoch, Height, VersionMismatch, Versioned, Versions};
 
 /// Ends the name of a file until it is complete and synced.
 pub(crate) const UNFINISHED: &str = ".unfinished";
@@ -17,6 +18,7 @@ pub(crate) enum Name {
     Segment(u64),
     Index(u64),
     Checkpoint(Height),
+    HandOver(Epoch),
 }
 
 impl Name {
@@ -27,7 +29,7 @@ impl Name {
         // The first format had no ending.
         let first = (name.is_some() && ending.is_empty()).then_some((1, 1));
         let Some((data_folder, protocol)) = parse_ending(ending).or(first) else { return Ok(None) };
-        Versioned::Protocol.require(Versions::OURS.protocol, protocol)?;
+        Versioned::Protocol.require(Versions::OLDEST.protocol, protocol)?;
         Versioned::DataFolder.require(Versions::OURS.data_folder, data_folder)?;
         Ok(name.filter(|name| name.to_string() == text))
     }
@@ -39,6 +41,7 @@ impl Name {
             "log" => Some(Self::Segment(number)),
             "index" => Some(Self::Index(number)),
             "checkpoint" => Some(Self::Checkpoint(Height(number))),
+            "handover" => Some(Self::HandOver(Epoch(number))),
             _ => None,
         }
     }
@@ -59,8 +62,9 @@ impl fmt::Display for Name {
             Self::Segment(number) => ("log", number),
             Self::Index(number) => ("index", number),
             Self::Checkpoint(Height(height)) => ("checkpoint", height),
+            Self::HandOver(Epoch(epoch)) => ("handover", epoch),
         };
-        let Versions { data_folder, protocol, .. } = Versions::OURS;
+        let Versions { data_folder, protocol, .. } = Versions::OLDEST;
         write!(f, "{kind}-{number:012}.f{data_folder}.p{protocol}")
     }
 }

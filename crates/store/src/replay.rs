@@ -6,8 +6,8 @@ use std::io;
 use std::sync::Arc;
 
 use tidewater_ledger::{Restore, State};
-use tidewater_types::{Chain, Height, HeightRecord, Round};
-use tidewater_validator::Execution;
+use tidewater_types::{Epochs, Header, Height, HeightRecord};
+use tidewater_validator::{EpochRound, Execution};
 
 use crate::checkpoint::Checkpoint;
 use crate::name::Name;
@@ -15,18 +15,22 @@ use crate::recovery::discard;
 use crate::{Options, StoreError, StoreReader};
 
 /// A height that the state stands at, and its collection round. `None` is the genesis.
-pub(crate) type Reached = Option<(Arc<HeightRecord>, Round)>;
+pub(crate) type Reached = Option<(Arc<HeightRecord>, EpochRound)>;
 
 /// Executes logged heights for as long as they follow one another.
 pub(crate) fn replay(
     reader: &StoreReader,
     (state, mut reached): (State, Reached),
+    epochs: &Epochs,
     options: &Options,
 ) -> Result<(Execution, Reached), StoreError> {
     let header = reached.as_ref().map(|(record, _)| *record.header());
-    let mut execution = Execution::new(options.chain.clone(), options.threads, state, header);
+    let chain = epochs.chain(state.epoch()).expect("a checkpoint is verified by its epoch");
+    let mut execution = Execution::new(chain.clone(), options.threads, state, header);
     let mut next = header.map_or(Height(1), |header| header.height + 1);
-    while let Some((record, collected)) = reader.logged(next) {
+    while let Some((record, collected)) = reader.logged(next)
+        && has_sequel(record.header(), epochs)
+    {
         execution.replay(&record)?;
         (reached, next) = (Some((Arc::new(record), collected)), next + 1);
     }
@@ -36,10 +40,10 @@ pub(crate) fn replay(
 
 pub(crate) fn restore_newest(
     reader: &StoreReader,
-    chain: &Chain,
+    epochs: &Epochs,
 ) -> io::Result<Option<(State, Reached)>> {
     for checkpoint in reader.checkpoints().iter().rev() {
-        if let Some((state, record)) = restore(checkpoint, chain) {
+        if let Some((state, record)) = restore(checkpoint, epochs) {
             return Ok(Some((state, Some((record, checkpoint.collected())))));
         }
         // It must not stay, or the log that it seems to replace could be pruned.
@@ -49,9 +53,15 @@ pub(crate) fn restore_newest(
     Ok(None)
 }
 
-fn restore(checkpoint: &Checkpoint, chain: &Chain) -> Option<(State, Arc<HeightRecord>)> {
+/// Whether the epoch of the height after `header` is known. It is not if its hand-over was damaged.
+fn has_sequel(header: &Header, epochs: &Epochs) -> bool {
+    header.decree.is_none() || epochs.end_of(header.epoch).is_some()
+}
+
+fn restore(checkpoint: &Checkpoint, epochs: &Epochs) -> Option<(State, Arc<HeightRecord>)> {
     let (record, manifest) = checkpoint.head()?;
-    record.verify(chain).ok()?;
+    epochs.verify(&record.certified).and_then(|()| record.verify_parts()).ok()?;
+    let chain = Some(epochs.latest()).filter(|_| has_sequel(record.header(), epochs))?;
     let mut restore = Restore::new(chain.genesis(), record.header().state, &manifest).ok()?;
     for index in 0..restore.piece_count() {
         restore.add(index, &checkpoint.piece(index)?).ok()?;

@@ -271,7 +271,7 @@ impl<'a> Player<'a> {
         message.put_u64(self.round);
         message.put_i64(wall().as_micros() as i64);
         message.resize(len, 0);
-        self.mesh.broadcast(&Bytes::from(message), lane, urgency, now);
+        self.mesh.broadcast(ValidatorSet::ALL, &Bytes::from(message), lane, urgency, now);
     }
 
     fn parcel_gap(&self) -> Duration {

@@ -10,7 +10,7 @@ use std::time::{Duration, Instant, SystemTime};
 
 use bytes::{Buf, BytesMut};
 use tidewater_settings::{DelayProfile, Emulation, FileError, Partitions};
-use tidewater_types::{Committee, Timestamp, ValidatorId, ValidatorSet};
+use tidewater_types::{Timestamp, ValidatorId, ValidatorSet};
 
 use super::pipe::Pipe;
 use super::session::PACKET_BYTES;
@@ -113,12 +113,7 @@ impl Emulator {
     }
 
     /// Those whom `me` cannot reach, or `None` if that cannot have changed since the last call.
-    pub(super) fn cut_off(
-        &mut self,
-        me: ValidatorId,
-        committee: Committee,
-        now: Instant,
-    ) -> Option<ValidatorSet> {
+    pub(super) fn cut_off(&mut self, me: ValidatorId, now: Instant) -> Option<ValidatorSet> {
         let path = self.path.as_ref().filter(|_| now >= self.next_look)?;
         let modified = fs::metadata(path).and_then(|file| file.modified()).ok();
         if modified != self.modified {
@@ -131,6 +126,11 @@ impl Emulator {
         let wall = Timestamp::from(SystemTime::now());
         let change_ms = self.timetable.next_change(wall).map_or(u64::MAX, |at| at.since(wall));
         self.next_look = now + Duration::from_millis(change_ms.min(REREAD_MS));
-        Some(committee.members().filter(|&peer| self.timetable.separate(me, peer, wall)).collect())
+        Some(
+            ValidatorSet::ALL
+                .iter()
+                .filter(|&peer| self.timetable.separate(me, peer, wall))
+                .collect(),
+        )
     }
 }

@@ -4,18 +4,20 @@
 use std::time::Instant;
 
 use bytes::Bytes;
+use tidewater_types::ValidatorSet;
 
 #[derive(Default)]
 pub(super) struct Enclosed {
-    messages: Vec<Bytes>,
+    /// Each with those whom it is for.
+    messages: Vec<(ValidatorSet, Bytes)>,
     /// When they must leave by themselves.
     due: Option<Instant>,
 }
 
 impl Enclosed {
     /// Holds a message until `latest`, at the longest.
-    pub fn push(&mut self, message: Bytes, latest: Instant) {
-        self.messages.push(message);
+    pub fn push(&mut self, to: ValidatorSet, message: Bytes, latest: Instant) {
+        self.messages.push((to, message));
         self.due.get_or_insert(latest);
     }
 
@@ -23,7 +25,7 @@ impl Enclosed {
         self.due
     }
 
-    pub fn take(&mut self) -> Vec<Bytes> {
+    pub fn take(&mut self) -> Vec<(ValidatorSet, Bytes)> {
         std::mem::take(self).messages
     }
 }

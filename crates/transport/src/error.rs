@@ -29,6 +29,8 @@ pub(super) enum LinkError {
     Closed,
     #[error("the peer opened a newer connection")]
     Replaced,
+    #[error("its key is no longer that of a validator")]
+    Unseated,
     #[error("the peer has said nothing for longer than `link_silence_ms`")]
     Silent,
     #[error("the peer has acknowledged nothing for longer than `link_silence_ms`")]

@@ -1,5 +1,5 @@
 //! Version negotiation. The first thing that two validators send on a link is a *greeting*, which
-//! holds their versions, and they link only if those are equal.
+//! holds their highest versions. They link unless one is older than the oldest that the other speaks.
 //!
 //! A greeting comes after the handshake, so a stranger cannot raise a false alarm with one. Its
 //! eight bytes never change, whatever follows them, so any two programs can name their difference.
@@ -25,6 +25,8 @@ pub struct Greeter {
 
 #[derive(Default)]
 struct Greeted {
+    /// The highest version of the protocol that it can run.
+    protocol: u32,
     mismatch: Option<VersionMismatch>,
     warned: Option<Instant>,
 }
@@ -46,11 +48,12 @@ impl Greeter {
         greeting: Greeting,
     ) -> Result<(), VersionMismatch> {
         let both = u64::from_le_bytes(greeting);
-        let verdict = (Versioned::Protocol.require(self.ours.protocol, both as u32))
-            .and(Versioned::Links.require(self.ours.links, (both >> 32) as u32));
+        let (ours, oldest, protocol) = (self.ours, Versions::OLDEST, both as u32);
+        let verdict = (Versioned::Protocol.require_since(oldest.protocol, ours.protocol, protocol))
+            .and(Versioned::Links.require_since(oldest.links, ours.links, (both >> 32) as u32));
         let mut peers = self.peers();
         let greeted = peers.entry(peer).or_default();
-        greeted.mismatch = verdict.err();
+        (greeted.protocol, greeted.mismatch) = (protocol, verdict.err());
         if let Err(mismatch) = verdict
             && greeted.warned.is_none_or(|warned| warned.elapsed() > BETWEEN_WARNINGS)
         {
@@ -66,6 +69,12 @@ impl Greeter {
             greeted.mismatch.map(|mismatch| IncompatiblePeer { validator, mismatch })
         };
         self.peers().iter().filter_map(refused).collect()
+    }
+
+    /// The highest version of the protocol that this program has, and that each peer had when it last
+    /// greeted us. This is how to count upgrades before decreeing one.
+    pub fn protocols(&self) -> (u32, BTreeMap<ValidatorId, u32>) {
+        (self.ours.protocol, self.peers().iter().map(|(id, it)| (*id, it.protocol)).collect())
     }
 
     fn peers(&self) -> MutexGuard<'_, BTreeMap<ValidatorId, Greeted>> {
@@ -87,8 +96,8 @@ mod tests {
         let log = Arc::new(tempfile::tempfile().unwrap());
         let subscriber = tracing_subscriber::fmt().with_writer(log.clone()).finish();
         tracing::subscriber::with_default(subscriber, || {
-            let greeter = Greeter::new(Versions { protocol: 7, ..OURS });
-            for protocol in [8, 8, 7, 8] {
+            let greeter = Greeter::new(Versions { protocol: 700, ..OURS });
+            for protocol in [8, 8, 700, 8] {
                 let _ = greeter.judge(PEER, Greeter::new(Versions { protocol, ..OURS }).greeting());
             }
         });
@@ -96,7 +105,7 @@ mod tests {
         let said = std::io::read_to_string(&*log).unwrap();
         assert_eq!(said.lines().count(), 1, "{said}");
         assert!(
-            said.contains("version 8 of the protocol, and this program has version 7"),
+            said.contains("version 8 of the protocol, and this program has version 700"),
             "{said}"
         );
     }

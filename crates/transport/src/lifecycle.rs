@@ -4,8 +4,10 @@ use std::net::SocketAddr;
 use std::time::Instant;
 
 use mio::{Interest, Token};
-use tidewater_types::{Chain, ValidatorId};
+use tidewater_types::{Chain, ValidatorEntry, ValidatorId};
+use tidewater_validator::Roster;
 
+use super::dialler::Dialler;
 use super::handshakes::Authenticated;
 use super::link::Link;
 use super::session::{Head, Session};
@@ -31,8 +33,9 @@ impl Mesh {
         budget.spend(LINK_COST_BYTES, now);
         self.with_link(peer, now, |_, _| Err(LinkError::Replaced));
 
-        let session = Session::new(self.me, sealing, opening, now);
-        self.peers[peer.index()].link = Some(Box::new(Link::new(peer, session, socket, now)));
+        let session = Session::new(self.me, self.founders, sealing, opening, now);
+        self.peers[peer.index()].link =
+            Some(Box::new(Link::new(peer, self.founders, session, socket, now)));
         self.linked.insert(peer);
         if dialled {
             self.open_socket(peer, None, now);
@@ -94,12 +97,29 @@ impl Mesh {
         }
     }
 
-    /// From now on, dials the addresses in `chain`. A link that is up is left alone, and a false
+    /// From now on, keeps links to these peers and no others. A link ends at once if its key has gone.
+    pub fn relink(&mut self, roster: &Roster, now: Instant) {
+        self.pending.tls.pin(roster);
+        let before = std::mem::replace(&mut self.roster, roster.clone());
+        let is_same =
+            |peer| before.get(&peer).map(|it| &it.key) == roster.get(&peer).map(|it| &it.key);
+        for peer in self.linked.iter().filter(|peer| !is_same(*peer)) {
+            self.disconnect(peer, &LinkError::Unseated);
+        }
+        self.diallers.retain(|(peer, _)| is_same(*peer));
+        let newcomers = roster.range(self.me..).filter(|(peer, _)| !is_same(**peer));
+        self.diallers
+            .extend(newcomers.map(|(peer, entry)| (*peer, Dialler::new(&entry.address, now))));
+    }
+
+    /// From now on, dials the addresses that `chain` has for the same keys. A link that is up is left alone, and a false
     /// address can do no more than keep one down, since a peer is known by its key.
     pub fn readdress(&mut self, chain: &Chain, now: Instant) {
         for (peer, dialler) in &mut self.diallers {
-            let address = &chain.genesis().validators[peer.index()].address;
-            if dialler.rename(address, now) {
+            if let Some(ValidatorEntry { key, address, .. }) = chain.validator(*peer)
+                && self.roster.get(peer).is_some_and(|known| known.key == *key)
+                && dialler.rename(address, now)
+            {
                 tracing::info!(%peer, address, "a peer has moved");
             }
         }

@@ -16,10 +16,15 @@ use tidewater_validator::{Budget, Lane};
 
 use super::LinkError;
 use super::outlet::Outlet;
-use super::session::{Head, PACKET_BYTES, Session};
+use super::session::{Head, MAX_OPEN_BYTES, PACKET_BYTES, Session};
 use super::socket::{MAX_BURST_PACKETS, Socket};
 
 pub(super) const MAX_QUEUED_BYTES: usize = 16 << 20;
+/// What may be queued of answers, for all peers together. Each has an equal share, which holds at least the
+/// largest. With 10 MiB for each, 49 liars that asked and did not acknowledge could have 600 MB held.
+const ANSWER_BYTES_OF_ALL_LINKS: usize = 48 << 20;
+/// What a link may have queued for itself alone beside that share, such as our words when it is new.
+const SMALL_MESSAGE_BYTES: usize = 512 << 10;
 /// How much of its budget one peer may spend before the others have their turn.
 const TURN_COST_BYTES: usize = 512 << 10;
 /// What a read and a message are charged to the peer's budget, beside their bytes.
@@ -30,6 +35,8 @@ pub(super) struct Link {
     pub session: Session,
     lifeline: TcpStream,
     peer: ValidatorId,
+    /// Its share of [`ANSWER_BYTES_OF_ALL_LINKS`].
+    answer_bytes: usize,
     pub opened: Instant,
     /// A link is up from its first packet: a firewall may pass TCP and drop UDP.
     heard: Option<Instant>,
@@ -37,8 +44,15 @@ pub(super) struct Link {
 }
 
 impl Link {
-    pub fn new(peer: ValidatorId, session: Session, lifeline: TcpStream, now: Instant) -> Self {
-        Self { session, lifeline, peer, opened: now, heard: None, wrote: now }
+    pub fn new(
+        peer: ValidatorId,
+        validators: usize,
+        session: Session,
+        lifeline: TcpStream,
+        now: Instant,
+    ) -> Self {
+        let answer_bytes = (ANSWER_BYTES_OF_ALL_LINKS / validators).max(MAX_OPEN_BYTES);
+        Self { session, lifeline, peer, answer_bytes, opened: now, heard: None, wrote: now }
     }
 
     pub fn is_up(&self) -> bool {
@@ -74,9 +88,17 @@ impl Link {
         }
     }
 
+    /// Queues a message. A large answer is dropped if the peer has its share of those unread: it will ask
+    /// again, or ask another.
     pub fn push(&mut self, message: Bytes, lane: Lane) -> Result<(), LinkError> {
+        let is_answer = lane >= Lane::Parcel && message.is_unique();
+        if is_answer && self.session.unshared_bytes() + message.len() > self.answer_bytes {
+            return Ok(());
+        }
         self.session.push(message, lane);
-        if self.session.queued_bytes() > MAX_QUEUED_BYTES {
+        if self.session.queued_bytes() > MAX_QUEUED_BYTES
+            || self.session.unshared_bytes() > self.answer_bytes + SMALL_MESSAGE_BYTES
+        {
             Err(LinkError::Overflow)
         } else {
             Ok(())

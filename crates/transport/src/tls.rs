@@ -1,11 +1,12 @@
-//! TLS 1.3 between validators, each known by the Ed25519 key that the genesis gives it.
+//! TLS 1.3 between validators, each known by the Ed25519 key that its charter gives it.
 //!
 //! Keys are presented raw (RFC 7250), so there is no certificate to parse. The chain id is the
 //! application protocol's name, which both sides' handshake signatures cover. Those signatures
 //! begin with 64 spaces, and so can never pass for a vertex's or a header's.
 
+use std::collections::BTreeMap;
 use std::net::IpAddr;
-use std::sync::Arc;
+use std::sync::{Arc, PoisonError, RwLock};
 
 use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
 use rustls::client::{AlwaysResolvesClientRawPublicKeys, Resumption};
@@ -22,6 +23,7 @@ use rustls::{
     DistinguishedName, Error, PeerIncompatible, ServerConfig, ServerConnection, SignatureScheme,
 };
 use tidewater_types::{Chain, SecretKey, ValidatorId};
+use tidewater_validator::Roster;
 
 use super::session::Key;
 
@@ -37,6 +39,7 @@ pub(super) struct Tls {
 }
 
 impl Tls {
+    /// Accepts the keys of the committee of `chain`, until others are [pinned](Self::pin).
     pub fn new(chain: Arc<Chain>, key: &SecretKey) -> Result<Self, Error> {
         let provider = Arc::new(CryptoProvider {
             cipher_suites: vec![aws_lc_rs::cipher_suite::TLS13_AES_128_GCM_SHA256],
@@ -50,7 +53,11 @@ impl Tls {
                 .load_private_key(PrivatePkcs8KeyDer::from(key.expose_pkcs8()).into())?,
         ));
         let protocols = vec![format!("tidewater/{}", chain.id()).into_bytes()];
-        let pins = Arc::new(Pins { chain, algorithms: provider.signature_verification_algorithms });
+        let owners = chain.validators().map(|(id, entry)| (entry.key.to_bytes(), id)).collect();
+        let pins = Arc::new(Pins {
+            owners: RwLock::new(owners),
+            algorithms: provider.signature_verification_algorithms,
+        });
 
         let mut client = ClientConfig::builder_with_provider(provider.clone())
             .with_protocol_versions(&[&TLS13])?
@@ -71,6 +78,12 @@ impl Tls {
         server.send_tls13_tickets = 0;
 
         Ok(Self { client: Arc::new(client), server: Arc::new(server), pins })
+    }
+
+    /// From now on accepts these keys alone, even in a handshake that has begun.
+    pub fn pin(&self, roster: &Roster) {
+        let owners = roster.iter().map(|(id, entry)| (entry.key.to_bytes(), *id)).collect();
+        *self.pins.owners.write().unwrap_or_else(PoisonError::into_inner) = owners;
     }
 
     pub fn dial(&self, address: IpAddr) -> Result<Connection, Error> {
@@ -99,19 +112,19 @@ pub(super) fn packet_keys(session: &Connection, dialled: bool) -> Result<(Key, K
     Ok((key(dialled)?, key(!dialled)?))
 }
 
-/// Accepts the keys of the genesis, and no others.
+/// Accepts the keys of the roster, and no others.
 #[derive(Debug)]
 struct Pins {
-    chain: Arc<Chain>,
+    owners: RwLock<BTreeMap<[u8; 32], ValidatorId>>,
     algorithms: WebPkiSupportedAlgorithms,
 }
 
 impl Pins {
     fn owner(&self, presented: &CertificateDer<'_>) -> Result<ValidatorId, Error> {
         let key = presented.strip_prefix(PUBLIC_PREFIX).ok_or(CertificateError::BadEncoding)?;
-        (self.chain.committee().members())
-            .find(|&id| self.chain.validator_key(id).is_some_and(|own| own.to_bytes() == key))
-            .ok_or(CertificateError::UnknownIssuer.into())
+        let owners = self.owners.read().unwrap_or_else(PoisonError::into_inner);
+        let owner = <&[u8; 32]>::try_from(key).ok().and_then(|key| owners.get(key));
+        owner.copied().ok_or(CertificateError::UnknownIssuer.into())
     }
 }
 

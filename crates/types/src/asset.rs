@@ -4,10 +4,8 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
-use crate::Flaw;
+use crate::{Flaw, wire_struct};
 
-/// Any amount below 2^63 has at most one digit before this many.
-const MAX_DECIMALS: u8 = 18;
 /// Parts a name from its decimals in the chain id. No UTF-8 text has this byte.
 const DECIMALS_MARK: u8 = 0xff;
 
@@ -59,7 +57,12 @@ impl From<&str> for Asset {
     }
 }
 
+wire_struct!(Asset { name, decimals });
+
 impl Asset {
+    /// Any amount below 2^63 has at most one digit before this many.
+    pub const MAX_DECIMALS: u8 = 18;
+
     /// An amount of the smallest unit with its point put in: -1250 is `-12.50` with two decimals.
     pub fn decimal(&self, amount: impl Into<i128>) -> String {
         let (amount, decimals) = (amount.into(), usize::from(self.decimals));
@@ -98,7 +101,7 @@ impl Asset {
         let numbered = || assets.iter().enumerate();
         for (number, asset) in numbered() {
             let key = format_args!("assets.{number}.decimals");
-            Flaw::unless_within(0..=MAX_DECIMALS, key, asset.decimals)?;
+            Flaw::unless_within(0..=Self::MAX_DECIMALS, key, asset.decimals)?;
         }
         Flaw::unless_distinct(numbered().map(|(at, asset)| (format!("assets.{at}"), &asset.name)))
     }

@@ -11,9 +11,9 @@ use ed25519_zebra::batch;
 use rand::SeedableRng;
 use rand_chacha::ChaCha20Rng;
 
-use crate::keys::{message, statement};
+use crate::keys::{message, statement, statement_on};
 use crate::verdicts::{self, REMEMBERS_VERDICTS, Transcript};
-use crate::{Chain, Digest, Domain, Kind, PublicKey, Signature};
+use crate::{Chain, Digest, Domain, Epoch, Kind, PublicKey, Signature};
 
 const WEIGHTS: Domain = Domain::new("tidewater/signature-weights");
 /// Fewer claims than this are quicker to check one by one.
@@ -57,8 +57,20 @@ impl<'a> Claim<'a> {
         key: &'a PublicKey,
         signature: &Signature,
     ) -> Self {
-        let statement = statement(chain.id(), digest);
+        let statement = statement_on(kind, chain, digest);
         Self { kind, key, statement, signature: *signature, accelerator: chain.accelerator() }
+    }
+
+    /// The same for a kind that names no epoch, knowing only the chain id.
+    pub(crate) fn timeless(
+        kind: Kind,
+        chain: Digest,
+        digest: Digest,
+        key: &'a PublicKey,
+        signature: &Signature,
+    ) -> Self {
+        let statement = statement(chain, Epoch(0), digest);
+        Self { kind, key, statement, signature: *signature, accelerator: None }
     }
 
     /// Checks this claim alone.

@@ -1,11 +1,12 @@
-//! A contribution: one member's key and addresses, signed by that key.
+//! A contribution: one member's key, name and addresses, signed by that key.
 //!
 //! It shows that someone holds the key, and that the holder chose the role and the addresses. It
 //! names no chain, since it is made before there is one, so it can be checked with nothing else.
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Digest, Domain, Flaw, PublicKey, SecretKey, Signature, Wire};
+use crate::protocol::MAX_NAME_BYTES;
+use crate::{Digest, Domain, Flaw, PublicKey, SecretKey, Signature, Wire, wire_enum, wire_struct};
 
 const CONTRIBUTION: Domain = Domain::new("tidewater/contribution");
 /// The hosts to which plain HTTP crosses no network.
@@ -20,9 +21,10 @@ pub enum KeyUse {
     /// It was drawn at random, and is known to its owner alone.
     Real,
 }
+wire_enum!(KeyUse { 0 => Real, 1 => Test });
 
 /// What a member offers to be.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(tag = "role", rename_all = "lowercase")]
 pub enum Role {
     /// A validator, and where it is reached.
@@ -34,22 +36,25 @@ pub enum Role {
     },
     /// A venue.
     Venue,
+    /// A member of the council.
+    Councillor,
 }
-crate::wire_enum!(Role { 0 => Validator { address, api }, 1 => Venue });
+wire_enum!(Role { 0 => Validator { address, api }, 1 => Venue, 2 => Councillor });
 
 impl Role {
-    /// `validator` or `venue`.
+    /// `validator`, `venue` or `councillor`.
     pub fn name(&self) -> &'static str {
         match self {
             Self::Validator { .. } => "validator",
             Self::Venue => "venue",
+            Self::Councillor => "councillor",
         }
     }
 }
 
 /// What one member hands over in order to join. All of it is public. [`Contribution::check`] says
 /// whether to believe it.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Contribution {
     /// What the member is.
     #[serde(flatten)]
@@ -59,14 +64,24 @@ pub struct Contribution {
     pub usage: KeyUse,
     /// Its key.
     pub key: PublicKey,
+    /// What people call the member, or nothing.
+    #[serde(default, skip_serializing_if = "String::is_empty")]
+    pub name: String,
     /// That key's signature on all the rest.
     pub signature: Signature,
 }
+wire_struct!(Contribution { role, usage, key, name, signature });
 
 impl Contribution {
     /// The contribution of whoever holds `secret`.
     pub fn sign(secret: &SecretKey, usage: KeyUse, role: Role) -> Self {
-        let unsigned = Self { role, usage, key: secret.public(), signature: Signature::BLANK };
+        Self::named(secret, usage, role, "")
+    }
+
+    /// The same, for a member that has a name.
+    pub fn named(secret: &SecretKey, usage: KeyUse, role: Role, name: &str) -> Self {
+        let (key, name) = (secret.public(), name.into());
+        let unsigned = Self { role, usage, key, name, signature: Signature::BLANK };
         Self { signature: secret.sign_contribution(unsigned.digest()), ..unsigned }
     }
 
@@ -74,17 +89,21 @@ impl Contribution {
     pub fn digest(&self) -> Digest {
         let mut out = Vec::new();
         self.role.put(&mut out);
-        (self.usage == KeyUse::Test).put(&mut out);
+        self.usage.put(&mut out);
         self.key.put(&mut out);
+        if !self.name.is_empty() {
+            self.name.put(&mut out);
+        }
         CONTRIBUTION.hash(&out)
     }
 
-    /// Checks that its addresses are well formed, that its key is sound, and that the key signed it.
+    /// Checks that its name and addresses are well formed, and that a sound key has signed it.
     pub fn check(&self) -> Result<(), Flaw> {
         if let Role::Validator { address, api } = &self.role {
             Flaw::unless(host_and_port(address).is_some(), "address", "must be host:port")?;
             Flaw::unless(api_host_and_port(api).is_some(), "api", "must be https://host:port")?;
         }
+        check_name("name", &self.name)?;
         // This comes first, since anyone can make a signature that a key of small order accepts.
         self.key.check_sound("key")?;
         let problem = "is not its key's signature on these values, so someone has altered them";
@@ -94,6 +113,15 @@ impl Contribution {
     pub(crate) fn is_signed(&self) -> bool {
         self.key.signed_contribution(self.digest(), &self.signature)
     }
+}
+
+/// Refuses a member's name that could pass for another on a screen. It may be empty.
+pub fn check_name(place: &str, name: &str) -> Result<(), Flaw> {
+    let is_plain =
+        |word: &str| !word.is_empty() && word.bytes().all(|byte| byte.is_ascii_graphic());
+    let holds = name.is_empty() || name.len() <= MAX_NAME_BYTES && name.split(' ').all(is_plain);
+    let problem = "must be at most 64 printable ASCII characters, with single spaces between words";
+    Flaw::unless(holds, place, problem)
 }
 
 /// Splits `host:port`.

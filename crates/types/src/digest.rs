@@ -4,6 +4,7 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
+use crate::verdicts::{self, REMEMBERS_VERDICTS};
 use crate::{DecodeError, Reader, Wire};
 
 /// A 32-byte BLAKE3 digest. In JSON it is hexadecimal.
@@ -31,7 +32,8 @@ impl Domain {
 
     /// Hashes raw bytes.
     pub fn hash(&self, bytes: &[u8]) -> Digest {
-        Digest(blake3::keyed_hash(&self.0, bytes).into())
+        let hash = || Digest(blake3::keyed_hash(&self.0, bytes).into());
+        if REMEMBERS_VERDICTS { verdicts::digest(&self.0, bytes, hash) } else { hash() }
     }
 
     /// Hashes a value's encoding.

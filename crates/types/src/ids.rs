@@ -81,11 +81,11 @@ macro_rules! counter {
 }
 
 index! {
-    /// A validator's place in the genesis.
+    /// A validator's number, which it keeps for as long as it sits.
     ValidatorId(u16)
 }
 index! {
-    /// A venue's place in the genesis.
+    /// A venue's number. Numbers are dense, from 0, and never used again.
     VenueId(u16)
 }
 index! {
@@ -95,6 +95,10 @@ index! {
 index! {
     /// An account. Numbers are dense, from 0.
     AccountId(u32)
+}
+counter! {
+    /// A run of heights under one [`Charter`](crate::Charter). The genesis begins epoch 0.
+    Epoch
 }
 counter! {
     /// A layer of the graph. The first vertices are in round 1.
@@ -111,6 +115,14 @@ counter! {
 counter! {
     /// A number that a venue uses for at most one committed transaction.
     Nonce
+}
+counter! {
+    /// How many times a venue has [fenced](crate::Batch::fence) all that it had signed.
+    Generation
+}
+counter! {
+    /// How many [sessions](crate::Batch::session) a venue has ended in its present generation.
+    Session
 }
 counter! {
     /// Milliseconds since the Unix epoch.

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::genesis::check_ledger;
-use crate::{AccountRange, Asset, Flaw, Genesis, Protocol, PublicKey, ValidatorEntry};
+use crate::{AccountRange, Asset, Flaw, Genesis, PublicKey, ValidatorEntry};
 
 /// The venues, assets and opening balances of a chain that has no members yet.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -48,11 +48,9 @@ impl LedgerFile {
             open_quota: self.open_quota.unwrap_or(Genesis::default_open_quota().min(fitting_quota)),
             assets: self.assets.clone(),
             venues,
-            protocol: Protocol::default(),
             validators,
             accounts: self.accounts.clone(),
-            accounts_file: None,
-            signatures: Default::default(),
+            ..Genesis::default()
         }
     }
 }

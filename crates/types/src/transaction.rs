@@ -1,13 +1,14 @@
 //! Transactions, and what makes one malformed. `docs/ledger.md` says what they do.
 
 use std::fmt;
+use std::sync::Arc;
 
 use serde::de::{self, Visitor};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::{
-    AccountId, AssetId, DecodeError, MAX_POSTINGS, Reader, Restriction, VenueId, Wire, wire,
-    wire_struct,
+    AccountId, AssetId, DecodeError, Decree, MAX_POSTINGS, Reader, Restriction, VenueId, Wire,
+    wire, wire_struct,
 };
 
 /// One change to one balance. In JSON it is `[account, delta]`.
@@ -36,10 +37,10 @@ impl From<Posting> for PostingJson {
     }
 }
 
-/// One all-or-nothing change to the ledger. `P` is how the postings are held.
+/// One all-or-nothing change to the ledger. `P` is how postings are held, and `D` a decree.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case", deny_unknown_fields)]
-pub enum Transaction<P = Vec<Posting>> {
+pub enum Transaction<P = Vec<Posting>, D = Arc<Decree>> {
     /// Adds each delta to its account.
     Settle(P),
     /// Moves whatever `from` holds above `keep` to `to`.
@@ -92,6 +93,8 @@ pub enum Transaction<P = Vec<Posting>> {
         /// Its new restriction.
         to: Restriction,
     },
+    /// The council's orders. It is alone in its batch.
+    Decree(D),
 }
 
 /// What a `room` asks for. In JSON it is `{"meter": m, "set": n}` or `{"meter": m, "add": d}`.
@@ -156,15 +159,20 @@ impl From<RoomChange> for RoomJson {
     }
 }
 
-/// A transaction that borrows its postings from a batch.
-pub type TransactionRef<'a> = Transaction<&'a [Posting]>;
+/// A transaction that borrows its postings from a batch. A decree is read with [`Batch::decree`].
+///
+/// [`Batch::decree`]: crate::Batch::decree
+pub type TransactionRef<'a> = Transaction<&'a [Posting], ()>;
+
+/// The first byte of a decree's encoding.
+pub(crate) const DECREE_TAG: u8 = 9;
 
 /// Why a transaction can never be part of a batch.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("{0}")]
 pub struct Malformed(pub &'static str);
 
-impl<P> Transaction<P> {
+impl<P, D> Transaction<P, D> {
     /// Whether it changes what accounts there are or who may use them, and never a balance.
     #[inline]
     pub fn is_amendment(&self) -> bool {
@@ -180,13 +188,13 @@ impl<P> Transaction<P> {
             | Self::Cap { account, .. }
             | Self::Restrict { account, .. } => Some(account),
             Self::Settle(_) | Self::Sweep { .. } | Self::Room(_) => None,
-            Self::Open { .. } | Self::Noop {} => None,
+            Self::Open { .. } | Self::Noop {} | Self::Decree(_) => None,
         }
     }
 
-    /// The same transaction, with its postings held another way.
+    /// The same transaction, with its postings held another way, and without any decree.
     #[inline]
-    pub fn map_postings<'a, Q>(&'a self, convert: impl FnOnce(&'a P) -> Q) -> Transaction<Q> {
+    pub fn map_postings<'a, Q>(&'a self, convert: impl FnOnce(&'a P) -> Q) -> Transaction<Q, ()> {
         match *self {
             Self::Settle(ref postings) => Transaction::Settle(convert(postings)),
             Self::Sweep { from, to, keep } => Transaction::Sweep { from, to, keep },
@@ -199,14 +207,17 @@ impl<P> Transaction<P> {
             Self::Cap { account, venue } => Transaction::Cap { account, venue },
             Self::Room(change) => Transaction::Room(change),
             Self::Restrict { account, to } => Transaction::Restrict { account, to },
+            Self::Decree(_) => Transaction::Decree(()),
         }
     }
 
-    /// Decodes a transaction, leaving its list of postings to `take_postings`.
+    /// Decodes a transaction, leaving its list of postings to `take_postings`, and a decree to
+    /// `take_decree`.
     #[inline(always)]
     pub(crate) fn take_with(
         reader: &mut Reader<'_>,
         take_postings: impl FnOnce(&mut Reader<'_>) -> Result<P, DecodeError>,
+        take_decree: impl FnOnce(&mut Reader<'_>) -> Result<D, DecodeError>,
     ) -> Result<Self, DecodeError> {
         Ok(match reader.take::<u8>()? {
             0 => Self::Settle(take_postings(reader)?),
@@ -222,6 +233,7 @@ impl<P> Transaction<P> {
             6 => Self::Cap { account: reader.take()?, venue: reader.take()? },
             7 => Self::Room(reader.take()?),
             8 => Self::Restrict { account: reader.take()?, to: reader.take()? },
+            DECREE_TAG => Self::Decree(take_decree(reader)?),
             _ => return Err(DecodeError::Invalid("kind of transaction")),
         })
     }
@@ -323,11 +335,14 @@ impl Wire for Transaction {
             Self::Cap { account, venue } => (6u8, (account, venue)).put(out),
             Self::Room(change) => (7u8, change).put(out),
             Self::Restrict { account, to } => (8u8, (account, to)).put(out),
+            Self::Decree(ref decree) => (DECREE_TAG, decree.clone()).put(out),
         }
     }
 
     fn take(reader: &mut Reader<'_>) -> Result<Self, DecodeError> {
-        Self::take_with(reader, |reader| reader.list(MAX_POSTINGS, "number of postings"))
+        let take_postings =
+            |reader: &mut Reader<'_>| reader.list(MAX_POSTINGS, "number of postings");
+        Self::take_with(reader, take_postings, |reader| reader.take())
     }
 }
 

@@ -16,6 +16,8 @@ pub struct ValidatorSet([u64; WORDS]);
 impl ValidatorSet {
     /// Nobody.
     pub const EMPTY: Self = Self([0; WORDS]);
+    /// Every number that a validator can have.
+    pub const ALL: Self = Self([u64::MAX; WORDS]);
 
     /// Adds a member of the committee, and says whether it is new to the set.
     pub fn insert(&mut self, id: ValidatorId) -> bool {

@@ -1,6 +1,8 @@
 //! The versions of the three things that two programs must read alike.
 //!
-//! There is no negotiation: a program speaks one version of each, and refuses any other by name.
+//! Which version of the protocol runs is for the epoch's charter to say, and a program runs every one
+//! since [`protocol::FIRST_VERSION`]. A link uses the lower of its two ends' versions, so a program must
+//! speak its predecessor's. A data folder of another version is refused by name.
 //! The vectors in `vectors/` are tied to these numbers, and refuse to change unless one rises.
 
 use std::fmt;
@@ -10,9 +12,9 @@ use serde::Serialize;
 use crate::protocol;
 
 /// The packets of a link, and the messages in them.
-const LINKS: u32 = 4;
+const LINKS: u32 = 6;
 /// The files of a data folder.
-const DATA_FOLDER: u32 = 4;
+const DATA_FOLDER: u32 = 5;
 
 /// What a program speaks.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
@@ -29,6 +31,9 @@ impl Versions {
     /// This program's.
     pub const OURS: Self =
         Self { protocol: protocol::VERSION, links: LINKS, data_folder: DATA_FOLDER };
+
+    /// The oldest with which it can work.
+    pub const OLDEST: Self = Self { protocol: protocol::FIRST_VERSION, ..Self::OURS };
 }
 
 /// Something that has a version.
@@ -47,6 +52,11 @@ impl Versioned {
     /// Refuses any version but `ours`.
     pub fn require(self, ours: u32, theirs: u32) -> Result<(), VersionMismatch> {
         if ours == theirs { Ok(()) } else { Err(VersionMismatch { of: self, ours, theirs }) }
+    }
+
+    /// Refuses a version before the `oldest` that this program speaks. A later one speaks ours.
+    pub fn require_since(self, oldest: u32, ours: u32, theirs: u32) -> Result<(), VersionMismatch> {
+        if theirs >= oldest { Ok(()) } else { Err(VersionMismatch { of: self, ours, theirs }) }
     }
 }
 

@@ -12,6 +12,8 @@ pub(crate) struct Context {
     pub(crate) now: Duration,
     pub(crate) peers: Peers,
     pub(crate) outbox: Outbox,
+    /// What is left of [`crate::Tuning::step_weight`].
+    pub(crate) work_left: usize,
 }
 
 impl Context {

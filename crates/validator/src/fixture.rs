@@ -6,12 +6,14 @@ use bytes::Bytes;
 use tidewater_consensus::dag::Selection;
 use tidewater_consensus::{Draft, Graph, Load, Orderer, Slot, Valid, Vertex};
 use tidewater_types::{
-    AccountId, Batch, BatchTerms, Certificate, CertifiedHeader, Chain, Digest, Header, Height,
-    HeightRecord, Kind, LedgerFile, Nonce, Position, Posting, Round, SecretKey, Timestamp,
-    Transaction, ValidatorEntry, ValidatorId, VenueId, Wire,
+    AccountId, Batch, BatchTerms, Certificate, CertifiedHeader, Chain, Council, Decree, Digest,
+    HandOver, Header, Height, HeightRecord, Kind, LedgerFile, Nonce, Order, Position, Posting,
+    Round, SecretKey, Timestamp, Transaction, ValidatorEntry, ValidatorId, VenueId, Wire,
 };
 
 use crate::{Config, Tuning};
+
+const COUNCILLOR: u16 = 200;
 
 /// The key of a validator, and of the venue with the same number.
 pub(crate) fn key(id: u16) -> SecretKey {
@@ -24,7 +26,9 @@ pub(crate) fn config(size: u16) -> Config {
     let ledger =
         LedgerFile { venues: 2, assets: vec!["USD".into()], open_quota: None, accounts: vec![] };
     let venues = vec![key(0).public(), key(1).public()];
-    let genesis = ledger.test_genesis("unit", venues, (0..size).map(entry).collect());
+    let mut genesis = ledger.test_genesis("unit", venues, (0..size).map(entry).collect());
+    let members = vec![key(COUNCILLOR).public()];
+    genesis.council = (size >= 4).then_some(Council { threshold: 1, notice_s: 0, members });
     Config {
         chain: Arc::new(Chain::new(genesis).unwrap()),
         id: ValidatorId(0),
@@ -35,6 +39,8 @@ pub(crate) fn config(size: u16) -> Config {
         shares: [].into(),
         trust_forgotten_peers: false,
         lift_history_bound: false,
+        may_rehearse: false,
+        refused_decrees: [].into(),
     }
 }
 
@@ -78,12 +84,31 @@ pub(crate) fn header(height: u64, resume: &Bytes, batches: &[Batch]) -> Header {
         results: HeightRecord::results_tree(&[]).root(),
         state: Digest::default(),
         resume: Header::resume_digest(resume),
+        epoch: Default::default(),
+        decree: None,
     }
 }
 
-/// Has the last `f + 1` validators sign any header.
+/// Ends epoch 0 at `last`, by a decree of one order.
+pub(crate) fn hand_over(chain: &Chain, last: Header, order: Order) -> HandOver {
+    let mut decree = Decree {
+        chain: chain.id(),
+        serial: 1,
+        hand_over: chain.id(),
+        valid_until: Timestamp(u64::MAX),
+        orders: vec![order],
+        contributions: Vec::new(),
+        signatures: Vec::new(),
+    };
+    decree.sign(0, &key(COUNCILLOR));
+    let certified = certify(chain, Header { decree: Some(decree.digest()), ..last });
+    HandOver { certified, decree: Arc::new(decree) }
+}
+
+/// Has just enough of the last validators sign any header.
 pub(crate) fn certify(chain: &Chain, header: Header) -> Arc<CertifiedHeader> {
-    let signers = chain.committee().members().skip(chain.committee().quorum() - 1);
+    let committee = chain.committee();
+    let signers = committee.members().skip(committee.size() - header.signatures_needed(committee));
     let sign = |id: ValidatorId| (id, key(id.0).sign(Kind::Header, chain, header.digest()));
     let signatures = signers.map(sign).collect();
     Arc::new(CertifiedHeader {

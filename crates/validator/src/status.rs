@@ -3,7 +3,7 @@
 
 use serde::Serialize;
 use tidewater_consensus::Equivocation;
-use tidewater_types::{Height, Round, Timestamp, ValidatorId, ValidatorSet};
+use tidewater_types::{Epoch, Height, Round, Timestamp, ValidatorId, ValidatorSet};
 
 /// A snapshot of one validator's view.
 #[derive(Clone, Debug, Default, Serialize)]
@@ -12,6 +12,14 @@ pub struct Status {
     pub validator: ValidatorId,
     /// What it is doing.
     pub phase: Phase,
+    /// The epoch of the next height that it will certify. Its rounds and peers are those of that epoch.
+    pub epoch: Epoch,
+    /// The epochs in whose graphs it takes part. There are two during a change.
+    pub graphs: Vec<Epoch>,
+    /// The serial of the newest decree whose charter is waiting to take effect.
+    pub pending_decree: Option<u64>,
+    /// The same, if this validator says in its vertices that it is ready for that.
+    pub ready_for: Option<u64>,
     /// The highest round in which it holds a quorum.
     pub round: Round,
     /// The last round in which it proposed since it started, or 0.
@@ -68,6 +76,28 @@ pub struct Status {
     pub evidence: Vec<Equivocation>,
 }
 
+impl Status {
+    /// Adds what another graph has counted since this start.
+    pub(crate) fn add_counts(&mut self, other: &Self) {
+        self.proposals += other.proposals;
+        self.proposal_overhead_bytes += other.proposal_overhead_bytes;
+        self.anchors_committed += other.anchors_committed;
+        self.anchors_skipped += other.anchors_skipped;
+        self.anchors_indirect += other.anchors_indirect;
+        self.vertices_fetched += other.vertices_fetched;
+        self.parcels_fetched += other.parcels_fetched;
+        self.parcels_refused += other.parcels_refused;
+    }
+
+    /// Adds what another graph holds in memory.
+    pub(crate) fn add_holdings(&mut self, other: &Self) {
+        self.queued_bytes += other.queued_bytes;
+        self.parked_bytes += other.parked_bytes;
+        self.twin_bytes += other.twin_bytes;
+        self.parcel_bytes += other.parcel_bytes;
+    }
+}
+
 /// What a validator is doing.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
 #[serde(rename_all = "snake_case")]
@@ -81,6 +111,10 @@ pub enum Phase {
     CatchingUp,
     /// Proposing and ordering.
     Running,
+    /// It has no seat yet. Once a decree for it has passed, it follows the certified heights.
+    Joining,
+    /// It has been unseated, and serves its heights until the new committee has no more need of them.
+    Retired,
 }
 
 /// One validator's standing with this one.
@@ -92,6 +126,8 @@ pub struct PeerStatus {
     pub connected: bool,
     /// The round of its latest accepted vertex.
     pub round: Round,
+    /// The serial of the decree for which its latest vertex says that it is ready.
+    pub ready_for: Option<u64>,
     /// Whether this validator accuses it, for what it has seen itself.
     pub accused: bool,
     /// Whether its vertices are being left uncited: too many accuse it, or it is proved to have lied.

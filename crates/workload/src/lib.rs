@@ -1,5 +1,6 @@
 //! Workloads: a ledger, a trace of what venues send, and a scenario. `docs/lab.md` gives the files.
 
+mod decrees;
 mod pest;
 mod regions;
 mod scenario;
@@ -12,6 +13,7 @@ use anyhow::Result;
 use tidewater_node::{DelayProfile, FileKind, load_ledger};
 use tidewater_types::{Flaw, Genesis, LedgerFile, SecretKey, ValidatorEntry};
 
+pub use decrees::PlannedDecree;
 pub use pest::{Pest, PestKind};
 pub use regions::worst_regions_first;
 pub use scenario::{Action, Behaviour, Fault, Liars, Scenario};
@@ -45,7 +47,8 @@ impl Workload {
 
     /// Reads the trace, on all cores.
     pub fn trace(&self) -> Result<Trace> {
-        let (venues, validators) = (self.ledger.venues, self.scenario.validators);
+        let venues = self.ledger.venues + self.scenario.admissions();
+        let validators = self.scenario.everyone().size();
         let mut trace = Trace::read(&self.dir.join(&self.scenario.trace), |line| {
             Flaw::unless(line.venue.index() < venues, "venue", "is not in the ledger")?;
             let is_known = line.via.iter().all(|id| id.index() < validators);
@@ -77,6 +80,7 @@ impl Workload {
     /// A genesis for executing the trace without a network: `key` is every member's.
     pub fn offline_genesis(&self, key: &SecretKey) -> Genesis {
         let only = ValidatorEntry { key: key.public(), address: String::new(), api: String::new() };
-        self.ledger.test_genesis("offline", vec![key.public(); self.ledger.venues], vec![only])
+        let venues = self.ledger.venues + self.scenario.admissions();
+        self.ledger.test_genesis("offline", vec![key.public(); venues], vec![only])
     }
 }

@@ -2,7 +2,7 @@
 
 use tidewater_types::{Committee, ValidatorId, ValidatorSet};
 
-use super::{Action, Fault, Scenario};
+use super::{Action, Fault, PlannedDecree, Scenario};
 use crate::to_ms;
 
 /// The state of the network between two faults.
@@ -14,6 +14,8 @@ pub struct Standing {
     pub paused: ValidatorSet,
     /// Validators that reach nobody, and that nobody reaches.
     pub cut_off: ValidatorSet,
+    /// Validators that have the next program.
+    pub upgraded: ValidatorSet,
     /// The validators on one side of each partition in force.
     partitions: Vec<ValidatorSet>,
 }
@@ -26,16 +28,18 @@ impl Standing {
                 self.dead |= named;
                 self.paused = self.paused - named;
             }
-            Action::Restart => {
-                self.dead = self.dead - named;
-                self.paused = self.paused - named;
-            }
+            Action::Upgrade => self.upgraded |= named,
+            Action::Downgrade => self.upgraded = self.upgraded - named,
             Action::Pause => self.paused |= named - self.dead,
             Action::Resume => self.paused = self.paused - named,
             Action::Partition => self.partitions.push(named),
             Action::Cut => self.cut_off |= named,
             Action::Heal => (self.partitions, self.cut_off) = Default::default(),
-            Action::Snapshot => {}
+            Action::Restart | Action::Snapshot => {}
+        }
+        if fault.action.restarts() {
+            self.dead = self.dead - named;
+            self.paused = self.paused - named;
         }
     }
 
@@ -84,16 +88,24 @@ impl Fault {
 }
 
 impl Scenario {
-    /// The committee.
+    /// The first committee.
     pub fn committee(&self) -> Committee {
         Committee::of(self.validators)
     }
 
-    /// When the last fault is due or the last liar or pest begins.
+    /// When the last fault or decree is due, or the last liar or pest begins.
     pub fn last_event_ms(&self) -> u64 {
         let lies = self.liars.iter().map(|liars| to_ms(liars.at_s));
         let pests = self.pests.iter().map(|pest| to_ms(pest.at_s));
-        self.faults.iter().map(Fault::at_ms).chain(lies).chain(pests).max().unwrap_or(0)
+        let decrees = self.decrees.iter().map(PlannedDecree::at_ms);
+        self.faults
+            .iter()
+            .map(Fault::at_ms)
+            .chain(lies)
+            .chain(pests)
+            .chain(decrees)
+            .max()
+            .unwrap_or(0)
     }
 
     /// The state of the network once every fault due by `at_ms` has happened.
@@ -105,12 +117,13 @@ impl Scenario {
         standing
     }
 
-    /// Every stretch without a quorum.
+    /// Every stretch without a quorum of any of its committees, since it does not say when each sits.
     pub fn blackouts(&self) -> Vec<Blackout> {
+        let committees = self.committees();
         let (mut standing, mut blackouts) = (Standing::default(), Vec::<Blackout>::new());
         for (index, fault) in self.faults.iter().enumerate() {
             standing.apply(fault);
-            let dark = standing.with_quorum(self.committee()).is_empty();
+            let dark = committees.iter().all(|&sitting| standing.with_quorum(sitting).is_empty());
             match blackouts.last_mut().filter(|last| last.until_ms.is_none()) {
                 Some(open) if !dark => open.until_ms = Some(fault.at_ms()),
                 None if dark => blackouts.push(Blackout { cause: index, until_ms: None }),
@@ -134,7 +147,7 @@ impl Scenario {
     /// When one validator is restarted, resumed or healed from a cut, in order.
     pub fn returns(&self, id: ValidatorId) -> Vec<u64> {
         let started = (self.faults.iter())
-            .filter(|fault| matches!(fault.action, Action::Restart | Action::Resume))
+            .filter(|fault| fault.action.restarts() || fault.action == Action::Resume)
             .filter(|fault| fault.validators.contains(&id))
             .map(Fault::at_ms);
         let cuts = self.cuts().into_iter().filter(|cut| cut.validators.contains(&id));
@@ -147,6 +160,8 @@ impl Scenario {
 
 #[cfg(test)]
 mod tests {
+    use tidewater_types::Order;
+
     use super::*;
 
     fn scenario(faults: &[(Action, &[u16])]) -> Scenario {
@@ -181,6 +196,15 @@ mod tests {
         let scenario = scenario(&[(Action::Cut, &[0, 1, 2, 3, 4]), (Action::Heal, &[])]);
         assert_eq!(scenario.blackouts(), [Blackout { cause: 0, until_ms: Some(2000) }]);
         assert_eq!([0, 5].map(|id| scenario.returns(ValidatorId(id))), [vec![2000], vec![]]);
+    }
+
+    #[test]
+    fn nothing_is_a_blackout_that_leaves_a_later_committee_its_quorum() {
+        let killed = scenario(&[(Action::Kill, &[0, 1, 2])]);
+        let orders = vec![Order::Unseat(ValidatorId(0)), Order::Seat(ValidatorId(7))];
+        let decrees = vec![PlannedDecree { at_s: 0.0, orders }];
+        assert_eq!(killed.blackouts().len(), 1);
+        assert_eq!(Scenario { spares: 1, decrees, ..killed }.blackouts(), []);
     }
 
     #[test]

@@ -15,7 +15,18 @@ import time
 from dataclasses import dataclass
 from pathlib import Path
 
-from tidewater import Answer, Draft, Expired, Genesis, Ok, Receipt, Settle, TidewaterError, Venue
+from tidewater import (
+    Answer,
+    Draft,
+    Expired,
+    Genesis,
+    JournalError,
+    Ok,
+    Receipt,
+    Settle,
+    TidewaterError,
+    Venue,
+)
 
 OPEN_FOR_S = 30
 LOOK_EVERY_S = 0.1
@@ -72,6 +83,8 @@ async def buy(venue: Venue, deal_id: str, deal: Deal, file: Path, closes: float)
 
 
 async def sell(venue: Venue, genesis: Genesis, deal_id: str, deal: Deal, file: Path, closes: float) -> Answer:
+    if answer := await earlier_answer(venue, deal_id):
+        return answer
     seen = b""
     while draft := await next_draft(genesis, file, seen, closes):
         seen = draft.batch.digest
@@ -82,6 +95,20 @@ async def sell(venue: Venue, genesis: Genesis, deal_id: str, deal: Deal, file: P
         if not isinstance(answer := await venue.conclude(deal_id), Expired):
             return answer
     raise DealError(f"deal {deal_id} did not settle in the {OPEN_FOR_S} s for which it was open")
+
+
+async def earlier_answer(venue: Venue, deal_id: str) -> Answer | None:
+    """How the deal ended, if an earlier run signed it and it has not merely expired.
+
+    The journal is asked before the tray, from which a buyer can take away a draft that has been paid.
+    """
+    try:
+        answer = await venue.conclude(deal_id)
+    except JournalError as error:
+        if error.code not in ("unknown_id", "needs_transactions"):
+            raise
+        return None
+    return None if isinstance(answer, Expired) else answer
 
 
 def hand_over(draft: Draft, file: Path) -> None:
@@ -95,7 +122,8 @@ def hand_over(draft: Draft, file: Path) -> None:
 async def next_draft(genesis: Genesis, file: Path, seen: bytes, closes: float) -> Draft | None:
     while time.monotonic() < closes:
         if await asyncio.to_thread(file.exists):
-            draft = Draft.verify(genesis, await asyncio.to_thread(file.read_bytes))
+            # Only its batch is looked at here, and `cosign` confirms the epoch of its proofs.
+            draft = Draft.verify_offline(genesis, await asyncio.to_thread(file.read_bytes))
             if draft.batch.digest != seen:
                 return draft
         await asyncio.sleep(LOOK_EVERY_S)

@@ -9,6 +9,7 @@ import sys
 import time
 from collections.abc import Iterator
 from contextlib import suppress
+from dataclasses import replace
 from pathlib import Path
 
 import httpx
@@ -95,7 +96,8 @@ def test_a_wrong_clock_is_no_bar(chain: Path, monkeypatch: pytest.MonkeyPatch, a
 
 def test_a_validator_that_has_not_the_genesis_key_is_told_nothing(chain: Path) -> None:
     genesis = Genesis.load(chain / "genesis.toml")
-    genesis.validators = (Key(bytes(32)).public,)
+    impostor = genesis.latest.validators[0]._replace(key=Key(bytes(32)).public)
+    genesis.latest = replace(genesis.latest, validators={0: impostor})
     with pytest.raises(UnansweredError):
         asyncio.run(balance(genesis, Key.load(chain / "reader.key"), patience_s=1))
 

@@ -99,7 +99,7 @@ async def test_an_expired_draft_is_signed_again_with_its_proof_and_paid_once(net
             assert (await buyer.unfinished(), await seller.unfinished()) == (["trade"], [])
 
             second = await buyer.draft("trade", [trade()], [1], valid_for_s=120)
-            second = Draft.verify(network.genesis, second.encode())
+            second = Draft.verify_offline(network.genesis, second.encode())
             assert second.accounts(network.genesis)[2000].venue == 1
             with pytest.raises(InvalidError, match="expired"):
                 await seller.cosign("trade", Draft(second.batch))
@@ -122,7 +122,7 @@ async def test_drafts_go_both_ways_between_the_package_and_the_command(
     cycle.write_text('{"settle": [[2000, -7], [0, 7]], "ref": "T-4711"}')
     options = ["--cosigner", "1", "--cosigner", "2", "--valid-for", "120"]
     await command(network, 0, "draft", cycle, *options, "--out", draft_file)
-    draft = Draft.verify(network.genesis, draft_file.read_bytes())
+    draft = Draft.verify_offline(network.genesis, draft_file.read_bytes())
     assert (draft.batch.transactions, draft.unsigned) == ((trade(),), [1, 2])
     assert draft.encode() == draft_file.read_bytes()
     async with Client(network.genesis) as client:
@@ -176,3 +176,27 @@ async def test_two_example_venues_settle_their_deals_once(network: Network, tmp_
     async with Client(network.genesis, min_height=int(outputs[0].split()[-1])) as client:
         moved = [await balance(client, number) - OPENING_BALANCE for number in (20, 1020, 2001, 3001)]
     assert moved == [-9850, 10, -3948, 4]
+
+
+@pytest.mark.parametrize("trick", ["takes its draft away", "puts another in its place"])
+async def test_the_example_seller_is_not_told_that_a_paid_deal_did_not_settle(
+    network: Network, tmp_path: Path, trick: str
+) -> None:
+    """The seller dies after it has signed. The buyer sends the deal, and then plays its trick."""
+    deal = Settle({20: -9850, 2000: 9850, 3000: -10, 1020: 10}, ref="X-4711")
+    async with Client(network.genesis) as client:
+        with open_venue(client, network, 0) as buyer, open_venue(client, network, 1) as seller:
+            draft = await buyer.draft("deal", [deal], [1], valid_for_s=20)
+            receipt = await buyer.conclude("deal", [await seller.cosign("monday/X-4711", draft)])
+            assert isinstance(receipt, Receipt)
+            if trick == "puts another in its place":
+                other = await buyer.draft("other", [trade()], [1])
+                (tmp_path / "monday-X-4711.draft").write_bytes(other.encode())
+
+    books = tmp_path / "deals.csv"
+    books.write_text("\n".join((EXAMPLES / "deals.csv").read_text().splitlines()[:2]))
+    whole: list[str | Path] = [sys.executable, EXAMPLES / "venue.py", "--deals", books, "--tray", tmp_path]
+    whole += ["--genesis", network.genesis_file, "--day", "monday"]
+    whole += ["--key", network.key_files[1], "--journal", journal(network, 1)]
+    done = await asyncio.to_thread(subprocess.run, whole, text=True, capture_output=True, timeout=120)
+    assert done.stdout + done.stderr == f"deal X-4711: height {receipt.header.height}\n"

@@ -13,11 +13,13 @@ from tidewater import (
     Account,
     Answer,
     Batch,
+    Epochs,
     Expired,
     Failed,
     Genesis,
     Header,
     InvalidError,
+    Listed,
     Metered,
     NonceRead,
     Ok,
@@ -29,7 +31,9 @@ from tidewater import (
     Swept,
     wire,
 )
+from tidewater.charter import Member
 from tidewater.delivery import Replies, decode_answer, read_lookup
+from tidewater.epochs import HandOver
 from tidewater.errors import require
 from tidewater.header import Certificates, read_certified
 from tidewater.receipt import Outcome, Result
@@ -43,6 +47,8 @@ genesis = Genesis(json.loads((VECTORS / "genesis.json").read_text())["genesis"])
 def test_hostile_bytes_are_read_as_rust_reads_them() -> None:
     file = json.loads(Path(os.environ.get("HOSTILE_CASES", VECTORS / "hostile.json")).read_text())
     asked = file["asked"] | {"batches": [Batch.decode(bytes.fromhex(b)) for b in file["asked"]["batches"]]}
+    hand_overs = [HandOver.decode(bytes.fromhex(one)) for one in asked["hand_overs"]]
+    asked["knowing"] = [Epochs.of(Genesis(asked["founding"]), hand_overs[:count]) for count in range(3)]
     differences = []
     for case in file["cases"]:
         try:
@@ -59,19 +65,23 @@ def test_hostile_bytes_are_read_as_rust_reads_them() -> None:
 
 def read(kind: str, encoded: bytes, asked: Any) -> str:
     match kind:
-        case "batch":
+        case "hand_over":
+            return epoch(Epochs.of(asked["knowing"][1], [HandOver.decode(encoded)]))
+        case "crossing":
+            return replies(Epochs.of(asked["knowing"][0]), encoded, asked["batches"])
+        case "batch" | "decree":
             batch = Batch.decode(encoded)
             batch.check(genesis)
             assert wire.listed(map(encode_transaction, batch.transactions)) in encoded
             return f"venue {batch.venue} nonces {run(batch.nonces)} digest {batch.digest.hex()}"
         case "receipt":
-            return proof(Receipt.verify(genesis, encoded))
+            return proof(Receipt.verify_offline(genesis, encoded))
         case "answered" | "expired":
             return answer(decode_answer(genesis, asked["batches"][0], encoded))
         case "replies":
-            return replies(encoded, asked["batches"])
+            return replies(Epochs(genesis), encoded, asked["batches"])
         case "record":
-            record = Record.verify(genesis, encoded)
+            record = Record.verify_offline(genesis, encoded)
             return "; ".join([header(record.header), *(result(one) for _, one in record.committed)])
     reader = wire.Reader(encoded)
     reads = read_from(kind, reader, asked)
@@ -82,22 +92,34 @@ def read(kind: str, encoded: bytes, asked: Any) -> str:
 def read_from(kind: str, reader: wire.Reader, asked: Any) -> str:
     if kind in ("committed", "unused"):
         return proof(read_lookup(reader, genesis, asked["venue"], asked["nonce"]))
-    certified = read_certified(reader, genesis)
+    certified = read_certified(reader, asked["knowing"][2] if kind == "ended" else genesis)
     if kind == "account":
         return f"{header(certified)} {account(read_account_proof(reader, certified.state, asked['account']))}"
     if kind == "nonces":
         return proof(NonceRead(certified, read_nonce_proof(reader, certified.state, asked["venue"])))
-    assert kind == "header"
+    assert kind in ("header", "ended")
     return header(certified)
 
 
-def replies(response: bytes, batches: list[Batch]) -> str:
-    decoder, reader, said = Replies(Certificates(genesis), batches), wire.Reader(response), []
+def epoch(epochs: Epochs) -> str:
+    def member(one: Member) -> str:
+        return f"{one.key.hex()}:{one.name.encode().hex()}"
+
+    charter = epochs.latest
+    said = [f"epoch {charter.epoch} digest {epochs.digest.hex()} validators"]
+    said += (f"{at}:{member(one)}:{one.api.encode().hex()}" for at, one in sorted(charter.validators.items()))
+    said.append("venues")
+    said += (f"{member(one)}:{str(at in charter.removed).lower()}" for at, one in enumerate(charter.venues))
+    return " ".join([*said, f"council {charter.threshold}", *map(member, charter.councillors)])
+
+
+def replies(epochs: Epochs, response: bytes, batches: list[Batch]) -> str:
+    decoder, reader, said = Replies(epochs, Certificates(epochs), batches), wire.Reader(response), []
     while reader.offset < len(response):
         frame = reader.take(int.from_bytes(reader.take(4), "little"))
         if reply := asyncio.run(decoder.read(frame)):
             said.append(f"{batches.index(reply[0])} {answer(reply[1])}")
-        elif frame[0] != 0:
+        elif frame[0] == 3:
             said.append("not final")
     require(decoder.is_between_replies, "the response is cut short")
     return "; ".join(said)
@@ -143,7 +165,10 @@ def outcome(one: Outcome) -> str:
             return f"metered {meter}"
         case RoomChanged(delta):
             return f"room_changed {delta}"
-        case Failed(reason, at_fault):
+        case Listed(asset, number):
+            return f"listed {asset} {number}"
+        case Failed(reason, account, venue):
+            at_fault = venue if account is None else account
             return reason if at_fault is None else f"{reason} {at_fault}"
 
 

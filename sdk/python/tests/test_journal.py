@@ -4,7 +4,6 @@ import asyncio
 import json
 import os
 import subprocess
-import sys
 import time
 from itertools import count
 from pathlib import Path
@@ -30,7 +29,6 @@ from tidewater import (
     wire,
 )
 from tidewater.journal import Entry, Event, Journal
-from tidewater.journal_file import HEAD_BYTES
 from tidewater.label import Caption, LabelKey, Outline
 
 pytestmark = pytest.mark.anyio
@@ -64,13 +62,7 @@ def refusal(path: Path, chain: bytes = CHAIN, venue: int = 1) -> JournalError:
     return error.value
 
 
-def unstamped(path: Path) -> bytes:
-    """Without the head's stamp and checksum, which differ from one write to the next."""
-    whole = path.read_bytes()
-    return whole[: HEAD_BYTES - 20] + whole[HEAD_BYTES:]
-
-
-def test_the_bytes_are_those_of_version_2(path: Path) -> None:
+def test_the_bytes_are_those_of_version_4(path: Path) -> None:
     """The Rust library's tests expect the same digest."""
     journal = Journal(path, CHAIN, 1)
     journal.append(Entry("a", Event.NOTE_BEGUN, nonce=60))
@@ -78,10 +70,10 @@ def test_the_bytes_are_those_of_version_2(path: Path) -> None:
     journal.append(
         Entry("b", Event.FORGOTTEN),
         Entry("g", Event.RECOVERED, [batch(70, 5)], outline=Outline.new(1, 70, [Noop()] * 20)),
-        Entry("", Event.CHECKED, nonce=90, used=[range(60, 61), range(70, 80)]),
+        Entry("", Event.CHECKED, nonce=90, used=[range(60, 61), range(70, 80)], generation=1),
     )
     journal.close()
-    assert wire.digest("journal", unstamped(path)).hex()[:16] == "0999ac5f85e7d52d"
+    assert wire.digest("journal", path.read_bytes()).hex()[:16] == "d73d074ccf83fdeb"
 
 
 def test_the_bytes_of_a_label_are_those_of_the_rust_library() -> None:
@@ -94,39 +86,6 @@ def test_the_bytes_of_a_label_are_those_of_the_rust_library() -> None:
 
 def test_explained_nonces_have_the_same_bytes_as_in_rust() -> None:
     assert Entry("", Event.EXPLAINED, used=[range(10)]).encode() == bytes([0, 8, 1, 0, 9])
-
-
-def test_a_copy_is_suspect_and_the_original_is_not(path: Path) -> None:
-    def is_suspect(path: Path) -> bool:
-        journal = Journal(path, CHAIN, 1)
-        journal.close()
-        return journal.file.is_suspect
-
-    (copy := path.with_name("copy")).write_bytes(old := path.read_bytes())
-    assert [is_suspect(one) for one in (path, path, copy, copy)] == [False, False, True, True]
-    time.sleep(0.05)
-    path.write_bytes(old)  # In place, so it keeps its inode.
-    assert is_suspect(path)
-
-
-def test_a_program_that_is_held_up_in_a_write_and_killed_in_its_sync_leaves_no_suspect_file(
-    path: Path, monkeypatch: pytest.MonkeyPatch
-) -> None:
-    """A suspect journal signs nothing until its last draft has expired, which may take minutes."""
-    journal, write = Journal(path, CHAIN, 1), os.pwrite
-
-    def held_up(descriptor: int, data: bytes, offset: int) -> int:
-        time.sleep(0.05 if offset >= HEAD_BYTES else 0)
-        return write(descriptor, data, offset)
-
-    with monkeypatch.context() as patch:
-        patch.setattr(os, "pwrite", held_up)
-        patch.setattr(os, "fsync", sys.exit)
-        with pytest.raises(SystemExit):
-            journal.append(Entry("e", Event.RENEWED, [batch(10, 10)]))
-    journal.close()
-    (reopened := Journal(path, CHAIN, 1)).close()
-    assert not reopened.file.is_suspect
 
 
 def test_every_flipped_bit_and_every_truncation_is_refused(path: Path) -> None:
@@ -165,14 +124,14 @@ def test_the_name_each_entry_and_then_its_head_are_synced(
 
     def note(file: int | IO[bytes]) -> None:
         path = Path(f"/proc/self/fd/{file if isinstance(file, int) else file.fileno()}")
-        synced.append([name.name for name in path.iterdir()] if path.is_dir() else unstamped(path))
+        synced.append([name.name for name in path.iterdir()] if path.is_dir() else path.read_bytes())
 
     monkeypatch.setattr(os, "fsync", note)
     journal = Journal(tmp_path / "journal", CHAIN, 1)
-    empty = unstamped(journal.path)
+    empty = journal.path.read_bytes()
     journal.append(Entry("a", Event.BEGUN, [batch(0, 5)], 10))
     journal.close()
-    whole = unstamped(journal.path)
+    whole = journal.path.read_bytes()
     assert synced == [empty, empty, ["journal"], empty + whole[len(empty) :], whole]
 
 
@@ -181,8 +140,8 @@ def test_a_journal_that_is_open_foreign_or_of_another_version_is_refused(path: P
     assert refusal(path).code == "journal_busy"
     journal.close()
     assert refusal(path, venue=2).code == refusal(path, chain=bytes(32)).code == "foreign_journal"
-    path.write_bytes(path.read_bytes().replace(b"journal\n\2", b"journal\n\1"))
-    assert "its format is version 1, and this program reads version 2" in str(refusal(path))
+    path.write_bytes(path.read_bytes().replace(b"journal\n\4", b"journal\n\1"))
+    assert "its format is version 1, and this program reads version 4" in str(refusal(path))
 
 
 async def credited(client: Client) -> int:
@@ -237,7 +196,8 @@ async def test_a_batch_that_is_signed_again_is_still_the_venues_own_after_a_cras
     def watch(request: Request) -> bytes | int:
         reader = wire.Reader(request.body)
         for sent in reader.listed(reader.sized) if request.body else ():
-            images.setdefault(sent, journal.read_bytes())
+            if not Batch.decode(sent).is_fence:  # It moves nothing, and is in no journal.
+                images.setdefault(sent, journal.read_bytes())
         return request.forward()
 
     with intercepted(network, lambda _: 503) as genesis:
@@ -399,3 +359,10 @@ async def test_a_height_that_has_been_looked_at_may_be_pruned(network: Network, 
             with Venue(client, key, journal.path) as venue:
                 await venue.settle("b", [PAYMENT])
                 assert await venue.unfinished() == ["a"]
+
+
+def test_a_journal_that_is_closed_is_free_though_a_child_has_its_descriptor(path: Path) -> None:
+    journal = Journal(path, CHAIN, 1)
+    with subprocess.Popen(["cat"], stdin=subprocess.PIPE, pass_fds=[journal.file._file.fileno()]):
+        journal.close()
+        Journal(path, CHAIN, 1).close()

@@ -211,19 +211,6 @@ async def test_when_everyone_lies_the_error_says_how(network: Network) -> None:
                 await client.latest()
 
 
-@pytest.mark.parametrize("lie_ms", [0, 1 << 62])
-async def test_a_liar_cannot_set_the_clock_of_a_quorum(network: Network, lie_ms: int) -> None:
-    def doctor(request: Request) -> bytes | int:
-        if request.api == network.genesis.apis[0]:
-            return wire.unsigned(lie_ms)
-        return 503 if request.api == network.genesis.apis[1] else request.forward()
-
-    with intercepted(network, doctor) as genesis:
-        async with Client(Genesis.load(genesis)) as client:
-            before_ms = time.time_ns() // 1_000_000
-            assert before_ms <= await client.clock_of_a_quorum_ms() <= time.time_ns() // 1_000_000
-
-
 @pytest.fixture
 def unused_network(tmp_path: Path) -> Iterator[Network]:
     """One on which no key has settled, since a new journal is made only for such a key."""

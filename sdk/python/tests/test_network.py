@@ -71,7 +71,9 @@ async def test_every_kind_of_transaction_reaches_the_reads_and_the_statement(net
         await theirs.settle(theirs.sign([Open(0), Settle({2001: -9, 8000: 5, 8001: 4})], first_nonce=0))
 
         assert (await client.account(8000)).account == Account(5, asset=0, venue=0, funder=2, mandates=(3,))
-        assert await client.lookup(0, 7) == receipt == Receipt.verify(network.genesis, receipt.encoded)
+        assert (
+            await client.lookup(0, 7) == receipt == Receipt.verify_offline(network.genesis, receipt.encoded)
+        )
         assert isinstance(await client.lookup(0, 8), NonceRead)
         assert await ours.next_nonce() == 8
 

@@ -31,7 +31,7 @@ def cycle(ranking: Ranking, batches: int) -> list[Recipients]:
 def test_a_hold_is_that_of_the_one_ahead_and_the_round_trip_to_it_and_a_step() -> None:
     [part] = cycle(virginia(), 1)
     shape = [(one.validator, round(1000 * one.hold_s)) for one in part.first]
-    assert shape == [(0, 0), (8, 131), (16, 262), (12, 131), (132, 373)]
+    assert shape == [(0, 0), (8, 131), (16, 262), (12, 131), (30, 243)]
 
 
 def test_a_cycle_is_spread_over_the_near_validators_unless_it_is_chained() -> None:
@@ -54,7 +54,15 @@ def test_one_quiet_carrier_gives_away_every_dark_region_and_the_part_goes_elsewh
         check(ranking, millis / 1000, dark)
     assert ranking.health.down == dark
     added = part.poll(ranking, 0.56)
-    assert (len(added), added[0].hold_s, added[0].round_trip_s) == (3, 0.001, 0.065)
+    assert (len(added), added[0].hold_s, added[0].round_trip_s) == (2, 0.001, 0.065)
+
+
+def test_a_part_goes_to_others_once_its_recipients_have_left_the_committee() -> None:
+    ranking = virginia()
+    [part] = cycle(ranking, 1)
+    staying = set(range(150)) - {one.validator for one in part.first}
+    ranking.health.seat(staying)
+    assert set() < {one.validator for one in part.poll(ranking, 0)} < staying
 
 
 def test_a_part_stays_where_it_is_when_everyone_seems_down() -> None:

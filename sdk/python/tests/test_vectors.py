@@ -3,6 +3,7 @@
 import asyncio
 import json
 from collections.abc import Callable
+from contextlib import nullcontext
 from dataclasses import replace
 from functools import partial
 from pathlib import Path
@@ -19,6 +20,7 @@ from tidewater import (
     Cap,
     Capped,
     Draw,
+    Epochs,
     Expired,
     Failed,
     Funder,
@@ -47,11 +49,11 @@ from tidewater import (
 from tidewater.batch import cut
 from tidewater.delivery import Replies, answer_from_nonces, answer_from_receipt
 from tidewater.header import Certificates, read_certified
-from tidewater.state import read_account_proof, read_nonce_proof
+from tidewater.state import read_account_proof, read_nonce_proof, read_nonces
 
-GENESIS, MEMBERS, BATCHES, HEADERS, RECEIPTS, STATE = (
+GENESIS, MEMBERS, BATCHES, HEADERS, RECEIPTS, STATE, FENCES, SESSIONS = (
     json.loads((Path(__file__).parents[3] / "vectors" / f"{name}.json").read_text())
-    for name in ("genesis", "members", "batches", "headers", "receipts", "state")
+    for name in ("genesis", "members", "batches", "headers", "receipts", "state", "fences", "sessions")
 )
 unhex = bytes.fromhex
 genesis = Genesis(GENESIS["genesis"])
@@ -106,7 +108,7 @@ def runs_of(pairs: list[list[int]]) -> tuple[range, ...]:
 
 
 def answers_in(response: bytes) -> list[Answer]:
-    replies = Replies(Certificates(genesis), batches)
+    replies = Replies(Epochs(genesis), Certificates(genesis), batches)
     read = [asyncio.run(replies.read(frame)) for frame in split_frames(response)]
     answers = {reply[0].digest: reply[1] for reply in read if reply}
     return [answers[batch.digest] for batch in batches if batch.digest in answers]
@@ -214,7 +216,7 @@ def test_certificates(case: Any) -> None:
 
 
 def test_receipts() -> None:
-    receipts = [Receipt.verify(genesis, unhex(case["bytes"])) for case in RECEIPTS["receipts"]]
+    receipts = [Receipt.verify_offline(genesis, unhex(case["bytes"])) for case in RECEIPTS["receipts"]]
     assert [receipt.result.outcomes for receipt in receipts] == [
         (Ok(), Ok((Draw(account=2, funder=0, amount=200),)), Swept(900), Opened(601), Ok(), Ok(), Ok(), Ok()),
         (Failed("insufficient_funds", 8), Failed("unknown_account", 2**32 - 1), Failed("unbalanced")),
@@ -266,7 +268,7 @@ def test_a_true_proof_of_something_else_is_no_answer() -> None:
 
 
 def test_a_record_gives_movements_for_what_succeeded() -> None:
-    record = Record.verify(genesis, unhex(HEADERS["height_record"]))
+    record = Record.verify_offline(genesis, unhex(HEADERS["height_record"]))
     assert [(m.position, m.account, m.delta, m.cause) for m in record.movements()] == [
         (0, 1, -500, "settle"),
         (0, 0, 500, "settle"),
@@ -321,8 +323,10 @@ def test_account_reads(case: Any) -> None:
 @pytest.mark.parametrize(
     ("verify", "vector"),
     [
-        pytest.param(partial(Receipt.verify, genesis), RECEIPTS["receipts"][0]["bytes"], id="receipt"),
-        pytest.param(partial(Record.verify, genesis), HEADERS["height_record"], id="record"),
+        pytest.param(
+            partial(Receipt.verify_offline, genesis), RECEIPTS["receipts"][0]["bytes"], id="receipt"
+        ),
+        pytest.param(partial(Record.verify_offline, genesis), HEADERS["height_record"], id="record"),
         pytest.param(partial(verify_account_read, 6), RECEIPTS["account_reads"][0]["bytes"], id="account"),
         pytest.param(verify_nonce_read, RECEIPTS["nonce_read"]["bytes"], id="nonces"),
     ],
@@ -334,3 +338,22 @@ def test_no_byte_can_be_changed_or_cut_off(verify: Callable[[bytes], object], ve
         for false in true[:i], true[:i] + bytes([byte ^ 1 << i % 8]) + true[i + 1 :]:
             with pytest.raises(InvalidError):
                 verify(false)
+
+
+@cases(SESSIONS["answers"])
+def test_a_later_session_is_a_proof_of_expiry(case: Any) -> None:
+    reader, batch = wire.Reader(unhex(SESSIONS["nonce_read"]["bytes"])), Batch.decode(unhex(case["bytes"]))
+    read = read_nonces(reader, read_certified(reader, Genesis(SESSIONS["genesis"])), 0)
+    assert (read.generation, read.session, batch.session) == (1, 1, case["json"].get("session"))
+    with nullcontext() if case["expired"] else pytest.raises(InvalidError):
+        answer_from_nonces(batch, read)
+
+
+@cases(FENCES["answers"])
+def test_a_later_generation_is_a_proof_of_expiry(case: Any) -> None:
+    reader, batch = wire.Reader(unhex(FENCES["nonce_read"]["bytes"])), Batch.decode(unhex(case["bytes"]))
+    read = read_nonces(reader, read_certified(reader, Genesis(FENCES["genesis"])), 0)
+    assert (read.generation, read.fence) == (1, unhex(FENCES["nonce_read"]["fence"]["batch"]))
+    assert list(batch.generations) == case["json"].get("generations", [0])
+    with nullcontext() if case["expired"] else pytest.raises(InvalidError):
+        answer_from_nonces(batch, read)

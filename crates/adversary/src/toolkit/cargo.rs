@@ -117,6 +117,12 @@ impl Pen<'_> {
         Hidden(signed.expect("a liar has its own key"))
     }
 
+    /// Shows a vertex of our own to the crew and to this liar's validator, so that they can accept what rests on it.
+    pub fn confide(&mut self, vertex: &Hidden) {
+        format::adopt(self.stage, vertex.0.clone());
+        self.propose(std::slice::from_ref(vertex), self.pact().crew);
+    }
+
     /// Sends vertices of our own at once, as an author does.
     pub fn propose(&mut self, vertices: &[Hidden], to: ValidatorSet) {
         vertices.iter().for_each(|vertex| self.stage.note_proposed(vertex.citation()));

@@ -8,7 +8,7 @@ use utoipa::{IntoResponses, OpenApi};
 
 use super::extract::{to_json, weighed, written_json};
 use super::party::Policy;
-use super::{Api, log, operator, reads, submit, token};
+use super::{Api, ancestors, epochs, log, operator, reads, submit, token};
 
 #[derive(OpenApi)]
 #[openapi(
@@ -30,8 +30,10 @@ use super::{Api, log, operator, reads, submit, token};
         reads::account,
         reads::used_nonces,
         reads::latest_header,
-        reads::clock,
+        reads::council,
+        epochs::epochs,
         log::header,
+        ancestors::ancestors,
         log::log,
         token::token,
         operator::status,
@@ -99,7 +101,7 @@ fn declare_authentication(description: &mut Value, policy: Policy) {
     let (credential, token) = (json!({"credential": []}), json!({"token": []}));
     for (path, methods) in description["paths"].as_object_mut().expect("there are paths") {
         let (mut ways, is_open) = match path.as_str() {
-            "/health" => (vec![], true),
+            "/health" | "/v1/council" | "/v1/epochs" => (vec![], true),
             "/v1/token" => (vec![credential.clone()], false),
             "/v1/batches" => (vec![credential.clone()], policy.strangers_may_submit),
             _ => (vec![credential.clone(), token.clone()], policy.strangers_may_read),

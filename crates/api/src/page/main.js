@@ -54,13 +54,19 @@ function showExecution(threads, rise) {
 function showProgress(status) {
   document.title = `Validator ${status.validator} · Tidewater`;
   find("#title").textContent = `Tidewater validator ${status.validator}`;
-  find("#chain").textContent = `${chain.name} · ${chain.test ? "test chain" : "chain"} ${status.chain.slice(0, 12)} · protocol ${status.versions.protocol}`;
+  find("#chain").textContent = `${chain.name} · ${chain.test ? "test chain" : "chain"} ${status.chain.slice(0, 12)} · epoch ${status.epoch} · protocol ${status.charter_version}${pending(status)}`;
   find("#progress b").textContent = count(status.certified_height);
   find("#progress dl").replaceChildren(...terms({
     Round: count(status.round),
     "Anchors committed": count(status.anchors_committed),
     "Anchors skipped": count(status.anchors_skipped),
   }));
+}
+
+function pending({ pending_decree, peers }) {
+  if (pending_decree === null) return "";
+  const ready = peers.filter((peer) => peer.ready_for === pending_decree);
+  return ` · decree ${pending_decree} is pending, and ${ready.length} of ${peers.length} are ready`;
 }
 
 function standing(peer, { validator, round, incompatible_peers }) {
@@ -86,7 +92,7 @@ function showPeers(status) {
   const linked = status.peers.filter((peer) => peer.connected || peer.validator === status.validator);
   find("#peers ul").replaceChildren(...status.peers.map(card));
   find("#peers p").textContent =
-    `${linked.length} of ${status.peers.length} linked, and a quorum is ${chain.quorum}. Bars show reputation, and ★ the leader set.`;
+    `${linked.length} of ${status.peers.length} linked, and a quorum is ${status.peers.length - Math.floor((status.peers.length - 1) / 3)}. Bars show reputation, and ★ the leader set.`;
 }
 
 function showHealth(ailment, isStale) {

@@ -27,7 +27,6 @@ pub(crate) fn router(chain: &Chain, validator: ValidatorId) -> Router {
         "name": genesis.name,
         "test": genesis.test,
         "assets": genesis.assets,
-        "quorum": chain.committee().quorum(),
     }));
     let router = Router::new().route("/page/chain.json", routing::get(async || facts));
     FILES.into_iter().fold(router, |router, (path, media_type, text)| {

@@ -15,7 +15,8 @@ const LOCAL: Ipv4Addr = Ipv4Addr::LOCALHOST;
 const REMOTE: Ipv4Addr = Ipv4Addr::new(192, 0, 2, 1);
 
 fn server() -> Arc<Server> {
-    Server::new(&NodeConfig::default(), &chain("ours"), ValidatorId(0), &key(9)).unwrap()
+    Server::new(&NodeConfig::default(), &KnownEpochs::new(chain("ours")), ValidatorId(0), &key(9))
+        .unwrap()
 }
 
 /// A connection on which every request is answered with whose it is.

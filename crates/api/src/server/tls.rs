@@ -63,13 +63,13 @@ impl ResolvesServerCert for Certificates {
 pub(super) fn acceptor(
     config: &NodeConfig,
     chain: &Chain,
-    id: ValidatorId,
+    (id, api): (ValidatorId, Option<&str>),
     key: &SecretKey,
 ) -> Result<TlsAcceptor, TlsError> {
     let provider = aws_lc_rs::default_provider();
     let files = config.tls_certificate.as_deref().zip(config.tls_key.as_deref());
     let ordinary = files.map(|(certificate, key)| load(certificate, key, &provider)).transpose()?;
-    let [by_genesis_key, self_signed] = issue(chain, id, key, &provider)
+    let [by_genesis_key, self_signed] = issue(chain, (id, api), key, &provider)
         .map_err(|error| TlsError::Issue(std::io::Error::other(error)))?;
     let mut tls = ServerConfig::builder_with_provider(provider.into())
         .with_protocol_versions(&[&rustls::version::TLS13])
@@ -85,11 +85,11 @@ pub(super) fn acceptor(
 /// Two certificates for one fresh key: by the genesis key, and by itself.
 fn issue(
     chain: &Chain,
-    id: ValidatorId,
+    (id, api): (ValidatorId, Option<&str>),
     key: &SecretKey,
     provider: &CryptoProvider,
 ) -> Result<[Arc<CertifiedKey>; 2], Box<dyn std::error::Error + Send + Sync>> {
-    let url = chain.genesis().validators[id.index()].api.parse::<axum::http::Uri>().ok();
+    let url = api.and_then(|api| api.parse::<axum::http::Uri>().ok());
     let host = url.as_ref().and_then(|url| url.host()).map(|host| host.trim_matches(['[', ']']));
     let names = [GENESIS_TLS_NAME, "localhost", "127.0.0.1"].into_iter().chain(host);
     let mut terms = CertificateParams::new(Vec::from_iter(names.map(str::to_owned)))?;

@@ -6,7 +6,7 @@
 //! no longer than [`LIFETIME_MS`] after a signed credential was spent.
 
 use tidewater_types::api::Code;
-use tidewater_types::{Timestamp, VenueId};
+use tidewater_types::{Epoch, Timestamp, VenueId};
 
 use super::credentials::Proof;
 use crate::Refusal;
@@ -26,6 +26,11 @@ impl TokenKey {
         Self(rand::random())
     }
 
+    /// The key for one epoch. A change of epoch ends every token, since it may have replaced a stolen key.
+    pub fn in_epoch(self, epoch: Epoch) -> Self {
+        Self(blake3::keyed_hash(&self.0, &epoch.0.to_le_bytes()).into())
+    }
+
     /// A token for whoever has `proof`, and its expiry. It never outlasts the proof.
     pub fn issue(self, proof: Proof, now: Timestamp) -> Option<(String, Timestamp)> {
         let (venue, until) = (proof.party.venue()?, proof.until.min(now + LIFETIME_MS));
@@ -37,7 +42,7 @@ impl TokenKey {
         let token = header.strip_prefix(SCHEME.as_bytes())?;
         let proof = self.open(token).filter(|proof| now <= proof.until);
         Some(proof.ok_or_else(|| {
-            let problem = "the token has expired, or was not issued since this validator started";
+            let problem = "the token has expired, or is from before this validator started or this epoch began";
             Refusal::new(Code::BadCredential, format!("{problem}; get another from /v1/token"))
         }))
     }

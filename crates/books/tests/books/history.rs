@@ -44,6 +44,8 @@ impl History {
             results: HeightRecord::results_tree(&results).root(),
             state: self.state.root(),
             resume: Digest::default(),
+            epoch: Default::default(),
+            decree: None,
         };
         let certified = Arc::new(CertifiedHeader { header, certificate: <_>::default() });
         self.records.push(HeightRecord { certified, resume: <_>::default(), batches, results });

@@ -8,12 +8,12 @@ use std::{fmt, io};
 use serde::Serialize;
 use tidewater_books::{Bookkeeper, Settings};
 use tidewater_node::{Accounts, start_logging};
-use tidewater_types::{Height, HeightRecord};
+use tidewater_types::{Epochs, Height, HeightRecord};
 
 use super::Where;
 use crate::feed::{Feed, Sink};
 use crate::output::{Failure, Format};
-use crate::venue::{Caller, Genesis, known_venue};
+use crate::venue::{Caller, Genesis};
 use crate::when::When;
 
 /// Each commit rewrites most pages of the open period's entries, so they should not be many.
@@ -64,9 +64,9 @@ pub fn run(options: &Options) -> ExitCode {
 }
 
 fn index(options: &Options) -> Result<Ending, Failure> {
-    let chain = options.genesis.load()?;
-    let venue = options.venue.map(|venue| known_venue(&chain, venue)).transpose()?;
-    let identity = options.caller.identity(&chain)?;
+    let mut access = options.caller.access(&options.genesis)?;
+    let venue = options.venue.map(|venue| access.venue(venue)).transpose()?;
+    let chain = access.known.latest().clone();
     let settings = Settings { venue, period_rows: options.period_rows };
     let opening = || {
         let open = |file| Accounts::open(&options.accounts, Some(file)).map_err(io::Error::other);
@@ -77,7 +77,7 @@ fn index(options: &Options) -> Result<Ending, Failure> {
     let mut keeper = Bookkeeper::open(&options.books.location, &chain, settings, opening)?;
     tracing::info!(height = %keeper.height(), "opened the books");
     let (first, history) = (keeper.height() + 1, options.history.clone());
-    let feed = Feed { chain: chain.clone(), identity, first, until: options.until, history };
+    let feed = Feed { access, first, until: options.until, history };
     if !matches!(options.until, Some(When::At(until)) if keeper.has_passed(until)) {
         feed.pour(&mut keeper, COMMIT_AFTER)?;
     }
@@ -85,7 +85,7 @@ fn index(options: &Options) -> Result<Ending, Failure> {
 }
 
 impl Sink for Bookkeeper {
-    fn take(&mut self, record: &HeightRecord) -> Result<(), Failure> {
+    fn take(&mut self, record: &HeightRecord, _: &Epochs) -> Result<(), Failure> {
         Ok(self.enter(record)?)
     }
 

@@ -1,10 +1,11 @@
-//! The file of a [`Contribution`], which a member hands to whoever assembles the genesis.
+//! The file of a [`Contribution`], which a member hands to whoever assembles the genesis or
+//! drafts a decree.
 
 use std::path::Path;
 
 use serde::Deserialize;
 use tidewater_node::FileKind;
-use tidewater_types::contribution::{api_host_and_port, host_and_port};
+use tidewater_types::contribution::{api_host_and_port, check_name, host_and_port};
 use tidewater_types::{Contribution, Flaw, KeyUse, PublicKey, Role, Signature};
 
 use crate::output::Failure;
@@ -20,6 +21,8 @@ struct Written {
     key: PublicKey,
     address: Option<String>,
     api: Option<String>,
+    #[serde(default)]
+    name: String,
     signature: Signature,
 }
 
@@ -28,23 +31,25 @@ struct Written {
 enum RoleName {
     Validator,
     Venue,
+    Councillor,
 }
 
 impl Written {
     fn check(self) -> Result<Contribution, Flaw> {
-        let Self { role, usage, key, address, api, signature } = self;
+        let Self { role, usage, key, address, api, name, signature } = self;
+        if !matches!(role, RoleName::Validator) {
+            Flaw::unless(address.is_none(), "address", "is for validators only")?;
+            Flaw::unless(api.is_none(), "api", "is for validators only")?;
+        }
         let role = match role {
             RoleName::Validator => Role::Validator {
                 address: address.unwrap_or_default(),
                 api: api.unwrap_or_default(),
             },
-            RoleName::Venue => {
-                Flaw::unless(address.is_none(), "address", "is for validators only")?;
-                Flaw::unless(api.is_none(), "api", "is for validators only")?;
-                Role::Venue
-            }
+            RoleName::Venue => Role::Venue,
+            RoleName::Councillor => Role::Councillor,
         };
-        let contribution = Contribution { role, usage, key, signature };
+        let contribution = Contribution { role, usage, key, name, signature };
         contribution.check().map(|()| contribution)
     }
 }
@@ -56,7 +61,8 @@ pub fn load(path: &Path) -> Result<Contribution, Failure> {
 
 pub fn save(path: &Path, contribution: &Contribution) -> Result<(), Failure> {
     let text = toml::to_string(contribution).expect("a few strings are valid TOML");
-    let heading = "# A contribution to a genesis. It is public, and signed, so do not edit it.";
+    let heading =
+        "# A contribution to a genesis or a decree. It is public, and signed, so do not edit it.";
     super::write_new(path, &format!("{heading}\n{text}"))
 }
 
@@ -80,6 +86,19 @@ impl Addresses {
     pub fn role(&self) -> Role {
         Role::Validator { address: self.address.clone(), api: self.api.clone() }
     }
+}
+
+/// What a member is called.
+#[derive(clap::Args)]
+pub struct Name {
+    /// What the other members call you, such as "Alder Bank". Your key signs it.
+    #[arg(long, value_name = "NAME", default_value = "", hide_default_value = true)]
+    #[arg(value_parser = member_name)]
+    pub name: String,
+}
+
+fn member_name(text: &str) -> Result<String, String> {
+    check_name("name", text).map(|()| text.into()).map_err(|flaw| format!("it {}", flaw.problem))
 }
 
 fn peer_address(text: &str) -> Result<String, String> {

@@ -11,27 +11,31 @@ use serde::Serialize;
 use tidewater_node::{KeyFile, KeyUse, NodeConfig};
 use tidewater_types::{Contribution, PublicKey, Role as Offer};
 
-use super::contribution::{self, Addresses};
+use super::contribution::{self, Addresses, Name};
 use super::{cannot_write, ticket};
 use crate::output::{Failure, Format};
 
 #[derive(clap::Subcommand)]
 pub enum Role {
-    /// Makes a validator's folder, with its key and its contribution to the genesis.
+    /// Makes a validator's folder, with its key and its contribution.
     Validator {
         #[command(flatten)]
         addresses: Addresses,
         #[command(flatten)]
         options: Options,
     },
-    /// Makes a venue's folder, with its key and its contribution to the genesis.
+    /// Makes a venue's folder, with its key and its contribution.
     Venue(Options),
+    /// Makes a councillor's folder, with its key and its contribution. Keep that key offline.
+    Councillor(Options),
 }
 
 #[derive(clap::Args)]
 pub struct Options {
     /// The folder. It is made if there is none.
     dir: PathBuf,
+    #[command(flatten)]
+    name: Name,
     /// Mark the key as a test key, which a real chain refuses.
     #[arg(long)]
     test: bool,
@@ -51,7 +55,7 @@ impl fmt::Display for Generated {
         writeln!(f, "Public key   {}", self.public_key)?;
         writeln!(
             f,
-            "Keep secret  {} (back it up: it cannot be replaced)",
+            "Keep secret  {} (back it up: only the council can replace it)",
             self.key_file.display()
         )?;
         write!(f, "Hand over    {}", self.contribution.display())
@@ -64,13 +68,14 @@ pub fn run(role: Role) -> ExitCode {
             options.format.finish(generate(&options, addresses.role()))
         }
         Role::Venue(options) => options.format.finish(generate(&options, Offer::Venue)),
+        Role::Councillor(options) => options.format.finish(generate(&options, Offer::Councillor)),
     }
 }
 
-fn generate(Options { dir, test, .. }: &Options, offer: Offer) -> Result<Generated, Failure> {
+fn generate(Options { dir, test, name, .. }: &Options, offer: Offer) -> Result<Generated, Failure> {
     let secret = KeyFile::generate(if *test { KeyUse::Test } else { KeyUse::Real });
     let public_key = secret.key.public();
-    let public = Contribution::sign(&secret.key, secret.usage, offer);
+    let public = Contribution::named(&secret.key, secret.usage, offer, &name.name);
     let key_file = dir.join(public.role.name()).with_extension("key");
     let contribution = key_file.with_extension("toml");
     if let Some(taken) = [&key_file, &contribution].into_iter().find(|path| path.exists()) {

@@ -2,7 +2,7 @@
 //! later `history` and `audit`.
 
 pub mod audit;
-mod contribution;
+pub mod contribution;
 pub mod genesis;
 pub mod history;
 pub mod keygen;
@@ -23,7 +23,7 @@ fn write_new(path: &Path, text: &str) -> Result<(), Failure> {
     written.map_err(|error| cannot_write(path, error))
 }
 
-fn cannot_write(path: &Path, error: io::Error) -> Failure {
+pub fn cannot_write(path: &Path, error: io::Error) -> Failure {
     let path = path.display();
     if error.kind() == io::ErrorKind::AlreadyExists {
         Failure::new("file_exists", format!("{path} exists; move it away, or choose another name"))

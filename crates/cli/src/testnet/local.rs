@@ -8,7 +8,7 @@ use anyhow::{Context, Result, bail, ensure};
 use tidewater_node::{Emulation, NodeConfig, load_chain};
 use tidewater_types::{LedgerFile, MAX_VALIDATORS, Protocol};
 
-use super::{Fleet, Ports, Testnet, local_uplink_mbit, portable_profile, ready};
+use super::{Fleet, Founding, Ports, Testnet, local_uplink_mbit, portable_profile, ready};
 
 /// Validators that have all committed. Dropping this kills them.
 #[derive(Debug)]
@@ -42,10 +42,26 @@ impl LocalNetwork {
         ledger: &LedgerFile,
         profile: &str,
     ) -> Result<Self> {
+        Self::found(base, program, dir, validators, ledger, profile, Founding::default()).await
+    }
+
+    /// As [`Self::start_from`], for a chain that may have a council. Its spares are made ready to
+    /// be started, and are not started.
+    pub async fn found(
+        base: NodeConfig,
+        program: &Path,
+        dir: &Path,
+        validators: usize,
+        ledger: &LedgerFile,
+        profile: &str,
+        founding: Founding,
+    ) -> Result<Self> {
         ensure!(
             (1..=MAX_VALIDATORS).contains(&validators),
             "--validators must be 1 to {MAX_VALIDATORS}"
         );
+        let most_spares = MAX_VALIDATORS - validators;
+        ensure!(founding.spares <= most_spares, "--spares must be at most {most_spares}");
         let network = Some(portable_profile(profile)?);
         let emulation = Emulation { network, ..Emulation::default() };
         let settings = NodeConfig {
@@ -68,8 +84,10 @@ impl LocalNetwork {
             Err(_) => format!("localnet-{:016x}", rand::random::<u64>()),
         };
 
-        let ports = Ports::claim(validators)?;
-        let testnet = Testnet::create(dir, &name, ledger, Protocol::default(), ports.endpoints())?;
+        let ports = Ports::claim(validators + founding.spares)?;
+        let (protocol, endpoints) = (Protocol::default(), ports.endpoints());
+        let testnet = Testnet::found(dir, &name, ledger, protocol, endpoints, founding)?;
+        testnet.spares().try_for_each(|id| testnet.install(id, &settings))?;
         let mut fleet = Fleet::new()?;
         for id in testnet.chain().committee().members() {
             testnet.install(id, &settings)?;

@@ -3,6 +3,7 @@
 //! Every key follows from the network's name, so machines that are told the same name, ledger and
 //! endpoints arrive at the same chain without copying a file. Such keys work on test chains only.
 
+mod council;
 mod fleet;
 mod local;
 mod ports;
@@ -21,11 +22,12 @@ use tidewater_node::{DelayProfile, KeyFile, NodeConfig, load_chain, save_genesis
 use tidewater_store::Folder;
 use tidewater_types::api::{Delegation, Identity};
 use tidewater_types::{
-    Chain, Domain, LedgerFile, Nonce, Protocol, SecretKey, Timestamp, ValidatorEntry, ValidatorId,
-    VenueId,
+    Chain, Domain, Epochs, LedgerFile, Nonce, Protocol, SecretKey, Timestamp, ValidatorEntry,
+    ValidatorId, VenueId,
 };
 use tokio::task::JoinSet;
 
+pub use council::{CouncilSize, Founding};
 pub use fleet::{Exit, Fleet, Signal, until_interrupted};
 pub use local::LocalNetwork;
 pub use ports::Ports;
@@ -44,6 +46,16 @@ pub struct Endpoint {
     pub port: u16,
 }
 
+impl Endpoint {
+    fn address(&self) -> String {
+        format!("{}:{}", self.host, self.port)
+    }
+
+    fn api(&self, scheme: &str) -> String {
+        format!("{scheme}://{}:{}", self.host, self.port + 1)
+    }
+}
+
 /// A test chain, and the folder that holds its files on this machine.
 #[derive(Clone, Debug)]
 pub struct Testnet {
@@ -53,7 +65,7 @@ pub struct Testnet {
 }
 
 impl Testnet {
-    /// Derives the chain, and writes its genesis in `dir`.
+    /// Derives a chain with no council, and writes its genesis in `dir`.
     pub fn create(
         dir: &Path,
         name: &str,
@@ -61,15 +73,29 @@ impl Testnet {
         protocol: Protocol,
         endpoints: Vec<Endpoint>,
     ) -> Result<Self> {
-        let entry = |(number, Endpoint { host, port, .. }): (usize, &Endpoint)| ValidatorEntry {
+        Self::found(dir, name, ledger, protocol, endpoints, Founding::default())
+    }
+
+    /// The same for a chain that may have a council. The last of `endpoints` are its spares'.
+    pub fn found(
+        dir: &Path,
+        name: &str,
+        ledger: &LedgerFile,
+        protocol: Protocol,
+        endpoints: Vec<Endpoint>,
+        Founding { council, spares }: Founding,
+    ) -> Result<Self> {
+        let entry = |(number, endpoint): (usize, &Endpoint)| ValidatorEntry {
             key: test_key(name, "validator", number).public(),
-            address: format!("{host}:{port}"),
-            api: format!("http://{host}:{}", port + 1),
+            address: endpoint.address(),
+            api: endpoint.api("http"),
         };
-        let validators = endpoints.iter().enumerate().map(entry).collect();
+        let seated = endpoints.len().saturating_sub(spares);
+        let validators = endpoints[..seated].iter().enumerate().map(entry).collect();
         let venues = (0..ledger.venues).map(|number| test_key(name, "venue", number).public());
         let mut genesis = ledger.test_genesis(name, venues.collect(), validators);
         genesis.protocol = protocol;
+        genesis.council = council.map(|size| size.of_network(name));
         let chain = Arc::new(Chain::new(genesis)?);
 
         let dir = (fs::create_dir_all(dir).and_then(|()| dir.canonicalize()))
@@ -79,7 +105,7 @@ impl Testnet {
             load_chain(&testnet.genesis_file())
                 .ok()
                 .is_none_or(|old| old.id() == testnet.chain.id()),
-            "{} holds a network with other validators or another ledger; choose another folder",
+            "{} holds a network with other validators, another council or another ledger; choose another folder",
             testnet.dir.display()
         );
         save_genesis(&testnet.genesis_file(), testnet.chain.genesis())?;
@@ -121,6 +147,11 @@ impl Testnet {
         self.home(id).join("config.toml")
     }
 
+    /// One validator's key file, which it erases when it retires.
+    pub fn key_file(&self, id: ValidatorId) -> PathBuf {
+        self.home(id).join("validator.key")
+    }
+
     /// One validator's data folder.
     pub fn data_dir(&self, id: ValidatorId) -> PathBuf {
         self.home(id).join("data")
@@ -151,14 +182,26 @@ impl Testnet {
         delays: &DelayProfile,
         options: Options,
     ) -> Result<Sender> {
+        let (venue, epochs) = ((id, self.venue_key(id)), self.chain.clone().into());
+        let client = self.venue_client(venue, &epochs, delays, options).await?;
+        Ok(Sender::new(client, id, self.venue_key(id), Nonce(0))?)
+    }
+
+    /// The client of a venue that has this key in the latest of `epochs`, at its place in `delays`.
+    pub async fn venue_client(
+        &self,
+        (id, key): (VenueId, SecretKey),
+        epochs: &Epochs,
+        delays: &DelayProfile,
+        options: Options,
+    ) -> Result<Client> {
         fleet::raise_open_file_limit();
         let packets = venue_packets(delays);
         let delays =
             (0..self.endpoints.len()).map(|validator| delays.one_way(id.index(), validator));
-        let identity = Identity::venue(&self.chain, self.venue_key(id));
+        let identity = Identity::venue(epochs.latest(), key);
         let options = Options { identity, delays: delays.collect(), packets, ..options };
-        let client = Client::connect(self.chain.clone(), options).await?;
-        Ok(Sender::new(client, id, self.venue_key(id), Nonce(0))?)
+        Ok(Client::connect(epochs.clone(), options).await?)
     }
 
     /// Writes a venue's key file, and says where.
@@ -187,7 +230,8 @@ impl Testnet {
         let Endpoint { listen, port, .. } = self.endpoints[id.index()];
         let config = NodeConfig {
             genesis: self.genesis_file(),
-            key_file: self.home(id).join("validator.key"),
+            key_file: self.key_file(id),
+            number: (!self.chain.committee().contains(id)).then_some(id),
             data_dir: self.data_dir(id),
             peer_listen: (listen, port).into(),
             api_listen: (listen, port + 1).into(),

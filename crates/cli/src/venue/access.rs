@@ -87,11 +87,14 @@ pub fn certificate(options: &ValidatorOptions) -> ExitCode {
 }
 
 fn make_read_key(options: &DelegateOptions) -> Result<Delegated, Failure> {
-    let chain = options.genesis.load()?;
+    let chain = options.genesis.cached()?.latest().clone();
     let key = KeyFile::load_for(&options.key, &chain)?;
     let identity = Identity::venue(&chain, key.clone());
     let Some(&Signer::Venue(venue)) = identity.as_ref().map(Identity::signer) else {
-        let message = format!("{} is not the key of a venue in the genesis", options.key.display());
+        let message = format!(
+            "{} is not the key of a venue; if that was admitted or re-keyed later, pass --epochs",
+            options.key.display()
+        );
         return Err(Failure::new("unknown_venue", message));
     };
     let mut file = KeyFile::generate(KeyUse::Real);
@@ -104,12 +107,16 @@ fn make_read_key(options: &DelegateOptions) -> Result<Delegated, Failure> {
 impl ValidatorOptions {
     fn print(&self, text: impl FnOnce(&Chain, ValidatorId) -> Result<Text, Failure>) -> ExitCode {
         let id = ValidatorId(self.validator);
-        self.format.finish(self.genesis.load().and_then(|chain| {
+        self.format.finish(self.genesis.cached().and_then(|epochs| {
+            let chain = epochs.latest();
             if !chain.committee().contains(id) {
-                let message = format!("there is no validator {id}; they are numbered from 0");
+                let message = format!(
+                    "there is no validator {id} in epoch {}; for a later one, pass --epochs",
+                    chain.epoch()
+                );
                 return Err(Failure::new("not_in_genesis", message));
             }
-            text(&chain, id)
+            text(chain, id)
         }))
     }
 }

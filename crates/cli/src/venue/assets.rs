@@ -6,11 +6,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use tidewater_client::{Client, Draft, DraftError};
 use tidewater_node::Accounts;
-use tidewater_types::{AccountId, Asset, AssetId, Chain, Height};
+use tidewater_types::{AccountId, Asset, AssetId, Chain, Epochs, Height};
 
 use crate::output::Failure;
 
@@ -19,6 +19,8 @@ const ASK_FOR: Duration = Duration::from_secs(2);
 
 pub struct Assets {
     chain: Arc<Chain>,
+    /// Those of the genesis, and any that are proved to have been listed since.
+    assets: Vec<Asset>,
     /// Of accounts beyond the genesis's ranges.
     proved: BTreeMap<AccountId, AssetId>,
 }
@@ -26,16 +28,21 @@ pub struct Assets {
 impl Assets {
     /// What the genesis alone tells.
     pub fn new(chain: &Arc<Chain>) -> Self {
-        Self { chain: chain.clone(), proved: BTreeMap::new() }
+        Self {
+            chain: chain.clone(),
+            assets: chain.genesis().assets.clone(),
+            proved: BTreeMap::new(),
+        }
     }
 
     pub fn get(&self, asset: AssetId) -> Option<&Asset> {
-        self.chain.genesis().assets.get(asset.index())
+        self.assets.get(asset.index())
     }
 
-    /// The asset of every account, on a chain that has only one.
+    /// The asset of every account, on a chain that has only one and no council to list another.
     pub fn only(&self) -> Option<&Asset> {
-        if let [only] = &self.chain.genesis().assets[..] { Some(only) } else { None }
+        let genesis = self.chain.genesis();
+        genesis.assets.first().filter(|_| genesis.assets.len() == 1 && genesis.council.is_none())
     }
 
     pub fn of(&self, account: AccountId) -> Option<&Asset> {
@@ -49,8 +56,9 @@ impl Assets {
     }
 
     /// Takes in the accounts that a draft proves.
-    pub fn learn_from_draft(&mut self, draft: &Draft) -> Result<(), DraftError> {
-        let accounts = draft.accounts(&self.chain)?;
+    pub fn learn_from_draft(&mut self, draft: &Draft, epochs: &Epochs) -> Result<(), DraftError> {
+        self.assets = draft.assets(epochs)?;
+        let accounts = draft.accounts(epochs)?;
         self.proved.extend(accounts.into_iter().map(|(id, account)| (id, account.asset)));
         Ok(())
     }
@@ -84,8 +92,26 @@ impl Assets {
                     self.proved.extend(read.value.map(|account| (id, account.asset)));
                 }
             }
+            if self.proved.values().any(|&asset| self.get(asset).is_none()) {
+                self.assets = client.assets().await.ok()?;
+            }
             Some(())
         };
         _ = tokio::time::timeout(ASK_FOR, ask).await;
     }
+}
+
+/// The chain's assets, by number, as far as `wanted` at least. Those that were listed are read with proof.
+pub async fn assets_up_to(client: &Client, wanted: AssetId) -> Result<Vec<Asset>, Failure> {
+    let mut assets = client.chain().genesis().assets.clone();
+    // A read of the council names no height, so it may be a moment behind the one that showed the asset.
+    let deadline = Instant::now() + ASK_FOR;
+    while assets.len() <= wanted.index() {
+        if Instant::now() > deadline {
+            let message = format!("no validator has shown what asset {wanted} is; try again");
+            return Err(Failure::new("unanswered", message));
+        }
+        assets = client.assets().await?;
+    }
+    Ok(assets)
 }

@@ -1,16 +1,14 @@
 //! What every command that signs for a venue has: its key, its journal, and an id for the job.
 
 use std::path::PathBuf;
-use std::sync::Arc;
 use std::time::Duration;
 
 use tidewater_client::{Client, Error, JournalError, Stage, Venue};
 use tidewater_node::KeyFile;
-use tidewater_types::api::Identity;
 use tidewater_types::{Chain, SecretKey, VenueId};
 use tokio::time::{Instant, sleep, timeout_at};
 
-use super::{Genesis, with_client};
+use super::{Access, Genesis};
 use crate::output::Failure;
 
 /// How often a journal that another program has open is tried again.
@@ -42,11 +40,10 @@ pub struct Desk {
     timeout: u64,
 }
 
-/// A desk whose key is a venue's.
+/// A desk whose files have been read.
 pub struct Signer<'a> {
     desk: &'a Desk,
-    chain: Arc<Chain>,
-    id: VenueId,
+    access: Access,
     key: SecretKey,
 }
 
@@ -57,24 +54,32 @@ pub struct Open {
 }
 
 impl KeyAndJournal {
-    /// Reads the genesis and the key, and finds the key's venue.
-    pub fn load(&self) -> Result<(Arc<Chain>, VenueId, SecretKey), Failure> {
+    /// Reads the genesis and the key. The hand-overs are cached beside the journal, unless elsewhere.
+    pub fn load(&self) -> Result<(Access, SecretKey), Failure> {
         let chain = self.genesis.load()?;
         let key = KeyFile::load_for(&self.key, &chain)?;
-        let Some(id) = chain.genesis().venues.iter().position(|one| *one == key.public()) else {
-            let message =
-                format!("{} is not the key of a venue in the genesis", self.key.display());
-            return Err(Failure::new("unknown_venue", message));
-        };
-        Ok((chain, VenueId(id as u16), key))
+        if chain.genesis().council.is_none() {
+            self.venue(&chain, &key)?;
+        }
+        let genesis = self.genesis.caching_at(self.journal.with_added_extension("epochs"));
+        Ok((genesis.access(Some(&self.key))?, key))
+    }
+
+    /// The venue that has the key in the epoch of `chain`.
+    pub fn venue(&self, chain: &Chain, key: &SecretKey) -> Result<VenueId, Failure> {
+        let message = format!("{} is not the key of a venue of this chain", self.key.display());
+        chain
+            .charter()
+            .venue_of(&key.public())
+            .ok_or_else(|| Failure::new("unknown_venue", message))
     }
 }
 
 impl Desk {
     /// Reads the genesis and the key.
     pub fn load(&self) -> Result<Signer<'_>, Failure> {
-        let (chain, id, key) = self.files.load()?;
-        Ok(Signer { desk: self, chain, id, key })
+        let (access, key) = self.files.load()?;
+        Ok(Signer { desk: self, access, key })
     }
 }
 
@@ -84,17 +89,15 @@ impl Signer<'_> {
         &self,
         job: impl AsyncFnOnce(Open) -> Result<T, Failure>,
     ) -> Result<T, Failure> {
-        let identity = Identity::venue(&self.chain, self.key.clone());
-        with_client(self.chain.clone(), identity, async |client| {
-            job(self.open(client).await?).await
-        })
+        self.access.online(async |client| job(self.open(client).await?).await)
     }
 
     async fn open(&self, client: Client) -> Result<Open, Failure> {
         // A longer wait than this would overflow the clock.
         let deadline = Instant::now() + Duration::from_secs(self.desk.timeout.min(u32::MAX.into()));
+        let id = self.desk.files.venue(&client.chain(), &self.key)?;
         loop {
-            match Venue::open(client.clone(), self.id, self.key.clone(), &self.desk.files.journal) {
+            match Venue::open(client.clone(), id, self.key.clone(), &self.desk.files.journal) {
                 Err(Error::Journal { source: JournalError::Busy, .. })
                     if Instant::now() < deadline =>
                 {

@@ -1,27 +1,23 @@
 //! `tidewater journal recover`: rebuilds a lost or old journal from the chain's log.
 
 use std::fmt;
-use std::io::{self, Write};
 use std::path::PathBuf;
 use std::process::ExitCode;
 
 use serde::Serialize;
-use tidewater_client::{Error, History, Recovery, Venue};
-use tidewater_types::Verified;
-use tidewater_types::api::Identity;
+use tidewater_client::{Error, FormerKeys, History, Recovery, Venue};
+use tidewater_node::KeyFile;
+use tidewater_types::{Epochs, Height, Verified};
 
 use super::desk::KeyAndJournal;
-use super::with_client;
-use crate::operator::history::Reader;
 use crate::output::{Failure, Format};
 
 #[derive(clap::Subcommand)]
 pub enum Step {
     /// Rebuilds a lost or old journal from the log, so that every id can be repeated and is paid once.
     ///
-    /// First stop every program that has the key. This then waits until nothing that the key has
-    /// signed can still commit, which takes about 25 s, or until its last draft expires. It sends
-    /// nothing, and can be interrupted and run again.
+    /// It commits a fence, after which the chain takes nothing that any other journal of this key has
+    /// signed or will sign, drafts included. If it is interrupted, run it again.
     Recover(Options),
 }
 
@@ -32,6 +28,14 @@ pub struct Options {
     /// A folder that `history export` wrote, for heights that the validators have pruned.
     #[arg(long, value_name = "DIR")]
     history: Option<PathBuf>,
+    /// A key that the venue had before the council gave it this one, to read the ids of the batches that
+    /// the journal lacks. Give it once for each.
+    #[arg(long, value_name = "FILE")]
+    former_key: Vec<PathBuf>,
+    /// After a theft: from this height on, what a former key signed and the journal lacks is the thief's.
+    /// With a journal that has lost nothing, give 1.
+    #[arg(long, value_name = "HEIGHT")]
+    disown_from: Option<u64>,
     #[command(flatten)]
     format: Format,
 }
@@ -49,20 +53,21 @@ pub fn run(Step::Recover(options): &Step) -> ExitCode {
 }
 
 fn recover(options: &Options) -> Result<Report, Failure> {
-    let (chain, venue, key) = options.files.load()?;
-    let mut history = History::new(venue);
+    let (mut access, key) = options.files.load()?;
+    let load = |path: &PathBuf| KeyFile::load_for(path, access.known.latest());
+    let keys = options.former_key.iter().map(load).collect::<Result<_, _>>()?;
+    let former = FormerKeys { keys, disown_from: options.disown_from.map(Height) };
+    access.known = access.unsurveyed(true, async |client| Ok(Epochs::clone(&client.epochs())))?;
+    let mut history = History::new(options.files.venue(access.known.latest(), &key)?);
     if let Some(folder) = &options.history {
-        let mut reader = Reader::open(folder, chain.clone(), None)?;
+        let mut reader = access.history(folder, None)?;
         while let Some(record) = reader.next()? {
-            history.add(&Verified::vouch(record));
+            let epoch = record.header().epoch;
+            history.add(&Verified::vouch(record, epoch));
         }
     }
-    let waiting = "waiting until nothing that this key has signed can still commit: about 25 s, or \
-                   until its last draft expires";
-    _ = writeln!(io::stderr(), "{waiting}");
-    let identity = Identity::venue(&chain, key.clone());
-    with_client(chain, identity, async |client| {
-        match Venue::recover(client, key, &options.files.journal, history).await {
+    access.online(async |client| {
+        match Venue::recover_rekeyed(client, key, &options.files.journal, history, &former).await {
             Ok((_, recovery)) => Ok(Report(recovery)),
             Err(error @ Error::NotHeld) => Err(Failure::new(
                 error.code(),
@@ -77,15 +82,24 @@ fn recover(options: &Options) -> Result<Report, Failure> {
 
 impl fmt::Display for Report {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Recovery { height, recovered, unfinished, unlabelled, conflicts } = &self.0;
+        let Recovery { height, generation, recovered, unfinished, unlabelled, conflicts, disowned } =
+            &self.0;
         writeln!(f, "recovered {recovered} ids from the log, up to height {height} (verified)")?;
+        writeln!(f, "this journal is of generation {generation}, and every older one is fenced")?;
         for id in unfinished {
             writeln!(f, "{id:?} is UNFINISHED; repeat it, and only what is missing is paid")?;
         }
         for id in conflicts {
             writeln!(
                 f,
-                "{id:?} was signed under two sets of nonces, and MAY HAVE BEEN PAID TWICE"
+                "{id:?} is in conflict, as when two journals are in use at once: it MAY HAVE BEEN \
+                 PAID TWICE, or share one payment with another id"
+            )?;
+        }
+        for (first, last) in disowned {
+            writeln!(
+                f,
+                "nonces {first} to {last} are DISOWNED; an id that they paid would be paid again"
             )?;
         }
         if *unlabelled > 0 {

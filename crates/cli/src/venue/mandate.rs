@@ -46,10 +46,10 @@ pub fn run(options: &Options) -> ExitCode {
 fn grant(options: &Options) -> Result<Report, Failure> {
     let (desk, account, room) = (&options.desk, AccountId(options.account), options.room);
     desk.load()?.online(async |open| {
-        let venue = known_venue(open.venue.client().chain(), options.venue)?;
+        let venue = known_venue(&open.venue.client().chain(), options.venue)?;
         let granted = open.venue.grant_capped(&desk.id, account, venue, room);
         let meter = open.in_time(&desk.id, granted).await?;
-        let mut assets = Assets::new(open.venue.client().chain());
+        let mut assets = Assets::new(&open.venue.client().chain());
         assets.learn_from_chain(open.venue.client(), &[account]).await;
         Ok(Report { account, venue, meter, room, asset: assets.of(account).cloned() })
     })

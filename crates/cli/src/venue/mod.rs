@@ -2,9 +2,10 @@
 
 pub mod access;
 mod assets;
+mod chain;
 pub mod cosign;
 mod cycle_file;
-mod desk;
+pub mod desk;
 pub mod journal;
 pub mod mandate;
 pub mod read;
@@ -14,55 +15,14 @@ pub mod submit;
 pub mod verify;
 mod words;
 
-use std::path::{Path, PathBuf};
-use std::sync::Arc;
+use std::path::Path;
 use std::{fmt, io};
 
-use tidewater_client::{Client, Error, Options};
-use tidewater_node::{KeyFile, load_chain};
-use tidewater_types::api::Identity;
+use tidewater_client::{Client, Error};
 use tidewater_types::{Chain, Height, VenueId};
 
+pub use self::chain::{Access, Caller, Following, Genesis, Offline, Unchecked};
 use crate::output::Failure;
-
-/// Which chain.
-#[derive(clap::Args)]
-pub struct Genesis {
-    /// The chain's genesis file, which names the validators and their keys.
-    #[arg(long, value_name = "FILE", default_value = "genesis.toml")]
-    genesis: PathBuf,
-}
-
-impl Genesis {
-    pub fn load(&self) -> Result<Arc<Chain>, Failure> {
-        Ok(Arc::new(load_chain(&self.genesis)?))
-    }
-}
-
-/// Who is reading.
-#[derive(clap::Args)]
-pub struct Caller {
-    /// A venue's key file, or a read key's. Without one you are a stranger, who may read only a
-    /// test chain, and slowly.
-    #[arg(long, value_name = "FILE")]
-    key: Option<PathBuf>,
-}
-
-impl Caller {
-    pub fn identity(&self, chain: &Chain) -> Result<Option<Identity>, Failure> {
-        Ok(self.key.as_ref().map(|path| KeyFile::load_identity(path, chain)).transpose()?)
-    }
-}
-
-/// Connects to the chain, and does one job with the client.
-pub fn with_client<T>(
-    chain: Arc<Chain>,
-    identity: Option<Identity>,
-    job: impl AsyncFnOnce(Client) -> Result<T, Failure>,
-) -> Result<T, Failure> {
-    let options = Options { identity, ..Options::default() };
-    block_on(async { job(Client::connect(chain, options).await?).await })
-}
 
 /// The height of the present. `flag` is how the command can be given a height instead.
 pub async fn present(client: &Client, flag: &str) -> Result<Height, Failure> {
@@ -75,17 +35,16 @@ pub async fn present(client: &Client, flag: &str) -> Result<Height, Failure> {
     Ok(latest.header.height)
 }
 
-fn block_on<T>(job: impl Future<Output = Result<T, Failure>>) -> Result<T, Failure> {
-    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build();
-    runtime.map_err(|error| Failure::new("system", error))?.block_on(job)
-}
-
+/// A venue that has a number, even if it has been removed.
 pub fn known_venue(chain: &Chain, venue: u16) -> Result<VenueId, Failure> {
-    let unknown = || Failure::new("unknown_venue", format!("venue {venue} is not in the genesis"));
-    chain.venue_key(VenueId(venue)).map(|_| VenueId(venue)).ok_or_else(unknown)
+    let (last, epoch) = (chain.venue_count() - 1, chain.epoch());
+    let message =
+        format!("there is no venue {venue}: in epoch {epoch} they are numbered 0 to {last}");
+    let is_known = usize::from(venue) <= last;
+    is_known.then_some(VenueId(venue)).ok_or_else(|| Failure::new("unknown_venue", message))
 }
 
-fn unreadable(path: &Path, why: impl fmt::Display) -> Failure {
+pub fn unreadable(path: &Path, why: impl fmt::Display) -> Failure {
     Failure::new("unreadable_file", format!("cannot read {}: {why}", path.display()))
 }
 

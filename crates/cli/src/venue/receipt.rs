@@ -8,7 +8,8 @@ use serde::{Deserialize, Serialize};
 use tidewater_client::Client;
 use tidewater_types::api::BatchJson;
 use tidewater_types::{
-    Batch, BatchResult, CertifiedHeader, Chain, Height, MerklePath, Outcome, Receipt, Timestamp,
+    Batch, BatchResult, CertifiedHeader, Epoch, Epochs, HandOver, Height, MerklePath, Outcome,
+    Receipt, Timestamp,
 };
 
 use super::assets::Assets;
@@ -29,22 +30,30 @@ pub struct ReceiptFile {
     path: MerklePath,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     batch: Option<BatchJson>,
+    /// Every one that was known when it was saved, so that it proves itself with the genesis alone.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    hand_overs: Vec<HandOver>,
 }
 
 impl ReceiptFile {
-    pub fn new(receipt: &Receipt, batch: Option<&Batch>) -> Self {
+    pub fn new(receipt: &Receipt, batch: Option<&Batch>, hand_overs: Vec<HandOver>) -> Self {
         let Receipt { certified, result, path } = receipt.clone();
-        Self { certified, result, path, batch: batch.map(BatchJson::from) }
+        Self { certified, result, path, batch: batch.map(BatchJson::from), hand_overs }
     }
 
-    pub fn into_parts(self) -> (Receipt, Option<BatchJson>) {
-        let Self { certified, result, path, batch } = self;
-        (Receipt { certified, result, path }, batch)
+    pub fn into_parts(self) -> (Receipt, Option<BatchJson>, Vec<HandOver>) {
+        let Self { certified, result, path, batch, hand_overs } = self;
+        (Receipt { certified, result, path }, batch, hand_overs)
     }
 }
 
-pub fn save(path: &Path, receipt: &Receipt, batch: Option<&Batch>) -> Result<(), Failure> {
-    let file = ReceiptFile::new(receipt, batch);
+pub fn save(
+    path: &Path,
+    receipt: &Receipt,
+    batch: Option<&Batch>,
+    epochs: &Epochs,
+) -> Result<(), Failure> {
+    let file = ReceiptFile::new(receipt, batch, epochs.hand_overs().to_vec());
     let written =
         serde_json::to_vec(&file).map_err(Into::into).and_then(|json| fs::write(path, json));
     written.map_err(|why| unwritable(path, why))
@@ -56,6 +65,9 @@ pub struct Summary {
     height: Height,
     pub timestamp: Timestamp,
     signatures: usize,
+    pub epoch: Epoch,
+    /// Whether that epoch is known to have ended, so that some of the keys that signed may be retired.
+    pub epoch_ended: bool,
     #[serde(flatten)]
     pub result: BatchResult,
     #[serde(skip)]
@@ -65,14 +77,16 @@ pub struct Summary {
 }
 
 impl Summary {
-    pub fn new(chain: &Arc<Chain>, receipt: &Receipt, batch: Option<&Batch>) -> Self {
+    pub fn new(epochs: &Epochs, receipt: &Receipt, batch: Option<&Batch>) -> Self {
         assert!(batch.is_none_or(|batch| batch.digest() == receipt.result.batch));
         Self {
             height: receipt.certified.header.height,
             timestamp: receipt.certified.header.timestamp,
             signatures: receipt.certified.certificate.signatures.len(),
+            epoch: receipt.certified.header.epoch,
+            epoch_ended: epochs.end_of(receipt.certified.header.epoch).is_some(),
             result: receipt.result.clone(),
-            assets: Assets::new(chain),
+            assets: Assets::new(epochs.latest()),
             batch: batch.cloned(),
         }
     }
@@ -92,10 +106,12 @@ impl Summary {
     pub fn heading(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let BatchResult { venue, first_nonce, first_position, outcomes, .. } = &self.result;
         let failed = outcomes.iter().filter(|one| matches!(one, Outcome::Failed(_))).count();
+        let ended = self.epoch_ended.then(|| format!(" of epoch {}, which has ended", self.epoch));
+        let ended = ended.unwrap_or_default();
         write!(
             f,
             "venue {venue}, nonces {first_nonce} to {}: committed at height {}, from position \
-             {first_position}; {} ok, {failed} failed (verified: {} signatures)",
+             {first_position}; {} ok, {failed} failed (verified: {} signatures{ended})",
             self.result.nonces().end(),
             self.height,
             outcomes.len() - failed,

@@ -12,7 +12,8 @@ use serde::Serialize;
 use tidewater_client::{Client, Movement, Page};
 use tidewater_types::{Asset, Height, Timestamp, VenueId};
 
-use super::{Caller, Genesis, known_venue, present, unreadable, unwritable, with_client, words};
+use super::assets::assets_up_to;
+use super::{Caller, Genesis, present, unreadable, unwritable, words};
 use crate::output::{Failure, Format};
 
 /// The cursor is saved after every height with a movement, and after this many without.
@@ -62,10 +63,9 @@ struct Ending {
 }
 
 pub fn run(options: &Options) -> ExitCode {
-    let ending = options.genesis.load().and_then(|chain| {
-        let venue = known_venue(&chain, options.venue)?;
-        let identity = options.caller.identity(&chain)?;
-        with_client(chain, identity, async |client| print_all(options, client, venue).await)
+    let ending = options.caller.access(&options.genesis).and_then(|mut access| {
+        let venue = access.venue(options.venue)?;
+        access.online(async |client| print_all(options, client, venue).await)
     });
     options.format.finish(ending)
 }
@@ -76,9 +76,14 @@ async fn print_all(options: &Options, client: Client, venue: VenueId) -> Result<
     let mut ending = Ending { movements: 0, from, cursor: from };
     let last = last_height(options, &client, from).await?;
     let mut statement = client.statement(venue, from);
+    let mut assets = Vec::new();
     while last.is_none_or(|last| ending.cursor <= last) {
         let page = statement.next().await?;
-        let printed = print(&page, &client.chain().genesis().assets, options.format);
+        let highest = page.movements.iter().map(|movement| movement.asset).max();
+        if let Some(asset) = highest.filter(|asset| asset.index() >= assets.len()) {
+            assets = assets_up_to(&client, asset).await?;
+        }
+        let printed = print(&page, &assets, options.format);
         printed.map_err(|why| unwritable("standard output".as_ref(), why))?;
         ending.movements += page.movements.len();
         ending.cursor = page.cursor();

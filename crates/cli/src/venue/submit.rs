@@ -5,7 +5,6 @@
 
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
-use std::sync::Arc;
 use std::time::Instant;
 use std::{fmt, fs};
 
@@ -13,7 +12,7 @@ use futures_util::future::join_all;
 use serde::Serialize;
 use tidewater_client::{Cycle, Settled, Stage};
 use tidewater_types::api::Answer;
-use tidewater_types::{Batch, Chain, Nonce, Receipt, VenueId};
+use tidewater_types::{Batch, Epochs, Nonce, Receipt, VenueId};
 
 use super::cycle_file::read_cycle;
 use super::desk::{Desk, Open};
@@ -97,7 +96,7 @@ async fn settle(options: &Options, open: &Open, cycle: Cycle) -> Result<Report, 
         Stage::Finished => Run::Repeated,
     };
     let settled = open.in_time(id, venue.settle(id, cycle)).await?;
-    let keep = |one| Fate::keep(venue.client().chain(), one, options.receipts.as_deref());
+    let keep = |one| Fate::keep(&venue.client().epochs(), one, options.receipts.as_deref());
     let wait_ms = started.elapsed().as_millis();
     let mut batches: Vec<_> = settled.iter().map(keep).collect::<Result<_, _>>()?;
     if !options.format.json {
@@ -121,7 +120,7 @@ async fn settle(options: &Options, open: &Open, cycle: Cycle) -> Result<Report, 
 impl Fate {
     /// Saves a batch's receipt, if there is a folder for that, and sums it up.
     pub fn keep(
-        chain: &Arc<Chain>,
+        epochs: &Epochs,
         settled: &Settled,
         receipts: Option<&Path>,
     ) -> Result<Self, Failure> {
@@ -129,7 +128,7 @@ impl Fate {
         Ok(match &settled.answer {
             Answer::Committed(receipt) => {
                 if let Some(folder) = receipts {
-                    save(folder, receipt, &settled.batch).map_err(
+                    save(folder, receipt, &settled.batch, epochs).map_err(
                         |Failure { code, message }| {
                             let advice = "run the same command again for its receipts";
                             Failure::new(
@@ -139,7 +138,7 @@ impl Fate {
                         },
                     )?;
                 }
-                Self::Committed(Summary::new(chain, receipt, Some(&settled.batch)))
+                Self::Committed(Summary::new(epochs, receipt, Some(&settled.batch)))
             }
             Answer::Superseded(_) => Self::Superseded { first_nonce, last_nonce },
             Answer::Expired(_) => Self::Expired { first_nonce, last_nonce },
@@ -148,11 +147,11 @@ impl Fate {
 }
 
 /// The file appears whole, so a run that is killed cannot spoil what an earlier one saved.
-fn save(folder: &Path, receipt: &Receipt, batch: &Batch) -> Result<(), Failure> {
+fn save(folder: &Path, receipt: &Receipt, batch: &Batch, epochs: &Epochs) -> Result<(), Failure> {
     fs::create_dir_all(folder).map_err(|why| unwritable(folder, why))?;
     let name = format!("{}-{}.json", receipt.result.venue, receipt.result.first_nonce);
     let (draft, path) = (folder.join(format!(".{name}.new")), folder.join(name));
-    receipt::save(&draft, receipt, Some(batch))?;
+    receipt::save(&draft, receipt, Some(batch), epochs)?;
     fs::rename(draft, &path).map_err(|why| unwritable(&path, why))
 }
 

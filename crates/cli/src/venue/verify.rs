@@ -1,4 +1,5 @@
-//! `tidewater verify`: checks a saved receipt against the genesis, with no network.
+//! `tidewater verify`: checks a saved receipt against the genesis and the hand-overs. Only a chain with a
+//! council needs a network, since only its validators can show that retired keys did not sign.
 //!
 //! Whoever hands over the file may be hostile, and its reader may look at it with other programs too.
 //! So a file passes only if all of it is verified: a key that is unknown or repeated is refused, at
@@ -12,12 +13,14 @@ use std::{fmt, fs};
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 use tidewater_books::Time;
-use tidewater_client::{Draft, Error};
+use tidewater_client::{Draft, EpochsFile, Error};
 use tidewater_types::api::Lookup;
-use tidewater_types::{AccountId, Batch, Instruction, Outcome, Receipt, VenueId, Wire};
+use tidewater_types::{
+    AccountId, Batch, Epochs, Instruction, Outcome, ProofError, Receipt, VenueId, Wire,
+};
 
 use super::receipt::{ReceiptFile, Summary};
-use super::{Genesis, cosign, unreadable, words};
+use super::{Caller, Genesis, Offline, Unchecked, cosign, unreadable, words};
 use crate::output::{Failure, Format};
 
 #[derive(clap::Args)]
@@ -34,6 +37,10 @@ pub struct Options {
     #[command(flatten)]
     genesis: Genesis,
     #[command(flatten)]
+    caller: Caller,
+    #[command(flatten)]
+    offline: Offline,
+    #[command(flatten)]
     format: Format,
 }
 
@@ -42,6 +49,8 @@ pub struct Options {
 struct Report {
     #[serde(flatten)]
     summary: Summary,
+    #[serde(flatten)]
+    unchecked: Unchecked,
     cosigners: Option<Vec<VenueId>>,
     transactions: Option<Vec<Instruction>>,
 }
@@ -61,38 +70,68 @@ pub fn run(options: &Options) -> ExitCode {
 }
 
 fn verify(options: &Options) -> Result<Report, Failure> {
-    let (chain, path) = (options.genesis.load()?, &options.receipt);
+    let path = &options.receipt;
     let bytes = fs::read(path).map_err(|why| unreadable(path, why))?;
-    let (receipt, batch) = parse(bytes).map_err(|why| unreadable(path, why))?.into_parts();
+    let (receipt, batch, carried) = parse(bytes).map_err(|why| unreadable(path, why))?.into_parts();
     let false_receipt = |why: &dyn fmt::Display| {
         let message = format!("{} proves nothing on this chain: {why}", path.display());
         Failure::new("false_receipt", message)
     };
-    receipt.verify(&chain).map_err(|why| false_receipt(&why))?;
+    let draft = options.draft.as_deref().map(cosign::read).transpose()?;
+    let carried = carried.into_iter().chain(draft.iter().flat_map(Draft::hand_overs).cloned());
+    let mut access = options.caller.access(&options.genesis)?;
+    access.known.extend(carried).map_err(|why| false_receipt(&why))?;
+    if options.offline.must_ask(&access) {
+        access.known = access.unsurveyed(true, async |client| {
+            match client.verify_receipt(&receipt).await {
+                Err(Error::FalseReceipt(why)) => Err(false_receipt(&why)),
+                verified => Ok(verified.map(|()| Epochs::clone(&client.epochs()))?),
+            }
+        })?;
+    }
+    access.check_trusted()?;
+    let (unchecked, epochs) = (options.offline.unchecked(&access), access.known);
+    #[expect(
+        clippy::disallowed_methods,
+        reason = "the validators have been asked, or the report says that they were not"
+    )]
+    let verified = epochs.verify(&receipt.certified);
+    match verified.and_then(|()| receipt.verify_path()) {
+        Err(ProofError::UnknownEpoch(epoch)) => {
+            let message = format!(
+                "{} is of epoch {epoch}, whose keys are not known here; run `tidewater epochs --epochs \
+                 FILE`, and pass that file as --epochs",
+                path.display()
+            );
+            return Err(Failure::new("unknown_epoch", message));
+        }
+        verified => verified.map_err(|why| false_receipt(&why))?,
+    }
     let batch = batch.map(Batch::try_from).transpose().map_err(|why| false_receipt(&why))?;
     if let Some(batch) = &batch {
         if batch.digest() != receipt.result.batch {
             return Err(false_receipt(&"its batch is not the one that committed"));
         }
-        // The digest covers all but the signatures. A signer's copy may lack those made after its own.
-        Draft::from(batch.clone()).verify(&chain).map_err(|why| false_receipt(&why))?;
+        // The digest covers all but the signatures. A signer's copy may lack those made after its own,
+        // or have one by the key that it had before or after.
+        Draft::from(batch.clone()).in_latest(&epochs).map_err(|why| false_receipt(&why))?;
     }
-    let draft = options.draft.as_deref().map(cosign::read).transpose()?;
     let drafted = draft.as_ref().map(Draft::batch);
     if drafted.is_some_and(|batch| batch.digest() != receipt.result.batch) {
         let message = format!("{} is true, but is of another batch than the draft", path.display());
         return Err(Failure::new("false_receipt", message));
     }
     let batch = batch.as_ref().or(drafted);
-    let mut summary = Summary::new(&chain, &receipt, batch);
+    let mut summary = Summary::new(&epochs, &receipt, batch);
     if let Some(draft) = &draft {
-        summary.assets.learn_from_draft(draft).map_err(Error::from)?;
+        summary.assets.learn_from_draft(draft, &epochs).map_err(Error::from)?;
     }
     if let Some(file) = &options.accounts {
         summary.assets.learn_from_file(file, &accounts_named(&receipt, batch))?;
     }
     Ok(Report {
         summary,
+        unchecked,
         cosigners: batch.map(|batch| batch.signers().cosigners.into()),
         transactions: batch.map(|batch| batch.instructions().collect()),
     })
@@ -109,15 +148,16 @@ fn accounts_named(receipt: &Receipt, batch: Option<&Batch>) -> BTreeSet<AccountI
 }
 
 fn parse(bytes: Vec<u8>) -> anyhow::Result<ReceiptFile> {
-    let bytes = bytes.into();
+    let (hand_overs, bytes) = EpochsFile::split(&bytes.into())?;
     // The lookup first: its tag can pass for a receipt's height of 0, at which nothing commits.
     let binary = match Lookup::decode(&bytes) {
         Ok(Lookup::Committed(receipt)) => Ok(receipt),
         _ => Receipt::decode(&bytes),
     };
     if let Ok(receipt) = binary {
-        return Ok(ReceiptFile::new(&receipt, None));
+        return Ok(ReceiptFile::new(&receipt, None, hand_overs));
     }
+    anyhow::ensure!(hand_overs.is_empty(), "its hand-overs are followed by no receipt");
     // A `Value` keeps only the last of two equal keys, so it serves only to tell the forms apart.
     let outline: Value = serde_json::from_slice(&bytes)?;
     let wrapped = match outline.as_object().map(|keys| keys.len()) {
@@ -149,9 +189,17 @@ impl Wrapped {
 
 impl fmt::Display for Report {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Summary { assets, result, timestamp, .. } = &self.summary;
+        let Summary { assets, result, timestamp, epoch, epoch_ended, .. } = &self.summary;
+        write!(f, "{}", self.unchecked)?;
         self.summary.heading(f)?;
         write!(f, "\nThat height's time is {}.", Time(*timestamp))?;
+        if *epoch_ended && self.unchecked.epoch_unconfirmed {
+            write!(
+                f,
+                "\nEpoch {epoch} has ENDED. This is only as good as that epoch's keys, some of which may \
+                 be retired."
+            )?;
+        }
         for cosigner in self.cosigners.iter().flatten() {
             write!(f, "\nVenue {cosigner} co-signed the batch.")?;
         }

@@ -1,6 +1,8 @@
 //! Amounts, transactions and outcomes in words, the same in every command.
 
-use tidewater_types::{AccountId, Asset, Instruction, Outcome, Posting, RoomChange, Transaction};
+use tidewater_types::{
+    AccountId, Asset, Failure, Instruction, Outcome, Posting, RoomChange, Transaction,
+};
 
 use super::assets::Assets;
 
@@ -57,6 +59,10 @@ pub fn transaction(assets: &Assets, transaction: &Transaction) -> Vec<String> {
         Transaction::Restrict { account, to } => {
             format!("set the restriction on account {account} to {}", to.code())
         }
+        Transaction::Decree(ref decree) => {
+            let orders = serde_json::to_string(&decree.orders).expect("orders are plain values");
+            format!("hand in the council's decree {}: {orders}", decree.serial)
+        }
     };
     vec![line]
 }
@@ -81,6 +87,10 @@ pub fn note(
             .join(", "),
         Outcome::Metered(meter) => format!("meter {meter}"),
         Outcome::RoomChanged(delta) => format!("room changed by {}", change(asset, *delta)),
+        Outcome::Listed { asset, account } => {
+            format!("listed asset {asset}, with its supply in account {account}")
+        }
+        Outcome::Failed(Failure::Suspended { venue }) => format!("suspended: venue {venue}"),
         Outcome::Failed(failure) => match failure.account() {
             Some(account) => format!("{} in account {account}", failure.code()),
             None => failure.code().into(),

@@ -15,10 +15,14 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::ops::RangeInclusive;
 use std::path::Path;
+use std::sync::Arc;
 
 use bytes::Bytes;
 use tidewater_types::api::Answer;
-use tidewater_types::{Batch, BatchTerms, Digest, Nonce, Reader, UsedNonces, VenueId, Wire};
+use tidewater_types::{
+    Batch, BatchTerms, Digest, Epoch, Epochs, Generation, HandOver, Nonce, Reader, UsedNonces,
+    VenueId, Wire,
+};
 
 use self::entry::{Event, bytes_of};
 pub(crate) use self::entry::{Rebuilt, Recorded};
@@ -102,6 +106,8 @@ pub enum Stage {
 struct Index {
     venue: VenueId,
     cycles: BTreeMap<String, (Stage, Vec<u64>)>,
+    /// Where each hand-over is.
+    hand_overs: Vec<u64>,
     next_nonce: Nonce,
     /// The id under which each batch of another venue was co-signed.
     cosigned: BTreeMap<Outline, String>,
@@ -109,6 +115,8 @@ struct Index {
     renewable: BTreeSet<String>,
     /// The nonces that the last recovery accounted for.
     checked: UsedNonces,
+    /// The generation that it began.
+    generation: Generation,
     /// The nonces that each unfinished cycle has, with no answer for them.
     unconfirmed: BTreeMap<String, Vec<RangeInclusive<Nonce>>>,
     /// The nonces that it knows the taker of, in no order.
@@ -131,7 +139,7 @@ impl Index {
             Event::Renewed(_) => is_unfinished || self.renewable.contains(id),
             Event::NoteBegun(nonce) => is_unfinished && *nonce >= self.next_nonce,
             Event::Answered(_) | Event::NoteCommitted | Event::Forgotten => is_unfinished,
-            Event::Recovered { .. } | Event::Explained(_) => true,
+            Event::Recovered { .. } | Event::Explained(_) | Event::HandOver(_) => true,
             Event::Checked { next_nonce, .. } => *next_nonce >= self.next_nonce,
         }
     }
@@ -158,10 +166,11 @@ impl Index {
                 self.cycles.remove(&id);
                 return;
             }
-            Event::Checked { next_nonce, used } => {
-                (self.next_nonce, self.checked) = (next_nonce, used);
+            Event::Checked { next_nonce, used, generation } => {
+                (self.next_nonce, self.checked, self.generation) = (next_nonce, used, generation);
                 return;
             }
+            Event::HandOver(_) => return self.hand_overs.push(offset),
             Event::Explained(runs) => {
                 self.confirmed.extend(runs.into_iter().map(|(first, last)| first..=last));
                 return;
@@ -227,6 +236,8 @@ fn all_committed(answers: &[Bytes]) -> bool {
 pub(crate) struct Journal {
     file: JournalFile,
     index: Index,
+    /// The latest that its venue knows. Those that the file lacks go ahead of the next entry.
+    epochs: Option<Arc<Epochs>>,
 }
 
 impl Journal {
@@ -240,21 +251,24 @@ impl Journal {
             }
             Ok(())
         })?;
-        Ok(Self { file, index })
+        Ok(Self { file, index, epochs: None })
     }
 
-    pub fn is_empty(&self) -> bool {
-        self.index.cycles.is_empty()
+    /// The hand-overs that it has, by which every answer in it can be verified with no network.
+    pub fn hand_overs(&self) -> Result<Vec<HandOver>, JournalError> {
+        let read = |&offset: &u64| {
+            let hand_over = match <(String, Event)>::decode(&self.file.read(offset)?) {
+                Ok((_, Event::HandOver(bytes))) => HandOver::decode(&bytes).ok(),
+                _ => None,
+            };
+            hand_over.ok_or(JournalError::Damaged { offset })
+        };
+        self.index.hand_overs.iter().map(read).collect()
     }
 
-    /// Whether the file may lack entries that it once had, since it is a copy or has been marked.
-    pub fn is_suspect(&self) -> bool {
-        self.file.is_suspect()
-    }
-
-    /// Makes it suspect until it is next recovered.
-    pub fn mark_suspect(&mut self) -> Result<(), JournalError> {
-        self.file.mark_suspect()
+    /// Has later entries written in the latest of `epochs`, which must include its own hand-overs.
+    pub fn follow(&mut self, epochs: Arc<Epochs>) {
+        self.epochs = Some(epochs);
     }
 
     /// Takes away a file that has no entry, after which nothing can be written.
@@ -268,6 +282,11 @@ impl Journal {
 
     pub fn ids(&self) -> impl Iterator<Item = &str> {
         self.index.cycles.keys().map(String::as_str)
+    }
+
+    /// The generation in which it signs: 0, or the one that its last recovery began.
+    pub fn generation(&self) -> Generation {
+        self.index.generation
     }
 
     /// The nonces that the last recovery accounted for.
@@ -388,19 +407,20 @@ impl Journal {
         self.append(id, Event::NoteCommitted)
     }
 
-    /// Replaces or forgets cycles, all at once, and ends any suspicion of the file. With them, the
-    /// journal accounts for all of `used`, and no cycle has a nonce from `next_nonce` on.
+    /// Replaces or forgets cycles, all at once. With them, the
+    /// journal accounts for all of `used`, and the next cycle starts at `next_nonce`, in `generation`.
     pub fn recover(
         &mut self,
         changes: Vec<(String, Option<Rebuilt>)>,
         next_nonce: Nonce,
         used: UsedNonces,
+        generation: Generation,
     ) -> Result<(), JournalError> {
         let event = |rebuilt: Option<Rebuilt>| rebuilt.map_or(Event::Forgotten, Event::from);
         let entries = changes.into_iter().map(|(id, rebuilt)| (id, event(rebuilt)));
-        let checked = Event::Checked { next_nonce: next_nonce.max(self.next_nonce()), used };
-        self.append_all(entries.chain([(String::new(), checked)]).collect())?;
-        self.file.clear_suspicion()
+        let next_nonce = next_nonce.max(self.next_nonce());
+        let checked = Event::Checked { next_nonce, used, generation };
+        self.append_all(entries.chain([(String::new(), checked)]).collect())
     }
 
     fn append(&mut self, id: String, event: Event) -> Result<(), JournalError> {
@@ -409,6 +429,10 @@ impl Journal {
 
     /// No two entries may be of one cycle.
     fn append_all(&mut self, entries: Vec<(String, Event)>) -> Result<(), JournalError> {
+        let known = Epoch(self.index.hand_overs.len() as u64);
+        let new = self.epochs.iter().flat_map(|epochs| epochs.since(known));
+        let new = new.map(|hand_over| (String::new(), Event::HandOver(hand_over.encode())));
+        let entries = Vec::from_iter(new.chain(entries));
         for (id, event) in &entries {
             assert!(self.index.allows(id, event), "cycle {id:?} is out of turn");
         }

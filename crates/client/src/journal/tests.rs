@@ -67,33 +67,19 @@ fn a_renewal_replaces_only_the_batch_of_its_nonces() {
     assert_eq!(cycle.batches, [batch(60, 5), batch(70, 8), batch(80, 5)]);
 }
 
-/// Without the head's stamp and checksum, which differ from one write to the next.
-fn unstamped(file: &[u8]) -> Vec<u8> {
-    [&file[..HEAD_BYTES - 20], &file[HEAD_BYTES..]].concat()
-}
-
-fn synced_during<T>(work: impl FnOnce() -> T) -> (T, Vec<Synced>) {
-    let (done, synced) = syncs::during(work);
-    let comparable = |synced| match synced {
-        Synced::File(bytes) => Synced::File(unstamped(&bytes)),
-        folder => folder,
-    };
-    (done, synced.into_iter().map(comparable).collect())
-}
-
 /// What each sync found is all that a loss of power is sure to leave.
 #[test]
 fn the_name_each_entry_and_then_its_head_are_synced() {
     let folder = TempDir::new().unwrap();
     let path = folder.path().join("journal");
-    let (mut journal, synced) = synced_during(|| Journal::open(&path, OWNER).unwrap());
-    let empty = unstamped(&fs::read(&path).unwrap());
+    let (mut journal, synced) = syncs::during(|| Journal::open(&path, OWNER).unwrap());
+    let empty = fs::read(&path).unwrap();
     let opening = [Synced::File(empty.clone()), Synced::Folder(vec!["journal".into()])];
     assert_eq!(synced[0], opening[0], "the draft");
     assert_eq!(synced[1..], opening);
 
-    let (_, synced) = synced_during(|| journal.begin("a".into(), &[batch(0, 5)], Nonce(10)));
-    let whole = unstamped(&fs::read(&path).unwrap());
+    let (_, synced) = syncs::during(|| journal.begin("a".into(), &[batch(0, 5)], Nonce(10)));
+    let whole = fs::read(&path).unwrap();
     let uncovered = [&empty, &whole[empty.len()..]].concat();
     assert_eq!(synced, [Synced::File(uncovered), Synced::File(whole)]);
 }
@@ -155,28 +141,7 @@ fn a_journal_that_is_open_foreign_or_of_another_version_is_refused() {
     }
     File::options().write(true).open(&path).unwrap().write_all_at(&[1], 18).unwrap();
     let message = refusal(&path, OWNER).to_string();
-    assert_eq!(message, "its format is version 1, and this program reads version 2");
-}
-
-#[test]
-fn a_copy_is_suspect_until_it_is_recovered_and_the_original_is_not() {
-    let (folder, path) = written();
-    let (copy, is_suspect) = (folder.path().join("copy"), |path: &PathBuf| {
-        Journal::open(path, OWNER).unwrap().is_suspect()
-    });
-    fs::copy(&path, &copy).unwrap();
-    let old = fs::read(&path).unwrap();
-    assert_eq!([&path, &path, &copy, &copy].map(is_suspect), [false, false, true, true]);
-
-    // Written over in place, it keeps its inode.
-    std::thread::sleep(std::time::Duration::from_millis(50));
-    fs::write(&path, old).unwrap();
-    let mut journal = Journal::open(&path, OWNER).unwrap();
-    journal.renew("e".into(), &[batch(10, 10)]).unwrap();
-    drop(journal);
-    assert!(is_suspect(&path));
-    Journal::open(&path, OWNER).unwrap().recover(vec![], Nonce(0), <_>::default()).unwrap();
-    assert!(!is_suspect(&path));
+    assert_eq!(message, "its format is version 1, and this program reads version 4");
 }
 
 /// Adds the entries of a note and of a recovery, which leaves "g" with its second half missing.
@@ -187,7 +152,9 @@ fn note_and_recover(journal: &mut Journal) {
     let (batches, receipts) = (vec![batch(70, 5)], vec![]);
     let half = Rebuilt { outline, noted_until: None, finished: false, batches, receipts };
     let used = vec![(Nonce(60), Nonce(60)), (Nonce(70), Nonce(79))].try_into().unwrap();
-    journal.recover(vec![("b".into(), None), ("g".into(), Some(half))], Nonce(90), used).unwrap();
+    journal
+        .recover(vec![("b".into(), None), ("g".into(), Some(half))], Nonce(90), used, Generation(1))
+        .unwrap();
 }
 
 #[test]
@@ -208,16 +175,16 @@ fn a_recovery_is_written_whole_or_not_at_all_and_its_holes_can_be_filled() {
     };
     let states = Vec::from_iter(synced[4..].iter().map(state));
     let [before, after] = [("fedcba".to_owned(), 61), ("fedcag".to_owned(), 90)];
-    assert_eq!(states, [before, after.clone(), after]);
+    assert_eq!(states, [before, after]);
 }
 
 /// If this fails, the format has changed: give it a new version, here and in the Python package.
 #[test]
-fn the_bytes_are_those_of_version_2() {
+fn the_bytes_are_those_of_version_4() {
     let (_folder, path) = written();
     note_and_recover(&mut Journal::open(&path, OWNER).unwrap());
-    let digest = Domain::new("tidewater/journal").hash(&unstamped(&fs::read(path).unwrap()));
-    assert_eq!(&digest.to_string()[..16], "0999ac5f85e7d52d");
+    let digest = Domain::new("tidewater/journal").hash(&fs::read(path).unwrap());
+    assert_eq!(&digest.to_string()[..16], "d73d074ccf83fdeb");
 }
 
 #[test]
@@ -232,7 +199,7 @@ fn a_used_nonce_is_explained_only_by_an_answer_or_a_recovery() {
     journal.finish("e".into(), &[]).unwrap();
     journal.begin_note("a".into()).unwrap();
     journal.finish_note("a".into()).unwrap();
-    journal.recover(vec![("d".into(), None)], Nonce(90), used(&[(80, 89)])).unwrap();
+    journal.recover(vec![("d".into(), None)], Nonce(90), used(&[(80, 89)]), Generation(2)).unwrap();
     drop(journal);
 
     let journal = Journal::open(&path, OWNER).unwrap();

@@ -48,8 +48,7 @@ pub struct Log {
 
 impl Log {
     pub(crate) fn new(client: Client, next: LogStart) -> Self {
-        let rotation = Rotation::new(client.chain().committee());
-        Self { client, next, source: None, rotation, asked_at: None }
+        Self { client, next, source: None, rotation: Rotation::new(), asked_at: None }
     }
 
     /// The next height, however long that takes. It fails only if the height has been pruned, or
@@ -59,6 +58,10 @@ impl Log {
     pub async fn next(&mut self) -> Result<HeightRecord, Error> {
         let (mut tried, mut denials) = (ValidatorSet::default(), Denials::default());
         loop {
+            match self.walk_to_next().await {
+                Err(Error::Unconfirmed(_) | Error::Unanswered { .. }) => continue,
+                prepared => prepared?,
+            }
             let untried = || self.rotation.choose(&self.client.order().validators, tried);
             let current = self.source.as_ref().map(|(id, _)| *id);
             let Some(id) = current.or_else(untried) else {
@@ -89,6 +92,14 @@ impl Log {
             }
             self.source = None;
         }
+    }
+
+    /// Walks back from a hand-over with every validator's help, where [`Heights`] would have only its own.
+    async fn walk_to_next(&mut self) -> Result<(), Error> {
+        if let LogStart::Height(height) = self.next {
+            self.client.ancestor(height.max(Height(1))).await?;
+        }
+        self.client.reach_trusted().await
     }
 
     async fn next_from(&mut self, id: ValidatorId) -> Result<Option<HeightRecord>, Fault> {

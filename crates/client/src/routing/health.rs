@@ -33,7 +33,11 @@ const FIRST_WINDOW_BYTES: usize = 14_480;
 
 /// What one client knows of whether each validator answers.
 pub struct Health {
+    /// By number. It never shrinks, since a request to one that has left may still be under way.
     peers: Vec<Peer>,
+    members: ValidatorSet,
+    /// Those who sat in an earlier epoch, and do not now.
+    left: ValidatorSet,
     down: ValidatorSet,
     /// Those to check as soon as they have no check under way.
     wanted: ValidatorSet,
@@ -66,6 +70,8 @@ impl Health {
     pub(super) fn new(validators: usize, first: usize, now: Instant) -> Self {
         Self {
             peers: vec![Peer::default(); validators],
+            members: (0..validators as u16).map(ValidatorId).collect(),
+            left: ValidatorSet::default(),
             down: ValidatorSet::default(),
             wanted: (0..validators as u16).map(ValidatorId).collect(),
             rotation: (first % validators, now + ROTATION_GAP),
@@ -74,27 +80,38 @@ impl Health {
         }
     }
 
+    /// Changes the committee. Each newcomer is due a check, and what was known of its number is dropped.
+    pub(super) fn seat(&mut self, members: ValidatorSet) {
+        for id in (members - self.members).iter() {
+            self.peers.resize(self.peers.len().max(id.index() + 1), Peer::default());
+            self.peers[id.index()] = Peer::default();
+            self.wanted.insert(id);
+        }
+        self.left = (self.left | self.members) - members;
+        (self.members, self.down) = (members, self.down - self.left);
+    }
+
     /// Those who are late with a check, failed their last one, or have failed a request since.
     pub fn down(&self) -> ValidatorSet {
         self.down
     }
 
     /// Those who are down, unless most are. Then the fault is in this venue's own network or in the
-    /// whole chain, and sending to other validators would only make copies.
+    /// whole chain, and sending to other validators would only make copies. And those who have left.
     pub(super) fn worth_replacing(&self) -> ValidatorSet {
-        if 2 * self.down.len() > self.peers.len() { ValidatorSet::default() } else { self.down }
+        if 2 * self.down.len() > self.members.len() { self.left } else { self.left | self.down }
     }
 
     /// The least of the recent round trips, since load and queues only ever add to one.
     pub fn round_trip(&self, id: ValidatorId) -> Option<Duration> {
-        self.peers[id.index()].round_trips.iter().min().copied()
+        self.peers.get(id.index())?.round_trips.iter().min().copied()
     }
 
     /// How many validators are up and well measured, and how many may yet turn out so.
     pub(crate) fn census(&self) -> (usize, usize) {
         let up = self.ids().filter(|&id| !self.down.contains(id));
         let measured = |id: &ValidatorId| self.peers[id.index()].round_trips.len() >= FIRST_SAMPLES;
-        (up.filter(measured).count(), self.peers.len() - self.down.len())
+        (up.filter(measured).count(), self.members.len() - self.down.len())
     }
 
     /// Notes who is late, and says whom to check now. Call it after anything else that changes
@@ -113,10 +130,13 @@ impl Health {
         }
         let (next, due_at) = self.rotation;
         if due_at <= now {
-            self.wanted.insert(ValidatorId(next as u16));
-            self.rotation = ((next + 1) % self.peers.len(), now + ROTATION_GAP);
+            let id = self.ids().find(|id| id.index() >= next).or(self.ids().next());
+            let id = id.expect("a committee has a member");
+            self.wanted.insert(id);
+            self.rotation = (id.index() + 1, now + ROTATION_GAP);
         }
-        let wanted = std::mem::take(&mut self.wanted).iter();
+        let wanted =
+            std::mem::take(&mut self.wanted).iter().filter(|&id| self.members.contains(id));
         let checks: ValidatorSet =
             wanted.filter(|id| self.peers[id.index()].asked_at.is_none()).collect();
         checks.iter().for_each(|id| self.peers[id.index()].asked_at = Some(now));
@@ -164,6 +184,9 @@ impl Health {
     }
 
     fn set_up(&mut self, id: ValidatorId, is_up: bool) {
+        if !self.members.contains(id) {
+            return;
+        }
         self.wants_sweep |= is_up == self.down.contains(id);
         if is_up {
             self.down.remove(id);
@@ -172,8 +195,12 @@ impl Health {
         }
     }
 
+    pub(super) fn members(&self) -> ValidatorSet {
+        self.members
+    }
+
     pub(super) fn ids(&self) -> impl Iterator<Item = ValidatorId> + use<> {
-        (0..self.peers.len() as u16).map(ValidatorId)
+        self.members.iter()
     }
 }
 

@@ -5,8 +5,8 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use tidewater_types::ValidatorId;
 use tidewater_types::api::Code;
+use tidewater_types::{ValidatorId, ValidatorSet};
 use tokio::time::Instant;
 
 use super::health::{median, remember};
@@ -69,6 +69,16 @@ impl Ranking {
         Self { health, conducts, waits: VecDeque::new() }
     }
 
+    /// Changes the committee, whose numbers may have gaps. `tie_break` gives each newcomer its random
+    /// number. Whoever has left is no longer in the order.
+    pub fn seat(&mut self, members: ValidatorSet, mut tie_break: impl FnMut(ValidatorId) -> u64) {
+        for id in (members - self.health.members()).iter() {
+            self.conducts.resize_with(self.conducts.len().max(id.index() + 1), Conduct::default);
+            self.conducts[id.index()] = Conduct { tie_break: tie_break(id), ..Conduct::default() };
+        }
+        self.health.seat(members);
+    }
+
     /// The order to try validators in. Those who have not answered yet count as the furthest.
     pub fn order(&self, now: Instant) -> Order {
         let Self { health, conducts, .. } = self;
@@ -98,7 +108,7 @@ impl Ranking {
             usable: usable().count(),
             // A chain that slows down makes suspects of everyone, and one carrier would be slower still.
             carriers: trusted.max(near / 2).max(1),
-            round_trips: health.ids().map(round_trip).collect(),
+            round_trips: (0..conducts.len() as u16).map(ValidatorId).map(round_trip).collect(),
             usual_wait: median(&self.waits).unwrap_or_default(),
         }
     }
@@ -145,7 +155,7 @@ mod tests {
     use tidewater_types::ProofError;
     use tidewater_types::api::ApiError;
 
-    use super::super::fixture::ms;
+    use super::super::fixture::{ms, set};
     use super::*;
 
     /// Validators 0, 1 and 2 are near, 3 is a region away and 4 is across the world.
@@ -217,6 +227,22 @@ mod tests {
 
         ranking.failed(ValidatorId(1), &ProofError::BadSignature.into(), now);
         assert_eq!(order(&ranking, now + REMEMBERED_FOR).0, [0, 2, 3, 4, 1]);
+    }
+
+    #[test]
+    fn a_newcomer_is_checked_and_ranked_and_a_number_that_is_used_again_starts_clean() {
+        let (mut ranking, now) = (measured(), Instant::now());
+        let seat = |ranking: &mut Ranking, ids: [u16; 4]| ranking.seat(set(ids), |id| id.0.into());
+        ranking.health.start_checks(now);
+        ranking.failed(ValidatorId(1), &ProofError::BadSignature.into(), now);
+        seat(&mut ranking, [0, 2, 3, 9]);
+        assert_eq!(ranking.health.start_checks(now), set([9]));
+        ranking.health.answered(ValidatorId(9), ms(1), true);
+        ranking.health.lost(ValidatorId(4));
+        assert_eq!((order(&ranking, now), ranking.health.down()), ((vec![0, 2, 9, 3], 3), set([])));
+        seat(&mut ranking, [0, 1, 3, 9]);
+        ranking.health.answered(ValidatorId(1), ms(1), true);
+        assert_eq!(order(&ranking, now).0, [0, 1, 9, 3]);
     }
 
     #[test]

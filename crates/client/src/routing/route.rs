@@ -26,6 +26,8 @@ pub struct Part {
     /// Its place among the cycle's parts, and how many of those there are.
     pub(super) number: usize,
     pub(super) of: usize,
+    /// The size of all of them together.
+    pub(super) cycle_bytes: usize,
     /// The carriers that the venue asked for, if any.
     pub(super) via: Vec<ValidatorId>,
 }
@@ -43,9 +45,11 @@ pub struct Route<'a> {
 impl Route<'_> {
     /// The parts for batches of these sizes.
     pub fn parts(&self, sizes: &[usize]) -> Vec<Part> {
-        let cuts = cut(sizes, self.part_bytes(sizes.iter().sum()));
+        let cycle_bytes = sizes.iter().sum();
+        let cuts = cut(sizes, self.part_bytes(cycle_bytes));
         let of = cuts.len();
-        let part = |(number, batches)| Part { batches, number, of, via: self.via.into() };
+        let part =
+            |(number, batches)| Part { batches, number, of, cycle_bytes, via: self.via.into() };
         cuts.into_iter().enumerate().map(part).collect()
     }
 

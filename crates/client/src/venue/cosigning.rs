@@ -11,6 +11,7 @@
 use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
+use futures_util::future::try_join_all;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use tidewater_types::api::{Answer, Lookup, NonceRead};
 use tidewater_types::{
@@ -38,7 +39,8 @@ impl Venue {
     /// [`Draft::USUAL_LIFE`].
     ///
     /// For the same id it gives the same batch again, until that is proved to have expired. It is
-    /// then signed anew, on the same nonces, and the draft carries the proof. End every draft with
+    /// then signed anew, on the same nonces, and the draft carries the proof. That is also the way on if a
+    /// cosigner has recovered its journal, and so ended the generation that is named. End every draft with
     /// [`Venue::conclude`] or [`Venue::withdraw`]: until then its nonces are a gap.
     pub async fn draft(
         &self,
@@ -48,6 +50,10 @@ impl Venue {
         valid_for: Duration,
     ) -> Result<Draft, Error> {
         check_id(id)?;
+        if !cosigners.iter().all(|&one| self.client().chain().venue_key(one).is_some()) {
+            // It may have been admitted in an epoch that is not known here.
+            self.client().confirm_epoch().await?;
+        }
         let known = cosigners.iter().all(|&one| self.client().chain().venue_key(one).is_some());
         if cosigners.is_empty() || !known || !Signers::are_well_formed(self.id(), cosigners) {
             return Err(Error::BadCycle("cosigners must be 1 to 15 other venues, in rising order"));
@@ -59,13 +65,11 @@ impl Venue {
             ));
         }
         let _turn = self.turn(id).await;
-        let mut draft = match self.recall(id).await? {
-            None => {
-                let recent = self.client().header_of_an_honest_validator().await?;
-                let until = later_by(recent.header.timestamp, valid_for);
-                self.begin(id, cycle, Some(until)).await?.batches.swap_remove(0).into()
-            }
-            Some(recorded) => match self.repeat(id, cycle, recorded).await? {
+        let recorded = self.recall(id).await?;
+        let until = Some(later_by(self.read_generations(cosigners).await?, valid_for));
+        let mut draft = match recorded {
+            None => self.begin(id, cycle, until).await?.batches.swap_remove(0).into(),
+            Some(recorded) => match self.repeat(id, cycle, recorded, until).await? {
                 recorded if recorded.answers.is_none() => {
                     self.draft_again(id, recorded, valid_for).await?
                 }
@@ -77,7 +81,8 @@ impl Venue {
             draft.nonces = Some(self.client().nonce_read(self.id()).await?);
         }
         self.describe_accounts(&mut draft).await?;
-        Ok(draft)
+        draft.batch = self.0.sender.resigned(draft.batch);
+        Ok(draft.in_latest(&self.client().epochs())?)
     }
 
     /// Signs another venue's draft, at most once for `id`, and gives it back with that signature.
@@ -90,27 +95,30 @@ impl Venue {
     /// drafter can keep the signature.
     pub async fn cosign(&self, id: &str, draft: &Draft, consent: Consent) -> Result<Draft, Error> {
         check_id(id)?;
-        let chain = self.client().chain();
-        draft.verify(chain)?;
+        self.learn_from(draft)?;
+        let draft = &draft.verify_offline(&self.client().epochs())?;
         let batch = self.0.sender.cosign(draft.batch()).ok_or(DraftError::NotAsked(self.id()))?;
 
         let _turn = self.turn(id).await;
         let earlier = self.recall(id).await?;
+        // That may have brought hand-overs.
+        draft.verify_offline(&self.client().epochs())?;
         let outline = Outline::of(std::slice::from_ref(&batch));
         match earlier.as_ref().map(|earlier| (earlier, &earlier.batches[..])) {
-            Some((_, [same])) if same.digest() == batch.digest() => {
+            Some((earlier, [same])) if same.digest() == batch.digest() => {
+                if earlier.answers.is_none() {
+                    self.check_named_generation(&batch)?;
+                }
                 self.note(id).await?;
                 return Ok(Draft { batch, ..draft.clone() });
             }
             Some((_, [earlier])) if draft.renews(earlier) => {
-                if !draft.proves_expired(earlier, chain) {
-                    return Err(DraftError::NotExpired.into());
-                }
+                self.check_expired(draft, earlier).await?;
                 if !consent.renewal {
                     return Err(DraftError::Renewal.into());
                 }
             }
-            // The recovery saw to it that what was signed before can no longer commit.
+            // The recovery's fence has ended what was signed before.
             Some((lost, [])) if lost.recovered == Some(outline) => {
                 let lasts_longer = Some(batch.terms().valid_until) > lost.noted_until;
                 if lasts_longer && !consent.renewal {
@@ -120,12 +128,12 @@ impl Venue {
             Some(_) => return Err(Error::IdReused(id.into())),
             None => {}
         }
-        consent.check(draft, chain)?;
+        consent.check(draft, &self.client().verify_draft(draft).await?.1)?;
         // The journal keeps no batch of an id that is in conflict. A drafter handed one over again
         // for a new deal, and the old receipt passed for that deal's payment.
         let is_new = earlier.is_none() && self.lock().await.cosigned_as(&outline).is_none();
-        if is_new && self.client().latest_used_nonces(outline.venue).await?.overlaps(batch.nonces())
-        {
+        let is_spent = |read: NonceRead| read.proof.leaf.used.overlaps(batch.nonces());
+        if is_new && is_spent(self.client().latest_nonce_read(outline.venue).await?) {
             return Err(DraftError::Spent.into());
         }
         self.finish_pending_note(id, earlier.as_ref()).await?;
@@ -134,6 +142,7 @@ impl Venue {
         if let Some(other) = journal.cosigned_as(&outline).filter(|&other| other != id) {
             return Err(DraftError::SignedBefore(other.into()).into());
         }
+        self.check_named_generation(&batch)?;
         let (owned, signed) = (id.to_owned(), [batch.clone()]);
         let record = move |journal: &mut Journal| match earlier {
             Some(_) => journal.renew(owned, &signed),
@@ -157,18 +166,15 @@ impl Venue {
                 self.cosigned(id).await?
             }
         };
+        drafts.iter().try_for_each(|draft| self.learn_from(draft))?;
         let mut whole = Draft::from(batch);
-        drafts.iter().try_for_each(|draft| whole.merge(draft, self.client().chain()))?;
+        drafts.iter().try_for_each(|draft| whole.merge(draft, &self.client().epochs()))?;
         loop {
             if let Some(answer) = recorded {
                 return self.verify_again(id, whole.batch, answer);
             }
             // The wait may be long, so it is out of turn: another call may bring the signatures.
-            let settled = if whole.unsigned().is_empty() {
-                self.0.sender.deliver_as_signed(whole.batch.clone()).await?
-            } else {
-                self.watch(whole.batch.clone()).await?
-            };
+            let settled = self.send_or_watch(&whole).await?;
             let _turn = self.turn(id).await;
             let latest;
             (latest, recorded) = self.cosigned(id).await?;
@@ -179,7 +185,9 @@ impl Venue {
                 let settled = self.adopt_twin(id, settled).await?;
                 // Our own draft stays unfinished when it expires: its nonces have still to be used.
                 let is_ours = latest.terms().venue == self.id();
-                if !(is_ours && matches!(settled.answer, Answer::Expired(_))) {
+                if let (true, Answer::Expired(read)) = (is_ours, &settled.answer) {
+                    self.0.sender.check_generation(read)?;
+                } else {
                     self.check_withdrawn(id, &latest, &settled.answer).await?;
                     self.record_answers(id, vec![settled.answer.clone()]).await?;
                 }
@@ -205,6 +213,61 @@ impl Venue {
         self.check_withdrawn(id, &batch, &answer).await?;
         self.record_answers(id, vec![answer.clone()]).await?;
         Ok(Settled { batch, answer, ..settled })
+    }
+
+    /// Sends the batch for as long as it has every signer's present signature, and otherwise waits.
+    async fn send_or_watch(&self, whole: &Draft) -> Result<Settled, Error> {
+        let sender = &self.0.sender;
+        let whole = Draft::from(sender.resigned(whole.batch.clone()));
+        loop {
+            let epochs = self.client().epochs();
+            sender.chain()?;
+            if !whole.in_latest(&epochs)?.unsigned().is_empty() {
+                return self.watch(whole.batch).await;
+            }
+            match sender.deliver_as_signed(epochs.latest().clone(), whole.batch.clone()).await {
+                Err(Error::Rekeyed(_)) => {}
+                settled => return settled,
+            }
+        }
+    }
+
+    /// Learns the cosigners' generations, and gives a certified time. Both are as recent as some honest
+    /// validator was.
+    async fn read_generations(&self, cosigners: &[VenueId]) -> Result<Timestamp, Error> {
+        let read = |&cosigner: &VenueId| async move {
+            let read = self.client().latest_nonce_read(cosigner).await?;
+            self.0.sender.set_generation(cosigner, read.generation());
+            Ok::<_, Error>(read.certified.header.timestamp)
+        };
+        Ok(try_join_all(cosigners.iter().map(read)).await?.into_iter().max().unwrap_or_default())
+    }
+
+    /// Refuses a renewal unless it proves that `earlier` never will commit.
+    ///
+    /// A proof from an epoch that has ended must chain to its hand-over. With retired keys a drafter forged
+    /// a fence of its own there, and the cosigner forgot a batch that then committed.
+    async fn check_expired(&self, renewal: &Draft, earlier: &Batch) -> Result<(), Error> {
+        self.client().confirm_epoch().await?;
+        let proved = renewal.proof_of_expiry(earlier, &self.client().epochs());
+        let header = proved.ok_or(DraftError::NotExpired)?;
+        match self.client().ancestor(header.height).await? {
+            Some(digest) if digest != header.digest() => Err(DraftError::NotExpired.into()),
+            _ => Ok(()),
+        }
+    }
+
+    /// A signature for a later generation would come to life at the very recovery that should end it.
+    fn check_named_generation(&self, batch: &Batch) -> Result<(), DraftError> {
+        let ours = self.0.sender.generation(self.id());
+        match batch.generations().find(|&(signer, named)| signer == self.id() && named != ours) {
+            Some((_, named)) => Err(DraftError::Generation { named, ours }),
+            None => Ok(()),
+        }
+    }
+
+    fn learn_from(&self, draft: &Draft) -> Result<(), DraftError> {
+        self.client().learn(draft.hand_overs.iter().cloned()).map_err(DraftError::FalseCouncil)
     }
 
     /// The one batch of `id`, with its note on the chain, and its answer if the journal has it. The
@@ -247,14 +310,17 @@ impl Venue {
             let Lookup::Unused(read) = self.look_up(&batch, true).await? else {
                 return Ok(batch.into());
             };
-            if Some(read.certified.header.timestamp) > lapsed.max(recorded.replaced_until) {
+            self.0.sender.check_generation(&read)?;
+            if Some(read.certified.header.timestamp) > lapsed.max(recorded.replaced_until)
+                && read.generation() == self.0.sender.generation(self.id())
+            {
                 break read;
             }
             tokio::time::sleep(WATCH_EVERY).await;
         };
         // The read goes with a batch that has not expired too, which may itself be a renewal.
         let mut draft = Draft::dated(batch.clone(), read.clone());
-        if has_expired(&batch, &read) {
+        if read.is_past(&batch) {
             let valid_until = later_by(read.certified.header.timestamp, valid_for);
             draft.batch = self.0.sender.sign_anew(&batch, valid_until)?;
             let (id, renewed) = (id.to_owned(), [draft.batch.clone()]);
@@ -273,6 +339,13 @@ impl Venue {
         };
         let reads = stream::iter(named).take(MAX_DESCRIBED).map(read);
         draft.accounts = reads.buffered(READS_AT_ONCE).try_collect().await?;
+        let epochs = self.client().epochs();
+        let founded = epochs.latest().genesis().assets.len();
+        if epochs.latest().genesis().council.is_some()
+            && draft.accounts(&epochs)?.values().any(|account| account.asset.index() >= founded)
+        {
+            draft.council = Some(self.client().council().await?.0.encode());
+        }
         Ok(())
     }
 
@@ -283,7 +356,7 @@ impl Venue {
             asked += 1;
             match self.look_up(&batch, asked.is_multiple_of(WIDELY_ONE_IN)).await? {
                 Lookup::Committed(receipt) => break Answer::from_receipt(receipt, batch.digest()),
-                Lookup::Unused(read) if has_expired(&batch, &read) => break Answer::Expired(read),
+                Lookup::Unused(read) if read.is_past(&batch) => break Answer::Expired(read),
                 Lookup::Unused(_) => tokio::time::sleep(WATCH_EVERY).await,
             }
         };
@@ -295,7 +368,7 @@ impl Venue {
     async fn look_up(&self, batch: &Batch, widely: bool) -> Result<Lookup, Error> {
         let BatchTerms { venue, first_nonce, .. } = *batch.terms();
         if widely {
-            self.client().latest_used_nonces(venue).await?;
+            self.client().latest_nonce_read(venue).await?;
         }
         self.client().at_least(Height(0)).lookup(venue, first_nonce).await
     }
@@ -305,11 +378,6 @@ impl Venue {
 /// last cosigner could keep it for an hour.
 fn later_by(certified: Timestamp, life: Duration) -> Timestamp {
     certified + life.as_millis().try_into().unwrap_or(u64::MAX)
-}
-
-/// `unused` is a verified read in which one of the batch's nonces is unused.
-fn has_expired(batch: &Batch, unused: &NonceRead) -> bool {
-    unused.certified.header.timestamp > batch.terms().valid_until
 }
 
 fn only_batch(id: &str, mut recorded: Recorded) -> Result<(Batch, Option<Answer>), Error> {

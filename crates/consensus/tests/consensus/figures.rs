@@ -14,8 +14,12 @@ macro_rules! figures {
 figures!(
     direct_commit,
     direct_skip,
+    late_commit,
+    liars_cannot_abstain,
     indirect_commit,
+    indirect_commit_of_a_twin,
     indirect_skip,
+    indirect_skip_of_a_twin,
     indirect_past_a_skipped_judge,
     indirect_waits_for_an_undecided_judge,
     twin_anchors_split_the_votes,

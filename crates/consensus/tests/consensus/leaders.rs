@@ -73,6 +73,20 @@ fn a_badly_placed_anchor_loses_its_seat_at_round_64_and_never_later() {
     }
 }
 
+/// As when validators start seconds apart. While only five of seven are there, the pool has them all.
+#[test]
+fn the_leaders_are_reviewed_again_once_validators_that_started_late_are_present() {
+    let mut figure = with_leader_set(3, 67);
+    figure.extend("rounds 1-70: c d e f g cite all \n order all heights");
+    let far = figure.orderer.leader_set().iter().next().unwrap();
+    figure.extend("round 71: all cite all");
+    for round in 72..=140 {
+        let is_anchor = in_line(&figure, round - 1).contains(far);
+        add_round(&mut figure, round, (!is_anchor).then_some(far));
+        assert_eq!(figure.orderer.leader_set().contains(far), figure.orderer.round() < Round(128));
+    }
+}
+
 fn in_line(figure: &Figure, round: u64) -> ValidatorSet {
     figure.orderer.leaders_of(Round(round)).into_iter().collect()
 }
@@ -105,10 +119,11 @@ fn a_backup_that_goes_dark_is_replaced_before_it_is_needed() {
 #[test]
 fn far_past_the_last_anchor_one_slot_rotates_over_everybody() {
     let figure = Figure::run("validators a b c d e f g");
-    let turn = |first: u64| (first..first + 7).map(|round| in_line(&figure, round));
-    assert!(turn(14).all(|anchors| anchors.len() == 1));
-    assert_eq!(turn(14).fold(ValidatorSet::default(), |all, one| all | one), set("abcdefg"));
-    assert!(turn(14).ne(turn(21)));
+    let turns = |first: u64| (first..first + 7).map(|turn| in_line(&figure, 4 * turn));
+    assert!(turns(7).all(|anchors| anchors.len() == 1));
+    assert_eq!(turns(7).fold(ValidatorSet::default(), |all, one| all | one), set("abcdefg"));
+    assert!(turns(7).ne(turns(14)));
+    assert!((29..32).all(|round| in_line(&figure, round).is_empty()));
 }
 
 /// No one height of this graph orders a majority of complaints.

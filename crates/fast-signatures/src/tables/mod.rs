@@ -15,7 +15,7 @@ use std::fmt;
 use curve25519_dalek::Scalar;
 use curve25519_dalek::constants::ED25519_BASEPOINT_COMPRESSED;
 use sha2::{Digest as _, Sha512};
-use tidewater_types::{Accelerator, Chain, Genesis, PublicKey, Signed};
+use tidewater_types::{Accelerator, Chain, Charter, PublicKey, Signed};
 
 use self::curve::{Addend, Point};
 
@@ -87,9 +87,9 @@ pub struct Tables {
 impl Tables {
     /// Takes 300 kB for each key: the validators', and at most as many venues'.
     pub fn of(chain: &Chain) -> Self {
-        let Genesis { validators, venues, .. } = chain.genesis();
-        let keys = validators.iter().map(|entry| &entry.key);
-        Self::new(keys.chain(venues.iter().take(validators.len())))
+        let Charter { validators, venues, .. } = chain.charter();
+        let members = validators.iter().map(|(_, member)| member);
+        Self::new(members.chain(venues.iter().take(validators.len())).map(|member| &member.key))
     }
 
     /// Leaves out a key that is not the canonical encoding of a point.

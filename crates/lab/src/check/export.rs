@@ -7,7 +7,9 @@ use std::path::Path;
 
 use serde::Serialize;
 use tidewater_ledger::State;
-use tidewater_types::{AccountId, Height, HeightRecord, Instruction, Nonce, Position, VenueId};
+use tidewater_types::{
+    AccountId, Height, HeightRecord, Instruction, Nonce, Order, Position, Transaction, VenueId,
+};
 
 const BUFFER_BYTES: usize = 1 << 20;
 
@@ -25,8 +27,31 @@ struct Entry<'a> {
     nonce: Nonce,
     #[serde(skip_serializing_if = "<[_]>::is_empty")]
     cosigners: &'a [VenueId],
-    tx: Instruction,
+    tx: Shown,
     outcome: &'static str,
+}
+
+/// A transaction in full, or a decree without its keys and signatures.
+#[derive(Serialize)]
+#[serde(rename_all = "snake_case")]
+enum Shown {
+    Decree {
+        serial: u64,
+        orders: Vec<Order>,
+    },
+    #[serde(untagged)]
+    Whole(Instruction),
+}
+
+impl From<Instruction> for Shown {
+    fn from(instruction: Instruction) -> Self {
+        match &instruction.transaction {
+            Transaction::Decree(decree) => {
+                Self::Decree { serial: decree.serial, orders: decree.orders.clone() }
+            }
+            _ => Self::Whole(instruction),
+        }
+    }
 }
 
 impl Export {
@@ -51,7 +76,7 @@ impl Export {
                     venue: result.venue,
                     nonce: result.first_nonce + index,
                     cosigners,
-                    tx,
+                    tx: tx.into(),
                     outcome: outcome.code(),
                 };
                 serde_json::to_writer(&mut self.log, &entry)?;

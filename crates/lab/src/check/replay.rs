@@ -5,15 +5,15 @@ use std::sync::Arc;
 
 use tidewater_ledger::{Block, State, reference};
 use tidewater_types::{
-    Account, AccountId, Batch, BatchResult, Chain, Digest, Header, Height, HeightRecord, Nonce,
-    Position, VenueId,
+    Account, AccountId, Batch, BatchResult, Chain, Digest, Epochs, HandOver, Header, Height,
+    HeightRecord, Nonce, Position, VenueId,
 };
 
 use super::{HeldReceipt, Promise, Violations};
 
 /// The log as far as it has been replayed, with what later checks need from it.
 pub struct Replay {
-    chain: Arc<Chain>,
+    epochs: Epochs,
     state: State,
     /// The digest of each header, from height 1.
     headers: Vec<Digest>,
@@ -36,7 +36,7 @@ impl Replay {
         let state = State::genesis(chain.genesis());
         Self {
             watched: watched.iter().map(|&id| (id, vec![(Height(0), state.account(id))])).collect(),
-            chain,
+            epochs: chain.into(),
             state,
             headers: Vec::new(),
             last: None,
@@ -56,13 +56,14 @@ impl Replay {
         if !self.diverged {
             self.execute(record);
         }
+        self.hand_over(record);
         self.headers.push(record.header().digest());
         self.last = Some(*record.header());
     }
 
     fn check_link(&mut self, record: &HeightRecord) {
         let (header, height) = (record.header(), self.height() + 1);
-        let previous = self.headers.last().copied().unwrap_or(self.chain.id());
+        let previous = self.headers.last().copied().unwrap_or(self.epochs.latest().id());
         let follows = header.height == height
             && header.previous == previous
             && header.first_position == self.transactions()
@@ -72,13 +73,29 @@ impl Replay {
                 format!("{header:?} does not follow {:?}, which is {previous}", self.last);
             self.violations.add(Promise::OneLog, evidence);
         }
-        if let Err(error) = record.verify(&self.chain) {
+        if let Err(error) = record.verify(self.epochs.latest()) {
             self.violations.add(Promise::OneLog, format!("height {height} of the log: {error}"));
         }
     }
 
+    /// An epoch may end only for a decree that the replay itself has seen pass.
+    fn hand_over(&mut self, record: &HeightRecord) {
+        let Some(digest) = record.header().decree else { return };
+        let pending = self.state.council().pending.iter().map(|pending| &pending.decree);
+        let pushed = match pending.clone().find(|decree| decree.digest() == digest).cloned() {
+            Some(decree) => (self.epochs)
+                .push(HandOver { certified: record.certified.clone(), decree })
+                .map_err(|error| error.to_string()),
+            None => Err("its decree is not pending".into()),
+        };
+        if let Err(why) = pushed {
+            let evidence = format!("height {} ends an epoch falsely: {why}", record.height());
+            self.violations.add(Promise::OneLog, evidence);
+        }
+    }
+
     fn check_signatures(&mut self, record: &HeightRecord) {
-        if let Err((_, error)) = Batch::verify_all(&record.batches, &self.chain) {
+        if let Err((_, error)) = Batch::verify_all(&record.batches, self.epochs.latest()) {
             let evidence = format!("height {} orders a false batch: {error}", record.height());
             self.violations.add(Promise::SerialState, evidence);
         }
@@ -109,6 +126,8 @@ impl Replay {
     }
 
     fn execute(&mut self, record: &HeightRecord) {
+        // If it does not follow, `hand_over` has said so.
+        _ = self.last.map(|last| self.state.follow(&last));
         let Header { height, timestamp, first_position, state: certified, .. } = *record.header();
         let block = Block { timestamp, first_position, batches: &record.batches };
         let results = reference::execute(&mut self.state, block).results;
@@ -158,6 +177,11 @@ impl Replay {
         let changes =
             self.watched.get(&id).filter(|_| height <= self.height() && !self.diverged)?;
         Some(&changes[changes.partition_point(|(changed, _)| *changed <= height) - 1].1)
+    }
+
+    /// The epochs that the log has gone through.
+    pub fn epochs(&self) -> &Epochs {
+        &self.epochs
     }
 
     /// The state after the last height.

@@ -37,6 +37,9 @@ pub fn schedule(options: &Options) -> Vec<Cycle> {
         let times = (phase_ms..options.seconds() * 1000).step_by(period_ms as usize);
         due.extend(times.map(|at_ms| (at_ms, venue, weight(venue) * period_ms as f64)));
     }
+    if options.name == Name::OpenBell {
+        due.retain(|&(at_ms, ..)| at_ms >= options.warmup_s() * 1000);
+    }
     due.sort_by_key(|&(at_ms, venue, _)| (at_ms, venue));
 
     // One cycle more or less from the largest venue is 1% of a minute's volume. So sizes are scaled

@@ -1,6 +1,6 @@
 //! Pests: strangers and hostile venues that misuse every validator's API.
 //!
-//! The machines that play the venues start them, each against the validators that it watches. They
+//! They run on machines of their own or on the venues', and each machine takes some validators. They
 //! are processes of their own, so that the descriptors, memory and threads that they use up are not
 //! the venues'. A pest ends when its standard input does, so none outlives the lab, and its last
 //! words are its [`Findings`]. All that it sends is counted, so that a run in which nobody was
@@ -110,10 +110,6 @@ impl Swarm {
             }
         }
         Ok(swarm)
-    }
-
-    pub fn is_empty(&self) -> bool {
-        self.0.is_empty()
     }
 
     /// Ends them, and gives what each kind did and the receipts that hostile venues hold.

@@ -141,6 +141,9 @@ fn marks(Run { scenario, .. }: &Run) -> BTreeMap<u64, Vec<String>> {
             count => format!("{} {count}", fault.action),
         });
     }
+    for decree in &scenario.decrees {
+        marks.entry(decree.at_ms()).or_default().push("decree".into());
+    }
     marks
 }
 

@@ -118,6 +118,10 @@ impl Merged {
             add_all(all.stages.entry(stage).or_default(), counts);
         }
         all.catch_ups.extend(record.catch_ups);
+        all.decrees.extend(record.decrees);
+        if record.epochs.len() > all.epochs.len() {
+            all.epochs = record.epochs;
+        }
         all.milestones.extend(record.milestones);
         all.ended_ms = all.ended_ms.max(record.ended_ms);
         self.violations.extend(record.violations);

@@ -18,7 +18,9 @@ use tidewater_workload::{Action, Behaviour, PestKind, Scenario};
 
 use crate::check::Violation;
 use crate::pests::Nuisance;
-use crate::record::{CatchUp, HostRecord, LineKind, LineRecord, Usage, VenuesRecord};
+use crate::record::{
+    CatchUp, DecreeRecord, EpochRecord, HostRecord, LineKind, LineRecord, Usage, VenuesRecord,
+};
 use conditions::Conditions;
 use merge::Merged;
 pub use merge::RECORD_SUFFIX;
@@ -29,6 +31,8 @@ use waits::{longest_stall_ms, round};
 const SLOWEST_LINES: usize = 20;
 /// The end of a run shows what a fault costs once its onset is over.
 const LAST_MS: u64 = 15_000;
+/// A line belongs to a change of epoch if it is due this near to the old epoch's end.
+const AROUND_A_CHANGE_MS: u64 = 2000;
 
 /// Which records to merge.
 #[derive(Clone, Debug, clap::Args)]
@@ -128,6 +132,11 @@ struct Report {
     vertex_overhead_bytes: f64,
     catch_up_s: Vec<Option<f64>>,
     duplicate_share: f64,
+    epochs: Vec<EpochRecord>,
+    decrees: Vec<DecreeRecord>,
+    change_cycle_ms: Option<Waits>,
+    steady_cycle_ms: Waits,
+    change_ratio: Option<f64>,
     violations: Vec<Violation>,
     unchecked: Vec<String>,
     targets: Vec<Target>,
@@ -185,6 +194,12 @@ impl Report {
         let lines = count_lines(&venues.lines);
         let result = Verdict::of(merged, lines["unanswered"]);
         let last = timed.iter().filter(|line| line.due_ms + LAST_MS >= timed_ms.end);
+        let (changing, steady): (Vec<_>, Vec<_>) = timed.iter().partition(|line| {
+            let mut ends = venues.epochs.iter().filter_map(|epoch| epoch.ended_ms);
+            ends.any(|end_ms| end_ms.abs_diff(line.due_ms) <= AROUND_A_CHANGE_MS)
+        });
+        let change_cycle_ms = (!changing.is_empty()).then(|| cycle_waits(&changing));
+        let steady_cycle_ms = cycle_waits(&steady);
 
         let report = Self {
             passed: result == Verdict::Passed,
@@ -213,6 +228,11 @@ impl Report {
             vertex_overhead_bytes: round(overhead, 1),
             catch_up_s: venues.catch_ups.iter().map(|catch_up| catch_up.seconds).collect(),
             duplicate_share: round(duplicates, 4),
+            epochs: venues.epochs.clone(),
+            decrees: venues.decrees.clone(),
+            change_cycle_ms,
+            steady_cycle_ms,
+            change_ratio: change_cycle_ms.map(|waits| round(waits.p99 / steady_cycle_ms.p99, 2)),
             violations: merged.violations.clone().into_vec(),
             unchecked: merged.unchecked.clone(),
             targets: Vec::new(),
@@ -253,11 +273,14 @@ fn cpu_cores(merged: &Merged) -> BTreeMap<&'static str, f64> {
     .into()
 }
 
-/// The use of all the honest validators together, and of all the liars.
+/// The use of all the honest validators together, and of all the liars. A spare idles until it is
+/// seated, so only its memory counts.
 fn usage_by_honesty(merged: &Merged) -> (Usage, Usage) {
     let liars = merged.run.scenario.liars();
     let mut sums = (Usage::default(), Usage::default());
     for (&id, usage) in &merged.usage {
+        let memory = Usage { peak_rss_bytes: usage.peak_rss_bytes, ..Usage::default() };
+        let usage = if merged.run.scenario.committee().contains(id) { usage } else { &memory };
         if liars.contains(id) { &mut sums.1 } else { &mut sums.0 }.add(usage);
     }
     sums

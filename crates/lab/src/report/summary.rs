@@ -34,6 +34,13 @@ impl Report {
             ("Overhead of a vertex", format!("{:.0} bytes", self.vertex_overhead_bytes)),
             ("Duplicates", format!("{:.3} for each transaction", self.duplicate_share)),
         ]);
+        if let Some(change) = self.change_cycle_ms {
+            headlines.extend([
+                ("Changes of epoch", (self.epochs.len() - 1).to_string()),
+                ("Cycle time around them", waits(change)),
+                ("And at other times", waits(self.steady_cycle_ms)),
+            ]);
+        }
         if !self.catch_up_s.is_empty() {
             let Waits { p50, max, .. } = Waits::of(self.catch_up_s.iter().copied());
             headlines.push(("Catching up", format!("p50 {p50}, max {max} s")));

@@ -83,12 +83,14 @@ pub(super) fn of(report: &Report, scenario: &Scenario, timed: &[LineRecord]) -> 
 
     let slowest_return = Waits::of(report.catch_up_s.iter().copied()).max;
     let turned_away = report.checked.get("newcomers_with_a_key_turned_away");
+    let change_ratio = report.change_ratio;
     let rows = [
         ("Cycle p99, ms", p99, cycles.p99),
         ("Last 15 s p99, ms", last.p99, cycles.last_15_s_p99),
         ("Longest cycle, ms", max, cycles.longest),
         ("p99 over that before pests", round(p99 / calm_p99, 2), with_pests),
         ("Longest over last 15 s's", round(max / last.max, 2), at_the_bell),
+        ("p99 at changes over steady", change_ratio.unwrap_or(0.0), change_ratio.map(|_| 1.5)),
         ("Lines unanswered", report.unanswered as f64, Some(0.0)),
         ("Duplicate share", report.duplicate_share, Some(if is_healthy { 0.02 } else { 0.25 })),
         ("Peak memory, MB", report.peak_rss_mb, (rate == Some(0)).then_some(800.0)),

@@ -26,7 +26,7 @@ pub(super) fn plan(scenario: &Scenario, hosts: &Hosts) -> Result<Vec<PlannedCut>
     let planned = |Cut { from_ms, until_ms, validators }| {
         let mut names = Vec::new();
         let is_cut = |id| validators.contains(id);
-        let machines = hosts.index.map(|_| hosts.all(scenario.committee())).unwrap_or_default();
+        let machines = hosts.index.map(|_| hosts.all(scenario.everyone())).unwrap_or_default();
         for host in machines.iter().filter(|host| host.validators.iter().any(is_cut)) {
             ensure!(
                 host.validators.iter().all(is_cut),
@@ -57,6 +57,7 @@ mod tests {
             index: Some(0),
             start_at: Some(1000),
             venue_hosts: 1,
+            pest_hosts: 0,
             regions: 1,
             first_port: 7400,
             linger_s: 0,

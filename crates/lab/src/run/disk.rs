@@ -89,7 +89,8 @@ fn footprints(
     forecast: &Forecast,
     protocol: &Protocol,
 ) -> Footprints {
-    let (validators, liars) = (workload.scenario.validators, workload.scenario.liars().len());
+    let sizes = workload.scenario.committees().into_iter().map(|committee| committee.size());
+    let (validators, liars) = (sizes.fold(0, usize::max), workload.scenario.liars().len());
     let rate = forecast.transactions as u64 * 1000 / trace.end_ms().max(1000);
     let memory_bytes = resident_bound_bytes(validators, workload.ledger.account_count(), rate);
     let limit = Retention::Bytes(config.retention_mb << 20);

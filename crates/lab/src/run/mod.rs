@@ -16,10 +16,10 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use rayon::prelude::*;
-use tidewater_cli::testnet::{self, Endpoint, Ports, Scratch, Testnet};
+use tidewater_cli::testnet::{self, CouncilSize, Endpoint, Founding, Ports, Scratch, Testnet};
 use tidewater_node::{Emulation, NodeConfig, wall_clock};
 use tidewater_types::{Timestamp, ValidatorId, VenueId};
-use tidewater_workload::{Action, Cut, Trace, Workload};
+use tidewater_workload::{Action, Cut, Standing, Trace, Workload};
 
 use crate::clock::Clock;
 use crate::host::{self, Footprints, Programs, Supervisor, Validators, meter};
@@ -28,11 +28,13 @@ use crate::report;
 use crate::venues::Venues;
 pub use hosts::{Hosts, Share};
 pub use options::Options;
+pub use presence::Waiting;
 
 /// From when the network is ready until the trace starts: time to read the timetable.
 const LEAD_MS: u64 = 300;
 /// A machine that holds validators may lose power, so it saves its record this often.
 const SAVE_EVERY: Duration = Duration::from_secs(2);
+const COUNCIL: CouncilSize = CouncilSize { threshold: 3, size: 5 };
 
 /// Runs a workload, or this machine's part of one, and says whether it passed.
 pub fn run(options: &Options) -> Result<bool> {
@@ -61,7 +63,7 @@ pub fn run(options: &Options) -> Result<bool> {
 /// Everything on this machine.
 async fn run_alone(options: &Options, workload: &Workload, trace: Trace) -> Result<bool> {
     let name = format!("lab-{}-{}", wall_clock(), std::process::id());
-    let ports = Ports::claim(workload.scenario.validators)?;
+    let ports = Ports::claim(workload.scenario.everyone().size())?;
     let dir = options.data.as_ref().unwrap_or(&options.out).join(&name);
     let scratch = Scratch::new(&dir)?;
     let site = Site::new(options, workload, &trace, &dir, &name, ports.endpoints())?;
@@ -69,8 +71,8 @@ async fn run_alone(options: &Options, workload: &Workload, trace: Trace) -> Resu
 
     let mut validators = site.validators()?;
     validators.start(&site.ours)?;
-    let venues = site.venues(trace, Share { part: 0, parts: 1 })?;
-    eprintln!("waiting for {} validators to commit", site.ours.len());
+    let venues = site.venues(trace, Share::ALL)?;
+    eprintln!("waiting for {} validators to commit", workload.scenario.validators);
     validators.until_ready().await?;
     let players = venues.connect().await?;
 
@@ -78,7 +80,7 @@ async fn run_alone(options: &Options, workload: &Workload, trace: Trace) -> Resu
     validators.publish_timetable(&clock, &site.imitated_cuts())?;
     let metering = site.meter(clock, validators.roster());
     let mut supervisor = validators.follow_scenario(clock, 0);
-    let played = venues.play(players, clock).await?;
+    let played = venues.play(players, clock, Waiting::default()).await?;
     metering.await?;
     supervisor.stop();
     drop(scratch);
@@ -103,14 +105,15 @@ async fn run_part(
     // No sweeper here: the data must outlive a crash of this program, and only an orderly end
     // deletes it.
     let _tidy = Tidy(dir.clone());
-    let endpoints = hosts.endpoints(workload.scenario.committee());
+    let endpoints = hosts.endpoints(workload.scenario.everyone());
     let site = Site::new(options, workload, &trace, &dir, &name, endpoints)?;
     let path = options.out.join(format!("host-{index}-{}{}", wall_clock(), report::RECORD_SUFFIX));
     match hosts.share() {
         Some(share) => {
-            let (_, port) = hosts.presence_addresses(workload.scenario.committee())[share.part];
-            let _present = presence::show(port).await?;
-            play_venues(&site, site.venues(trace, share)?, clock, &path).await
+            let everyone = workload.scenario.everyone();
+            let _present = presence::show(hosts.presence_port(everyone)).await?;
+            let waiting = Waiting::begin(share, hosts.waiting_addresses(everyone)).await?;
+            play_venues(&site, site.venues(trace, share)?, waiting, clock, &path).await
         }
         None => {
             drop(trace);
@@ -119,12 +122,18 @@ async fn run_part(
     }
 }
 
-async fn play_venues(site: &Site<'_>, venues: Venues, clock: Clock, path: &Path) -> Result<bool> {
+async fn play_venues(
+    site: &Site<'_>,
+    venues: Venues,
+    waiting: Waiting,
+    clock: Clock,
+    path: &Path,
+) -> Result<bool> {
     let ready = tokio::time::timeout(clock.until(0), testnet::ready(site.testnet.chain())).await;
     let players = venues.connect().await?;
     let late = ready.ok().transpose()?.is_none() || clock.until(0).is_zero();
     let metering = site.meter(clock, meter::Roster::default());
-    let mut played = venues.play(players, clock).await?;
+    let mut played = venues.play(players, clock, waiting).await?;
     metering.await?;
     if late {
         played.warnings.push("the network was not ready at --start-at; set it later".into());
@@ -141,15 +150,16 @@ async fn hold_validators(site: &Site<'_>, clock: Clock, path: &Path) -> Result<b
     validators.publish_timetable(&clock, &site.imitated_cuts())?;
     // Faults that fell due while this machine was down are over, but the dead stay dead.
     let next_ms = clock.now_ms().max(0.0).ceil() as u64;
-    let dead =
-        next_ms.checked_sub(1).map(|ms| site.run.scenario.standing(ms).dead).unwrap_or_default();
+    let Standing { dead, upgraded, .. } =
+        next_ms.checked_sub(1).map(|ms| site.run.scenario.standing(ms)).unwrap_or_default();
+    validators.set_upgraded(&Vec::from_iter(upgraded.iter()), true)?;
     validators
         .start(&Vec::from_iter(site.ours.iter().copied().filter(|&id| !dead.contains(id))))?;
 
     site.meter(clock, validators.roster());
     let supervisor = validators.follow_scenario(clock, next_ms);
     let stop_ms = site.run.script_end_ms() + site.options.hosts.linger_s * 1000;
-    let venues = site.options.hosts.presence_addresses(site.run.scenario.committee());
+    let venues = site.options.hosts.presence_addresses(site.run.scenario.everyone());
     while !clock.until(stop_ms).is_zero() || presence::any(&venues).await {
         tokio::time::sleep(SAVE_EVERY).await;
         save(&site.record(Some(&supervisor), None), path)?;
@@ -197,10 +207,11 @@ impl<'a> Site<'a> {
         name: &str,
         endpoints: Vec<Endpoint>,
     ) -> Result<Self> {
-        let ours = options.hosts.validators(workload.scenario.committee());
+        let ours = options.hosts.validators(workload.scenario.everyone());
         let disk::Fit { protocol, retention_mb, footprints } =
             disk::fit(options, workload, trace, dir, &ours)?;
-        let testnet = Testnet::create(dir, name, &workload.ledger, protocol, endpoints)?;
+        let founding = Founding { council: Some(COUNCIL), spares: workload.scenario.spares };
+        let testnet = Testnet::found(dir, name, &workload.ledger, protocol, endpoints, founding)?;
         let testnet = if options.tls { testnet.with_tls()? } else { testnet };
         // So that a command from outside, such as `tidewater index`, can follow the run as a venue.
         testnet.save_venue_key(VenueId((workload.ledger.venues - 1) as u16))?;
@@ -210,7 +221,7 @@ impl<'a> Site<'a> {
             accounts: workload.ledger.account_count(),
             end_ms: trace.end_ms(),
             protocol,
-            hosts: options.hosts.all(workload.scenario.committee()),
+            hosts: options.hosts.all(workload.scenario.everyone()),
         };
         let network = Emulation {
             network: Some(testnet::portable_profile(&workload.network())?),
@@ -243,6 +254,8 @@ impl<'a> Site<'a> {
         let lab = std::env::current_exe()?;
         let node = self.options.node_program.clone().unwrap_or(lab.with_file_name("tidewater"));
         ensure!(node.is_file(), "there is no {}; build the whole workspace", node.display());
+        let next = self.options.next_program.clone().unwrap_or(node.clone());
+        ensure!(next.is_file(), "there is no {}", next.display());
 
         let scenario = &self.run.scenario;
         let has_partitions = scenario.faults.iter().any(|fault| fault.action == Action::Partition)
@@ -254,7 +267,7 @@ impl<'a> Site<'a> {
         let config = self.options.node_config(emulation, self.ours.len(), self.retention_mb)?;
         self.ours.par_iter().try_for_each(|&id| self.testnet.install(id, &config))?;
         let (programs, NodeConfig { execution_threads, retention_mb, fast_signatures, .. }) =
-            (Programs { node, lab }, config);
+            (Programs { node, next, lab }, config);
         self.setup.get_or_init(|| Setup {
             commit: programs.commit(),
             execution_threads,

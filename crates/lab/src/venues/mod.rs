@@ -4,10 +4,12 @@
 //!
 //! All of it goes through the validators' public API, so they may be on any machine.
 
+mod council;
 mod follow;
 mod newcomer;
 mod outlook;
 mod play;
+mod player;
 mod probe;
 mod tally;
 mod tap;
@@ -19,9 +21,9 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use tidewater_cli::testnet::Testnet;
-use tidewater_client::{Escape, Options, Outages, Sender};
+use tidewater_client::{Escape, Options, Outages};
 use tidewater_node::DelayProfile;
-use tidewater_types::{AccountId, Height, Instruction, Timestamp, VenueId};
+use tidewater_types::{AccountId, Epoch, Epochs, Height, Instruction, Timestamp};
 use tidewater_workload::{Cut, Line, Trace};
 use tokio::sync::watch;
 use tokio::task::JoinSet;
@@ -30,11 +32,13 @@ use tokio::time::timeout;
 use crate::check::{self, Evidence, Export, HeldReceipt, Replay};
 use crate::clock::Clock;
 use crate::pests::Swarm;
-use crate::record::{Run, VenuesRecord};
-use crate::run::Share;
+use crate::record::{EpochRecord, Run, VenuesRecord};
+use crate::run::{Share, Waiting};
+use council::Council;
 use follow::Replayer;
 use outlook::Outlook;
 use play::Played;
+use player::Player;
 use probe::{Ending, Findings, Probe};
 use tap::Tap;
 
@@ -52,6 +56,12 @@ pub struct VenueOptions {
     /// How long each recipient of a part is given to carry it, before the next one does.
     #[arg(long, default_value_t = Escape::default().step.as_millis() as u64, value_name = "MS")]
     pub step_ms: u64,
+    /// How long after its carriers a cycle's standbys are sent it, for each mebibyte of the cycle.
+    #[arg(long, default_value_t = Escape::default().head_start_for_a_mib.as_millis() as u64, value_name = "MS")]
+    pub head_start_ms: u64,
+    /// Have venues use the system's congestion control, and not ask for BBR.
+    #[arg(long)]
+    pub system_tcp: bool,
     /// After the trace and the faults, give up once nothing has come for this long.
     #[arg(long, default_value_t = 60, value_name = "S")]
     pub patience_s: u64,
@@ -73,7 +83,7 @@ pub struct Venues {
 }
 
 /// Venues whose clients have found their nearest validators.
-pub struct Players(Vec<(VenueId, Sender)>);
+pub struct Players(Vec<Player>);
 
 impl Venues {
     /// Keeps this machine's share of the trace. With `export`, the log is written in that folder.
@@ -105,7 +115,7 @@ impl Venues {
 
     /// Lets nothing pass between this machine's clients and a validator while it is cut.
     pub fn imitating(self, cuts: Vec<Cut>) -> Self {
-        let validators = if cuts.is_empty() { 0 } else { self.run.scenario.validators };
+        let validators = if cuts.is_empty() { 0 } else { self.run.scenario.everyone().size() };
         Self { cuts, outages: (0..validators).map(|_| Outages::default()).collect(), ..self }
     }
 
@@ -124,8 +134,10 @@ impl Venues {
             escape: Escape {
                 standbys: self.options.standbys,
                 step: Duration::from_millis(self.options.step_ms),
+                head_start_for_a_mib: Duration::from_millis(self.options.head_start_ms),
                 ..Escape::default()
             },
+            prefer_bbr: !self.options.system_tcp,
             observer: Some(Arc::new(Tap { liars: self.run.scenario.liars() })),
             outages: self.outages.clone(),
             ..Options::default()
@@ -137,20 +149,19 @@ impl Venues {
             let lines = self.lines.iter().map(|played| &played.line);
             let signed = lines.filter(|line| line.venue == id && line.is_well_formed());
             let cosigners: BTreeSet<_> = signed.flat_map(|line| line.cosigners.clone()).collect();
-            async move {
-                let sender = testnet.connect_venue(id, &delays, options).await?;
-                for cosigner in cosigners {
-                    sender.add_cosigner(cosigner, testnet.venue_key(cosigner))?;
-                }
-                Ok((id, sender))
-            }
+            Player::connect(id, testnet, delays, options, cosigners)
         };
         let connected = ids.into_iter().map(connect).collect::<JoinSet<_>>().join_all().await;
         Ok(Players(connected.into_iter().collect::<Result<_>>()?))
     }
 
     /// Plays the trace by `clock`, waits for the answers, and checks them.
-    pub async fn play(self, Players(players): Players, clock: Clock) -> Result<VenuesRecord> {
+    pub async fn play(
+        self,
+        Players(players): Players,
+        clock: Clock,
+        waiting: Waiting,
+    ) -> Result<VenuesRecord> {
         let (scenario, lines) = (&self.run.scenario, &self.lines);
         self.schedule_outages(clock);
         let outlook = Outlook::new(&self.testnet, self.run.clone(), clock, self.outages.clone());
@@ -158,11 +169,11 @@ impl Venues {
         let follower = self.replayer.follow(outlook.clone());
         let (end, ending) = watch::channel(None);
         let (mut probes, mut counters) = (JoinSet::new(), JoinSet::new());
-        let ours =
-            Vec::from_iter(scenario.committee().members().filter(|&id| self.share.watches(id)));
-        let swarm = Swarm::start(&self.testnet, scenario, &ours, &clock)?;
-        let visits = tokio::spawn(newcomer::visit(outlook.clone()));
-        for id in ours {
+        let founders = scenario.committee().members();
+        let pestered = Vec::from_iter(founders.filter(|&id| self.share.pesters(id)));
+        let swarm = Swarm::start(&self.testnet, scenario, &pestered, &clock)?;
+        let visits = self.share.has_venues.then(|| tokio::spawn(newcomer::visit(outlook.clone())));
+        for id in scenario.everyone().members().filter(|&id| self.share.watches(id)) {
             if !scenario.liars().contains(id) {
                 probes.spawn(
                     Probe::new(id, outlook.clone(), self.watched.clone()).run(ending.clone()),
@@ -170,21 +181,25 @@ impl Venues {
                 counters.spawn(probe::counters(id, outlook.clone()));
             }
         }
-        let mut playing: JoinSet<_> = players
-            .into_iter()
-            .map(|(id, venue)| play::play(id, venue, lines.clone(), clock))
-            .collect();
+        let play = |player| play::play(player, lines.clone(), outlook.clone());
+        let mut playing: JoinSet<_> = players.into_iter().map(play).collect();
+        let hands_in = !scenario.decrees.is_empty() && self.share.plays(scenario.steady_venue());
+        let options = Options { outages: self.outages.clone(), ..Options::default() };
+        let council = hands_in.then(|| Council::sit(&self.testnet, outlook.clone(), options));
 
         eprintln!("playing {} lines over {} s", lines.len(), self.run.script_end_ms() / 1000);
         clock.reach(self.run.script_end_ms()).await;
-        let has_quorum = !scenario.standing(u64::MAX).with_quorum(scenario.committee()).is_empty();
+        let has_quorum = !outlook.with_quorum(u64::MAX).is_empty();
         let patience = Duration::from_secs(self.options.patience_s);
         let patience = if has_quorum { patience } else { HOPELESS_PATIENCE };
         let mut record = VenuesRecord::default();
-        let receipts = outlast(swarm, lines, outlook.hostile, patience, &mut record).await?;
+        let mut receipts = outlast(swarm, waiting, lines, &outlook, patience, &mut record).await?;
         playing.shutdown().await;
-
         record.ended_ms = outlook.now_ms();
+        if let Some(council) = council {
+            receipts.extend(council.rise(patience, &mut record).await);
+        }
+
         let mut evidence = Evidence { receipts, ..Evidence::default() };
         for Played { line, log } in lines.iter() {
             tally::add_line(
@@ -204,10 +219,16 @@ impl Venues {
         let (receipts, deadline) = (evidence.receipts.clone(), Instant::now() + patience);
         end.send_replace(Some(Arc::new(Ending { receipts, height, deadline })));
         add_findings(probes.join_all().await, &mut record, &mut evidence);
-        let replay = follower.finish(evidence.highest(), patience).await?;
+        let epochs = outlook.epochs();
+        let last_epoch_began = epochs.first_height(epochs.epoch()).filter(|_| epochs.epoch().0 > 0);
+        let target = evidence.highest().max(last_epoch_began.unwrap_or_default());
+        let replay = follower.finish(target, patience).await?;
+        record.epochs = epochs_of(replay.epochs(), clock);
         evidence.caught.extend(outlook.caught().into_vec());
         judge(&evidence, &replay, &mut record);
-        visits.await?.add_to(&mut record);
+        if let Some(visits) = visits {
+            visits.await?.add_to(&mut record);
+        }
         Ok(record)
     }
 }
@@ -216,15 +237,20 @@ impl Venues {
 /// their own is waiting, for `patience` at most: one can let answers trickle for hours.
 async fn outlast(
     swarm: Swarm,
+    waiting: Waiting,
     lines: &[Played],
-    hostile: Option<VenueId>,
+    outlook: &Outlook,
     patience: Duration,
     record: &mut VenuesRecord,
 ) -> Result<Vec<HeldReceipt>> {
-    if !swarm.is_empty() {
-        let others = lines.iter().filter(|played| Some(played.line.venue) != hostile).collect();
-        // With twice the patience of its own, so that it ends in time only if all are answered.
-        if timeout(patience, play::await_answers(others, 2 * patience)).await.is_err() {
+    if !outlook.run.scenario.pests.is_empty() {
+        let others = lines.iter().filter(|played| Some(played.line.venue) != outlook.hostile);
+        let answered = async {
+            // With twice the patience of its own, so that it ends in time only if all are answered.
+            play::await_answers(others.collect(), 2 * patience).await;
+            waiting.end().await;
+        };
+        if timeout(patience, answered).await.is_err() {
             record.warnings.push("the pests were stopped while venues were still waiting".into());
         }
     }
@@ -245,6 +271,20 @@ fn add_findings(findings: Vec<Findings>, record: &mut VenuesRecord, evidence: &m
     if !left_behind.is_empty() {
         record.warnings.push(format!("validators {left_behind:?} were not current at the end"));
     }
+}
+
+fn epochs_of(epochs: &Epochs, clock: Clock) -> Vec<EpochRecord> {
+    let record = |epoch| {
+        let (chain, end) = (epochs.chain(epoch)?, epochs.end_of(epoch));
+        Some(EpochRecord {
+            epoch,
+            first_height: epochs.first_height(epoch)?,
+            validators: chain.committee().members().collect(),
+            protocol_version: chain.version(),
+            ended_ms: end.map(|end| clock.ms_of(end.header().timestamp) as u64),
+        })
+    };
+    (0..).map(Epoch).map_while(record).collect()
 }
 
 fn judge(evidence: &Evidence, replay: &Replay, record: &mut VenuesRecord) {

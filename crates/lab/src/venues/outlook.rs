@@ -8,7 +8,7 @@ use anyhow::Result;
 use tidewater_cli::testnet::Testnet;
 use tidewater_client::{Client, Fault, Options, Outages, Remote};
 use tidewater_types::api::Identity;
-use tidewater_types::{Chain, Header, Height, Timestamp, ValidatorId, VenueId};
+use tidewater_types::{Epochs, Header, Height, Timestamp, ValidatorId, ValidatorSet, VenueId};
 
 use crate::check::{Promise, Violations};
 use crate::clock::Clock;
@@ -21,7 +21,7 @@ pub struct Outlook {
     pub clock: Clock,
     /// The venue that is also a pest.
     pub hostile: Option<VenueId>,
-    /// A read key of the first venue's.
+    /// A read key of a venue's that no decree touches.
     pub identity: Identity,
     client: Client,
     seen: Mutex<Seen>,
@@ -37,19 +37,31 @@ struct Seen {
 
 impl Outlook {
     pub fn new(testnet: &Testnet, run: Run, clock: Clock, outages: Vec<Outages>) -> Result<Self> {
-        let (chain, identity) = (testnet.chain().clone(), testnet.reader(VenueId(0)));
+        let (chain, identity) = (testnet.chain(), testnet.reader(run.scenario.steady_venue()));
         let hostile = pests::hostile_venue(&run.scenario, chain.genesis().venues.len());
         let options = Options { identity: Some(identity.clone()), outages, ..Options::default() };
-        let client = Client::unsurveyed(chain, options)?;
+        let client = Client::unsurveyed(chain.clone(), options)?;
         Ok(Self { run, clock, hostile, identity, client, seen: Mutex::default() })
     }
 
-    pub fn chain(&self) -> &Arc<Chain> {
-        self.client.chain()
+    /// The epochs that it has seen begin.
+    pub fn epochs(&self) -> Arc<Epochs> {
+        self.client.epochs()
+    }
+
+    /// The validators that can run the latest of those epochs, and that the scenario leaves with a
+    /// quorum at `at_ms`.
+    pub fn with_quorum(&self, at_ms: u64) -> ValidatorSet {
+        let (mut standing, epochs) = (self.run.scenario.standing(at_ms), self.epochs());
+        let (first, latest) = (epochs.chain_at(Height(0)), epochs.latest());
+        if latest.version() > first.version() && !standing.upgraded.is_empty() {
+            standing.dead |= latest.committee().set() - standing.upgraded;
+        }
+        standing.with_quorum(latest.committee())
     }
 
     pub fn validator(&self, id: ValidatorId) -> Remote {
-        self.client.validator(id)
+        self.client.validator(id).without_confirming_the_epoch()
     }
 
     /// The run's time, which is zero until the trace starts.
@@ -60,8 +72,9 @@ impl Outlook {
     /// The honest validators that the scenario leaves with a quorum now, or else those running.
     pub fn best_sources(&self) -> Vec<ValidatorId> {
         let scenario = &self.run.scenario;
-        let (committee, standing) = (scenario.committee(), scenario.standing(self.now_ms()));
-        let mut sources = standing.with_quorum(committee) - scenario.liars();
+        let (committee, standing) =
+            (self.client.chain().committee(), scenario.standing(self.now_ms()));
+        let mut sources = self.with_quorum(self.now_ms()) - scenario.liars();
         if sources.is_empty() {
             sources = committee.members().filter(|&id| standing.is_running(id)).collect();
         }

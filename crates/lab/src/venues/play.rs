@@ -1,20 +1,24 @@
 //! Plays a trace open-loop: each line goes to its venue's client when it is due, come what may.
+//!
+//! The lab's own work on a line is kept off the runtime's workers, where it would delay other venues.
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use tidewater_client::{Cycle, Sender, Settled, Settlement};
-use tidewater_types::VenueId;
+use tidewater_client::{Cycle, Error, Settled, Settlement};
+use tidewater_types::Nonce;
 use tidewater_workload::Line;
-use tokio::task::JoinSet;
+use tokio::task::{JoinSet, block_in_place};
 
 use super::tap::SharedLog;
+use super::{Outlook, Player};
 use crate::check::{Promise, Violation};
-use crate::clock::Clock;
 
 /// A line is expanded this long before it is due. A real venue already holds its transactions, so
 /// that is not part of its wait. Cutting and signing are.
 const EXPAND_AHEAD_MS: u64 = 100;
+/// And a millisecond earlier for this many transactions, which take about a third of that.
+const EXPANDED_IN_A_MS: u64 = 3000;
 const LOOK_EVERY: Duration = Duration::from_millis(50);
 /// A forced line that cannot commit is answered only once it has expired.
 const FORCED_PATIENCE: Duration = Duration::from_secs(30);
@@ -26,21 +30,39 @@ pub struct Played {
 }
 
 /// Plays one venue's lines. Dropping the future abandons those that have no answer yet.
-pub async fn play(id: VenueId, venue: Sender, lines: Arc<[Played]>, clock: Clock) {
-    let mut settling = JoinSet::new();
+pub async fn play(player: Player, lines: Arc<[Played]>, outlook: Arc<Outlook>) {
+    let (player, mut settling, mut nonce) = (Arc::new(player), JoinSet::new(), Nonce(0));
     for (index, Played { line, log }) in lines.iter().enumerate() {
-        if line.venue != id {
+        if line.venue != player.id {
             continue;
         }
-        clock.reach(line.at_ms.saturating_sub(EXPAND_AHEAD_MS)).await;
-        let cycle = cycle_of(line);
-        clock.reach(line.at_ms).await;
-        match cycle.and_then(|cycle| venue.settle(cycle).ok()) {
-            Some(settlement) => _ = settling.spawn(settle(settlement, lines.clone(), index)),
-            None => log.lock().refused = true,
-        }
+        let ahead_ms = EXPAND_AHEAD_MS + line.count as u64 / EXPANDED_IN_A_MS;
+        outlook.clock.reach(line.at_ms.saturating_sub(ahead_ms)).await;
+        let cycle = block_in_place(|| cycle_of(line));
+        outlook.clock.reach(line.at_ms).await;
+        let Some(settlement) = begin(&player, cycle, nonce, log, &outlook).await else { continue };
+        let (player, lines, outlook) = (player.clone(), lines.clone(), outlook.clone());
+        settling.spawn(async move {
+            settle(settlement, &lines[index], &player, nonce, &outlook).await;
+        });
+        nonce = nonce + if line.first_nonce.is_none() { line.count as u64 } else { 0 };
     }
     settling.join_all().await;
+}
+
+/// Hands a line to the client, or writes in its log why it cannot.
+async fn begin(
+    player: &Player,
+    cycle: Option<Cycle>,
+    nonce: Nonce,
+    log: &SharedLog,
+    outlook: &Outlook,
+) -> Option<Settlement> {
+    let sender = player.sender(nonce, outlook).await;
+    let sender = sender.inspect_err(|error| log.lock().error = Some(error.to_string())).ok()?;
+    let settlement = sender.zip(cycle).and_then(|(sender, cycle)| sender.settle(cycle).ok());
+    log.lock().refused = settlement.is_none();
+    settlement
 }
 
 fn cycle_of(line: &Line) -> Option<Cycle> {
@@ -54,12 +76,23 @@ fn cycle_of(line: &Line) -> Option<Cycle> {
     })
 }
 
-async fn settle(settlement: Settlement, lines: Arc<[Played]>, index: usize) {
-    let Played { line, log } = &lines[index];
-    match log.records(settlement).await {
+/// A line that a change of key overtakes is signed again on the same nonces, so it is paid once.
+async fn settle(
+    settlement: Settlement,
+    Played { line, log }: &Played,
+    player: &Player,
+    nonce: Nonce,
+    outlook: &Outlook,
+) {
+    let mut ending = log.records(settlement).await;
+    while matches!(ending, Err(Error::Rekeyed(_))) {
+        let Some(again) = begin(player, cycle_of(line), nonce, log, outlook).await else { return };
+        ending = log.records(again).await;
+    }
+    match ending {
         Ok(settled) => {
             let finished = Instant::now();
-            let faithful = is_faithful(line, &settled);
+            let faithful = block_in_place(|| is_faithful(line, &settled));
             let mut log = log.lock();
             log.finished = Some(finished);
             if !faithful {

@@ -8,7 +8,6 @@ use rand::seq::IndexedRandom;
 use serde::Deserialize;
 use tidewater_client::Remote;
 use tidewater_types::{AccountId, Header, Height, ValidatorId, api};
-use tidewater_workload::Action;
 use tokio::sync::watch;
 
 use super::Outlook;
@@ -95,7 +94,8 @@ impl Probe {
                 asked_ms + if returning { READ_WHILE_RETURNING_EVERY_MS } else { READ_EVERY_MS };
         };
         self.examine(&ending.expect("it was waited for")).await;
-        while !self.returns.is_empty() {
+        let sits = self.outlook.epochs().latest().committee().contains(self.id);
+        while sits && !self.returns.is_empty() {
             self.close_return(None);
         }
         self.findings
@@ -152,8 +152,7 @@ impl Probe {
 
     /// Takes a header that chains over every receipt, and asks for some of the receipts again.
     async fn examine(&mut self, ending: &Ending) {
-        let scenario = &self.outlook.run.scenario;
-        if !scenario.standing(u64::MAX).with_quorum(scenario.committee()).contains(self.id) {
+        if !self.outlook.with_quorum(u64::MAX).contains(self.id) {
             return;
         }
         while self.read().await < Some(ending.height) || !self.returns.is_empty() {
@@ -195,7 +194,7 @@ pub async fn counters(id: ValidatorId, outlook: Arc<Outlook>) -> Option<BTreeMap
     let last = status(&validator).await?;
 
     // A restart puts the counters back to zero, though not the round or the height.
-    let restarts = scenario.faults.iter().filter(|fault| fault.action == Action::Restart);
+    let restarts = scenario.faults.iter().filter(|fault| fault.action.restarts());
     let restarted_ms = (restarts.filter(|fault| fault.validators.contains(&id)))
         .map(|fault| fault.at_ms())
         .rfind(|ms| timed.contains(ms));
@@ -209,7 +208,7 @@ pub async fn counters(id: ValidatorId, outlook: Arc<Outlook>) -> Option<BTreeMap
     };
     let since_start = |name, counter: fn(&Status) -> u64| moved(name, &counter, &base, base_ms);
     let dropped_of_honest = |status: &Status| {
-        let honest = scenario.committee().members().filter(|&id| !scenario.liars().contains(id));
+        let honest = scenario.everyone().members().filter(|&id| !scenario.liars().contains(id));
         honest.filter_map(|id| status.transactions_dropped.get(id.index())).sum()
     };
     let mut counters = BTreeMap::from([
@@ -224,10 +223,10 @@ pub async fn counters(id: ValidatorId, outlook: Arc<Outlook>) -> Option<BTreeMap
         moved("honest_transactions_dropped", &dropped_of_honest, &base, base_ms),
     ]);
     if let Some(first) = &first {
-        counters.extend([
-            moved("rounds", &|status| status.round, first, timed.start),
-            moved("heights", &|status| status.certified_height, first, timed.start),
-        ]);
+        counters.extend([moved("heights", &|status| status.certified_height, first, timed.start)]);
+        // Each epoch counts its rounds from 1.
+        let rounds = moved("rounds", &|status| status.round, first, timed.start);
+        counters.extend(scenario.decrees.is_empty().then_some(rounds));
     }
     Some(counters)
 }

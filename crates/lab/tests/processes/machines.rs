@@ -61,6 +61,39 @@ fn receipts_hold_when_every_machine_with_validators_dies_and_resumes() {
     assert!(said.contains("host 1, localhost: validators [1, 3, 5]"), "{said}");
 }
 
+#[test]
+fn pests_on_a_machine_of_their_own_get_in_by_tls_and_their_receipts_are_checked() {
+    let scenario = r#"
+        validators = 1
+        pests = [{ at_s = 1, kind = "pages" }, { at_s = 1, kind = "wide" }]
+    "#;
+    let bench = Bench::generated("standard", 4).with("scenario.toml", scenario);
+    // The validator, and then three ports for the other two machines.
+    let ports = Ports::claim(3).unwrap();
+    let start_s = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs() + START_IN_S;
+    let host = |index: usize| {
+        let mut run = bench.command(&["--hosts=localhost,localhost,localhost", "--pest-hosts=1"]);
+        run.args(["--tls", &format!("--first-port={}", ports.endpoints()[0].port)]);
+        run.args([format!("--start-at={start_s}"), format!("--index={index}")]);
+        Host(run.stderr(Stdio::null()).spawn().unwrap())
+    };
+    let [_validator, venues, pests] = [0, 1, 2].map(host);
+    for mut host in [venues, pests] {
+        assert!(host.0.wait().unwrap().success());
+    }
+
+    let record = |index: usize| {
+        let mut files = fs::read_dir(bench.out()).unwrap().flatten();
+        let name = format!("host-{index}-");
+        let file = files.find(|file| file.file_name().to_string_lossy().starts_with(&name));
+        serde_json::from_slice::<Value>(&fs::read(file.unwrap().path()).unwrap()).unwrap()
+    };
+    let (venues, pests) = (&record(1)["venues"], &record(2)["venues"]);
+    assert!(venues["pests"] == serde_json::json!({}) && !list(&venues["lines"]).is_empty());
+    assert!(count(&pests["pests"]["pages"]["read_bytes"]) > 0, "{}", pests["pests"]);
+    assert!(count(&pests["checked"]["receipts"]) > 0 && list(&pests["lines"]).is_empty());
+}
+
 /// One machine's command. Dropping it is that machine's sudden death.
 struct Host(Child);
 

@@ -18,8 +18,8 @@ pub fn amend(state: &mut State, signer: VenueId, transaction: TransactionRef) ->
     if !transaction.is_amendment() {
         return None;
     }
-    let State { opening, profiles, venues, .. } = state;
-    let (assets, open_quota, before) = (opening.assets, opening.open_quota, profiles.count());
+    let State { opening, profiles, venues, council, .. } = state;
+    let (assets, open_quota, before) = (council.assets.len(), opening.open_quota, profiles.count());
     let result = Register { profiles, venues, assets, open_quota }.amend(signer, transaction);
     state.balances.extend((state.profiles.count() - before) as usize, 0);
     state.summary = None;
@@ -49,7 +49,8 @@ impl Register<'_> {
             Transaction::Settle(_)
             | Transaction::Sweep { .. }
             | Transaction::Room(_)
-            | Transaction::Noop {} => unreachable!("it is an amendment"),
+            | Transaction::Noop {}
+            | Transaction::Decree(()) => unreachable!("it is an amendment"),
         }
     }
 
@@ -108,7 +109,9 @@ impl Register<'_> {
     /// Gives the next account number to `profile`, out of its keeper's quota.
     fn take_number(&mut self, profile: &Profile) -> Result<AccountId, Failure> {
         let keeper = self.venues.get_mut(profile.venue).ok_or(Failure::UnknownVenue)?;
-        require(keeper.opened < self.open_quota, Failure::QuotaExceeded)?;
+        // The genesis leaves numbers for its own venues' quotas, but not for those of later ones.
+        let has_number = self.profiles.count() < u32::MAX;
+        require(keeper.opened < self.open_quota && has_number, Failure::QuotaExceeded)?;
         keeper.opened += 1;
         let number = AccountId(self.profiles.count());
         self.profiles.extend(1, profile);

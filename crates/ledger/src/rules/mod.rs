@@ -7,8 +7,11 @@
 //! 1. No amendment reads a balance. It is given a `Register`, which has none.
 //! 2. Whatever the balances, a transfer names the same ones, so a first execution names all that a
 //!    second can read. `tests/footprint.rs` holds every kind of transfer to that.
+//!
+//! A `decree` is neither. It runs when the rest of its height has, and no executor sees it.
 
 mod amendment;
+mod decree;
 mod movement;
 mod settle;
 mod transfer;

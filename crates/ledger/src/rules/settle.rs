@@ -43,7 +43,8 @@ pub(super) fn settle<'a>(
     }
     let balanced = group_sum == 0 && (grouped || each_asset_balances(directory, postings)?);
     require(balanced, Failure::Unbalanced)?;
-    if !plain {
+    if !plain || !directory.suspended().is_empty() && debits_a_suspended_venue(directory, postings)
+    {
         check_rights_and_limits(view, signers, postings)?;
     }
     if covered { Ok(Outcome::Ok) } else { cover_shortfalls(view, signers, postings) }
@@ -55,6 +56,14 @@ fn name_credit_line<'a>(view: &mut impl View<'a>, debited: &Profile) {
         view.may_ask(funder);
         meter.into_iter().for_each(|meter| view.may_ask(meter));
     }
+}
+
+/// A pass of its own: asked of each debit in the first, it cost every transaction 22 instructions.
+#[inline(never)]
+fn debits_a_suspended_venue<'a>(directory: impl Directory<'a>, postings: &[Posting]) -> bool {
+    let debits = postings.iter().filter(|posting| posting.delta < 0);
+    let mut debited = debits.filter_map(|posting| directory.profile(posting.account));
+    debited.any(|profile| directory.check_keeper(profile).is_err())
 }
 
 #[inline(never)]
@@ -69,17 +78,20 @@ fn each_asset_balances<'a>(
     Ok(sums.all_zero())
 }
 
-/// Actors, then restrictions, and then caps.
+/// Actors, then suspensions, then restrictions, and then caps.
 #[inline(never)]
 fn check_rights_and_limits<'a>(
     view: &mut impl View<'a>,
     signers: &Signers,
     postings: &[Posting],
 ) -> Result<(), Failure> {
-    let (mut restricted, mut over_limit) = (None, None);
+    let (mut suspended, mut restricted, mut over_limit) = (None, None, None);
     for &Posting { account, delta } in postings {
         let profile = view.directory().account(account)?;
         require(delta > 0 || profile.actor(signers).is_some(), Failure::NotAuthorised(account))?;
+        if delta < 0 {
+            suspended = suspended.or(view.directory().check_keeper(profile).err());
+        }
         let restriction = profile.restriction;
         if !restriction.allows_credits() || delta < 0 && !restriction.allows_debits() {
             restricted.get_or_insert(Failure::Restricted(account));
@@ -90,7 +102,7 @@ fn check_rights_and_limits<'a>(
             over_limit.get_or_insert(Failure::OverLimit(account));
         }
     }
-    restricted.or(over_limit).map_or(Ok(()), Err)
+    suspended.or(restricted).or(over_limit).map_or(Ok(()), Err)
 }
 
 /// What a draw for one account takes from.
@@ -131,6 +143,7 @@ fn cover_shortfalls<'a>(
         let short = Failure::InsufficientFunds(account);
         let CreditLine { funder, meter } =
             credit_line(directory, directory.account(account)?).ok_or(short)?;
+        directory.check_keeper(directory.account(funder)?)?;
         let amount = delta.unsigned_abs().saturating_sub(view.balance(account));
         let moved = moved.get_or_insert_with(|| tally_postings(directory, signers, postings));
         *moved.sum(account.0) += i128::from(amount);

@@ -3,16 +3,18 @@
 
 #[path = "../common/mod.rs"]
 mod common;
+mod council;
 mod model;
 mod root;
 
 use std::collections::BTreeSet;
 
+use common::council::{Politics, with_council};
 use common::{World, block};
 use model::Model;
 use rand::RngExt;
-use tidewater_ledger::{Hasher, OneThread, Partitioning, State, reference};
-use tidewater_types::{AccountId, Outcome};
+use tidewater_ledger::{Hasher, OneThread, Partitioning, Restore, State, reference};
+use tidewater_types::{AccountId, Outcome, Wire};
 
 #[test]
 fn the_reference_follows_the_rules_and_its_root_equals_a_rebuild_with_any_simd() {
@@ -46,4 +48,42 @@ fn the_reference_follows_the_rules_and_its_root_equals_a_rebuild_with_any_simd()
         }
     }
     assert_eq!(seen.len(), 12, "not every outcome came up: {seen:?}");
+}
+
+#[test]
+fn so_it_does_with_a_council_across_epochs_and_checkpoints() {
+    let (mut seen, mut carried_out) = (BTreeSet::new(), BTreeSet::new());
+    for seed in 0..60 {
+        let (mut world, mut politics) = (World::new(seed, 10), Politics::new(seed));
+        let genesis = with_council(world.genesis.clone());
+        let (mut state, mut model) = (State::genesis(&genesis), Model::new(&genesis));
+        for height in 1..=40 {
+            let mut batches = world.batches(60);
+            politics.meddle(state.council(), &mut batches);
+            let executed = reference::execute(&mut state, block(&batches));
+            assert_eq!(executed, model.execute(&batches), "seed {seed}, height {height}");
+            seen.extend(
+                executed.results.iter().flat_map(|it| it.outcomes.iter()).map(|it| it.code()),
+            );
+            assert_eq!(**state.council(), model.council, "seed {seed}, height {height}");
+            assert_eq!(state.root(), model.root(), "seed {seed}, height {height}");
+
+            if height % 7 == 0 {
+                let mut restore =
+                    Restore::new(&genesis, state.root(), &state.begin_snapshot()).unwrap();
+                while let Some((index, piece)) = state.next_piece() {
+                    restore.add(index, &piece).unwrap();
+                }
+                state = restore.finish().unwrap();
+            }
+            if let Some(last) = politics.close(state.council()) {
+                let orders = &state.council().pending(last.height.0).unwrap().decree.orders;
+                carried_out.extend(orders.iter().map(|order| order.encode()[0]));
+                assert!(state.follow(&last));
+                model.begin_epoch(&last);
+            }
+        }
+    }
+    assert_eq!(seen.len(), 17, "not every outcome came up: {seen:?}");
+    assert_eq!(carried_out.len(), 11, "not every kind of order came up: {carried_out:?}");
 }

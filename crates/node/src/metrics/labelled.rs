@@ -1,6 +1,6 @@
 //! The metrics that have a label: one series for each peer, or for each venue.
 //!
-//! Every label is a number from the genesis, so nobody can make the number of series grow.
+//! Every label is a number from a charter, so nobody can make the number of series grow.
 
 use std::fmt;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -42,9 +42,10 @@ impl<M: EncodeMetric + TypedMetric> EncodeMetric for Labelled<M> {
 
 /// `traffic` is by validator.
 pub(super) fn register_peers(registry: &mut Registry, status: &Status, traffic: &[Traffic]) {
-    let peers = || (0..status.peers.len()).filter(|&peer| peer != status.validator.index());
+    let peers = || status.peers.iter().filter(|peer| peer.validator != status.validator);
     let mut gauge = |name, help, value: fn(&PeerStatus) -> u64| {
-        let series = peers().map(|peer| (peer, ConstGauge::new(value(&status.peers[peer]) as i64)));
+        let series =
+            peers().map(|peer| (peer.validator.index(), ConstGauge::new(value(peer) as i64)));
         registry.register(name, help, Labelled { label: "peer", series: series.collect() });
     };
     gauge("peer_connected", "1 while it has a link", |peer| peer.connected.into());
@@ -55,7 +56,9 @@ pub(super) fn register_peers(registry: &mut Registry, status: &Status, traffic: 
     gauge("peer_convicted", "1 once it is proved to lie", |peer| peer.equivocated.into());
 
     let mut counter = |name, help, value: fn(&Traffic) -> u64| {
-        let series = peers().map(|peer| (peer, ConstCounter::new(value(&traffic[peer]))));
+        let series = peers()
+            .map(|peer| peer.validator.index())
+            .map(|peer| (peer, ConstCounter::new(value(&traffic[peer]))));
         registry.register(name, help, Labelled { label: "peer", series: series.collect() });
     };
     counter("peer_sent_bytes", "Bytes sent to it", |link| link.sent_bytes);

@@ -6,7 +6,7 @@ use std::f64::consts::SQRT_2;
 use std::fs;
 use std::path::PathBuf;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
-use std::sync::{Mutex, PoisonError};
+use std::sync::{Mutex, PoisonError, RwLock, RwLockReadGuard};
 
 use prometheus_client::encoding::text;
 use prometheus_client::metrics::counter::ConstCounter;
@@ -17,7 +17,7 @@ use tidewater_executor::Stats;
 use tidewater_store::StoreReader;
 use tidewater_transport::Greeter;
 use tidewater_transport::Traffic;
-use tidewater_types::{Chain, Committee, HeightRecord, VenueId, Versions};
+use tidewater_types::{Chain, Committee, HeightRecord, MAX_VALIDATORS, VenueId, Versions};
 use tidewater_validator::{PeerStatus, Phase, Status};
 
 use self::labelled::VenueTotals;
@@ -36,7 +36,7 @@ pub(crate) struct Metrics {
     pub traffic: Mutex<Vec<Traffic>>,
     pub greeter: Greeter,
     transactions: AtomicU64,
-    venues: Vec<VenueTotals>,
+    venues: RwLock<Vec<VenueTotals>>,
     wait_seconds: Histogram,
     data_dir: PathBuf,
     trusts_forgotten_peers: bool,
@@ -52,21 +52,31 @@ impl Metrics {
             execution_threads: config.execution_threads,
             steps: AtomicU64::default(),
             bulk_microseconds: AtomicU64::default(),
-            traffic: Mutex::new(vec![Traffic::default(); chain.committee().size()]),
+            traffic: Mutex::new(vec![Traffic::default(); MAX_VALIDATORS]),
             greeter,
             transactions: AtomicU64::default(),
-            venues: chain.genesis().venues.iter().map(|_| VenueTotals::default()).collect(),
+            venues: RwLock::new((0..chain.venue_count()).map(|_| VenueTotals::default()).collect()),
             wait_seconds: Histogram::new(exponential_buckets(0.062_5, SQRT_2, 16)),
             data_dir: config.data_dir.clone(),
             trusts_forgotten_peers: config.trust_forgotten_peers,
         }
     }
 
+    /// Makes room for the venues that a new epoch admits.
+    pub fn follow(&self, chain: &Chain) {
+        let mut venues = self.venues.write().unwrap_or_else(PoisonError::into_inner);
+        venues.resize_with(chain.venue_count(), VenueTotals::default);
+    }
+
+    fn venues(&self) -> RwLockReadGuard<'_, Vec<VenueTotals>> {
+        self.venues.read().unwrap_or_else(PoisonError::into_inner)
+    }
+
     /// A height's timestamp is about when the vertices that it orders were proposed.
     pub fn certified(&self, record: &HeightRecord) {
-        let header = record.header();
+        let (header, venues) = (record.header(), self.venues());
         for result in &record.results {
-            let venue = &self.venues[result.venue.index()];
+            let venue = &venues[result.venue.index()];
             venue.transactions.fetch_add(result.outcomes.len() as u64, Relaxed);
             venue.batches.fetch_add(1, Relaxed);
         }
@@ -76,7 +86,7 @@ impl Metrics {
 
     /// Counts a verified batch for which the queue had no room.
     pub fn refused(&self, venue: VenueId) {
-        self.venues[venue.index()].batches_refused.fetch_add(1, Relaxed);
+        self.venues()[venue.index()].batches_refused.fetch_add(1, Relaxed);
     }
 
     pub fn encode(&self, status: &Status, store: &StoreReader) -> String {
@@ -92,7 +102,7 @@ impl Metrics {
         registry.register("execution_seconds", "Jobs of execution", self.execution_seconds.clone());
         registry.register("wait_seconds", "From proposed to certified", self.wait_seconds.clone());
         labelled::register_peers(&mut registry, status, &traffic);
-        labelled::register_venues(&mut registry, &self.venues);
+        labelled::register_venues(&mut registry, &self.venues());
         let mut out = String::new();
         text::encode(&mut out, &registry).expect("writing to a string cannot fail");
         out
@@ -103,7 +113,7 @@ impl Metrics {
         status: &Status,
         traffic: Traffic,
     ) -> Vec<(&'static str, &'static str, u64)> {
-        let refused = self.venues.iter().map(|venue| venue.batches_refused.load(Relaxed)).sum();
+        let refused = self.venues().iter().map(|venue| venue.batches_refused.load(Relaxed)).sum();
         let executed = self.executed.lock().map(|stats| *stats).unwrap_or_default();
         let (again, serially) =
             (executed.executions - executed.transactions, executed.finished_serially);
@@ -151,15 +161,24 @@ impl Metrics {
         };
         let certified_s = status.certified_timestamp.0 as f64 / 1e3;
         let bulk_s = self.bulk_microseconds.load(Relaxed) as f64 / 1e6;
-        let committee = Committee::of(status.peers.len());
-        let strikes = status.peers[status.validator.index()].strikes;
+        let committee = Committee::of(status.peers.len().max(1));
+        let own = status.peers.iter().find(|peer| peer.validator == status.validator);
+        let (strikes, pending) = (own.map_or(0, |own| own.strikes), status.pending_decree);
+        let ready = status.peers.iter().filter(|it| pending.is_some() && it.ready_for == pending);
         let overridden = self.trusts_forgotten_peers;
         let (ours, incompatible) = (Versions::OURS, self.greeter.incompatible().len());
         vec![
-            ("protocol_version", "Version of the protocol", f64::from(ours.protocol)),
+            ("protocol_version", "Version of the protocol", f64::from(self.greeter.protocols().0)),
             ("links_version", "Version of the links", f64::from(ours.links)),
             ("data_folder_version", "Version of the data folder", f64::from(ours.data_folder)),
-            ("validators", "Size of the committee", committee.size() as f64),
+            ("validators", "Size of the committee", status.peers.len() as f64),
+            ("epoch", "Epoch of the next height", status.epoch.0 as f64),
+            (
+                "pending_decree",
+                "Serial of the charter that waits, or 0",
+                pending.unwrap_or(0) as f64,
+            ),
+            ("validators_ready", "Validators that are ready for it", ready.count() as f64),
             ("execution_threads", "Threads that may execute", self.execution_threads as f64),
             ("quorum", "Validators that must be up", committee.quorum() as f64),
             ("strikes", "How often it has been replaced as a leader", f64::from(strikes)),

@@ -12,8 +12,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use mio::Waker;
 use tidewater_api::Reply;
-use tidewater_types::{Batch, Chain, Height, ValidatorId, Verified};
-use tidewater_validator::{QueueFull, Report, Status, Synced};
+use tidewater_types::{Batch, Chain, HandOver, Height, ValidatorId, Verified};
+use tidewater_validator::{Declined, Report, Status, Synced};
 
 pub(crate) enum Input {
     Synced(Synced),
@@ -22,10 +22,12 @@ pub(crate) enum Input {
     Served(ValidatorId, Bytes),
     /// Heights that the disk has lost.
     Lacking(RangeInclusive<Height>),
+    /// From some validator's API, and verified.
+    HandOver(HandOver),
     Submit {
         batches: Vec<Verified<Batch>>,
         hold: Duration,
-        reply: Reply<Vec<Result<(), QueueFull>>>,
+        reply: Reply<Vec<Result<(), Declined>>>,
     },
     Status(Reply<Arc<Status>>),
     /// The same chain, with the addresses that its genesis file now has.

@@ -3,7 +3,7 @@
 //! ```text
 //!  peers ◀─▶ ordering ─▶ log       ─▶ maintenance
 //!  API   ◀─▶          ─▶ execution ─▶ checkpoints
-//!                     ─▶ history
+//!  seeker ─▶          ─▶ history
 //! ```
 //! Everything comes back to the ordering thread through its [`Inbox`].
 
@@ -13,6 +13,7 @@ pub(crate) mod history;
 mod inbox;
 pub(crate) mod log;
 pub(crate) mod ordering;
+pub(crate) mod seeker;
 mod watch;
 
 use std::panic::{self, AssertUnwindSafe};
@@ -63,7 +64,7 @@ impl Supervisor {
 }
 
 /// Lets the calling thread yield to ordering and execution. Only Linux ranks threads one by one.
-fn lower_priority() {
+pub(crate) fn lower_priority() {
     #[cfg(target_os = "linux")]
     let _ = rustix::process::nice(10);
 }

@@ -9,11 +9,11 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::mpsc::{Sender, SyncSender};
 use std::time::{Duration, Instant};
 
-use tidewater_api::{Certified, Recent};
+use tidewater_api::{Certified, KnownEpochs, Recent};
 use tidewater_settings::NodeTimers;
 use tidewater_transport::{Event, Mesh};
 use tidewater_types::{Batch, Verified};
-use tidewater_validator::{Effect, Halt, Lane, Status};
+use tidewater_validator::{Effect, Halt, Lane, Status, Stop};
 
 use super::coalescing::Coalescing;
 use super::history::Asked;
@@ -26,8 +26,6 @@ use crate::metrics::Metrics;
 use crate::{NodeError, Participant};
 
 const STATUS_LIFETIME: Duration = Duration::from_millis(50);
-/// A peer that has this much unread is sent no more history, which leaves room for its vertices.
-const HISTORY_BACKLOG_BYTES: usize = 10 << 20;
 
 /// Where the validator's effects go.
 pub(crate) struct Outlets {
@@ -36,6 +34,7 @@ pub(crate) struct Outlets {
     pub execution: Sender<Task>,
     pub history: SyncSender<Asked>,
     pub recent: Recent,
+    pub epochs: KnownEpochs,
     pub metrics: Arc<Metrics>,
 }
 
@@ -88,16 +87,16 @@ impl<P: Participant> Driver<P> {
         }
     }
 
-    /// Runs until it is told to stop, or the validator halts.
-    pub fn run(mut self) -> Result<(), NodeError> {
+    /// Runs until it is told to stop, or the validator halts, or it stops of itself and says why.
+    pub fn run(mut self) -> Result<Option<Stop>, NodeError> {
         loop {
             let now = Instant::now();
             self.outlets.log.flush(now);
             self.outlets.mesh.flush(now);
             if let Wake::Turn(input, timeout) = self.sleep()
-                && self.turn(input, timeout)?.is_break()
+                && let ControlFlow::Break(why) = self.turn(input, timeout)?
             {
-                return Ok(());
+                return Ok(why);
             }
         }
     }
@@ -137,7 +136,7 @@ impl<P: Participant> Driver<P> {
         &mut self,
         mut input: Option<Input>,
         timeout: Duration,
-    ) -> Result<ControlFlow<()>, NodeError> {
+    ) -> Result<ControlFlow<Option<Stop>>, NodeError> {
         let events = self.outlets.mesh.receive(timeout).map_err(NodeError::System)?;
         self.inputs.disarm();
         let now = Instant::now();
@@ -154,7 +153,7 @@ impl<P: Participant> Driver<P> {
         }
         while let Some(input) = input.take().or_else(|| self.inputs.next()) {
             if self.take(input, now).is_break() {
-                return Ok(ControlFlow::Break(()));
+                return Ok(ControlFlow::Break(None));
             }
         }
 
@@ -165,7 +164,11 @@ impl<P: Participant> Driver<P> {
             self.deadline = self.clock.instant(self.validator.deadline());
             self.outlets.metrics.steps.fetch_add(1, Relaxed);
             let now = Instant::now();
-            effects.into_iter().try_for_each(|effect| self.outlets.apply(effect, now))?;
+            for effect in effects {
+                if let Some(stop) = self.outlets.apply(effect, now)? {
+                    return Ok(ControlFlow::Break(Some(stop)));
+                }
+            }
         }
         if self.watch.is_due(now) {
             let status = self.status(now);
@@ -181,6 +184,7 @@ impl<P: Participant> Driver<P> {
         match input {
             Input::Synced(synced) => self.validator.synced(synced),
             Input::Executed(report) => self.validator.executed(report),
+            Input::HandOver(hand_over) => self.validator.learn(hand_over),
             Input::Submit { batches, hold, reply } => {
                 let submit = |batch: Verified<Batch>| {
                     let venue = batch.terms().venue;
@@ -189,11 +193,7 @@ impl<P: Participant> Driver<P> {
                 };
                 reply.send(batches.into_iter().map(submit).collect());
             }
-            Input::Served(peer, answer) => {
-                if self.outlets.mesh.queued_bytes(peer) < HISTORY_BACKLOG_BYTES {
-                    self.outlets.mesh.send(peer, answer, Lane::History, now);
-                }
-            }
+            Input::Served(peer, answer) => self.outlets.mesh.send(peer, answer, Lane::History, now),
             Input::Lacking(heights) => self.validator.mend(heights),
             Input::Status(reply) => reply.send(self.status(now)),
             Input::Readdress(chain) => self.outlets.mesh.readdress(&chain, now),
@@ -219,14 +219,19 @@ impl<P: Participant> Driver<P> {
 
 impl Outlets {
     /// A thread that has failed has said why, so a send that finds it gone is let pass.
-    fn apply(&mut self, effect: Effect, now: Instant) -> Result<(), Halt> {
+    fn apply(&mut self, effect: Effect, now: Instant) -> Result<Option<Stop>, Halt> {
         match effect {
             Effect::Send(peer, message) => {
                 let lane = Lane::of(&message);
                 self.mesh.send(peer, message, lane, now);
             }
-            Effect::Broadcast(message, urgency) => {
-                self.mesh.broadcast(&message, Lane::of(&message), urgency, now);
+            Effect::Broadcast(to, message, urgency) => {
+                self.mesh.broadcast(to, &message, Lane::of(&message), urgency, now);
+            }
+            Effect::Link(roster) => self.mesh.relink(&roster, now),
+            Effect::Epochs(epochs) => {
+                self.metrics.follow(epochs.latest());
+                self.epochs.set(epochs);
             }
             Effect::Append(record) => self.log.append(record, now),
             Effect::Sync(unsent) => self.log.sync(unsent),
@@ -237,7 +242,8 @@ impl Outlets {
                 self.recent.push(Certified::new(record, dropped));
             }
             Effect::Halt(halt) => return Err(halt),
+            Effect::Stop(stop) => return Ok(Some(stop)),
         }
-        Ok(())
+        Ok(None)
     }
 }

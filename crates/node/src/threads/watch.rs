@@ -2,10 +2,11 @@
 //!
 //! It looks at the status once a second, so no peer can make it write more than a line or two in one.
 
+use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
-use tidewater_types::{Committee, Height, ValidatorSet};
-use tidewater_validator::{Phase, Status};
+use tidewater_types::{Committee, Height, ValidatorId, ValidatorSet};
+use tidewater_validator::{PeerStatus, Phase, Status};
 
 const BETWEEN_LOOKS: Duration = Duration::from_secs(1);
 const REPEAT_EVERY: Duration = Duration::from_secs(60);
@@ -14,9 +15,8 @@ pub(super) struct Watch {
     /// A link that is made again at once is not worth a line, and nor is a slow height.
     warn_after: Duration,
     next_look: Instant,
-    started: Instant,
-    /// When each peer was last seen linked.
-    linked_at: Vec<Option<Instant>>,
+    /// When each member was last seen linked, or else first seen.
+    linked_at: BTreeMap<ValidatorId, Instant>,
     /// The peers that have been reported lost.
     lost: ValidatorSet,
     phase: Phase,
@@ -31,8 +31,7 @@ impl Watch {
         Self {
             warn_after,
             next_look: now + BETWEEN_LOOKS,
-            started: now,
-            linked_at: Vec::new(),
+            linked_at: BTreeMap::new(),
             lost: ValidatorSet::default(),
             phase: Phase::default(),
             height: Height(0),
@@ -47,11 +46,13 @@ impl Watch {
 
     pub fn look(&mut self, status: &Status, now: Instant) {
         self.next_look = now + BETWEEN_LOOKS;
-        let is_linked = |at: &usize| status.peers[*at].connected || *at == status.validator.index();
-        self.linked_at.resize(status.peers.len(), None);
-        let linked: Vec<_> = (0..status.peers.len()).filter(is_linked).collect();
-        linked.iter().for_each(|&at| self.linked_at[at] = Some(now));
-        let (linked, quorum) = (linked.len(), Committee::of(status.peers.len().max(1)).quorum());
+        let seen = |peer: &PeerStatus| {
+            let before = self.linked_at.get(&peer.validator).filter(|_| !peer.connected);
+            (peer.validator, before.copied().unwrap_or(now))
+        };
+        self.linked_at = status.peers.iter().map(seen).collect();
+        let linked = status.peers.iter().filter(|peer| peer.connected).count();
+        let quorum = Committee::of(status.peers.len().max(1)).quorum();
 
         self.report_links(status, linked, quorum, now);
         if std::mem::replace(&mut self.phase, status.phase) != status.phase {
@@ -61,11 +62,10 @@ impl Watch {
     }
 
     fn report_links(&mut self, status: &Status, linked: usize, quorum: usize, now: Instant) {
-        let peers = status.peers.iter().zip(&self.linked_at);
-        let lost: ValidatorSet = peers
-            .filter(|(_, linked_at)| now - linked_at.unwrap_or(self.started) >= self.warn_after)
-            .map(|(peer, _)| peer.validator)
-            .collect();
+        let is_lost =
+            |(_, linked_at): &(&ValidatorId, &Instant)| now - **linked_at >= self.warn_after;
+        let lost: ValidatorSet = self.linked_at.iter().filter(is_lost).map(|(id, _)| *id).collect();
+        self.lost = self.lost & status.peers.iter().map(|peer| peer.validator).collect();
         let numbers = |set: ValidatorSet| Vec::from_iter(set.iter().map(|peer| peer.0));
         let (gone, back) = (numbers(lost - self.lost), numbers(self.lost - lost));
         if !gone.is_empty() {
@@ -85,6 +85,7 @@ impl Watch {
                 tracing::info!(seconds, %height, "certifying again");
             }
         } else if now - self.grew_at >= self.warn_after
+            && !matches!(status.phase, Phase::Joining | Phase::Retired)
             && self.stall_reported.is_none_or(|reported| now - reported >= REPEAT_EVERY)
         {
             self.stall_reported = Some(now);

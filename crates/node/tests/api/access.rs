@@ -46,6 +46,20 @@ async fn a_closed_chain_over_tls_serves_venues_and_their_readers_and_no_stranger
 }
 
 #[tokio::test]
+async fn a_stranger_cannot_watch_the_volume_grow_through_the_council_s_header() {
+    let network = Network::start_with(closed).await;
+    let venue = network.venue(0, Options::default()).await;
+    eventually(async || network.get(0, "/v1/council").await.0 == 200).await;
+    let before = network.get(0, "/v1/council").await;
+
+    let settled = venue.settle(Cycle::new(vec![pay(0, 10, 7)])).unwrap().await.unwrap();
+    let height = settled[0].receipt().unwrap().certified.header.height;
+    let validator = venue.client().validator(ValidatorId(0)).at_least(height);
+    eventually(async || validator.latest_header().await.is_ok()).await;
+    assert_eq!(network.get(0, "/v1/council").await, before);
+}
+
+#[tokio::test]
 async fn only_the_venue_that_signed_a_batch_may_hand_it_in() {
     let network = Network::start_with(closed).await;
     let (chain, batch) = (&network.chain, network.sign(network.terms(0), &[pay(0, 1, 1)]));
@@ -170,7 +184,7 @@ async fn a_stranger_learns_nothing_about_volumes_and_the_description_says_who_ma
             assert_ne!(status(&format!("Authorization: {token}\r\n")).await, 401, "{line}");
         }
     }
-    assert_eq!(open_to_strangers, ["/health"]);
+    assert_eq!(open_to_strangers, ["/health", "/v1/council", "/v1/epochs"]);
 }
 
 #[tokio::test]

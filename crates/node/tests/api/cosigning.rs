@@ -56,7 +56,10 @@ async fn either_signer_sends_it_and_both_get_the_one_receipt_across_crashes() {
         let id = format!("trade {round}");
         let draft = open(&network, 0).await.draft(&id, trade(7), &SELLER, LONG).await.unwrap();
         let draft = Draft::decode(&draft.encode()).unwrap();
-        assert_eq!(draft.accounts(&network.chain).unwrap()[&AccountId(10)].venue, SELLER[0]);
+        assert_eq!(
+            draft.accounts(&network.chain.clone().into()).unwrap()[&AccountId(10)].venue,
+            SELLER[0]
+        );
         let signed = open(&network, 1).await.cosign(&id, &draft, ONCE).await.unwrap();
 
         let (buyer, seller) = (open(&network, 0).await, open(&network, 1).await);
@@ -130,7 +133,7 @@ async fn a_cosigner_gives_no_more_of_an_option_than_it_consents_to() {
     let network = Network::start().await;
     let (seller, forged, terms) =
         (open(&network, 1).await, forger(&network).await, network.terms(0));
-    let life = forged(terms, 1).life(&network.chain).unwrap().unwrap();
+    let life = forged(terms, 1).life(&network.chain.clone().into()).unwrap().unwrap();
     let certified_ms = terms.valid_until.0 - life.as_millis() as u64;
     let lasting = |ms| BatchTerms { valid_until: Timestamp(certified_ms + ms), ..terms };
     let refusal = async |draft: Draft| match seller.cosign("a", &draft, Consent::DEFAULT).await {

@@ -6,6 +6,7 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use tidewater_client::*;
+use tidewater_types::api::{Answer, Progress, Reply};
 use tidewater_types::*;
 use tokio::time::timeout;
 
@@ -15,23 +16,25 @@ use crate::network::*;
 struct Crashes {
     journal: PathBuf,
     images: Mutex<Vec<Vec<u8>>>,
+    last_sent: Mutex<Vec<Batch>>,
 }
 
 impl Observer for Crashes {
     fn observe(&self, observation: Observation<'_>) {
         if let Observation::Sent { batches, .. } = observation {
             let image = fs::read(&self.journal).unwrap();
-            for bytes in batches.iter().map(Batch::bytes) {
+            for bytes in batches.iter().filter(|batch| !batch.is_fence()).map(Batch::bytes) {
                 assert!(image.windows(bytes.len()).any(|part| part == bytes), "sent unrecorded");
             }
+            *self.last_sent.lock().unwrap() = batches.to_vec();
             self.images.lock().unwrap().push(image);
         }
     }
 }
 
 async fn open(network: &Network, name: &str, valid_for: Duration) -> (Venue, Arc<Crashes>) {
-    let crashes =
-        Arc::new(Crashes { journal: network.folder().join(name), images: <_>::default() });
+    let (images, last_sent) = Default::default();
+    let crashes = Arc::new(Crashes { journal: network.folder().join(name), images, last_sent });
     let options = Options { valid_for, observer: Some(crashes.clone()), ..Options::default() };
     let client = network.client_with(options).await;
     (Venue::open(client, VenueId(0), venue_key(0), &crashes.journal).unwrap(), crashes)
@@ -69,15 +72,14 @@ async fn a_venue_that_crashes_resumes_without_paying_twice() {
     let first = settle(&venue, "finished", payments(1)).await.unwrap();
     (0..VALIDATORS).for_each(|id| network.set_manner(id, Manner::Sits));
     abandon(&venue, &crashes, "unheard", payments(10)).await;
+    let unheard = crashes.last_sent.lock().unwrap().clone();
     abandon(&venue, &crashes, "lost", payments(100)).await;
     drop(venue);
     (0..VALIDATORS).for_each(|id| network.set_manner(id, Manner::Honest));
-    fs::copy(&crashes.journal, network.folder().join("copy")).unwrap();
-    let (twin, _) = open(&network, "copy", PATIENCE).await;
-    twin.resume("unheard").await.unwrap();
-    assert_eq!(credited(&twin).await, 11);
+    network.submit(0, &unheard, Duration::from_secs(30)).await;
 
     let (venue, crashes) = open(&network, "journal", PATIENCE).await;
+    assert_eq!(credited(&venue).await, 11);
     assert_eq!(settle(&venue, "finished", payments(1)).await.unwrap(), first);
     assert!(crashes.images.lock().unwrap().is_empty(), "a finished cycle was sent");
     assert_eq!(venue.unfinished().await, ["unheard", "lost"]);
@@ -205,4 +207,57 @@ async fn an_old_read_does_not_hide_that_a_journal_with_entries_is_behind() {
     let venue = open(network.client_with(Options { delays, ..Options::default() }).await);
     let refusal = timeout(PATIENCE, venue.check_journal()).await.unwrap().err();
     assert_eq!(refusal.map(|error| error.code()), Some("journal_behind"));
+}
+
+async fn recover(network: &Network, name: &str) -> (Venue, Recovery) {
+    let (client, path) = (network.client().await, network.folder().join(name));
+    let recovery = Venue::recover(client, venue_key(0), &path, History::new(VenueId(0)));
+    timeout(PATIENCE, recovery).await.unwrap().unwrap()
+}
+
+/// The batches are valid for an hour, as a fast clock would make them.
+#[tokio::test]
+async fn a_recovery_ends_whatever_an_older_journal_has_signed_or_will_sign() {
+    let (network, wait) = (Network::start().await, Duration::from_secs(30));
+    let (old, crashes) = open(&network, "old", Duration::from_secs(3600)).await;
+    old.check_journal().await.unwrap();
+    (0..VALIDATORS).for_each(|id| network.set_manner(id, Manner::Sits));
+    abandon(&old, &crashes, "other", payments(5)).await;
+    abandon(&old, &crashes, "rent", payments(1)).await;
+    (0..VALIDATORS).for_each(|id| network.set_manner(id, Manner::Honest));
+    let kept = crashes.last_sent.lock().unwrap().clone();
+    let (venue, terms) = (VenueId(1), network.terms(0));
+    let (key, noop) = (venue_key(1), [Transaction::Noop {}]);
+    let theirs =
+        Batch::draft(&network.chain, &key, BatchTerms { venue, ..terms }, &[VenueId(0)], &noop);
+    let cosigned = theirs.unwrap().cosigned(&network.chain, VenueId(0), &venue_key(0)).unwrap();
+
+    let (new, found) = recover(&network, "new").await;
+    assert_eq!(found.generation, Generation(1));
+    settle(&new, "rent", payments(1)).await.unwrap();
+    let replies = network.submit(0, &kept, wait).await;
+    assert!(matches!(replies[..], [Reply::Final(Answer::Expired(_))]), "{replies:?}");
+    let replies = network.submit(0, &[cosigned], Duration::from_secs(3)).await;
+    assert!(matches!(replies[..], [Reply::NotFinal(Progress::Pending | Progress::Dropped(_))]));
+
+    let refusal = settle(&old, "rent", payments(1)).await;
+    assert!(matches!(refusal, Err(Error::Fenced(Generation(1), _))), "{refusal:?}");
+    assert!(matches!(settle(&old, "more", payments(1)).await, Err(Error::Fenced(..))));
+    assert_eq!(old.stage("more").await, Stage::New, "it has signed again");
+    assert_eq!(credited(&new).await, 1);
+    assert_eq!(new.client().used_nonces(venue).await.unwrap().value.runs().len(), 0);
+}
+
+#[tokio::test]
+async fn recoveries_that_race_get_a_generation_each_and_only_the_last_can_pay() {
+    let network = Network::start().await;
+    let all = tokio::join!(recover(&network, "a"), recover(&network, "b"), recover(&network, "c"));
+    let mut all = <[_; 3]>::from(all);
+    all.sort_by_key(|(_, found)| found.generation);
+    assert!(all.is_sorted_by(|(_, one), (_, next)| one.generation < next.generation));
+    for (place, (venue, _)) in all.iter().enumerate() {
+        let paid = settle(venue, "rent", payments(1)).await;
+        assert_eq!(paid.err().map(|error| error.code()), (place < 2).then_some("journal_behind"));
+    }
+    assert_eq!(credited(&all[2].0).await, 1);
 }

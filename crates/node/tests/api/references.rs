@@ -19,6 +19,7 @@ async fn a_reference_outlives_an_expiry_and_is_on_the_payees_statement() {
     let client = network.client_with(Options { valid_for, ..Options::default() }).await;
     let journal = network.folder().join("journal");
     let venue = Venue::open(client, VenueId(0), venue_key(0), &journal).unwrap();
+    venue.check_journal().await.unwrap();
 
     (0..VALIDATORS).for_each(|id| network.set_manner(id, Manner::Sits));
     tokio::select! {

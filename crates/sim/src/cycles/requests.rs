@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tidewater_client::Fault;
-use tidewater_client::routing::{self, CHECK_TIMEOUT, Recipient, Setback};
+use tidewater_client::routing::{CHECK_TIMEOUT, Recipient, Setback};
 use tidewater_types::ValidatorId;
 use tidewater_types::api::{ApiError, Code};
 
@@ -30,6 +30,8 @@ pub(crate) enum Ending {
     Refused,
     /// It has no room.
     Busy,
+    /// It is joining or leaving.
+    NoSeat,
     /// It has not taken the request in time.
     TimedOut,
     /// It has waited as long as it was asked to.
@@ -112,6 +114,16 @@ impl Cycles {
         }
     }
 
+    /// An epoch has ended without a validator in the next. Each venue hears so, and sends it nothing more.
+    pub(crate) fn unseat(&self, validator: ValidatorId, agenda: &mut Agenda) {
+        for (number, venue) in self.venues.iter().enumerate() {
+            agenda.after(
+                venue.delays[validator.index()],
+                Event::Venue(Turn::Closes(number, validator)),
+            );
+        }
+    }
+
     pub(super) fn closes(&mut self, venue: usize, validator: ValidatorId, agenda: &mut Agenda) {
         self.venues[venue].ranking.health.lost(validator);
         self.survey_soon(venue, agenda);
@@ -126,6 +138,7 @@ impl Cycles {
         let (setback, fault) = match ending {
             Ending::Refused => (Setback::Failed, Some(Fault::Unreachable(String::new()))),
             Ending::Busy => (Setback::LetGo, Some(ApiError::new(Code::RetryLater, "").into())),
+            Ending::NoSeat => (Setback::Failed, Some(ApiError::new(Code::NotReady, "").into())),
             Ending::TimedOut => (Setback::LetGo, Some(Fault::TimedOut)),
             Ending::Pending => (Setback::LetGo, None),
         };
@@ -165,8 +178,10 @@ impl Cycles {
         part.journey.sent.push((sent, request.to));
         self.venues[venue].ranking.health.sending(request.to, bytes);
 
-        let trips = if self.is_warm { 1 } else { 2 * routing::flights(bytes) - 1 };
-        let arrives = sent + trips * self.venues[venue].delays[request.to.index()];
+        let arrives = match self.is_warm {
+            true => sent + self.venues[venue].delays[request.to.index()],
+            false => self.venues[venue].upload(request.to, bytes, sent),
+        };
         agenda.at(arrives, Event::Venue(Turn::Reaches(request)));
         agenda.at(arrives + ANSWERED_WITHIN, Event::Venue(Turn::Ends(request, Ending::Pending)));
         self.survey_soon(venue, agenda);

@@ -77,7 +77,9 @@ impl World<'_> {
         let is_calm = self.calm_since.is_some_and(|since| since <= now);
         if let Some(bounds) = self.plan.bounds
             && is_calm
-            && [asker, asked].iter().all(|&id| self.is_blameless(id))
+            && [asker, asked]
+                .iter()
+                .all(|&id| self.is_blameless(id) && self.judge.members().contains(id))
         {
             self.refusals.asked((asker, asked), bounds.wait, now);
         }
@@ -85,10 +87,10 @@ impl World<'_> {
 
     fn begin_recovery(&mut self) {
         self.act = Act::Recovery(self.judge.height());
-        for host in self.honest_hosts() {
+        for host in self.steady_hosts() {
             let probe = self.venues.probe();
             self.hosts[host].probe = Some(probe.digest());
-            self.submit(host, &probe, Duration::ZERO);
+            self.send_probe(host, probe);
         }
         let horizon = self.true_time() + RECOVERY_LIMIT.as_millis() as u64;
         for batch in self.venues.cancel_stranded(horizon, self.agenda.now()) {
@@ -121,7 +123,8 @@ impl World<'_> {
     pub(crate) fn keep_footprints(&self, bounds: Bounds) -> Verdict {
         let now = self.agenda.now();
         let rounds = now.div_duration_f64(self.plan.tuning.waits.min_round.max(SHORTEST_ROUND));
-        let round_bytes = BYTES_FOR_A_ROUND + BYTES_FOR_A_VERTEX * self.plan.size as u64;
+        let round_bytes =
+            BYTES_FOR_A_ROUND + BYTES_FOR_A_VERTEX * self.plan.everyone().len() as u64;
         let history = self.gauges.ordered_bytes + rounds as u64 * round_bytes;
         let disk_bytes = bounds.disk.bytes(now, history, history);
         for host in self.honest() {
@@ -184,6 +187,7 @@ impl World<'_> {
 
     fn has_recovered(&self, calm: Height) -> bool {
         self.laggards(calm).next().is_none()
+            && self.council.is_done()
             && self.venues.outstanding().next().is_none()
             && self.cycles.unanswered() == 0
     }
@@ -203,10 +207,11 @@ impl World<'_> {
             )
         };
         format!(
-            "{RECOVERY_LIMIT:?} after the calm the chain has gone from height {calm} to {}, with {} \
+            "{RECOVERY_LIMIT:?} after the calm the chain has gone from height {calm} to {}, in epoch {}, with {} \
              batches and {} cycles unanswered, and no reads from (validator, phase, round, height) \
              {:?}",
             self.judge.height(),
+            self.judge.epochs().epoch(),
             self.venues.outstanding().count(),
             self.cycles.unanswered(),
             self.laggards(calm).map(describe).take(4).collect::<Vec<_>>(),
@@ -225,6 +230,6 @@ impl World<'_> {
             })?;
             self.venues.audit(host.id, &process.reader, is_archive || !host.was_damaged)?;
         }
-        self.venues.refuse_forgery()
+        self.venues.refuse_forgery(self.judge.epochs())
     }
 }

@@ -2,12 +2,13 @@
 //! of the simulator looks inside a message.
 
 use bytes::Bytes;
-use tidewater_types::{ValidatorId, Wire};
+use tidewater_types::{Epoch, ValidatorId, Wire};
 use tidewater_validator::{Hinted, Message};
 
 use super::World;
 use crate::judge::{Promise, Verdict};
 use crate::network::HostId;
+use crate::plan::Milestone;
 use crate::tally::Count;
 
 impl World<'_> {
@@ -18,13 +19,15 @@ impl World<'_> {
         to: Option<ValidatorId>,
         message: &Bytes,
     ) -> Verdict {
-        tracing::trace!(?to, "sends {:.400}", format!("{:?}", Message::decode(message)));
+        let decode =
+            || Message::unmark(message).and_then(|(epoch, it)| Ok((epoch, Message::decode(&it)?)));
+        tracing::trace!(?to, "sends {:.400}", format!("{:?}", decode()));
         if !self.hosts[host].is_honest() {
             return Ok(());
         }
         let nonsense =
             |error| Promise::NoHalt.broken(format!("host {host} sends nonsense: {error}"));
-        let message = Message::decode(message).map_err(nonsense)?;
+        let (epoch, message) = decode().map_err(nonsense)?;
         let id = self.hosts[host].id;
         if let Some(peer) = to {
             self.follow_requests(id, peer, &message);
@@ -36,12 +39,20 @@ impl World<'_> {
             self.gauges.carried(id, &batches);
             self.cycles.carried(id, &batches, self.agenda.now());
         }
-        self.count_cargo(to, &message);
-        self.judge_signed(host, &message)
+        self.count_cargo(to, epoch, &message);
+        self.note_milestones(host, epoch, &message);
+        self.judge_signed(host, epoch, &message)
+    }
+
+    fn note_milestones(&mut self, host: HostId, epoch: Epoch, message: &Message) {
+        let (Message::Proposal(own), process) = (message, self.process(host)) else { return };
+        let reached = &mut process.queues.milestones;
+        reached.extend(own.vertex.draft().ready.map(|_| Milestone::Ready));
+        reached.extend((epoch > process.epochs.epoch()).then_some(Milestone::NewGraph));
     }
 
     /// Counts what shows that an attack on the bound on history has struck.
-    fn count_cargo(&mut self, to: Option<ValidatorId>, message: &Message) {
+    fn count_cargo(&mut self, to: Option<ValidatorId>, epoch: Epoch, message: &Message) {
         let is_traitor = |id| self.plan.traitors.contains_key(&id);
         match message {
             Message::Words(words) => {
@@ -53,7 +64,7 @@ impl World<'_> {
                     answer.iter().filter(|it| is_traitor(it.vertex.author()))
                 {
                     self.tally.add(Count::CargoBytes, vertex.footprint_bytes() as u64);
-                    let seen = self.gauges.cargo.entry(vertex.slot()).or_default();
+                    let seen = self.gauges.cargo.entry((epoch, vertex.slot())).or_default();
                     let is_new_twin = seen.insert(vertex.digest()) && seen.len() > 1;
                     self.tally.add(Count::CargoTwins, is_new_twin.into());
                 }
@@ -63,19 +74,20 @@ impl World<'_> {
     }
 
     /// Shows the judge whatever the validator says in its own name.
-    fn judge_signed(&mut self, host: HostId, message: &Message) -> Verdict {
+    fn judge_signed(&mut self, host: HostId, epoch: Epoch, message: &Message) -> Verdict {
         let (id, salt) = (self.hosts[host].id, self.process(host).salt);
         match message {
             Message::Proposal(hinted) | Message::Answer { mine: Some(hinted), .. } => {
-                self.judge.sent_vertex(&hinted.vertex, hinted.vertex.salt() == salt)
+                self.judge.sent_vertex(epoch, &hinted.vertex, hinted.vertex.salt() == salt)
             }
             Message::Relay(hinted) if hinted.vertex.author() == id => {
-                self.judge.sent_vertex(&hinted.vertex, false)
+                self.judge.sent_vertex(epoch, &hinted.vertex, false)
             }
             Message::Fetched(vertices) => {
                 let mut own = vertices.iter().filter(|hinted| hinted.vertex.author() == id);
-                own.try_for_each(|hinted| self.judge.sent_vertex(&hinted.vertex, false))
+                own.try_for_each(|hinted| self.judge.sent_vertex(epoch, &hinted.vertex, false))
             }
+            Message::Parcel(parcel) if epoch > Epoch(0) => self.judge.carried(id, epoch, parcel),
             Message::Signature(signature) => self.judge.signed_header(id, signature),
             _ => Ok(()),
         }
@@ -94,6 +106,7 @@ impl World<'_> {
             | Message::Parcel(_)
             | Message::Relay(_)
             | Message::Words(_)
+            | Message::AskHandOver(_)
             | Message::Proofs(_) => {}
             _ => self.refusals.answered((to, from)),
         }

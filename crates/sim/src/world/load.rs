@@ -2,20 +2,21 @@
 
 use std::time::Duration;
 
-use bytes::Bytes;
 use rand::RngExt;
 use rand::seq::IteratorRandom;
 use tidewater_types::{AccountId, Batch, Verified};
+use tidewater_validator::Declined;
 
 use super::World;
 use super::demands::Act;
 use super::hosts::Host;
+use crate::council::REKEYED;
 use crate::cycles::{Ending, Request, Turn};
 use crate::judge::Verdict;
 use crate::network::HostId;
 use crate::plan::{Fault, pick};
 use crate::tally::Count;
-use crate::venues::ACCOUNTS;
+use crate::venues::{ACCOUNTS, Venues};
 
 impl World<'_> {
     /// What the three awkward venues do at each tick.
@@ -32,6 +33,9 @@ impl World<'_> {
             Act::Watch(_) => self.probe(),
             Act::Recovery(_) | Act::Over => {}
         }
+        for (host, probe) in std::mem::take(&mut self.probes) {
+            self.send_probe(host, probe);
+        }
         self.venues.overdue(now).iter().for_each(|batch| self.send_batch(batch));
 
         for host in 0..self.hosts.len() {
@@ -44,9 +48,17 @@ impl World<'_> {
 
     /// Gives a batch to any one honest validator.
     pub(crate) fn probe(&mut self) {
-        let host = self.honest_hosts().choose(&mut self.rng).expect("most are honest");
+        let host = self.steady_hosts().choose(&mut self.rng);
+        let host = host.or(self.honest_hosts().next()).expect("most are honest");
         let probe = self.venues.probe();
-        self.submit(host, &probe, Duration::ZERO);
+        self.send_probe(host, probe);
+    }
+
+    /// A joiner takes no batch until it has reached its epoch, so it is offered this one until it does.
+    pub(super) fn send_probe(&mut self, host: HostId, probe: Batch) {
+        if self.submit(host, &probe, Duration::ZERO).is_err() && host >= self.plan.size {
+            self.probes.push((host, probe));
+        }
     }
 
     /// A turn of one of the venues that make the steady load.
@@ -55,8 +67,9 @@ impl World<'_> {
             Turn::Reaches(request) => self.hand_over(request),
             Turn::CheckArrives(check) => {
                 let host = check.of.index();
-                let (is_up, heard_from) =
-                    (self.hosts[host].process.is_some(), self.heard_from(host));
+                let is_up =
+                    self.hosts[host].process.is_some() && self.judge.members().contains(check.of);
+                let heard_from = self.heard_from(host);
                 self.cycles.check_arrives(check, is_up, heard_from, &mut self.agenda);
             }
             _ => {
@@ -88,8 +101,9 @@ impl World<'_> {
         // As the API does, a validator answers a batch that it has seen commit, and queues it no more.
         if !self.cycles.has_committed(part, certified) {
             let batches = self.cycles.batches(part).to_vec();
-            if batches.iter().filter(|batch| !self.submit(host, batch, hold)).count() > 0 {
-                return self.cycles.turn_away(request, Ending::Busy, &mut self.agenda);
+            let declined = batches.iter().filter_map(|batch| self.submit(host, batch, hold).err());
+            if let Some(ending) = declined.last() {
+                return self.cycles.turn_away(request, ending, &mut self.agenda);
             }
         }
         if !self.hosts[host].has_defected {
@@ -103,27 +117,45 @@ impl World<'_> {
         let holds_ms: &[u64] = pick(&mut self.rng, &[&[0][..], &[0], &[0, 0], &[0, 300]]);
         for &hold_ms in holds_ms {
             let host = self.rng.random_range(0..self.hosts.len());
-            self.submit(host, batch, Duration::from_millis(hold_ms));
+            _ = self.submit(host, batch, Duration::from_millis(hold_ms));
         }
     }
 
-    /// Says whether the host took the batch.
-    pub(super) fn submit(&mut self, host: HostId, batch: &Batch, hold: Duration) -> bool {
+    /// Says why, if the host does not take the batch.
+    pub(super) fn submit(
+        &mut self,
+        host: HostId,
+        batch: &Batch,
+        hold: Duration,
+    ) -> Result<(), Ending> {
         let now = self.agenda.now();
         self.judge.venue_sent(batch, now);
+        let Some(epochs) = self.hosts[host].process.as_ref().map(|it| it.epochs.clone()) else {
+            return Err(Ending::Refused);
+        };
         let taken = self.tell(host, |validator| {
-            let own = Batch::parse(Bytes::copy_from_slice(batch.bytes())).expect("it is a batch");
-            validator.submit(Verified::vouch(own), hold).is_ok()
+            let own = Venues::signed_for(batch, &epochs);
+            validator.submit(Verified::vouch(own, epochs.epoch()), hold)
         });
-        assert!(taken != Some(false) || self.plan.rate > 0, "the queue is ample");
+        assert!(
+            taken.is_none_or(|taken| taken.is_ok())
+                || self.plan.rate > 0
+                || !self.plan.changes.is_empty(),
+            "the queue is ample"
+        );
+        // A leaver, or a new key, may end the validator's part in a batch. Its venue must then send it again.
+        let is_its_own = self.plan.changes.is_empty()
+            || batch.terms().venue != REKEYED && self.steady_hosts().any(|steady| steady == host);
         let machine = &self.hosts[host];
         if let Some(process) = machine.process.as_ref().filter(|_| machine.traitor.is_none())
-            && taken == Some(true)
+            && taken == Some(Ok(()))
             && hold.is_zero()
+            && is_its_own
         {
             self.waits.open(batch, (machine.id, process.certified), &self.judge, now);
         }
-        taken == Some(true)
+        let ending = |why| if why == Declined::NoSeat { Ending::NoSeat } else { Ending::Busy };
+        taken.ok_or(Ending::Busy)?.map_err(ending)
     }
 
     pub(super) fn read(&mut self, host: HostId) -> Verdict {

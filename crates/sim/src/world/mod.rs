@@ -1,5 +1,6 @@
 //! The simulator's main loop, which takes events from the queue and applies them to the hosts.
 
+mod changes;
 mod demands;
 mod eavesdrop;
 mod flood;
@@ -17,12 +18,13 @@ use bytes::Bytes;
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 use tidewater_node::Participant;
-use tidewater_types::{Chain, Timestamp, ValidatorId};
+use tidewater_types::{Batch, Chain, Timestamp, ValidatorId};
 
 use self::demands::{Act, SETTLING};
 use self::hosts::Host;
 use super::agenda::{Agenda, Event};
 use super::bounds::Refusals;
+use super::council::Council;
 use super::cycles::Cycles;
 use super::gauges::Gauges;
 use super::judge::{Judge, Verdict, Violation};
@@ -68,6 +70,9 @@ pub(super) struct World<'a> {
     /// The numbers of the incidents that have begun and not ended.
     current: Vec<usize>,
     venues: Venues,
+    council: Council<'a>,
+    /// Batches that must be sent once to one host, which has not taken them yet.
+    probes: Vec<(HostId, Batch)>,
     pub cycles: Cycles,
     judge: Judge,
     act: Act,
@@ -89,15 +94,18 @@ pub(super) struct World<'a> {
 
 impl<'a> World<'a> {
     pub(super) fn new(plan: &'a Plan) -> Self {
+        super::recycler::begin();
         let (chain, mut rng) = (venues::chain(plan), ChaCha8Rng::seed_from_u64(plan.seed));
         let twins = plan.traitors.iter().filter(|(_, kind)| **kind == Traitor::Twin);
-        let ids: Vec<_> = chain.committee().members().chain(twins.map(|(id, _)| *id)).collect();
+        let ids: Vec<_> = plan.everyone().iter().chain(twins.map(|(id, _)| *id)).collect();
         let network = Network::new(&ids, plan.links, &mut rng);
         Self {
             hosts: ids.iter().map(|&id| Host::new(plan, &chain, id, &mut rng)).collect(),
             venues: Venues::new(chain.clone()),
             cycles: Cycles::new(chain.clone(), plan, &network, &mut rng),
-            judge: Judge::new(chain.clone()),
+            judge: Judge::new(chain.clone(), plan.everyone().len()),
+            council: Council::new(&plan.changes),
+            probes: Vec::new(),
             agenda: Agenda::default(),
             current: Vec::new(),
             act: Act::Trouble,
@@ -129,6 +137,7 @@ impl<'a> World<'a> {
                 return self.audit();
             }
             self.trade()?;
+            self.govern();
             self.scrub();
         }
     }
@@ -183,12 +192,25 @@ impl<'a> World<'a> {
     /// The lies that were told, and what the first honest validator has seen.
     pub(super) fn tally_of_one(&self) -> Tally {
         let mut tally = Tally::default();
-        for count in [Count::VouchesForTraitors, Count::CargoBytes, Count::CargoTwins] {
+        for count in
+            [Count::VouchesForTraitors, Count::CargoBytes, Count::CargoTwins, Count::EpochChanges]
+        {
             tally.add(count, self.tally.of(count));
         }
         tally.add(Count::Lies, self.hosts.iter().map(|host| host.role.lies()).sum());
-        let first = self.honest().find_map(|host| host.process.as_ref());
-        first.iter().for_each(|process| tally.add_status(&process.validator.status()));
+        let Some(first) = self.honest().find_map(|host| host.process.as_ref()) else {
+            return tally;
+        };
+        let status = first.validator.status();
+        tally.add_status(&status);
+
+        let traitors = self.plan.traitors_who(|_| true);
+        let struck =
+            status.peers.iter().filter(|it| traitors.contains(it.validator) && it.strikes > 0);
+        tally.add(Count::TraitorsStruck, struck.count() as u64);
+        if let Some(orderer) = self.judge.orderer() {
+            tally.add(Count::TraitorsLeading, (orderer.primaries() & traitors).len() as u64);
+        }
         tally
     }
 
@@ -214,10 +236,17 @@ impl<'a> World<'a> {
         EPOCH + self.agenda.now().as_millis() as u64
     }
 
+    /// The honest members of the present committee.
     fn honest_hosts(&self) -> impl Iterator<Item = HostId> + use<'a> {
         let plan = self.plan;
-        let honest = self.chain.committee().members().filter(|id| !plan.traitors.contains_key(id));
+        let honest = self.judge.members().iter().filter(|id| !plan.traitors.contains_key(id));
         honest.map(|id| id.index())
+    }
+
+    /// Those of them that no change will unseat.
+    fn steady_hosts(&self) -> impl Iterator<Item = HostId> + use<'a> {
+        let last = self.plan.committees().last().expect("the genesis has a committee");
+        self.honest_hosts().filter(move |host| last.contains(ValidatorId(*host as u16)))
     }
 
     fn deliver(&mut self, host: HostId, from: ValidatorId, message: &Bytes) {

@@ -27,7 +27,10 @@ impl World<'_> {
 
     fn can_link(&self, a: HostId, b: HostId) -> bool {
         let (first, second) = (&self.hosts[a], &self.hosts[b]);
-        if first.id == second.id || first.process.is_none() || second.process.is_none() {
+        let lists = |host: &Host, peer: &Host| {
+            host.process.as_ref().is_some_and(|it| it.roster.contains(peer.id))
+        };
+        if first.id == second.id || !lists(first, second) || !lists(second, first) {
             return false;
         }
         if first.unlinked.contains(second.id) || second.unlinked.contains(first.id) {
@@ -40,7 +43,7 @@ impl World<'_> {
             return false;
         }
         let is_twin = |host: &Host| host.traitor == Some(Traitor::Twin);
-        let is_elder = |host: HostId| host < self.plan.size;
+        let is_elder = |host: HostId| host == self.hosts[host].id.index();
         let follows =
             |twin: &Host, peer: &Host| self.hosts[twin.id.index()].followers.contains(peer.id);
         match (is_twin(first), is_twin(second)) {
@@ -89,7 +92,7 @@ impl World<'_> {
         }
     }
 
-    /// Whether `n - f` running validators can reach each other, if only through others.
+    /// Whether `n - f` running validators of some committee can reach each other, if only through others.
     fn has_quorum(&self) -> bool {
         let mut left: Vec<_> =
             (0..self.hosts.len()).filter(|&at| self.hosts[at].is_running()).collect();
@@ -99,7 +102,9 @@ impl World<'_> {
                 reached.insert(self.hosts[host].id);
                 frontier.extend(left.extract_if(.., |other| self.can_link(host, *other)));
             }
-            if reached.len() >= self.plan.size - tolerated(self.plan.size) {
+            let is_quorum =
+                |all: ValidatorSet| (reached & all).len() >= all.len() - tolerated(all.len());
+            if self.plan.committees().any(is_quorum) {
                 return true;
             }
         }

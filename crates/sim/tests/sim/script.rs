@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
-use tidewater_sim::{Count, Crash, Fault, Harm, Map, Moment, Plan, Tally, Traitor, simulate};
+use tidewater_sim::{
+    Change, Count, Crash, Fault, Harm, Map, Moment, Plan, Tally, Traitor, simulate,
+};
 use tidewater_store::Retention;
 use tidewater_types::{Protocol, ValidatorId};
 use tidewater_workload::Behaviour;
@@ -50,6 +52,22 @@ impl Script {
 
     pub fn protocol(mut self, change: impl FnOnce(&mut Protocol)) -> Self {
         change(&mut self.0.protocol);
+        self
+    }
+
+    /// Has the council decree this committee, as soon after `at_ms` as the change before allows.
+    pub fn committee(self, at_ms: u64, members: impl IntoIterator<Item = u16>) -> Self {
+        self.change(Change::to(members, Duration::from_millis(at_ms)))
+    }
+
+    pub fn change(mut self, change: Change) -> Self {
+        self.0.calm = self.0.calm.max(change.at);
+        self.0.changes.push(change);
+        self
+    }
+
+    pub fn plan(mut self, change: impl FnOnce(&mut Plan)) -> Self {
+        change(&mut self.0);
         self
     }
 

@@ -8,7 +8,7 @@ use proptest::prelude::*;
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 use tidewater_store::{Disk, Retention, Scrubber, Store, StoreReader, open};
-use tidewater_types::{Height, Nonce, VenueId};
+use tidewater_types::{Epoch, Height, Nonce, VenueId};
 use tidewater_validator::{History, Log, Parcel, Record};
 
 use crate::script::*;
@@ -25,11 +25,11 @@ pub fn lapsing(round: u64) -> Parcel {
 }
 
 pub fn log_lapsing(store: &mut Store, round: u64) -> io::Result<()> {
-    store.log.append(Record::Parcel(lapsing(round)))
+    store.log.append(Record::Parcel(Epoch(0), lapsing(round)))
 }
 
 fn log_twins(store: &mut Store, round: u64) -> io::Result<()> {
-    let twin = || Record::Accepted(SCRIPT.scene(round).vertices[0].clone());
+    let twin = || Record::Accepted(Epoch(0), SCRIPT.scene(round).vertices[0].clone());
     (0..1000).try_for_each(|_| store.log.append(twin()))
 }
 
@@ -78,7 +78,7 @@ fn what_piled_up_while_nothing_was_certified_goes_once_it_is_collected() {
     (1..=40).for_each(|round| log_lapsing(&mut store, round).unwrap());
     store.log.sync().unwrap();
     assert!(disk.used_bytes() > LIMIT_BYTES);
-    assert_eq!(start(&disk.copy(), LIMIT).recovered.parcels.len(), 40);
+    assert_eq!(start(&disk.copy(), LIMIT).recovered.first_graph().parcels.len(), 40);
 
     (1..=40).for_each(|round| SCRIPT.scene(round).append_height(&mut store).unwrap());
     (41..=43).for_each(|round| play_beside(log_lapsing, &mut store, round).unwrap());
@@ -107,7 +107,7 @@ fn readers_and_the_scrubber_see_no_damage_in_a_segment_that_is_being_replaced() 
         });
         while !writer.is_finished() {
             // These are the heights that are next to be moved.
-            let moving = collected(Height(logged.load(Ordering::Acquire))).0;
+            let moving = collected(Height(logged.load(Ordering::Acquire))).round.0;
             (moving.max(3) - 2..=moving).for_each(|round| assert_holds(&reader, round));
             assert_eq!(scrubber.step(), None);
         }
@@ -125,7 +125,7 @@ fn a_height_that_cannot_be_moved_is_mended_and_nothing_above_it_is_released_mean
     (5..=40).for_each(|round| play_beside(log_lapsing, &mut store, round).unwrap());
 
     let lost = Scrubber::new(store.reader.clone(), LIMIT).step().expect("a height is lost");
-    assert!(start(&disk.copy(), LIMIT).recovered.parcels.contains(&lapsing(20)));
+    assert!(start(&disk.copy(), LIMIT).recovered.first_graph().parcels.contains(&lapsing(20)));
     (lost.start().0..=lost.end().0)
         .for_each(|round| SCRIPT.scene(round).append_height(&mut store).unwrap());
     (41..=60).for_each(|round| play_beside(log_lapsing, &mut store, round).unwrap());
@@ -149,8 +149,8 @@ proptest! {
                 prop_assert!(last_signed(&store) >= Some(synced) && replayed(&store) >= synced);
                 synced = replayed(&store);
                 (1..=synced).for_each(|round| assert_holds(&store.reader, round));
-                for round in collected(Height(synced)).0 + 1..=synced {
-                    prop_assert!(store.recovered.parcels.contains(&lapsing(round)));
+                for round in collected(Height(synced)).round.0 + 1..=synced {
+                    prop_assert!(store.recovered.first_graph().parcels.contains(&lapsing(round)));
                 }
                 while synced + 1 < CHECKPOINTED
                     && play_beside(log_lapsing, &mut store, synced + 1).is_ok()

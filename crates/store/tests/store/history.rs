@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use tidewater_store::{Disk, Retention};
-use tidewater_types::{Height, HeightRecord, Nonce, Position, Round, VenueId};
+use tidewater_types::{Height, HeightRecord, Nonce, Position, VenueId};
 use tidewater_validator::{History, Log, Record};
 
 use crate::script::*;
@@ -79,7 +79,7 @@ fn a_restart_returns_the_height_the_last_vertex_and_the_uncollected_graph() {
     let store = start(&disk_after(40, TIGHT), TIGHT);
     assert_eq!((replayed(&store), last_signed(&store)), (40, Some(40)));
     let uncollected = (41 - COLLECTION_DEPTH..=40).flat_map(|at| SCRIPT.scene(at).vertices.clone());
-    assert_eq!(store.recovered.vertices, uncollected.collect::<Vec<_>>());
+    assert_eq!(store.recovered.first_graph().vertices, uncollected.collect::<Vec<_>>());
 }
 
 #[test]
@@ -104,8 +104,11 @@ fn no_size_is_small_enough_to_prune_what_a_restart_needs() {
         start(&disk, Retention::Bytes(0));
         let store = start(&disk, Retention::Bytes(0));
         assert_eq!((replayed(&store), last_signed(&store)), (rounds, Some(rounds)));
-        assert_eq!(store.recovered.vertices.len() as u64, 4 * COLLECTION_DEPTH);
-        assert_eq!(store.recovered.parcels, parcels_of(rounds + 1 - COLLECTION_DEPTH..=rounds));
+        assert_eq!(store.recovered.first_graph().vertices.len() as u64, 4 * COLLECTION_DEPTH);
+        assert_eq!(
+            store.recovered.first_graph().parcels,
+            parcels_of(rounds + 1 - COLLECTION_DEPTH..=rounds)
+        );
     }
 }
 
@@ -172,7 +175,10 @@ fn a_height_larger_than_a_segment_is_stored_and_read_back() {
     let batches = true_one.batches.iter().cycle().take(80_000).cloned().collect();
     let record = Arc::new(HeightRecord { batches, ..(**true_one).clone() });
     let mut store = start(&disk, Retention::Archive);
-    store.log.append(Record::Height { record: record.clone(), collected: Round(0) }).unwrap();
+    store
+        .log
+        .append(Record::Height { record: record.clone(), collected: Default::default() })
+        .unwrap();
     SCRIPT.scene(2).append_height(&mut store).unwrap();
     store.log.sync().unwrap();
     assert!(disk.used_bytes() > Retention::Archive.segment_bytes());

@@ -8,7 +8,7 @@ use proptest::prelude::*;
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 use tidewater_store::{Disk, File, Retention, Scrubber, SimulatedDisk, Store, StoreError, open};
-use tidewater_types::Height;
+use tidewater_types::{Epoch, Height};
 use tidewater_validator::{Log, Record};
 
 use crate::compaction::{
@@ -127,8 +127,9 @@ fn a_failure_of_maintenance_stops_the_log() {
             thread::yield_now();
         }
         let mut log = store.log;
-        let refusal =
-            std::iter::repeat_with(|| log.append(Record::Forgotten).err()).flatten().next();
+        let refusal = std::iter::repeat_with(|| log.append(Record::Forgotten(Epoch(0))).err())
+            .flatten()
+            .next();
         assert_eq!(StoreError::from(refusal.unwrap()).code(), "disk_full");
     });
 }
@@ -147,7 +148,7 @@ fn a_height_that_is_not_synced_releases_nothing() {
     let maintenance = store.log.detach_maintenance();
     let open_segment = crate::faults::newest(&disk, "log");
     while crate::faults::newest(&disk, "log") == open_segment {
-        store.log.append(Record::Accepted(SCRIPT.scene(40).vertices[0].clone())).unwrap();
+        store.log.append(Record::Accepted(Epoch(0), SCRIPT.scene(40).vertices[0].clone())).unwrap();
     }
     SCRIPT.scene(2).append_height(&mut store).unwrap();
     drop(store);
@@ -155,7 +156,9 @@ fn a_height_that_is_not_synced_releases_nothing() {
 
     let restarted = start(&disk, LIMIT);
     assert_eq!(replayed(&restarted), 1);
-    assert!((3..=40).all(|round| restarted.recovered.parcels.contains(&lapsing(round))));
+    assert!(
+        (3..=40).all(|round| restarted.recovered.first_graph().parcels.contains(&lapsing(round)))
+    );
 }
 
 proptest! {
@@ -175,8 +178,8 @@ proptest! {
                 prop_assert!(last_signed(&store) >= Some(synced) && replayed(&store) >= synced);
                 synced = replayed(&store);
                 (1..=synced).for_each(|round| assert_holds(&store.reader, round));
-                for round in collected(Height(synced)).0 + 1..=synced {
-                    prop_assert!(store.recovered.parcels.contains(&lapsing(round)));
+                for round in collected(Height(synced)).round.0 + 1..=synced {
+                    prop_assert!(store.recovered.first_graph().parcels.contains(&lapsing(round)));
                 }
                 with_maintenance(store, |store| {
                     while synced + 1 < CHECKPOINTED && play_beside(log_lapsing, store, synced + 1).is_ok() {

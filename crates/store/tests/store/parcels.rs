@@ -4,7 +4,7 @@
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 use tidewater_store::{Disk, Retention, SimulatedDisk, Store};
-use tidewater_types::Height;
+use tidewater_types::{Epoch, Height};
 use tidewater_validator::{History, Log, Record};
 
 use crate::faults::{newest, scratch};
@@ -37,8 +37,8 @@ fn a_parcel_is_kept_until_the_height_that_collects_it_is_synced() {
             store.log.sync().unwrap();
         }
         let store = after_power_cut(&disk, seed, NOTHING);
-        let first = collected(Height(replayed(&store))).0 + 1;
-        assert_eq!(store.recovered.parcels, parcels_of(first..=20));
+        let first = collected(Height(replayed(&store))).round.0 + 1;
+        assert_eq!(store.recovered.first_graph().parcels, parcels_of(first..=20));
         replays.push(replayed(&store));
     }
     assert_eq!(replays, [19, 20].repeat(4));
@@ -51,7 +51,10 @@ fn no_parcel_is_pruned_however_long_nothing_is_certified() {
     for seed in 0..2 {
         let store = after_power_cut(&disk, seed, NOTHING);
         assert_eq!(store.reader.height(Height(1)), None);
-        assert_eq!(store.recovered.parcels, parcels_of(41 - COLLECTION_DEPTH..=ROUNDS));
+        assert_eq!(
+            store.recovered.first_graph().parcels,
+            parcels_of(41 - COLLECTION_DEPTH..=ROUNDS)
+        );
     }
 }
 
@@ -61,10 +64,10 @@ fn a_parcel_that_names_a_later_round_outlives_the_vertices_around_it() {
     let disk = new_disk();
     let mut store = start(&disk, NOTHING);
     let early = parcel(&SCRIPT.chain, 45, 3, &SCRIPT.scene(45).height.batches);
-    store.log.append(Record::Parcel(early.clone())).unwrap();
+    store.log.append(Record::Parcel(Epoch(0), early.clone())).unwrap();
     play(&mut store, 1..=49);
     store.log.sync().unwrap();
-    assert!(start(&disk, NOTHING).recovered.parcels.contains(&early));
+    assert!(start(&disk, NOTHING).recovered.first_graph().parcels.contains(&early));
 }
 
 /// A liar can serve a checkpoint that it alone has seen certified. Those who took it may then be
@@ -88,8 +91,11 @@ fn a_checkpoint_from_peers_releases_nothing_until_it_is_finished() {
         let later = if is_finished { ROUNDS - 112 } else { 0 };
         assert_eq!(replayed(&store), height + later);
         let rounds = first + later..=ROUNDS;
-        assert!(store.recovered.parcels == parcels_of(rounds.clone()), "parcels are missing");
-        assert_eq!(store.recovered.vertices.len(), 4 * rounds.count());
+        assert!(
+            store.recovered.first_graph().parcels == parcels_of(rounds.clone()),
+            "parcels are missing"
+        );
+        assert_eq!(store.recovered.first_graph().vertices.len(), 4 * rounds.count());
     }
 }
 
@@ -99,11 +105,11 @@ fn damage_costs_only_the_parcels_in_the_damaged_write() {
     disk.remove(&newest(&disk, "checkpoint")).unwrap();
     scratch(&disk, &newest(&disk, "log"), 200_000);
     let store = start(&disk, Retention::Archive);
-    let first = collected(Height(replayed(&store))).0 + 1;
+    let first = collected(Height(replayed(&store))).round.0 + 1;
     assert!(replayed(&store) < 30 - COLLECTION_DEPTH);
 
     let mut lost = parcels_of(first..=30);
-    lost.retain(|parcel| !store.recovered.parcels.contains(parcel));
+    lost.retain(|parcel| !store.recovered.first_graph().parcels.contains(parcel));
     assert!(lost.windows(2).all(|two| two[0].slot().round == two[1].slot().round), "{lost:?}");
 }
 
@@ -114,7 +120,10 @@ fn a_batch_that_several_parcels_hold_is_not_written_again_for_any_height() {
         let disk = new_disk();
         let mut store = start(&disk, Retention::Archive);
         for carrier in 0..copies {
-            store.log.append(Record::Parcel(parcel(&SCRIPT.chain, 1, carrier, batches))).unwrap();
+            store
+                .log
+                .append(Record::Parcel(Epoch(0), parcel(&SCRIPT.chain, 1, carrier, batches)))
+                .unwrap();
         }
         store.log.sync().unwrap();
         let before = disk.used_bytes();
@@ -141,7 +150,7 @@ fn far_past_a_gap_only_what_the_last_logged_height_has_not_collected_is_loaded()
         let batches = Vec::from_iter(scene.height.batches.iter().cycle().take(800).cloned());
         for carrier in [2, 3] {
             let heavy = parcel(&SCRIPT.chain, round, carrier, &batches);
-            store.log.append(Record::Parcel(heavy)).unwrap();
+            store.log.append(Record::Parcel(Epoch(0), heavy)).unwrap();
         }
         scene.append_height(&mut store).unwrap();
     }
@@ -149,12 +158,23 @@ fn far_past_a_gap_only_what_the_last_logged_height_has_not_collected_is_loaded()
 
     let store = start(&disk, Retention::Archive);
     assert_eq!(replayed(&store), 1);
-    let loaded = store.recovered.parcels.iter().filter(|parcel| parcel.slot().author.0 >= 2);
+    let loaded =
+        store.recovered.first_graph().parcels.iter().filter(|parcel| parcel.slot().author.0 >= 2);
     let (uncollected, older): (Vec<_>, Vec<_>) =
-        loaded.partition(|parcel| parcel.slot().round > collected(Height(ROUNDS)));
+        loaded.partition(|parcel| parcel.slot().round > collected(Height(ROUNDS)).round);
     assert_eq!(uncollected.len() as u64, 2 * COLLECTION_DEPTH);
     assert_eq!(older[0].slot().round.0, 3);
     let older_mib = older.iter().map(|parcel| parcel.bytes()).sum::<usize>() >> 20;
     assert!((120..=136).contains(&older_mib), "{older_mib} of {} MiB", disk.used_bytes() >> 20);
     assert!(disk.used_bytes() > 180 << 20);
+}
+
+/// Without them it would carry batches that committed before the start, and peers would refuse its parcels.
+#[test]
+fn a_validator_starts_with_the_nonces_that_its_heights_have_used() {
+    let disk = disk_after(20, NOTHING);
+    let recovered = start(&disk, NOTHING).recovered;
+    let results = &recovered.height.as_ref().unwrap().results;
+    assert!(!results.is_empty());
+    assert!(results.iter().all(|it| recovered.nonces[&it.venue].overlaps(it.nonces())));
 }

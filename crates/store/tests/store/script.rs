@@ -8,7 +8,9 @@ use tidewater_consensus::{Draft, Slot, Vertex};
 use tidewater_ledger::{Block, State, reference};
 use tidewater_store::{Options, Retention, SimulatedDisk, Store, initialise, open};
 use tidewater_types::*;
-use tidewater_validator::{CheckpointWrite, Hinted, Log, Memory, Parcel, Record};
+use tidewater_validator::{
+    CheckpointWrite, EpochRound, Hinted, Log, Logged, Memory, Parcel, Record, Recovered,
+};
 
 pub const ME: ValidatorId = ValidatorId(0);
 pub const ROUNDS: u64 = 120;
@@ -53,8 +55,7 @@ pub fn chain(name: &str) -> Arc<Chain> {
         protocol: Protocol { collection_depth: COLLECTION_DEPTH, ..Protocol::default() },
         validators: (0..4).map(entry).collect(),
         accounts: vec![accounts],
-        accounts_file: None,
-        signatures: Default::default(),
+        ..Default::default()
     };
     Arc::new(Chain::new(genesis).unwrap())
 }
@@ -109,6 +110,8 @@ fn execute(
         results: HeightRecord::results_tree(&results).root(),
         state: state.root(),
         resume: Header::resume_digest(b"resume"),
+        epoch: Default::default(),
+        decree: None,
     };
     let sign = |id| (ValidatorId(id), key(id).sign(Kind::Header, chain, header.digest()));
     let certificate = Certificate { descendants: Vec::new(), signatures: vec![sign(0), sign(1)] };
@@ -128,8 +131,20 @@ fn checkpoint(state: &mut State, record: &Arc<HeightRecord>) -> Vec<CheckpointWr
     steps
 }
 
-pub fn collected(height: Height) -> Round {
-    Round(height.0) - COLLECTION_DEPTH
+pub fn collected(height: Height) -> EpochRound {
+    EpochRound { epoch: Epoch(0), round: Round(height.0) - COLLECTION_DEPTH }
+}
+
+pub trait FirstGraph {
+    /// What the log holds of the graph of epoch 0, which is the only one in this past.
+    fn first_graph(&self) -> &Logged;
+}
+
+impl FirstGraph for Recovered {
+    fn first_graph(&self) -> &Logged {
+        static NOTHING: LazyLock<Logged> = LazyLock::new(Logged::default);
+        self.graphs.get(&Epoch(0)).unwrap_or(&NOTHING)
+    }
 }
 
 impl Script {
@@ -161,10 +176,14 @@ impl Script {
 impl Scene {
     /// Logs the round's vertices, after the parcels that ours acknowledges.
     pub fn append_vertices(&self, store: &mut Store) -> io::Result<()> {
-        self.parcels.iter().try_for_each(|one| store.log.append(Record::Parcel(one.clone())))?;
+        self.parcels
+            .iter()
+            .try_for_each(|one| store.log.append(Record::Parcel(Epoch(0), one.clone())))?;
         let (mine, others) = self.vertices.split_last().unwrap();
-        others.iter().try_for_each(|vertex| store.log.append(Record::Accepted(vertex.clone())))?;
-        store.log.append(Record::Signed(mine.clone()))
+        others
+            .iter()
+            .try_for_each(|vertex| store.log.append(Record::Accepted(Epoch(0), vertex.clone())))?;
+        store.log.append(Record::Signed(Epoch(0), mine.clone()))
     }
 
     pub fn append_height(&self, store: &mut Store) -> io::Result<()> {
@@ -223,7 +242,7 @@ pub fn disk_after(rounds: u64, retention: Retention) -> SimulatedDisk {
 
 /// The round of the last own vertex, 0 if there was none, or `None` if it is forgotten.
 pub fn last_signed(store: &Store) -> Option<u64> {
-    match &store.recovered.memory {
+    match store.recovered.memories.of(Epoch(0)) {
         Memory::NeverSigned => Some(0),
         Memory::LastSigned(hinted) => Some(hinted.vertex.round().0),
         Memory::Forgotten => None,

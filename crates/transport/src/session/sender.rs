@@ -1,7 +1,7 @@
 //! The sending end of one lane: its messages, until every piece of each has been acknowledged.
 //!
 //! The messages from the oldest unacknowledged to the newest begun are *open*. They never exceed
-//! [`MAX_OPEN_MESSAGES`] or [`MAX_OPEN_BYTES`], which is what bounds the receiver's memory.
+//! [`MAX_OPEN_MESSAGES`] or the limit on bytes, which is what bounds the receiver's memory.
 
 use std::collections::VecDeque;
 use std::ops::Range;
@@ -18,6 +18,8 @@ const ENTRY_BYTES: usize = 128;
 struct Queued {
     /// Shared with every other link that it is queued for.
     message: Bytes,
+    /// The memory that it takes for this link alone.
+    unshared_bytes: usize,
     unacknowledged: Missing,
 }
 
@@ -30,7 +32,10 @@ pub(super) struct Sender {
     /// Pieces to send again, before any fresh one. The first is never one that is acknowledged.
     again: VecDeque<PieceId>,
     open_bytes: usize,
+    /// The most that may be open. It is [`MAX_OPEN_BYTES`] unless another lane has a large message open.
+    pub limit: usize,
     queued_bytes: usize,
+    unshared_bytes: usize,
 }
 
 impl Sender {
@@ -41,7 +46,9 @@ impl Sender {
             fresh: PieceId { lane, message: 0, index: 0 },
             again: VecDeque::new(),
             open_bytes: 0,
+            limit: MAX_OPEN_BYTES,
             queued_bytes: 0,
+            unshared_bytes: 0,
         }
     }
 
@@ -49,10 +56,20 @@ impl Sender {
         self.queued_bytes
     }
 
+    pub fn unshared_bytes(&self) -> usize {
+        self.unshared_bytes
+    }
+
+    pub fn open_bytes(&self) -> usize {
+        self.open_bytes
+    }
+
     pub fn push(&mut self, message: Bytes) {
         self.queued_bytes += message.len() + ENTRY_BYTES;
         let unacknowledged = Missing::all(pieces_in(message.len()));
-        self.queue.push_back(Queued { message, unacknowledged });
+        let unshared_bytes = ENTRY_BYTES + if message.is_unique() { message.len() } else { 0 };
+        self.unshared_bytes += unshared_bytes;
+        self.queue.push_back(Queued { message, unshared_bytes, unacknowledged });
     }
 
     /// The numbers of the messages that have not been sent whole even once. They may wrap.
@@ -68,10 +85,10 @@ impl Sender {
     /// Whether the next message must wait for open ones to be acknowledged.
     pub fn is_blocked(&self) -> bool {
         let place = self.place(self.fresh.message);
-        let too_much = |next: &Queued| self.open_bytes + next.message.len() > MAX_OPEN_BYTES;
+        let too_much = |next: &Queued| self.open_bytes + next.message.len() > self.limit;
         self.has_fresh()
             && self.fresh.index == 0
-            && place > 0
+            && (place > 0 || self.limit < MAX_OPEN_BYTES)
             && (place >= MAX_OPEN_MESSAGES || too_much(&self.queue[place]))
     }
 
@@ -128,6 +145,7 @@ impl Sender {
             self.first = self.first.wrapping_add(1);
             self.open_bytes -= done.message.len();
             self.queued_bytes -= done.message.len() + ENTRY_BYTES;
+            self.unshared_bytes -= done.unshared_bytes;
         }
         self.drop_needless();
     }

@@ -25,7 +25,7 @@ fn a_critical_vertex_leaves_three_times_and_another_once() {
         let (sender, now) = (network.mesh(A), Instant::now());
         sender.flush(now);
         let before = sender.traffic().writes;
-        sender.broadcast(&"vertex".into(), Lane::Round, urgency, now);
+        sender.broadcast(ValidatorSet::ALL, &"vertex".into(), Lane::Round, urgency, now);
         (0..20).for_each(|ms| sender.flush(now + Duration::from_millis(ms)));
         assert_eq!(sender.traffic().writes - before, writes);
     }
@@ -93,14 +93,14 @@ fn a_parcel_leaves_at_the_uplinks_pace_and_a_vertex_passes_it() {
     let (mut sender, now) = (network.meshes[0].take().unwrap(), Instant::now());
     sender.outlet.uplink = Uplink::new(8, now);
     let before = sender.traffic().sent_bytes;
-    sender.broadcast(&vec![0; 64_000].into(), Lane::Parcel, Urgency::Now, now);
+    sender.broadcast(ValidatorSet::ALL, &vec![0; 64_000].into(), Lane::Parcel, Urgency::Now, now);
     for ms in 0..=50 {
         sender.flush(now + Duration::from_millis(ms));
     }
     let sent_bytes = sender.traffic().sent_bytes - before;
     assert!((40_000..55_000).contains(&sent_bytes), "{sent_bytes} in 50 ms at 1 MB a second");
 
-    sender.broadcast(&"vertex".into(), Lane::Round, Urgency::Now, now);
+    sender.broadcast(ValidatorSet::ALL, &"vertex".into(), Lane::Round, Urgency::Now, now);
     sender.flush(now + Duration::from_millis(50));
     network.expect(B, &Event::Message(A, "vertex".into()));
     network.expect(C, &Event::Message(A, "vertex".into()));
@@ -112,12 +112,18 @@ fn a_parcel_goes_to_the_nearest_peer_first() {
     let table = folder.path().join("round-trips.csv");
     std::fs::write(&table, "ms,a,b,c\na,0,1000,0\nb,1000,0,0\nc,0,0,0\n").unwrap();
     let mut network = Network::linked(3, &imitating(table.to_str().unwrap()));
-    network.mesh(A).broadcast(&"request".into(), Lane::Control, Urgency::Now, Instant::now());
+    network.mesh(A).broadcast(
+        ValidatorSet::ALL,
+        &"request".into(),
+        Lane::Control,
+        Urgency::Now,
+        Instant::now(),
+    );
     while network.mesh(A).queued_bytes(B) + network.mesh(A).queued_bytes(C) > 0 {
         network.turn();
     }
     let (sender, now) = (network.mesh(A), Instant::now());
-    sender.broadcast(&"parcel".into(), Lane::Parcel, Urgency::Now, now);
+    sender.broadcast(ValidatorSet::ALL, &"parcel".into(), Lane::Parcel, Urgency::Now, now);
     assert_eq!(sender.outlet.uplink.next_turn(now), Some(C));
 }
 

@@ -79,9 +79,7 @@ pub struct Identity {
 impl Identity {
     /// The venue whose key this is, if the chain has one.
     pub fn venue(chain: &Chain, key: SecretKey) -> Option<Self> {
-        let public = key.public();
-        let number = chain.genesis().venues.iter().position(|venue| *venue == public)?;
-        Some(Self { signer: Signer::Venue(VenueId(number as u16)), key })
+        Some(Self { signer: Signer::Venue(chain.charter().venue_of(&key.public())?), key })
     }
 
     /// A reader, if the delegation is of this key and for this chain.

@@ -24,7 +24,7 @@ pub enum Code {
     OversizedBatch,
     /// A batch names another chain.
     WrongChain,
-    /// The venue is not in the genesis.
+    /// The venue has not been admitted, or has been removed.
     UnknownVenue,
     /// A batch's signature is not its venue's.
     BadSignature,
@@ -32,7 +32,8 @@ pub enum Code {
     RetryLater,
     /// The validator lacks that part of history. It may well have committed.
     NotHeld,
-    /// The validator is starting, behind or stuck, and serves no reads.
+    /// The validator is starting, behind or stuck, and serves no reads. Or it is joining or leaving, and
+    /// takes no batches.
     NotReady,
     /// The request came without TLS, to a validator whose URL is `https`.
     TlsRequired,

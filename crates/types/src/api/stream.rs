@@ -7,10 +7,10 @@ use std::sync::Arc;
 
 use bytes::{Buf, BytesMut};
 
-use super::{Answer, NonceRead, Progress, Reply};
+use super::{Answer, MAX_HAND_OVERS, NonceRead, Progress, Reply};
 use crate::{
-    Batch, BatchResult, CertifiedHeader, DecodeError, DropReason, Height, MerklePath, NonceProof,
-    Receipt, Wire, wire_enum,
+    Batch, BatchResult, CertifiedHeader, DecodeError, DropReason, Epoch, Epochs, HandOver, Height,
+    MerklePath, NonceProof, Receipt, Wire, wire_enum,
 };
 
 const LENGTH_BYTES: usize = 4;
@@ -63,21 +63,42 @@ enum Frame {
     Receipt { index: usize, height: Height, result: BatchResult, path: MerklePath },
     Expired { index: usize, height: Height, proof: NonceProof },
     NotFinal { index: usize, progress: Progress },
+    HandOver(HandOver),
 }
 wire_enum!(Frame {
     0 => Header(certified),
     1 => Receipt { index, height, result, path },
     2 => Expired { index, height, proof },
     3 => NotFinal { index, progress },
+    4 => HandOver(hand_over),
 });
 
 /// Writes the replies of one response.
 #[derive(Debug, Default)]
 pub struct ReplyEncoder {
     sent: BTreeSet<Height>,
+    /// The latest epoch that the caller knows, if it has said.
+    known: Option<Epoch>,
+    hand_overs_sent: usize,
 }
 
 impl ReplyEncoder {
+    /// For a caller that knows the hand-overs up to the start of `epoch`, and wants any others.
+    pub fn knowing(epoch: Epoch) -> Self {
+        Self { known: Some(epoch), ..Self::default() }
+    }
+
+    /// Appends the hand-overs that the caller lacks, as far as one response may hold them. To be
+    /// called before each [`Self::put`]. It saves the caller a round trip at each change of epoch.
+    pub fn put_hand_overs(&mut self, epochs: &Epochs, out: &mut Vec<u8>) {
+        let Some(known) = &mut self.known else { return };
+        for hand_over in epochs.since(*known).iter().take(MAX_HAND_OVERS - self.hand_overs_sent) {
+            put_frame(&Frame::HandOver(hand_over.clone()), out);
+            *known = *known + 1;
+            self.hand_overs_sent += 1;
+        }
+    }
+
     /// Appends the reply to the batch at `index`, after its header if that has not been sent.
     pub fn put(&mut self, index: usize, reply: Reply, out: &mut Vec<u8>) {
         let frame = match reply {
@@ -111,6 +132,8 @@ pub struct ReplyDecoder {
     headers: BTreeMap<Height, Arc<CertifiedHeader>>,
     /// The height of the last frame, if that was a header. The next must be a reply that names it.
     awaited: Option<Height>,
+    hand_overs: Vec<HandOver>,
+    hand_overs_seen: usize,
 }
 
 impl ReplyDecoder {
@@ -125,6 +148,8 @@ impl ReplyDecoder {
             batches,
             headers: BTreeMap::new(),
             awaited: None,
+            hand_overs: Vec::new(),
+            hand_overs_seen: 0,
         }
     }
 
@@ -150,6 +175,14 @@ impl ReplyDecoder {
                     if self.headers.insert(height, certified).is_some() {
                         return Err(DecodeError::Invalid("second header of one height"));
                     }
+                    continue;
+                }
+                Frame::HandOver(hand_over) => {
+                    self.hand_overs_seen += 1;
+                    if self.hand_overs_seen > MAX_HAND_OVERS || self.awaited.is_some() {
+                        return Err(DecodeError::Invalid("hand-over, in this place"));
+                    }
+                    self.hand_overs.push(hand_over);
                     continue;
                 }
                 Frame::Receipt { index, height, result, path } => {
@@ -184,6 +217,11 @@ impl ReplyDecoder {
             return Ok(Some((index, reply)));
         }
         Ok(None)
+    }
+
+    /// The hand-overs that came before what [`Self::pop`] last gave, and are not yet taken.
+    pub fn take_hand_overs(&mut self) -> Vec<HandOver> {
+        std::mem::take(&mut self.hand_overs)
     }
 
     /// Whether a response may end here, once [`ReplyDecoder::pop`] has given all that it can.

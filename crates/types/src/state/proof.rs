@@ -20,8 +20,10 @@ pub struct StateSummary {
     pub profiles: Digest,
     /// The root of the venue tree.
     pub venues: Digest,
+    /// The digest of the [`CouncilState`](crate::state::CouncilState).
+    pub council: Digest,
 }
-wire_struct!(StateSummary { accounts, balances, profiles, venues });
+wire_struct!(StateSummary { accounts, balances, profiles, venues, council });
 
 impl StateSummary {
     /// The state root.

@@ -20,6 +20,12 @@ impl VenueSet {
         self.0.get(venue.index() / 8).is_some_and(|byte| byte >> (venue.0 % 8) & 1 == 1)
     }
 
+    /// Whether it has no venue.
+    #[inline]
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
     /// The set with `venue` in it, or out of it.
     pub fn with(&self, venue: VenueId, member: bool) -> Self {
         let mut bitmap = self.0.to_vec();

@@ -53,7 +53,7 @@ impl<'a> LightHistory<'a> {
     }
 
     fn new(graph: &'a Graph, author: ValidatorId, base: &'a Region, free: &'a Region) -> Self {
-        let (weights, share) = (vec![0; graph.committee().size()], share(graph.committee()));
+        let (weights, share) = (vec![0; graph.committee().span()], share(graph.committee()));
         Self { graph, author, base, added: Region::default(), free, weights, share }
     }
 
@@ -160,7 +160,7 @@ impl LightHistory<'_> {
     /// `convicted` here, and those whom `f + 1` authors of the previous round list as convicted, since
     /// peers will assume that we knew of those too.
     pub(crate) fn barred(graph: &Graph, round: Round, convicted: ValidatorSet) -> ValidatorSet {
-        let mut tellers = vec![ValidatorSet::default(); graph.committee().size()];
+        let mut tellers = vec![ValidatorSet::default(); graph.committee().span()];
         for (_, node) in graph.row(round - 1).into_iter().flat_map(|row| row.nodes()) {
             for liar in (node.vertex().draft().convicts - convicted).iter() {
                 tellers[liar.index()].insert(node.vertex().author());

@@ -15,7 +15,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use tidewater_consensus::{Citation, Graph, Slot};
-use tidewater_types::{MAX_VALIDATORS, Round, ValidatorId, ValidatorSet, wire_struct};
+use tidewater_types::{Digest, MAX_VALIDATORS, Round, ValidatorId, ValidatorSet, wire_struct};
 
 use super::Visibility;
 use super::light::could_be_honest;
@@ -70,33 +70,48 @@ pub(crate) enum Holdup {
 }
 
 /// Who has said one kind of word of each vertex. Only a validator's first for a slot is kept.
+///
+/// Each liar can name another invented vertex in every slot, so a word takes little more than its digest. With a
+/// map from each vertex to a set of validators, such words took four times as much.
 #[derive(Default)]
-struct Tally {
-    by_vertex: BTreeMap<Citation, ValidatorSet>,
-    by_slot: BTreeMap<Slot, ValidatorSet>,
+struct Tally(BTreeMap<Slot, SaidOfASlot>);
+
+#[derive(Default)]
+struct SaidOfASlot {
+    speakers: ValidatorSet,
+    digests: Vec<Digest>,
+    /// Each speaker, and which of `digests` it named.
+    words: Vec<(ValidatorId, u16)>,
 }
 
 impl Tally {
     /// Returns how many have now said it of this vertex, unless `from` has spoken of the slot before.
-    fn add(&mut self, from: ValidatorId, citation: Citation) -> Option<usize> {
-        self.by_slot.entry(citation.slot).or_default().insert(from).then(|| {
-            let senders = self.by_vertex.entry(citation).or_default();
-            senders.insert(from);
-            senders.len()
+    fn add(&mut self, from: ValidatorId, Citation { slot, digest }: Citation) -> Option<usize> {
+        let SaidOfASlot { speakers, digests, words } = self.0.entry(slot).or_default();
+        speakers.insert(from).then(|| {
+            let which = digests.iter().position(|named| *named == digest).unwrap_or_else(|| {
+                digests.push(digest);
+                digests.len() - 1
+            }) as u16;
+            words.push((from, which));
+            words.iter().filter(|(_, named)| *named == which).count()
         })
     }
 
-    fn senders(&self, citation: Citation) -> ValidatorSet {
-        self.by_vertex.get(&citation).copied().unwrap_or_default()
+    fn senders(&self, Citation { slot, digest }: Citation) -> ValidatorSet {
+        let Some(SaidOfASlot { digests, words, .. }) = self.0.get(&slot) else {
+            return ValidatorSet::EMPTY;
+        };
+        let of_it = words.iter().filter(|(_, named)| digests[usize::from(*named)] == digest);
+        of_it.map(|(speaker, _)| *speaker).collect()
     }
 
     fn has_spoken(&self, id: ValidatorId, slot: Slot) -> bool {
-        self.by_slot.get(&slot).is_some_and(|senders| senders.contains(id))
+        self.0.get(&slot).is_some_and(|said| said.speakers.contains(id))
     }
 
     fn keep_from(&mut self, first: Citation) {
-        self.by_vertex = self.by_vertex.split_off(&first);
-        self.by_slot = self.by_slot.split_off(&first.slot);
+        self.0 = self.0.split_off(&first.slot);
     }
 }
 
@@ -223,8 +238,11 @@ impl SlowPath {
         if words != Words::default() {
             let (echoes, vouches) = (words.echoes.len(), words.vouches.len());
             tracing::debug!(echoes, vouches, ?holdup, "on the slow path");
-            words.in_parts().for_each(|part| cx.outbox.push(Effect::Append(Record::Said(part))));
-            cx.outbox.push(Effect::Sync(Unsent(Withheld::Words(words))));
+            let epoch = cx.outbox.epoch();
+            words
+                .in_parts()
+                .for_each(|part| cx.outbox.push(Effect::Append(Record::Said(epoch, part))));
+            cx.outbox.push(Effect::Sync(Unsent(Withheld::Words(epoch, words))));
         }
     }
 

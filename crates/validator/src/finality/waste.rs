@@ -17,7 +17,12 @@ pub(super) struct Waste {
 
 impl Waste {
     pub(super) fn new(committee: Committee) -> Self {
-        Self { committed: 0, dropped_by_carrier: vec![0; committee.size()] }
+        Self { committed: 0, dropped_by_carrier: vec![0; committee.span()] }
+    }
+
+    /// Makes room for the carriers of another epoch.
+    pub(super) fn follow(&mut self, committee: Committee) {
+        self.dropped_by_carrier.resize(self.dropped_by_carrier.len().max(committee.span()), 0);
     }
 
     /// Takes one height. Its `results` are those of the `batches` that committed, in order.

@@ -1,13 +1,10 @@
 //! The mempool: batches that venues have handed to this validator, until they are ordered.
 //!
 //! The [`Queue`] holds them and chooses what goes into the next parcel, within the venues'
-//! [rate limits](rate_limiter). The [`Window`] and the [`Uplink`] say how large that parcel may be.
+//! [rate limits](rate_limiter). The carrier's [`window`] says how large that parcel may be.
 
 pub(crate) mod queue;
 pub(crate) mod rate_limiter;
-mod uplink;
-mod window;
+pub(crate) mod window;
 
-pub(crate) use queue::{Capacity, Elsewhere, Queue};
-pub(crate) use uplink::Uplink;
-pub(crate) use window::{NARROWEST, Window};
+pub(crate) use queue::{Elsewhere, LEAST_STANDBY_HOLD, Queue};

@@ -2,9 +2,10 @@
 //!
 //! Carriers are served round robin, a bounded amount in each step. A carrier's parcels wait here while
 //! it is over its budget for waste, or while we hold too much of its weight that is not yet ordered.
+//! Only one parcel of a slot waits, since only one could be acknowledged.
 //! Both limits are local policy: another validator may acknowledge a parcel that this one does not.
 
-use std::collections::VecDeque;
+use std::collections::BTreeMap;
 
 use tidewater_consensus::{Orderer, Slot};
 use tidewater_types::{Chain, Claim, Committee, Round, ValidatorId, ValidatorSet};
@@ -12,15 +13,11 @@ use tidewater_types::{Chain, Claim, Committee, Round, ValidatorId, ValidatorSet}
 use super::parcel::{Opened, Parcel};
 use super::store::ParcelStore;
 
-/// An honest carrier sends one parcel a round, and a few more in a burst.
-const MAX_WAITING: usize = 32;
 /// A parcel's signatures are checked this many together, so that a false one ends the work early.
 pub const CHECKED_TOGETHER: usize = 256;
 
 pub(super) struct Inbox {
-    waiting: Vec<VecDeque<Parcel>>,
-    /// The highest round of each carrier's that [`Inbox::glance`] has returned.
-    glanced: Vec<Round>,
+    waiting: Vec<BTreeMap<Round, Parcel>>,
     /// The carriers that have any.
     carriers: ValidatorSet,
     /// The carrier that was last taken.
@@ -29,9 +26,8 @@ pub(super) struct Inbox {
 
 impl Inbox {
     pub(super) fn new(committee: Committee, me: ValidatorId) -> Self {
-        let waiting = vec![VecDeque::new(); committee.size()];
-        let glanced = vec![Round(0); committee.size()];
-        Self { waiting, glanced, carriers: ValidatorSet::default(), turn: me }
+        let waiting = vec![BTreeMap::new(); committee.span()];
+        Self { waiting, carriers: ValidatorSet::default(), turn: me }
     }
 
     pub(super) fn is_empty(&self) -> bool {
@@ -39,40 +35,24 @@ impl Inbox {
     }
 
     pub(super) fn bytes(&self) -> usize {
-        self.waiting.iter().flatten().map(Parcel::bytes).sum()
+        self.waiting.iter().flat_map(BTreeMap::values).map(Parcel::bytes).sum()
     }
 
-    /// Those who have a parcel waiting.
-    pub(super) fn carriers(&self) -> ValidatorSet {
-        self.carriers
-    }
-
-    /// Peeks at a carrier's next parcel of at most `bytes`, without removing it. No round is returned
-    /// twice.
-    pub(super) fn glance(&mut self, carrier: ValidatorId, bytes: usize) -> Option<Parcel> {
-        let glanced = &mut self.glanced[carrier.index()];
-        let is_new = |parcel: &&Parcel| parcel.slot().round > *glanced && parcel.bytes() <= bytes;
-        let parcel = self.waiting[carrier.index()].iter().find(is_new)?;
-        *glanced = parcel.slot().round;
-        Some(parcel.clone())
-    }
-
-    /// The first parcel of `slot` that waits.
+    /// The parcel of `slot` that waits.
     pub(super) fn in_slot(&self, slot: Slot) -> Option<&Parcel> {
-        self.waiting[slot.author.index()].iter().find(|parcel| parcel.slot() == slot)
+        self.waiting[slot.author.index()].get(&slot.round)
     }
 
-    /// Takes a parcel from its carrier, and returns how many of its oldest had to make way.
+    /// Takes a parcel from its carrier, unless its slot has one. Returns how many of the carrier's oldest had
+    /// to make way.
     pub(super) fn add(&mut self, parcel: Parcel, most_bytes: usize) -> u64 {
-        let carrier = parcel.slot().author;
+        let Slot { round, author: carrier } = parcel.slot();
         let waiting = &mut self.waiting[carrier.index()];
-        waiting.push_back(parcel);
+        waiting.entry(round).or_insert(parcel);
         self.carriers.insert(carrier);
         let before = waiting.len();
-        while waiting.len() > MAX_WAITING
-            || waiting.iter().map(Parcel::bytes).sum::<usize>() > most_bytes
-        {
-            waiting.pop_front();
+        while waiting.values().map(Parcel::bytes).sum::<usize>() > most_bytes {
+            waiting.pop_first();
         }
         (before - waiting.len()) as u64
     }
@@ -89,10 +69,11 @@ impl Inbox {
             self.carriers.iter().partition(|id| *id <= self.turn);
         for carrier in after.into_iter().chain(before) {
             let waiting = &mut self.waiting[carrier.index()];
-            waiting.retain(|parcel| {
+            waiting.retain(|_, parcel| {
                 orderer.is_open(parcel.slot()) && !store.has_checked_slot(parcel.slot())
             });
-            let parcel = waiting.pop_front_if(|_| may(carrier));
+            let parcel =
+                waiting.first_entry().filter(|_| may(carrier)).map(|oldest| oldest.remove());
             if waiting.is_empty() {
                 self.carriers.remove(carrier);
             }

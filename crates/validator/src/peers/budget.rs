@@ -32,13 +32,6 @@ impl<Time: Copy + Ord + Add<Duration, Output = Time> + Sub<Output = Duration>> B
         self.repaid_at < now + self.burst
     }
 
-    /// How much is left.
-    pub(crate) fn left(&self, now: Time) -> usize {
-        let limit = now + self.burst;
-        ((limit - self.repaid_at.clamp(now, limit)).as_micros() * u128::from(self.per_s)
-            / 1_000_000) as usize
-    }
-
     /// How long until it is out of debt.
     pub fn wait(&self, now: Time) -> Duration {
         let limit = now + self.burst;

@@ -30,7 +30,7 @@ pub(crate) struct Convictions {
 impl Convictions {
     pub(super) fn new(committee: Committee) -> Self {
         let (convicted, unsent) = Default::default();
-        Self { proofs: vec![None; committee.size()], period: 0, convicted, unsent }
+        Self { proofs: vec![None; committee.span()], period: 0, convicted, unsent }
     }
 
     pub(super) fn convicted(&self) -> ValidatorSet {

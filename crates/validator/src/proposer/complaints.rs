@@ -1,9 +1,9 @@
 //! Which leaders this validator would like replaced. A majority of such **complaints** replaces a primary,
 //! as a quorum of view-change messages does in PBFT.
 //!
-//! A leader that we waited for has **failed** if its slot was not committed directly. Whether it lied or was
-//! unlucky cannot be told. Its next few slots are already scheduled, and it could spoil each of them, so we
-//! also stop waiting for it at once, and wait for its backup. Its vertices are still cited if they are there.
+//! A leader that we waited for has **failed** if its anchor did not come in time to be cited, or if its slot was not
+//! committed directly. Whether it lied or was unlucky cannot be told. Its next few slots are already scheduled, and it
+//! could use up the wait in each of them, so we also stop waiting for it at once. Its vertices are still cited if they are there.
 //!
 //! A Byzantine leader can also send every anchor just before the timeout, and so slow the chain without
 //! ever failing. It can delay the other primary's rounds as well, so we cannot tell which is at fault.
@@ -13,9 +13,9 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use tidewater_consensus::commit::{abstainers, directly};
+use tidewater_consensus::commit::directly;
 use tidewater_consensus::{Graph, Orderer, Slot, Verdict};
-use tidewater_types::protocol::SCHEDULED_ROUNDS;
+use tidewater_types::protocol::{SCHEDULED_ROUNDS, WAVE_ROUNDS};
 use tidewater_types::{Round, ValidatorId, ValidatorSet};
 
 /// A complaint lasts until it has been ordered, and the rounds that were scheduled by then have passed.
@@ -33,29 +33,23 @@ pub(super) struct Complaints {
 }
 
 impl Complaints {
-    /// Judges the slots whose fate should be known before a proposal in `round`. Returns those who failed.
-    pub(super) fn judge(&mut self, graph: &Graph, round: Round) -> ValidatorSet {
-        let mut failed = ValidatorSet::default();
-        self.awaited.retain(|slot| {
-            // The certificates for a slot of round `r` are in `r + 2`, and could be here when we
-            // propose in `r + 3`. But nobody waits for certificates, so they are given two more rounds.
-            // With only one more, liars that hurry the rounds had honest leaders replaced.
-            let is_due = slot.round + 5 <= round;
-            let has_failed = slot.round > graph.collected()
-                && (abstainers(graph, *slot).len() > graph.committee().max_faulty()
-                    || is_due && !matches!(directly(graph, *slot), Some(Verdict::Commit(_))));
-            if has_failed {
-                failed.insert(slot.author);
+    /// Judges the slots whose fate should be known before a proposal in `round`.
+    pub(super) fn judge(&mut self, graph: &Graph, round: Round) {
+        // The late certificates for a slot of round `r` are in `r + 3`, and could be here when we propose in
+        // `r + 4`. But nobody waits for certificates, so they are given one more round.
+        while let Some(slot) = self.awaited.pop_front_if(|slot| slot.round + WAVE_ROUNDS < round) {
+            if slot.round > graph.collected()
+                && !matches!(directly(graph, slot), Some(Verdict::Commit(_)))
+            {
+                self.failed.insert(slot.author, round);
             }
-            !has_failed && !is_due
-        });
-        self.failed.extend(failed.iter().map(|leader| (leader, round)));
-        failed
+        }
     }
 
-    /// Takes our proposal in `round`, before which we waited for `anchor` of the round before.
-    pub(super) fn proposed(&mut self, round: Round, anchor: Option<ValidatorId>) {
+    /// Takes our proposal in `round`, before which we waited for `anchor` of the round before, perhaps `in_vain`.
+    pub(super) fn proposed(&mut self, round: Round, anchor: Option<ValidatorId>, in_vain: bool) {
         self.awaited.extend(anchor.map(|author| Slot { round: round - 1, author }));
+        self.failed.extend(anchor.filter(|_| in_vain).map(|author| (author, round)));
         for complaints in [&mut self.failed, &mut self.slow] {
             complaints.retain(|_, since| round < *since + COMPLAINT_ROUNDS);
         }
@@ -69,8 +63,7 @@ impl Complaints {
         slow_round: Duration,
         now: Duration,
     ) {
-        let primary = |round| orderer.leaders_of(round).first().copied();
-        let primaries = [round - 1, round].into_iter().filter_map(primary).collect();
+        let primaries = orderer.primaries();
         if let Some((_, from, since)) = self.timed.filter(|(timed, ..)| *timed == primaries) {
             if round < from + SCHEDULED_ROUNDS {
                 return;

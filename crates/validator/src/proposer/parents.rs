@@ -1,18 +1,19 @@
 //! Choosing the parents of one proposal, and saying whether better ones may still come.
 //!
-//! A proposal has **goals**: a quorum of the previous round, and a quorum of votes for the anchor two
-//! rounds back, which makes it a certificate. It cites every vertex that
-//! keeps it [light](crate::bounded) and rests on nothing of a suspect but what is public. It cites the
-//! other light ones only to vote, or to meet a goal.
+//! A proposal needs a quorum of the previous round. It cites every vertex that keeps it [light](crate::bounded)
+//! and rests on nothing of a suspect but what is public. It cites the other light ones only to vote, or to make
+//! up its quorum.
 //!
-//! A suspect's own vertex is not cited while vertices that have yet to come could meet the goal,
-//! however long they take. If it were cited, everyone would have to fetch it. That would make honest
-//! vertices late for the next round too, and the suspect would be needed again. If those others never
-//! come and the suspect is honest, the slow path makes its vertex public.
+//! Until the round's deadline, a suspect's own vertex is not cited while vertices that have yet to come could make the
+//! quorum. If it were, everyone would have to fetch it. That would make honest vertices late for the next round too,
+//! and the suspect would be needed again.
+//!
+//! Invariant: with nobody still hoped for, a quorum is cited whenever the limit on history allows one. So suspects and
+//! hoarders can cost a wait, and cannot stop a round. When the hope had no deadline, liars stopped the rounds for good
+//! by being for ever about to come (`wedge`).
 
-use tidewater_consensus::commit::{abstainers, candidates};
 use tidewater_consensus::dag::Selection;
-use tidewater_consensus::{Graph, Hint, Layer, Orderer, Slot};
+use tidewater_consensus::{Graph, Hint, Layer, Slot};
 use tidewater_types::protocol::MAX_LAYERS;
 use tidewater_types::{Round, ValidatorId, ValidatorSet};
 
@@ -26,16 +27,16 @@ pub(super) struct Parents<'a> {
     slot: Slot,
     history: LightHistory<'a>,
     /// Nothing by a `barred` author is cited unless it is public: these are the convicted. `avoided`
-    /// adds the suspects, whose vertices are cited only to vote or to meet a goal.
+    /// adds the suspects, whose vertices are cited only to vote or to make up a quorum.
     barred: ValidatorSet,
     avoided: ValidatorSet,
-    /// For each goal, the authors in the previous round that count towards it.
-    goals: Vec<ValidatorSet>,
     /// The authors whose vertex of the previous round may yet come, and who are neither barred nor
     /// suspects.
     hoped: ValidatorSet,
+    /// The new [`hoarders`]. Nothing of theirs is cited in this round unless it is needed.
+    deferred: ValidatorSet,
     /// The authors that are cited in the previous round, which may be less than a quorum, and those of
-    /// them that were chosen before any was added only to meet a goal.
+    /// them that were chosen before any was added only to make up a quorum.
     pub(super) cited: ValidatorSet,
     preferred: ValidatorSet,
 }
@@ -45,10 +46,10 @@ impl<'a> Parents<'a> {
     pub(super) fn choose(
         view: &View<'a>,
         slot: Slot,
-        vote: Option<ValidatorId>,
-        (suspects, coming): (ValidatorSet, ValidatorSet),
+        (awaited, vote): (Option<ValidatorId>, Option<ValidatorId>),
+        [suspects, coming, deferred]: [ValidatorSet; 3],
     ) -> Self {
-        let View { graph, visibility, orderer, outlook } = *view;
+        let View { graph, visibility, outlook, .. } = *view;
         let (previous, lifted) = (slot.round - 1, outlook.is_bound_lifted);
         let barred = LightHistory::barred(graph, slot.round, outlook.convicted);
         let mut parents = Self {
@@ -58,57 +59,49 @@ impl<'a> Parents<'a> {
             history: LightHistory::of_proposal(graph, visibility, slot.author, lifted),
             barred: if lifted { ValidatorSet::default() } else { barred },
             avoided: barred | suspects,
-            goals: goals(graph, orderer, slot.round),
             hoped: coming - barred - suspects,
+            deferred,
             cited: ValidatorSet::default(),
             preferred: ValidatorSet::default(),
         };
         let held = graph.authors(previous);
         let owed = held & vote.into_iter().chain([slot.author]).collect();
+        let owed = owed - (deferred - awaited.into_iter().collect());
         parents.cited = parents.cite(previous, owed, parents.barred);
-        let willingly = parents.cite(previous, held - parents.cited, parents.avoided);
+        let willing = held - parents.cited - deferred;
+        let willingly = parents.cite(previous, willing, parents.avoided);
         parents.cited |= willingly;
         parents.preferred = parents.cited;
 
-        let is_quorum = |authors| graph.committee().is_quorum(authors);
-        for goal in parents.goals.clone().into_iter().filter(|goal| is_quorum(*goal)) {
-            let reserves = goal - parents.cited;
-            for author in (reserves - suspects).iter().chain((reserves & suspects).iter()) {
-                let hoped =
-                    if suspects.contains(author) { parents.hoped } else { ValidatorSet::EMPTY };
-                if !is_quorum(goal & parents.cited | hoped) {
-                    let cited = parents.cite(previous, only(author), parents.barred);
-                    parents.cited |= cited;
-                }
+        let reserves = held - parents.cited;
+        for author in (reserves - suspects).iter().chain((reserves & suspects).iter()) {
+            let hoped = if suspects.contains(author) { parents.hoped } else { ValidatorSet::EMPTY };
+            if !graph.committee().is_quorum(parents.cited | hoped) {
+                let cited = parents.cite(previous, only(author), parents.barred);
+                parents.cited |= cited;
             }
         }
         parents
     }
 
-    /// Whether the graph has all that some goal needs, and we may not yet cite it. Those who are still to come
+    /// Whether the graph has a quorum without suspects, and we may not yet cite one. Those who are still to come
     /// make no difference, since a liar can always seem to be on its way.
     pub(super) fn is_limited(&self) -> bool {
-        let is_quorum = |authors| self.graph.committee().is_quorum(authors);
-        self.goals
-            .iter()
-            .any(|goal| is_quorum(*goal - self.barred) && !is_quorum(*goal & self.cited))
+        let (committee, held) = (self.graph.committee(), self.graph.authors(self.slot.round - 1));
+        committee.is_quorum(held - self.avoided) && !committee.is_quorum(self.cited)
     }
 
-    /// Whether some goal could be met, or met with nothing that rests on a suspect, by those still `coming`.
-    pub(super) fn could_improve(&self, coming: ValidatorSet) -> bool {
-        let is_quorum = |authors| self.graph.committee().is_quorum(authors);
-        let could_meet = |have, more| !is_quorum(have) && is_quorum(have | more);
-        self.goals.iter().any(|goal| {
-            could_meet(*goal & self.preferred, self.hoped)
-                || could_meet(*goal & self.cited, coming | (*goal - self.barred))
-        })
+    /// Whether those still to come could make a quorum that rests on no suspect, where there is none yet.
+    pub(super) fn could_improve(&self) -> bool {
+        let committee = self.graph.committee();
+        !committee.is_quorum(self.preferred) && committee.is_quorum(self.preferred | self.hoped)
     }
 
     /// The layers of the vertex, with the hints for them. Beside the previous round it cites our own
     /// latest vertex, and one of each other author that came late and that our history would lack.
     pub(super) fn into_layers(mut self) -> (Vec<Layer>, Vec<Hint>) {
         let Self { graph, slot: Slot { round, author: me }, .. } = self;
-        let (mut cited, mut passed) = (vec![(round - 1, self.cited)], self.cited);
+        let (mut cited, mut passed) = (vec![(round - 1, self.cited)], self.cited | self.deferred);
         let earlier = || graph.rows().map(|(at, _)| at).filter(|at| *at + 1 < round);
         let mut late = std::collections::BTreeMap::<Round, ValidatorSet>::new();
         for at in earlier().rev() {
@@ -172,18 +165,16 @@ impl<'a> Parents<'a> {
     }
 }
 
-fn only(author: ValidatorId) -> ValidatorSet {
-    ValidatorSet::from_iter([author])
+/// The authors whose vertex of the round before `slot` may bring in older ones that hardly anyone has cited.
+///
+/// Such a hoard is left for one round after it appears. Cited at once, it would make some validators supporters of
+/// anchors that its author had kept hidden, and so leave those slots undecided (`hoard`, `brim-twins`, `straddle`).
+pub(super) fn hoarders(View { graph, visibility, .. }: &View<'_>, slot: Slot) -> ValidatorSet {
+    let earlier = slot.round - 3;
+    let known = visibility.backed().at(earlier).firsts | visibility.ours().at(earlier).firsts;
+    (graph.authors(slot.round - 1) & graph.authors(earlier)) - known - only(slot.author)
 }
 
-/// The votes that count are those for the first leader of two rounds back that could still commit.
-fn goals(graph: &Graph, orderer: &Orderer, round: Round) -> Vec<ValidatorSet> {
-    let slots =
-        orderer.leaders_of(round - 2).into_iter().map(|author| Slot { round: round - 2, author });
-    let could_commit = |slot: &Slot| {
-        graph.authors(slot.round).contains(slot.author)
-            && abstainers(graph, *slot).len() <= graph.committee().max_faulty()
-    };
-    let votes = slots.filter(could_commit).take(1).flat_map(|slot| candidates(graph, slot));
-    votes.map(|(_, votes)| votes.firsts).chain([graph.authors(round - 1)]).collect()
+fn only(author: ValidatorId) -> ValidatorSet {
+    ValidatorSet::from_iter([author])
 }

@@ -38,9 +38,9 @@ pub(crate) struct Suspects {
 
 impl Suspects {
     pub(crate) fn new(committee: Committee) -> Self {
-        let size = committee.size();
+        let span = committee.span();
         let (accusations, suspect_until) =
-            (vec![Default::default(); size], vec![Default::default(); size]);
+            (vec![Default::default(); span], vec![Default::default(); span]);
         Self { committee, acks: Acknowledgements::new(committee), accusations, suspect_until }
     }
 
@@ -59,7 +59,7 @@ impl Suspects {
                 *latest = (vertex.round(), vertex.draft().accusations);
             }
         }
-        let mut accusers = vec![0; self.committee.size()];
+        let mut accusers = vec![0; self.committee.span()];
         let current = self.accusations.iter().filter(|(at, _)| *at + ACCUSATION_ROUNDS > round);
         for accused in current.flat_map(|(_, accusations)| accusations.iter()) {
             accusers[accused.index()] += 1;

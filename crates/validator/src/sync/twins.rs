@@ -43,7 +43,7 @@ pub(crate) struct TwinStocks {
 
 impl TwinStocks {
     pub(crate) fn new(committee: Committee, limit: usize) -> Self {
-        Self { committee, limit, charged: BTreeMap::new(), used: vec![0; committee.size()] }
+        Self { committee, limit, charged: BTreeMap::new(), used: vec![0; committee.span()] }
     }
 
     pub(crate) fn has_room(&self, peer: ValidatorId) -> bool {

@@ -1,4 +1,5 @@
-//! Model checks of the rules for ordering parcels, keeping them, coming back, and bounded history.
+//! Model checks of the rules for ordering parcels, keeping them, coming back, changing epoch, and
+//! bounded history.
 //!
 //! Each model is explored to its last state under the rules as they are built, and again with each
 //! of some planted errors, for which it must find a counterexample. `docs/model-check.md` says what
@@ -8,6 +9,7 @@
 //! cargo test -p tidewater-validator --test model -- --nocapture
 //! ```
 
+mod changing;
 mod coming_back;
 mod history;
 mod keeping;

@@ -6,8 +6,7 @@
 use std::collections::BTreeMap;
 
 use tidewater_consensus::{Orderer, Vertex};
-use tidewater_types::Round;
-use tidewater_types::protocol::SCHEDULED_ROUNDS;
+use tidewater_types::{Protocol, Round};
 use tidewater_validator::Waits;
 
 use crate::network::{Network, world_ms};
@@ -39,6 +38,8 @@ struct Attack {
     unsent: BTreeMap<u16, Vec<(Vertex, bool)>>,
     /// From each of the witness's proposals to its round's certified height.
     waits_ms: Vec<u64>,
+    /// Whether a liar has been a primary.
+    has_led: bool,
 }
 
 impl Attack {
@@ -50,10 +51,10 @@ impl Attack {
         let (victim, witness) = (f.next_multiple_of(8), f.next_multiple_of(8) + 8);
         (f..SIZE).for_each(|id| network.start(id));
         (0..f).filter(|_| plot != Plot::Abstain).for_each(|id| network.cut(id, victim));
-        let (orderer, (last, unsent, waits_ms)) =
+        let (orderer, (last, unsent, waits_ms, has_led)) =
             (Orderer::genesis(committee, protocol), Default::default());
         let mut attack =
-            Self { network, plot, f, victim, witness, orderer, last, unsent, waits_ms };
+            Self { network, plot, f, victim, witness, orderer, last, unsent, waits_ms, has_led };
         while attack.network.now_ms() < RUN_MS {
             attack.network.run_ms(10);
             attack.follow();
@@ -67,6 +68,7 @@ impl Attack {
     fn follow(&mut self) {
         let Some(record) = self.network.records(self.witness).next_back() else { return };
         let after = Orderer::resume(&self.network.chain, &record.resume).unwrap();
+        self.has_led |= after.primaries().iter().any(|id| id.0 < self.f);
         for round in
             std::mem::replace(&mut self.orderer, after).round().0 + 1..=self.orderer.round().0
         {
@@ -141,9 +143,10 @@ impl Attack {
     }
 }
 
+/// One certificate short was enough to leave a slot undecided before there were late certificates. `straddle`, in the
+/// simulator's tests, is the liar that still does so.
 #[test]
-fn the_wait_does_not_spiral_when_liars_keep_their_slots_open() {
-    let mut struck = 0;
+fn the_wait_does_not_spiral_when_liars_leave_their_slots_a_certificate_short() {
     for (plot, world) in [Plot::OpenSlots, Plot::LateOpenSlots]
         .into_iter()
         .flat_map(|plot| [(plot, false), (plot, true)])
@@ -151,14 +154,9 @@ fn the_wait_does_not_spiral_when_liars_keep_their_slots_open() {
         let attack = Attack::run(plot, world);
         assert!(attack.median_wait_ms() < 1000);
         assert!(attack.waits_ms.last() < Some(&4500));
-        if attack.network.status(attack.witness).anchors_indirect > 0 {
-            let leader = |ahead| attack.orderer.leaders_of(attack.orderer.round() + ahead)[0];
-            assert!((1..=SCHEDULED_ROUNDS).all(|ahead| leader(ahead).0 >= attack.f));
-            let liars = &attack.orderer.reputations()[..usize::from(attack.f)];
-            struck += liars.iter().filter(|liar| liar.strikes > 0).count();
-        }
+        assert!(attack.has_led, "no liars led");
+        assert_eq!(attack.network.status(attack.witness).anchors_indirect, 0);
     }
-    assert!(struck >= 3, "no liars led");
 }
 
 #[test]
@@ -169,6 +167,34 @@ fn prompt_abstainers_unseat_no_honest_anchor() {
     assert!(honest.iter().all(|reputation| reputation.strikes == 0));
 }
 
+/// The network slows whoever is about to lead by more than two waits, and there are no backups. So hardly any anchor
+/// has a vote until the waits have grown.
+#[test]
+fn heights_go_on_though_every_anchor_is_later_than_the_usual_wait() {
+    let protocol = Protocol { anchors_per_round: 1, ..Protocol::default() };
+    let mut network = Network::with_protocol(7, protocol);
+    (0..7).for_each(|id| network.start(id));
+    network.run_ms(1000);
+    let slow_the_leaders = |network: &mut Network| {
+        let furthest = (0..7).max_by_key(|id| network.height(*id)).unwrap();
+        let record = network.records(furthest).next_back().unwrap();
+        let orderer = Orderer::resume(&network.chain, &record.resume).unwrap();
+        let top = *network.proposed.keys().next_back().unwrap();
+        let leader = |round: u64| {
+            let leader = orderer.leaders_of(Round(round)).first()?.0;
+            network.proposed[&(round - 1)].contains_key(&leader).then_some((leader, 700))
+        };
+        // Its own vote must be late too, since one vote can earn late certificates.
+        network.far = (top - 2..=top + 1).filter_map(leader).collect();
+    };
+    let heights = [(); 4].map(|()| {
+        network.run_ms_with(15_000, slow_the_leaders);
+        network.height(0)
+    });
+    assert!(heights.is_sorted_by(|before, after| before < after), "{heights:?}");
+    assert!(heights[3] >= heights[0] + 20, "{heights:?}");
+}
+
 /// Their links stay up, as when a region loses its network. Each would be waited for until it was idle.
 #[test]
 fn leaders_that_go_dark_together_are_waited_for_once() {
@@ -176,8 +202,8 @@ fn leaders_that_go_dark_together_are_waited_for_once() {
     (0..16).for_each(|id| network.start(id));
     network.run_ms(2000);
     let orderer = Orderer::genesis(network.chain.committee(), *network.chain.protocol());
-    let [even, odd] = [2, 3].map(|round| orderer.leaders_of(Round(round)));
-    let dark = Vec::from_iter(even[..3].iter().chain(&odd[..2]).map(|id| id.0));
+    let [first, second] = [2, 4].map(|round| orderer.leaders_of(Round(round)));
+    let dark = Vec::from_iter(first[..3].iter().chain(&second[..2]).map(|id| id.0));
     network.far.extend(dark.iter().map(|id| (*id, 60_000)));
     network.run_ms(3000);
     let witness = (0..16).find(|id| !dark.contains(id)).unwrap();
@@ -193,7 +219,7 @@ fn a_leader_that_dies_while_it_sends_its_anchor_costs_one_wait_at_most() {
         let mut network = Network::of(7);
         (0..7).for_each(|id| network.start(id));
         let orderer = Orderer::genesis(network.chain.committee(), *network.chain.protocol());
-        let leader = orderer.leaders_of(Round(2))[0].0;
+        let leader = orderer.leaders_of(Round(4))[0].0; // And so of round 20.
         while !network.proposed.get(&20).is_some_and(|round| round.contains_key(&leader)) {
             network.run_ms(10);
         }

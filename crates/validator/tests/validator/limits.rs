@@ -242,17 +242,18 @@ fn a_carrier_may_have_twice_its_window_unordered_and_one_window_more_waiting() {
         network.tuning.window_weight = 4 * 1_500_000;
         network.tuning.serving.burst = usize::MAX >> 32;
     });
-    let parcels = Vec::from_iter((1..=16).map(|round| wide_parcel(&network, round, 3)));
+    let two = |round| [2 * round, 2 * round + 1].map(|nonce| wide(&network, nonce).bytes().clone());
+    let parcels = Vec::from_iter((1..=16).map(|round| network.parcel(round, 3, &two(round))));
     for parcel in parcels.iter().chain([&parcels[15]; 10]) {
         network.say(3, 0, Message::Parcel(parcel.clone()));
         network.run_ms(10);
     }
-    let (weight, bytes) = (weight_of(&wide(&network, 0)), parcels[0].bytes());
+    let (weight, bytes) = (2 * weight_of(&wide(&network, 0)), parcels[0].bytes());
     let (unordered, waiting) = (3_000_000usize.div_ceil(weight), 1_500_000 / bytes);
     assert_eq!(checked(&mut network, &parcels), unordered);
     let status = network.status(0);
     assert_eq!(status.parcel_bytes / (bytes - 10), unordered + waiting);
-    assert_eq!(status.parcels_refused as usize, 26 - unordered - waiting);
+    assert_eq!(status.parcels_refused as usize, 16 - unordered - waiting);
 }
 
 #[test]
@@ -350,14 +351,13 @@ fn a_venues_share_of_the_queue_comes_back_as_its_batches_are_ordered() {
 
 #[test]
 fn a_carrier_keeps_in_its_queue_what_its_uplink_could_not_take() {
-    // Seven tenths of that, for each of three peers, is about two wide batches a second.
+    // In 675 ms that sends each of three peers 281 kB, and the second wide batch passes that.
     let mut network = running(|network| {
-        (network.tuning.uplink_mbit, network.tuning.queue_bytes) = (12, 16 << 20);
+        (network.tuning.uplink_mbit, network.tuning.queue_bytes) = (10, 16 << 20);
     });
     (0..8).for_each(|nonce| network.submit(0, &wide(&network, nonce), 0));
-    network.run_ms(1500);
-    let sent = network.status(1).parcel_bytes / wide(&network, 0).bytes().len();
-    assert!((3..=4).contains(&sent), "{sent}");
+    network.run_ms(100);
+    assert_eq!(network.status(1).parcel_bytes / wide(&network, 0).bytes().len(), 2);
     network.run_ms(4000);
     assert_eq!(network.batches_ordered(1), 8);
 }

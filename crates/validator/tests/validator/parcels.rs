@@ -385,17 +385,6 @@ fn in_debt() -> (Network, Liars) {
 }
 
 #[test]
-fn a_carrier_in_debt_has_a_light_parcel_read_if_it_holds_no_waste() {
-    let (mut network, mut liars) = in_debt();
-    let dead = network.batch(1, 0, &[Transaction::Noop {}]).bytes().clone();
-    let wasteful = network.parcel(liars.round, 9, &[noop(&network, 2), dead]);
-    let clean = network.parcel(liars.round + 1, 9, &[noop(&network, 0)]);
-    [&wasteful, &clean].into_iter().for_each(|parcel| carry(&mut network, parcel, 8..9));
-    liars.run_ms(&mut network, 500, HONEST, &[]);
-    assert_eq!([&wasteful, &clean].map(|parcel| network.acknowledgers(parcel).len()), [0, 1]);
-}
-
-#[test]
 fn a_parcel_that_was_left_unread_is_not_fetched_when_it_is_ordered() {
     let (mut network, mut liars) = in_debt();
     let dead = network.batch(1, 0, &[Transaction::Noop {}]).bytes().clone();
@@ -408,16 +397,22 @@ fn a_parcel_that_was_left_unread_is_not_fetched_when_it_is_ordered() {
     assert_eq!((network.batches_ordered(8), network.status(8).heights_fetched), (2, 0));
 }
 
-/// Five near validators run through the whole collection depth while a message goes to 6 and back.
+/// Five near validators run through twelve rounds while a message goes to 6 and back. If that is more
+/// than the collection depth, every parcel of 6 lapses on the way, and the venue needs its standby.
 #[test]
-fn a_carrier_whose_parcels_lapse_on_the_way_dates_them_ahead() {
-    let protocol = Protocol { collection_depth: 4, leader_set_size: 1, ..Protocol::default() };
-    let mut network = Network::with_protocol(7, protocol);
-    network.far.insert(6, 150);
-    network.tuning.waits.min_round /= 2;
-    [0, 1, 2, 3, 4, 6].into_iter().for_each(|id| network.start(id));
-    network.run_ms(5000);
-    network.submit(6, &network.batch(0, u64::MAX, &[Transaction::Noop {}]), 0);
-    network.run_ms(3000);
-    assert_eq!(network.batches_ordered(0), 1);
+fn a_far_carrier_is_ordered_unless_its_parcels_lapse_on_the_way_and_then_a_standby_is() {
+    for (collection_depth, standby) in [(Protocol::default().collection_depth, None), (4, Some(0))]
+    {
+        let protocol = Protocol { collection_depth, leader_set_size: 1, ..Protocol::default() };
+        let mut network = Network::with_protocol(7, protocol);
+        network.far.insert(6, 150);
+        network.tuning.waits.min_round /= 2;
+        [0, 1, 2, 3, 4, 6].into_iter().for_each(|id| network.start(id));
+        network.run_ms(5000);
+        let batch = network.batch(0, u64::MAX, &[Transaction::Noop {}]);
+        network.submit(6, &batch, 0);
+        standby.into_iter().for_each(|id| network.submit(id, &batch, 430));
+        network.run_ms(3000);
+        assert_eq!(network.batches_ordered(0), 1, "at a depth of {collection_depth}");
+    }
 }

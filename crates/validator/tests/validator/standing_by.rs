@@ -6,7 +6,7 @@ use tidewater_types::{
     AccountId, Batch, BatchTerms, Nonce, Posting, Timestamp, Transaction, VenueId,
 };
 
-use tidewater_validator::Message;
+use tidewater_validator::{Message, Tuning};
 
 use crate::liars::Liars;
 use crate::network::{Network, venue_key};
@@ -59,6 +59,36 @@ fn standbys_make_no_copy_of_a_batch_that_is_carried() {
     }
     network.run_ms(5000);
     assert_eq!(network.batches_ordered(0), 1);
+}
+
+/// The carrier and the standby have more to send than a parcel in each round, so both wait for the next.
+fn copies_when_out_of_slots(backlogged_after: Duration) -> usize {
+    let mut network = Network::of(7);
+    network.tuning.backlogged_after = backlogged_after;
+    (0..7).for_each(|id| network.start(id));
+    network.run_ms(1000);
+    let mut sent = 0;
+    for step in 0..150 {
+        for carrier in [0, 1] {
+            network.submit(carrier, &network.batch(sent, u64::MAX, &NOOPS[..1]), 0);
+            sent += 1;
+        }
+        if step >= 100 {
+            let batch = network.batch(sent, u64::MAX, &NOOPS[..1]);
+            sent += 1;
+            network.submit(0, &batch, 0);
+            network.submit(1, &batch, 20);
+        }
+        network.run_ms(10);
+    }
+    network.run_ms(3000);
+    network.batches_ordered(0) - sent as usize
+}
+
+#[test]
+fn a_standby_makes_no_copy_while_it_and_the_carrier_are_out_of_slots() {
+    assert_eq!(copies_when_out_of_slots(Tuning::default().backlogged_after), 0);
+    assert!(copies_when_out_of_slots(Duration::ZERO) > 0);
 }
 
 /// The liars keep showing the standbys new parcels of the batch, too few see each for it to be

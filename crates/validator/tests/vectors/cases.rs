@@ -135,7 +135,7 @@ impl Cases {
 
     fn notice_certificates(&mut self, commit: &Commit, graph: &Graph) {
         let (committee, quorum) = (graph.committee(), graph.committee().quorum());
-        for decision in commit.decisions.iter().filter(|decision| !decision.direct) {
+        for decision in &commit.decisions {
             let Some(Verdict::Commit(anchor)) = decision.verdict else { continue };
             let parents = |of: &Vertex| graph.parents(of.citation(), of.round() - 1);
             let votes = |voter: &&Vertex| parents(voter).iter().any(|one| one.citation() == anchor);
@@ -144,6 +144,11 @@ impl Cases {
             let slots = committee.members().map(|author| Slot { round, author });
             let certificates = slots.filter(|slot| graph.in_slot(*slot).all(certifies)).count();
             self.note("anchor one certificate short", certificates + 1 == quorum);
+            self.note("direct commit by late certificates", decision.direct && certificates == 0);
+            self.note(
+                "indirect commit by a late certificate",
+                !decision.direct && certificates == 0,
+            );
         }
     }
 

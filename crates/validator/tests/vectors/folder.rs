@@ -6,8 +6,8 @@ use serde_json::{Value, json};
 use tidewater_consensus::Citation;
 use tidewater_ledger::{Block, State, reference};
 use tidewater_store::{Disk, Options, Retention, SimulatedDisk, Store, initialise, open};
-use tidewater_types::{Domain, Header, Height, HeightRecord, Round, ValidatorId, Versioned};
-use tidewater_validator::{CheckpointWrite, Log, Memory, Record, Words};
+use tidewater_types::{Domain, Epoch, Header, Height, HeightRecord, Round, ValidatorId, Versioned};
+use tidewater_validator::{CheckpointWrite, EpochRound, Log, Memory, Record, Words};
 
 use crate::history::HISTORY;
 use crate::pin_to_version;
@@ -21,7 +21,7 @@ fn start(disk: &SimulatedDisk) -> Store {
     open(Arc::new(disk.clone()), &options).unwrap()
 }
 
-fn write_checkpoint(store: &mut Store, record: &Arc<HeightRecord>, collected: Round) {
+fn write_checkpoint(store: &mut Store, record: &Arc<HeightRecord>, collected: EpochRound) {
     let mut state = State::genesis(HISTORY.chain.genesis());
     for record in HISTORY.heights().take_while(|earlier| earlier.height() <= record.height()) {
         let Header { timestamp, first_position, .. } = *record.header();
@@ -53,13 +53,13 @@ fn data_folder() {
     // A restart parts some heights from the parcels that carried their batches.
     for life in HISTORY.log.chunks(HISTORY.log.len() / 2 + 1) {
         let mut store = start(&disk);
-        store.log.append(Record::Forgotten).unwrap();
+        store.log.append(Record::Forgotten(Epoch(0))).unwrap();
         let echoes = vec![Citation::before(Round(1000))];
-        store.log.append(Record::Said(Words { echoes, vouches: Vec::new() })).unwrap();
+        store.log.append(Record::Said(Epoch(0), Words { echoes, vouches: Vec::new() })).unwrap();
         for record in life {
             store.log.append(record.clone()).unwrap();
             match record {
-                Record::Signed(_) => store.log.sync().unwrap(),
+                Record::Signed(..) => store.log.sync().unwrap(),
                 Record::Height { record, collected } if record.height() == CHECKPOINT => {
                     write_checkpoint(&mut store, record, *collected);
                 }
@@ -70,7 +70,7 @@ fn data_folder() {
     }
 
     let recovered = start(&disk).recovered;
-    assert!(matches!(recovered.memory, Memory::LastSigned(_)));
+    assert!(matches!(recovered.memories.of(Epoch(0)), Memory::LastSigned(_)));
     assert_eq!(recovered.height.as_ref(), HISTORY.heights().last());
     let files = disk.list().unwrap().iter().map(|name| describe(&disk, name)).collect();
     pin_to_version("data-folder", Versioned::DataFolder, files);

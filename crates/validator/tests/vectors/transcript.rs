@@ -53,6 +53,8 @@ fn the_transcript_goes_through_every_rare_case() {
         "twin parcels both had their acknowledgements",
         "the higher of twin parcels ordered",
         "anchor one certificate short",
+        "direct commit by late certificates",
+        "indirect commit by a late certificate",
         "primary replaced on a skip",
         "primary replaced on complaints",
         "primary replaced twice",

@@ -88,6 +88,8 @@ pub fn first_height(chain: &Chain) -> (HeightRecord, State) {
         results: HeightRecord::results_tree(&results).root(),
         state: state.root(),
         resume: Header::resume_digest(&resume),
+        epoch: Default::default(),
+        decree: None,
     };
     let certificate =
         Certificate { descendants: vec![], signatures: sign(chain, &header, &[0, 2]) };
@@ -158,7 +160,9 @@ fn bad_batches(chain: &Chain, good: &[Batch]) -> Vec<(&'static str, Vec<u8>)> {
         ("a trailing byte", [signed(1, terms), vec![0]].concat()),
         ("no transactions", raw(terms, &[0])),
         ("a padded integer", raw(terms, &[0x81, 0, 5])),
-        ("an unknown kind", raw(terms, &[1, 9])),
+        ("an unknown kind", raw(terms, &[1, 10])),
+        ("a decree beside a noop", raw(terms, &[&[2, 9], &[0; 69][..], &[5]].concat())),
+        ("a decree after a noop", raw(terms, &[&[2, 5, 9], &[0; 69][..]].concat())),
         ("a negative room", raw(terms, &[1, 7, 1, 0, 1])),
         ("an unknown restriction", raw(terms, &[1, 8, 1, 3])),
         ("a false cosignature", cosigned(chain, &good[4], venue_key(1)).bytes().to_vec()),

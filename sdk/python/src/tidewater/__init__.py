@@ -5,32 +5,41 @@ movement that they return has been verified.
 """
 
 from .batch import Batch
+from .charter import Asset, Charter, Decree
 from .client import Client
 from .delivery import Answer, Expired, Superseded
 from .draft import Draft
+from .epochs import Epochs, HandOver
 from .errors import (
+    ConflictError,
     FailedError,
+    FencedError,
     IdReusedError,
     InvalidError,
     JournalError,
     NonceTakenError,
     NotAdmittedError,
     NotCurrentError,
+    RekeyedError,
     TidewaterError,
     TooManyRunsError,
     UnansweredError,
+    UnconfirmedError,
+    UnknownEpochError,
+    UntrustedError,
 )
 from .genesis import Genesis
 from .header import Header
 from .log import Movement, Record
-from .receipt import Draw, Failed, Metered, Ok, Opened, Outcome, Receipt, Result, RoomChanged, Swept
+from .receipt import Draw, Failed, Listed, Metered, Ok, Opened, Outcome, Receipt, Result, RoomChanged, Swept
 from .recovery import Recovery
 from .sender import Sender
 from .signatures import Key
-from .state import Account, AccountRead, Capped, NonceRead
+from .state import Account, AccountRead, Capped, CouncilRead, NonceRead
 from .transactions import (
     AddRoom,
     Cap,
+    Decreed,
     Funder,
     Mandate,
     Noop,
@@ -48,22 +57,32 @@ __all__ = [
     "AccountRead",
     "AddRoom",
     "Answer",
+    "Asset",
     "Batch",
     "Cap",
     "Capped",
+    "Charter",
     "Client",
+    "ConflictError",
+    "CouncilRead",
+    "Decree",
+    "Decreed",
     "Draft",
     "Draw",
+    "Epochs",
     "Expired",
     "Failed",
     "FailedError",
+    "FencedError",
     "Funder",
     "Genesis",
+    "HandOver",
     "Header",
     "IdReusedError",
     "InvalidError",
     "JournalError",
     "Key",
+    "Listed",
     "Mandate",
     "Metered",
     "Movement",
@@ -79,6 +98,7 @@ __all__ = [
     "Receipt",
     "Record",
     "Recovery",
+    "RekeyedError",
     "Restrict",
     "Result",
     "RoomChanged",
@@ -92,5 +112,8 @@ __all__ = [
     "TooManyRunsError",
     "Transaction",
     "UnansweredError",
+    "UnconfirmedError",
+    "UnknownEpochError",
+    "UntrustedError",
     "Venue",
 ]

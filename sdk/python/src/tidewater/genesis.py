@@ -9,8 +9,10 @@ from pathlib import Path
 from typing import Any, Self
 
 from . import wire
-from .errors import InvalidError, require
-from .members import check_members, require_distinct
+from .charter import MAX_COUNCILLORS, Charter
+from .errors import InvalidError, UnknownEpochError, require
+from .header import Header
+from .members import ROLES, check_members, named, require_distinct
 
 PROTOCOL = (
     "collection_depth",
@@ -25,16 +27,22 @@ PROTOCOL = (
 GENESIS = ("name", "test", "open_quota", "assets", "venues", "protocol", "validators", "accounts")
 ACCOUNTS_FILE = ("digest", "count")
 VALIDATOR = ("key", "address", "api")
+COUNCIL = ("threshold", "notice_s", "members")
+USUAL_NOTICE_S = 86_400
 RANGE = ("count", "asset", "venue", "balance", "mandates", "funder")
 
 
 class Genesis:
-    """A chain's id, keys and validators. Confirm `chain.hex()` with its operators once."""
+    """A chain's id, and its first members and assets. Confirm `chain.hex()` with its operators once."""
 
     def __init__(self, fields: Mapping[str, Any]) -> None:
         # Any version will do: what a venue verifies is covered by the chain id, or fails to verify.
-        _require_known(fields, (*GENESIS, "protocol_version", "accounts_file", "signatures"))
-        _require_known(fields.get("signatures", {}), ("validators", "venues"))
+        _require_known(
+            fields, (*GENESIS, "protocol_version", "accounts_file", "council", "names", "signatures")
+        )
+        _require_known(fields.get("signatures", {}), ROLES)
+        _require_known(fields.get("names", {}), ROLES)
+        _require_known(council := fields.get("council", {}), COUNCIL)
         _require_known(fields["protocol"], PROTOCOL)
         for validator in fields["validators"]:
             _require_known(validator, VALIDATOR)
@@ -46,8 +54,22 @@ class Genesis:
         self.apis: tuple[str, ...] = tuple(validator["api"] for validator in fields["validators"])
         require(len(self.validators) > 0, "there are no validators")
         require_distinct(self.assets, "an asset")
-        check_members(fields, self.validators, self.venues)
-        self.max_faulty = (len(self.validators) - 1) // 3
+        self.has_council = "council" in fields  # Without one, nothing about the chain can ever change.
+        councillors = tuple(map(_key, council["members"])) if self.has_council else ()
+        threshold = council["threshold"] if self.has_council else 0
+        is_majority = len(councillors) // 2 < threshold <= len(councillors) <= MAX_COUNCILLORS
+        require(is_majority or not self.has_council, "a council's threshold must be a majority of 1 to 32")
+        validators = named(fields, "validators", self.validators)
+        # The charter of epoch 0, which is the latest that a genesis knows.
+        self.latest = Charter(
+            epoch=0,
+            validators={at: one._replace(api=self.apis[at]) for at, one in enumerate(validators)},
+            venues=named(fields, "venues", self.venues),
+            threshold=threshold,
+            councillors=named(fields, "councillors", councillors),
+        )
+        check_members(fields, self.latest)
+        self.max_faulty = self.latest.max_faulty
         self.chain = wire.digest(
             "chain",
             wire.sized(fields["name"].encode())
@@ -60,6 +82,14 @@ class Genesis:
             + wire.listed(map(_encode_range, fields["accounts"]))
             + _encode_accounts_file(fields.get("accounts_file")),
         )
+        names = [member.name for member in (*validators, *self.latest.venues, *self.latest.councillors)]
+        if self.has_council or any(names):
+            notice_s = wire.unsigned(council.get("notice_s", USUAL_NOTICE_S))
+            founders = (
+                bytes([1, threshold]) + notice_s + wire.listed(councillors) if self.has_council else b"\0"
+            )
+            encoded_names = b"".join(wire.sized(name.encode()) for name in names)
+            self.chain = wire.digest("chain-founding", self.chain + founders + encoded_names)
         self._range_ends: list[int] = list(accumulate(accounts["count"] for accounts in fields["accounts"]))
         self._range_keepers: list[int] = [accounts["venue"] for accounts in fields["accounts"]]
 
@@ -70,8 +100,13 @@ class Genesis:
         except (AttributeError, KeyError, TypeError, ValueError) as error:
             raise InvalidError(f"{path} is not a genesis as `tidewater` writes it: {error!r}") from error
 
+    def charter_of(self, header: Header) -> Charter:
+        if header.epoch > 0:
+            raise UnknownEpochError(header.epoch)
+        return self.latest
+
     def decimal(self, asset: int, amount: int) -> Decimal:
-        """An amount of the smallest unit, with its point put in."""
+        """An amount of the smallest unit, with its point put in. For a listed asset, see `Client.assets`."""
         return Decimal(f"{amount}e-{self.decimals[asset]}")
 
     def keeper(self, account: int) -> int | None:

@@ -14,7 +14,7 @@ from nacl.secret import Aead
 from . import wire
 from .batch import Batch
 from .signatures import Key
-from .transactions import Encoded, Transaction, encode_transaction
+from .transactions import Encoded, Transaction, encode_all
 
 ID_BLOCK_BYTES = 32
 
@@ -32,20 +32,20 @@ class Outline:
         cls,
         venue: int,
         first_nonce: int,
-        transactions: Sequence[Transaction | Encoded],
+        transactions: Sequence[Transaction] | Encoded,
         *,
         chained: bool = False,
         cosigners: Sequence[int] = (),
     ) -> Self:
         """A cycle is `chained` if any of its batches has an `after`."""
         content = bytes([chained]) + wire.listed(wire.unsigned(one, 16) for one in cosigners)
-        content += wire.listed(map(encode_transaction, transactions))
+        content += wire.listed(encode_all(transactions))
         return cls(venue, range(first_nonce, first_nonce + len(transactions)), wire.digest("cycle", content))
 
     @classmethod
     def of(cls, batches: Sequence[Batch]) -> Self:
         first, chained = batches[0], any(batch.after is not None for batch in batches)
-        transactions = [transaction for batch in batches for transaction in batch.transactions]
+        transactions = Encoded(one for batch in batches for one in batch.encoded_transactions)
         return cls.new(
             first.venue, first.nonces.start, transactions, chained=chained, cosigners=first.cosigners
         )

@@ -7,12 +7,11 @@ from typing import Literal, Self
 from . import wire
 from .batch import Batch
 from .errors import InvalidError, require
-from .genesis import Genesis
-from .header import Header, read_certified
-from .receipt import Ok, Outcome, Result, Swept, read_result
-from .transactions import Settle, Sweep, Transaction
+from .header import Header, Known, read_certified
+from .receipt import Listed, Ok, Outcome, Result, Swept, read_result
+from .transactions import Decreed, Settle, Sweep, Transaction
 
-Cause = Literal["settle", "draw", "sweep"]
+Cause = Literal["settle", "draw", "sweep", "listing"]
 
 
 @dataclass(frozen=True)
@@ -36,9 +35,9 @@ class Record:
     committed: tuple[tuple[Batch, Result], ...]
 
     @classmethod
-    def verify(cls, genesis: Genesis, encoded: bytes) -> Self:
+    def verify_offline(cls, known: Known, encoded: bytes) -> Self:
         reader = wire.Reader(encoded)
-        header = read_certified(reader, genesis)
+        header = read_certified(reader, known)
         require(wire.digest("resume", reader.sized()) == header.resume, "a record has a false resume point")
 
         batches = reader.listed(lambda: Batch.decode(reader.sized()))
@@ -78,6 +77,10 @@ def _changes(transaction: Transaction, outcome: Outcome) -> Iterator[tuple[int, 
         case Sweep(source, to), Swept(amount) if amount > 0:
             yield source, -amount, "sweep"
             yield to, amount, "sweep"
+        case Decreed(decree), Listed(_, first_account):
+            for account, listing in enumerate(decree.listings, first_account):
+                if listing.supply > 0:
+                    yield account, listing.supply, "listing"
 
 
 def _root(level: list[bytes]) -> bytes:

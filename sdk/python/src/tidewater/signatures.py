@@ -55,9 +55,10 @@ def _encode_delegation(venue: int, key: str, valid_until: int, signature: str) -
     return wire.unsigned(venue) + bytes.fromhex(key) + wire.unsigned(valid_until) + bytes.fromhex(signature)
 
 
-def signed_message(kind: str, chain: bytes, digest: bytes) -> bytes:
-    name, epoch = f"tidewater/{kind}".encode(), bytes(8)
-    return bytes([len(name)]) + name + chain + epoch + digest
+def signed_message(kind: str, chain: bytes, digest: bytes, epoch: int = 0) -> bytes:
+    """A validator signs the epoch that it speaks in. Everyone else signs 0 for ever."""
+    name = f"tidewater/{kind}".encode()
+    return bytes([len(name)]) + name + chain + epoch.to_bytes(8, "little") + digest
 
 
 def is_valid(key: bytes, message: bytes, signature: bytes) -> bool:

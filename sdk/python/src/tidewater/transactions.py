@@ -5,6 +5,7 @@ from dataclasses import dataclass, field
 from typing import Literal
 
 from . import wire
+from .charter import Decree
 from .errors import InvalidError, require
 
 MAX_POSTINGS = 16_384
@@ -111,21 +112,36 @@ class Restrict(_Referenced):
     to: Restriction
 
 
-Transaction = Settle | Sweep | Open | Mandate | Funder | Noop | Cap | SetRoom | AddRoom | Restrict
+@dataclass(frozen=True)
+class Decreed(_Referenced):
+    """Hands in the council's decree. It is alone in its batch."""
+
+    decree: Decree
 
 
-class Encoded(bytes):
-    """A transaction that has been checked and encoded, which is most of the work of signing a cycle."""
+Transaction = Settle | Sweep | Open | Mandate | Funder | Noop | Cap | SetRoom | AddRoom | Restrict | Decreed
+
+
+class Encoded(tuple[bytes, ...]):
+    """Transactions that have been checked and encoded, which is most of the work of signing a cycle.
+
+    Each is plain `bytes`, which the garbage collector ignores. With an object for each, a large cycle set
+    off full collections, which stop every thread for 30 to 50 ms.
+    """
 
     __slots__ = ()
 
 
-def encode_transaction(transaction: Transaction | Encoded) -> Encoded:
-    if isinstance(transaction, Encoded):
-        return transaction
+def encode_all(transactions: Iterable[Transaction] | Encoded) -> Encoded:
+    return (
+        transactions if isinstance(transactions, Encoded) else Encoded(map(encode_transaction, transactions))
+    )
+
+
+def encode_transaction(transaction: Transaction) -> bytes:
     _check(transaction)
     fields, ref = _encode_fields(transaction), transaction.ref
-    return Encoded(fields if ref is None else bytes([REFERENCE_MARK + len(ref)]) + ref.encode() + fields)
+    return fields if ref is None else bytes([REFERENCE_MARK + len(ref)]) + ref.encode() + fields
 
 
 def _encode_postings(postings: Mapping[int, int]) -> bytes:
@@ -164,12 +180,15 @@ def _encode_fields(transaction: Transaction) -> bytes:
             return b"\7" + wire.unsigned(meter, 32) + bytes([adds]) + wire.signed(amount)
         case Restrict(account, to):
             return b"\x08" + wire.unsigned(account, 32) + bytes([RESTRICTIONS.index(to)])
+        case Decreed(decree):
+            return b"\x09" + decree.encoded
 
 
-def read_transaction(reader: wire.Reader) -> Transaction:
+def read_transaction(reader: wire.Reader, *, is_alone: bool = True) -> Transaction:
     tag, ref = reader.tag(), None
     if tag >= REFERENCE_MARK:
         ref, tag = reader.take(tag - REFERENCE_MARK).decode("latin-1"), reader.tag()
+    require(is_alone or tag != 9, "a decree must be alone in its batch")
     transaction = _read_fields(reader, tag, ref)
     _check(transaction)
     return transaction
@@ -198,6 +217,8 @@ def _read_fields(reader: wire.Reader, tag: int, ref: str | None) -> Transaction:
             return AddRoom(meter, amount, ref=ref) if adds else SetRoom(meter, amount, ref=ref)
         case 8:
             return Restrict(reader.unsigned(32), read_restriction(reader), ref=ref)
+        case 9:
+            return Decreed(Decree.read(reader), ref=ref)
     raise InvalidError(f"there is no transaction of kind {tag}")
 
 

@@ -8,21 +8,23 @@ error or crash the right thing to do is always the same: settle it again, under 
 import asyncio
 import time
 from collections.abc import Iterable, Sequence
+from contextlib import suppress
 from dataclasses import replace
 from functools import partial
 from itertools import count
 
-from .batch import Batch, cut
-from .delivery import Answer, Expired, Superseded, answer_from_receipt, decode_answer
+from .batch import BLANK, Batch, cut
+from .delivery import Answer, Expired, Superseded, answer_from_receipt, decode_answer, is_past
 from .draft import MAX_DESCRIBED, Draft
-from .errors import FailedError, IdReusedError, require
+from .errors import FailedError, IdReusedError, RekeyedError, require
+from .following import NO_ANCESTOR
 from .guard import GuardedJournal
 from .journal import Entry, Event, Recorded
 from .label import Caption, Outline, overlap
 from .receipt import Failed, Metered, Outcome, Receipt
 from .sender import receipts_of
 from .state import NonceRead
-from .transactions import Cap, Encoded, Mandate, SetRoom, Settle, Sweep, Transaction, encode_transaction
+from .transactions import Cap, Encoded, Mandate, SetRoom, Settle, Sweep, Transaction, encode_all
 
 MAX_ID_BYTES = 255
 READS_AT_ONCE = 8
@@ -50,7 +52,7 @@ class Venue(GuardedJournal):
         _check_id(cycle_id)
         given = list(transactions)
         async with self._turn(cycle_id):
-            cycle = await self._on_thread(lambda: list(map(encode_transaction, given)))
+            cycle = await self._on_thread(partial(encode_all, given))
             if (recorded := await self._recall(cycle_id)) is None:
                 recorded = await self._on_thread(lambda: self._begin(cycle_id, cycle, ordered))
             elif recorded.incomplete:
@@ -99,17 +101,21 @@ class Venue(GuardedJournal):
         The last cosigner can keep it as an option for `valid_for_s`, so keep that short.
 
         For the same id it gives the same batch again, until that is proved to have expired. It is then
-        signed anew, on the same nonces, and the draft carries the proof. End every draft with `conclude`
-        or `withdraw`: until then its nonces are a gap.
+        signed anew, on the same nonces, and the draft carries the proof. That is also the way on if a
+        cosigner has recovered its journal, and so ended the generation that is named. End every draft with
+        `conclude` or `withdraw`: until then its nonces are a gap.
         """
         _check_id(cycle_id)
         require(len(cosigners) > 0, "a draft needs a cosigner")
         cycle = list(transactions)
+        require(self.number not in cosigners, "cosigners must be 1 to 15 other venues, in rising order")
+        if max(cosigners) >= len(self._client.epochs.latest.venues):
+            await self._client.confirm_epoch()
 
         def signers(recorded: Recorded) -> list[tuple[int, ...]]:
             return [tuple(batch.signatures) for batch in recorded.batches]
 
-        def sign(first_nonce: int, chain_time_ms: int, valid_for_s: float) -> Batch:
+        def sign(first_nonce: int) -> Batch:
             outline = Outline.new(self.number, first_nonce, cycle, cosigners=cosigners)
             return self._sender.draft(
                 cycle,
@@ -120,22 +126,23 @@ class Venue(GuardedJournal):
                 label=self._labels.seal(Caption(cycle_id, outline)),
             )
 
-        def begin(read: NonceRead) -> Draft:
-            batch = sign(self._journal.next_nonce, read.header.timestamp_ms, valid_for_s)
+        def begin() -> Draft:
+            batch = sign(self._journal.next_nonce)
             self._journal.append(Entry(cycle_id, Event.BEGUN, [batch.encoded], batch.nonces.stop))
-            return Draft(batch, read)
+            return Draft(batch)
 
         async with self._turn(cycle_id):
             recorded = await self._recall(cycle_id)
+            reads = await asyncio.gather(*map(self._sender.read_generation, cosigners))
+            chain_time_ms = max(read.header.timestamp_ms for read in reads)
             if recorded and (outline := recorded.incomplete):
-                # With its old time too, it is the very batch that its cosigners have.
-                lost = sign(outline.nonces.start, max(0, recorded.noted_until_ms), 0)
+                lost = sign(outline.nonces.start)
                 if Outline.of([lost]) != outline:
                     raise _reused(cycle_id)
                 await self._record(cycle_id, Event.RENEWED, [lost.encoded])
                 recorded = await self._whole(cycle_id)
             if recorded is None:
-                draft = await self._on_thread(partial(begin, await self._client.latest_nonces(self.number)))
+                draft = await self._on_thread(begin)
             elif signers(recorded) != [(self.number, *cosigners)] or not _is_signed_as(
                 cycle, False, recorded.batches
             ):
@@ -147,7 +154,8 @@ class Venue(GuardedJournal):
             await self._note(cycle_id)
         if draft.nonces is None:
             draft = replace(draft, nonces=await self._client.nonces(self.number, at_least=0))
-        return await self._described(draft)
+        draft = await self._described(replace(draft, batch=self._sender.resigned(draft.batch)))
+        return draft.in_latest(self._client.epochs)
 
     async def cosign(
         self,
@@ -173,6 +181,8 @@ class Venue(GuardedJournal):
         which is a new option at the old price.
         """
         _check_id(cycle_id)
+        self._client.epochs.extend(draft.hand_overs)
+        draft = draft.in_latest(self._client.epochs)
         batch = self._sender.cosign(draft.batch)
 
         outline = Outline.of([batch])
@@ -180,12 +190,15 @@ class Venue(GuardedJournal):
         def record(event: Event) -> None:
             other = self._journal.cosigned.get(outline, cycle_id)
             require(other == cycle_id, f"a draft has been co-signed already, under the id {other!r}")
+            self._check_named_generation(batch)
             self._journal.append(Entry(cycle_id, event, [batch.encoded], self._journal.next_nonce))
 
         async with self._turn(cycle_id):
             earlier = await self._recall(cycle_id)
+            # Only now is the epoch confirmed, without which retired keys could have dated the draft.
+            draft.in_latest(self._client.epochs)
             if not (earlier and [one.digest for one in earlier.batches] == [batch.digest]):
-                if earlier and _is_new_option(cycle_id, draft, earlier):
+                if earlier and await self._is_new_option(cycle_id, draft, earlier):
                     require(
                         allow_renewal,
                         "a draft renews one that you signed, and you have not allowed a renewal",
@@ -206,6 +219,8 @@ class Venue(GuardedJournal):
                     )
                 await self._finish_pending_note(cycle_id, earlier)
                 await self._on_thread(partial(record, Event.RENEWED if earlier else Event.BEGUN))
+            elif earlier.answers is None:
+                self._check_named_generation(batch)
             await self._note(cycle_id)
         return replace(draft, batch=batch)
 
@@ -223,11 +238,12 @@ class Venue(GuardedJournal):
             batch, recorded = self._with_answer(cycle_id, journaled)
         whole = Draft(batch)
         for draft in drafts:
-            whole = whole.merged(draft, self._client.genesis)
+            self._client.epochs.extend(draft.hand_overs)
+            whole = whole.merged(draft, self._client.epochs)
         while recorded is None:
             # The wait may be long, so it is out of turn: another call may bring the signatures.
             batch = whole.batch
-            answer = await self._watch(batch) if whole.unsigned else (await self._client.submit([batch]))[0]
+            answer = await self._send_or_watch(batch)
             async with self._turn(cycle_id):
                 latest, recorded = await self._cosigned(cycle_id)
                 if latest.digest != batch.digest:
@@ -236,7 +252,9 @@ class Venue(GuardedJournal):
                 elif recorded is None:
                     answer = await self._adopt_twin(cycle_id, batch, answer)
                     # Our own draft stays unfinished when it expires: its nonces have still to be used.
-                    if not (batch.venue == self.number and isinstance(answer, Expired)):
+                    if batch.venue == self.number and isinstance(answer, Expired):
+                        self._sender.check_generation(answer.proof)
+                    else:
                         await self._check_withdrawn(cycle_id, batch, answer)
                         await self._record_answers(cycle_id, [answer])
                     return answer
@@ -261,7 +279,7 @@ class Venue(GuardedJournal):
         """The ids of cycles that may be partly paid, oldest first. Only settling or resuming sends them."""
         return await self._on_thread(self._journal.unfinished)
 
-    def _begin(self, cycle_id: str, cycle: Sequence[Encoded], ordered: bool) -> Recorded:
+    def _begin(self, cycle_id: str, cycle: Encoded, ordered: bool) -> Recorded:
         first_nonce, chained = self._journal.next_nonce, ordered and len(list(cut(cycle, labelled=True))) > 1
         label = self._labels.seal(
             Caption(cycle_id, Outline.new(self.number, first_nonce, cycle, chained=chained))
@@ -271,22 +289,25 @@ class Venue(GuardedJournal):
         self._journal.append(Entry(cycle_id, Event.BEGUN, signed, first_nonce + len(cycle)))
         return Recorded(batches)
 
-    def _fill_holes(
-        self, cycle_id: str, recorded: Recorded, cycle: Sequence[Encoded], ordered: bool
-    ) -> Recorded:
+    def _fill_holes(self, cycle_id: str, recorded: Recorded, cycle: Encoded, ordered: bool) -> Recorded:
         """Signs the transactions that a recovery could not find, on the nonces that they had."""
         outline = recorded.incomplete
         assert outline
         first, label = outline.nonces.start, self._labels.seal(Caption(cycle_id, outline))
         if Outline.new(self.number, first, cycle, chained=ordered) != outline:
             raise _reused(cycle_id)
+        # Only its label ties a recovered batch to the cycle, and a thief can copy that.
+        for batch in recorded.batches:
+            part = cycle[batch.nonces.start - first : batch.nonces.stop - first]
+            if batch.nonces.start < first or list(part) != list(batch.encoded_transactions):
+                raise _reused(cycle_id)
         starts = [first, *(batch.nonces.stop for batch in recorded.batches)]
         stops = [*(batch.nonces.start for batch in recorded.batches), outline.nonces.stop]
         missing: list[Batch] = []
         for start, stop in zip(starts, stops, strict=True):
             after, hole = (
                 start - 1 if ordered and start > first else None,
-                cycle[start - first : stop - first],
+                Encoded(cycle[start - first : stop - first]),
             )
             missing += self._sender.sign(hole, first_nonce=start, ordered=ordered, label=label, after=after)
         self._journal.append(entry := Entry(cycle_id, Event.RENEWED, [batch.encoded for batch in missing]))
@@ -300,11 +321,16 @@ class Venue(GuardedJournal):
             # Or after a crash the venue would take its own receipt for another batch's.
             await self._record(cycle_id, Event.RENEWED, [batch.encoded for batch in batches])
 
-        genesis = self._client.genesis
+        epochs = self._client.epochs
         if recorded.answers is None:
-            kept = [await self._on_thread(partial(Receipt.verify, genesis, one)) for one in recorded.receipts]
+            kept = [
+                await self._on_thread(partial(Receipt.verify_offline, epochs, one))
+                for one in recorded.receipts
+            ]
             paid = {one.result.batch: one for one in kept}
             unpaid = [batch for batch in recorded.batches if batch.digest not in paid]
+            if epochs.former_keys(self.number):
+                unpaid = await self._on_thread(lambda: list(map(self._sender.resigned, unpaid)))
             fresh = await self._sender.deliver(unpaid, renewed)
             if takers := await self._renewed_elsewhere(unpaid, fresh):
                 await renewed(takers)
@@ -314,7 +340,7 @@ class Venue(GuardedJournal):
             await self._record_answers(cycle_id, answers)
         else:
             pairs = zip(recorded.batches, recorded.answers, strict=True)
-            answers = await self._on_thread(lambda: [decode_answer(genesis, *pair) for pair in pairs])
+            answers = await self._on_thread(lambda: [decode_answer(epochs, *pair) for pair in pairs])
         receipts = receipts_of(answers)
         self._client.height = max([self._client.height, *(receipt.header.height for receipt in receipts)])
         return receipts
@@ -335,6 +361,30 @@ class Venue(GuardedJournal):
             await self._note(cycle_id)
         return self._with_answer(cycle_id, recorded)
 
+    async def _is_new_option(self, cycle_id: str, draft: Draft, earlier: Recorded) -> bool:
+        """Refuses a draft that may not replace what was signed under the id, and says if it lasts longer."""
+        # The recovery's fence has ended what was signed before.
+        if not earlier.batches and earlier.recovered == Outline.of([draft.batch]):
+            return draft.batch.valid_until_ms > earlier.noted_until_ms
+        if not (earlier.is_cosigned and earlier.batches and draft.renews(earlier.batches[0])):
+            raise _reused(cycle_id)
+        # With retired keys a drafter forged a fence of its own in an epoch that had ended, and the cosigner
+        # forgot a batch that then committed.
+        await self._client.confirm_epoch()
+        header = draft.in_latest(self._client.epochs).require_expired(earlier.batches[0])
+        require(await self._client.ancestor(header.height) in (None, header.digest), NO_ANCESTOR)
+        return True
+
+    def _check_named_generation(self, batch: Batch) -> None:
+        """A signature for a later generation would come to life at the very recovery that should end it."""
+        named, ours = batch.generations[1 + batch.cosigners.index(self.number)], self._journal.generation
+        require(
+            named == ours,
+            f"a draft names generation {named} of this venue, and this journal is of generation {ours}. If"
+            " the journal has been recovered since it was drafted, have the same id drafted again once it has"
+            " expired. If another has, use that one",
+        )
+
     async def _finish_pending_note(self, cycle_id: str, recorded: Recorded | None) -> None:
         """An interrupted note may be on the chain with the old time, so its nonce cannot serve a renewal."""
         if recorded and recorded.pending_note is not None:
@@ -346,7 +396,7 @@ class Venue(GuardedJournal):
         [batch] = recorded.batches
         if recorded.answers is None:
             return batch, None
-        answer = decode_answer(self._client.genesis, batch, recorded.answers[0])
+        answer = decode_answer(self._client.epochs, batch, recorded.answers[0])
         if isinstance(answer, Receipt):
             self._client.height = max(self._client.height, answer.header.height)
         return batch, answer
@@ -360,16 +410,18 @@ class Venue(GuardedJournal):
         while True:
             if isinstance(read := await self._look_up(batch, widely=True), Receipt):
                 return Draft(batch)
-            if read.header.timestamp_ms > max(lapsed_ms, recorded.replaced_until_ms):
+            self._sender.check_generation(read)
+            is_recent = read.header.timestamp_ms > max(lapsed_ms, recorded.replaced_until_ms)
+            if is_recent and read.generation == self._journal.generation:
                 break
             await asyncio.sleep(WATCH_EVERY_S)
-        if (now_ms := read.header.timestamp_ms) > batch.valid_until_ms:
+        if is_past(read, batch):
             batch = self._sender.draft(
                 batch.transactions,
                 batch.cosigners,
                 first_nonce=batch.nonces.start,
                 valid_for_s=valid_for_s,
-                chain_time_ms=now_ms,
+                chain_time_ms=read.header.timestamp_ms,
                 label=batch.label,
             )
             await self._record(cycle_id, Event.RENEWED, [batch.encoded])
@@ -381,7 +433,20 @@ class Venue(GuardedJournal):
         named, reads = named[:MAX_DESCRIBED], []
         for start in range(0, len(named), READS_AT_ONCE):
             reads += await asyncio.gather(*map(self._client.account, named[start : start + READS_AT_ONCE]))
+        founded = len(self._client.genesis.assets)
+        if any(read.account and read.account.asset >= founded for read in reads):
+            draft = replace(draft, council=(await self._client.council()).encoded)
         return replace(draft, reads=tuple(zip(named, (read.encoded for read in reads), strict=True)))
+
+    async def _send_or_watch(self, batch: Batch) -> Answer:
+        """Sends the batch for as long as it has every signer's present signature, and otherwise waits."""
+        batch = self._sender.resigned(batch)
+        while True:
+            await self._sender.confirm()
+            if BLANK in batch.in_latest(self._client.epochs).signatures.values():
+                return await self._watch(batch)
+            with suppress(RekeyedError):
+                return (await self._client.submit([batch]))[0]
 
     async def _watch(self, batch: Batch) -> Answer:
         """Waits for the answer of a batch that only another can send."""
@@ -390,7 +455,7 @@ class Venue(GuardedJournal):
             found = await self._look_up(batch, widely=next(asked) % WIDELY_ONE_IN == 0)
             if isinstance(found, Receipt):
                 return answer_from_receipt(batch, found)
-            if found.header.timestamp_ms > batch.valid_until_ms:
+            if is_past(found, batch):
                 return Expired(found, found.encoded)
             await asyncio.sleep(WATCH_EVERY_S)
 
@@ -399,17 +464,6 @@ class Venue(GuardedJournal):
         if widely:
             await self._client.latest_nonces(batch.venue)
         return await self._client.lookup(batch.venue, batch.nonces.start, at_least=0)
-
-
-def _is_new_option(cycle_id: str, draft: Draft, earlier: Recorded) -> bool:
-    """Refuses a draft that may not replace what was signed under the id, and says if it lasts longer."""
-    # The recovery saw to it that what was signed before can no longer commit.
-    if not earlier.batches and earlier.recovered == Outline.of([draft.batch]):
-        return draft.batch.valid_until_ms > earlier.noted_until_ms
-    if not (earlier.is_cosigned and earlier.batches and draft.renews(earlier.batches[0])):
-        raise _reused(cycle_id)
-    draft.require_expired(earlier.batches[0])
-    return True
 
 
 def _check_id(cycle_id: str) -> None:
@@ -432,8 +486,8 @@ def _accounts_of(transaction: Transaction) -> Iterable[int]:
     return ()
 
 
-def _is_signed_as(cycle: Sequence[Transaction | Encoded], ordered: bool, batches: Sequence[Batch]) -> bool:
+def _is_signed_as(cycle: Sequence[Transaction] | Encoded, ordered: bool, batches: Sequence[Batch]) -> bool:
     # By their bytes: two mappings are equal in any order, and the order of postings decides the draws.
-    signed = [encode_transaction(transaction) for batch in batches for transaction in batch.transactions]
+    signed = Encoded(one for batch in batches for one in batch.encoded_transactions)
     chained = any(batch.after is not None for batch in batches)
-    return signed == list(map(encode_transaction, cycle)) and (len(batches) <= 1 or chained == ordered)
+    return signed == encode_all(cycle) and (len(batches) <= 1 or chained == ordered)

@@ -103,6 +103,12 @@ class Reader:
     def sized(self) -> bytes:
         return self.take(self.unsigned())
 
+    def text(self) -> str:
+        try:
+            return self.sized().decode()
+        except UnicodeDecodeError:
+            raise InvalidError("some text is not UTF-8") from None
+
     def listed(self, item: Callable[[], T], most: int = 1 << 32) -> tuple[T, ...]:
         count = self.unsigned()
         require(count <= min(most, len(self._data) - self.offset), "a list is too long")

@@ -5,7 +5,8 @@
 use std::fmt;
 
 use tidewater_ledger::{Block, State, reference};
-use tidewater_types::{Batch, BatchResult, Chain, Header, Height, HeightRecord};
+use tidewater_types::state::Pending;
+use tidewater_types::{Batch, BatchResult, Chain, Header, Height, HeightRecord, Unrunnable};
 
 /// The first thing in a log that is not as it should be.
 #[derive(Debug)]
@@ -20,15 +21,16 @@ impl fmt::Display for Difference {
     }
 }
 
-pub struct Auditor<'a> {
-    chain: &'a Chain,
+pub struct Auditor {
+    /// The epoch of the next height, as the replay has it.
+    chain: Chain,
     state: State,
     last: Option<Header>,
 }
 
-impl<'a> Auditor<'a> {
-    pub fn new(chain: &'a Chain, opening: State) -> Self {
-        Self { chain, state: opening, last: None }
+impl Auditor {
+    pub fn new(chain: &Chain, opening: State) -> Self {
+        Self { chain: chain.clone(), state: opening, last: None }
     }
 
     /// The state after the last height that passed.
@@ -45,10 +47,20 @@ impl<'a> Auditor<'a> {
         self.last.map(|last| last.height).unwrap_or_default() + 1
     }
 
-    /// Checks the next height, which has passed [`HeightRecord::verify`]. After a difference, the
+    /// The version of the protocol that the next height runs, if this program lacks it. Its rules might
+    /// differ, and the chain must not be blamed for that.
+    pub fn lacks_version(&self) -> Option<u32> {
+        match self.chain.check_runnable(true) {
+            Err(Unrunnable::Version(version)) => Some(version),
+            _ => None,
+        }
+    }
+
+    /// Checks the next height, whose certificate and parts have been verified. After a difference, the
     /// auditor is of no more use.
     pub fn check(&mut self, record: &HeightRecord) -> Result<(), Difference> {
         let checked = self.check_link(record.header()).and_then(|()| self.replay(record));
+        let checked = checked.and_then(|()| self.hand_over(record.header()));
         checked.map_err(|what| Difference { height: self.next_height(), what })?;
         self.last = Some(*record.header());
         Ok(())
@@ -58,6 +70,7 @@ impl<'a> Auditor<'a> {
         let previous = self.last.map_or(self.chain.id(), |last| last.digest());
         let position = self.last.map(|last| last.next_position()).unwrap_or_default();
         same("the height", header.height, self.next_height())?;
+        same("the epoch", header.epoch, self.chain.epoch())?;
         same("the previous header", header.previous, previous)?;
         same("the first position", header.first_position, position)?;
         match self.last.filter(|last| header.timestamp < last.timestamp) {
@@ -69,9 +82,10 @@ impl<'a> Auditor<'a> {
     }
 
     fn replay(&mut self, record: &HeightRecord) -> Result<(), String> {
-        if let Err((index, error)) = Batch::verify_all(&record.batches, self.chain) {
+        if let Err((index, error)) = Batch::verify_all(&record.batches, &self.chain) {
             return Err(format!("batch {} is false: {error}", record.batches[index].digest()));
         }
+        assert!(self.last.is_none_or(|last| self.state.follow(&last)), "its decree is pending");
         let Header { timestamp, first_position, transactions, state, .. } = *record.header();
         let block = Block { timestamp, first_position, batches: &record.batches };
         let results = reference::execute(&mut self.state, block).results;
@@ -81,6 +95,21 @@ impl<'a> Auditor<'a> {
         let committed = results.iter().map(|result| result.outcomes.len() as u64).sum();
         same("the number of transactions", transactions, committed)?;
         same("the state root", state, self.state.root())
+    }
+
+    /// An epoch may end only for a decree that has passed in it, and whose notice is over.
+    fn hand_over(&mut self, header: &Header) -> Result<(), String> {
+        let Some(digest) = header.decree else { return Ok(()) };
+        let mut pending = self.state.council().pending.iter();
+        let Some(Pending { due, decree }) = pending.find(|one| one.decree.digest() == digest)
+        else {
+            return Err(format!("it ends the epoch for the decree {digest}, which is not pending"));
+        };
+        if header.timestamp < *due {
+            return Err(format!("it ends the epoch before the notice of decree {}", decree.serial));
+        }
+        self.chain = self.chain.next(decree).expect("a pending decree can take effect");
+        Ok(())
     }
 }
 

@@ -2,7 +2,8 @@
 //!
 //! The log comes through the API, so anyone can audit a validator while it runs, or else from
 //! exported files. Either source checks each height's certificate, and its parts against its header.
-//! The [`Auditor`] checks the rest.
+//! It gives a height of an epoch that has ended only once that chains to the hand-over, so what retired
+//! keys forge is blamed on the source and not on the chain. The [`Auditor`] checks the rest.
 
 mod auditor;
 #[cfg(test)]
@@ -12,23 +13,22 @@ use std::fmt;
 use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
-use std::sync::Arc;
 use std::time::Duration;
 
 use indicatif::{ProgressBar, ProgressStyle};
 use serde::Serialize;
 use tidewater_books::Time;
 use tidewater_client::{Client, Fault, LogStart, Remote};
-use tidewater_node::{load_chain, opening_state, save_accounts, survey_accounts};
+use tidewater_node::{opening_state, save_accounts, survey_accounts};
 use tidewater_types::api::Code;
-use tidewater_types::{AccountsFile, Chain, Digest, Height, Timestamp, ValidatorId};
+use tidewater_types::{AccountsFile, Digest, Epoch, Height, HeightRecord, Timestamp, ValidatorId};
 
 use self::auditor::{Auditor, Difference};
 use super::cannot_write;
 use super::contribution::api_url;
 use super::history::Reader;
 use crate::output::{Failure, Format};
-use crate::venue::{Caller, present};
+use crate::venue::{Caller, Genesis, Offline, Unchecked, present};
 
 /// How many requests in a row may bring no height before the audit gives up.
 const ATTEMPTS: usize = 3;
@@ -36,9 +36,8 @@ const PAUSE: Duration = Duration::from_secs(1);
 
 #[derive(clap::Args)]
 pub struct Options {
-    /// The genesis file.
-    #[arg(long, value_name = "FILE", default_value = "genesis.toml")]
-    genesis: PathBuf,
+    #[command(flatten)]
+    genesis: Genesis,
     /// The opening accounts, if the genesis names a file of them.
     #[arg(long, value_name = "FILE", default_value = "accounts.csv")]
     accounts: PathBuf,
@@ -51,13 +50,15 @@ pub struct Options {
     /// needed.
     #[arg(long, value_name = "URL", value_parser = api_url)]
     api: Option<String>,
-    /// Reads exported history instead, with no network.
+    /// Reads exported history instead. On a chain with no council, or with `--offline`, that needs no network.
     #[arg(long, value_name = "FOLDER", conflicts_with = "validator")]
     history: Option<PathBuf>,
     /// The last height to check, which a validator is waited for. By default it is the present,
     /// which other validators are asked for too, or the end of the exported history.
     #[arg(long, value_name = "HEIGHT", value_parser = clap::value_parser!(u64).range(1..))]
     to_height: Option<u64>,
+    #[command(flatten)]
+    offline: Offline,
     #[command(flatten)]
     format: Format,
 }
@@ -73,19 +74,26 @@ pub struct Export {
 #[derive(Serialize)]
 struct Passed {
     heights: Height,
+    /// That of the last height.
+    epoch: Epoch,
     transactions: u64,
     timestamp: Timestamp,
     header: Digest,
     state_root: Digest,
+    #[serde(flatten)]
+    unchecked: Unchecked,
     #[serde(skip_serializing_if = "Option::is_none")]
     exported: Option<AccountsFile>,
 }
 
 impl fmt::Display for Passed {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        writeln!(f, "No difference in heights 1 to {}.", self.heights)?;
+        writeln!(f, "{}No difference in heights 1 to {}.", self.unchecked, self.heights)?;
         writeln!(f, "Up to         {}", Time(self.timestamp))?;
         writeln!(f, "Transactions  {}", self.transactions)?;
+        if self.epoch > Epoch(0) {
+            writeln!(f, "Last epoch    {}", self.epoch)?;
+        }
         writeln!(f, "Last header   {}", self.header)?;
         write!(f, "State root    {}", self.state_root)?;
         self.exported.iter().try_for_each(|file| write!(f, "\nExported      {file}"))
@@ -111,64 +119,75 @@ fn audit(options: &Options, export_to: Option<&Path>) -> Result<Passed, Failure>
     if let Some(path) = export_to.filter(|path| path.exists()) {
         return Err(cannot_write(path, ErrorKind::AlreadyExists.into()));
     }
-    let (chain, last) = (Arc::new(load_chain(&options.genesis)?), options.to_height.map(Height));
+    let mut access = options.caller.access(&options.genesis)?;
+    let (chain, last) = (access.known.chain_at(Height(0)).clone(), options.to_height.map(Height));
     let mut auditor = Auditor::new(&chain, opening_state(&chain, &options.accounts)?);
-    if let Some(folder) = &options.history {
-        audit_files(&mut auditor, &chain, folder, last)?;
+    let unchecked = options.offline.unchecked(&access);
+    if let Some(folder) = options.history.as_ref().filter(|_| !unchecked.epoch_unconfirmed) {
+        audit_files(&mut auditor, access.history(folder, Some(Height(1)))?, last)?;
+    } else if let Some(folder) = &options.history {
+        let reader = Reader::open_offline(folder, &access.known, Some(Height(1)))?;
+        access.known = reader.epochs().clone();
+        access.check_trusted()?;
+        audit_files(&mut auditor, reader, last)?;
     } else {
         let id = ValidatorId(options.validator.expect("one of the two is required"));
-        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build();
-        let runtime = runtime.map_err(|error| Failure::new("system", error))?;
-        runtime.block_on(audit_validator(&mut auditor, &chain, id, options))?;
+        access.options.urls.extend(options.api.clone().map(|url| (id, url)));
+        access.unsurveyed(!unchecked.epoch_unconfirmed, async |client| {
+            audit_validator(&mut auditor, &client, id, last, unchecked).await
+        })?;
     }
+
     let export = |path| save_accounts(path, auditor.state()).and_then(|()| survey_accounts(path));
     let header = auditor.last().expect("at least one height was asked for");
     Ok(Passed {
         heights: header.height,
+        epoch: header.epoch,
         transactions: header.next_position().0,
         timestamp: header.timestamp,
         header: header.digest(),
         state_root: header.state,
+        unchecked,
         exported: export_to.map(export).transpose()?,
     })
 }
 
 fn audit_files(
-    auditor: &mut Auditor<'_>,
-    chain: &Arc<Chain>,
-    folder: &Path,
+    auditor: &mut Auditor,
+    mut reader: Reader,
     last: Option<Height>,
 ) -> Result<(), Failure> {
-    let mut reader = Reader::open(folder, chain.clone(), Some(Height(1)))?;
     let (held, last) = (reader.last(), last.unwrap_or(reader.last()));
     if held < last {
         return Err(Failure::new("not_held", format!("the history ends at height {held}")));
     }
     let progress = progress_bar(last);
     while auditor.next_height() <= last {
-        auditor.check(&reader.next()?.expect("it gives every height up to its last"))?;
+        check(auditor, &reader.next()?.expect("it gives every height up to its last"))?;
         progress.inc(1);
     }
     Ok(())
 }
 
 async fn audit_validator(
-    auditor: &mut Auditor<'_>,
-    chain: &Arc<Chain>,
+    auditor: &mut Auditor,
+    client: &Client,
     id: ValidatorId,
-    options: &Options,
+    last: Option<Height>,
+    unchecked: Unchecked,
 ) -> Result<(), Failure> {
+    let chain = client.chain();
     if !chain.committee().contains(id) {
-        let last = chain.committee().size() - 1;
-        let message = format!("there is no validator {id}; they are numbered 0 to {last}");
+        let message = format!("there is no validator {id} in epoch {}", chain.epoch());
         return Err(Failure::new("not_in_genesis", message));
     }
-    let client = connect(chain, id, options)?;
     let remote = client.validator(id);
+    let remote =
+        if unchecked.epoch_unconfirmed { remote.without_confirming_the_epoch() } else { remote };
     check_chain(&remote, id, chain.id()).await?;
-    let last = match options.to_height {
-        Some(height) => Height(height),
-        None => present(&client, "--to-height").await?,
+    let last = match last {
+        Some(height) => height,
+        None => present(client, "--to-height").await?,
     };
 
     let progress = progress_bar(last);
@@ -185,16 +204,16 @@ async fn audit_validator(
     Ok(())
 }
 
-fn connect(chain: &Arc<Chain>, id: ValidatorId, options: &Options) -> Result<Client, Failure> {
-    let mut chain = chain.clone();
-    if let Some(api) = &options.api {
-        let mut genesis = chain.genesis().clone();
-        genesis.validators[id.index()].api.clone_from(api);
-        chain = Chain::new(genesis).map_err(|flaw| Failure::new("bad_genesis", flaw))?.into();
+fn check(auditor: &mut Auditor, record: &HeightRecord) -> Result<(), Failure> {
+    if let Some(version) = auditor.lacks_version() {
+        let message = format!(
+            "there is no difference below height {}, where the chain goes on under version {version} of \
+             the protocol, which this program lacks; upgrade it",
+            record.height()
+        );
+        return Err(Failure::new("upgrade_needed", message));
     }
-    let identity = options.caller.identity(&chain)?;
-    let options = tidewater_client::Options { identity, ..Default::default() };
-    Ok(Client::unsurveyed(chain, options)?)
+    Ok(auditor.check(record)?)
 }
 
 /// So that the wrong genesis is not blamed on the validator. It may keep its status for its operator.
@@ -213,10 +232,10 @@ async fn check_chain(remote: &Remote, id: ValidatorId, chain: Digest) -> Result<
 /// Checks the heights of one response. The inner error is worth another request, and the outer not.
 async fn follow(
     remote: &Remote,
-    auditor: &mut Auditor<'_>,
+    auditor: &mut Auditor,
     last: Height,
     progress: &ProgressBar,
-) -> Result<Result<(), Fault>, Difference> {
+) -> Result<Result<(), Fault>, Failure> {
     let from = auditor.next_height();
     let mut heights = match remote.log(LogStart::Height(from), PAUSE).await {
         Ok(heights) => heights,
@@ -224,7 +243,7 @@ async fn follow(
     };
     while auditor.next_height() <= last {
         match heights.next().await {
-            Ok(Some(record)) => auditor.check(&record)?,
+            Ok(Some(record)) => check(auditor, &record)?,
             Ok(None) if auditor.next_height() > from => break,
             Ok(None) => return Ok(Err(Fault::TimedOut)),
             Err(fault) => return Ok(Err(fault)),

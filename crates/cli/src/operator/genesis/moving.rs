@@ -8,7 +8,7 @@ use tidewater_node::{KeyFile, load_chain, save_genesis};
 use tidewater_types::{Contribution, Role, ValidatorEntry, ValidatorId};
 
 use super::checked;
-use crate::operator::contribution::{self, Addresses, refuse};
+use crate::operator::contribution::{self, Addresses, Name, refuse};
 use crate::operator::setup::validator_of;
 use crate::output::{Failure, Format};
 
@@ -19,6 +19,8 @@ pub struct Move {
     key: PathBuf,
     #[command(flatten)]
     addresses: Addresses,
+    #[command(flatten)]
+    name: Name,
     /// Where to write the new contribution.
     #[arg(long, value_name = "FILE")]
     out: PathBuf,
@@ -50,17 +52,25 @@ pub struct Updated {
 
 pub fn sign(options: &Move) -> Result<Signed, Failure> {
     let KeyFile { key, usage, .. } = KeyFile::load(&options.key)?;
-    contribution::save(&options.out, &Contribution::sign(&key, usage, options.addresses.role()))?;
+    let moved = Contribution::named(&key, usage, options.addresses.role(), &options.name.name);
+    contribution::save(&options.out, &moved)?;
     Ok(Signed { contribution: options.out.clone() })
 }
 
 pub fn update(options: &Update) -> Result<Updated, Failure> {
     let chain = load_chain(&options.genesis)?;
-    let Contribution { role, key, signature, .. } = contribution::load(&options.contribution)?;
+    let Contribution { role, key, name, signature, .. } =
+        contribution::load(&options.contribution)?;
     let Role::Validator { address, api } = role else {
-        return Err(refuse(&options.contribution, "it is a venue's, and a venue has no address"));
+        return Err(refuse(&options.contribution, "it is not a validator's, so it has no address"));
     };
     let (validator, mut genesis) = (validator_of(&chain, &key)?, chain.genesis().clone());
+    let known = &chain.charter().validators[validator.index()].1.name;
+    if name != *known {
+        let problem =
+            format!("it must keep the name {known:?}; pass that to `genesis move --name`");
+        return Err(refuse(&options.contribution, &problem));
+    }
     let after = ValidatorEntry { key, address, api };
     let before = std::mem::replace(&mut genesis.validators[validator.index()], after.clone());
     if let Some(signed) = genesis.signatures.validators.get_mut(validator.index()) {

@@ -10,8 +10,8 @@ use serde_json::Value;
 use tidewater_ledger::State;
 use tidewater_types::contribution::is_private_api;
 use tidewater_types::{
-    AccountId, AccountsFile, Asset, AssetId, Chain, Digest, Genesis, Protocol, PublicKey,
-    ValidatorEntry, amount,
+    AccountId, AccountsFile, Asset, AssetId, Chain, Council, Digest, Genesis, MemberNames,
+    Protocol, PublicKey, ValidatorEntry, amount,
 };
 
 use super::holdings::Holdings;
@@ -33,6 +33,9 @@ pub struct Summary {
     /// Empty if they are in a file of accounts that was not given.
     assets: Vec<Supply>,
     members: Members,
+    /// Without one the chain can never change.
+    council: Option<Council>,
+    names: MemberNames,
     pub you: Option<Member>,
 }
 
@@ -95,11 +98,22 @@ impl Summary {
             protocol: genesis.protocol,
             assets: genesis.assets.iter().cloned().zip(supplies).map(supply).collect(),
             members,
+            council: genesis.council.clone(),
+            names: genesis.names.clone(),
             you: None,
         }
     }
 
     fn write_parameters(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match &self.council {
+            Some(Council { threshold, notice_s, members }) => writeln!(
+                f,
+                "Council     any {threshold} of {} can replace any key, and so take any account, \
+                 after {notice_s} s of notice",
+                members.len()
+            )?,
+            None => writeln!(f, "Council     NONE: no key, member or asset can ever be changed")?,
+        }
         writeln!(f, "Quota       each venue may open {} accounts or meters", self.open_quota)?;
         if self.protocol == Protocol::default() {
             return writeln!(f, "Protocol    the default parameters");
@@ -117,16 +131,21 @@ impl Summary {
 
     fn write_members(&self, f: &mut fmt::Formatter<'_>, assets: &[Asset]) -> fmt::Result {
         let signed = if self.signed { "each signed by its own key" } else { "NOT signed" };
+        let name = |names: &[String], number: usize| match names.get(number) {
+            Some(name) if !name.is_empty() => format!(" {name:?}"),
+            _ => String::new(),
+        };
         writeln!(f, "\nThe members, {signed}. Every number must be someone you know:")?;
         for (number, ValidatorEntry { key, address, api }) in
             self.members.validators.iter().enumerate()
         {
             let warning = if is_private_api(api) { "" } else { ", in PLAIN HTTP" };
             let (address, api) = (address.escape_debug(), api.escape_debug());
-            writeln!(f, "  validator {number}  {key}  at {address}, API {api}{warning}")?;
+            let name = name(&self.names.validators, number);
+            writeln!(f, "  validator {number}{name}  {key}  at {address}, API {api}{warning}")?;
         }
         for (number, VenueEntry { key, keeps }) in self.members.venues.iter().enumerate() {
-            write!(f, "  venue {number}  {key}")?;
+            write!(f, "  venue {number}{}  {key}", name(&self.names.venues, number))?;
             if let Some(keeps) = keeps {
                 let accounts: u32 = keeps.values().map(|kept| kept.accounts).sum();
                 write!(f, "  keeps {accounts} account{}", if accounts == 1 { "" } else { "s" })?;
@@ -135,6 +154,9 @@ impl Summary {
                 }
             }
             writeln!(f)?;
+        }
+        for (number, key) in self.council.iter().flat_map(|council| &council.members).enumerate() {
+            writeln!(f, "  councillor {number}{}  {key}", name(&self.names.councillors, number))?;
         }
         Ok(())
     }

@@ -2,16 +2,21 @@
 //!
 //! A file has its name only once it is whole and synced, and is never changed after. Every height
 //! proves itself, so a reader believes neither the folder nor the names.
+//!
+//! The folder also has the hand-overs that lead to its heights. Retired keys could sign any height of an
+//! epoch that has ended, so none of those is given out until the headers have been followed to the
+//! epoch's hand-over. That reads them twice.
 
+use std::collections::VecDeque;
 use std::fs::{self, File};
 use std::io::{self, BufReader, Read, Write};
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
 use std::{fmt, vec};
 
+use tidewater_client::EpochsFile;
 use tidewater_types::api::{Frames, put_frame};
 use tidewater_types::protocol::MAX_HEIGHT_WEIGHT;
-use tidewater_types::{Chain, Digest, Height, HeightRecord};
+use tidewater_types::{Digest, Epoch, Epochs, Header, Height, HeightRecord};
 
 use crate::feed::Sink;
 use crate::operator::cannot_write;
@@ -19,12 +24,15 @@ use crate::output::Failure;
 
 const EXTENSION: &str = ".log.zst";
 const UNFINISHED: &str = "unfinished";
+const HAND_OVERS: &str = "hand-overs";
 /// About a day's heights share a subfolder, so that old ones are easily moved elsewhere.
 const FOLDER_HEIGHTS: u64 = 1_000_000;
 /// A file is ended early once it holds this much, uncompressed.
 const FILE_BYTES: usize = 256 << 20;
 /// The batches and results of the heaviest height, and ample room for its certificate.
 const MAX_FRAME_BYTES: usize = HeightRecord::max_body_bytes(MAX_HEIGHT_WEIGHT) as usize + (1 << 20);
+/// A reader keeps one digest for so many heights of an ended epoch, and holds so many heights at once.
+const MARK_EVERY: u64 = 64;
 
 /// One file, and the heights that its name says that it holds.
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
@@ -72,7 +80,20 @@ fn list(folder: &Path) -> Result<Vec<Listed>, Failure> {
 
 /// Verified heights without a gap, up to the last that the folder held when it was opened.
 pub struct Reader {
-    chain: Arc<Chain>,
+    epochs: Epochs,
+    records: Records,
+    /// The digest of the last header, if that is known from elsewhere to chain to a hand-over.
+    anchor: Option<Digest>,
+    /// The last epoch whose headers have been followed to its hand-over.
+    chained: Option<Epoch>,
+    /// Some digests that were found on that way, and the last. Those that have been reached are gone.
+    marks: VecDeque<(Height, Digest)>,
+    /// Heights that have been read again since, and lead to such a digest.
+    ready: VecDeque<HeightRecord>,
+}
+
+/// The same heights, with nothing verified.
+struct Records {
     files: vec::IntoIter<Listed>,
     open: Option<OpenFile>,
     next: Height,
@@ -88,20 +109,135 @@ struct OpenFile {
 impl Reader {
     /// Starts at `first`, or else at the first height that there is. Files may overlap, as when two
     /// exports have been copied into one folder.
-    pub fn open(folder: &Path, chain: Arc<Chain>, first: Option<Height>) -> Result<Self, Failure> {
-        let files = list(folder)?;
-        let empty = || Failure::new("not_held", format!("{} holds no history", folder.display()));
-        let last = files.iter().map(|file| file.last).max().ok_or_else(empty)?;
-        let next = first.unwrap_or(files[0].first);
-        Ok(Self { chain, files: files.into_iter(), open: None, next, last })
+    ///
+    /// It cannot tell that the folder has left out a hand-over. `Access::history` can.
+    pub fn open_offline(
+        folder: &Path,
+        known: &Epochs,
+        first: Option<Height>,
+    ) -> Result<Self, Failure> {
+        let (records, mut epochs) = (Records::open(folder, first)?, known.clone());
+        EpochsFile(folder.join(HAND_OVERS)).load_into(&mut epochs)?;
+        let (marks, ready) = Default::default();
+        Ok(Self { epochs, records, anchor: None, chained: None, marks, ready })
+    }
+
+    /// The epochs that were known, with those that the folder adds.
+    pub fn epochs(&self) -> &Epochs {
+        &self.epochs
     }
 
     /// The last height that it will give.
     pub fn last(&self) -> Height {
-        self.last
+        self.records.last
+    }
+
+    /// Takes the digest that its last header must have. Without that, a folder that stops short of the
+    /// hand-over of an epoch that has ended cannot give that epoch's heights.
+    pub fn ending_with(self, anchor: Option<Digest>) -> Self {
+        Self { anchor, ..self }
     }
 
     pub fn next(&mut self) -> Result<Option<HeightRecord>, Failure> {
+        if self.ready.is_empty() {
+            self.ready = self.read_to_a_mark()?.into();
+        }
+        Ok(self.ready.pop_front())
+    }
+
+    /// The next height, and in an epoch that has ended, those up to the next mark. A file need not be
+    /// the same each time that it is read: a store gave the true one only to [`Self::follow`].
+    fn read_to_a_mark(&mut self) -> Result<Vec<HeightRecord>, Failure> {
+        let Some(first) = self.next_certified()? else { return Ok(Vec::new()) };
+        let (mut last, mut records) = (*first.header(), vec![first]);
+        if let Some(end) =
+            self.epochs.end_of(last.epoch).filter(|_| self.chained < Some(last.epoch))
+        {
+            self.marks = self.follow(&last, end.header())?;
+            self.chained = Some(last.epoch);
+        }
+        let Some((height, digest)) = self.marks.pop_front() else { return Ok(records) };
+        while last.height < height
+            && let Some(next) = self.next_certified()?
+            && next.header().previous == last.digest()
+        {
+            last = *next.header();
+            records.push(next);
+        }
+        let changed = || self.records.damaged("it has changed while it was being read".into());
+        (last.digest() == digest).then_some(records).ok_or_else(changed)
+    }
+
+    #[expect(
+        clippy::disallowed_methods,
+        reason = "`Access::history` sees to the epoch, for whoever does not ask to be offline"
+    )]
+    fn next_certified(&mut self) -> Result<Option<HeightRecord>, Failure> {
+        let Some(record) = self.records.next()? else { return Ok(None) };
+        let false_height =
+            |why| format!("height {} is not of this chain, since {why}", record.height());
+        let verified = self.epochs.verify(&record.certified).and_then(|()| record.verify_parts());
+        let verified = verified.and_then(|()| record.verify_results());
+        verified.map_err(|why| self.records.damaged(false_height(why)))?;
+        Ok(Some(record))
+    }
+
+    /// Follows the headers after `first`, which has just been read, towards the hand-over `end`, and
+    /// gives the marks.
+    fn follow(&self, first: &Header, end: &Header) -> Result<VecDeque<(Height, Digest)>, Failure> {
+        let (height, epoch) = (end.height.min(self.last()), end.epoch);
+        let Some(target) = (height == end.height).then(|| end.digest()).or(self.anchor) else {
+            let message = format!(
+                "the history stops at height {height}, and its epoch {epoch} ended at {}. Retired keys \
+                 could have signed what does not lead there, so export it at least that far",
+                end.height
+            );
+            return Err(Failure::new("not_held", message));
+        };
+        let (mut records, mut digest) = (self.records.up_to(height), first.digest());
+        let forged = |height| {
+            let message = format!(
+                "height {height} of the history does not lead to the hand-over of epoch {epoch}, so it \
+                 or the next was forged with retired keys; replace the files with another copy"
+            );
+            Failure::new("bad_history", message)
+        };
+        let mut marks = VecDeque::new();
+        while let Some(record) = records.next()? {
+            let before = record.height() - 1;
+            if record.header().previous != digest {
+                return Err(forged(before));
+            }
+            marks.extend(before.0.is_multiple_of(MARK_EVERY).then_some((before, digest)));
+            digest = record.header().digest();
+        }
+        marks.push_back((height, target));
+        if digest == target { Ok(marks) } else { Err(forged(height)) }
+    }
+}
+
+impl Records {
+    fn open(folder: &Path, first: Option<Height>) -> Result<Self, Failure> {
+        let files = list(folder)?;
+        let empty = || Failure::new("not_held", format!("{} holds no history", folder.display()));
+        let last = files.iter().map(|file| file.last).max().ok_or_else(empty)?;
+        let next = first.unwrap_or(files[0].first);
+        Ok(Self { files: files.into_iter(), open: None, next, last })
+    }
+
+    /// Another reader from the same place, that stops at `last`.
+    fn up_to(&self, last: Height) -> Self {
+        let open = self.open.iter().map(|file| file.listed.clone());
+        let files = Vec::from_iter(open.chain(self.files.clone())).into_iter();
+        Self { files, open: None, next: self.next, last }
+    }
+
+    /// Blames the file that the last height came from.
+    fn damaged(&self, why: String) -> Failure {
+        self.open.as_ref().expect("a height has been read").listed.damaged(why)
+    }
+
+    fn next(&mut self) -> Result<Option<HeightRecord>, Failure> {
         let next = self.next;
         if next > self.last {
             return Ok(None);
@@ -112,9 +248,6 @@ impl Reader {
         };
         let file = self.open.insert(file);
         let record = file.read(next).map_err(|why| file.listed.damaged(why))?;
-        let false_height = |why| format!("height {next} is not of this chain, since {why}");
-        let verified = record.verify(&self.chain).and_then(|()| record.verify_results());
-        verified.map_err(|why| file.listed.damaged(false_height(why)))?;
         self.next = next + 1;
         Ok(Some(record))
     }
@@ -160,6 +293,8 @@ pub struct Writer {
     next: Height,
     /// The digest that the next height must name, if the height before is known.
     previous: Option<Digest>,
+    /// Those whose hand-overs the folder has.
+    epochs: Epochs,
     draft: Option<Draft>,
 }
 
@@ -170,8 +305,13 @@ struct Draft {
 }
 
 impl Writer {
-    /// Goes on after the folder's last height. An empty one starts at `first`.
-    pub fn open(folder: &Path, chain: &Arc<Chain>, first: Height) -> Result<Self, Failure> {
+    /// Goes on after the folder's last height. An empty one starts at `first`. The folder's hand-overs
+    /// are added to `known`.
+    #[expect(
+        clippy::disallowed_methods,
+        reason = "this is its own last height, which the next from the validators must name"
+    )]
+    pub fn open(folder: &Path, known: &mut Epochs, first: Height) -> Result<Self, Failure> {
         let handle = fs::create_dir_all(folder).and_then(|()| File::open(folder));
         let handle = handle.map_err(|error| cannot_write(folder, error))?;
         if handle.try_lock().is_err() {
@@ -180,10 +320,19 @@ impl Writer {
             return Err(Failure::new("history_locked", message));
         }
         let last = list(folder)?.iter().map(|file| file.last).max();
-        let read = |last| Reader::open(folder, chain.clone(), Some(last))?.next();
-        let previous = last.map(read).transpose()?.flatten().map(|last| last.header().digest());
+        let mut epochs = Epochs::new(known.chain_at(Height(0)).clone());
+        EpochsFile(folder.join(HAND_OVERS)).load_into(&mut epochs)?;
+        EpochsFile(folder.join(HAND_OVERS)).load_into(known)?;
+        let read = |last| {
+            let mut records = Records::open(folder, Some(last))?;
+            let record = records.next()?.expect("it holds its last height");
+            let false_height = |why| format!("height {last} is not of this chain, since {why}");
+            epochs.verify(&record.certified).map_err(|why| records.damaged(false_height(why)))?;
+            Ok::<_, Failure>(record.header().digest())
+        };
+        let previous = last.map(read).transpose()?;
         let next = last.map_or(first, |last| last + 1);
-        Ok(Self { folder: folder.into(), handle, next, previous, draft: None })
+        Ok(Self { folder: folder.into(), handle, next, previous, epochs, draft: None })
     }
 
     /// The height that it needs next.
@@ -219,11 +368,18 @@ impl Writer {
 }
 
 impl Sink for Writer {
-    fn take(&mut self, record: &HeightRecord) -> Result<(), Failure> {
+    fn take(&mut self, record: &HeightRecord, epochs: &Epochs) -> Result<(), Failure> {
         assert_eq!(record.height(), self.next, "heights come in order");
         if self.previous.is_some_and(|previous| previous != record.header().previous) {
             let problem = "does not follow the last that was exported; the chain has two histories";
             return Err(Failure::new("forked", format!("height {} {problem}", self.next)));
+        }
+        // Only as far as its heights go, so that the folder never has a loose end by itself.
+        let lacking = record.header().epoch.since(self.epochs.epoch()) as usize;
+        if lacking > 0 {
+            let new = epochs.since(self.epochs.epoch())[..lacking].iter().cloned();
+            self.epochs.extend(new).map_err(|why| Failure::new("forked", why))?;
+            EpochsFile(self.folder.join(HAND_OVERS)).save(&self.epochs)?;
         }
         let bytes = self.append(record).map_err(|error| cannot_write(&self.folder, error))?;
         (self.next, self.previous) = (self.next + 1, Some(record.header().digest()));

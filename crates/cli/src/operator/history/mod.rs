@@ -12,7 +12,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use serde::Serialize;
-use tidewater_node::{KeyFile, NodeConfig, load_chain, start_logging};
+use tidewater_node::{KeyFile, NodeConfig, start_logging};
 use tidewater_store::{Folder, Import};
 use tidewater_types::Height;
 
@@ -21,7 +21,7 @@ use self::files::Writer;
 use super::setup::validator_of;
 use crate::feed::Feed;
 use crate::output::{Failure, Format};
-use crate::venue::{Caller, Genesis};
+use crate::venue::{Caller, Following, Genesis};
 use crate::when::When;
 
 #[derive(clap::Subcommand)]
@@ -63,6 +63,8 @@ pub struct Restore {
     #[arg(long, value_name = "FILE")]
     config: PathBuf,
     #[command(flatten)]
+    following: Following,
+    #[command(flatten)]
     format: Format,
 }
 
@@ -87,10 +89,9 @@ pub fn run(step: &Step) -> ExitCode {
 }
 
 fn export(options: &Export) -> Result<Exported, Failure> {
-    let chain = options.genesis.load()?;
-    let identity = options.caller.identity(&chain)?;
-    let mut writer = Writer::open(&options.folder, &chain, Height(options.from))?;
-    let feed = Feed { chain, identity, first: writer.next(), until: options.until, history: None };
+    let mut access = options.caller.access(&options.genesis)?;
+    let mut writer = Writer::open(&options.folder, &mut access.known, Height(options.from))?;
+    let feed = Feed { access, first: writer.next(), until: options.until, history: None };
     feed.pour(&mut writer, Duration::from_secs(options.file_seconds))?;
     Ok(Exported { height: writer.next() - 1 })
 }
@@ -101,12 +102,25 @@ fn restore(options: &Restore) -> Result<Restored, Failure> {
         let message = "this validator would prune what is restored; set `archive = true` first";
         return Err(Failure::new("not_an_archive", message));
     }
-    let chain = Arc::new(load_chain(&config.genesis)?);
-    let id = validator_of(&chain, &KeyFile::load_for(&config.key_file, &chain)?.public())?;
-    let mut reader = Reader::open(&options.folder, chain.clone(), None)?;
+    let mut access = options.following.of(&config.genesis).access(None)?;
+    let chain = access.known.chain_at(Height(0)).clone();
+    let key = KeyFile::load_for(&config.key_file, &chain)?.public();
+    let id = config.number.map_or_else(|| validator_of(&chain, &key), Ok)?;
+    // The folder is looked at first, so that a wrong path leaves the validator's as it was.
+    Reader::open_offline(&options.folder, &access.known, None)?;
     let mut import = Import::open(Arc::new(Folder::lock(&config.data_dir)?), chain, id)?;
+    let forked = |why| Failure::new("forked", why);
+    access.known.extend(import.epochs().hand_overs().iter().cloned()).map_err(forked)?;
+    let mut reader = Reader::open_offline(&options.folder, &access.known, None)?;
+    access.known = reader.epochs().clone();
+    access.check_trusted()?;
     let mut added = 0;
     while let Some(record) = reader.next()? {
+        while import.epochs().epoch() < record.header().epoch {
+            let next =
+                access.known.end_of(import.epochs().epoch()).expect("it verified the height");
+            import.add_hand_over(next.clone())?.map_err(forked)?;
+        }
         added += u64::from(import.add(record)?);
     }
     import.finish()?;

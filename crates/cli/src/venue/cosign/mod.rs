@@ -11,8 +11,8 @@ use std::time::Duration;
 use std::{fmt, fs};
 
 use serde::Serialize;
-use tidewater_client::{Consent, Draft, Error, Settled};
-use tidewater_types::{Chain, Digest, VenueId, Wire};
+use tidewater_client::{Consent, Draft, DraftError, Error, Settled, Venue};
+use tidewater_types::{Digest, Epochs, VenueId, Wire};
 
 use self::review::{Deadline, Review};
 use super::cycle_file::read_cycle;
@@ -65,6 +65,8 @@ pub struct ReviewOptions {
     venue: u16,
     #[command(flatten)]
     genesis: Genesis,
+    #[command(flatten)]
+    offline: super::Offline,
     #[command(flatten)]
     format: Format,
 }
@@ -135,7 +137,9 @@ pub fn run(step: &Step) -> ExitCode {
         Step::Review(options) => options.format.finish(review(options)),
         Step::Sign(options) => options.format.finish(sign(options)),
         Step::Settle(options) => options.end.finish(settle(options), true),
-        Step::Withdraw(options) => options.finish(withdraw(&options.desk), false),
+        Step::Withdraw(options) => {
+            options.finish(options.conclude(async |venue, id| venue.withdraw(id).await), false)
+        }
     }
 }
 
@@ -146,14 +150,23 @@ fn draft(options: &DraftOptions) -> Result<Written, Failure> {
     desk.load()?.online(async |open| {
         let valid_for = Duration::from_secs(options.valid_for);
         let drafted = open.venue.draft(&desk.id, transactions, &cosigners, valid_for);
-        write(&options.out, &open.in_time(&desk.id, drafted).await?, open.venue.client().chain())
+        write(&options.out, &open.in_time(&desk.id, drafted).await?, &open.venue.client().epochs())
     })
 }
 
 fn review(options: &ReviewOptions) -> Result<Review, Failure> {
-    let chain = options.genesis.load()?;
-    let reader = known_venue(&chain, options.venue)?;
-    Ok(Review::new(&read(&options.draft)?, chain, reader).map_err(Error::from)?)
+    let draft = read(&options.draft)?;
+    let mut access = options.genesis.access(None)?;
+    let carried = access.known.extend(draft.hand_overs().iter().cloned());
+    carried.map_err(|why| Error::from(DraftError::FalseCouncil(why)))?;
+    if options.offline.must_ask(&access) {
+        access.known =
+            access.unsurveyed(true, async |client| Ok(Epochs::clone(&client.epochs())))?;
+    }
+    access.check_trusted()?;
+    let (unchecked, epochs) = (options.offline.unchecked(&access), access.known);
+    let reader = known_venue(epochs.latest(), options.venue)?;
+    Ok(Review::new(&draft, &epochs, reader, unchecked).map_err(Error::from)?)
 }
 
 fn sign(options: &SignOptions) -> Result<Written, Failure> {
@@ -170,31 +183,30 @@ fn sign(options: &SignOptions) -> Result<Written, Failure> {
     };
     desk.load()?.online(async |open| {
         let signed = open.before_deadline(open.venue.cosign(&desk.id, &draft, consent)).await?;
-        write(&options.out, &signed, open.venue.client().chain())
+        write(&options.out, &signed, &open.venue.client().epochs())
     })
 }
 
-fn settle(options: &SettleOptions) -> Result<Settled, Failure> {
+fn settle(options: &SettleOptions) -> Result<Fate, Failure> {
     let drafts = options.drafts.iter().map(|path| read(path)).collect::<Result<Vec<_>, _>>()?;
-    let id = &options.end.desk.id;
-    options
-        .end
-        .desk
-        .load()?
-        .online(async |open| open.in_time(id, open.venue.conclude(id, &drafts)).await)
-}
-
-fn withdraw(desk: &Desk) -> Result<Settled, Failure> {
-    desk.load()?.online(async |open| open.in_time(&desk.id, open.venue.withdraw(&desk.id)).await)
+    options.end.conclude(async |venue, id| venue.conclude(id, &drafts).await)
 }
 
 impl EndOptions {
+    /// Gets the batch's answer, and keeps its receipt.
+    fn conclude(
+        &self,
+        end: impl AsyncFnOnce(&Venue, &str) -> Result<Settled, Error>,
+    ) -> Result<Fate, Failure> {
+        self.desk.load()?.online(async |open| {
+            let settled = open.in_time(&self.desk.id, end(&open.venue, &self.desk.id)).await?;
+            Fate::keep(&open.venue.client().epochs(), &settled, self.receipts.as_deref())
+        })
+    }
+
     /// Reports the batch's answer, and fails unless it committed just if it was `meant_to`.
-    fn finish(&self, settled: Result<Settled, Failure>, meant_to: bool) -> ExitCode {
-        let as_meant = settled.as_ref().is_ok_and(|one| one.receipt().is_some() == meant_to);
-        let keep =
-            |one| Fate::keep(&self.desk.files.genesis.load()?, &one, self.receipts.as_deref());
-        let fate = settled.and_then(keep);
+    fn finish(&self, fate: Result<Fate, Failure>, meant_to: bool) -> ExitCode {
+        let as_meant = fate.as_ref().is_ok_and(|it| matches!(it, Fate::Committed(_)) == meant_to);
         let code = self.format.finish(fate.map(Ending));
         if as_meant { code } else { ExitCode::FAILURE }
     }
@@ -206,8 +218,8 @@ pub fn read(path: &Path) -> Result<Draft, Failure> {
 }
 
 /// The file appears whole, so a cosigner that watches for it never reads a part.
-fn write(path: &Path, draft: &Draft, chain: &Chain) -> Result<Written, Failure> {
-    let deadline = Deadline::of(draft, chain).map_err(Error::from)?;
+fn write(path: &Path, draft: &Draft, epochs: &Epochs) -> Result<Written, Failure> {
+    let deadline = Deadline::of(draft, epochs).map_err(Error::from)?;
     let fresh = path.with_added_extension("new");
     let written = fs::write(&fresh, draft.encode()).and_then(|()| fs::rename(&fresh, path));
     written.map_err(|why| unwritable(path, why))?;

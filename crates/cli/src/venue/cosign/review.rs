@@ -5,16 +5,16 @@
 
 use std::collections::BTreeMap;
 use std::fmt;
-use std::sync::Arc;
 
 use serde::Serialize;
 use tidewater_books::Time;
 use tidewater_client::{Draft, DraftError};
 use tidewater_types::api::BatchJson;
 use tidewater_types::{
-    AccountId, AssetId, Chain, Digest, Instruction, Posting, Signers, Transaction, VenueId,
+    AccountId, AssetId, Digest, Epochs, Instruction, Posting, Signers, Transaction, VenueId,
 };
 
+use crate::venue::Unchecked;
 use crate::venue::assets::Assets;
 use crate::venue::words;
 
@@ -25,6 +25,8 @@ pub struct Review {
     unsigned: Vec<VenueId>,
     #[serde(flatten)]
     deadline: Deadline,
+    #[serde(flatten)]
+    unchecked: Unchecked,
     /// Those that the draft proves to be accounts.
     accounts: BTreeMap<AccountId, Described>,
     #[serde(skip)]
@@ -51,8 +53,8 @@ pub struct Deadline {
 }
 
 impl Deadline {
-    pub fn of(draft: &Draft, chain: &Chain) -> Result<Self, DraftError> {
-        let life_ms = draft.life(chain)?.map(|life| life.as_millis() as u64);
+    pub fn of(draft: &Draft, epochs: &Epochs) -> Result<Self, DraftError> {
+        let life_ms = draft.life(epochs)?.map(|life| life.as_millis() as u64);
         Ok(Self { expires_at: Time(draft.batch().terms().valid_until), life_ms })
     }
 }
@@ -68,24 +70,30 @@ impl fmt::Display for Deadline {
 }
 
 impl Review {
-    pub fn new(draft: &Draft, chain: Arc<Chain>, reader: VenueId) -> Result<Self, DraftError> {
-        draft.verify(&chain)?;
+    pub fn new(
+        draft: &Draft,
+        epochs: &Epochs,
+        reader: VenueId,
+        unchecked: Unchecked,
+    ) -> Result<Self, DraftError> {
+        let draft = &draft.verify_offline(epochs)?;
         let signers = draft.batch().signers();
         if !signers.contains(reader) {
             return Err(DraftError::NotAsked(reader));
         }
         let accounts =
-            draft.accounts(&chain)?.into_iter().filter(|(_, one)| one.meter_of.is_none());
+            draft.accounts(epochs)?.into_iter().filter(|(_, one)| one.meter_of.is_none());
         let accounts =
             accounts.map(|(id, one)| (id, Described { asset: one.asset, venue: one.venue }));
-        let mut assets = Assets::new(&chain);
-        assets.learn_from_draft(draft)?;
+        let mut assets = Assets::new(epochs.latest());
+        assets.learn_from_draft(draft, epochs)?;
         Ok(Self {
             digest: draft.batch().digest(),
             batch: draft.batch().into(),
             unsigned: draft.unsigned(),
-            deadline: Deadline::of(draft, &chain)?,
+            deadline: Deadline::of(draft, epochs)?,
             accounts: accounts.collect(),
+            unchecked,
             signers,
             reader,
             assets,
@@ -169,6 +177,7 @@ impl Review {
 impl fmt::Display for Review {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let BatchJson { venue, ref cosigners, ref txs, .. } = self.batch;
+        write!(f, "{}", self.unchecked)?;
         writeln!(
             f,
             "Venue {venue} asks {} to co-sign. You are venue {}.",

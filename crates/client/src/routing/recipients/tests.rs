@@ -3,7 +3,8 @@ use super::super::fixture::{ms, round_trip, virginia};
 use super::*;
 
 const FULL_BATCH: usize = 22 << 10;
-const ESCAPE: Escape = Escape { standbys: 4, step: ms(100), overdue: ms(1000) };
+const ESCAPE: Escape =
+    Escape { standbys: 4, step: ms(100), overdue: ms(1000), head_start_for_a_mib: ms(16) };
 
 fn cycle(ranking: &Ranking, via: &[u16], batches: usize, now: Instant) -> Vec<Recipients> {
     let (order, via) = (&ranking.order(now), &Vec::from_iter(via.iter().copied().map(ValidatorId)));
@@ -38,7 +39,7 @@ fn requests_in_a_minute(setback: Setback) -> usize {
 #[test]
 fn a_hold_is_that_of_the_one_ahead_and_the_round_trip_to_it_and_a_step() {
     let (_, recipients, _) = one_part(150);
-    assert_eq!(shape(recipients.first()), [(0, 0), (8, 101), (16, 202), (12, 101), (132, 313)]);
+    assert_eq!(shape(recipients.first()), [(0, 0), (8, 101), (16, 202), (12, 101), (30, 213)]);
 }
 
 #[test]
@@ -86,6 +87,42 @@ fn a_part_goes_to_others_once_most_of_its_recipients_are_down() {
     first.iter().for_each(|one| ranking.health.lost(one.validator));
     let next = recipients.poll(&ranking, now);
     assert_eq!((next.len(), next[0].hold, next[0].round_trip), (3, UNLESS_SEEN, ms(65)));
+}
+
+#[test]
+fn a_part_goes_to_others_once_its_recipients_have_left_the_committee() {
+    let (mut ranking, mut recipients, now) = one_part(150);
+    let leavers = ValidatorSet::from_iter(recipients.first().iter().map(|one| one.validator));
+    ranking.seat(ranking.health.members() - leavers, |_| 0);
+    let next = recipients.poll(&ranking, now);
+    assert!(!next.is_empty() && next.iter().all(|one| !leavers.contains(one.validator)));
+}
+
+#[test]
+fn when_the_near_recipients_are_down_their_replacement_does_not_wait_for_a_far_one() {
+    let (mut ranking, mut recipients, now) = one_part(150);
+    (0..150).step_by(8).for_each(|id| ranking.health.lost(ValidatorId(id)));
+    assert_eq!(shape(&recipients.poll(&ranking, now)), [(1, 1)]);
+}
+
+#[test]
+fn the_carriers_of_a_large_cycle_have_a_longer_head_start() {
+    let now = Instant::now();
+    let ranking = virginia(150, now);
+    let head_start = |batches| cycle(&ranking, &[], batches, now)[0].head_start().as_millis();
+    assert_eq!(head_start(1), 10);
+    assert!((200..230).contains(&head_start(625)));
+}
+
+#[test]
+fn the_far_standbys_are_more_than_f_apart_in_the_ranking() {
+    let now = Instant::now();
+    let ranking = virginia(150, now);
+    let ranked = ranking.order(now).validators;
+    let rank = |one: Recipient| ranked.iter().position(|&id| id == one.validator).unwrap();
+    for part in cycle(&ranking, &[], 25, now) {
+        assert!(rank(part.first()[3]).abs_diff(rank(part.first()[4])) > 49);
+    }
 }
 
 #[test]

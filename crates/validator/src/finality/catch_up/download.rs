@@ -11,15 +11,13 @@ use std::time::Duration;
 use bytes::Bytes;
 use tidewater_types::{Committee, Height, HeightRecord, ValidatorId, ValidatorSet};
 
+use super::WINDOW_SLICES;
 use super::offers::Offer;
 use super::requests::Requests;
 use crate::Query;
 use crate::finality::execution::Task;
 use crate::outbox::Outbox;
 use crate::peers::Peers;
-
-/// The most pieces that may wait for execution to check them.
-const MAX_BEING_CHECKED: usize = 32;
 
 pub(super) struct Download {
     pub(super) height: Height,
@@ -92,7 +90,7 @@ impl Download {
             Stage::CheckingManifest(..) => Vec::new(),
             Stage::Pieces { missing, being_checked, .. } => (missing.iter())
                 .filter(|index| !being_checked.contains_key(index))
-                .take(MAX_BEING_CHECKED.saturating_sub(being_checked.len()))
+                .take(WINDOW_SLICES.saturating_sub(being_checked.len()))
                 .map(|&index| Query::Piece { height, index })
                 .collect(),
         };

@@ -9,15 +9,15 @@ use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use bytes::Bytes;
-use tidewater_consensus::Orderer;
-use tidewater_types::{Chain, Height, ValidatorId, ValidatorSet};
+use tidewater_types::{Epochs, Height, ValidatorId, ValidatorSet};
 
 use super::FAR_BEHIND_HEIGHTS;
 use super::heights::verified;
+use super::lineage::Lineage;
 use super::requests::Requests;
 use crate::outbox::Outbox;
 use crate::peers::Peers;
-use crate::{Effect, Query, Record};
+use crate::{Effect, EpochRound, Query, Record};
 
 #[derive(Default)]
 pub(super) struct Mending {
@@ -39,11 +39,13 @@ impl Mending {
     pub(super) fn ask(
         &mut self,
         next: Height,
+        lineage: &mut Lineage,
         requests: &mut Requests,
         peers: &mut Peers,
         now: Duration,
     ) {
         let Some((from, last)) = self.wanted.take().map(RangeInclusive::into_inner) else { return };
+        let Some(last) = lineage.reach(from, last) else { return };
         let count = next.min(last + 1).since(from).min(FAR_BEHIND_HEIGHTS) as u16;
         if count == 0 {
             return;
@@ -71,15 +73,15 @@ impl Mending {
         peer: ValidatorId,
         (from, count): (Height, u16),
         answer: &Bytes,
-        chain: &Chain,
+        (epochs, lineage): (&Epochs, &Lineage),
         outbox: &mut Outbox,
     ) -> Option<()> {
-        let records = verified(from, count, answer, chain)?;
+        let records = verified(from, count, answer, (epochs, lineage))?;
         self.asked.retain(|_, query| *query != Query::Heights { from, count });
         self.helper = Some(peer);
         tracing::info!(%from, count = records.len(), "mended heights that the disk had lost");
         for (record, _) in records {
-            let collected = Orderer::resume(chain, &record.resume).ok()?.collected();
+            let collected = EpochRound::collected_by(&record, epochs)?;
             outbox.push(Effect::Append(Record::Height { record: record.into(), collected }));
         }
         Some(())

@@ -1,17 +1,17 @@
-//! The requests of state transfer that are in flight, at most one to each peer. Long answers come in
-//! slices, and are reassembled here.
+//! The requests of state transfer that are in flight, at most one to each peer. So a peer that is slow
+//! to answer is asked for nothing else meanwhile. Long answers come in slices, and are reassembled here.
 //!
 //! There is no fixed limit on the length of an answer, since a true height or manifest can be very
 //! large. Instead, a second slice is asked for only if the genesis, or a certified header in the first
 //! slice, allows the length that the peer claims.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use tidewater_types::{Chain, Domain, Height, ValidatorId, ValidatorSet, Wire};
+use tidewater_types::{Domain, Epochs, Height, MAX_VALIDATORS, ValidatorId, ValidatorSet, Wire};
 
+use super::WINDOW_SLICES;
 use super::timeouts::Timeouts;
 use crate::finality::history::{SLICE_BYTES, longest_answer};
 use crate::outbox::Outbox;
@@ -19,10 +19,7 @@ use crate::peers::Budget;
 use crate::peers::{Peer, Peers};
 use crate::{Message, Query, Request};
 
-const MAX_UNDER_WAY: usize = 16;
-/// Long answers take turns to be put together, as many as fit in this and always one.
-const ASSEMBLY_BYTES: u64 = 256 << 20;
-/// Shuffles those turns.
+/// Shuffles the turns in which long answers are put together.
 const TURN: Domain = Domain::new("tidewater/assembly-turn");
 
 struct Flight {
@@ -41,12 +38,9 @@ struct Flight {
 struct Source {
     /// Mirrors what the peer will serve us, with room to spare.
     budget: Budget,
-    resting_until: Duration,
     /// Until then it is not asked for heights, since it lacked some. It is still asked for a
     /// checkpoint, which we need quickly if the heights have been pruned.
     lacks_heights_until: Duration,
-    /// Grows with each timeout, so that a slow link is used in the end if there is no other.
-    timeout: Duration,
 }
 
 /// How a request ended.
@@ -58,7 +52,7 @@ pub(super) enum Answer {
 }
 
 pub(super) struct Requests {
-    chain: Arc<Chain>,
+    pub(super) epochs: Epochs,
     timeouts: Timeouts,
     flights: BTreeMap<ValidatorId, Flight>,
     sources: Vec<Source>,
@@ -69,17 +63,15 @@ pub(super) struct Requests {
 
 impl Requests {
     /// `first_id` should differ between starts, so that no old reply fits a new request.
-    pub(super) fn new(chain: Arc<Chain>, timeouts: Timeouts, first_id: u64) -> Self {
-        let committee = chain.committee();
+    pub(super) fn new(epochs: Epochs, timeouts: Timeouts, first_id: u64) -> Self {
+        let committee = epochs.latest().committee();
         let source = |_| Source {
             budget: Peers::history_budget(committee, 2),
-            resting_until: Duration::ZERO,
             lacks_heights_until: Duration::ZERO,
-            timeout: timeouts.first,
         };
-        let sources = committee.members().map(source).collect();
+        let sources = (0..MAX_VALIDATORS).map(source).collect();
         Self {
-            chain,
+            epochs,
             timeouts,
             flights: BTreeMap::new(),
             sources,
@@ -116,7 +108,7 @@ impl Requests {
         suits: impl Fn(ValidatorId, &Peer) -> bool,
         now: Duration,
     ) -> Option<ValidatorId> {
-        let has_room = self.under_way(now).count() < MAX_UNDER_WAY;
+        let has_room = self.under_way(now).count() < WINDOW_SLICES;
         self.ask_beyond_limit(query, peers, |id, peer| has_room && suits(id, peer), now)
     }
 
@@ -131,11 +123,11 @@ impl Requests {
         let idle = |id: ValidatorId| {
             let source = &self.sources[id.index()];
             !self.flights.contains_key(&id)
-                && now >= source.resting_until
-                && (now >= source.lacks_heights_until || !matches!(query, Query::Heights { .. }))
+                && (now >= source.lacks_heights_until || !query.reads_the_log())
                 && source.budget.allows(now)
         };
-        let peer = peers.choose(|id, peer| idle(id) && suits(id, peer))?;
+        let peer = peers
+            .choose(|id, peer| idle(id) && !peer.standing.is_ignored(now) && suits(id, peer))?;
         self.next_id = self.next_id.wrapping_add(1);
         let (id, received) = (self.next_id, Vec::new());
         let flight =
@@ -162,25 +154,19 @@ impl Requests {
     pub(super) fn expire(&mut self, peers: &Peers, now: Duration) -> Vec<(ValidatorId, Query)> {
         self.flights.retain(|peer, _| peers.connected().contains(*peer));
         let is_late = |_: &_, flight: &mut Flight| flight.timeout.is_some_and(|due| now >= due);
-        let give_up = |(peer, flight): (ValidatorId, Flight)| {
-            let source = &mut self.sources[peer.index()];
-            source.resting_until = now + self.timeouts.rest_after_failing;
-            source.timeout = self.timeouts.longest.min(source.timeout * 2);
-            (peer, flight.query)
-        };
-        self.flights.extract_if(.., is_late).map(give_up).collect()
+        self.flights.extract_if(.., is_late).map(|(peer, flight)| (peer, flight.query)).collect()
     }
 
-    /// Sends the requests for slices that are due. A peer has one timeout for a whole answer of
-    /// the usual size, and only a full slice earns it another.
-    pub(super) fn send(&mut self, outbox: &mut Outbox, now: Duration) {
-        self.share_out_room();
+    /// Sends the requests for slices that are due, where long answers may take `capacity` bytes. A peer has
+    /// one timeout for a whole answer of the usual size, and only a full slice earns it another.
+    pub(super) fn send(&mut self, capacity: usize, outbox: &mut Outbox, now: Duration) {
+        self.share_out_room(capacity as u64);
         for (peer, flight) in &mut self.flights {
             let source = &mut self.sources[peer.index()];
             let may_go_on = flight.total == 0 || flight.has_room;
             if may_go_on && flight.timeout.is_none() && source.budget.allows(now) {
                 source.budget.spend(flight.query.cost(), now);
-                flight.timeout = Some(now + source.timeout);
+                flight.timeout = Some(now + self.timeouts.given_up);
                 let offset = flight.received.len() as u64;
                 outbox.send(
                     *peer,
@@ -202,8 +188,8 @@ impl Requests {
         let length = (flight.received.len() + bytes.len()) as u64;
         let continues = length < total && bytes.len() == SLICE_BYTES;
         if continues
-            && flight.received.is_empty()
-            && longest_answer(flight.query, &bytes, &self.chain) >= Some(total)
+            && flight.total == 0
+            && longest_answer(flight.query, &bytes, &self.epochs) >= Some(total)
         {
             flight.total = total;
         }
@@ -214,12 +200,9 @@ impl Requests {
 
         let Flight { query, mut received, .. } = self.flights.remove(&from)?;
         let answer = if total == 0 {
-            let source = &mut self.sources[from.index()];
-            match query {
-                Query::Heights { .. } => {
-                    source.lacks_heights_until = now + self.timeouts.rest_after_lacking
-                }
-                _ => source.resting_until = now + self.timeouts.rest_after_lacking,
+            if query.reads_the_log() {
+                let source = &mut self.sources[from.index()];
+                source.lacks_heights_until = now + self.timeouts.rest_after_lacking;
             }
             Answer::NotHeld
         } else if length != total {
@@ -238,21 +221,20 @@ impl Requests {
         self.flights.retain(|peer, flight| flight.total == 0 || wanted(*peer, flight.query));
     }
 
-    /// Gives long answers room, in a shuffled order. In the order that they came, `f` liars with
-    /// neighbouring ids could each take their time before any honest peer had a turn.
-    fn share_out_room(&mut self) {
+    /// Gives room to as many long answers as fit, and always to one. The rest begin again in their turn.
+    ///
+    /// The order is shuffled. In the order that they came, `f` liars with neighbouring ids could each take
+    /// their time before any honest peer had a turn.
+    fn share_out_room(&mut self, capacity: u64) {
         let mut long: Vec<_> = self.flights.values_mut().filter(|one| one.total > 0).collect();
         long.sort_by_cached_key(|flight| (!flight.has_room, TURN.hash_value(&flight.id)));
         let mut taken = 0;
         for flight in long {
-            flight.has_room |= taken == 0 || taken + flight.total <= ASSEMBLY_BYTES;
+            flight.has_room |= taken == 0 || taken + flight.total <= capacity;
             taken += flight.total;
+            if !flight.has_room {
+                flight.received = Vec::new();
+            }
         }
-    }
-
-    /// Leaves alone for a while a peer whose answer was false.
-    pub(super) fn distrust(&mut self, peer: ValidatorId, now: Duration) {
-        tracing::debug!(%peer, "a peer served false history");
-        self.sources[peer.index()].resting_until = now + self.timeouts.rest_after_failing * 2;
     }
 }

@@ -1,11 +1,11 @@
-use tidewater_types::{BatchTerms, Nonce, Timestamp, Transaction, ValidatorId};
+use tidewater_types::{BatchTerms, Nonce, Order, Timestamp, Transaction, ValidatorId};
 
 use super::*;
-use crate::fixture::{config, key};
+use crate::fixture::{config, hand_over, header, key};
 use crate::parcels::{Parcel, ParcelStore, Spent};
 
 const MB: usize = 1 << 20;
-const AMPLE: Capacity = Capacity { weight: usize::MAX >> 8, takes_any: true, bytes: usize::MAX };
+const AMPLE: Capacity = Capacity { weight: usize::MAX >> 8, bytes: usize::MAX };
 
 fn sized(venue: u16, nonce: u64, noops: usize) -> Batch {
     thread_local!(static CONFIG: Config = config(1));
@@ -32,7 +32,7 @@ fn ms(millis: u64) -> Duration {
 }
 
 fn submit_at(queue: &mut Queue, batch: &Batch, hold_ms: u64, at_ms: u64) -> bool {
-    queue.submit(Verified::vouch(batch.clone()), ms(hold_ms), ms(at_ms)).is_ok()
+    queue.submit(Verified::vouch(batch.clone(), Default::default()), ms(hold_ms), ms(at_ms)).is_ok()
 }
 
 fn submit(queue: &mut Queue, batch: &Batch, hold_ms: u64) -> bool {
@@ -57,9 +57,24 @@ fn pack(queue: &mut Queue, lapsed: u64, at_ms: u64) -> Vec<u64> {
 
 /// The venues of the batches that are packed into `window` at `ms`.
 fn venues(queue: &mut Queue, window: usize, at_ms: u64) -> Vec<u16> {
-    let capacity = Capacity { weight: window, takes_any: false, ..AMPLE };
+    let capacity = Capacity { weight: window, ..AMPLE };
     let batches = queue.pack(slot(1, 0), Round(0), capacity, |_| Elsewhere::Unseen, ms(at_ms));
     batches.iter().map(|batch| batch.terms().venue.0).collect()
+}
+
+#[test]
+fn a_new_epoch_carries_again_what_the_old_one_lost_unless_its_key_has_gone() {
+    let before = config(4);
+    let last = header(1, &"".into(), &[]);
+    let decree = hand_over(&before.chain, last, Order::Remove(VenueId(1))).decree;
+    let after = Config { chain: before.chain.next(&decree).unwrap().into(), ..before.clone() };
+    let mut queue = Queue::new(&before);
+    for (venue, nonce) in [(0, 0), (0, 2), (1, 3)] {
+        assert!(submit(&mut queue, &batch(venue, nonce), 0));
+    }
+    assert_eq!(pack(&mut queue, 5, 0).len(), 3);
+    queue.enter_epoch(&before.chain, &after, ms(0));
+    assert_eq!(pack(&mut queue, 0, 0), [0]);
 }
 
 #[test]

@@ -62,8 +62,8 @@ pub mod proposer {
     /// A vertex's parents, or else those whom it could cite, if the graph has a quorum.
     pub type Choice = Result<(Vec<Layer>, Vec<Hint>), Option<ValidatorSet>>;
 
-    /// The parents that the pacemaker takes once its deadline has passed, if they are a quorum. It hopes
-    /// for every vertex that is absent, which makes it least willing to cite a suspect.
+    /// The parents that the pacemaker takes once its deadline has passed, if they are a quorum. It then
+    /// hopes for nobody.
     pub(crate) fn parents(
         (graph, visibility, orderer): (&Graph, &Visibility, &Orderer),
         slot: Slot,
@@ -74,11 +74,10 @@ pub mod proposer {
         }
         let eligible = graph.authors(slot.round - 1) - convicted;
         let vote = orderer.leaders_of(slot.round - 1).into_iter().find(|id| eligible.contains(*id));
-        let others = graph.committee().members().filter(|id| *id != slot.author);
-        let coming = ValidatorSet::from_iter(others) - graph.authors(slot.round - 1) - convicted;
         let outlook = Outlook { convicted, is_bound_lifted: false };
         let view = View { graph, visibility, orderer, outlook };
-        let parents = parents::Parents::choose(&view, slot, vote, (suspects | convicted, coming));
+        let authors = [suspects | convicted, ValidatorSet::EMPTY, parents::hoarders(&view, slot)];
+        let parents = parents::Parents::choose(&view, slot, (vote, vote), authors);
         let cited = parents.cited;
         graph.committee().is_quorum(cited).then(|| parents.into_layers()).ok_or(Some(cited))
     }
@@ -111,6 +110,10 @@ pub mod context {
     pub struct Outbox(pub std::collections::VecDeque<Effect>);
 
     impl Outbox {
+        pub fn epoch(&self) -> tidewater_types::Epoch {
+            Default::default()
+        }
+
         pub fn push(&mut self, effect: Effect) {
             self.0.push_back(effect);
         }
@@ -123,7 +126,7 @@ pub mod context {
 
 pub mod disk {
     pub enum Withheld {
-        Words(super::Words),
+        Words(tidewater_types::Epoch, super::Words),
     }
 }
 
@@ -144,7 +147,7 @@ pub enum Effect {
 }
 
 pub enum Record {
-    Said(Words),
+    Said(tidewater_types::Epoch, Words),
 }
 
 pub enum Message {

@@ -147,8 +147,10 @@ impl<'a> Running<'a> {
         self.slow_path.speak(&self.graph, visibility, holdup, &mut cx);
         while let Some(effect) = cx.outbox.0.pop_front() {
             match effect {
-                Effect::Append(Record::Said(words)) => self.state.log.said.add(dag, &words, about),
-                Effect::Sync(Unsent(Withheld::Words(words))) => {
+                Effect::Append(Record::Said(_, words)) => {
+                    self.state.log.said.add(dag, &words, about)
+                }
+                Effect::Sync(Unsent(Withheld::Words(_, words))) => {
                     let is_echo = words.vouches.is_empty();
                     if !self.model.has(if is_echo {
                         Flaw::EchoUnsynced

@@ -7,9 +7,9 @@ pub mod forge;
 mod reading;
 
 use serde_json::{Value, json};
-use tidewater_types::{Batch, Chain, Wire};
+use tidewater_types::{Batch, Chain, Epochs, Wire};
 
-use self::forge::{ACCOUNT, Bytes, FIRST_NONCES, Forge, KINDS, NONCE, VENUE, unhex};
+use self::forge::{ACCOUNT, Bytes, Edit, FIRST_NONCES, Forge, KINDS, NONCE, VENUE, unhex};
 
 /// One line of `cases.txt`.
 pub struct Named {
@@ -53,24 +53,24 @@ impl Named {
 /// Makes cases on one chain.
 pub struct Cases<'a> {
     chain: &'a Chain,
+    epochs: Epochs,
     asked: Vec<Batch>,
 }
 
 impl<'a> Cases<'a> {
     pub fn new(chain: &'a Chain) -> Self {
-        let batch = |first_nonce| Batch::parse(Forge::true_batch(chain, first_nonce).0.into());
-        Self { chain, asked: FIRST_NONCES.map(|first| batch(first).unwrap()).into() }
+        let (epochs, honest) = (Forge::true_epochs(chain), &mut |_, bytes| bytes);
+        let forge = Forge::new(chain, &epochs, honest);
+        let asked =
+            FIRST_NONCES.map(|first| Batch::parse(forge.true_batch(first).0.into()).unwrap());
+        Self { chain, epochs, asked: asked.into() }
     }
 
     /// `reads` is null if the case is refused.
-    pub fn one(
-        &self,
-        kind: &str,
-        why: &str,
-        edit: &mut dyn FnMut(&'static str, Bytes) -> Bytes,
-    ) -> Value {
-        let bytes = Forge { chain: self.chain, edit }.build(kind);
-        let reads = reading::read(self.chain, &self.asked, kind, bytes.clone().into()).ok();
+    pub fn one(&self, kind: &str, why: &str, edit: Edit<'_>) -> Value {
+        let edit = &mut |site, bytes| edit(site, bytes);
+        let bytes = Forge::new(self.chain, &self.epochs, edit).build(kind);
+        let reads = reading::read(self, kind, bytes.clone().into()).ok();
         json!({"kind": kind, "why": why, "bytes": hex::encode(bytes), "reads": reads})
     }
 
@@ -96,7 +96,15 @@ impl<'a> Cases<'a> {
     /// The cases, with the questions that they answer.
     pub fn file(&self, cases: Vec<Value>) -> Value {
         let batches: Vec<_> = self.asked.iter().map(|batch| hex::encode(batch.bytes())).collect();
-        let asked = json!({"account": ACCOUNT, "venue": VENUE, "nonce": NONCE, "batches": batches});
+        let hand_overs = self.epochs.hand_overs().iter().map(|one| hex::encode(one.encode()));
+        let asked = json!({
+            "account": ACCOUNT,
+            "venue": VENUE,
+            "nonce": NONCE,
+            "batches": batches,
+            "founding": self.epochs.latest().genesis(),
+            "hand_overs": Vec::from_iter(hand_overs),
+        });
         json!({"asked": asked, "cases": cases})
     }
 }

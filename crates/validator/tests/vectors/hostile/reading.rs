@@ -1,16 +1,37 @@
 //! What the Rust library makes of a case, as a line that the other languages must write too.
 
+use std::sync::Arc;
+
 use anyhow::{Result, bail, ensure};
 use bytes::Bytes;
 use tidewater_types::api::{AccountRead, Answer, Lookup, NonceRead, Reply, ReplyDecoder};
 use tidewater_types::*;
 
+use super::Cases;
 use super::forge::{ACCOUNT, NONCE, VENUE};
 
-/// Fails if the bytes are refused. `asked` are the batches that an answer or a reply may be about.
-pub fn read(chain: &Chain, asked: &[Batch], kind: &str, bytes: Bytes) -> Result<String> {
+/// Fails if the bytes are refused.
+pub fn read(cases: &Cases<'_>, kind: &str, bytes: Bytes) -> Result<String> {
+    let Cases { chain, asked, .. } = cases;
+    let alone = || Chain::new(chain.genesis().clone()).map(|chain| Epochs::new(Arc::new(chain)));
+    let knowing = |count| {
+        let mut epochs = cases.epochs.clone();
+        while epochs.hand_overs().len() > count && epochs.pop() {}
+        epochs
+    };
     Ok(match kind {
-        "batch" => {
+        "hand_over" => {
+            let mut epochs = knowing(1);
+            epochs.push(HandOver::decode(&bytes)?)?;
+            epoch(&epochs)
+        }
+        "ended" => {
+            let certified = CertifiedHeader::decode(&bytes)?;
+            knowing(2).verify(&certified)?;
+            header(&certified)
+        }
+        "crossing" => replies(knowing(0), asked, &bytes)?,
+        "batch" | "decree" => {
             let batch = Batch::parse(bytes)?;
             Batch::verify_all(std::slice::from_ref(&batch), chain).map_err(|(_, why)| why)?;
             let (venue, (first, last)) = (batch.terms().venue, batch.nonces().into_inner());
@@ -44,8 +65,8 @@ pub fn read(chain: &Chain, asked: &[Batch], kind: &str, bytes: Bytes) -> Result<
                 Lookup::Unused(read) => nonces(&read),
             }
         }
-        "answered" | "expired" => answer(chain, &asked[0], &Answer::decode(&bytes)?)?,
-        "replies" => replies(chain, asked, &bytes)?,
+        "answered" | "expired" => answer(&alone()?, &asked[0], &Answer::decode(&bytes)?)?,
+        "replies" => replies(alone()?, asked, &bytes)?,
         "record" => {
             let record = HeightRecord::decode(&bytes)?;
             record.verify(chain)?;
@@ -57,21 +78,40 @@ pub fn read(chain: &Chain, asked: &[Batch], kind: &str, bytes: Bytes) -> Result<
     })
 }
 
-fn replies(chain: &Chain, asked: &[Batch], bytes: &[u8]) -> Result<String> {
+fn epoch(epochs: &Epochs) -> String {
+    let (chain, charter) = (epochs.latest(), epochs.latest().charter());
+    let member = |one: &Member| format!("{}:{}", one.key, hex::encode(&one.name));
+    let mut said = format!("epoch {} digest {} validators", charter.epoch, epochs.digest());
+    for (id, one) in &charter.validators {
+        let api = &chain.validator(*id).expect("it sits").api;
+        said += &format!(" {id}:{}:{}", member(one), hex::encode(api));
+    }
+    said += " venues";
+    for (id, one) in (0..).map(VenueId).zip(&charter.venues) {
+        said += &format!(" {}:{}", member(one), charter.removed.contains(id));
+    }
+    said += &format!(" council {}", charter.threshold);
+    charter.councillors.iter().fold(said, |said, one| format!("{said} {}", member(one)))
+}
+
+fn replies(mut epochs: Epochs, asked: &[Batch], bytes: &[u8]) -> Result<String> {
     let (mut decoder, mut said) = (ReplyDecoder::new(asked.to_vec()), Vec::new());
     decoder.push(bytes);
     while let Some((index, reply)) = decoder.pop()? {
+        epochs.extend(decoder.take_hand_overs())?;
         said.push(match reply {
-            Reply::Final(one) => format!("{index} {}", answer(chain, &asked[index], &one)?),
+            Reply::Final(one) => format!("{index} {}", answer(&epochs, &asked[index], &one)?),
             Reply::NotFinal(_) => "not final".into(),
         });
     }
+    epochs.extend(decoder.take_hand_overs())?;
     ensure!(decoder.is_between_replies(), "the response is cut short");
     Ok(said.join("; "))
 }
 
-fn answer(chain: &Chain, batch: &Batch, answer: &Answer) -> Result<String> {
-    answer.verify(chain, batch)?;
+fn answer(epochs: &Epochs, batch: &Batch, answer: &Answer) -> Result<String> {
+    epochs.verify(answer.certified())?;
+    answer.verify_path(batch)?;
     Ok(match answer {
         Answer::Committed(one) => format!("committed {}", receipt(one)),
         Answer::Superseded(one) => format!("superseded {}", receipt(one)),
@@ -103,6 +143,8 @@ fn outcome(outcome: Outcome) -> String {
         Outcome::Swept(amount) => format!("swept {amount}"),
         Outcome::Metered(meter) => format!("metered {meter}"),
         Outcome::RoomChanged(delta) => format!("room_changed {delta}"),
+        Outcome::Listed { asset, account } => format!("listed {asset} {account}"),
+        Outcome::Failed(Failure::Suspended { venue }) => format!("suspended {venue}"),
         Outcome::Failed(failure) => match failure.account() {
             Some(account) => format!("{} {account}", failure.code()),
             None => failure.code().into(),

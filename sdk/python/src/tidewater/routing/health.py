@@ -8,7 +8,9 @@ the client checks them all: a *sweep*.
 Each validator has at most one check under way, and there is at most one sweep in each `CHECK_TIMEOUT_S`.
 """
 
+from bisect import bisect_left
 from collections import deque
+from collections.abc import Collection
 from statistics import median_high
 
 CHECK_TIMEOUT_S = 2.0
@@ -24,24 +26,34 @@ class Health:
     def __init__(self, validators: int, first: int, now: float) -> None:
         """Starts with a check of every validator due. The rotation begins at `first`."""
         self.down: set[int] = set()
-        self._round_trips = [deque[float](maxlen=SAMPLES) for _ in range(validators)]
+        self._round_trips = {one: deque[float](maxlen=SAMPLES) for one in range(validators)}
+        self.members = list(range(validators))  # In rising order.
+        self._left: set[int] = set()  # Those who sat in an earlier epoch, and do not now.
         self._wanted = set(range(validators))
         self._under_way: set[int] = set()
         self._late_at: dict[int, float] = {}
         self._next, self._next_at = first, now + ROTATION_GAP_S
         self._wants_sweep, self._next_sweep_at = False, now
 
+    def seat(self, members: Collection[int]) -> None:
+        """Changes the committee. Each newcomer is due a check, and what was known of its number goes."""
+        for validator in set(members).difference(self.members):
+            self._round_trips[validator] = deque(maxlen=SAMPLES)
+            self._wanted.add(validator)
+        self._left = self._left.union(self.members).difference(members)
+        self.members, self.down = sorted(members), self.down.intersection(members)
+
     def worth_replacing(self) -> set[int]:
-        """Those who are down, unless most are. Then the fault is this venue's own, or the whole chain's."""
-        return set() if 2 * len(self.down) > len(self._round_trips) else self.down
+        """Those who have left, and those who are down unless most are: that is no validator's fault."""
+        return self._left if 2 * len(self.down) > len(self.members) else self._left | self.down
 
     def round_trip(self, validator: int, default: float) -> float:
         """The least of the recent ones, since load and queues only ever add to one."""
-        return min(self._round_trips[validator], default=default)
+        return min(self._round_trips.get(validator, ()), default=default)
 
     def has_measured(self, enough: int) -> bool:
         """Whether `enough` are up and well measured, or all who may yet turn out so."""
-        up = [samples for validator, samples in enumerate(self._round_trips) if validator not in self.down]
+        up = [self._round_trips[one] for one in self.members if one not in self.down]
         return sum(len(samples) >= FIRST_SAMPLES for samples in up) >= min(enough, len(up))
 
     def start_checks(self, now: float) -> set[int]:
@@ -51,11 +63,11 @@ class Health:
             self.lost(validator)
         if self._wants_sweep and self._next_sweep_at <= now:
             self._wants_sweep, self._next_sweep_at = False, now + CHECK_TIMEOUT_S
-            self._wanted.update(range(len(self._round_trips)))
+            self._wanted.update(self.members)
         if self._next_at <= now:
-            self._wanted.add(self._next)
-            self._next, self._next_at = (self._next + 1) % len(self._round_trips), now + ROTATION_GAP_S
-        checks, self._wanted = self._wanted - self._under_way, set()
+            self._wanted.add(due := self.members[bisect_left(self.members, self._next) % len(self.members)])
+            self._next, self._next_at = due + 1, now + ROTATION_GAP_S
+        checks, self._wanted = self._wanted.intersection(self.members) - self._under_way, set()
         self._under_way |= checks
         return checks
 
@@ -91,5 +103,7 @@ class Health:
         self._set(validator, is_up=is_up)
 
     def _set(self, validator: int, *, is_up: bool) -> None:
+        if validator not in self.members:
+            return
         self._wants_sweep |= is_up == (validator in self.down)
         (self.down.discard if is_up else self.down.add)(validator)

@@ -4,7 +4,7 @@ Nothing here is for ever, and nobody is left out: the worst validator is merely 
 """
 
 from collections import deque
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
 from math import ceil, inf
 from statistics import median_high
@@ -25,7 +25,7 @@ class Order:
     validators: list[int]  # All of them, best first.
     usable: int  # How many of the first are neither down nor avoided. They come by distance.
     carriers: int  # Over how many of the first a large cycle is spread.
-    round_trips_s: list[float]  # By validator.
+    round_trips_s: dict[int, float]  # By validator.
     usual_wait_s: float
 
 
@@ -33,22 +33,29 @@ class Ranking:
     def __init__(self, lots: Sequence[int], now: float) -> None:
         """`lots` break ties. They are fixed, so that a venue stays with validators that serve it well."""
         self.health = Health(len(lots), lots[0], now)
-        self._lots = lots
-        self._suspected_until = [-inf] * len(lots)
-        self._avoided_until = [-inf] * len(lots)
-        self._lies = [0] * len(lots)
+        self._lots = dict(enumerate(lots))
+        self._suspected_until = dict.fromkeys(self._lots, -inf)
+        self._avoided_until = dict.fromkeys(self._lots, -inf)
+        self._lies = dict.fromkeys(self._lots, 0)
         self._waits_s = deque[float](maxlen=WAIT_SAMPLES)
+
+    def seat(self, lots: Mapping[int, int]) -> None:
+        """Changes the committee to the validators that have `lots`. Only the newcomers' are used."""
+        for one in lots.keys() - self.health.members:
+            self._lots[one], self._lies[one] = lots[one], 0
+            self._suspected_until[one] = self._avoided_until[one] = -inf
+        self.health.seat(lots.keys())
 
     def order(self, now: float) -> Order:
         """Those who have not answered yet count as the furthest."""
-        everyone, down = range(len(self._lots)), self.health.down
-        trips = [min(self.health.round_trip(one, inf), MAX_ROUND_TRIP_S) for one in everyone]
-        is_bad = [(self._avoided_until[one] > now, one in down) for one in everyone]
+        everyone, down = self.health.members, self.health.down
+        trips = {one: min(self.health.round_trip(one, inf), MAX_ROUND_TRIP_S) for one in everyone}
+        is_bad = {one: (self._avoided_until[one] > now, one in down) for one in everyone}
         usable = [one for one in everyone if not any(is_bad[one])]
         edge = min((trips[one] for one in usable), default=0) + NEAR_S
-        distance = [max(0, ceil((trip - edge) / NEAR_S)) for trip in trips]
+        distance = {one: max(0, ceil((trip - edge) / NEAR_S)) for one, trip in trips.items()}
         # Among suspects the oldest suspicion comes first, so the innocent get their turn.
-        suspicion = [until if until > now else -inf for until in self._suspected_until]
+        suspicion = {one: until if until > now else -inf for one, until in self._suspected_until.items()}
         ranked = sorted(everyone, key=lambda i: (is_bad[i], distance[i], suspicion[i], self._lots[i]))
         near = [one for one in usable if distance[one] == 0]
         # A chain that slows down makes suspects of everyone, and one carrier would be slower still.

@@ -4,9 +4,10 @@ A part's first recipient is its *carrier*. The others are *standbys*, and carry 
 it in a parcel within their *hold*. Two are near the venue, and so are quick. Two are beyond the nearest two
 fifths of the validators, so neither a dark region nor f liars next door can be all of the recipients.
 
-A standby waits for the recipient ahead of it, for the round trip to that one, and for one step more. Sending
-again is safe, but it is load. So a part goes to someone new only when most of its recipients are down, when
-all have let go of it, or when it is overdue, and the pauses between those requests double.
+A standby waits for the recipient ahead of it, for the round trip to that one, and, if that one is near, for
+one step more. Sending again is safe, but it is load. So a part goes to someone new only when most of its
+recipients are down, when all have let go of it, or when it is overdue, and the pauses between those
+requests double.
 """
 
 from collections.abc import Sequence
@@ -142,9 +143,11 @@ class Recipients:
             return None
         up = [holder for one, holder in self._holders.items() if one not in down]
         hold_s = 0 if self._must_carry else UNLESS_SEEN_S
-        # The near and the far form separate lines behind the carrier.
-        if not self._must_carry and (line := [one for one in up if one.is_far == is_far] or up[:1]):
-            hold_s = min(MAX_HOLD_S, max(0, line[-1].turn - now) + line[-1].round_trip_s + STEP_S)
+        # The near and the far form separate lines behind the carrier. A near one never waits for a far one.
+        line = [one for one in up if one.is_far == is_far] or (up[:1] if is_far else [])
+        if not self._must_carry and line:
+            step_s = 0 if line[-1].is_far else STEP_S
+            hold_s = min(MAX_HOLD_S, max(0, line[-1].turn - now) + line[-1].round_trip_s + step_s)
         self._must_carry = False
         self._holders[validator] = _Holder(order.round_trips_s[validator], is_far, now + hold_s)
         self._tried.add(validator)
@@ -153,13 +156,13 @@ class Recipients:
 
     def _choose(self, is_far: bool, order: Order) -> int | None:
         """The best near or far validator that has not been tried, unless all are holders."""
-        if len(self._tried) == len(order.validators):
+        if self._tried.issuperset(order.validators):
             self._tried = set(self._holders)
         (_, first, of), ranked = self._part, order.validators
         if is_far:
-            # Each is a fifth of the committee beyond the last, and so in another region.
+            # Each is two fifths of the committee beyond the last, which is more than f.
             among = ranked[order.usable * 2 // 5 : order.usable]
-            first += order.usable * self._requests[is_far] // 5
+            first += order.usable * self._requests[is_far] * 2 // 5
         else:
             among = ranked[
                 : min(of, order.usable)

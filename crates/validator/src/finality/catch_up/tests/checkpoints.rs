@@ -42,14 +42,14 @@ impl Absentee {
         let asked = self.fetches_after_ms(10)[0];
         self.send_manifest(asked, 1000);
         assert_eq!(self.fetches_after_ms(10), []);
-        self.catch_up.manifest_checked(Height(1000), Some(pieces), self.now);
+        self.catch_up.manifest_checked(Height(1000), Some(pieces));
         self.fetches_after_ms(100)
     }
 
     fn send_piece(&mut self, asked: Asked, good: bool) {
         let Query::Piece { height, index } = asked.1.query else { panic!("{asked:?}") };
         self.answer(asked, "piece");
-        self.catch_up.piece_checked(height, index, good, self.now);
+        self.catch_up.piece_checked(height, index, good);
     }
 
     fn is_downloading(&mut self, height: u64) -> bool {
@@ -169,8 +169,9 @@ fn whoever_sends_a_false_manifest_is_not_asked_for_the_next_try() {
     let mut absentee = Absentee::offered([1000, 0, 0, 0, 0, 0]);
     let asked = absentee.fetches_after_ms(1000)[0];
     absentee.send_manifest(asked, 1000);
-    absentee.catch_up.manifest_checked(Height(1000), None, absentee.now);
+    absentee.catch_up.manifest_checked(Height(1000), None);
     assert_eq!(absentee.fetches_after_ms(9999), []);
+    assert!(absentee.peers.get(ValidatorId(1)).standing.is_ignored(absentee.now));
     assert!(matches!(absentee.tasks[..], [Task::Restore { .. }, Task::Abandon]));
 }
 
@@ -197,6 +198,21 @@ fn heights_are_still_asked_for_while_a_manifest_is_awaited() {
 }
 
 #[test]
+fn heights_do_not_wait_for_a_checkpoint_while_the_chain_is_stalled() {
+    for is_chain_stalled in [false, true] {
+        let mut absentee = Absentee::offered([1000, 1000, 1000, 0, 0, 0]);
+        // The one peer that has the next height is also busy with a piece, and more pieces are wanted.
+        let piece = absentee.begin_pieces(20)[0];
+        absentee.peers.get_mut(ValidatorId(piece.0)).height = Height(1000);
+        (absentee.at.stalled, absentee.at.is_chain_stalled) = (true, is_chain_stalled);
+        absentee.send_piece(piece, true);
+        let asked = absentee.fetches_after_ms(1000);
+        let is_for_heights = |(_, request): &Asked| matches!(request.query, Query::Heights { .. });
+        assert_eq!(asked.iter().any(is_for_heights), is_chain_stalled);
+    }
+}
+
+#[test]
 fn pieces_come_from_every_peer_and_a_false_one_is_fetched_from_another() {
     let mut absentee = Absentee::offered([1000, 1000, 1000, 0, 0, 0]);
     let asked = absentee.begin_pieces(6);
@@ -212,7 +228,7 @@ fn pieces_come_from_every_peer_and_a_false_one_is_fetched_from_another() {
 }
 
 #[test]
-fn no_more_than_32_pieces_wait_to_be_checked_and_nothing_else_is_asked_for_meanwhile() {
+fn no_more_than_16_pieces_wait_to_be_checked_and_nothing_else_is_asked_for_meanwhile() {
     let mut absentee = Absentee::offered([1000; 6]);
     let mut asked = absentee.begin_pieces(100);
     (1..7).for_each(|id| absentee.peers.get_mut(ValidatorId(id)).height = Height(9000));
@@ -221,7 +237,7 @@ fn no_more_than_32_pieces_wait_to_be_checked_and_nothing_else_is_asked_for_meanw
         asked.iter().for_each(|one| absentee.answer(*one, "piece"));
         asked = absentee.after_ms(500);
     }
-    assert_eq!(absentee.tasks.iter().filter(|task| matches!(task, Task::Piece { .. })).count(), 32);
+    assert_eq!(absentee.tasks.iter().filter(|task| matches!(task, Task::Piece { .. })).count(), 16);
 }
 
 #[test]

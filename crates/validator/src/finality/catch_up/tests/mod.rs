@@ -2,14 +2,15 @@
 
 mod checkpoints;
 mod heights;
+mod lineage;
 
 use tidewater_consensus::Load;
-use tidewater_types::Wire;
+use tidewater_types::{Chain, Wire};
 
 use super::*;
 use crate::finality::{SLICE_BYTES, Task};
 use crate::fixture::{batch, config, header, record, resume};
-use crate::{Effect, Job, Message, Request};
+use crate::{Effect, Job, Message, Record, Request};
 
 /// Validator 0.
 struct Absentee {
@@ -21,6 +22,8 @@ struct Absentee {
     outbox: Outbox,
     /// What it has handed to execution.
     tasks: Vec<Task>,
+    /// The heights that it has mended.
+    logged: Vec<Arc<HeightRecord>>,
     /// The ordering state of every height.
     resume: Bytes,
 }
@@ -38,12 +41,18 @@ impl Absentee {
             peers.get_mut(id).height = Height(height);
         }
         Self {
-            catch_up: CatchUp::new(&config),
+            catch_up: CatchUp::new(&config, &Epochs::new(config.chain.clone())),
             peers,
-            at: Standpoint { tip: None, ordered: Height(0), stalled: false },
+            at: Standpoint {
+                tip: None,
+                ordered: Height(0),
+                stalled: false,
+                is_chain_stalled: false,
+            },
             now: Duration::from_secs(100),
             outbox: Outbox::default(),
             tasks: Vec::new(),
+            logged: Vec::new(),
             resume: resume(&config.chain, Load::default()),
             chain: config.chain,
         }
@@ -67,6 +76,7 @@ impl Absentee {
                     other => panic!("{other:?}"),
                 },
                 Effect::Execute(Job(task)) => self.tasks.push(task),
+                Effect::Append(Record::Height { record, .. }) => self.logged.push(record),
                 _ => {}
             }
         }
