@@ -9,9 +9,10 @@ use rand::seq::IndexedRandom;
 use rand::{Rng, RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tidewater_adversary::{Means, Scheme};
+use tidewater_consensus::Orderer;
 use tidewater_store::Retention;
 use tidewater_types::protocol::MAX_PARCEL_WEIGHT;
-use tidewater_types::{Committee, Protocol, ValidatorSet};
+use tidewater_types::{Committee, Protocol, Round, ValidatorSet};
 use tidewater_validator::Tuning;
 use tidewater_workload::Behaviour;
 
@@ -22,6 +23,8 @@ use super::plan::{Crash, Fault, Harm, Moment, Plan, Traitor, ms, pick};
 /// How many kinds of incident [`Plan::draw_incident`] knows.
 const KINDS: u32 = 16;
 const PRELUDE: Duration = Duration::from_secs(8);
+/// What the README allows liars that stop the heights. The pauses of lockstep do not shrink on a faster network.
+const LONGEST_STALL: Duration = Duration::from_secs(6);
 
 /// How much a seed throws at the protocol, and asks of it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
@@ -35,6 +38,9 @@ pub enum Rigour {
     /// The same faults, but `f` liars all attack the bounds on history and memory, and are first given
     /// the time to strike.
     Cargo,
+    /// The same faults, but `f` liars all try to stop the heights. In half the seeds they are the first
+    /// to lead.
+    Stalls,
 }
 
 impl Rigour {
@@ -92,11 +98,18 @@ impl Plan {
         if rigour == Rigour::Cargo {
             plan.draw_smugglers(rng);
         }
+        if rigour == Rigour::Stalls {
+            plan.draw_stallers(rng);
+        }
+        let needs_time = matches!(rigour, Rigour::Cargo | Rigour::Stalls);
         let is_bounded = rigour != Rigour::Modest || plan.traitors.is_empty();
-        if is_bounded && rng.random_ratio(if rigour == Rigour::Cargo { 3 } else { 1 }, 4) {
+        if is_bounded && rng.random_ratio(if needs_time { 3 } else { 1 }, 4) {
             plan.put_off_incidents(PRELUDE);
         }
         plan.bounds = is_bounded.then(|| Bounds::of(&plan));
+        if let (Rigour::Stalls, Some(bounds)) = (rigour, &mut plan.bounds) {
+            bounds.wait = bounds.wait.max(LONGEST_STALL);
+        }
         plan
     }
 
@@ -166,6 +179,22 @@ impl Plan {
         let crew = self.any(Committee::of(self.size).max_faulty(), rng);
         self.traitors = crew.iter().map(|id| (id, kind)).collect();
         self.scheme = Some(Arc::new(Scheme::draw(Means::Cargo, rng)));
+    }
+
+    /// Some of these plots need both primaries.
+    fn draw_stallers(&mut self, rng: &mut impl Rng) {
+        let from = ms(rng.random_range(0..1000));
+        let kind = Traitor::Liar(pick(rng, Behaviour::against_the_heights()), from);
+        let committee = Committee::of(self.size);
+        let orderer = Orderer::genesis(committee, self.protocol);
+        let primaries = [2, 3].map(|round| orderer.leaders_of(Round(round))[0]);
+        let mut crew = ValidatorSet::from_iter(
+            primaries.into_iter().take(pick(rng, &[0, committee.max_faulty()])),
+        );
+        while crew.len() < committee.max_faulty() {
+            crew |= self.any(1, rng);
+        }
+        self.traitors = crew.iter().map(|id| (id, kind)).collect();
     }
 
     /// Leaves the liars alone with the chain at first, so that the bounds cover their onset.

@@ -99,7 +99,9 @@ fn a_backup_that_goes_dark_is_replaced_before_it_is_needed() {
     figure.extend(
         "rounds 1-4: all cite all \n rounds 5-12: a b c d f g cite all \n order all heights",
     );
-    figure.extend("the leader set is b d f \n the struck are");
+    let leaders = figure.orderer.leader_set();
+    assert_eq!((leaders.len(), leaders & set("def")), (3, set("df")));
+    figure.extend("the struck are");
 }
 
 #[test]
@@ -108,7 +110,39 @@ fn far_past_the_last_anchor_one_slot_rotates_over_everybody() {
     let turn = |first: u64| (first..first + 7).map(|round| in_line(&figure, round));
     assert!(turn(14).all(|anchors| anchors.len() == 1));
     assert_eq!(turn(14).fold(ValidatorSet::default(), |all, one| all | one), set("abcdefg"));
-    assert!(turn(14).ne(turn(21)));
+    // In a cycle of more than `3f`, some three in a row are honest. With a new order each time, none need be.
+    assert!(turn(14).eq(turn(21)));
+}
+
+#[test]
+fn the_rotation_is_drawn_from_the_first_anchor_and_again_every_1024_rounds() {
+    let rotation = |figure: &Figure| Vec::from_iter((7000..7007).map(|at| in_line(figure, at)));
+    let mut figures = ["", "and accuse g"].map(|difference| {
+        Figure::run(&format!(
+            "validators a b c d e f g \n rounds 1-4: all cite all {difference} \n order all heights"
+        ))
+    });
+    let first = rotation(&figures[0]);
+    assert_ne!(first, rotation(&figures[1]));
+    let figure = &mut figures[0];
+    for round in 5..1030 {
+        add_round(figure, round, None);
+        assert_eq!(rotation(figure) == first, figure.orderer.round() < Round(1024));
+    }
+}
+
+/// They are there, and are cited a round late.
+#[test]
+fn every_leader_of_a_wholly_skipped_round_loses_its_place() {
+    let mut figure = Figure::run("validators a b c d e f g h i j k l m");
+    let protocol = Protocol { leader_set_size: 4, anchors_per_round: 4, ..Protocol::default() };
+    figure.orderer = Orderer::genesis(figure.graph.committee(), protocol);
+    let leaders = figure.orderer.leader_set();
+    let names = String::from_iter(leaders.iter().map(|id| char::from(b'a' + id.0 as u8)));
+    figure.extend(&format!("rounds 1-2: all cite all \n round 3: all cite all but {names}"));
+    figure.extend("rounds 4-5: all cite all \n order all heights");
+    assert_eq!(figure.orderer.round(), Round(3));
+    assert!((figure.orderer.leader_set() & leaders).is_empty());
 }
 
 /// No one height of this graph orders a majority of complaints.

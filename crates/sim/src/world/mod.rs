@@ -16,6 +16,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
+use tidewater_consensus::Orderer;
 use tidewater_node::Participant;
 use tidewater_types::{Chain, Timestamp, ValidatorId};
 
@@ -178,6 +179,12 @@ impl<'a> World<'a> {
 
     pub(super) fn honest(&self) -> impl Iterator<Item = &Host> {
         self.honest_hosts().map(|host| &self.hosts[host])
+    }
+
+    /// The ordering state of the last certified height.
+    pub(super) fn orderer(&self) -> Orderer {
+        let last = self.judge.log().last().expect("a height is certified");
+        Orderer::resume(&self.chain, &last.resume).expect("an honest validator encoded it")
     }
 
     /// The lies that were told, and what the first honest validator has seen.

@@ -39,3 +39,8 @@ fn a_vote_that_is_too_heavy_to_cite_is_waited_for() {
 fn a_height_that_one_honest_validator_has_is_not_sought_from_each_liar_in_turn() {
     assert!(keeps_the_target(Outrun, 31, 8).of(Count::HeightsFetched) > 0);
 }
+
+#[test]
+fn a_public_vertex_is_cited_whatever_is_thought_of_its_author() {
+    assert!(keeps_the_target(Wedge, 64, 4).of(Count::Convictions) >= 7);
+}

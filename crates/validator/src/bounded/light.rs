@@ -8,7 +8,7 @@
 //! there.
 
 use tidewater_consensus::dag::{Node, Place, Selection};
-use tidewater_consensus::{Graph, Slot};
+use tidewater_consensus::{Citation, Graph, Slot};
 use tidewater_types::{Round, ValidatorId, ValidatorSet};
 
 use super::{Region, Visibility, share, weight};
@@ -128,7 +128,12 @@ pub(super) fn could_be_honest(
     let mut chain = Vec::new();
     for (round, row) in graph.rows().filter(|(at, _)| graph.authors(*at).contains(slot.author)) {
         if graph.twinned(round).contains(slot.author) {
-            return false;
+            // An honest validator that was started on an old disk has twins too. Once a later vertex of its own
+            // is public, they are behind it.
+            let is_later = |at: Round| at > round && visibility.public().contains(at, own);
+            if round >= slot.round || !graph.rows().any(|(at, _)| is_later(at)) {
+                return false;
+            }
         }
         chain.push((round, row.node(own)));
     }
@@ -143,6 +148,24 @@ pub(super) fn could_be_honest(
         let is_barred = |id| convicted.contains(id) && (!has_excuse || was_told(graph, node, id));
         history.add(round, Selection::from_iter([own]), is_barred)
     })
+}
+
+/// Whether a vertex rests on at most so many `shares` of twins that are not backed, whoever signed them.
+///
+/// Its other history needs no limit here, since the graph has only one first vertex in each slot.
+pub(super) fn has_few_twins(
+    graph: &Graph,
+    visibility: &Visibility,
+    vertex: Citation,
+    shares: usize,
+) -> bool {
+    let (committee, mut total) = (graph.committee(), 0);
+    let allows = |place, node: &Node| {
+        total +=
+            if matches!(place, Place::Later(_)) { weight(committee, node.vertex()) } else { 0 };
+        total <= shares * share(committee)
+    };
+    Region::of(graph, vertex).history_outside(graph, &[visibility.backed()], allows).is_some()
 }
 
 /// Whether `f + 1` of a vertex's parents say that they have convicted `liar`. Once every honest

@@ -18,7 +18,7 @@ use tidewater_consensus::{Citation, Graph, Slot};
 use tidewater_types::{MAX_VALIDATORS, Round, ValidatorId, ValidatorSet, wire_struct};
 
 use super::Visibility;
-use super::light::could_be_honest;
+use super::light::{could_be_honest, has_few_twins};
 use crate::context::Context;
 use crate::disk::Withheld;
 use crate::sync::is_in_reach;
@@ -67,6 +67,10 @@ pub(crate) enum Holdup {
     /// what a late validator echoes, it echoes every vertex from round `parents` on, except the parents
     /// by `cited`, which it can cite already.
     Limited { parents: Round, cited: ValidatorSet },
+    /// It has signed nothing for longer than `f` liars can hold up a round, so more than `f` may have failed.
+    /// An honest vertex may then never look honest. So it echoes every recent vertex, and excuses all that one
+    /// rests on but for more than so many `shares` of twins.
+    Stuck { shares: usize },
 }
 
 /// Who has said one kind of word of each vertex. Only a validator's first for a slot is kept.
@@ -210,9 +214,13 @@ impl SlowPath {
                     let is_needed = round > parents || round == parents && !cited.contains(author);
                     is_needed || !self.echoes.senders(*citation).is_empty()
                 }
+                Holdup::Stuck { .. } => true,
             })
             .filter(|citation| !self.echoes.has_spoken(self.me, citation.slot))
-            .filter(|citation| could_be_honest(graph, visibility, citation.slot, convicted));
+            .filter(|citation| {
+                could_be_honest(graph, visibility, citation.slot, convicted)
+                    || matches!(holdup, Holdup::Stuck { shares } if has_few_twins(graph, visibility, *citation, shares))
+            });
         let mut words = Words { echoes: echoes.collect(), vouches: Vec::new() };
         self.hear(graph, self.me, &words);
         for citation in std::mem::take(&mut self.to_vouch) {

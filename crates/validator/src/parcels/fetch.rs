@@ -21,6 +21,8 @@ use crate::{Effect, Message, Tuning};
 
 /// A request is given up on after this many times the usual time for an answer.
 const GIVEN_UP_AFTER: u32 = 4;
+/// More peers are asked after this many times `parcel_within` at the latest.
+const LONGEST_WAIT: u32 = 3;
 /// The most parcels that one peer may be waiting for.
 const MAX_REQUESTED: usize = 512;
 
@@ -131,7 +133,8 @@ impl Fetcher {
             // Where even the quickest holder is slow the network is, and more requests would not help.
             let usual = chosen.peek().map(|quickest| self.response[quickest.index()]);
             let timeout = self.tuning.parcel_within;
-            want.due = cx.now + (2 * usual.unwrap_or_default()).clamp(timeout, 3 * timeout);
+            want.due =
+                cx.now + (2 * usual.unwrap_or_default()).clamp(timeout, LONGEST_WAIT * timeout);
             chosen.for_each(|peer| requests.entry(*peer).or_default().push(*id));
         }
         for (peer, parcels) in requests {
@@ -142,6 +145,10 @@ impl Fetcher {
     }
 
     /// The `peers`, quickest first. An unanswered request counts for as long as it has waited.
+    ///
+    /// Of those who take longer than we would wait, the one that owes the fewest answers comes first.
+    /// By time alone, an honest holder that had once been down for 6 s stayed behind liars who had been
+    /// silent for less, and was never asked again (`withhold-parcels`).
     fn rank(&mut self, peers: ValidatorSet, now: Duration) -> Vec<ValidatorId> {
         let given_up = self.tuning.answer_within * GIVEN_UP_AFTER;
         for (requests, response) in self.outstanding.iter_mut().zip(&mut self.response) {
@@ -150,7 +157,12 @@ impl Fetcher {
             requests.retain(|_, asked_at| now < *asked_at + given_up);
         }
         let mut ranked: Vec<_> = peers.iter().collect();
-        ranked.sort_by_key(|id| (self.response[id.index()], id.0.wrapping_sub(self.me.0)));
+        let too_slow = LONGEST_WAIT * self.tuning.parcel_within;
+        ranked.sort_by_key(|id| {
+            let response = self.response[id.index()];
+            let owed = if response > too_slow { self.outstanding[id.index()].len() } else { 0 };
+            (owed, response, id.0.wrapping_sub(self.me.0))
+        });
         ranked
     }
 }
@@ -205,5 +217,17 @@ mod tests {
         }
         let peers = (1..4).map(ValidatorId).collect();
         assert_eq!(fetcher.rank(peers, ms(1100)), [3, 2, 1].map(ValidatorId));
+    }
+
+    #[test]
+    fn a_holder_that_was_once_down_for_long_is_asked_before_one_that_is_silent_now() {
+        let (committee, ms) = (Committee::of(4), Duration::from_millis);
+        let mut fetcher = Fetcher::new(committee, ValidatorId(0), Tuning::default());
+        let parcel = ParcelId::before(Slot { round: Round(1), author: ValidatorId(1) });
+        fetcher.outstanding[2].insert(parcel, ms(0));
+        fetcher.reconnected(ValidatorId(2), ms(5000));
+        fetcher.outstanding[1].insert(parcel, ms(5000));
+        let peers = (1..4).map(ValidatorId).collect();
+        assert_eq!(fetcher.rank(peers, ms(7000)), [3, 2, 1].map(ValidatorId));
     }
 }

@@ -69,12 +69,10 @@ fn a_conviction_ends_with_the_next_period_and_its_proof_is_then_worth_nothing() 
 }
 
 /// Two of four once signed twins, as after old copies of their disks were restored, and now behave. The slow
-/// path carries their vertices, but not while twins are in the graph, and a stall collects nothing.
+/// path carries their vertices, whether or not the twins are in the graph.
 #[test]
 fn with_more_than_f_convicted_rounds_go_on_by_the_slow_path_or_else_by_the_operators_override() {
-    for (holds_twins, is_lifted, goes_on) in
-        [(false, false, true), (true, false, false), (true, true, true)]
-    {
+    for (holds_twins, is_lifted) in [(false, false), (true, false), (true, true)] {
         let mut network = Network::of(4);
         network.lift_history_bound = is_lifted;
         (0..4).for_each(|id| network.start(id));
@@ -89,8 +87,39 @@ fn with_more_than_f_convicted_rounds_go_on_by_the_slow_path_or_else_by_the_opera
         let before = network.height(0);
         network.run_ms(10_000);
         assert!(network.status(1).peers[2..].iter().all(|peer| peer.equivocated));
-        assert_eq!(network.height(0) > before + 5, goes_on, "{holds_twins} and {is_lifted}");
+        assert!(network.height(0) > before + 5, "{holds_twins} and {is_lifted}");
     }
+}
+
+/// Validator 5 is needed for every quorum. It rests on more hidden history than an honest validator would, as one does
+/// if those who made that history public for it have since lost their disks.
+#[test]
+fn a_vertex_that_never_looks_honest_is_made_public_once_the_rounds_have_stood_still_for_long() {
+    let (mut network, honest, _) = honest_of(7);
+    network.run_ms(1500);
+    network.link(4, false);
+    network.run_ms(500);
+    let top = (0..4).map(|id| network.status(id).round.0).max().unwrap() + 1;
+    let mut hoard: Vec<Vertex> = Vec::new();
+    for round in top - 10..top {
+        let mut parents = network.proposals(round - 1);
+        parents.extend(hoard.last().cloned());
+        hoard.push(network.vertex(round, 6, 0, &parents));
+    }
+    let mut parents = network.proposals(top - 1);
+    parents.extend(hoard.last().cloned());
+    let needed = network.vertex(top, 5, 0, &parents);
+    network.publish(&hoard, honest.clone());
+    network.publish(std::slice::from_ref(&needed), honest);
+    let own = vec![needed.citation()];
+    network.tell(5, 0..4, Message::Words(Words { echoes: own.clone(), vouches: own }));
+    // It also helps to make the other four's public.
+    let others = Vec::from_iter(network.proposals(top).iter().map(Vertex::citation));
+    network.tell(5, 0..4, Message::Words(Words { echoes: others.clone(), vouches: others }));
+    network.run_ms(8000);
+    assert!(network.proposals(top + 1).is_empty());
+    network.run_ms(3000);
+    assert_eq!(network.proposals(top + 1).len(), 4);
 }
 
 #[test]
