@@ -1,0 +1,36 @@
+# B3: Liars that led every third round halted the chain
+
+**State:** partly mended
+**Cost:** protocol: the ordering state holds a drawn seed. The graph may hold 294 rounds at 150 validators, and not 192. In a stall every vertex is echoed.
+
+## How it showed
+The liars of `cordon` were both primaries and the leaders of every third round of the rotation. They sent nothing but their anchors, each to two honest validators.
+In the simulator, at 100 validators, there was no height from 5.8 s to the end of the run at 607 s, and the last round took 102 s.
+
+## The cause
+An undecided slot waits for the one three rounds later, so `f` lying leaders cost `3f` rounds. That is inherent in the commit rule. But rounds doubled in length from the 64th
+uncertified one, and the graph took none past the 160th. Both numbers are below `3f + 12` at 150. And the rotation was the same on every chain and for all time,
+so an attacker could choose whom to corrupt years ahead.
+
+## The fix
+- **[Lockstep](../docs/protocol.md#advancing-rounds)** replaces the slowing of rounds. It keeps an even pace for a whole rotation, and the graph holds that many more rounds.
+- **The rotation is one cycle,** and no longer a new shuffle every `n` rounds. A cycle of `n > 3f` always has three honest leaders in a row, so `n + 2` rounds are enough.
+  With the shuffles no number was proved, and the longest stretch that was found was 198 rounds at 150.
+- **Its order is drawn** from the digest of the first anchor, and again every 1,024 rounds. Liars that are chosen before a draw lead `k` turns in a row once in `3ᵏ` times.
+
+What we weighed and left:
+- *A leader that holds three rounds in a row* gives the same bound of `3f` rounds as the cycle. But each leader that is merely down or silent would cost three rounds and not one. We did not build it.
+- *A draw at every height* changes who leads rounds that are already played, and gives a lying leader a thousand times as many tries.
+- *A draw from the timestamp* leaves a leader few choices, but they can be worked out in advance and steered to.
+- *The chain's id* adds nothing, since every digest covers it.
+
+## The test
+`cordoned::liars_that_are_chosen_before_the_draw_do_not_lead_every_third_round` at 64 validators, `the_pause_does_not_double_before_every_validator_has_had_its_turn_to_lead`,
+and `the_rotation_is_drawn_from_the_first_anchor_and_again_every_1024_rounds`.
+
+## What is left
+An attacker that can corrupt validators of its choice within two minutes of a draw still stalls the chain, for three rounds of 2.9 s for each liar. It then resumes.
+In the simulator a cycle waited 78 s at 31 validators. By arithmetic it is about seven minutes at 150. `liars_that_are_chosen_after_the_draw_keep_no_cycle_waiting_for_long` is expected to fail.
+
+A lying leader whose anchor makes a draw can also try digests, and gets one more turn for each threefold of its work. A million tries give about 12 turns, which is 85 s. No liar does that yet.
+Only an order that nobody can foresee or grind, such as a threshold coin, would end both.
