@@ -36,3 +36,4 @@ same way, since a height that is logged again is indexed again.
 ## What is left
 An archive that has read 4 MiB a second for a day has covered a third of a terabyte, and each start
 begins again at the oldest segment. So on a large one, damage is found mostly by being asked for.
+(Since then it [goes on from where it was](bug-scrubbing-starts-again.md), and [rebuilds an index](bug-A9-damaged-index.md) itself.)
