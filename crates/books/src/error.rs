@@ -54,7 +54,9 @@ pub enum Error {
     #[error("the books are damaged: {0}. Index the chain again into an empty database")]
     Damaged(String),
     /// A statement has no true form in camt.053.
-    #[error("camt.053 allows 18 digits, 5 of them decimals, and {0} has more; use CSV or JSON")]
+    #[error(
+        "camt.053 allows 18 digits, 5 of them decimals, and {0} has more; use --smallest-unit, CSV or JSON"
+    )]
     Unfit(String),
     /// The answer cannot be written.
     #[error("cannot write the answer: {0}")]

@@ -37,7 +37,11 @@ const KILLS: u32 = 40;
 const INDEX: &str = "index --period-rows 500 --books";
 
 async fn network(folder: &TempDir) -> (LocalNetwork, Sender) {
-    let ledger = toml::from_str(LEDGER).unwrap();
+    network_of(folder, LEDGER).await
+}
+
+async fn network_of(folder: &TempDir, ledger: &str) -> (LocalNetwork, Sender) {
+    let ledger = toml::from_str(ledger).unwrap();
     let network = LocalNetwork::start(Path::new(PROGRAM), folder.path(), 4, &ledger, "none");
     let (network, delays) = (network.await.unwrap(), DelayProfile::named("none").unwrap());
     let venue = network.testnet.connect_venue(VenueId(0), &delays, Options::default()).await;
@@ -230,4 +234,33 @@ fn tls_to_postgresql_checks_the_certificate() {
         serde_json::from_slice::<Value>(&output.unwrap().stdout).unwrap()["error"]["code"].take()
     };
     assert_eq!([ask(&server), ask(&stranger)], ["no_books", "database_failed"]);
+}
+
+#[tokio::test]
+async fn no_table_or_csv_shows_one_asset_as_another() {
+    let folder = TempDir::new().unwrap();
+    let (_network, venue) = network_of(&folder, &LEDGER.replace("'USD'", "'USD '")).await;
+    settle(&venue, json!([{"settle": [[1, -250], [21, 250]], "ref": "T-1"}])).await;
+    run(&folder, "index --until now");
+    for question in ["books balances 0", "books reference T-1"] {
+        for form in ["", " --csv"] {
+            let answer = run(&folder, &format!("{question}{form}"));
+            assert!(answer.contains(r#""USD ""#), "{answer}");
+        }
+    }
+    assert!(run(&folder, "books statement 1 --camt053").contains("USD &quot; account"));
+}
+
+#[tokio::test]
+async fn dust_does_not_stop_a_camt_053_statement() {
+    let folder = TempDir::new().unwrap();
+    let (_network, venue) = network_of(&folder, &LEDGER.replace("= 2 }", "= 8 }")).await;
+    settle(&venue, json!([{"settle": [[1, -1], [0, 1]]}])).await;
+    run(&folder, "index --until now");
+    let unfit = command(&folder, "books statement 0 --camt053").output().unwrap();
+    assert!(String::from_utf8(unfit.stderr).unwrap().contains("use --smallest-unit"));
+    let written = run(&folder, "books statement 0 --camt053 --smallest-unit");
+    for part in ["0.00000001 USD", r#""XXX">1000000<"#, r#""XXX">1<"#, r#""XXX">1000001<"#] {
+        assert!(written.contains(part), "{written}");
+    }
 }

@@ -26,6 +26,9 @@ pub struct Options {
     /// Print ISO 20022 XML: camt.053.001.08.
     #[arg(long, conflicts_with_all = ["json", "csv"])]
     camt053: bool,
+    /// In it, count in the asset's smallest unit, since camt.053 allows only 5 decimals.
+    #[arg(long, requires = "camt053")]
+    smallest_unit: bool,
     #[command(flatten)]
     pub(super) asking: Asking,
 }
@@ -33,7 +36,10 @@ pub struct Options {
 impl Options {
     pub(super) fn answer(&self, books: &mut Books, out: &mut dyn Write) -> Result<(), Failure> {
         let (to, freshness) = self.asking.moment(books, self.to)?;
-        let statement = books.statement(AccountId(self.account), self.from, to)?;
+        let mut statement = books.statement(AccountId(self.account), self.from, to)?;
+        if self.smallest_unit {
+            statement.asset = camt::smallest_unit(&statement.asset);
+        }
         Ok(if self.camt053 {
             camt::write(books, &statement, Time::now(), out)
         } else if self.asking.format.json {
