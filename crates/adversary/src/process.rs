@@ -1,7 +1,7 @@
 //! `tidewater-lab liar`: a real node, with a [`Liar`] around its validator and its API.
 
 use std::path::{Path, PathBuf};
-use std::sync::{Arc, mpsc};
+use std::sync::{Arc, Mutex, mpsc};
 use std::time::Duration;
 use std::{fs, io, thread};
 
@@ -92,9 +92,12 @@ impl Tally {
         fs::read(path).ok().and_then(|json| serde_json::from_slice(&json).ok()).unwrap_or_default()
     }
 
-    fn write(self, path: &Path) -> io::Result<()> {
+    /// Two threads call this as the process ends, and there is one draft.
+    fn write(role: &Role, path: &Path) -> io::Result<()> {
+        static WRITING: Mutex<()> = Mutex::new(());
+        let _writing = WRITING.lock().expect("no holder panics");
         let draft = path.with_added_extension("draft");
-        fs::write(&draft, serde_json::to_vec(&self)?)?;
+        fs::write(&draft, serde_json::to_vec(&Self { lies: role.lies() })?)?;
         fs::rename(draft, path)
     }
 }
@@ -132,7 +135,7 @@ pub fn run(options: &Options) -> anyhow::Result<()> {
         )
     };
     Node::run_until_signalled(start)?;
-    Tally { lies: role.lies() }.write(&options.tally).context("cannot write the tally")
+    Tally::write(&role, &options.tally).context("cannot write the tally")
 }
 
 /// A liar cuts its links as the lab cuts anyone's: by a timetable of partitions, which only it reads.
@@ -178,7 +181,7 @@ fn direct(role: &Role, options: &Options, mut links: Links) {
             tracing::warn!(%error, "cannot choose its links");
         }
         if turn % CUES_FOR_A_TALLY == 0
-            && let Err(error) = (Tally { lies: role.lies() }).write(&options.tally)
+            && let Err(error) = Tally::write(role, &options.tally)
         {
             tracing::warn!(%error, "cannot write the tally");
         }
@@ -189,6 +192,20 @@ fn direct(role: &Role, options: &Options, mut links: Links) {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn two_threads_can_write_the_tally_at_once() {
+        let (dir, role) = (tempfile::tempdir().unwrap(), Role::default());
+        let path = dir.path().join("tally.json");
+        let lie = || {
+            for _ in 0..200 {
+                role.count(1);
+                Tally::write(&role, &path).unwrap();
+            }
+        };
+        thread::scope(|scope| _ = [scope.spawn(lie), scope.spawn(lie)]);
+        assert_eq!(Tally::read(&path).lies, 400);
+    }
 
     #[test]
     fn its_node_is_cut_off_from_whom_it_chooses_and_by_the_scenario() {

@@ -33,6 +33,7 @@ pub use options::Options;
 const LEAD_MS: u64 = 300;
 /// A machine that holds validators may lose power, so it saves its record this often.
 const SAVE_EVERY: Duration = Duration::from_secs(2);
+const LATE: &str = "the network was not ready at --start-at; set it later";
 
 /// Runs a workload, or this machine's part of one, and says whether it passed.
 pub fn run(options: &Options) -> Result<bool> {
@@ -123,11 +124,14 @@ async fn play_venues(site: &Site<'_>, venues: Venues, clock: Clock, path: &Path)
     let ready = tokio::time::timeout(clock.until(0), testnet::ready(site.testnet.chain())).await;
     let players = venues.connect().await?;
     let late = ready.ok().transpose()?.is_none() || clock.until(0).is_zero();
+    if late {
+        eprintln!("{LATE}");
+    }
     let metering = site.meter(clock, meter::Roster::default());
     let mut played = venues.play(players, clock).await?;
     metering.await?;
     if late {
-        played.warnings.push("the network was not ready at --start-at; set it later".into());
+        played.warnings.push(LATE.into());
     }
     let (passed, unchecked) = (played.violations.is_empty(), played.unchecked.clone());
     save(&site.record(None, Some(played)), path)?;

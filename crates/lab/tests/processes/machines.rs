@@ -1,8 +1,9 @@
 //! A run on several machines, rehearsed on loopback.
 
 use std::fs;
+use std::io::{self, BufRead, BufReader};
 use std::process::{Child, Stdio};
-use std::thread::sleep;
+use std::thread::{self, sleep};
 use std::time::{Duration, SystemTime};
 
 use serde_json::Value;
@@ -10,28 +11,17 @@ use tidewater_cli::testnet::Ports;
 
 use crate::{Bench, count, eventually, lab, list, passed, processes_in};
 
-/// Ample for a slow machine to start its validators.
-const START_IN_S: u64 = 10;
+/// How far ahead the start is set. A start takes some twenty syncs in a row, so on a busy disk the
+/// network can miss it. It is then set up anew, before any fault and before anything is judged.
+const STARTS_IN_S: [u64; 3] = [10, 30, 90];
 
 #[test]
 fn receipts_hold_when_every_machine_with_validators_dies_and_resumes() {
     let bench = Bench::generated("crash", 9);
     // Seven validators, and a pair of ports for the venues' machines.
     let ports = Ports::claim(8).unwrap();
-    let start_s = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs() + START_IN_S;
-    let host = |index: usize| {
-        let mut run = bench.command(&[
-            "--hosts",
-            "localhost,localhost,localhost,localhost",
-            "--venue-hosts",
-            "2",
-        ]);
-        run.arg(format!("--first-port={}", ports.endpoints()[0].port));
-        run.args([format!("--start-at={start_s}"), format!("--index={index}")]);
-        Host(run.stderr(Stdio::null()).spawn().unwrap())
-    };
-
-    let (validators, venues) = ([host(0), host(1)], [host(2), host(3)]);
+    let (start_s, validators, venues) = ready_in_time(&bench, &ports, &STARTS_IN_S);
+    let host = |index| Host::start(&bench, &ports, start_s, index);
     let outage = SystemTime::UNIX_EPOCH + Duration::from_secs(start_s + 6);
     sleep(outage.duration_since(SystemTime::now()).unwrap_or_default());
     drop(validators);
@@ -61,8 +51,58 @@ fn receipts_hold_when_every_machine_with_validators_dies_and_resumes() {
     assert!(said.contains("host 1, localhost: validators [1, 3, 5]"), "{said}");
 }
 
+#[test]
+fn a_network_that_misses_its_start_says_so_at_once_and_can_be_set_up_again() {
+    let (bench, ports) = (Bench::generated("crash", 9), Ports::claim(8).unwrap());
+    let missed_s = now_s() + 1;
+    let (start_s, ..) = ready_in_time(&bench, &ports, &[&[0], &STARTS_IN_S[..]].concat());
+    assert!(start_s > missed_s);
+}
+
+fn now_s() -> u64 {
+    SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs()
+}
+
+/// The start of a run whose network was ready for it, its validators' machines and its venues'.
+fn ready_in_time(bench: &Bench, ports: &Ports, starts_in_s: &[u64]) -> (u64, [Host; 2], [Host; 2]) {
+    for start_in_s in starts_in_s {
+        let start_s = now_s() + start_in_s;
+        let host = |index| Host::start(bench, ports, start_s, index);
+        let (validators, mut venues) = ([host(0), host(1)], [host(2), host(3)]);
+        if venues.iter_mut().all(Host::plays_in_time) {
+            return (start_s, validators, venues);
+        }
+        drop((validators, venues));
+        eventually("the late network has gone", || processes_in(&bench.out()).is_empty());
+        fs::remove_dir_all(bench.out()).unwrap();
+    }
+    panic!("the network was never ready in time");
+}
+
 /// One machine's command. Dropping it is that machine's sudden death.
 struct Host(Child);
+
+impl Host {
+    fn start(bench: &Bench, ports: &Ports, start_s: u64, index: usize) -> Self {
+        let hosts = "--hosts=localhost,localhost,localhost,localhost";
+        let mut run = bench.command(&[hosts, "--venue-hosts=2"]);
+        run.arg(format!("--first-port={}", ports.endpoints()[0].port));
+        run.args([format!("--start-at={start_s}"), format!("--index={index}")]);
+        let plays_venues = index >= 2;
+        Self(run.stderr(if plays_venues { Stdio::piped() } else { Stdio::null() }).spawn().unwrap())
+    }
+
+    /// Waits until a venues' machine says that it plays, or that the network is late.
+    fn plays_in_time(&mut self) -> bool {
+        let (mut progress, mut said) =
+            (BufReader::new(self.0.stderr.take().unwrap()), String::new());
+        while !said.contains("playing") && !said.contains("not ready at --start-at") {
+            assert!(progress.read_line(&mut said).unwrap() > 0, "the run never played:\n{said}");
+        }
+        thread::spawn(move || io::copy(&mut progress, &mut io::sink()));
+        said.contains("playing")
+    }
+}
 
 impl Drop for Host {
     fn drop(&mut self) {
