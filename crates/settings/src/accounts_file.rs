@@ -73,8 +73,8 @@ fn save_lines(
         let mut out = BufWriter::new(File::create(&draft)?);
         writeln!(out, "{}", COLUMNS.join(","))?;
         ids.try_for_each(|id| write_line(state, id, &mut out))?;
-        out.into_inner()?.sync_all()?;
-        std::fs::rename(&draft, path)
+        out.flush()?;
+        crate::publish(&draft, path)
     };
     write().map_err(|error| ACCOUNTS.error(path, error))
 }

@@ -39,7 +39,8 @@ impl Partitions {
 
     /// Replaces the timetable.
     pub fn save(&self, path: &Path) -> Result<(), FileError> {
-        PARTITIONS.save(path, self)
+        // A cut must not wait for a disk.
+        PARTITIONS.save_by(path, self, |draft, path| std::fs::rename(draft, path))
     }
 
     /// When a partition next begins or heals.
