@@ -7,6 +7,7 @@ use std::process::Command;
 
 use serde_json::Value;
 use tempfile::TempDir;
+use tidewater_types::{Contribution, KeyUse, Role, SecretKey};
 
 const ASSEMBLE: &str = "genesis assemble --name harbour --ledger ledger.toml";
 const MEMBERS: &str = "alder/validator.toml birch/validator.toml north/venue.toml";
@@ -148,4 +149,27 @@ fn a_key_is_private_and_is_never_replaced_or_quoted() {
         let refusal = ceremony.run(misuse)["error"].to_string();
         assert!(refusal.contains("north/venue.key") && !refusal.contains(&secret), "{refusal}");
     }
+}
+
+#[test]
+fn a_host_that_nobody_could_dial_is_neither_signed_nor_assembled() {
+    let ceremony = Ceremony::new();
+    for host in ["a:b", "a..b", "1.2.3.999", "-a", "[a]", "::1"] {
+        let (bad, good) = (format!("{host}:7400"), "cedar:7400");
+        for (address, api) in [(&*bad, good), (good, &*bad)] {
+            let words = format!("keygen validator cedar --address={address} --api=https://{api}");
+            let mut command = Command::new(env!("CARGO_BIN_EXE_tidewater"));
+            let output = command.current_dir(&ceremony.0).args(words.split(' ')).output().unwrap();
+            assert!(String::from_utf8_lossy(&output.stderr).contains(&bad), "{words}");
+            assert!(!ceremony.path("cedar").exists());
+
+            // A hostile member signs it with a program of its own.
+            let role = Role::Validator { address: address.into(), api: format!("https://{api}") };
+            let signed = Contribution::sign(&SecretKey::from_seed([7; 32]), KeyUse::Real, role);
+            ceremony.write("cedar.toml", &toml::to_string(&signed).unwrap());
+            let refusal = ceremony.run(&format!("{ASSEMBLE} {MEMBERS} cedar.toml"));
+            assert!(refusal["error"].to_string().contains("an IP address"), "{refusal}");
+        }
+    }
+    ceremony.run("keygen validator cedar --address [2001:db8::1]:7400 --api a_b.c-d.example.:7401");
 }

@@ -3,6 +3,8 @@
 //! It shows that someone holds the key, and that the holder chose the role and the addresses. It
 //! names no chain, since it is made before there is one, so it can be checked with nothing else.
 
+use std::net::{Ipv4Addr, Ipv6Addr};
+
 use serde::{Deserialize, Serialize};
 
 use crate::{Digest, Domain, Flaw, PublicKey, SecretKey, Signature, Wire};
@@ -84,6 +86,12 @@ impl Contribution {
         if let Role::Validator { address, api } = &self.role {
             Flaw::unless(host_and_port(address).is_some(), "address", "must be host:port")?;
             Flaw::unless(api_host_and_port(api).is_some(), "api", "must be https://host:port")?;
+            for (place, split) in
+                [("address", host_and_port(address)), ("api", api_host_and_port(api))]
+            {
+                let problem = "must have a host that is a DNS name or an IP address";
+                Flaw::unless(split.is_some_and(|(host, _)| can_be_dialled(host)), place, problem)?;
+            }
         }
         // This comes first, since anyone can make a signature that a key of small order accepts.
         self.key.check_sound("key")?;
@@ -102,6 +110,25 @@ pub fn host_and_port(address: &str) -> Option<(&str, u16)> {
     let is_plain = |c: char| c.is_ascii_alphanumeric() || "-_.:[]".contains(c);
     let port = port.parse().ok().filter(|_| !port.starts_with(['+', '0']))?;
     (!host.is_empty() && host.chars().all(is_plain)).then_some((host, port))
+}
+
+/// Whether `host` is a DNS name, an IPv4 address, or an IPv6 address in brackets.
+///
+/// The ceremony takes no other. A genesis that has one is still sound, and that validator is down.
+pub fn can_be_dialled(host: &str) -> bool {
+    if let Some(address) = host.strip_prefix('[').and_then(|rest| rest.strip_suffix(']')) {
+        return address.parse::<Ipv6Addr>().is_ok();
+    }
+    let is_label = |label: &str| {
+        (1..=63).contains(&label.len())
+            && label.trim_matches('-') == label
+            && label.chars().all(|c| c.is_ascii_alphanumeric() || "-_".contains(c))
+    };
+    let name = host.strip_suffix('.').unwrap_or(host);
+    let ends_in_a_word =
+        name.rsplit('.').take(1).any(|last| !last.chars().all(|c| c.is_ascii_digit()));
+    host.parse::<Ipv4Addr>().is_ok()
+        || name.len() <= 253 && ends_in_a_word && name.split('.').all(is_label)
 }
 
 /// Splits `https://host:port`, or the same with `http`.

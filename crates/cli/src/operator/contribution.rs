@@ -4,7 +4,7 @@ use std::path::Path;
 
 use serde::Deserialize;
 use tidewater_node::FileKind;
-use tidewater_types::contribution::{api_host_and_port, host_and_port};
+use tidewater_types::contribution::{api_host_and_port, can_be_dialled, host_and_port};
 use tidewater_types::{Contribution, Flaw, KeyUse, PublicKey, Role, Signature};
 
 use crate::output::Failure;
@@ -83,12 +83,13 @@ impl Addresses {
 }
 
 fn peer_address(text: &str) -> Result<String, String> {
-    host_and_port(text).map(|_| text.into()).ok_or_else(|| format!("{text:?} is not host:port"))
+    let is_sound = host_and_port(text).is_some_and(|(host, _)| can_be_dialled(host));
+    is_sound.then(|| text.into()).ok_or_else(|| format!("{text:?} is not host:port"))
 }
 
 /// With no scheme, it is `https`.
 pub fn api_url(text: &str) -> Result<String, String> {
     let url = if text.contains("://") { text.into() } else { format!("https://{text}") };
-    let is_sound = api_host_and_port(&url).is_some();
+    let is_sound = api_host_and_port(&url).is_some_and(|(host, _)| can_be_dialled(host));
     is_sound.then_some(url).ok_or_else(|| format!("{text:?} is not https://host:port"))
 }
