@@ -5,6 +5,7 @@
 //! then does or holds is charged to that [`party`]'s [`quota`], so a party can delay only itself.
 
 mod admit;
+mod allowance;
 mod extract;
 #[cfg(test)]
 mod fixture;
@@ -28,7 +29,7 @@ mod waiting;
 use std::net::Ipv4Addr;
 use std::time::SystemTime;
 
-use axum::middleware::{from_fn, map_request_with_state};
+use axum::middleware::{from_fn, map_request, map_request_with_state};
 use axum::routing::{get, post};
 use axum::{Extension, Router};
 use tidewater_settings::{NodeConfig, NodeTimers};
@@ -90,6 +91,10 @@ pub fn routes(node: Handle, config: &NodeConfig, interface: Interface) -> Router
     let unknown = async || Refusal::new(Code::UnknownPath, "no such path; see /openapi.json");
     let wrong = async || Refusal::new(Code::MethodNotAllowed, "wrong method; see /openapi.json");
     let routes = routes.fallback(unknown).method_not_allowed_fallback(wrong);
+    let routes = match interface {
+        Interface::Operator => routes.layer(map_request(admit::only_local_names)),
+        Interface::Public => routes,
+    };
     routes.layer(from_fn(admit::admit)).with_state((node, policy, config.timers.node()))
 }
 

@@ -215,7 +215,7 @@ impl Cursor {
 /// The height that holds `position`, or one shortly before it if the store has not got that far.
 async fn start_for(api: &Api, position: Position) -> Result<Height, Refusal> {
     let stored = api.stored_height();
-    if let Some(height) = api.search(1, move |store| store.height_of_position(position)).await {
+    if let Some(height) = api.height_of_position(position).await {
         return Ok(height);
     }
     match api.header(stored).await {

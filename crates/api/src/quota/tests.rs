@@ -49,6 +49,19 @@ fn a_party_holds_no_more_than_it_leaves_unless_its_share_is_larger() {
     assert_eq!(fill(venue(1)).len(), 128);
 }
 
+#[test]
+fn a_member_is_served_though_others_have_filled_every_pool() {
+    use Pool::*;
+    for pool in [Requests, BodyBytes, ResponseBytes, WaitingBatches, LogStreams] {
+        let (class, size) = (members(), MEMBERS.size_of(pool));
+        let _all = class.quota(venue(1)).hold(pool, size).unwrap();
+        assert!(class.quota(venue(1)).hold(pool, 1).is_err());
+
+        let _large = class.quota(venue(0)).hold(pool, size / 2).unwrap();
+        assert!(class.quota(venue(0)).hold(pool, 1).is_err());
+    }
+}
+
 #[tokio::test(start_paused = true)]
 async fn each_venue_has_its_own_rate_times_its_share() {
     let done = race(&members(), [0, 1, 9].map(|number| (venue(number), 1 << 20)).into_iter()).await;

@@ -20,13 +20,21 @@ fn server() -> Arc<Server> {
 
 /// A connection on which every request is answered with whose it is.
 async fn call(server: &Arc<Server>, from: Ipv4Addr) -> TcpStream {
+    let name = async |caller: axum::Extension<Caller>| format!("{}.", caller.quota.party());
+    call_router(server, from, Router::new().fallback(name)).await
+}
+
+async fn call_router(server: &Arc<Server>, from: Ipv4Addr, router: Router) -> TcpStream {
     let listener = TcpListener::bind((LOCAL, 0)).await.unwrap();
     let ours = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
     let (theirs, session) =
         (listener.accept().await.unwrap().0, Session::new(server.clone(), Party::at(from.into())));
-    let name = async |caller: axum::Extension<Caller>| format!("{}.", caller.quota.party());
-    let router = Router::new().fallback(name);
-    tokio::spawn(async move { greet(theirs, from.into(), &session, router).await });
+    tokio::spawn(async move {
+        tokio::select! {
+            _ = greet(theirs, from.into(), &session, router) => {}
+            () = session.evicted() => {}
+        }
+    });
     ours
 }
 
@@ -112,4 +120,101 @@ async fn a_socket_is_charged_and_is_not_read_in_debt_but_a_venue_at_the_same_add
 
     let quiet = timeout(Duration::from_millis(200), &mut asking).await.is_err();
     assert!(quiet || stranger.in_debt_until().is_none());
+}
+
+/// Routes that do nothing, behind admission control.
+fn admitted() -> Router {
+    Router::new().fallback(async || "served.").layer(axum::middleware::from_fn(crate::admit::admit))
+}
+
+#[tokio::test]
+async fn a_venue_with_a_fast_clock_is_told_the_time_while_strangers_wait_in_line() {
+    let server = server();
+    let (stranger, header) = (server.quota(Party::at(REMOTE.into())), authorization_ahead(60_000));
+    let mut socket = call_router(&server, LOCAL, admitted()).await;
+    let keep_the_line_long = async {
+        loop {
+            stranger.spend(usize::MAX >> 8);
+            sleep(Duration::from_millis(10)).await;
+        }
+    };
+    tokio::select! {
+        biased;
+        () = keep_the_line_long => {}
+        response = timeout(Duration::from_secs(8), ask(&mut socket, &header)) => {
+            assert!(response.expect("it waited in line").contains("Tidewater now="));
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_stranger_far_in_debt_cannot_pack_a_thousand_requests_into_a_new_connection() {
+    let server = server();
+    let mut socket = call_router(&server, LOCAL, admitted()).await;
+    server.quota(Party::at(LOCAL.into())).spend(usize::MAX >> 8);
+    let requests = "POST / HTTP/1.1\r\n\r\n".repeat(400) + "POST / HTTP/1.0\r\n\r\n";
+    socket.write_all(requests.as_bytes()).await.unwrap();
+    let mut responses = Vec::new();
+    _ = socket.read_to_end(&mut responses).await;
+    let served = String::from_utf8(responses).unwrap().matches("served.").count();
+    assert!(served <= 16, "{served}");
+}
+
+#[tokio::test]
+async fn a_flood_of_http2_streams_is_cut_off_long_before_all_of_it_is_parsed() {
+    let server = server();
+    let mut socket = call_router(&server, LOCAL, admitted()).await;
+    server.quota(Party::at(LOCAL.into())).spend(usize::MAX >> 8);
+    let mut flood = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n\0\0\0\x04\0\0\0\0\0".to_vec();
+    for stream in (1..2600u32).step_by(2) {
+        // `POST /`, whole in one frame.
+        flood.extend([&[0, 0, 3, 1, 5], &stream.to_be_bytes()[..], b"\x83\x86\x84"].concat());
+    }
+    socket.write_all(&flood).await.unwrap();
+    let mut frames = Vec::new();
+    _ = socket.read_to_end(&mut frames).await;
+    // Each stream that is parsed and refused gets a reset of 13 bytes.
+    assert!(frames.len() < 13 * 256, "{} bytes came back", frames.len());
+}
+
+#[tokio::test(start_paused = true)]
+async fn one_address_cannot_keep_the_other_strangers_waiting_with_requests_that_get_no_turn() {
+    let server = server();
+    for _ in 0..5000 {
+        for _ in 0..8 {
+            Session::new(server.clone(), Party::at(REMOTE.into())).caller(&Default::default());
+        }
+        sleep(Duration::from_millis(1)).await;
+    }
+    let other = server.quota(Party::at(LOCAL.into()));
+    timeout(Duration::from_secs(1), other.turn()).await.expect("it waited in line");
+}
+
+#[tokio::test]
+async fn a_flood_of_connections_leaves_descriptors_for_the_peer_port_and_the_log() {
+    const DESCRIPTORS: usize = 700;
+    let (config, chain) = (NodeConfig::default(), chain("ours"));
+    let server = Server::within(DESCRIPTORS, &config, &chain, ValidatorId(0), &key(9)).unwrap();
+    let socket = tokio::net::TcpSocket::new_v4().unwrap();
+    socket.bind((LOCAL, 0).into()).unwrap();
+    let listener = socket.listen(1024).unwrap();
+    let address = listener.local_addr().unwrap();
+    // Each hangs up at once, and waits in the kernel to be accepted.
+    let knock = || std::net::TcpStream::connect_timeout(&address, Duration::from_secs(1)).is_ok();
+    (0..500).take_while(|_| knock()).count();
+
+    let router = Router::new().fallback(async || "served.");
+    let mut serving = Box::pin(server.clone().serve(listener, Interface::Public, router));
+    let mut most_open = 0;
+    let serving = std::future::poll_fn(|context| {
+        let poll = serving.as_mut().poll(context);
+        // Each open socket has a session, which holds the server.
+        most_open = most_open.max(Arc::strong_count(&server) - 2);
+        poll
+    });
+    tokio::select! {
+        () = serving => {}
+        _ = async { ask(&mut TcpStream::connect(address).await.unwrap(), "").await } => {}
+    }
+    assert!(most_open + 2 * MAX_VALIDATORS + 64 <= DESCRIPTORS, "{most_open} were open");
 }

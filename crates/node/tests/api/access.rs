@@ -137,6 +137,41 @@ async fn the_operators_address_has_the_page_and_the_metrics_and_needs_no_key() {
     }
 }
 
+#[tokio::test]
+async fn the_operators_address_refuses_a_name_that_a_web_page_could_have_pointed_at_it() {
+    let spare = tidewater_cli::testnet::Ports::claim(1).unwrap();
+    let address = (spare.endpoints()[0].listen, spare.endpoints()[0].port).into();
+    let network = Network::start_with(|config| {
+        config.operator_listen = config.data_dir.ends_with("0").then_some(address);
+    })
+    .await;
+    let status =
+        async |at, host| exchange(at, "GET /v1/log", &format!("Host: {host}\r\n"), &[]).await.0;
+    for host in ["evil.example", "evil.example:7402", "127.0.0.1.evil.example", "evil.", "a@b.c"] {
+        assert_eq!(status(address, host).await, 403, "{host}");
+        assert_eq!(status(network.address(0), host).await, 200, "{host}");
+    }
+    for host in
+        ["127.0.0.1:7402", "[::1]:7402", "10.0.0.7", "localhost:7402", "alder", "a.internal"]
+    {
+        assert_eq!(status(address, host).await, 200, "{host}");
+    }
+    assert_eq!(exchange(address, "GET http://evil.example/v1/log", "", &[]).await.0, 403);
+}
+
+#[tokio::test]
+async fn a_validator_whose_host_cannot_be_dialled_is_only_down() {
+    let network = Network::start().await;
+    for host in ["a:b", "a..b", "1.2.3.999", "[a"] {
+        let mut genesis = network.chain.genesis().clone();
+        genesis.validators[3].api = format!("https://{host}:7401");
+        let client = Client::connect(Arc::new(Chain::new(genesis).unwrap()), as_(None)).await;
+        let client = client.unwrap();
+        client.account(AccountId(0)).await.unwrap();
+        assert!(client.validator(ValidatorId(3)).status().await.is_err());
+    }
+}
+
 /// A token from validator 0, once it has been up for long enough to take a credential.
 async fn token_for(network: &Network, identity: &Identity) -> String {
     let mut token = None;

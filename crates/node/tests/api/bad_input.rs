@@ -129,3 +129,12 @@ async fn a_full_queue_says_retry_later_and_keeps_what_it_took() {
     eventually(async || used().await.contains_all(all_taken.clone())).await;
     assert!(!used().await.contains(*batches[taken].nonces().start()));
 }
+
+#[tokio::test]
+async fn a_refusal_does_not_quote_a_long_input_back() {
+    let network = Network::start().await;
+    let body = serde_json::json!({"batches": "é".repeat(100_000)});
+    let (status, refusal) = network.post_json("/v1/batches", &body).await;
+    assert_eq!(status, 422);
+    assert!(refusal["message"].as_str().unwrap().len() < 1100);
+}

@@ -8,7 +8,7 @@ use hyper::service::Service;
 use hyper_util::service::TowerToHyperService;
 use tidewater_client::{LogStart, Options};
 use tidewater_node::wall_clock;
-use tidewater_types::api::{Progress, Reply};
+use tidewater_types::api::{Answer, BINARY, MAX_JSON_BATCHES, Progress, Reply};
 use tidewater_types::*;
 
 use crate::network::*;
@@ -24,6 +24,47 @@ async fn small_batches_cannot_each_draw_a_copy_of_a_large_receipt() {
     let replies = network.submit(0, &rivals, WAIT).await;
     let put_off = replies.iter().filter(|reply| **reply == Reply::NotFinal(Progress::Pending));
     assert!((900..1024).contains(&put_off.count()));
+}
+
+/// Commits ten `settle`s that each draw on a funder a hundred times: few outcomes, and a large receipt.
+async fn commit_many_draws(network: &Network) -> Batch {
+    let accounts = (20..120).map(AccountId);
+    let opens = accounts.clone().map(|_| Transaction::Open { asset: AssetId(0) });
+    let fund = |account| Transaction::Funder { account, from: Some(AccountId(0)) };
+    let set_up = Vec::from_iter(opens.chain(accounts.clone().map(fund)));
+    network.submit(0, &[network.sign(network.terms(0), &set_up)], WAIT).await;
+
+    let credit = Posting { account: AccountId(1), delta: 100 };
+    let debits = accounts.map(|account| Posting { account, delta: -1 });
+    let settle = Transaction::Settle([credit].into_iter().chain(debits).collect());
+    let batch = network.sign(network.terms(1000), &vec![settle; 10]);
+    let replies = network.submit(0, std::slice::from_ref(&batch), WAIT).await;
+    let Reply::Final(Answer::Committed(receipt)) = &replies[0] else { panic!("{replies:?}") };
+    assert!(receipt.result.outcomes.iter().all(|outcome| matches!(outcome, Outcome::Drew(_))));
+    batch
+}
+
+#[tokio::test]
+async fn small_batches_cannot_each_draw_a_copy_of_a_receipt_of_few_outcomes_and_many_draws() {
+    let network = Network::start().await;
+    commit_many_draws(&network).await;
+    let rivals = vec![network.sign(network.terms(1000), &[Transaction::Noop {}]); 256];
+    let replies = network.submit(0, &rivals, WAIT).await;
+    let copies = replies.iter().filter(|reply| matches!(reply, Reply::Final(_))).count();
+    assert!((1..16).contains(&copies), "{copies}");
+}
+
+#[tokio::test]
+async fn a_batchs_own_receipts_stop_at_its_callers_share_of_the_memory() {
+    let network = Network::start().await;
+    let copies = vec![commit_many_draws(&network).await.bytes().clone(); MAX_JSON_BATCHES];
+    let api = TowerToHyperService::new(tidewater_api::router(network.handle(0)));
+    let request = Request::post("/v1/batches").header("Content-Type", BINARY);
+    let response = api.call(request.body(Body::from(copies.encode())).unwrap()).await.unwrap();
+    let json = axum::body::to_bytes(response.into_body(), usize::MAX).await.unwrap();
+    let json = str::from_utf8(&json).unwrap();
+    let [answered, pending] = ["committed", "pending"].map(|word| json.matches(word).count());
+    assert!(answered > 0 && pending > 0, "{answered} receipts took {} bytes", json.len());
 }
 
 #[tokio::test]

@@ -1,7 +1,7 @@
 //! One party takes all that it can of something, and another is served all the same.
 
 use std::net::Ipv4Addr;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use tidewater_client::{Client, LogStart, Options, Remote};
 use tidewater_types::api::{BINARY, Code, Identity, MAX_REQUEST_BYTES, Reply};
@@ -98,4 +98,31 @@ async fn those_who_take_all_the_readers_of_the_log_that_they_can_leave_some_for_
     stranger.write_all(b"GET /v1/log?limit=1 HTTP/1.0\r\n\r\n").await.unwrap();
     stranger.read_exact(&mut status).await.unwrap();
     assert_eq!(&status, b"HTTP/1.0 200");
+}
+
+#[tokio::test]
+async fn a_search_for_nonces_pays_for_every_index_that_it_goes_through() {
+    let network = Network::start_with(|config| config.retention_mb = 16).await;
+    let between = Nonce(1 << 30)..=Nonce(1 << 30);
+    let indexes = || network.handle(0).store().indexes_for_nonces(VenueId(0), between.clone());
+    let postings =
+        (0..16_384).map(|account| Posting { account: AccountId(account), delta: 1 << 20 });
+    let ballast = [Transaction::Settle(postings.collect())];
+    // A low and a high nonce in each segment put every nonce between within its range.
+    for nonce in 0..200 {
+        if indexes() > 6 {
+            break;
+        }
+        let ends = [0, 1 << 40].map(|end| network.sign(network.terms(end + nonce), &ballast));
+        network.submit(0, &ends, WAIT).await;
+    }
+    let expired = BatchTerms { valid_until: Timestamp(1), ..network.terms(between.start().0) };
+    let questions = vec![network.sign(expired, &[Transaction::Noop {}]); 8192];
+    let (venue, before, started) = (newly(&network, Some(0)), indexes(), Instant::now());
+    let mut replies = venue.submit(questions, Duration::ZERO, WAIT).await.unwrap();
+    replies.next().await.unwrap();
+
+    // A venue earns 16,384 seeks a second, and may be a little in debt. A busy machine only adds to this.
+    let owed = Duration::from_millis(500) * before.min(indexes()) as u32;
+    assert!(started.elapsed() + Duration::from_millis(500) > owed, "{:?}", started.elapsed());
 }

@@ -1,0 +1,20 @@
+# B2: One request of 900 kB killed a validator
+
+**State:** mended
+**Cost:** a batch whose answer would pass its caller's share of memory is answered `pending`, and must be sent again
+
+## How it showed
+A venue committed five `settle`s of 16,383 draws each, whose receipt is 330 kB. It then sent a `noop` with the same nonce 8,192 times in one request.
+Each was `superseded`, with its own copy of that receipt. All four validators died at 2 GiB, one after another.
+
+## The cause
+A request's allowance for other batches' receipts counted outcomes, here 5, and not bytes. More widely, answers were charged to their caller only once they were all in a response.
+Until then a batch's own receipt cost nothing, though it can be many times the batch, and so did the certificate of each height that was asked for.
+
+## The fix
+The allowance counts bytes. And past a request's first 16 KiB, every answer of any kind is charged to its caller's share of the memory for responses as it is made
+(`crates/api/src/allowance.rs`). One that does not fit is `pending`, which the libraries send again.
+
+## The test
+In `crates/node/tests/api/bounds.rs`: `small_batches_cannot_each_draw_a_copy_of_a_receipt_of_few_outcomes_and_many_draws` got 256 copies before the fix, and
+`a_batchs_own_receipts_stop_at_its_callers_share_of_the_memory` got a response of 41 MB.
