@@ -28,6 +28,10 @@ struct Decoy {
 
 impl Decoy {
     fn against(kind: &str) -> Self {
+        Self::reached(kind, |testnet| testnet)
+    }
+
+    fn reached(kind: &str, how: fn(Testnet) -> Testnet) -> Self {
         let (listener, dir) = (listen(), TempDir::new().unwrap());
         let port = listener.local_addr().unwrap().port() - 1;
         let endpoints =
@@ -35,6 +39,7 @@ impl Decoy {
         let ledger = toml::from_str(LEDGER).unwrap();
         let testnet =
             Testnet::create(dir.path(), kind, &ledger, Protocol::default(), endpoints).unwrap();
+        let testnet = how(testnet);
 
         let mut pest = Command::new(env!("CARGO_BIN_EXE_tidewater-lab"));
         pest.args(["pest", kind, "--validator=0", "--genesis"]).arg(testnet.genesis_file());
@@ -197,4 +202,13 @@ fn noops_sends_full_batches_on_consecutive_nonces_under_the_last_venues_key() {
         assert_eq!(*batch.nonces().end() + 1, next.terms().first_nonce);
     }
     decoy.dismiss();
+}
+
+#[test]
+fn a_stranger_shakes_hands_where_the_api_is_reached_by_tls() {
+    let decoy = Decoy::reached("pages", |testnet| testnet.with_tls().unwrap());
+    let mut first = [0];
+    decoy.listener.accept().unwrap().0.read_exact(&mut first).unwrap();
+    decoy.dismiss();
+    assert_eq!(first, [0x16], "in plain HTTP it would only be refused");
 }

@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tidewater_client::Client;
 use tidewater_node::{KeyFile, load_chain, wall_clock};
@@ -72,9 +72,7 @@ async fn unleash(
     let start = tokio::time::Instant::now() + wait;
     let stranger = Arc::new(Stranger::new(kind, chain));
     for id in options.validator.iter().copied().map(ValidatorId) {
-        let entry = chain.genesis().validators.get(id.index());
-        let api = &entry.with_context(|| format!("there is no validator {id}"))?.api;
-        let target = Arc::new(Target::new(api, kind, id, findings.clone())?);
+        let target = Arc::new(Target::new(chain, kind, id, findings.clone())?);
         for _ in 0..connections(kind) {
             let (target, stranger) = (target.clone(), stranger.clone());
             let venue = |key| HostileVenue::new(kind, chain.clone(), key, client.validator(id));

@@ -54,9 +54,14 @@ impl Stranger {
 
     async fn ask(&self, target: &Target) -> io::Result<bool> {
         target.afford(self.request.len()).await;
-        let mut socket = target.connect().await?;
+        let socket = target.connect().await?;
         target.findings().nuisance.requests += 1;
+        let mut socket = match self.kind {
+            PestKind::Idle => Box::new(socket),
+            _ => target.secure(socket).await?,
+        };
         socket.write_all(&self.request).await?;
+        socket.flush().await?;
         target.findings().nuisance.sent_bytes += self.request.len() as u64;
 
         let mut status = [0; GRANTED.len()];

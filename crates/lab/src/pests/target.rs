@@ -6,10 +6,17 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
-use tidewater_types::ValidatorId;
+use rustls::pki_types::CertificateDer;
+use rustls::pki_types::pem::PemObject;
+use rustls::{ClientConfig, RootCertStore};
+use tidewater_api::authority_pem;
+use tidewater_types::api::GENESIS_TLS_NAME;
+use tidewater_types::{Chain, ValidatorId};
 use tidewater_validator::Budget;
 use tidewater_workload::PestKind;
+use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpSocket, TcpStream};
+use tokio_rustls::TlsConnector;
 
 use super::Findings;
 
@@ -20,8 +27,12 @@ const BURST_BYTES: usize = 32 << 20;
 /// The pause after a refusal.
 pub(super) const PAUSE: Duration = Duration::from_millis(20);
 
+pub(super) trait Socket: AsyncRead + AsyncWrite + Send + Unpin {}
+impl<S: AsyncRead + AsyncWrite + Send + Unpin> Socket for S {}
+
 pub(super) struct Target {
     address: SocketAddr,
+    tls: Option<TlsConnector>,
     /// On loopback a stranger has an address of its own, as it would anywhere else.
     source: Option<Ipv4Addr>,
     budget: Mutex<Budget<Instant>>,
@@ -30,11 +41,13 @@ pub(super) struct Target {
 
 impl Target {
     pub fn new(
-        api: &str,
+        chain: &Chain,
         kind: PestKind,
         id: ValidatorId,
         findings: Arc<Mutex<Findings>>,
     ) -> Result<Self> {
+        let entry = chain.genesis().validators.get(id.index());
+        let api = &entry.with_context(|| format!("there is no validator {id}"))?.api;
         let mut addresses = api.rsplit("://").next().unwrap_or(api).to_socket_addrs()?;
         let address = addresses.find(SocketAddr::is_ipv4);
         let address = address.with_context(|| format!("{api} has no IPv4 address"))?;
@@ -43,6 +56,7 @@ impl Target {
         let source = Ipv4Addr::new(127, 1 + kind as u8, high, low);
         Ok(Self {
             address,
+            tls: api.starts_with("https:").then(|| connector(chain, id)).transpose()?,
             source: address.ip().is_loopback().then_some(source),
             budget: Mutex::new(Budget::full_at(Instant::now(), BYTES_PER_S, BURST_BYTES)),
             findings,
@@ -55,6 +69,13 @@ impl Target {
             socket.bind((source, 0).into())?;
         }
         socket.connect(self.address).await
+    }
+
+    /// Shakes hands if the validator asks for TLS. In plain HTTP a stranger would only be refused.
+    pub async fn secure(&self, socket: TcpStream) -> io::Result<Box<dyn Socket>> {
+        let Some(tls) = &self.tls else { return Ok(Box::new(socket)) };
+        let name = GENESIS_TLS_NAME.try_into().expect("it is a name");
+        Ok(Box::new(tls.connect(name, socket).await?))
     }
 
     /// Waits until this many bytes may be sent.
@@ -71,4 +92,15 @@ impl Target {
     pub fn findings(&self) -> MutexGuard<'_, Findings> {
         self.findings.lock().expect("no holder panics")
     }
+}
+
+fn connector(chain: &Chain, id: ValidatorId) -> Result<TlsConnector> {
+    let (authority, mut roots) = (authority_pem(chain, id), RootCertStore::empty());
+    roots.add(CertificateDer::from_pem_slice(authority.context("it has no key")?.as_bytes())?)?;
+    let provider = Arc::new(rustls::crypto::aws_lc_rs::default_provider());
+    let config = ClientConfig::builder_with_provider(provider)
+        .with_safe_default_protocol_versions()?
+        .with_root_certificates(roots)
+        .with_no_client_auth();
+    Ok(Arc::new(config).into())
 }
