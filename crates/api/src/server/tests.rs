@@ -218,3 +218,17 @@ async fn a_flood_of_connections_leaves_descriptors_for_the_peer_port_and_the_log
     }
     assert!(most_open + 2 * MAX_VALIDATORS + 64 <= DESCRIPTORS, "{most_open} were open");
 }
+
+#[tokio::test]
+#[should_panic(expected = "known issue S5")]
+async fn a_venues_handshake_outlasts_a_flood_from_hundreds_of_addresses() {
+    let server = server();
+    let arrive = |address: Ipv4Addr| {
+        let session = Session::new(server.clone(), Party::at(address.into()));
+        session.spoke();
+        session
+    };
+    let venue = arrive(REMOTE);
+    let _flood = Vec::from_iter((0..300).map(Ipv4Addr::from_bits).map(arrive));
+    assert!(futures_util::FutureExt::now_or_never(venue.evicted()).is_none(), "known issue S5");
+}
