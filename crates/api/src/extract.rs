@@ -17,6 +17,7 @@ use tokio::sync::mpsc;
 use tokio::time::{Instant, timeout_at};
 
 use super::Refusal;
+use super::limits::{Pool, SMALL_RESPONSE_BYTES};
 use super::quota::Quota;
 
 /// About how much longer a value is in JSON than in binary.
@@ -77,9 +78,16 @@ impl Format {
         value: impl Wire + Serialize + Send + 'static,
     ) -> Response {
         let encoded = value.encode();
-        match self {
-            Self::Json => json(quota, JSON_EXPANSION * encoded.len(), value).await,
-            Self::Binary => binary(encoded),
+        if self == Self::Binary {
+            return binary(encoded);
+        }
+        let bytes = encoded.len();
+        drop(encoded);
+        // A party may have thousands of these waiting for its turn, and a receipt can be a megabyte.
+        let held = (bytes > SMALL_RESPONSE_BYTES).then(|| quota.hold(Pool::ResponseBytes, bytes));
+        match held.transpose() {
+            Ok(_held) => json(quota, JSON_EXPANSION * bytes, value).await,
+            Err(refusal) => refusal.into_response(),
         }
     }
 }
@@ -137,4 +145,31 @@ where
         receiver.poll_recv(context).map(|chunk| chunk.map(Ok::<_, Infallible>))
     });
     binary(Body::from_stream(chunks))
+}
+
+#[cfg(test)]
+mod tests {
+    use futures_util::FutureExt;
+    use tidewater_types::VenueId;
+
+    use super::*;
+    use crate::limits::MEMBERS;
+    use crate::party::Party;
+    use crate::quota::Class;
+
+    #[tokio::test]
+    async fn large_answers_that_wait_to_be_written_stop_at_their_callers_share_of_the_memory() {
+        let quota = Class::new(MEMBERS, [].into()).quota(Party::Venue(VenueId(0)));
+        let _busy = quota.turn().await;
+        let megabyte = || vec![tidewater_types::Digest::default(); 1 << 15];
+        let mut waiting = Vec::new();
+        for _ in 0..100 {
+            let mut response = Box::pin(Format::Json.respond(&quota, megabyte()));
+            match response.as_mut().now_or_never() {
+                Some(refusal) => assert_eq!(refusal.status(), 429),
+                None => waiting.push(response),
+            }
+        }
+        assert!((1..=32).contains(&waiting.len()), "{}", waiting.len());
+    }
 }

@@ -199,9 +199,9 @@ async fn a_flood_of_connections_leaves_descriptors_for_the_peer_port_and_the_log
     socket.bind((LOCAL, 0).into()).unwrap();
     let listener = socket.listen(1024).unwrap();
     let address = listener.local_addr().unwrap();
-    // Each hangs up at once, and waits in the kernel to be accepted.
-    let knock = || std::net::TcpStream::connect_timeout(&address, Duration::from_secs(1)).is_ok();
-    (0..500).take_while(|_| knock()).count();
+    // They wait in the kernel to be accepted, and say nothing.
+    let knock = |_| std::net::TcpStream::connect_timeout(&address, Duration::from_secs(1)).ok();
+    let _idle = Vec::from_iter((0..300).map_while(knock));
 
     let router = Router::new().fallback(async || "served.");
     let mut serving = Box::pin(server.clone().serve(listener, Interface::Public, router));
