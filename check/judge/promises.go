@@ -26,6 +26,8 @@ const (
 	StaysUp
 	NoTwins
 	RepliesAreTrue
+	WaitsAreBounded
+	MemoryIsBounded
 
 	promises = iota
 )
@@ -54,5 +56,7 @@ func (p Promise) String() string {
 		StaysUp:            "stays up, and stops cleanly",
 		NoTwins:            "no honest twins",
 		RepliesAreTrue:     "other replies are true",
+		WaitsAreBounded:    "waits are bounded",
+		MemoryIsBounded:    "memory is bounded",
 	}[p]
 }
