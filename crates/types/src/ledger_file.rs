@@ -26,6 +26,11 @@ impl LedgerFile {
         self.accounts.iter().map(|range| u64::from(range.count)).sum()
     }
 
+    /// The largest `open_quota` with which the venues cannot run out of account numbers.
+    pub fn fitting_quota(&self) -> u64 {
+        u64::from(u32::MAX).saturating_sub(self.account_count()) / self.venues.max(1) as u64
+    }
+
     /// Checks all that can be checked before there are members.
     pub fn check(&self) -> Result<(), Flaw> {
         Asset::check_all(&self.assets)?;
@@ -39,13 +44,11 @@ impl LedgerFile {
         venues: Vec<PublicKey>,
         validators: Vec<ValidatorEntry>,
     ) -> Genesis {
-        // With thousands of venues, the default quota would run out of account numbers.
-        let spare_numbers = u64::from(u32::MAX).saturating_sub(self.account_count());
-        let fitting_quota = spare_numbers / self.venues.max(1) as u64;
+        let default_quota = Genesis::default_open_quota().min(self.fitting_quota());
         Genesis {
             name: name.into(),
             test: true,
-            open_quota: self.open_quota.unwrap_or(Genesis::default_open_quota().min(fitting_quota)),
+            open_quota: self.open_quota.unwrap_or(default_quota),
             assets: self.assets.clone(),
             venues,
             protocol: Protocol::default(),

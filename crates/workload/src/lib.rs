@@ -39,7 +39,9 @@ impl Workload {
     /// Reads the scenario and the ledger.
     pub fn open(dir: &Path) -> Result<Self> {
         let scenario = SCENARIO.load(&dir.join("scenario.toml"), Scenario::settled)?;
-        let ledger = load_ledger(&dir.join(&scenario.ledger))?;
+        let mut ledger = load_ledger(&dir.join(&scenario.ledger))?;
+        // A trace's outcomes depend on the quota, so a workload's default is not a chain's.
+        ledger.open_quota.get_or_insert(ledger.fitting_quota().min(1_000_000));
         Ok(Self { dir: dir.into(), scenario, ledger })
     }
 
