@@ -13,7 +13,7 @@ execution's backlog is in weight.
 
 ## The fix
 A batch weighs 1,024 more each time that its amendments turn to another page, up to a parcel's weight. Skipping amendments that change nothing
-would not do, since a venue can as well switch a restriction on and off. The same two attacks then gave medians of 0.39 and 0.41 s.
+would not do, since a venue can as well switch a restriction on and off. The first attack now gives a median of 0.39 s. A trial of the same rule gave 0.41 s for the second.
 
 ## The test
 `amendments_weigh_about_as_much_as_the_pages_that_they_have_hashed_again`, in `crates/validator/src/parcels/tests.rs`.

@@ -11,7 +11,7 @@ A meter costs about 210 bytes, and an account with a profile of its own 175. Six
 
 ## The fix
 The default quota is a tenth of what it was, so sixty come to 1.3 GB. [The guide](../docs/operations.md#sizes) gives the price of a larger one.
-The lab's workloads keep the old default, since their outcomes depend on it.
+The same ten venues now take a validator to 527 MB. The lab's workloads keep the old default, since their outcomes depend on it.
 
 ## The test
 `sixty_venues_that_spend_the_default_quota_on_meters_fit_a_validator`, in `crates/executor/tests/memory.rs`, counts at the allocator.
