@@ -1,0 +1,35 @@
+# A3: Two restored backups of four undid a receipt
+
+**State:** partly mended
+**Cost:** availability: a folder that is moved to another file system counts as a lost disk, and a start takes 2 s more while any peer is silent
+
+## How it showed
+Two validators of four were restored with `cp -a`, and started beside a third that had been down. Nobody lied. One nonce got two receipts that both
+verified, and `/health` passed, which the operators' guide took as a sign that all was well.
+
+## The cause
+The store believed any intact folder, and a validator believed the first quorum that answered its challenge.
+
+## The fix
+- The watermark file notes its own time of birth, which no tool can give to a copy. A folder whose watermark was born at another time has forgotten
+  what it signed, and then [does not count against safety](bug-A2-lost-disk-forks.md).
+- An image of a whole disk keeps that time. So a start [waits for every peer that is up](bug-A4-late-proof-ignored.md), and any one that has seen a later vertex stops it.
+- The guide now says to empty a restored folder whatever `/health` says.
+
+Set-up does not note a time of birth. Folders are often set up in one place and copied to where they run, and a chain of those could never begin.
+
+## The test
+`a_copy_of_a_folder_has_forgotten_and_one_that_is_only_renamed_has_not` in the store's tests, and `crates/validator/tests/validator/backups.rs`.
+
+## What is left
+Old images of whole disks, together with liars more than `f`, fork the chain if no validator that knows better answers them in time. No rule can mend that.
+Take validators A, B, C and D, and two runs:
+
+1. All four lose power at time `t`, and D never comes back. The chain must go on with A, B and C, since only `f` have failed.
+2. C stops at `t`. Images are taken of A and B, which then commit a payment with D. They are put back on the images, C is started, and D is cut off.
+
+A, B and C have the same bytes on their disks, read the same clocks and get the same messages in both. So they go on in the second too, and contradict
+the receipt. Waiting longer only asks D to be away for longer, and waiting for ever lets one dead validator stop the first run. It takes something that
+an image does not roll back, such as a counter in hardware.
+
+`two_old_images_do_not_fork_while_the_only_current_disk_is_out_of_reach` is the second run, and is expected to fail.

@@ -1,0 +1,28 @@
+# P13: More than f lost disks stop the chain, and the override could contradict receipts
+
+**State:** partly mended
+**Cost:** availability: under the override, a liar that names a round that does not exist must be shut out
+
+## How it showed
+The documents admit both. A test showed that the override was worse than it had to be: three wiped validators of four, with `trust_forgotten_peers`,
+began another chain beside an honest fourth that had its disk and had answered them.
+
+## The cause
+Under the override the wiped validators counted each other's answers, which were a quorum, and signed from round 1 before they had caught up with the fourth.
+
+## The fix
+Under the override a validator signs nothing until it holds the latest vertex of every peer that has answered. Like any other, it also
+[waits for peers that are slow to answer](bug-A4-late-proof-ignored.md).
+
+## The test
+`the_override_catches_up_with_the_only_disk_that_is_left` in `crates/validator/tests/validator/backups.rs`.
+
+## What is left
+The chain still waits for its operators, and their override can still contradict a receipt. No rule can mend that. Of four validators, A and B lose
+their disks, C was cut off a while ago, and D says that it has nothing later than C. Either D is honest and the chain stopped when C did, or D lies, and
+committed a payment with A and B. The honest three see the same in both runs. Going on contradicts the receipt in the second, and waiting stops the first.
+Only the operators and the venues, who hold the receipts, can tell which it is.
+
+The same holds for one lost disk while `f` others stay silent: the `2f` that answer [may be liars and those who saw nothing](bug-A2-lost-disk-forks.md).
+
+`the_chain_goes_on_by_itself_after_more_than_f_disks_are_lost` is expected to fail.
