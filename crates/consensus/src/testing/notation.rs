@@ -26,7 +26,7 @@
 use std::collections::BTreeMap;
 
 use crate::{Commit, Draft, Graph, Orderer, Slot, Verdict, Vertex, decide};
-use tidewater_types::{Round, ValidatorId, ValidatorSet};
+use tidewater_types::{Protocol, Round, ValidatorId, ValidatorSet};
 
 use super::{Fixture, all_anchors, parcel, slot};
 
@@ -53,9 +53,11 @@ impl Figure {
     }
 
     fn new(size: usize, depth: u64) -> Self {
-        let fixture = Fixture::new(size, all_anchors(depth));
+        // So two of four suffice for a parcel, and twin parcels can both have them.
+        let protocol = Protocol { extra_acks_percent: 0, ..all_anchors(depth) };
+        let fixture = Fixture::new(size, protocol);
         let committee = fixture.chain.committee();
-        let orderer = Orderer::genesis(committee, all_anchors(depth));
+        let orderer = Orderer::genesis(committee, protocol);
         Self { fixture, graph: Graph::new(committee), orderer, vertices: BTreeMap::new() }
     }
 

@@ -95,6 +95,8 @@ impl World<'_> {
             | Message::Relay(_)
             | Message::Words(_)
             | Message::Proofs(_) => {}
+            // These answer no request that is followed here.
+            Message::AskTime | Message::Time { .. } => {}
             _ => self.refusals.answered((to, from)),
         }
     }

@@ -100,7 +100,8 @@ fn the_heaviest_height_is_fetched() {
 /// goes on, until all that it has left is a checkpoint. The liar then falls silent.
 #[test]
 fn a_checkpoint_is_taken_from_the_only_honest_validator_that_is_ahead() {
-    let protocol = Protocol { checkpoint_heights: 64, ..Protocol::default() };
+    let protocol =
+        Protocol { checkpoint_heights: 64, extra_acks_percent: 0, ..Protocol::default() };
     let (holder, liar, mut network) = (0, 3, Network::with_protocol(4, protocol));
     (network.pruning, network.starved) = (true, [1, 2].into());
     (0..4).for_each(|id| network.start(id));
