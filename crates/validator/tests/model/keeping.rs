@@ -147,7 +147,8 @@ impl Keeping {
         let committee = Committee::of(SIZE);
         let needed = match self.flaw {
             Some(Flaw::FewAcks) => committee.max_faulty(),
-            _ => Protocol::default().least_acks(committee),
+            // The fewest that any chain may ask for.
+            _ => Protocol { extra_acks_percent: 0, ..Protocol::default() }.least_acks(committee),
         };
         let acks = state.honest.iter().filter(|one| one.acknowledged).count();
         state.ordered_at.is_none() && acks + self.liars >= needed

@@ -65,7 +65,7 @@ impl Carriers {
         let twins: Vec<_> = self.in_slot(id.slot).collect();
         let jitter = roll("jitter", &[named, carrier, by]) % 2;
         match roll("fate", &[named, carrier]) % 8 {
-            _ if twins.len() > 1 => (twins[by as usize % 2] == id).then_some(jitter),
+            _ if twins.len() > 1 => (twins[(by + named / 2) as usize % 2] == id).then_some(jitter),
             scarce @ 0..3 => ((by + named) % 6 < 1 + scarce).then_some(jitter),
             3 => Some(4 + jitter + named % 3),
             _ => Some(jitter),
