@@ -19,5 +19,5 @@ and the model that check that rule have four validators.
 `crates/validator/tests/validator/unheld_parcel.rs`, and `at_every_size_a_ready_parcel_has_two_honest_holders_and_the_honest_suffice`.
 
 ## What is left
-`f` liars and a lost disk are still `f + 1` faults, so the liars can stop the chain for as long as they [stay silent](bug-P13-more-than-f-lost-disks.md#what-is-left), or by
-[a history that the others will not cite](../docs/protocol.md#bounded-history). Operators have an override for each. A lost parcel had none.
+`f` liars and a lost disk are still `f + 1` faults, so the liars can stop the chain for as long as they [stay silent](bug-P13-more-than-f-lost-disks.md#what-is-left).
+Operators have an override for that. A lost parcel had none.

@@ -14,7 +14,7 @@ use tidewater_validator::Parcel;
 use crate::history::{ROUNDS, SIZE, TWINNER, roll};
 use crate::{batch, validator_key};
 
-const HEAVY_ROUNDS: Range<u64> = 121..137;
+const HEAVY_ROUNDS: Range<u64> = 121..149;
 
 /// Every parcel that is ever carried.
 pub struct Carriers {
