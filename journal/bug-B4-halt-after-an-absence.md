@@ -15,7 +15,7 @@ The argument for liveness had missed this, since it rested on waits that each va
 
 ## The fix
 [Lockstep](../docs/protocol.md#advancing-rounds), in `proposer/lockstep.rs`. Twelve rounds after the last certified anchor, a round lasts for a fixed pause after its quorum, and every vertex
-takes the slow path meanwhile. [The argument](../docs/protocol.md#why-it-is-live) is new, and says which steps are not proved.
+takes the slow path meanwhile, unless it is only execution that lags. [The argument](../docs/protocol.md#why-it-is-live) is new, and says which steps are not proved.
 
 Two rules that the old argument needed are gone. The leader of the rotation is no longer waited for when it has failed or is a suspect. The wait grows by two steps while a height is overdue, and not by eight.
 
