@@ -1,18 +1,18 @@
 # P13: More than f lost disks stop the chain, and the override could contradict receipts
 
 **State:** partly mended
-**Cost:** availability: under the override, a liar that names a round that does not exist must be shut out
+**Cost:** none beyond that of A4
 
 ## How it showed
 The documents admit both. A test showed that the override was worse than it had to be: three wiped validators of four, with `trust_forgotten_peers`,
-began another chain beside an honest fourth that had its disk and had answered them.
+began another chain beside an honest fourth that had its disk and was slower to link.
 
 ## The cause
-Under the override the wiped validators counted each other's answers, which were a quorum, and signed from round 1 before they had caught up with the fourth.
+Under the override the wiped validators counted each other's answers, which were a quorum, and signed from round 1 before the fourth had answered.
 
 ## The fix
-Under the override a validator signs nothing until it holds the latest vertex of every peer that has answered. Like any other, it also
-[waits for peers that are slow to answer](bug-A4-late-proof-ignored.md).
+Under the override too, a validator [waits for peers that are slow to answer](bug-A4-late-proof-ignored.md), and signs only above the latest vertex of its own that they show it.
+So it cannot sign before it has caught up with them. Making it wait for each peer's own latest vertex as well was tried: no test needed it, and it let one liar block the override.
 
 ## The test
 `the_override_catches_up_with_the_only_disk_that_is_left` in `crates/validator/tests/validator/backups.rs`.
