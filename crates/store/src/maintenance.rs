@@ -33,7 +33,12 @@ impl Job {
     pub(crate) fn run(self) -> io::Result<()> {
         self.shared.write_indexes()?;
         self.retention.prune(&self.shared, self.open_segment)?;
-        compact(&StoreReader(self.shared), self.owner, self.retention.room(), self.released)
+        compact(
+            &StoreReader(self.shared),
+            self.owner,
+            self.retention.compacted_above(),
+            self.released,
+        )
     }
 }
 

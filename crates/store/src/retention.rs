@@ -38,6 +38,12 @@ impl Retention {
         }
     }
 
+    /// Segments are compacted while they take more than this. An archive compacts all that are worth it, or
+    /// liars could fill its disk with what is never ordered.
+    pub(crate) fn compacted_above(self) -> u64 {
+        if self == Self::Archive { 0 } else { self.room() }
+    }
+
     /// How large the open segment may grow before the last one, of `sealed_bytes`, has been dealt
     /// with. They share the two segments to spare with compaction, which needs half of one.
     pub(crate) fn headroom_after(self, sealed_bytes: u64) -> u64 {

@@ -72,6 +72,23 @@ fn lapsed_parcels_and_twins_do_not_take_the_folder_past_its_size() {
 }
 
 #[test]
+fn an_archive_keeps_every_height_and_not_the_parcels_that_lapsed() {
+    let (disk, segment_bytes) = (new_disk(), Retention::Archive.segment_bytes());
+    let mut store = start(&disk, Retention::Archive);
+    let in_a_round = 5 * segment_bytes / ROUNDS / lapsing(1).bytes() as u64;
+    for round in 1..=ROUNDS {
+        let parcel = lapsing(round);
+        (0..in_a_round).for_each(|_| store.log.append(Record::Parcel(parcel.clone())).unwrap());
+        play_beside(log_lapsing, &mut store, round).unwrap();
+        let used = disk.used_bytes();
+        assert!(used <= 3 * segment_bytes, "{used} bytes in round {round}");
+    }
+    let store = start(&disk, Retention::Archive);
+    assert_eq!((replayed(&store), last_signed(&store)), (ROUNDS, Some(ROUNDS)));
+    (1..=ROUNDS).for_each(|round| assert_holds(&store.reader, round));
+}
+
+#[test]
 fn what_piled_up_while_nothing_was_certified_goes_once_it_is_collected() {
     let disk = new_disk();
     let mut store = start(&disk, LIMIT);
