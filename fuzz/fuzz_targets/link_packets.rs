@@ -31,7 +31,7 @@ fn seal(number: u64, plain: &[u8]) -> Vec<u8> {
 fn play(mut script: &[u8], delivered_bytes: &mut usize) -> Result<(), Violation> {
     let mut now = Instant::now();
     let mut session =
-        Session::new(ValidatorId(0), Key::new(&[0; 32]), Key::new(&PEERS_SECRET), now);
+        Session::new(ValidatorId(0), 150, Key::new(&[0; 32]), Key::new(&PEERS_SECRET), now);
     while let Some(&[step, a, b]) = script.split_off(..3) {
         let (a, b) = (usize::from(a), usize::from(b));
         match step % 4 {

@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 use std::time::Instant;
 
 use mio::{Interest, Token};
-use tidewater_types::{Chain, ValidatorId};
+use tidewater_types::{Chain, ValidatorId, ValidatorSet};
 
 use super::handshakes::Authenticated;
 use super::link::Link;
@@ -31,7 +31,7 @@ impl Mesh {
         budget.spend(LINK_COST_BYTES, now);
         self.with_link(peer, now, |_, _| Err(LinkError::Replaced));
 
-        let session = Session::new(self.me, sealing, opening, now);
+        let session = Session::new(self.me, self.committee.size(), sealing, opening, now);
         self.peers[peer.index()].link = Some(Box::new(Link::new(peer, session, socket, now)));
         self.linked.insert(peer);
         if dialled {
@@ -72,11 +72,12 @@ impl Mesh {
     }
 
     /// Ends dead links, takes up what waits for a budget, and dials whoever is missing.
-    pub(super) fn tend(&mut self, now: Instant) {
+    pub(super) fn tend(&mut self, passed_over: ValidatorSet, now: Instant) {
         self.next_tending = now + TEND_INTERVAL;
         self.accept_first_packets(now);
         let timers = self.timers;
-        for peer in self.linked.iter() {
+        // A link that was not read for want of a turn only seems silent.
+        for peer in (self.linked - passed_over).iter() {
             self.with_link(peer, now, |link, outlet| link.tend(outlet, timers, now));
         }
         self.pending.expire(now);

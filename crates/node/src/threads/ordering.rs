@@ -13,7 +13,7 @@ use tidewater_api::{Certified, Recent};
 use tidewater_settings::NodeTimers;
 use tidewater_transport::{Event, Mesh};
 use tidewater_types::{Batch, Verified};
-use tidewater_validator::{Effect, Halt, Lane, Status};
+use tidewater_validator::{Effect, Halt, Lane, Message, Status};
 
 use super::coalescing::Coalescing;
 use super::history::Asked;
@@ -26,8 +26,6 @@ use crate::metrics::Metrics;
 use crate::{NodeError, Participant};
 
 const STATUS_LIFETIME: Duration = Duration::from_millis(50);
-/// A peer that has this much unread is sent no more history, which leaves room for its vertices.
-const HISTORY_BACKLOG_BYTES: usize = 10 << 20;
 
 /// Where the validator's effects go.
 pub(crate) struct Outlets {
@@ -190,9 +188,7 @@ impl<P: Participant> Driver<P> {
                 reply.send(batches.into_iter().map(submit).collect());
             }
             Input::Served(peer, answer) => {
-                if self.outlets.mesh.queued_bytes(peer) < HISTORY_BACKLOG_BYTES {
-                    self.outlets.mesh.send(peer, answer, Lane::History, now);
-                }
+                self.outlets.mesh.offer(peer, answer, Lane::History, now)
             }
             Input::Lacking(heights) => self.validator.mend(heights),
             Input::Status(reply) => reply.send(self.status(now)),
@@ -223,7 +219,11 @@ impl Outlets {
         match effect {
             Effect::Send(peer, message) => {
                 let lane = Lane::of(&message);
-                self.mesh.send(peer, message, lane, now);
+                if Message::may_be_lost(&message) {
+                    self.mesh.offer(peer, message, lane, now);
+                } else {
+                    self.mesh.send(peer, message, lane, now);
+                }
             }
             Effect::Broadcast(message, urgency) => {
                 self.mesh.broadcast(&message, Lane::of(&message), urgency, now);

@@ -1,6 +1,6 @@
 //! The receiving end of one lane: it puts pieces together, and delivers each message once.
 //!
-//! It holds at most [`MAX_OPEN_BYTES`]. An honest sender never needs more.
+//! It holds no more bytes than its session allows. An honest sender never needs more.
 
 use std::collections::VecDeque;
 use std::mem;
@@ -9,7 +9,7 @@ use bytes::Bytes;
 
 use super::packet::{PIECE_BYTES, Piece, pieces_in};
 use super::pieces::Missing;
-use super::{MAX_OPEN_BYTES, MAX_OPEN_MESSAGES, Violation};
+use super::{MAX_OPEN_MESSAGES, Violation};
 
 #[derive(Default)]
 enum Slot {
@@ -34,9 +34,15 @@ impl Receiver {
         Self { in_order, first: 0, slots: VecDeque::new(), held_bytes: 0 }
     }
 
+    pub fn held_bytes(&self) -> usize {
+        self.held_bytes
+    }
+
+    /// Takes a piece, unless it begins a message with which more than `limit` bytes would be held.
     pub fn take(
         &mut self,
         piece: &Piece<'_>,
+        limit: usize,
         deliver: &mut impl FnMut(Bytes),
     ) -> Result<(), Violation> {
         let ahead = piece.id.message.wrapping_sub(self.first).cast_signed();
@@ -45,7 +51,7 @@ impl Receiver {
             return Err(Violation::TooMuchOpen);
         }
         self.slots.resize_with(self.slots.len().max(place + 1), Slot::default);
-        self.fill(place, piece)?;
+        self.fill(place, piece, limit)?;
 
         if !self.in_order {
             self.deliver_if_whole(place, deliver);
@@ -57,10 +63,10 @@ impl Receiver {
         Ok(())
     }
 
-    fn fill(&mut self, place: usize, piece: &Piece<'_>) -> Result<(), Violation> {
+    fn fill(&mut self, place: usize, piece: &Piece<'_>, limit: usize) -> Result<(), Violation> {
         let (slot, len) = (&mut self.slots[place], piece.message_len);
         if let Slot::Unseen = slot {
-            if self.held_bytes + len > MAX_OPEN_BYTES {
+            if self.held_bytes + len > limit {
                 return Err(Violation::TooMuchOpen);
             }
             self.held_bytes += len;

@@ -1,7 +1,7 @@
 //! The sending end of one lane: its messages, until every piece of each has been acknowledged.
 //!
 //! The messages from the oldest unacknowledged to the newest begun are *open*. They never exceed
-//! [`MAX_OPEN_MESSAGES`] or [`MAX_OPEN_BYTES`], which is what bounds the receiver's memory.
+//! [`MAX_OPEN_MESSAGES`] or the limit on bytes, which is what bounds the receiver's memory.
 
 use std::collections::VecDeque;
 use std::ops::Range;
@@ -30,6 +30,8 @@ pub(super) struct Sender {
     /// Pieces to send again, before any fresh one. The first is never one that is acknowledged.
     again: VecDeque<PieceId>,
     open_bytes: usize,
+    /// The most that may be open. It is [`MAX_OPEN_BYTES`] unless another lane has a large message open.
+    pub limit: usize,
     queued_bytes: usize,
 }
 
@@ -41,12 +43,17 @@ impl Sender {
             fresh: PieceId { lane, message: 0, index: 0 },
             again: VecDeque::new(),
             open_bytes: 0,
+            limit: MAX_OPEN_BYTES,
             queued_bytes: 0,
         }
     }
 
     pub fn queued_bytes(&self) -> usize {
         self.queued_bytes
+    }
+
+    pub fn open_bytes(&self) -> usize {
+        self.open_bytes
     }
 
     pub fn push(&mut self, message: Bytes) {
@@ -68,10 +75,10 @@ impl Sender {
     /// Whether the next message must wait for open ones to be acknowledged.
     pub fn is_blocked(&self) -> bool {
         let place = self.place(self.fresh.message);
-        let too_much = |next: &Queued| self.open_bytes + next.message.len() > MAX_OPEN_BYTES;
+        let too_much = |next: &Queued| self.open_bytes + next.message.len() > self.limit;
         self.has_fresh()
             && self.fresh.index == 0
-            && place > 0
+            && (place > 0 || self.limit < MAX_OPEN_BYTES)
             && (place >= MAX_OPEN_MESSAGES || too_much(&self.queue[place]))
     }
 

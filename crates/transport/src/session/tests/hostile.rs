@@ -63,6 +63,15 @@ fn a_peer_cannot_make_a_lane_hold_more_than_its_limits() {
 }
 
 #[test]
+fn all_four_lanes_together_hold_one_large_message_and_a_little_more_each() {
+    let own = OWN_BYTES_OF_ALL_LINKS / 150;
+    let on = |lane, len| Piece { id: PieceId { lane, ..piece(0, len).id }, ..piece(0, len) };
+    let large = on(3, MAX_MESSAGE_BYTES);
+    assert_eq!(read_pieces(&[large, on(0, own), on(1, own), on(2, own)]), Ok(()));
+    assert_eq!(read_pieces(&[large, on(2, 2 * own)]), Err(Violation::TooMuchOpen));
+}
+
+#[test]
 fn a_piece_must_agree_with_its_message() {
     let beyond = Piece { id: PieceId { index: 1, ..piece(0, 1).id }, ..piece(0, 1) };
     let no_lane = Piece { id: PieceId { lane: 4, ..piece(0, 1).id }, ..piece(0, 1) };

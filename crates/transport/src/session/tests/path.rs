@@ -30,7 +30,7 @@ pub struct Pair {
 }
 
 pub fn session(me: u8, now: Instant) -> Session {
-    Session::new(ValidatorId(me.into()), Key::new(&[me; 32]), Key::new(&[1 - me; 32]), now)
+    Session::new(ValidatorId(me.into()), 150, Key::new(&[me; 32]), Key::new(&[1 - me; 32]), now)
 }
 
 impl Pair {
