@@ -72,6 +72,10 @@ impl Fetcher {
         self.wanted.remove(id).is_some()
     }
 
+    pub(super) fn want_nothing(&mut self) {
+        self.wanted.clear();
+    }
+
     pub(super) fn collect(&mut self, round: Round) {
         self.wanted = self.wanted.split_off(&ParcelId::after(round));
     }

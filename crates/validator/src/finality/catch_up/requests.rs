@@ -47,6 +47,9 @@ struct Source {
     lacks_heights_until: Duration,
     /// Grows with each timeout, so that a slow link is used in the end if there is no other.
     timeout: Duration,
+    /// The last request that was given up. A whole answer to it is still taken, or a validator that is short
+    /// of bandwidth or of CPU would throw away all that it has asked for.
+    given_up: Option<(u64, Query)>,
 }
 
 /// How a request ended.
@@ -76,6 +79,7 @@ impl Requests {
             resting_until: Duration::ZERO,
             lacks_heights_until: Duration::ZERO,
             timeout: timeouts.first,
+            given_up: None,
         };
         let sources = committee.members().map(source).collect();
         Self {
@@ -166,6 +170,7 @@ impl Requests {
             let source = &mut self.sources[peer.index()];
             source.resting_until = now + self.timeouts.rest_after_failing;
             source.timeout = self.timeouts.longest.min(source.timeout * 2);
+            source.given_up = Some((flight.id, flight.query));
             (peer, flight.query)
         };
         self.flights.extract_if(.., is_late).map(give_up).collect()
@@ -197,6 +202,10 @@ impl Requests {
         (id, total, bytes): (u64, u64, Bytes),
         now: Duration,
     ) -> Option<(Query, Answer)> {
+        if let Some((_, query)) = self.sources[from.index()].given_up.take_if(|late| late.0 == id) {
+            return (total > 0 && total == bytes.len() as u64)
+                .then_some((query, Answer::Whole(bytes)));
+        }
         let flight = self.flights.get_mut(&from).filter(|flight| flight.id == id)?;
         flight.timeout.take()?;
         let length = (flight.received.len() + bytes.len()) as u64;

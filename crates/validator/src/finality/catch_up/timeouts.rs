@@ -1,4 +1,4 @@
-//! The timeouts of catching up. All are multiples of [`Tuning::answer_within`], so that an operator
+//! The timeouts of catching up. All but one are multiples of [`Tuning::answer_within`], so that an operator
 //! has one number to fit to the network.
 
 use std::time::Duration;
@@ -9,6 +9,8 @@ use crate::Tuning;
 pub(super) struct Timeouts {
     /// An answer is still welcome after this long, but is no longer counted on: another peer is asked.
     pub overdue: Duration,
+    /// The same while the whole chain may be waiting for the answer.
+    pub overdue_in_a_stall: Duration,
     /// When a request is given up. That time doubles with each failure of a peer, up to the longest.
     pub first: Duration,
     pub longest: Duration,
@@ -28,6 +30,7 @@ impl Timeouts {
         let unit = tuning.answer_within;
         Self {
             overdue: unit,
+            overdue_in_a_stall: tuning.widen_after,
             first: unit * 3 / 2,
             longest: unit * 30,
             rest_after_lacking: unit / 4,

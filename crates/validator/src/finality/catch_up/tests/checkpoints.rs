@@ -197,6 +197,21 @@ fn heights_are_still_asked_for_while_a_manifest_is_awaited() {
 }
 
 #[test]
+fn heights_do_not_wait_for_a_checkpoint_while_the_chain_is_stalled() {
+    for is_chain_stalled in [false, true] {
+        let mut absentee = Absentee::offered([1000, 1000, 1000, 0, 0, 0]);
+        // The one peer that has the next height is also busy with a piece, and more pieces are wanted.
+        let piece = absentee.begin_pieces(20)[0];
+        absentee.peers.get_mut(ValidatorId(piece.0)).height = Height(1000);
+        (absentee.at.stalled, absentee.at.is_chain_stalled) = (true, is_chain_stalled);
+        absentee.send_piece(piece, true);
+        let asked = absentee.fetches_after_ms(1000);
+        let is_for_heights = |(_, request): &Asked| matches!(request.query, Query::Heights { .. });
+        assert_eq!(asked.iter().any(is_for_heights), is_chain_stalled);
+    }
+}
+
+#[test]
 fn pieces_come_from_every_peer_and_a_false_one_is_fetched_from_another() {
     let mut absentee = Absentee::offered([1000, 1000, 1000, 0, 0, 0]);
     let asked = absentee.begin_pieces(6);

@@ -40,7 +40,13 @@ impl Absentee {
         Self {
             catch_up: CatchUp::new(&config),
             peers,
-            at: Standpoint { tip: None, ordered: Height(0), stalled: false },
+            at: Standpoint {
+                tip: None,
+                ordered: Height(0),
+                stalled: false,
+                is_chain_stalled: false,
+                is_held_up: false,
+            },
             now: Duration::from_secs(100),
             outbox: Outbox::default(),
             tasks: Vec::new(),

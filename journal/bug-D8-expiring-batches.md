@@ -1,0 +1,16 @@
+# D8: A venue could have honest carriers treated as liars
+
+**State:** mended
+**Cost:** a batch that expired under 2 s ago is charged to its venue's rate limit, and no longer to its carrier's budget for waste
+
+## How it showed
+With no liar, one venue signed batches that were valid only until the time of their carrier's latest height. Another venue's cycles then took up to 5.7 s at 16 validators, where they had taken 0.7.
+
+## The cause
+Such a batch is live at its carrier and dead at the peers. They charged it to the carrier as waste, and then left its parcels unread, with the honest batches in them. A used nonce had 2 s of grace for just that reason, and an expiry had none.
+
+## The fix
+An expiry has the same grace, `late_copy`. Meanwhile the batch counts against its venue, like any other load.
+
+## The test
+`expiring::batches_that_expire_on_the_way_delay_other_venues_no_more_than_any_flood`, which is the case above.
