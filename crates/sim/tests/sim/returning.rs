@@ -2,11 +2,12 @@
 
 use std::time::Duration;
 
+use tidewater_node::DelayProfile;
 use tidewater_sim::{Figures, Harm, Plan, Traitor};
-use tidewater_types::ValidatorId;
+use tidewater_types::{Committee, ValidatorId};
 use tidewater_workload::Behaviour;
 
-use crate::script::harm;
+use crate::script::{KILL, harm};
 
 const SECOND: Duration = Duration::from_secs(1);
 
@@ -26,4 +27,26 @@ fn wiped_validators_with_little_cpu_to_spare_are_current_once_their_gap_is_colle
     plan.scale_bytes();
     let figures = Figures::of(&plan, SECOND, Duration::ZERO);
     assert!(figures.violation.is_none() && figures.catch_up_ms.max <= 8000, "{figures:?}");
+}
+
+/// Its 18 nearest peers lie, and each that is asked takes 600 ms over one round. They abstain meanwhile, so the
+/// chain waits for it, and nothing is collected.
+///
+/// Every other request is by lot, and a third of the lots are liars. So three pairs of requests, or 3.6 s, nearly
+/// always reach an honest peer. The limit adds 1 s for the links, and the 3 s that a batch may wait among such liars.
+#[test]
+fn whole_rounds_are_not_sought_from_each_liar_in_turn() {
+    const SIZE: usize = 55;
+    let (committee, world) = (Committee::of(SIZE), DelayProfile::world());
+    let away = ValidatorId(SIZE as u16 - 1);
+    let mut nearest = Vec::from_iter(committee.members().filter(|id| *id != away));
+    nearest.sort_by_key(|id| world.one_way(away.index(), id.index()));
+    let liars = nearest.into_iter().take(committee.max_faulty());
+    let traitors = liars.map(|id| (id, Traitor::Liar(Behaviour::Dribble, SECOND))).collect();
+    let mut plan = Plan { traitors, ..Plan::internet(SIZE, 0) };
+    plan.add(3 * SECOND, 2 * SECOND, [away].into_iter().collect(), KILL);
+    plan.scale_bytes();
+    let figures = Figures::of(&plan, SECOND, 30 * SECOND);
+    println!("{:?}", figures.catch_up_ms);
+    assert!(figures.violation.is_none() && figures.catch_up_ms.max <= 7600, "{figures:?}");
 }
