@@ -8,7 +8,7 @@ import (
 
 type object = map[string]any
 
-// JSONRequest is the JSON body of POST /v1/batches. It writes amounts in both allowed ways.
+// JSONRequest is the JSON body of POST /v1/batches. It writes amounts and nonces in both allowed ways.
 func JSONRequest(batches ...*Batch) []byte {
 	var all []object
 	for _, b := range batches {
@@ -25,12 +25,12 @@ func JSONRequest(batches ...*Batch) []byte {
 			signatures = append(signatures, hex.EncodeToString(signature[:]))
 		}
 		all = append(all, object{
-			"chain": b.Chain.String(), "venue": b.Venue, "first_nonce": b.FirstNonce,
+			"chain": b.Chain.String(), "venue": b.Venue, "first_nonce": strconv.FormatUint(b.FirstNonce, 10),
 			"valid_until": b.ValidUntil, "after": b.After.json(), "txs": txs,
 			"cosigners": b.Signers()[1:], "signature": signatures[0], "cosignatures": signatures[1:],
 		})
-		if len(b.Label) > 0 {
-			all[len(all)-1]["label"] = hex.EncodeToString(b.Label)
+		if p := b.Part; p != nil {
+			all[len(all)-1]["part"] = object{"cycle": p.Cycle.String(), "spare": p.Spare, "numbers": append([]uint64{}, p.Numbers...)}
 		}
 	}
 	body, _ := json.Marshal(object{"batches": all})

@@ -70,7 +70,6 @@ pub fn routes(node: Handle, config: &NodeConfig, interface: Interface) -> Router
         .route("/v1/venues/{venue}/nonces/{nonce}", get(reads::lookup))
         .route("/v1/headers/latest", get(reads::latest_header))
         .route("/v1/headers/{height}", get(log::header))
-        .route("/v1/clock", get(reads::clock))
         .route("/v1/log", get(log::log));
     let mut routes = Router::new()
         .route("/v1/batches", post(submit::submit))

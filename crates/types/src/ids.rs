@@ -8,12 +8,12 @@ use serde::{Deserialize, Serialize};
 use crate::{DecodeError, Reader, Wire};
 
 macro_rules! number {
-    ($(#[$doc:meta])* $name:ident($int:ty)) => {
+    ($(#[$doc:meta])* $name:ident($int:ty) $(, #[$json:meta])?) => {
         $(#[$doc])*
         #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
         #[derive(Serialize, Deserialize)]
         #[serde(transparent)]
-        pub struct $name(pub $int);
+        pub struct $name($(#[$json])? pub $int);
 
         impl Wire for $name {
             #[inline]
@@ -52,8 +52,8 @@ macro_rules! index {
 
 /// A point on a line. Arithmetic saturates, since the numbers often come from a stranger.
 macro_rules! counter {
-    ($(#[$doc:meta])* $name:ident) => {
-        number!($(#[$doc])* $name(u64));
+    ($(#[$doc:meta])* $name:ident $(, #[$json:meta])?) => {
+        number!($(#[$doc])* $name(u64) $(, #[$json])?);
 
         impl $name {
             /// How far this is past `earlier`, or zero.
@@ -109,8 +109,9 @@ counter! {
     Position
 }
 counter! {
-    /// A number that a venue uses for at most one committed transaction.
-    Nonce
+    /// A number that a venue uses for at most one committed transaction. In JSON it is written as a
+    /// string, since many readers round numbers past 2^53.
+    Nonce, #[serde(with = "crate::amount")]
 }
 counter! {
     /// Milliseconds since the Unix epoch.

@@ -30,7 +30,6 @@ use super::{Api, log, operator, reads, submit, token};
         reads::account,
         reads::used_nonces,
         reads::latest_header,
-        reads::clock,
         log::header,
         log::log,
         token::token,

@@ -56,9 +56,11 @@ async function receipt(_, venue, nonce) {
   if (unused) return [`No receipt: ${name} is unused`, { "As of height": count(unused.certified.header.height) }];
   const { result, certified } = committed;
   const index = BigInt(nonce) - BigInt(result.first_nonce);
+  const outcome = result.venue === Number(venue) && result.outcomes[index];
   return [`Receipt for ${name}`, {
-    Outcome: describe(result.outcomes[index]),
-    Position: count(BigInt(result.first_position) + index),
+    ...(outcome
+      ? { Outcome: describe(outcome), Position: count(BigInt(result.first_position) + index) }
+      : { Outcome: "used up, with no transaction of its own" }),
     Height: count(certified.header.height),
     ...certification(certified),
     Batch: result.batch,

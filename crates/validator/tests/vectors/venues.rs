@@ -11,7 +11,7 @@ use tidewater_types::*;
 use crate::{batch, bytes, chain, pin, validator_key, venue_key};
 
 /// The batches of the first height: three that commit, one that is superseded, one that is late,
-/// a co-signed one that commits, and two with labels, of which one is co-signed.
+/// a co-signed one that commits, a part that leaves its cycle open, and a numbered trade.
 fn batches(chain: &Chain) -> Vec<Batch> {
     let every_kind = json!([
         {"settle": [[1, -500], [0, 500]], "ref": "T-4711"},
@@ -44,17 +44,20 @@ fn batches(chain: &Chain) -> Vec<Batch> {
         batch(chain, 10, 20_000, None, json!([{"noop": {}}, {"noop": {}}])),
         batch(chain, 100, 0, None, json!([{"noop": {}}])),
         cosigned(chain, &batch(chain, 200, 20_000, None, limits), venue_key(0)),
-        labelled(chain, 300, &[0], &[]),
-        labelled(chain, 301, &[0xab; protocol::MAX_LABEL_BYTES], &[VenueId(0)]),
+        numbered(chain, (1 << 40) + 1, 0, &[]),
+        numbered(chain, 17, protocol::CYCLE_NONCES - 1, &[(1 << 44) - 1]),
     ]
 }
 
-fn labelled(chain: &Chain, nonce: u64, label: &[u8], cosigners: &[VenueId]) -> Batch {
-    let terms = *batch(chain, nonce, 20_000, None, json!([{"noop": {}}])).terms();
-    let (label, noop) = (Label::new(label).unwrap(), [Transaction::Noop {}]);
+/// The start of cycle `number`. If there are `numbers`, venue 0 is its cosigner.
+fn numbered(chain: &Chain, number: u64, spare: u64, numbers: &[u64]) -> Batch {
+    let first_nonce = Nonce::all_of(number).start().0;
+    let terms = *batch(chain, first_nonce, 20_000, None, json!([{"noop": {}}])).terms();
+    let part = Some(Part { cycle: Digest([0xab; 32]), spare, numbers: numbers.into() });
+    let (cosigners, noop) = (&[VenueId(0)][..numbers.len()], [Transaction::Noop {}]);
     let batch =
-        Batch::labelled(chain, &venue_key(1), terms, Some(&label), cosigners, &noop).unwrap();
-    assert_eq!(batch.label(), Some(label));
+        Batch::of_cycle(chain, &venue_key(1), terms, part.clone(), cosigners, &noop).unwrap();
+    assert_eq!(batch.part(), part);
     assert_eq!(Batch::try_from(BatchJson::from(&batch)).as_ref(), Ok(&batch));
     batch.cosigned(chain, VenueId(0), &venue_key(0)).unwrap_or(batch)
 }
@@ -151,6 +154,11 @@ fn bad_batches(chain: &Chain, good: &[Batch]) -> Vec<(&'static str, Vec<u8>)> {
         let blanks = vec![0; 64 * cosigners.len()];
         raw(terms, &[&[0, cosigners.len() as u8], cosigners, &[1, 5], &blanks].concat())
     };
+    let part = |spare, numbers: &[u64]| {
+        let part = Part { cycle: Digest([0xab; 32]), spare, numbers: numbers.into() };
+        [&[0, 0, 0][..], &part.encode()].concat()
+    };
+    let trade = |numbers| raw(terms, &[&part(0, numbers)[..], &[0, 1, 0, 1, 5], &[0; 64]].concat());
     vec![
         ("another venue's key", signed(0, terms)),
         ("another chain", signed(1, BatchTerms { chain: Digest([0; 32]), ..terms })),
@@ -170,13 +178,14 @@ fn bad_batches(chain: &Chain, good: &[Batch]) -> Vec<(&'static str, Vec<u8>)> {
         ("one cosigner twice", with_cosigners(&[0, 0])),
         ("cosigners out of order", with_cosigners(&[2, 0])),
         ("16 cosigners", with_cosigners(&Vec::from_iter(2..18))),
-        ("an empty label", raw(terms, &[0, 0, 0, 1, 5])),
-        ("a label of 385 bytes", raw(terms, &[&[0, 0, 0x81, 3], &[7; 385][..], &[1, 5]].concat())),
-        ("two labels", raw(terms, &[0, 0, 1, 7, 0, 0, 1, 7, 1, 5])),
-        (
-            "a label after the cosigners",
-            raw(terms, &[&[0, 1, 0, 0, 0, 1, 7, 1, 5], &[0; 64][..]].concat()),
-        ),
+        ("a label, as version 8 had them", raw(terms, &[0, 0, 1, 7, 1, 5])),
+        ("a part that is cut short", raw(terms, &[0, 0, 0, 1, 5])),
+        ("two parts", raw(terms, &[part(0, &[]), part(0, &[]), vec![1, 5]].concat())),
+        ("a spare of 2^44", raw(terms, &[part(1 << 44, &[]), vec![1, 5]].concat())),
+        ("a spare past 64 bits", raw(*good[2].terms(), &[part(1, &[]), vec![1, 5]].concat())),
+        ("a number and no cosigner", raw(terms, &[part(0, &[7]), vec![1, 5]].concat())),
+        ("a cosigner with no number", trade(&[])),
+        ("a cosigner's number of 2^44", trade(&[1 << 44])),
         ("an empty reference", raw(terms, &[1, 0x80, 5])),
         ("a reference with a line break", raw(terms, &[1, 0x81, b'\n', 5])),
         ("a reference of 65 characters", raw(terms, &[&[1, 0xc1], &[b'x'; 65][..], &[5]].concat())),
@@ -271,7 +280,7 @@ fn receipts_and_other_answers() {
             "request": bytes(&record.batches),
             "response": hex::encode(stream),
             "account_reads": [account(AccountId(6)), account(AccountId(602)), account(AccountId(603))],
-            "nonce_read": {"venue": 1, "used": nonces.proof.leaf.used, "bytes": bytes(&nonces)},
+            "nonce_read": {"venue": 1, "used": nonces.proof.leaf.used, "open": nonces.proof.leaf.open, "bytes": bytes(&nonces)},
         }),
     );
 }
