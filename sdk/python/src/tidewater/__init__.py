@@ -4,8 +4,9 @@ Start with `Client`, which reads, and `Venue`, which settles. Every header, rece
 movement that they return has been verified.
 """
 
-from .batch import Batch
+from .batch import Batch, Part, nonces_of
 from .client import Client
+from .cycle import parse_id
 from .delivery import Answer, Expired, Superseded
 from .draft import Draft
 from .errors import (
@@ -16,15 +17,16 @@ from .errors import (
     NonceTakenError,
     NotAdmittedError,
     NotCurrentError,
+    NotHeldError,
     TidewaterError,
     TooManyRunsError,
     UnansweredError,
+    UsedBeforeError,
 )
 from .genesis import Genesis
 from .header import Header
 from .log import Movement, Record
 from .receipt import Draw, Failed, Metered, Ok, Opened, Outcome, Receipt, Result, RoomChanged, Swept
-from .recovery import Recovery
 from .sender import Sender
 from .signatures import Key
 from .state import Account, AccountRead, Capped, NonceRead
@@ -72,13 +74,14 @@ __all__ = [
     "Noop",
     "NotAdmittedError",
     "NotCurrentError",
+    "NotHeldError",
     "Ok",
     "Open",
     "Opened",
     "Outcome",
+    "Part",
     "Receipt",
     "Record",
-    "Recovery",
     "Restrict",
     "Result",
     "RoomChanged",
@@ -92,5 +95,8 @@ __all__ = [
     "TooManyRunsError",
     "Transaction",
     "UnansweredError",
+    "UsedBeforeError",
     "Venue",
+    "nonces_of",
+    "parse_id",
 ]

@@ -2,7 +2,7 @@
 
 import asyncio
 import time
-from collections.abc import AsyncIterator, Callable, Sequence
+from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
 from functools import partial
 from itertools import count
 from typing import Self, TypeVar
@@ -11,7 +11,7 @@ from . import wire
 from .batch import Batch
 from .credential import Identity
 from .delivery import Answer, Expired, Superseded, deliver, read_lookup
-from .errors import InvalidError, NotCurrentError, UnansweredError, require
+from .errors import InvalidError, NotCurrentError, NotHeldError, UnansweredError, require
 from .genesis import Genesis
 from .header import Certificates, Header, read_certified
 from .log import Movement, Record
@@ -34,11 +34,6 @@ PAGE_BYTES = 4 << 20
 PAGE_WAIT_MS = 500
 READS_AT_ONCE = 16
 MAX_RECORD_BYTES = 256 << 20
-# A certified time is about a commit old when it arrives. This is half of a recovery's margin.
-MAX_CLOCK_LEAD_MS = 2500
-# The monotonic clock may gain too, by up to one part in this many: twice what NTP allows for. At a common
-# 100 ppm it would otherwise carry the first certified time past the margin in a day.
-DRIFT_ONE_IN = 1000
 
 
 class Client:
@@ -60,8 +55,6 @@ class Client:
         self.height = min_height
         self._validators = Validators(genesis, patience_s)
         self._certificates = Certificates(genesis)
-        # The most by which a certified time, when it arrived, was ahead of the monotonic clock.
-        self._chain_offset_ms: int | None = None
         if key:
             self.adopt(key)
 
@@ -76,7 +69,10 @@ class Client:
         await self._validators.close()
 
     async def submit(self, batches: Sequence[Batch]) -> list[Answer]:
-        """The final answer for each batch. It is always safe to submit a batch again."""
+        """The final answer for each batch. It is always safe to submit a batch again.
+
+        If n - f validators have pruned the height that answers one, it raises `NotHeldError`.
+        """
         for batch in batches:
             await self._validators.turn()
             batch.check(self.genesis)
@@ -85,7 +81,9 @@ class Client:
             match answer:
                 case Receipt(header) | Superseded(Receipt(header)) | Expired(NonceRead(header)):
                     self._saw(header)
-        return answers
+        if not all(answers):
+            raise NotHeldError(answers)
+        return [answer for answer in answers if answer]
 
     async def latest(self) -> Header:
         """A header at or above every height that was final when this was called.
@@ -118,25 +116,6 @@ class Client:
         except UnansweredError as error:
             raise NotCurrentError(self.height) from error
 
-    async def latest_of_a_quorum(self) -> Header:
-        """The highest of the latest headers of n - f validators. It rests on no clock.
-
-        Any quorum that carries the chain on has an honest validator among these, so f liars and f that lag
-        cannot make it old.
-        """
-        path, quorum = "headers/latest", len(self.genesis.apis) - self.genesis.max_faulty
-        ask = partial(self._ask, path, self.height, partial(self._read_header, self.height))
-        return max(await self._validators.answers(f"/v1/{path}", quorum, ask), key=lambda one: one.height)
-
-    async def clock_of_a_quorum_ms(self) -> int:
-        """The time by the clocks of n - f validators, which run on when the chain does not.
-
-        With the f highest left out, it is neither ahead of every honest clock nor behind them all.
-        """
-        quorum = len(self.genesis.apis) - self.genesis.max_faulty
-        ask = partial(self._ask, "clock", 0, lambda reader: reader.unsigned())
-        return sorted(await self._validators.answers("/v1/clock", quorum, ask))[-1 - self.genesis.max_faulty]
-
     async def account(self, account: int, *, at_least: int | None = None) -> AccountRead:
         require(0 <= account < 1 << 32, f"{account} is not an account's number")
         return await self._read(
@@ -153,7 +132,7 @@ class Client:
             f"venues/{venue}/nonces",
             await self._floor(at_least),
             lambda reader, header: NonceRead(
-                header, read_nonce_proof(reader, header.state, venue), reader.since(0)
+                header, *read_nonce_proof(reader, header.state, venue), reader.since(0)
             ),
         )
 
@@ -163,7 +142,7 @@ class Client:
 
         def verify(reader: wire.Reader) -> NonceRead:
             header = self._read_header(min_height, reader)
-            return NonceRead(header, read_nonce_proof(reader, header.state, venue), reader.since(0))
+            return NonceRead(header, *read_nonce_proof(reader, header.state, venue), reader.since(0))
 
         path, min_height = f"venues/{venue}/nonces", self.height
         ask = partial(self._ask, path, min_height, verify)
@@ -191,36 +170,19 @@ class Client:
 
     async def receipt_if_held(self, venue: int, used_nonce: int) -> Receipt | None:
         """The receipt for a used nonce, or None if all have been asked and n - f have pruned it."""
-        path, asked, lacking = f"venues/{venue}/nonces/{used_nonce}", set[int](), set[int]()
-        size = len(self.genesis.apis)
+        path = f"venues/{venue}/nonces/{used_nonce}"
 
         def verify(reader: wire.Reader) -> Receipt:
             if not isinstance(answer := read_lookup(reader, self.genesis, venue, used_nonce), Receipt):
                 raise InvalidError("a read is from before the nonce was used")
             return answer
 
-        async def ask(validator: int, time_limit_s: float) -> Receipt | None:
-            asked.add(validator)
-            try:
-                return await self._ask(path, self.height, verify, validator, time_limit_s)
-            except FAULTS as fault:
-                if isinstance(fault, RefusedError) and '"not_held"' in str(fault):
-                    lacking.add(validator)
-                if len(asked) < size or len(lacking) < size - self.genesis.max_faulty:
-                    raise
-                return None
+        return await self._if_held(f"/v1/{path}", partial(self._ask, path, self.height, verify))
 
-        return await self._validators.first_answer(f"/v1/{path}", ask)
-
-    def bounded_time_ms(self) -> int:
-        """This machine's time, but never more than 2.5 s past what the chain's is proved to have reached.
-
-        A batch that was dated by a clock an hour fast could commit for an hour, and outlive a recovery.
-        """
-        now_ms = time.time_ns() // 1_000_000
-        if self._chain_offset_ms is None:
-            return now_ms
-        return min(now_ms, _monotonic_ms() + self._chain_offset_ms + MAX_CLOCK_LEAD_MS)
+    async def record_if_held(self, height: int) -> Record | None:
+        """A height that has been reached, such as a receipt's, or None if it has been pruned likewise."""
+        page = await self._if_held(f"height {height}", partial(self._page, height, 1))
+        return page[0] if page else None
 
     async def log(self, *, after: int = 0, until: int | None = None) -> AsyncIterator[Record]:
         """Every height above `after`, in order, up to and including `until` or else for ever."""
@@ -268,9 +230,6 @@ class Client:
 
     def _saw(self, header: Header) -> None:
         self.height = max(self.height, header.height)
-        offset_ms = header.timestamp_ms - _monotonic_ms()
-        if self._chain_offset_ms is None or offset_ms > self._chain_offset_ms:
-            self._chain_offset_ms = offset_ms
 
     def _check_venue(self, venue: int) -> None:
         require(0 <= venue < len(self.genesis.venues), f"venue {venue} is not in the genesis")
@@ -290,6 +249,22 @@ class Client:
         return await self._get(
             path, min_height, lambda reader: read_proof(reader, self._read_header(min_height, reader))
         )
+
+    async def _if_held(self, task: str, ask: Callable[[int, float], Awaitable[T]]) -> T | None:
+        asked, lacking = set[int](), set[int]()
+
+        async def ask_counting(validator: int, time_limit_s: float) -> T | None:
+            asked.add(validator)
+            try:
+                return await ask(validator, time_limit_s)
+            except FAULTS as fault:
+                if isinstance(fault, RefusedError) and '"not_held"' in str(fault):
+                    lacking.add(validator)
+                if len(asked) < len(self.genesis.apis) or len(lacking) < self.genesis.quorum:
+                    raise
+                return None
+
+        return await self._validators.first_answer(task, ask_counting)
 
     async def _get(self, path: str, min_height: int, verify: Callable[[wire.Reader], T]) -> T:
         return await self._validators.first_answer(
@@ -332,9 +307,3 @@ class Client:
         if not records:
             raise RefusedError("no new height")
         return records
-
-
-def _monotonic_ms() -> int:
-    """The monotonic clock, slowed so that it cannot gain on the true time."""
-    counted_ms = time.monotonic_ns() // 1_000_000
-    return counted_ms - counted_ms // DRIFT_ONE_IN

@@ -5,14 +5,12 @@ from typing import Self
 
 from . import wire
 from .batch import BLANK, Batch
-from .delivery import answer_from_nonces
 from .errors import require
 from .genesis import Genesis
 from .header import read_certified
 from .state import Account, NonceRead, read_account_proof, read_nonce_proof
-from .transactions import encode_transaction
 
-MAGIC = b"tidewater draft 1\n"
+MAGIC = b"tidewater draft 2\n"
 MAX_DESCRIBED = 256
 
 
@@ -24,8 +22,7 @@ class Draft:
     """
 
     batch: Batch
-    # Its venue's nonces at a certified height. That proves a time which the chain has reached, and that an
-    # earlier draft on the same nonces has expired, if one has.
+    # Its venue's nonces at a certified height, which proves a time that the chain has reached.
     nonces: NonceRead | None = None
     # An encoded read of each account that it names.
     reads: tuple[tuple[int, bytes], ...] = field(default=(), repr=False)
@@ -44,8 +41,8 @@ class Draft:
         batch.check(genesis, blanks=True)
         if reader.flag():
             start, header = reader.offset, read_certified(reader, genesis)
-            used = read_nonce_proof(reader, header.state, batch.venue)
-            nonces = NonceRead(header, used, reader.since(start))
+            leaf = read_nonce_proof(reader, header.state, batch.venue)
+            nonces = NonceRead(header, *leaf, reader.since(start))
         reads = reader.listed(lambda: (reader.unsigned(32), reader.sized()), MAX_DESCRIBED)
         reader.finish()
         return cls(batch, nonces, reads)
@@ -73,7 +70,7 @@ class Draft:
         assert life_s is not None
         require(
             life_s <= longest_s,
-            f"a draft could be kept as an option for {life_s} s, and a cosigner cannot cancel;"
+            f"a draft could be kept as an option for {life_s} s;"
             f" you allow {longest_s} s, so ask for a shorter one",
         )
 
@@ -99,17 +96,3 @@ class Draft:
             if signature != BLANK:
                 batch = batch.with_signature(signer, signature)
         return replace(self, batch=batch)
-
-    def renews(self, earlier: Batch) -> bool:
-        """Whether it is `earlier` but for its time. With the same nonces, at most one of them commits."""
-
-        def timeless(batch: Batch) -> object:
-            transactions = list(map(encode_transaction, batch.transactions))
-            return batch.chain, batch.venue, batch.nonces, batch.after, batch.cosigners, transactions
-
-        return timeless(self.batch) == timeless(earlier)
-
-    def require_expired(self, earlier: Batch) -> None:
-        require(self.nonces is not None, "a draft does not prove that the one signed before has expired")
-        assert self.nonces
-        answer_from_nonces(earlier, self.nonces)

@@ -31,28 +31,56 @@ class NotCurrentError(UnansweredError):
         self.height = height
 
 
+class NotHeldError(UnansweredError):
+    """n - f validators say that they have pruned the answer for a batch, for which `answers` has None."""
+
+    def __init__(self, answers: Sequence["Answer | None"]) -> None:
+        super().__init__(
+            "not_held: the validators say that a batch's nonce was used at a height that they have pruned."
+            " It may have committed: ask an archive"
+        )
+        self.answers = answers
+
+
 class NotAdmittedError(TidewaterError):
     """Most validators refuse this client: it has no key and they serve no strangers, or its key is bad."""
 
 
 class NonceTakenError(TidewaterError):
-    """Another batch took a nonce. `answers` says what became of each batch, as some may have committed."""
+    """A withdrawal or another batch took a nonce. `answers` has each batch's, as some may have committed."""
 
     def __init__(self, answers: Sequence["Answer"]) -> None:
-        super().__init__("another batch took one of these nonces: see `answers` before paying again")
+        super().__init__(
+            "a withdrawal or another batch took some of these nonces: `answers` says what was paid"
+        )
         self.answers = answers
 
 
 class TooManyRunsError(TidewaterError):
-    """The venue has left so many gaps in its nonces that the chain takes no batch that leaves another."""
+    """The venue has too many gaps or half-paid cycles for one more. Close one, and repeat the id."""
 
 
 class IdReusedError(TidewaterError):
-    """The journal has another cycle under this id. Nothing was sent."""
+    """Something else has committed under this id. It may be the same payments in another order."""
+
+
+class UsedBeforeError(TidewaterError):
+    """The id was used at a height that is no longer held. That means NEITHER PAID NOR UNPAID.
+
+    For a cycle, `answers` has each batch's, and None where that is unknown.
+    """
+
+    def __init__(self, number: int, answers: Sequence["Answer | None"] = ()) -> None:
+        super().__init__(
+            f"used_before: the id {number} was used at a height that the validators no longer hold, or on an"
+            " earlier chain, so this may have been paid or not. Your books, an old journal or an archive"
+            " can tell"
+        )
+        self.answers = answers
 
 
 class FailedError(TidewaterError):
-    """A transaction on which a further step depends has failed. Mend that, and use a new id."""
+    """A transaction on which a further step depends has committed and failed, which used up its id."""
 
 
 class JournalError(TidewaterError):

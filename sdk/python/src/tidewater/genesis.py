@@ -48,6 +48,7 @@ class Genesis:
         require_distinct(self.assets, "an asset")
         check_members(fields, self.validators, self.venues)
         self.max_faulty = (len(self.validators) - 1) // 3
+        self.quorum = len(self.validators) - self.max_faulty
         self.chain = wire.digest(
             "chain",
             wire.sized(fields["name"].encode())

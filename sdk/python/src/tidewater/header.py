@@ -42,14 +42,14 @@ class Certificates:
     """Verifies each header once, though every validator that answers a cycle has its own certificate."""
 
     def __init__(self, genesis: Genesis) -> None:
-        self._genesis = genesis
+        self.genesis = genesis
         self._verified: dict[bytes, bytes] = {}  # By the header's digest, oldest first.
 
     async def verify(self, certified: bytes) -> tuple[Header, bytes]:
         """The header, and an encoding of it whose certificate is good. That may be an earlier one."""
         reader = wire.Reader(certified)
         header, digest = _read_header(reader)
-        steps, resumed_at = _verify_in_steps(reader, self._genesis, digest), time.monotonic()
+        steps, resumed_at = _verify_in_steps(reader, self.genesis, digest), time.monotonic()
         while digest not in self._verified:
             if not next(steps, False):
                 reader.finish()

@@ -62,7 +62,8 @@ class Record:
 
 def _batch_of(result: Result, later_batches: Iterator[Batch]) -> Batch:
     batch = next((batch for batch in later_batches if batch.digest == result.batch), None)
-    if batch is None or (batch.venue, batch.nonces) != (result.venue, result.nonces):
+    stated = result.venue, result.nonces, len(result.outcomes), dict(result.numbers)
+    if batch is None or (batch.venue, batch.nonces, len(batch.transactions), batch.numbers) != stated:
         raise InvalidError("a record has a result of none of its batches")
     return batch
 

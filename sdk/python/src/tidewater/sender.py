@@ -2,16 +2,17 @@
 
 import asyncio
 import time
-from collections.abc import Awaitable, Callable, Iterable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from itertools import count, takewhile
 
-from .batch import Batch, cut, venue_of
+from .batch import CYCLE_NONCES, Batch, Part, cut, venue_of
 from .client import Client
+from .cycle import Piece
 from .delivery import Answer, Expired, Superseded
 from .errors import NonceTakenError, TooManyRunsError, UnansweredError, require
 from .receipt import Receipt
 from .signatures import Key, signed_message
-from .state import MAX_NONCE_RUNS, NonceRead
+from .state import MAX_NONCE_RUNS, MAX_OPEN_CYCLES, NonceRead
 from .transactions import Encoded, Transaction
 
 MAX_SIGNINGS = 5
@@ -20,8 +21,8 @@ MAX_SIGNINGS = 5
 class Sender:
     """A venue's key with no journal, for one who keeps nonces and batches in a database of their own.
 
-    Nothing here stops a cycle from being signed under new nonces and paid twice. `Venue` does. A batch
-    that it signs is valid for `lifetime_s`, counted from `clock_ms()`.
+    Nothing here stops a cycle from being signed under new nonces and paid twice. `Venue` does, so never
+    use both with one key. A batch that it signs is valid for `lifetime_s`, counted from `clock_ms()`.
     """
 
     def __init__(
@@ -45,25 +46,36 @@ class Sender:
         return used[-1].stop if used else 0
 
     def sign(
-        self,
-        transactions: Iterable[Transaction | Encoded],
-        *,
-        first_nonce: int,
-        ordered: bool = False,
-        label: bytes = b"",
-        after: int | None = None,
+        self, transactions: Iterable[Transaction | Encoded], *, first_nonce: int, ordered: bool = False
     ) -> list[Batch]:
         """Cuts a cycle into batches, which may commit in any order unless they are `ordered`.
 
-        Each has the `label`, and the first waits for the nonce `after`. This takes about 5 µs for each
-        transaction, so call it on a thread for a large cycle.
+        This takes about 5 µs for each transaction, so call it on a thread for a large cycle.
         """
-        batches: list[Batch] = []
-        for part in cut(transactions, labelled=bool(label)):
-            batches.append(self._sign(part, first_nonce, after, label))
+        pieces: list[Piece] = []
+        for part in cut(transactions):
+            pieces.append(Piece(part, first_nonce, first_nonce - 1 if ordered and pieces else None))
             first_nonce += len(part)
-            after = first_nonce - 1 if ordered else None
-        return batches
+        return self.sign_pieces(pieces)
+
+    def sign_pieces(self, pieces: Iterable[Piece], chain_time_ms: int = 0) -> list[Batch]:
+        # With a slow clock and no regard for the chain's, every replacement would expire in its turn.
+        return [
+            Batch.sign(
+                self._client.genesis,
+                self._key,
+                piece.transactions,
+                first_nonce=piece.first_nonce,
+                valid_until_ms=max(self._clock_ms(), chain_time_ms) + self._lifetime_ms,
+                after=piece.after,
+                part=piece.part,
+            )
+            for piece in pieces
+        ]
+
+    def sign_again(self, old: Batch, proof: NonceRead) -> Batch:
+        piece = Piece(old.transactions, old.nonces.start, old.after, old.part)
+        return self.sign_pieces([piece], proof.header.timestamp_ms)[0]
 
     async def settle(
         self, batches: Sequence[Batch], *, save: Callable[[Batch], object] = lambda _: None
@@ -77,42 +89,25 @@ class Sender:
         require(
             not any(batch.cosigners for batch in batches), "a co-signed batch cannot be signed again alone"
         )
-
-        async def save_all(unsent: Sequence[Batch]) -> None:
-            for batch in unsent:
-                save(batch)
-
-        await save_all(batches)
-        return receipts_of(await self.deliver(batches, save_all))
-
-    async def deliver(
-        self, batches: Sequence[Batch], renewed: Callable[[list[Batch]], Awaitable[None]]
-    ) -> list[Answer]:
-        """Each batch's last answer. Batches that are signed again are sent once `renewed` has returned."""
         answers: dict[int, Answer] = {}
         unsent = dict(enumerate(batches))
         chained = any(batch.after is not None for batch in batches)
         for signings in count(1):
+            for batch in unsent.values():
+                save(batch)
             answers.update(zip(unsent, await self._client.submit(list(unsent.values())), strict=True))
             # A batch that is chained after one which will never commit is not worth signing again.
             hopeful = takewhile(lambda i: not (chained and isinstance(answers[i], Superseded)), answers)
             expired = {i: answer.proof for i in hopeful if isinstance(answer := answers[i], Expired)}
             if not expired:
                 break
-            if all(_needs_a_run_too_many(unsent[index], proof) for index, proof in expired.items()):
-                raise TooManyRunsError(
-                    f"too_many_runs: venue {self.number}'s used nonces are in {MAX_NONCE_RUNS} runs, and"
-                    f" nonce {unsent[min(expired)].nonces.start} would start another. Fill a gap between"
-                    " two runs with `Noop`s, and then settle the same batches again"
-                )
+            latest = max(expired.values(), key=lambda proof: proof.header.height)
+            if lacks_room(stuck := [unsent[index] for index in expired], latest):
+                raise no_room(stuck[0], latest)
             if signings == MAX_SIGNINGS:
-                raise UnansweredError(f"some batches expired {signings} times: settle them again later")
-            unsent = {
-                index: await asyncio.to_thread(self._sign_again, unsent[index], proof)
-                for index, proof in expired.items()
-            }
-            await renewed(list(unsent.values()))
-        return list(answers.values())
+                raise expired_too_often()
+            unsent = {i: await asyncio.to_thread(self.sign_again, unsent[i], latest) for i in expired}
+        return receipts_of(list(answers.values()))
 
     def draft(
         self,
@@ -122,7 +117,7 @@ class Sender:
         first_nonce: int,
         valid_for_s: float,
         chain_time_ms: int,
-        label: bytes = b"",
+        part: Part | None = None,
     ) -> Batch:
         """Signs one batch, and leaves its cosigners' signatures blank.
 
@@ -136,7 +131,7 @@ class Sender:
             first_nonce=first_nonce,
             valid_until_ms=chain_time_ms + round(1000 * valid_for_s),
             cosigners=cosigners,
-            label=label,
+            part=part,
         )
         batch.check(self._client.genesis, blanks=True)
         return batch
@@ -151,29 +146,6 @@ class Sender:
             self.number, self._key.sign(signed_message("batch", batch.chain, batch.digest))
         )
 
-    def _sign_again(self, old: Batch, proof: NonceRead) -> Batch:
-        return self._sign(old.transactions, old.nonces.start, old.after, old.label, proof.header.timestamp_ms)
-
-    def _sign(
-        self,
-        transactions: Sequence[Transaction | Encoded],
-        first_nonce: int,
-        after: int | None,
-        label: bytes,
-        chain_time_ms: int = 0,
-    ) -> Batch:
-        # With a slow clock and no regard for the chain's, every replacement would expire in its turn.
-        now_ms = max(self._clock_ms(), chain_time_ms)
-        return Batch.sign(
-            self._client.genesis,
-            self._key,
-            transactions,
-            first_nonce=first_nonce,
-            valid_until_ms=now_ms + self._lifetime_ms,
-            after=after,
-            label=label,
-        )
-
 
 def receipts_of(answers: Sequence[Answer]) -> list[Receipt]:
     receipts = [answer for answer in answers if isinstance(answer, Receipt)]
@@ -182,7 +154,36 @@ def receipts_of(answers: Sequence[Answer]) -> list[Receipt]:
     return receipts
 
 
-def _needs_a_run_too_many(batch: Batch, proof: NonceRead) -> bool:
-    """By the proof of its expiry, since a validator's word that it was dropped for that is worth nothing."""
-    touches = any(run.start <= batch.nonces.stop and batch.nonces.start <= run.stop for run in proof.used)
-    return len(proof.used) == MAX_NONCE_RUNS and not touches
+def lacks_room(batches: Sequence[Batch], read: NonceRead) -> bool:
+    """Whether the venue's leaf has no room for any batch that could commit next.
+
+    It goes by a proof, since a validator's word that a batch was dropped for that is worth nothing.
+    """
+
+    def fits(batch: Batch) -> bool:
+        nonces, number = batch.nonces, batch.nonces.start // CYCLE_NONCES
+        is_whole = nonces.start % CYCLE_NONCES == 0 and len(nonces) >= CYCLE_NONCES
+        opens = batch.part is not None and not is_whole and number not in read.open
+        adjoins = read.first_used(range(nonces.start - 1, nonces.stop + 1)) is not None
+        return (adjoins or len(read.used) < MAX_NONCE_RUNS) and not (
+            opens and len(read.open) == MAX_OPEN_CYCLES
+        )
+
+    if len(read.used) < MAX_NONCE_RUNS and len(read.open) < MAX_OPEN_CYCLES:
+        return False
+    unused = [batch for batch in batches if read.first_used(batch.nonces) is None]
+    ready = [one for one in unused if one.after is None or read.all_used(range(one.after, one.after + 1))]
+    return len(ready) > 0 and not any(map(fits, ready))
+
+
+def no_room(batch: Batch, read: NonceRead) -> TooManyRunsError:
+    return TooManyRunsError(
+        f"too_many_runs: venue {batch.venue}'s used nonces are in {len(read.used)} of {MAX_NONCE_RUNS} runs,"
+        f" and it has {len(read.open)} of {MAX_OPEN_CYCLES} cycles partly paid, so there is no room for nonce"
+        f" {batch.nonces.start}. Close the ids that were skipped between two runs, or finish or withdraw a"
+        " cycle, and then repeat this under the same id"
+    )
+
+
+def expired_too_often() -> UnansweredError:
+    return UnansweredError(f"some batches expired {MAX_SIGNINGS} times: repeat them later, under the same id")

@@ -46,10 +46,6 @@ class Key:
     def sign(self, message: bytes) -> bytes:
         return self._secret.sign(message).signature
 
-    def derive(self, name: str, data: bytes) -> bytes:
-        """A secret for another use, which only the holder of this key can work out."""
-        return wire.digest(name, bytes(self._secret) + data)
-
 
 def _encode_delegation(venue: int, key: str, valid_until: int, signature: str) -> bytes:
     return wire.unsigned(venue) + bytes.fromhex(key) + wire.unsigned(valid_until) + bytes.fromhex(signature)

@@ -1,380 +1,379 @@
-"""A venue that settles each cycle at most once, however often it crashes or asks again.
+"""A venue that settles each id at most once, however often it crashes or asks again.
 
-The venue names each cycle. The journal ties that id to signed batches before they are sent, a
-transaction keeps its nonce for ever, and the chain commits each nonce at most once. So after any
-error or crash the right thing to do is always the same: settle it again, under the same id.
+An id is a number, its nonces follow from it, and the chain commits each nonce at most once. So after any
+error or crash, on any machine, the right thing to do is always the same: settle it again, under the same id.
 """
 
 import asyncio
+import os
 import time
-from collections.abc import Iterable, Sequence
+from collections.abc import AsyncIterator, Callable, Iterable, Mapping, Sequence
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import asynccontextmanager
 from dataclasses import replace
-from functools import partial
-from itertools import count
+from pathlib import Path
+from typing import NamedTuple, Self, TypeVar
 
-from .batch import Batch, cut
-from .delivery import Answer, Expired, Superseded, answer_from_receipt, decode_answer
+from . import wire
+from .batch import BLANK, CYCLE_NONCES, Batch, Part, nonces_of
+from .client import Client
+from .cycle import Cycle, Taker, parse_id
+from .delivery import Answer, Expired, Superseded
 from .draft import MAX_DESCRIBED, Draft
-from .errors import FailedError, IdReusedError, require
-from .guard import GuardedJournal
-from .journal import Entry, Event, Recorded
-from .label import Caption, Outline, overlap
+from .errors import (
+    FailedError,
+    IdReusedError,
+    InvalidError,
+    JournalError,
+    NonceTakenError,
+    UsedBeforeError,
+    require,
+)
+from .journal import Entry, Event, Journal
+from .payer import Payer
 from .receipt import Failed, Metered, Outcome, Receipt
-from .sender import receipts_of
-from .state import NonceRead
-from .transactions import Cap, Encoded, Mandate, SetRoom, Settle, Sweep, Transaction, encode_transaction
+from .sender import Sender, receipts_of
+from .signatures import Key
+from .transactions import Cap, Mandate, SetRoom, Settle, Sweep, Transaction
 
-MAX_ID_BYTES = 255
+T = TypeVar("T")
+A = TypeVar("A", bound=Answer)
+
 READS_AT_ONCE = 8
-WATCH_EVERY_S = 0.25
-# So often, one who waits asks f + 1 validators, so that no liar can keep it waiting with an old read.
-WIDELY_ONE_IN = 16
+MAX_CLOSED_IDS = 1 << 32
 
 
-class Venue(GuardedJournal):
+class _Known(NamedTuple):
+    """What the journal has of an id, verified."""
+
+    signed: Sequence[Batch]
+    takers: Sequence[Taker]
+
+    @property
+    def draft(self) -> Batch | None:
+        return self.signed[0] if self.signed and self.signed[0].cosigners else None
+
+
+class Venue:
     """A venue's key and its journal. Use it in `with`.
 
-    Keep one journal for each key, and sign with that key nowhere else. A missing journal is made only for
-    a key that has never settled. `Venue.recover` rebuilds one that is lost or old.
+    An id is a number below 2^44, such as `270104_00017`, which a venue's cycles and trades share. Sign with
+    the key nowhere else but in a `Venue` or the command. Any number of those may have it at once, each
+    with its own journal. A journal is only a cache of batches and receipts, and is made if it is missing.
     """
 
+    def __init__(
+        self, client: Client, key: Key, journal: str | os.PathLike[str], *, lifetime_s: float = 20
+    ) -> None:
+        self._client = client
+        self._sender = Sender(client, key, lifetime_s=lifetime_s)
+        self.number = self._sender.number
+        self._payer = Payer(client, self._sender)
+        self._journal = Journal(Path(journal), client.genesis.chain, self.number)
+        # One thread, so a job whose caller was cancelled ends before the next one looks at the journal.
+        self._thread = ThreadPoolExecutor(1, "tidewater-journal")
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.close()
+
+    def close(self) -> None:
+        self._thread.shutdown()
+        self._journal.close()
+
     async def settle(
-        self, cycle_id: str, transactions: Iterable[Transaction], *, ordered: bool = False
+        self, cycle_id: int | str, transactions: Iterable[Transaction], *, ordered: bool = False
     ) -> list[Receipt]:
         """Settles a cycle at most once for `cycle_id`, and returns a receipt for each batch.
 
-        Look at the outcomes: a transaction can commit and fail. For an id that is finished, the
-        receipts come from the journal and nothing is sent. For one that is unfinished, the same batches
-        are sent again. Either way the transactions must be the same as before, and as ordered.
+        Look at the outcomes: a transaction can commit and fail. A repeated id gives the same receipts, and
+        must have the same transactions as before, as ordered. Three errors are final: `IdReusedError`,
+        `UsedBeforeError`, and `NonceTakenError` if the id was withdrawn. After any other, repeat the id.
         """
-        _check_id(cycle_id)
-        given = list(transactions)
-        async with self._turn(cycle_id):
-            cycle = await self._on_thread(lambda: list(map(encode_transaction, given)))
-            if (recorded := await self._recall(cycle_id)) is None:
-                recorded = await self._on_thread(lambda: self._begin(cycle_id, cycle, ordered))
-            elif recorded.incomplete:
-                recorded = await self._on_thread(
-                    partial(self._fill_holes, cycle_id, recorded, cycle, ordered)
-                )
-            elif recorded.is_cosigned or not await self._on_thread(
-                partial(_is_signed_as, cycle, ordered, recorded.batches)
-            ):
-                raise _reused(cycle_id)
-            return await self._finish(cycle_id, recorded)
+        number, given = parse_id(cycle_id), list(transactions)
 
-    async def resume(self, cycle_id: str) -> list[Receipt]:
+        def begin() -> tuple[Sequence[Batch], Sequence[Taker]]:
+            batches = self._sender.sign_pieces(Cycle.of(given, ordered=ordered).pieces(number))
+            known = self._known(number)
+            if _is_same(known.signed, batches):
+                return known.signed, known.takers
+            # Another cycle that the journal has may be partly paid, so it stays there.
+            if not (known.signed or known.takers):
+                self._write_signed(number, batches)
+            return batches, known.takers
+
+        return await self._finish(number, *await self._on_thread(begin))
+
+    async def resume(self, cycle_id: int | str) -> list[Receipt]:
         """The same for a cycle that is in the journal, for a caller who no longer has its transactions.
 
-        A co-signed one is concluded, and has no receipt if it did not commit.
+        A trade is concluded, and has no receipt if it has not committed.
         """
-        async with self._turn(cycle_id):
-            if not (recorded := await self._whole(cycle_id)).is_cosigned:
-                return await self._finish(cycle_id, recorded)
-        return [answer] if isinstance(answer := await self.conclude(cycle_id), Receipt) else []
+        number = parse_id(cycle_id)
+        known = await self._on_thread(lambda: self._known(number))
+        if known.signed and not known.draft:
+            return await self._finish(number, *known)
+        if not known.signed and known.takers:
+            return await self.withdraw(number)
+        return [answer] if isinstance(answer := await self.conclude(number), Receipt) else []
 
-    async def grant_capped(self, cycle_id: str, account: int, venue: int, *, room: int) -> int:
-        """Gives `venue` a mandate with exactly `room`, at most once for the id, and returns the meter.
+    async def unfinished(self) -> list[int]:
+        """The ids that this journal has begun and has no final answer for, oldest first."""
+        return await self._on_thread(self._journal.unfinished)
 
-        Its two cycles are `ID/cap` and `ID/room`. The mandate is sent only once a receipt shows the meter:
-        sent together, a `Cap` that failed would leave it unlimited.
+    async def grant_capped(
+        self, cap_id: int | str, room_id: int | str, account: int, venue: int, *, room: int
+    ) -> int:
+        """Gives `venue` a mandate with exactly `room`, at most once for the two ids, and returns the meter.
+
+        It takes two cycles, since the mandate is sent only once a receipt shows the meter: sent together,
+        a `Cap` that failed would leave it unlimited.
         """
         require(0 <= room < 1 << 63, "a room must be 0 or more, and below 2^63")
-        _check_id(f"{cycle_id}/room")
-        opened = await self._succeed(f"{cycle_id}/cap", [Cap(account, venue)])
+        require(parse_id(cap_id) != parse_id(room_id), "a capped mandate needs two different ids")
+        opened = await self._succeed(cap_id, [Cap(account, venue)])
         assert isinstance(opened, Metered)
-        await self._succeed(f"{cycle_id}/room", [SetRoom(opened.meter, room), Mandate(account, venue, True)])
+        await self._succeed(room_id, [SetRoom(opened.meter, room), Mandate(account, venue, True)])
         return opened.meter
 
     async def draft(
         self,
-        cycle_id: str,
+        trade_id: int | str,
         transactions: Iterable[Transaction],
-        cosigners: Sequence[int],
+        cosigners: Mapping[int, int | str],
         *,
         valid_for_s: float = 10,
     ) -> Draft:
         """Signs one batch that `cosigners` must sign too, and gives the draft to hand to them.
 
-        The last cosigner can keep it as an option for `valid_for_s`, so keep that short.
+        `cosigners` has each venue's own id for the trade, which it tells you with the price. The batch uses
+        up the id of every signer. The last of them can keep it as an option for `valid_for_s`, so keep that
+        short.
 
-        For the same id it gives the same batch again, until that is proved to have expired. It is then
-        signed anew, on the same nonces, and the draft carries the proof. End every draft with `conclude`
-        or `withdraw`: until then its nonces are a gap.
+        It gives the same batch again until that has expired, and then signs anew. At most one of them
+        commits, and once one has it gives that. End every draft with `conclude` or `withdraw`.
         """
-        _check_id(cycle_id)
-        require(len(cosigners) > 0, "a draft needs a cosigner")
-        cycle = list(transactions)
+        number, given = parse_id(trade_id), list(transactions)
+        is_mapping = isinstance(cosigners, Mapping) and len(cosigners) > 0
+        require(is_mapping, "a draft needs each cosigner with its own id, such as {1: 270104_00042}")
+        numbers = {one: parse_id(cosigners[one]) for one in sorted(cosigners)}
+        trade = await self._on_thread(lambda: Cycle.of(given))
+        require(len(given) > 0 and len(trade.cuts) == 1, "a trade must be one batch, and not an empty one")
+        part = Part(trade.digest, CYCLE_NONCES - len(given), tuple(numbers.values()))
+        content, read = wire.listed(trade.cuts[0]), await self._client.latest_nonces(self.number)
 
-        def signers(recorded: Recorded) -> list[tuple[int, ...]]:
-            return [tuple(batch.signatures) for batch in recorded.batches]
-
-        def sign(first_nonce: int, chain_time_ms: int, valid_for_s: float) -> Batch:
-            outline = Outline.new(self.number, first_nonce, cycle, cosigners=cosigners)
-            return self._sender.draft(
-                cycle,
-                cosigners,
-                first_nonce=first_nonce,
+        def sign() -> Batch | Taker | int:
+            """Or what has taken the id, or a nonce of it that is used."""
+            known, now_ms = self._known(number), read.header.timestamp_ms
+            if known.takers:
+                return known.takers[0]
+            if (used := read.first_used(nonces_of(number))) is not None:
+                return used
+            old = known.draft
+            is_same = old and (old.venue, old.content, old.numbers) == (self.number, content, numbers)
+            if old and is_same and max(now_ms, time.time_ns() // 1_000_000) <= old.valid_until_ms:
+                return old
+            batch = self._sender.draft(
+                given,
+                list(numbers),
+                first_nonce=nonces_of(number).start,
                 valid_for_s=valid_for_s,
-                chain_time_ms=chain_time_ms,
-                label=self._labels.seal(Caption(cycle_id, outline)),
+                chain_time_ms=now_ms,
+                part=part,
             )
+            self._write_signed(number, [batch])
+            return batch
 
-        def begin(read: NonceRead) -> Draft:
-            batch = sign(self._journal.next_nonce, read.header.timestamp_ms, valid_for_s)
-            self._journal.append(Entry(cycle_id, Event.BEGUN, [batch.encoded], batch.nonces.stop))
-            return Draft(batch, read)
-
-        async with self._turn(cycle_id):
-            recorded = await self._recall(cycle_id)
-            if recorded and (outline := recorded.incomplete):
-                # With its old time too, it is the very batch that its cosigners have.
-                lost = sign(outline.nonces.start, max(0, recorded.noted_until_ms), 0)
-                if Outline.of([lost]) != outline:
-                    raise _reused(cycle_id)
-                await self._record(cycle_id, Event.RENEWED, [lost.encoded])
-                recorded = await self._whole(cycle_id)
-            if recorded is None:
-                draft = await self._on_thread(partial(begin, await self._client.latest_nonces(self.number)))
-            elif signers(recorded) != [(self.number, *cosigners)] or not _is_signed_as(
-                cycle, False, recorded.batches
-            ):
-                raise _reused(cycle_id)
-            elif recorded.answers is None:
-                draft = await self._draft_again(cycle_id, recorded, valid_for_s)
-            else:
-                draft = Draft(recorded.batches[0])
-            await self._note(cycle_id)
-        if draft.nonces is None:
-            draft = replace(draft, nonces=await self._client.nonces(self.number, at_least=0))
-        return await self._described(draft)
+        if isinstance(found := await self._on_thread(sign), Batch):
+            return await self._described(Draft(found, read))
+        taker = found if isinstance(found, Taker) else await self._payer.taker(found, [])
+        if isinstance(answer := taker.answer_for_trade(number, content), Superseded):
+            raise NonceTakenError([answer])
+        await self._record(number, [taker])
+        read = await self._client.nonces(taker.batch.venue, at_least=0)
+        return await self._described(Draft(taker.batch, read))
 
     async def cosign(
         self,
-        cycle_id: str,
+        trade_id: int | str,
         draft: Draft,
         *,
         longest_s: float = 20,
         allow_after: bool = False,
         allow_renewal: bool = False,
     ) -> Draft:
-        """Signs another venue's draft, at most once for the id.
-
-        That takes as long as a commit: a note of the signature goes on the chain first, so that it is not
-        forgotten if the journal is lost.
+        """Signs another venue's draft, if it uses up `trade_id`. So the trade is paid at most once for that.
 
         The signature lends the batch EVERY RIGHT of this venue, so first see that its transactions are
-        what was agreed. Take the id from your own books: a second draft of the same trade is refused
-        only if it is signed under the same id.
+        what was agreed. Take the id from your own books, and never from the draft.
 
         The drafter can delay a signed batch, and then commit or cancel it as prices move. So this refuses a
         draft whose `life_s` is over `longest_s`. Unless you allow them, it also refuses one with an `after`,
-        which commits when the drafter chooses, and the renewal of one that you signed and that has expired,
-        which is a new option at the old price.
+        which commits when the drafter chooses, and a second draft under the id, which is a new option at
+        the old price. Only the journal knows that a draft is the second.
         """
-        _check_id(cycle_id)
+        number = parse_id(trade_id)
         batch = self._sender.cosign(draft.batch)
+        self._require_names(batch, number)
 
-        outline = Outline.of([batch])
-
-        def record(event: Event) -> None:
-            other = self._journal.cosigned.get(outline, cycle_id)
-            require(other == cycle_id, f"a draft has been co-signed already, under the id {other!r}")
-            self._journal.append(Entry(cycle_id, event, [batch.encoded], self._journal.next_nonce))
-
-        async with self._turn(cycle_id):
-            earlier = await self._recall(cycle_id)
-            if not (earlier and [one.digest for one in earlier.batches] == [batch.digest]):
-                if earlier and _is_new_option(cycle_id, draft, earlier):
-                    require(
-                        allow_renewal,
-                        "a draft renews one that you signed, and you have not allowed a renewal",
-                    )
+        def record() -> None:
+            known = self._known(number)
+            if any(one.digest == batch.digest for one in [*known.signed, *(t.batch for t in known.takers)]):
+                return
+            if known.takers:
+                is_paid = isinstance(known.takers[0].answer_for_trade(number, batch.content), Receipt)
+                fate = "paid by another draft" if is_paid else "withdrawn"
+                raise InvalidError(f"a draft can never commit, since the id {number} has been {fate}")
+            if known.signed:
                 require(
-                    allow_after or batch.after is None,
-                    f"a draft waits until its venue chooses to use nonce {batch.after}, and you have not"
-                    " allowed an `after`",
+                    known.draft is not None and known.draft.content == batch.content,
+                    f"a draft is not what you have signed under the id {number}, which may still commit",
                 )
-                draft.require_short(longest_s)
-                # The journal keeps no batch of an id that is in conflict. A drafter handed one over again
-                # for a new deal, and the old receipt passed for that deal's payment.
-                if earlier is None and await self._on_thread(lambda: outline not in self._journal.cosigned):
-                    used = (await self._client.latest_nonces(batch.venue)).used
-                    require(
-                        not any(overlap(run, batch.nonces) for run in used),
-                        "a draft's nonces are used already, so it can pay nothing new; ask for a new one",
-                    )
-                await self._finish_pending_note(cycle_id, earlier)
-                await self._on_thread(partial(record, Event.RENEWED if earlier else Event.BEGUN))
-            await self._note(cycle_id)
+                require(
+                    allow_renewal, "a draft renews one that you signed, and you have not allowed a renewal"
+                )
+            require(
+                allow_after or batch.after is None,
+                f"a draft waits until its venue chooses to use nonce {batch.after}, and you have not"
+                " allowed an `after`",
+            )
+            draft.require_short(longest_s)
+            self._write_signed(number, [batch])
+
+        await self._on_thread(record)
         return replace(draft, batch=batch)
 
-    async def conclude(self, cycle_id: str, drafts: Iterable[Draft] = ()) -> Answer:
-        """The final answer for the batch that was drafted or co-signed under the id.
+    async def conclude(
+        self, trade_id: int | str, drafts: Iterable[Draft] = (), *, allow_renewal: bool = False
+    ) -> Answer:
+        """What became of the trade under this venue's id, whichever draft of it has committed.
 
         If the journal and `drafts` have every signature between them, this sends the batch. Otherwise it
-        waits for another signer to do so, or for the batch to expire. After `Expired`, nothing has
-        moved, and the batch's venue may draft it again.
+        waits for another signer to do so. `Superseded` means never: the id has been withdrawn, which this
+        does when the draft can no longer commit.
+
+        `Expired` is NOT final, since another draft may commit. A drafter gets it, and so does a cosigner
+        with `allow_renewal`. They must then draft or sign again, or `withdraw`.
         """
-        if (journaled := await self._whole(cycle_id)).needs_note:
-            async with self._turn(cycle_id):
-                batch, recorded = await self._cosigned(cycle_id)
-        else:
-            batch, recorded = self._with_answer(cycle_id, journaled)
+        number, given = parse_id(trade_id), list(drafts)
+        known, batch = await self._on_thread(lambda: self._to_conclude(number, given))
+        if known.takers:
+            return self._seen(known.takers[0].answer_for_trade(number, batch.content if batch else None))
+        assert batch
         whole = Draft(batch)
-        for draft in drafts:
+        for draft in given:
             whole = whole.merged(draft, self._client.genesis)
-        while recorded is None:
-            # The wait may be long, so it is out of turn: another call may bring the signatures.
+        while True:
             batch = whole.batch
-            answer = await self._watch(batch) if whole.unsigned else (await self._client.submit([batch]))[0]
-            async with self._turn(cycle_id):
-                latest, recorded = await self._cosigned(cycle_id)
-                if latest.digest != batch.digest:
-                    # It was renewed meanwhile, and what superseded it may be that very trade.
-                    whole = Draft(latest)
-                elif recorded is None:
-                    answer = await self._adopt_twin(cycle_id, batch, answer)
-                    # Our own draft stays unfinished when it expires: its nonces have still to be used.
-                    if not (batch.venue == self.number and isinstance(answer, Expired)):
-                        await self._check_withdrawn(cycle_id, batch, answer)
-                        await self._record_answers(cycle_id, [answer])
-                    return answer
-        return recorded
-
-    async def withdraw(self, cycle_id: str) -> Answer:
-        """Uses up the nonces of this venue's draft, so that it can never commit, and gives its answer.
-
-        That is `Superseded`, or a RECEIPT if a cosigner sent it first.
-        """
-        async with self._turn(cycle_id):
-            batch, answer = await self._cosigned(cycle_id)
-            require(batch.venue == self.number, "only the venue that drafted a batch can withdraw it")
-            if answer is None:
-                taken = await self._send_noops(batch.nonces, self._note_label(cycle_id, batch))
-                answer = answer_from_receipt(batch, taken.by if isinstance(taken, Superseded) else taken)
-                await self._check_withdrawn(cycle_id, batch, answer)
-                await self._record_answers(cycle_id, [answer])
-            return answer
-
-    async def unfinished(self) -> list[str]:
-        """The ids of cycles that may be partly paid, oldest first. Only settling or resuming sends them."""
-        return await self._on_thread(self._journal.unfinished)
-
-    def _begin(self, cycle_id: str, cycle: Sequence[Encoded], ordered: bool) -> Recorded:
-        first_nonce, chained = self._journal.next_nonce, ordered and len(list(cut(cycle, labelled=True))) > 1
-        label = self._labels.seal(
-            Caption(cycle_id, Outline.new(self.number, first_nonce, cycle, chained=chained))
-        )
-        batches = self._sender.sign(cycle, first_nonce=first_nonce, ordered=ordered, label=label)
-        signed = [batch.encoded for batch in batches]
-        self._journal.append(Entry(cycle_id, Event.BEGUN, signed, first_nonce + len(cycle)))
-        return Recorded(batches)
-
-    def _fill_holes(
-        self, cycle_id: str, recorded: Recorded, cycle: Sequence[Encoded], ordered: bool
-    ) -> Recorded:
-        """Signs the transactions that a recovery could not find, on the nonces that they had."""
-        outline = recorded.incomplete
-        assert outline
-        first, label = outline.nonces.start, self._labels.seal(Caption(cycle_id, outline))
-        if Outline.new(self.number, first, cycle, chained=ordered) != outline:
-            raise _reused(cycle_id)
-        starts = [first, *(batch.nonces.stop for batch in recorded.batches)]
-        stops = [*(batch.nonces.start for batch in recorded.batches), outline.nonces.stop]
-        missing: list[Batch] = []
-        for start, stop in zip(starts, stops, strict=True):
-            after, hole = (
-                start - 1 if ordered and start > first else None,
-                cycle[start - first : stop - first],
+            fate = await self._payer.wait_for(batch, is_whole=not whole.unsigned)
+            if not isinstance(fate, Expired):
+                break
+            later = (await self._on_thread(lambda: self._known(number))).draft
+            if later and later.content == batch.content and later.valid_until_ms > batch.valid_until_ms:
+                whole = Draft(later)
+                continue
+            if allow_renewal or batch.venue == self.number:
+                ours = await self._client.nonces(self.number, at_least=fate.proof.header.height)
+                if ours.first_used(nonces_of(number)) is None:
+                    return fate
+            break
+        async with self._forgetting(number, [batch]):
+            taker = (
+                Taker(batch, fate)
+                if isinstance(fate, Receipt)
+                else await self._payer.end_trade(number, batch)
             )
-            missing += self._sender.sign(hole, first_nonce=start, ordered=ordered, label=label, after=after)
-        self._journal.append(entry := Entry(cycle_id, Event.RENEWED, [batch.encoded for batch in missing]))
-        recorded.apply(entry)
-        return recorded
+            answer = taker.answer_for_trade(number, batch.content)
+        await self._record(number, [taker])
+        return self._seen(answer)
 
-    async def _finish(self, cycle_id: str, recorded: Recorded) -> list[Receipt]:
-        """Returns the journal's answers, or else gets them and records them first."""
+    async def withdraw(self, ended_id: int | str) -> list[Receipt]:
+        """Uses up what is left of an id, and returns the receipts of whatever had been paid under it.
 
-        async def renewed(batches: list[Batch]) -> None:
-            # Or after a crash the venue would take its own receipt for another batch's.
-            await self._record(cycle_id, Event.RENEWED, [batch.encoded for batch in batches])
+        NO RECEIPT MEANS NEVER: nothing has been paid under the id, and nothing will be. Any signer of a
+        trade may call this, and it needs nothing from the journal.
+        """
+        number = parse_id(ended_id)
+        signed, takers = await self._on_thread(lambda: self._known(number))
+        left = nonces_of(number)
+        for taken in (taker.receipt.result.spent.get(self.number, range(0)) for taker in takers):
+            left = range(taken.stop, left.stop) if left.start in taken else left
+        if left:
+            await self._payer.use_up(nonces_of(number))
+            async with self._forgetting(number, signed):
+                takers = await self._payer.takers(number, signed)
+            await self._record(number, takers)
+        return [self._seen(taker.receipt) for taker in takers if not taker.is_withdrawal]
 
-        genesis = self._client.genesis
-        if recorded.answers is None:
-            kept = [await self._on_thread(partial(Receipt.verify, genesis, one)) for one in recorded.receipts]
-            paid = {one.result.batch: one for one in kept}
-            unpaid = [batch for batch in recorded.batches if batch.digest not in paid]
-            fresh = await self._sender.deliver(unpaid, renewed)
-            if takers := await self._renewed_elsewhere(unpaid, fresh):
-                await renewed(takers)
-                return await self._finish(cycle_id, await self._whole(cycle_id))
-            rest = iter(fresh)
-            answers = [paid.get(batch.digest) or next(rest) for batch in recorded.batches]
-            await self._record_answers(cycle_id, answers)
-        else:
-            pairs = zip(recorded.batches, recorded.answers, strict=True)
-            answers = await self._on_thread(lambda: [decode_answer(genesis, *pair) for pair in pairs])
-        receipts = receipts_of(answers)
-        self._client.height = max([self._client.height, *(receipt.header.height for receipt in receipts)])
-        return receipts
+    async def close_ids(self, first_id: int | str, last_id: int | str) -> None:
+        """Uses up what is left of these two ids and all between, and does not say what had been paid.
 
-    async def _succeed(self, cycle_id: str, transactions: Sequence[Transaction]) -> Outcome:
+        Each stretch of skipped ids is a gap until it is closed, and a venue can have 4,095.
+        """
+        first, last = parse_id(first_id), parse_id(last_id)
+        require(0 <= last - first < MAX_CLOSED_IDS, "ids to close must rise, and be at most 2^32")
+        await self._payer.use_up(range(nonces_of(first).start, nonces_of(last).stop))
+
+    async def _finish(self, number: int, batches: Sequence[Batch], takers: Sequence[Taker]) -> list[Receipt]:
+        """Returns the answers that the journal's takers prove, or else gets them and records them first."""
+        answers = await self._on_thread(lambda: self._cached_answers(batches, takers))
+        if len(answers) < len(batches):
+            async with self._forgetting(number, batches):
+                answers, found = await self._payer.pay(batches)
+            if not any(isinstance(answer, Expired) for answer in answers):
+                await self._record(number, found)
+        return receipts_of(list(map(self._seen, answers)))
+
+    def _cached_answers(self, batches: Sequence[Batch], takers: Sequence[Taker]) -> list[Answer]:
+        answers: list[Answer] = []
+        spent = [(taker.receipt.result.spent.get(self.number, range(0)), taker) for taker in takers]
+        for batch in batches:
+            ours = batch.nonces
+            overlapping = [
+                taker for used, taker in spent if used.start < ours.stop and ours.start < used.stop
+            ]
+            answers += [taker.answer_for_part(batch) for taker in overlapping][:1]
+        return answers
+
+    async def _succeed(self, cycle_id: int | str, transactions: Sequence[Transaction]) -> Outcome:
         """Settles one batch, and gives its last outcome if none has failed."""
         [receipt] = await self.settle(cycle_id, transactions)
         for outcome in receipt.result.outcomes:
             if isinstance(outcome, Failed):
-                raise FailedError(
-                    f"cycle {cycle_id!r} failed with {outcome.reason}; mend that, and use a new id"
-                )
+                raise FailedError(f"cycle {cycle_id} has committed and failed with {outcome.reason}")
         return receipt.result.outcomes[-1]
 
-    async def _cosigned(self, cycle_id: str) -> tuple[Batch, Answer | None]:
-        """The one batch of the id, with its note on the chain. The caller has the turn."""
-        if (recorded := await self._whole(cycle_id)).needs_note:
-            await self._note(cycle_id)
-        return self._with_answer(cycle_id, recorded)
-
-    async def _finish_pending_note(self, cycle_id: str, recorded: Recorded | None) -> None:
-        """An interrupted note may be on the chain with the old time, so its nonce cannot serve a renewal."""
-        if recorded and recorded.pending_note is not None:
-            await self._note(cycle_id)
-
-    def _with_answer(self, cycle_id: str, recorded: Recorded) -> tuple[Batch, Answer | None]:
-        if not recorded.is_cosigned:
-            raise _reused(cycle_id)
-        [batch] = recorded.batches
-        if recorded.answers is None:
-            return batch, None
-        answer = decode_answer(self._client.genesis, batch, recorded.answers[0])
-        if isinstance(answer, Receipt):
-            self._client.height = max(self._client.height, answer.header.height)
-        return batch, answer
-
-    async def _draft_again(self, cycle_id: str, recorded: Recorded, valid_for_s: float) -> Draft:
-        """The draft of a batch that has no answer yet, signed anew if it has expired."""
-        await self._finish_pending_note(cycle_id, recorded)
-        [batch] = recorded.batches
-        # Validators' reads lag a little, and one from before an expiry that we know of proves nothing.
-        lapsed_ms = batch.valid_until_ms if batch.valid_until_ms <= 1000 * time.time() else -1
-        while True:
-            if isinstance(read := await self._look_up(batch, widely=True), Receipt):
-                return Draft(batch)
-            if read.header.timestamp_ms > max(lapsed_ms, recorded.replaced_until_ms):
-                break
-            await asyncio.sleep(WATCH_EVERY_S)
-        if (now_ms := read.header.timestamp_ms) > batch.valid_until_ms:
-            batch = self._sender.draft(
-                batch.transactions,
-                batch.cosigners,
-                first_nonce=batch.nonces.start,
-                valid_for_s=valid_for_s,
-                chain_time_ms=now_ms,
-                label=batch.label,
+    def _to_conclude(self, number: int, drafts: Sequence[Draft]) -> tuple[_Known, Batch | None]:
+        """The caller's draft may have been signed on another machine, or before the journal was lost."""
+        known = self._known(number)
+        old = known.draft
+        if drafts:
+            (given := drafts[0].batch).check(self._client.genesis, blanks=True)
+            is_ours = given.signatures.get(self.number, BLANK) != BLANK
+            if not old or (is_ours and given.content == old.content):
+                self._require_names(given, number)
+                if is_ours and not (known.signed or known.takers):
+                    self._write_signed(number, [given])
+                return known, given
+            require(given.content == old.content, "a draft is not the batch that the journal has")
+        if not (old or known.takers):
+            raise JournalError(
+                "unknown_id",
+                f"the journal has no trade with the id {number}, which does not mean that it is unpaid."
+                " Settle, draft or co-sign it again under that id, or withdraw it",
             )
-            await self._record(cycle_id, Event.RENEWED, [batch.encoded])
-        # The read goes with a batch that has not expired too, which may itself be a renewal.
-        return Draft(batch, read)
+        return known, old
+
+    def _require_names(self, draft: Batch, number: int) -> None:
+        if draft.venue == self.number:
+            names = bool(draft.cosigners) and draft.nonces == nonces_of(number)
+        else:
+            names = draft.numbers.get(self.number) == number
+        require(
+            names, f"a draft does not use up the id {number} of venue {self.number}; ask for one that does"
+        )
 
     async def _described(self, draft: Draft) -> Draft:
         named = sorted({account for one in draft.batch.transactions for account in _accounts_of(one)})
@@ -383,44 +382,72 @@ class Venue(GuardedJournal):
             reads += await asyncio.gather(*map(self._client.account, named[start : start + READS_AT_ONCE]))
         return replace(draft, reads=tuple(zip(named, (read.encoded for read in reads), strict=True)))
 
-    async def _watch(self, batch: Batch) -> Answer:
-        """Waits for the answer of a batch that only another can send."""
-        asked = count(1)
-        while True:
-            found = await self._look_up(batch, widely=next(asked) % WIDELY_ONE_IN == 0)
-            if isinstance(found, Receipt):
-                return answer_from_receipt(batch, found)
-            if found.header.timestamp_ms > batch.valid_until_ms:
-                return Expired(found, found.encoded)
-            await asyncio.sleep(WATCH_EVERY_S)
+    def _seen(self, answer: A) -> A:
+        """No later read is from before an answer, though that came from the journal."""
+        if not isinstance(answer, Expired):
+            receipt = answer.by if isinstance(answer, Superseded) else answer
+            self._client.height = max(self._client.height, receipt.header.height)
+        return answer
 
-    async def _look_up(self, batch: Batch, *, widely: bool) -> Receipt | NonceRead:
-        """If it asks `widely`, that is no older than what some honest validator has."""
-        if widely:
-            await self._client.latest_nonces(batch.venue)
-        return await self._client.lookup(batch.venue, batch.nonces.start, at_least=0)
+    def _known(self, number: int) -> _Known:
+        """This and the writes belong on the journal's thread."""
+        recorded, takers = self._journal.recall(number), []
+        signed = {batch.digest: batch for batch in recorded.signed}
+        try:
+            for stored, encoded in recorded.takers:
+                result = (receipt := Receipt.verify(self._client.genesis, encoded)).result
+                batch = stored or signed.get(result.batch)
+                if not (
+                    batch and batch.digest == result.batch and result.took(self.number, nonces_of(number))
+                ):
+                    raise InvalidError("a receipt is for something else")
+                takers.append(Taker(batch, receipt))
+        except InvalidError as error:
+            problem = f"the journal {self._journal.path} has a false answer for the id {number}: {error}"
+            raise JournalError("bad_journal", f"{problem}; move it aside and repeat your ids") from None
+        return _Known(recorded.signed, takers)
+
+    def _write_signed(self, number: int, batches: Sequence[Batch]) -> None:
+        self._journal.append(Entry(number, Event.SIGNED, [batch.encoded for batch in batches]))
+
+    async def _record(self, number: int, takers: Sequence[Taker]) -> None:
+        def write() -> None:
+            recorded = self._journal.recall(number)
+            signed = {batch.digest for batch in recorded.signed}
+            pairs = [
+                (None if t.batch.digest in signed else t.batch.encoded, t.receipt.encoded) for t in takers
+            ]
+            if len(takers) > len(recorded.takers):
+                self._journal.append(Entry(number, Event.ANSWERED, takers=pairs))
+
+        await self._on_thread(write)
+
+    @asynccontextmanager
+    async def _forgetting(self, number: int, batches: Sequence[Batch]) -> AsyncIterator[None]:
+        """Batches that can get no answer must not stay unfinished for ever."""
+
+        def forget() -> None:
+            recorded = self._journal.recall(number)
+            if not recorded.takers and _is_same(recorded.signed, batches):
+                self._journal.append(Entry(number, Event.FORGOTTEN))
+
+        try:
+            yield
+        except (IdReusedError, UsedBeforeError):
+            await self._on_thread(forget)
+            raise
+
+    async def _on_thread(self, job: Callable[[], T]) -> T:
+        return await asyncio.wrap_future(self._thread.submit(job))
 
 
-def _is_new_option(cycle_id: str, draft: Draft, earlier: Recorded) -> bool:
-    """Refuses a draft that may not replace what was signed under the id, and says if it lasts longer."""
-    # The recovery saw to it that what was signed before can no longer commit.
-    if not earlier.batches and earlier.recovered == Outline.of([draft.batch]):
-        return draft.batch.valid_until_ms > earlier.noted_until_ms
-    if not (earlier.is_cosigned and earlier.batches and draft.renews(earlier.batches[0])):
-        raise _reused(cycle_id)
-    draft.require_expired(earlier.batches[0])
-    return True
+def _is_same(ours: Sequence[Batch], others: Sequence[Batch]) -> bool:
+    """Whether they differ in nothing but their times and signatures."""
 
+    def timeless(batch: Batch) -> object:
+        return batch.venue, batch.nonces, batch.after, batch.part, batch.cosigners, batch.content
 
-def _check_id(cycle_id: str) -> None:
-    is_id = isinstance(cycle_id, str) and 0 < len(cycle_id.encode()) <= MAX_ID_BYTES
-    require(is_id, "a cycle's id must be text of 1 to 255 bytes")
-
-
-def _reused(cycle_id: str) -> IdReusedError:
-    return IdReusedError(
-        f"the id {cycle_id!r} belongs to a different cycle; nothing was sent. A new cycle needs a new id"
-    )
+    return len(ours) > 0 and list(map(timeless, ours)) == list(map(timeless, others))
 
 
 def _accounts_of(transaction: Transaction) -> Iterable[int]:
@@ -430,10 +457,3 @@ def _accounts_of(transaction: Transaction) -> Iterable[int]:
         case Sweep(source, to):
             return source, to
     return ()
-
-
-def _is_signed_as(cycle: Sequence[Transaction | Encoded], ordered: bool, batches: Sequence[Batch]) -> bool:
-    # By their bytes: two mappings are equal in any order, and the order of postings decides the draws.
-    signed = [encode_transaction(transaction) for batch in batches for transaction in batch.transactions]
-    chained = any(batch.after is not None for batch in batches)
-    return signed == list(map(encode_transaction, cycle)) and (len(batches) <= 1 or chained == ordered)
