@@ -38,10 +38,10 @@ async def main(folder: Path) -> None:
             watcher = asyncio.create_task(watch(blocks_s))
             for number in range(CYCLES):
                 started = time.monotonic()
-                await venue.settle(f"cycle-{number}", cycle)
+                await venue.settle(number, cycle)
                 times_ms.append(round(1000 * (time.monotonic() - started)))
                 await asyncio.sleep(2)
-            await venue.settle("cycle-0", cycle)  # This is answered from the journal.
+            await venue.settle(0, cycle)  # This is answered from the journal.
             watcher.cancel()
     print(f"python: {times_ms} ms, median {median(times_ms)}; longest block {1000 * max(blocks_s):.0f} ms")
 

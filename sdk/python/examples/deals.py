@@ -1,21 +1,23 @@
 """The example venue's deals with other venues, which it does not trust.
 
-Each side has the deal in its own books. The buyer drafts it as one `Settle`, so the cash and the bonds
-move together. The seller signs only a draft that is just what its books say, and then sends it.
-Drafts go through a folder here, and could go by any other way.
+Each side has the deal in its own books, under a number of its own, which it tells the other with the price.
+The buyer drafts it as one `Settle`, so the cash and the bonds move together. The seller signs only a draft
+that is just what its books say, and then sends it. Drafts go through a folder here, and could go by any
+other way.
 
 A signed draft is an option in the other side's hands until it expires, and each renewal extends that. So a
-draft lives for the library's default of 10 s, and neither side signs one once the deal has been open for
-`OPEN_FOR_S`. Running the program again opens the deal again: first see that you still want it.
+draft lives for the library's default of 10 s, and each side withdraws once the deal has been open for
+`OPEN_FOR_S`. Only a withdrawal shows that a deal was never paid.
 """
 
 import asyncio
 import csv
 import time
+from contextlib import suppress
 from dataclasses import dataclass
 from pathlib import Path
 
-from tidewater import Answer, Draft, Expired, Genesis, Ok, Receipt, Settle, TidewaterError, Venue
+from tidewater import Draft, Expired, Genesis, JournalError, Ok, Receipt, Settle, TidewaterError, Venue
 
 OPEN_FOR_S = 30
 LOOK_EVERY_S = 0.1
@@ -28,11 +30,13 @@ class DealError(TidewaterError):
 @dataclass(frozen=True)
 class Deal:
     buyer: int
+    buyer_id: int
     seller: int
+    seller_id: int
     settle: Settle
 
 
-def read_deals(path: Path) -> list[Deal]:
+def read_deals(path: Path, days_first_id: int) -> list[Deal]:
     deals = []
     with path.open(newline="") as file:
         for row in csv.DictReader(file):
@@ -44,44 +48,49 @@ def read_deals(path: Path) -> list[Deal]:
                 (deal["seller_bonds"], -bonds),
                 (deal["buyer_bonds"], bonds),
             ]
-            deals.append(Deal(deal["buyer"], deal["seller"], Settle(postings, ref=ref)))
+            buyer_id, seller_id = days_first_id + deal["buyer_number"], days_first_id + deal["seller_number"]
+            deals.append(Deal(deal["buyer"], buyer_id, deal["seller"], seller_id, Settle(postings, ref=ref)))
     return deals
 
 
-async def settle_deal(venue: Venue, genesis: Genesis, day: str, deal: Deal, tray: Path) -> Receipt:
-    deal_id, file = f"{day}/{deal.settle.ref}", tray / f"{day}-{deal.settle.ref}.draft"
-    closes = time.monotonic() + OPEN_FOR_S
+async def settle_deal(venue: Venue, genesis: Genesis, deal: Deal, tray: Path) -> Receipt:
+    file, closes = tray / f"{deal.buyer}-{deal.buyer_id}.draft", time.monotonic() + OPEN_FOR_S
     if venue.number == deal.buyer:
-        answer = await buy(venue, deal_id, deal, file, closes)
+        paid = await buy(venue, deal, file, closes)
     else:
-        answer = await sell(venue, genesis, deal_id, deal, file, closes)
-    if not isinstance(answer, Receipt):
-        raise DealError(f"deal {deal_id} was withdrawn, and moved nothing")
-    if not isinstance(outcome := answer.result.outcomes[0], Ok):
-        raise DealError(f"deal {deal_id} moved nothing: {outcome}")
-    return answer
+        paid = await sell(venue, genesis, deal, file, closes)
+    if not paid:
+        raise DealError(f"deal {deal.settle.ref} was withdrawn, and moved nothing")
+    if not isinstance(outcome := paid[0].result.outcomes[0], Ok):
+        raise DealError(f"deal {deal.settle.ref} moved nothing: {outcome}")
+    return paid[0]
 
 
-async def buy(venue: Venue, deal_id: str, deal: Deal, file: Path, closes: float) -> Answer:
+async def buy(venue: Venue, deal: Deal, file: Path, closes: float) -> list[Receipt]:
     while time.monotonic() < closes:
-        draft = await venue.draft(deal_id, [deal.settle], [deal.seller])
+        draft = await venue.draft(deal.buyer_id, [deal.settle], {deal.seller: deal.seller_id})
         await asyncio.to_thread(hand_over, draft, file)
-        if not isinstance(answer := await venue.conclude(deal_id), Expired):
-            return answer
-    return await venue.withdraw(deal_id)
+        if not isinstance(await venue.conclude(deal.buyer_id), Expired):
+            break
+    return await venue.withdraw(deal.buyer_id)  # For a deal that has ended, this only tells how.
 
 
-async def sell(venue: Venue, genesis: Genesis, deal_id: str, deal: Deal, file: Path, closes: float) -> Answer:
-    seen = b""
-    while draft := await next_draft(genesis, file, seen, closes):
+async def sell(venue: Venue, genesis: Genesis, deal: Deal, file: Path, closes: float) -> list[Receipt]:
+    async def has_ended() -> bool:
+        return not isinstance(await venue.conclude(deal.seller_id, allow_renewal=True), Expired)
+
+    ended, seen = False, b""
+    with suppress(JournalError):  # The journal has the deal only if an earlier run signed it.
+        ended = await has_ended()
+    while not ended and (draft := await next_draft(genesis, file, seen, closes)):
         seen = draft.batch.digest
         if draft.batch.venue != deal.buyer or draft.batch.transactions != (deal.settle,):
-            raise DealError(f"the draft of {deal_id} is not what was agreed; nothing was signed")
-        # This refuses a draft that lives long, or that has an `after`.
-        await venue.cosign(deal_id, draft, allow_renewal=True)
-        if not isinstance(answer := await venue.conclude(deal_id), Expired):
-            return answer
-    raise DealError(f"deal {deal_id} did not settle in the {OPEN_FOR_S} s for which it was open")
+            break
+        # This refuses a draft that does not use up our id, that lives long, or that has an `after`.
+        await venue.cosign(deal.seller_id, draft, allow_renewal=True)
+        ended = await has_ended()
+    # The tray proves nothing: a buyer can take away a draft that has been paid.
+    return await venue.withdraw(deal.seller_id)
 
 
 def hand_over(draft: Draft, file: Path) -> None:

@@ -1,8 +1,9 @@
 #!/usr/bin/env python3
 """A venue that nets a day's trades into cycles, settles them, and reconciles its books.
 
-Kill it at any moment and run it again. It never pays twice, because each cycle has an id that is
-the same in every run, and the journal ties that id to its batch before anyone else has seen it.
+Kill it at any moment and run it again, with or without its journal. It never pays twice, because each cycle
+has an id that is the same in every run, and the chain pays an id once. The day's half hours are numbered 0
+to 47, so number 17 of 2027-01-04 has the id 270104_00017. Deals have the day's numbers from 100 on.
 With `--deals` it first settles its deals with other venues, which run this same program.
 """
 
@@ -11,6 +12,7 @@ import asyncio
 import csv
 import sys
 from collections import Counter, defaultdict
+from datetime import date
 from pathlib import Path
 
 from deals import read_deals, settle_deal
@@ -18,13 +20,14 @@ from deals import read_deals, settle_deal
 from tidewater import Client, Failed, Genesis, Key, Receipt, Settle, TidewaterError, Venue
 
 CYCLE_S = 1800
+IDS_IN_A_DAY = 100_000
 
 
 class BooksError(Exception):
     """The books and the chain disagree, and a person must look."""
 
 
-def net(trades: Path) -> list[Settle]:
+def net(trades: Path) -> dict[int, Settle]:
     """One transaction for each cycle, so that everyone's cash and bonds move together or not at all."""
     cycles: defaultdict[int, Counter[int]] = defaultdict(Counter)
     with trades.open(newline="") as file:
@@ -35,8 +38,8 @@ def net(trades: Path) -> list[Settle]:
             deltas[trade["seller_cash"]] += trade["quantity"] * trade["price"]
             deltas[trade["buyer_bonds"]] += trade["quantity"]
             deltas[trade["seller_bonds"]] -= trade["quantity"]
-    nets = ({account: delta for account, delta in cycles[start].items() if delta} for start in sorted(cycles))
-    return [Settle(postings) for postings in nets if postings]
+    nets = {n: {account: delta for account, delta in cycles[n].items() if delta} for n in sorted(cycles)}
+    return {number: Settle(postings) for number, postings in nets.items() if postings}
 
 
 async def proved_balance(client: Client, venue: Venue, account: int) -> tuple[int, int]:
@@ -47,10 +50,10 @@ async def proved_balance(client: Client, venue: Venue, account: int) -> tuple[in
     return read.account.balance, read.header.height
 
 
-async def settle_day(venue: Venue, day: str, cycles: list[Settle]) -> list[Receipt]:
+async def settle_day(venue: Venue, days_first_id: int, cycles: dict[int, Settle]) -> list[Receipt]:
     receipts = []
-    for number, cycle in enumerate(cycles):
-        [receipt] = await venue.settle(f"{day}/{number}", [cycle])
+    for number, cycle in cycles.items():
+        [receipt] = await venue.settle(days_first_id + number, [cycle])
         if isinstance(outcome := receipt.result.outcomes[0], Failed):
             raise BooksError(f"cycle {number} moved nothing: {outcome}")
         print(f"cycle {number}: {len(cycle.postings)} postings, height {receipt.header.height}", flush=True)
@@ -99,25 +102,26 @@ async def main() -> None:
     parser.add_argument("--tray", type=Path, default=Path("tray"), help="where drafts of deals are exchanged")
     parser.add_argument("--genesis", type=Path, required=True)
     parser.add_argument("--key", type=Path, required=True)
-    parser.add_argument("--journal", type=Path, required=True, help="the key's journal, made for a new key")
-    parser.add_argument("--day", required=True, help="names these trades: each day is settled only once")
+    parser.add_argument("--journal", type=Path, required=True, help="a cache, which is made if missing")
+    parser.add_argument("--day", type=date.fromisoformat, required=True, help="such as 2027-01-04")
     options = parser.parse_args()
 
-    cycles = net(options.trades) if options.trades else []
-    deals = read_deals(options.deals) if options.deals else []
+    days_first_id = int(f"{options.day:%y%m%d}") * IDS_IN_A_DAY
+    cycles = net(options.trades) if options.trades else {}
+    deals = read_deals(options.deals, days_first_id) if options.deals else []
     if not cycles and not deals:
         raise BooksError("there are no deals, and the trades net to nothing")
-    accounts = {account for cycle in cycles for account in cycle.postings}
+    accounts = {account for cycle in cycles.values() for account in cycle.postings}
     async with Client(Genesis.load(options.genesis)) as client:
         with Venue(client, Key.load(options.key), options.journal) as venue:
             for deal in (deal for deal in deals if venue.number in (deal.buyer, deal.seller)):
-                receipt = await settle_deal(venue, client.genesis, options.day, deal, options.tray)
+                receipt = await settle_deal(venue, client.genesis, deal, options.tray)
                 print(f"deal {deal.settle.ref}: height {receipt.header.height}", flush=True)
             if not cycles:
                 return
             opening = {account: await proved_balance(client, venue, account) for account in accounts}
-            receipts = await settle_day(venue, options.day, cycles)
-            await reconcile(client, venue, opening, cycles, receipts)
+            receipts = await settle_day(venue, days_first_id, cycles)
+            await reconcile(client, venue, opening, list(cycles.values()), receipts)
 
 
 if __name__ == "__main__":

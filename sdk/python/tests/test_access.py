@@ -79,7 +79,7 @@ def test_a_venue_settles_and_its_read_key_reads_and_a_stranger_is_told_what_it_l
     async def settle() -> None:
         async with Client(genesis) as client:
             with Venue(client, Key.load(chain / "north/venue.key"), chain / "venue.journal") as venue:
-                await venue.settle("first", [Settle({0: -5, 1: 5})])
+                await venue.settle(1, [Settle({0: -5, 1: 5})])
 
     asyncio.run(settle())
     assert asyncio.run(balance(genesis, Key.load(chain / "reader.key"))) == 105

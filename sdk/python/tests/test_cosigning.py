@@ -20,16 +20,21 @@ from tidewater import (
     Failed,
     IdReusedError,
     InvalidError,
+    NonceTakenError,
     Ok,
+    Part,
     Receipt,
     Settle,
     Superseded,
     TidewaterError,
     Venue,
+    nonces_of,
 )
+from tidewater.batch import CYCLE_NONCES
 
 pytestmark = pytest.mark.anyio
 EXAMPLES = Path(__file__).parents[1] / "examples"
+IDS = PURCHASE, SALE, _ = 270104_00017, 270104_00042, 7
 
 
 def trade(amount: int = 7) -> Settle:
@@ -53,7 +58,7 @@ async def balance(client: Client, number: int) -> int:
 
 async def command(network: Network, venue: int, *arguments: str | Path) -> Any:
     files = ["--genesis", network.genesis_file, "--key", network.key_files[venue], "--journal"]
-    whole = [PROGRAM, "cosign", *arguments, *files, journal(network, venue), "--id", "trade", "--json"]
+    whole = [PROGRAM, "cosign", *arguments, *files, journal(network, venue), "--id", IDS[venue], "--json"]
     output = await asyncio.to_thread(subprocess.check_output, list(map(str, whole)), text=True, timeout=120)
     return json.loads(output)
 
@@ -61,57 +66,110 @@ async def command(network: Network, venue: int, *arguments: str | Path) -> Any:
 async def test_a_drafter_cannot_take_one_unit_more_or_be_paid_twice(network: Network) -> None:
     soon_ms = time.time_ns() // 1_000_000 + 500_000
 
-    def forged(amount: int = 100, nonce: int = 0, until_ms: int = soon_ms, cosigner: int = 1) -> Draft:
+    def forged(
+        amount: int = 100,
+        nonce: int = 0,
+        until_ms: int = soon_ms,
+        cosigner: int = 1,
+        names: int | None = SALE,
+    ) -> Draft:
         terms: dict[str, Any] = {"first_nonce": nonce, "valid_until_ms": until_ms, "cosigners": [cosigner]}
-        return Draft(Batch.sign(network.genesis, network.keys[0], [trade(amount)], **terms), read)
+        part = None if names is None else Part(bytes(32), CYCLE_NONCES - 1, (names,))
+        return Draft(Batch.sign(network.genesis, network.keys[0], [trade(amount)], part=part, **terms), read)
 
     async with Client(network.genesis) as client:
         read = await client.latest_nonces(0)
         with open_venue(client, network, 1) as seller:
-            signed = await seller.cosign("trade", forged(), longest_s=600)
+            signed = await seller.cosign(SALE, forged(), longest_s=600)
         with open_venue(client, network, 1) as seller:
-            assert await seller.cosign("trade", forged()) == signed
-            for other in forged(amount=101), forged(nonce=1):
-                with pytest.raises(IdReusedError):
-                    await seller.cosign("trade", other)
+            assert await seller.cosign(SALE, forged()) == signed
+            for other in forged(nonce=1), forged(until_ms=soon_ms + 1):
+                with pytest.raises(InvalidError, match="not allowed a renewal"):
+                    await seller.cosign(SALE, other, longest_s=600)
             for trade_id, draft, problem in [
-                ("trade", forged(until_ms=soon_ms + 1), "expiry is from too early"),
-                ("another", forged(), "co-signed already"),
-                ("another", forged(until_ms=2**63), "cannot cancel"),
-                ("another", forged(cosigner=2), "does not ask"),
-                ("another", Draft(forged(nonce=1).batch.with_signature(0, bytes(64))), "badly signed"),
+                (SALE, forged(amount=101), "not what you have signed"),
+                (5, forged(), "does not use up the id 5"),
+                (5, forged(names=None), "does not use up the id 5"),
+                (5, forged(names=5, until_ms=2**63), "kept as an option"),
+                (5, forged(names=5, cosigner=2), "does not ask"),
+                (5, Draft(forged(names=5).batch.with_signature(0, bytes(64))), "badly signed"),
             ]:
                 with pytest.raises(InvalidError, match=problem):
                     await seller.cosign(trade_id, draft, longest_s=600, allow_renewal=True)
+            second = forged(nonce=CYCLE_NONCES, until_ms=time.time_ns() // 1_000_000 + 2000)
+            assert await seller.resume(SALE) == await client.submit([signed.batch])
             with pytest.raises(IdReusedError):
-                await seller.settle("trade", [trade(100)])
-            assert await seller.resume("trade") == await client.submit([signed.batch])
+                await seller.settle(SALE, [trade(100)])
+            with pytest.raises(InvalidError, match="paid by another draft"):
+                await seller.cosign(SALE, second, allow_renewal=True)
+        # With no journal it signs a second draft, which the chain refuses, and is told of the first.
+        journal(network, 1).unlink()
+        with open_venue(client, network, 1) as seller:
+            second = await seller.cosign(SALE, second, longest_s=600)
+            assert [await seller.conclude(SALE)] == await client.submit([signed.batch])
+        assert isinstance((await client.submit([second.batch]))[0], Expired)
         assert await balance(client, 2000) == OPENING_BALANCE - 100
 
 
-async def test_an_expired_draft_is_signed_again_with_its_proof_and_paid_once(network: Network) -> None:
+async def test_an_expired_draft_is_signed_again_and_paid_once(network: Network) -> None:
     async with Client(network.genesis) as client:
         with open_venue(client, network, 0) as buyer, open_venue(client, network, 1) as seller:
-            first = await buyer.draft("trade", [trade()], [1], valid_for_s=0)
-            await seller.cosign("trade", first)
-            assert isinstance(await buyer.conclude("trade"), Expired)
-            assert isinstance(await seller.conclude("trade"), Expired)
-            assert (await buyer.unfinished(), await seller.unfinished()) == (["trade"], [])
+            first = await buyer.draft(PURCHASE, [trade()], {1: SALE}, valid_for_s=0)
+            await seller.cosign(SALE, first)
+            assert isinstance(await buyer.conclude(PURCHASE), Expired)
+            assert isinstance(await seller.conclude(SALE, allow_renewal=True), Expired)
+            assert (await buyer.unfinished(), await seller.unfinished()) == ([PURCHASE], [SALE])
 
-            second = await buyer.draft("trade", [trade()], [1], valid_for_s=120)
+            second = await buyer.draft(PURCHASE, [trade()], {1: SALE}, valid_for_s=120)
             second = Draft.verify(network.genesis, second.encode())
             assert second.accounts(network.genesis)[2000].venue == 1
-            with pytest.raises(InvalidError, match="expired"):
-                await seller.cosign("trade", Draft(second.batch))
+            with pytest.raises(InvalidError, match="does not prove the chain's time"):
+                await seller.cosign(SALE, Draft(second.batch), allow_renewal=True)
             with pytest.raises(InvalidError, match="not allowed a renewal"):
-                await seller.cosign("trade", second)
-            signed = await seller.cosign("trade", second, longest_s=600, allow_renewal=True)
+                await seller.cosign(SALE, second)
+            signed = await seller.cosign(SALE, second, longest_s=600, allow_renewal=True)
 
         with open_venue(client, network, 0) as buyer:
-            receipt = await buyer.conclude("trade", [signed])
+            receipt = await buyer.conclude(PURCHASE, [signed])
         assert isinstance(receipt, Receipt)
-        # The command reads the same journal, in which the cycle was answered and then renewed.
+        # The command reads the same journal, in which the draft was renewed.
         assert (await command(network, 1, "settle"))["batch"] == receipt.result.batch.hex()
+        assert await balance(client, 2000) == OPENING_BALANCE - 7
+
+
+async def test_a_cosigner_withdraws_when_its_draft_expires_so_no_renewal_can_commit(network: Network) -> None:
+    async with Client(network.genesis) as client:
+        with open_venue(client, network, 0) as buyer, open_venue(client, network, 1) as seller:
+            await seller.cosign(SALE, await buyer.draft(PURCHASE, [trade()], {1: SALE}, valid_for_s=0))
+            assert isinstance(await seller.conclude(SALE), Superseded)
+            renewal = await buyer.draft(PURCHASE, [trade()], {1: SALE}, valid_for_s=120)
+            with pytest.raises(InvalidError, match="withdrawn"):
+                await seller.cosign(SALE, renewal, longest_s=120, allow_renewal=True)
+            journal(network, 1).unlink()
+            signed = await seller.cosign(SALE, renewal, longest_s=120)
+            assert isinstance(await buyer.conclude(PURCHASE, [signed]), Superseded)
+            with pytest.raises(NonceTakenError):
+                await buyer.draft(PURCHASE, [trade()], {1: SALE})
+        assert await balance(client, 2000) == OPENING_BALANCE
+
+
+async def test_both_sides_draft_and_are_told_of_the_one_that_committed(network: Network) -> None:
+    async with Client(network.genesis) as client:
+        with open_venue(client, network, 0) as buyer, open_venue(client, network, 1) as seller:
+            ours = await buyer.draft(PURCHASE, [trade()], {1: SALE}, valid_for_s=120)
+            theirs = await seller.draft(SALE, [trade()], {0: PURCHASE}, valid_for_s=120)
+            await seller.cosign(SALE, ours, longest_s=120, allow_renewal=True)
+            await buyer.cosign(PURCHASE, theirs, longest_s=120, allow_renewal=True)
+            one, other = await asyncio.gather(buyer.conclude(PURCHASE), seller.conclude(SALE))
+            assert isinstance(one, Receipt)
+            assert one == other
+            for venue in buyer, seller:
+                journal(network, venue.number).unlink()
+                assert await venue.withdraw(IDS[venue.number]) == [one]
+                again = await venue.draft(IDS[venue.number], [trade()], {1 - venue.number: 9})
+                assert Draft.verify(network.genesis, again.encode()).batch.digest == one.result.batch
+                with pytest.raises(IdReusedError):
+                    await venue.draft(IDS[venue.number], [trade(8)], {1 - venue.number: 9})
         assert await balance(client, 2000) == OPENING_BALANCE - 7
 
 
@@ -120,44 +178,53 @@ async def test_drafts_go_both_ways_between_the_package_and_the_command(
 ) -> None:
     cycle, draft_file = tmp_path / "cycle", tmp_path / "draft"
     cycle.write_text('{"settle": [[2000, -7], [0, 7]], "ref": "T-4711"}')
-    options = ["--cosigner", "1", "--cosigner", "2", "--valid-for", "120"]
+    options = ["--cosigner", f"1:{IDS[1]}", "--cosigner", f"2:{IDS[2]}", "--valid-for", "120"]
     await command(network, 0, "draft", cycle, *options, "--out", draft_file)
     draft = Draft.verify(network.genesis, draft_file.read_bytes())
     assert (draft.batch.transactions, draft.unsigned) == ((trade(),), [1, 2])
     assert draft.encode() == draft_file.read_bytes()
     async with Client(network.genesis) as client:
         with open_venue(client, network, 1) as seller:
-            draft_file.write_bytes((await seller.cosign("trade", draft, longest_s=120)).encode())
+            draft_file.write_bytes((await seller.cosign(SALE, draft, longest_s=120)).encode())
             options = ["--agree", draft.batch.digest.hex(), "--max-valid-for", "120"]
             await command(network, 2, "sign", draft_file, *options, "--out", draft_file)
             answer, report = await asyncio.gather(
-                seller.conclude("trade"), command(network, 0, "settle", draft_file)
+                seller.conclude(SALE), command(network, 0, "settle", draft_file)
             )
     assert isinstance(answer, Receipt)
     assert (report["first_position"], answer.result.outcomes) == (answer.result.first_position, (Ok(),))
 
 
-async def test_a_withdrawn_draft_never_commits_and_leaves_no_gap(network: Network) -> None:
+@pytest.mark.parametrize("by", [0, 1], ids=["the drafter", "the cosigner"])
+async def test_a_withdrawn_draft_never_commits_and_leaves_no_gap(network: Network, by: int) -> None:
     async with Client(network.genesis) as client:
         with open_venue(client, network, 0) as buyer, open_venue(client, network, 1) as seller:
-            draft = await buyer.draft("trade", [trade(), trade(8)], [1], valid_for_s=120)
-            await seller.cosign("trade", draft, longest_s=120)
-            assert isinstance(await buyer.withdraw("trade"), Superseded)
-            assert isinstance(await seller.conclude("trade"), Superseded)
-            await buyer.settle("next", [Settle({0: -1, 1: 1})])
-        assert (await client.nonces(0)).used == (range(4),), "the draft's two, its note, and the next"
+            draft = await buyer.draft(PURCHASE, [trade(), trade(8)], {1: SALE}, valid_for_s=120)
+            signed = await seller.cosign(SALE, draft, longest_s=120)
+            assert await (buyer, seller)[by].withdraw(IDS[by]) == []
+            for venue in buyer, seller:
+                assert isinstance(await venue.conclude(IDS[venue.number], [signed]), Superseded)
+                assert await venue.unfinished() == []
+            await buyer.settle(PURCHASE + 1, [Settle({0: -1, 1: 1})])
+        assert (await client.nonces(0)).used == (
+            range(nonces_of(PURCHASE).start, nonces_of(PURCHASE + 1).stop),
+        )
+        assert (await client.nonces(1)).used == (nonces_of(SALE),)
         assert await balance(client, 2000) == OPENING_BALANCE
 
 
 async def test_a_mandate_is_granted_with_its_cap_or_not_at_all(network: Network) -> None:
     async with Client(network.genesis) as client:
         with open_venue(client, network, 0) as broker, open_venue(client, network, 1) as bank:
-            meter = await bank.grant_capped("line", 2000, 0, room=100)
-            [receipt] = await broker.settle("debits", [trade(101), trade(100), trade(1)])
+            meter = await bank.grant_capped(1, 2, 2000, 0, room=100)
+            [receipt] = await broker.settle(1, [trade(101), trade(100), trade(1)])
             assert receipt.result.outcomes == (Failed("over_limit", 2000), Ok(), Failed("over_limit", 2000))
-            assert await bank.grant_capped("line", 2000, 0, room=100) == meter
+            journal(network, 1).unlink()
+            assert await bank.grant_capped(1, 2, 2000, 0, room=100) == meter
             with pytest.raises(TidewaterError, match="not_authorised"):
-                await bank.grant_capped("another", 0, 2, room=100)
+                await bank.grant_capped(3, 4, 0, 2, room=100)
+            with pytest.raises(InvalidError, match="two different ids"):
+                await bank.grant_capped(5, "0_5", 2000, 2, room=100)
         account, room = [(await client.account(number)).account for number in (2000, meter)]
         assert account
         assert room
@@ -167,11 +234,18 @@ async def test_a_mandate_is_granted_with_its_cap_or_not_at_all(network: Network)
 async def test_two_example_venues_settle_their_deals_once(network: Network, tmp_path: Path) -> None:
     async def run(venue: int) -> str:
         whole: list[str | Path] = [sys.executable, EXAMPLES / "venue.py", "--deals", EXAMPLES / "deals.csv"]
-        whole += ["--tray", tmp_path / "tray", "--genesis", network.genesis_file, "--day", "monday"]
+        whole += ["--tray", tmp_path / "tray", "--genesis", network.genesis_file, "--day", "2027-01-04"]
         whole += ["--key", network.key_files[venue], "--journal", journal(network, venue)]
         return await asyncio.to_thread(subprocess.check_output, whole, text=True, timeout=120)
 
     outputs = [*await asyncio.gather(run(0), run(1)), await run(1), await run(0)]
+    # The buyer takes its drafts away, and the seller must not say that it was never paid.
+    for draft in (tmp_path / "tray").iterdir():
+        draft.unlink()
+    outputs.append(await run(1))
+    for venue in 0, 1:
+        journal(network, venue).unlink()
+    outputs += await asyncio.gather(run(0), run(1))
     assert len(set(outputs)) == 1, "both have the same receipts, in every run"
     async with Client(network.genesis, min_height=int(outputs[0].split()[-1])) as client:
         moved = [await balance(client, number) - OPENING_BALANCE for number in (20, 1020, 2001, 3001)]

@@ -12,16 +12,27 @@ from pathlib import Path
 import pytest
 from network import OPENING_BALANCE, Network, Request, intercepted
 
-from tidewater import Batch, Client, Sender, Settle, Venue, wire
+from tidewater import Batch, Client, Sender, Settle, Venue, nonces_of, wire
 
 EXAMPLES = Path(__file__).parents[1] / "examples"
 CYCLES = 16
 HALFWAY = 8
+FIRST_ID = 270104_00016
+
+
+def first_ids(count: int) -> range:
+    """The nonces of the day's first cycles."""
+    return range(nonces_of(FIRST_ID).start, nonces_of(FIRST_ID + count).start)
 
 
 def command(network: Network, genesis: Path) -> list[str | Path]:
     files: list[str | Path] = ["--genesis", genesis, "--key", network.key_files[0]]
-    journal: list[str | Path] = ["--journal", network.genesis_file.with_name("journal"), "--day", "monday"]
+    journal: list[str | Path] = [
+        "--journal",
+        network.genesis_file.with_name("journal"),
+        "--day",
+        "2027-01-04",
+    ]
     return [sys.executable, EXAMPLES / "venue.py", EXAMPLES / "trades.csv", *files, *journal]
 
 
@@ -32,7 +43,7 @@ def kill_halfway(network: Network, *, committed: bool) -> None:
     def swallow(request: Request) -> bytes | int:
         if request.body:
             reader = wire.Reader(request.body)
-            if HALFWAY in Batch.decode(reader.listed(reader.sized)[0]).nonces:
+            if nonces_of(FIRST_ID + HALFWAY).start in Batch.decode(reader.listed(reader.sized)[0]).nonces:
                 if committed and request.forward("/v1/batches?wait_ms=30000")[4] != 0:
                     return 503  # A receipt would have begun with a header's frame.
                 in_doubt.set()
@@ -68,10 +79,10 @@ async def test_it_resumes_without_paying_twice(network: Network, committed: bool
         # While the venue is down, another pays one of its customers.
         other = Sender(client, network.keys[1])
         await other.settle(other.sign([Settle({2000: -77, 10: 77})], first_nonce=0))
-        assert (await client.nonces(0)).used == (range(HALFWAY + committed),)
+        assert (await client.nonces(0)).used == (first_ids(HALFWAY + committed),)
 
         outputs = set()
-        for expected in [f"monday/{HALFWAY}"], []:
+        for expected in [FIRST_ID + HALFWAY], []:
             with Venue(client, network.keys[0], network.genesis_file.with_name("journal")) as venue:
                 assert await venue.unfinished() == expected
             again = command(network, network.genesis_file)
@@ -81,7 +92,7 @@ async def test_it_resumes_without_paying_twice(network: Network, committed: bool
         assert len(outputs) == 1
 
         client.height = max(int(line.split()[-1]) for line in output.splitlines()[:-1])
-        assert (await client.nonces(0)).used == (range(CYCLES),)
+        assert (await client.nonces(0)).used == (first_ids(CYCLES),)
         changes = gross_changes()
         changes[10] += 77
         for number, change in changes.items():

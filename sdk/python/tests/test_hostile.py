@@ -29,7 +29,7 @@ from tidewater import (
     Swept,
     wire,
 )
-from tidewater.delivery import Replies, decode_answer, read_lookup
+from tidewater.delivery import Replies, answer_from_nonces, answer_from_receipt, read_lookup
 from tidewater.errors import require
 from tidewater.header import Certificates, read_certified
 from tidewater.receipt import Outcome, Result
@@ -67,7 +67,7 @@ def read(kind: str, encoded: bytes, asked: Any) -> str:
         case "receipt":
             return proof(Receipt.verify(genesis, encoded))
         case "answered" | "expired":
-            return answer(decode_answer(genesis, asked["batches"][0], encoded))
+            return answer(saved_answer(asked["batches"][0], encoded))
         case "replies":
             return replies(encoded, asked["batches"])
         case "record":
@@ -86,9 +86,22 @@ def read_from(kind: str, reader: wire.Reader, asked: Any) -> str:
     if kind == "account":
         return f"{header(certified)} {account(read_account_proof(reader, certified.state, asked['account']))}"
     if kind == "nonces":
-        return proof(NonceRead(certified, read_nonce_proof(reader, certified.state, asked["venue"])))
+        return proof(NonceRead(certified, *read_nonce_proof(reader, certified.state, asked["venue"])))
     assert kind == "header"
     return header(certified)
+
+
+def saved_answer(batch: Batch, encoded: bytes) -> Answer:
+    reader = wire.Reader(encoded)
+    if (tag := reader.tag()) < 2:
+        one = answer_from_receipt(batch, Receipt.verify(genesis, encoded[1:]))
+        require(isinstance(one, Superseded) == (tag == 1), "an answer is not what it is called")
+        return one
+    require(tag == 2, "an answer is of an unknown kind")
+    certified = read_certified(reader, genesis)
+    nonces = NonceRead(certified, *read_nonce_proof(reader, certified.state, batch.venue))
+    reader.finish()
+    return answer_from_nonces(batch, nonces)
 
 
 def replies(response: bytes, batches: list[Batch]) -> str:

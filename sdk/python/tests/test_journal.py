@@ -1,11 +1,12 @@
-"""The journal refuses all damage, and a venue with one pays each id once."""
+"""The journal refuses all damage, and no payment rests on it."""
 
 import asyncio
 import json
 import os
+import struct
 import subprocess
-import sys
 import time
+import zlib
 from itertools import count
 from pathlib import Path
 from typing import IO
@@ -18,20 +19,17 @@ from tidewater import (
     Client,
     Genesis,
     IdReusedError,
-    InvalidError,
     JournalError,
-    Key,
     NonceTakenError,
-    Noop,
     Sender,
     Settle,
     UnansweredError,
     Venue,
+    nonces_of,
     wire,
 )
 from tidewater.journal import Entry, Event, Journal
 from tidewater.journal_file import HEAD_BYTES
-from tidewater.label import Caption, LabelKey, Outline
 
 pytestmark = pytest.mark.anyio
 CHAIN = bytes([7] * 32)
@@ -45,14 +43,13 @@ def batch(first_nonce: int, valid_until_ms: int) -> bytes:
 
 @pytest.fixture
 def path(tmp_path: Path) -> Path:
-    """A journal with every kind of entry: six cycles, one renewed, and an empty one that is finished."""
+    """A journal with every kind of entry: six ids, one renewed, one answered and one forgotten."""
     journal = Journal(tmp_path / "journal", CHAIN, 1)
-    for number, cycle_id in enumerate("fedcba"):
-        journal.append(Entry(cycle_id, Event.BEGUN, [batch(10 * number, 5)], 10 * number + 10))
-    journal.append(Entry("empty", Event.BEGUN, [], 60))
-    journal.append(Entry("empty", Event.ANSWERED, []))
-    for valid_until_ms in 8, 9:
-        journal.append(Entry("e", Event.RENEWED, [batch(10, valid_until_ms)]))
+    for number in reversed(range(6)):
+        journal.append(Entry(number, Event.SIGNED, [batch(10 * number, 5)]))
+    journal.append(Entry(1, Event.SIGNED, [batch(10, 9)]))
+    journal.append(Entry(2, Event.ANSWERED, takers=[(None, b"ours"), (batch(30, 7), b"another")]))
+    journal.append(Entry(3, Event.FORGOTTEN))
     journal.close()
     assert list(tmp_path.iterdir()) == [journal.path], "a journal is one file"
     return journal.path
@@ -64,69 +61,51 @@ def refusal(path: Path, chain: bytes = CHAIN, venue: int = 1) -> JournalError:
     return error.value
 
 
-def unstamped(path: Path) -> bytes:
-    """Without the head's stamp and checksum, which differ from one write to the next."""
-    whole = path.read_bytes()
-    return whole[: HEAD_BYTES - 20] + whole[HEAD_BYTES:]
+def test_the_bytes_are_those_of_version_3(tmp_path: Path) -> None:
+    journal = Journal(tmp_path / "journal", CHAIN, 1)
+    journal.append(Entry(300, Event.SIGNED, [b"ab"]))
+    journal.append(Entry(300, Event.ANSWERED, takers=[(None, b"c"), (b"d", b"e")]))
+    journal.append(Entry(5, Event.FORGOTTEN))
+    journal.close()
+    assert journal.path.read_bytes()[
+        : HEAD_BYTES - 4
+    ] == b"tidewater journal\n\3\0" + CHAIN + b"\1\0\x6f" + bytes(7)
+    entries = b"\xac\2\0\1\2ab", b"\xac\2\1\2\0\1c\1\1d\1e", b"\5\2"
+    framed = (struct.pack("<II", len(entry), zlib.crc32(entry)) + entry for entry in entries)
+    assert journal.path.read_bytes()[HEAD_BYTES:] == b"".join(framed)
 
 
-def test_the_bytes_are_those_of_version_2(path: Path) -> None:
-    """The Rust library's tests expect the same digest."""
+def test_a_closed_journal_is_free_though_a_child_has_its_descriptor(path: Path) -> None:
     journal = Journal(path, CHAIN, 1)
-    journal.append(Entry("a", Event.NOTE_BEGUN, nonce=60))
-    journal.append(Entry("a", Event.NOTE_COMMITTED))
-    journal.append(
-        Entry("b", Event.FORGOTTEN),
-        Entry("g", Event.RECOVERED, [batch(70, 5)], outline=Outline.new(1, 70, [Noop()] * 20)),
-        Entry("", Event.CHECKED, nonce=90, used=[range(60, 61), range(70, 80)]),
-    )
-    journal.close()
-    assert wire.digest("journal", unstamped(path)).hex()[:16] == "0999ac5f85e7d52d"
-
-
-def test_the_bytes_of_a_label_are_those_of_the_rust_library() -> None:
-    key, caption = Key(bytes([1] * 32)), Caption("monday", Outline.new(1, 300, [Noop()], cosigners=[2]), 5)
-    label = LabelKey(key, CHAIN).seal(caption)
-    assert wire.digest("journal", label).hex()[:16] == "2c991990708b13ff"
-    assert LabelKey(key, CHAIN).open(label) == caption
-    assert LabelKey(key, bytes(32)).open(label) is LabelKey(key, CHAIN).open(b"\0") is None
-
-
-def test_explained_nonces_have_the_same_bytes_as_in_rust() -> None:
-    assert Entry("", Event.EXPLAINED, used=[range(10)]).encode() == bytes([0, 8, 1, 0, 9])
-
-
-def test_a_copy_is_suspect_and_the_original_is_not(path: Path) -> None:
-    def is_suspect(path: Path) -> bool:
-        journal = Journal(path, CHAIN, 1)
+    with subprocess.Popen(["cat"], stdin=subprocess.PIPE, pass_fds=[journal.file._file.fileno()]):
         journal.close()
-        return journal.file.is_suspect
-
-    (copy := path.with_name("copy")).write_bytes(old := path.read_bytes())
-    assert [is_suspect(one) for one in (path, path, copy, copy)] == [False, False, True, True]
-    time.sleep(0.05)
-    path.write_bytes(old)  # In place, so it keeps its inode.
-    assert is_suspect(path)
+        Journal(path, CHAIN, 1).close()
 
 
-def test_a_program_that_is_held_up_in_a_write_and_killed_in_its_sync_leaves_no_suspect_file(
-    path: Path, monkeypatch: pytest.MonkeyPatch
-) -> None:
-    """A suspect journal signs nothing until its last draft has expired, which may take minutes."""
-    journal, write = Journal(path, CHAIN, 1), os.pwrite
-
-    def held_up(descriptor: int, data: bytes, offset: int) -> int:
-        time.sleep(0.05 if offset >= HEAD_BYTES else 0)
-        return write(descriptor, data, offset)
-
-    with monkeypatch.context() as patch:
-        patch.setattr(os, "pwrite", held_up)
-        patch.setattr(os, "fsync", sys.exit)
-        with pytest.raises(SystemExit):
-            journal.append(Entry("e", Event.RENEWED, [batch(10, 10)]))
+@pytest.mark.parametrize("how", ["renamed", "copied"])
+def test_a_journal_that_arrives_late_is_used_and_loses_nothing(path: Path, how: str) -> None:
+    whole = path.read_bytes()
+    journal = Journal(late := path.with_name("late"), CHAIN, 1)
+    _ = path.rename(late) if how == "renamed" else late.write_bytes(whole)
+    assert journal.unfinished() == [5, 4, 1, 0]
+    journal.append(Entry(6, Event.SIGNED, [batch(60, 5)]))
     journal.close()
-    (reopened := Journal(path, CHAIN, 1)).close()
-    assert not reopened.file.is_suspect
+    assert late.read_bytes()[HEAD_BYTES:].startswith(whole[HEAD_BYTES:])
+
+
+def test_a_write_that_has_failed_does_not_stop_the_next(path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+    def full(*_: object) -> None:
+        raise OSError("no space left on device")
+
+    journal = Journal(path, CHAIN, 1)
+    with monkeypatch.context() as patch:
+        patch.setattr(os, "fsync", full)
+        with pytest.raises(JournalError, match="no space"):
+            journal.append(Entry(6, Event.SIGNED, [batch(60, 5)]))
+    assert not journal.recall(6).signed
+    journal.append(Entry(7, Event.SIGNED, [batch(70, 5)]))
+    assert journal.unfinished() == [5, 4, 1, 0, 7]
+    journal.close()
 
 
 def test_every_flipped_bit_and_every_truncation_is_refused(path: Path) -> None:
@@ -147,13 +126,11 @@ def test_every_flipped_bit_and_every_truncation_is_refused(path: Path) -> None:
 def test_what_the_head_does_not_cover_is_ignored(path: Path, tail: bytes) -> None:
     path.write_bytes(path.read_bytes() + tail)
     journal = Journal(path, CHAIN, 1)
-    journal.append(Entry("g", Event.BEGUN, [batch(60, 5)], 70))
+    journal.append(Entry(6, Event.SIGNED, [batch(60, 5)]))
     journal.close()
     journal = Journal(path, CHAIN, 1)
-    assert (journal.unfinished(), journal.next_nonce) == (list("fedcbag"), 70)
-    renewed = journal.cycle("e")
-    assert renewed
-    assert renewed.batches == [Batch.decode(batch(10, 9))]
+    assert journal.unfinished() == [5, 4, 1, 0, 6]
+    assert journal.recall(1).signed == [Batch.decode(batch(10, 9))]
     journal.close()
 
 
@@ -165,14 +142,14 @@ def test_the_name_each_entry_and_then_its_head_are_synced(
 
     def note(file: int | IO[bytes]) -> None:
         path = Path(f"/proc/self/fd/{file if isinstance(file, int) else file.fileno()}")
-        synced.append([name.name for name in path.iterdir()] if path.is_dir() else unstamped(path))
+        synced.append([name.name for name in path.iterdir()] if path.is_dir() else path.read_bytes())
 
     monkeypatch.setattr(os, "fsync", note)
     journal = Journal(tmp_path / "journal", CHAIN, 1)
-    empty = unstamped(journal.path)
-    journal.append(Entry("a", Event.BEGUN, [batch(0, 5)], 10))
+    empty = journal.path.read_bytes()
+    journal.append(Entry(0, Event.SIGNED, [batch(0, 5)]))
     journal.close()
-    whole = unstamped(journal.path)
+    whole = journal.path.read_bytes()
     assert synced == [empty, empty, ["journal"], empty + whole[len(empty) :], whole]
 
 
@@ -181,8 +158,8 @@ def test_a_journal_that_is_open_foreign_or_of_another_version_is_refused(path: P
     assert refusal(path).code == "journal_busy"
     journal.close()
     assert refusal(path, venue=2).code == refusal(path, chain=bytes(32)).code == "foreign_journal"
-    path.write_bytes(path.read_bytes().replace(b"journal\n\2", b"journal\n\1"))
-    assert "its format is version 1, and this program reads version 2" in str(refusal(path))
+    path.write_bytes(path.read_bytes().replace(b"journal\n\3", b"journal\n\2"))
+    assert "its format is version 2, and this program reads version 3" in str(refusal(path))
 
 
 async def credited(client: Client) -> int:
@@ -191,28 +168,22 @@ async def credited(client: Client) -> int:
     return account.balance - OPENING_BALANCE
 
 
-async def test_an_id_belongs_to_one_cycle_and_a_key_to_one_journal(network: Network, tmp_path: Path) -> None:
+async def test_an_id_belongs_to_one_cycle_in_every_journal(network: Network, tmp_path: Path) -> None:
     cycle, key = [PAYMENT] * 1025, network.keys[0]
+    backwards = [Settle({1: 1, 0: -1})] * 1025
     async with Client(network.genesis) as client:
         with Venue(client, key, tmp_path / "journal") as venue:
-            a, same, b = await asyncio.gather(*(venue.settle(cycle_id, cycle) for cycle_id in "aab"))
+            a, same, b = await asyncio.gather(*(venue.settle(cycle_id, cycle) for cycle_id in (1, 1, 2)))
             assert a == same != b
-            backwards = [Settle({1: 1, 0: -1})] * 1025
-            for other, ordered in (cycle[1:], False), (backwards, False), (cycle, True):
-                with pytest.raises(IdReusedError):
-                    await venue.settle("a", other, ordered=ordered)
-            with pytest.raises(InvalidError):
-                await venue.settle("", cycle)
-
-        with Venue(client, key, tmp_path / "second") as venue:
-            with pytest.raises(JournalError) as error:
-                await venue.settle("a", cycle)
-            assert error.value.code == "journal_behind"
-        assert not (tmp_path / "second").exists()
-        assert (await Venue.recover(client, key, tmp_path / "second")).recovered == 2
-        with Venue(client, key, tmp_path / "second") as venue:
-            assert await venue.settle("a", cycle) == a
-            await venue.settle("c", [PAYMENT])
+        for journal in "journal", "second":
+            with Venue(client, key, tmp_path / journal) as venue:
+                for other, ordered in (cycle[1:], False), (backwards, False), (cycle, True), ([], False):
+                    with pytest.raises(IdReusedError) as error:
+                        await venue.settle(1, other, ordered=ordered)
+                    assert "new id" not in str(error.value)
+                assert await venue.unfinished() == []
+                assert await venue.settle(1, cycle) == a
+                await venue.settle(3, [PAYMENT])
         assert await credited(client) == 2051
 
     def down(request: Request) -> int:
@@ -223,7 +194,7 @@ async def test_an_id_belongs_to_one_cycle_and_a_key_to_one_journal(network: Netw
     with intercepted(network, down) as genesis:
         async with Client(Genesis.load(genesis)) as client:
             with Venue(client, key, tmp_path / "journal") as venue:
-                assert await venue.settle("a", cycle) == await venue.resume("a") == a
+                assert await venue.settle(1, cycle) == await venue.resume(1) == await venue.withdraw(1) == a
     assert not asked
 
 
@@ -242,10 +213,8 @@ async def test_a_batch_that_is_signed_again_is_still_the_venues_own_after_a_cras
 
     with intercepted(network, lambda _: 503) as genesis:
         async with Client(network.genesis) as client, Client(Genesis.load(genesis), patience_s=1) as cut_off:
-            with Venue(cut_off, key, journal, lifetime_s=0) as venue:
-                venue._is_checked = True
-                with pytest.raises(UnansweredError):
-                    await venue.settle("a", [PAYMENT])
+            with Venue(cut_off, key, journal, lifetime_s=0) as venue, pytest.raises(UnansweredError):
+                await venue.settle(1, [PAYMENT])
             expired_ms = 1000 * time.time()
             while (await client.latest()).timestamp_ms <= expired_ms:
                 pass
@@ -253,27 +222,28 @@ async def test_a_batch_that_is_signed_again_is_still_the_venues_own_after_a_cras
     with intercepted(network, watch) as genesis:
         async with Client(Genesis.load(genesis)) as client:
             with Venue(client, key, journal, lifetime_s=600) as venue:
-                assert await venue.unfinished() == ["a"]
-                receipts = await venue.resume("a")
+                assert await venue.unfinished() == [1]
+                receipts = await venue.resume(1)
 
-    assert [sent in image for sent, image in images.items()] == [True, True]
+    first = next(iter(images))
+    assert [first in image for image in images.values()] == [True, True], "it was sent before it was listed"
     journal.write_bytes(list(images.values())[-1])
     async with Client(network.genesis) as client:
         with Venue(client, key, journal) as venue:
-            assert await venue.unfinished() == ["a"]
-            assert await venue.settle("a", [PAYMENT]) == receipts
+            assert await venue.unfinished() == [1]
+            assert await venue.settle(1, [PAYMENT]) == receipts
         assert await credited(client) == 1
 
 
 async def test_a_cycle_whose_nonce_was_taken_says_so_every_time(network: Network, tmp_path: Path) -> None:
     async with Client(network.genesis) as client:
         with Venue(client, network.keys[0], tmp_path / "journal") as venue:
-            await venue.settle("a", [PAYMENT])
+            await venue.settle(1, [PAYMENT])
             rival = Sender(client, network.keys[0])
-            await rival.settle(rival.sign([PAYMENT] * 2, first_nonce=1))
+            await rival.settle(rival.sign([PAYMENT] * 2, first_nonce=nonces_of(2).start))
             for _ in range(2):
                 with pytest.raises(NonceTakenError):
-                    await venue.settle("b", [PAYMENT])
+                    await venue.settle(2, [PAYMENT])
         assert await credited(client) == 3
 
 
@@ -287,48 +257,46 @@ async def test_a_taken_nonce_does_not_lose_the_rest_of_an_unordered_cycle(networ
         assert await credited(client) == 2
 
 
-async def test_an_old_read_does_not_hide_that_a_journal_is_behind(network: Network, tmp_path: Path) -> None:
-    old = Request(network.genesis, network.genesis.apis[0], "/v1/venues/0/nonces?min_height=1", b"").forward()
-    async with Client(network.genesis) as client:
-        with Venue(client, network.keys[0], tmp_path / "journal") as venue:
-            await venue.settle("a", [PAYMENT])
-    requests, fresh = count(), f"/v1/venues/0/nonces?min_height={client.height}"
-
-    def lie_first(request: Request) -> bytes:
-        return old if next(requests) == 0 else request.forward(fresh if "nonces" in request.path else None)
-
-    with intercepted(network, lie_first) as genesis:
-        async with Client(Genesis.load(genesis)) as client:
-            with (
-                Venue(client, network.keys[0], tmp_path / "forgetful") as venue,
-                pytest.raises(JournalError, match="does not know"),
-            ):
-                await venue.settle("a", [PAYMENT])
-
-
-async def test_an_old_read_does_not_hide_that_a_journal_with_entries_is_behind(
-    network: Network, tmp_path: Path
+@pytest.mark.parametrize("journal", ["lost", "rolled back"])
+async def test_an_old_read_does_not_hide_a_payment_that_the_journal_has_forgotten(
+    network: Network, tmp_path: Path, journal: str
 ) -> None:
-    """The file is no copy, as after a rollback of its whole disk."""
     key, read = network.keys[0], "/v1/venues/0/nonces?min_height="
     async with Client(network.genesis) as client:
-        with Venue(client, key, tmp_path / "journal") as venue:
-            await venue.settle("a", [PAYMENT])
+        with Venue(client, key, tmp_path / "rolled back") as venue:
+            await venue.settle(1, [PAYMENT])
         old = Request(network.genesis, network.genesis.apis[0], f"{read}{client.height}", b"").forward()
-        forgotten = Sender(client, key)
-        await forgotten.settle(forgotten.sign([PAYMENT], first_nonce=1))
-    requests, fresh = count(), f"{read}{client.height}"
+        with Venue(client, key, tmp_path / "forgotten") as venue:
+            receipts = await venue.settle(2, [PAYMENT])
+            assert await venue.settle(3, [PAYMENT])
+            withdrawn = await venue.withdraw(3)
 
-    def lie_first(request: Request) -> bytes:
-        return old if next(requests) == 0 else request.forward(fresh if "nonces" in request.path else None)
+    with intercepted(
+        network, lambda r: old if "nonces?" in r.path and next(lies) < 2 else r.forward()
+    ) as genesis:
+        lies = count()
+        async with Client(Genesis.load(genesis)) as lied_to:
+            with Venue(lied_to, key, tmp_path / journal) as venue:
+                assert await venue.withdraw(3) == withdrawn
+                assert await venue.settle(2, [PAYMENT]) == receipts
+            assert await credited(lied_to) == 3
 
-    with intercepted(network, lie_first) as genesis:
-        async with Client(Genesis.load(genesis)) as client:
-            with (
-                Venue(client, key, tmp_path / "journal") as venue,
-                pytest.raises(JournalError, match="does not know"),
-            ):
-                await venue.check_journal()
+
+async def test_a_journal_with_a_false_answer_is_not_believed(network: Network, tmp_path: Path) -> None:
+    """The receipt is true, and of another id."""
+    async with Client(network.genesis) as client:
+        with Venue(client, network.keys[0], tmp_path / "journal") as venue:
+            [receipt] = await venue.settle(1, [PAYMENT])
+        journal = Journal(tmp_path / "journal", network.genesis.chain, 0)
+        journal.append(
+            Entry(2, Event.ANSWERED, takers=[(journal.recall(1).signed[0].encoded, receipt.encoded)])
+        )
+        journal.close()
+        with (
+            Venue(client, network.keys[0], journal.path) as venue,
+            pytest.raises(JournalError, match="false"),
+        ):
+            await venue.settle(2, [PAYMENT])
 
 
 async def test_the_command_shares_the_journal(network: Network, tmp_path: Path) -> None:
@@ -342,60 +310,14 @@ async def test_the_command_shares_the_journal(network: Network, tmp_path: Path) 
         )
 
     submit: list[str | Path] = ["submit", file, "--key", network.key_files[0], "--journal", journal]
-    assert (await run(*submit, "--id", "theirs"))["run"] == "new"
+    assert (await run(*submit, "--id", "1"))["run"] == "new"
     async with Client(network.genesis) as client:
         with Venue(client, network.keys[0], journal) as venue:
-            await venue.settle("theirs", [PAYMENT])
-            [receipt] = await venue.settle("ours", [PAYMENT])
-            assert "journal_busy" in str(await run(*submit, "--id", "ours", "--timeout", "0"))
-        assert (await run(*submit, "--id", "ours"))["run"] == "repeated"
+            await venue.settle(1, [PAYMENT])
+            [receipt] = await venue.settle(2, [PAYMENT])
+            assert "journal_busy" in str(await run(*submit, "--id", "2", "--timeout", "0"))
+        assert (await run(*submit, "--id", "2"))["run"] == "repeated"
         assert await credited(client) == 2
 
     file.write_bytes(receipt.encoded)
     assert (await run("verify", file))["height"] == receipt.header.height
-
-
-@pytest.mark.parametrize("lacking", [3, 4])
-async def test_an_unfinished_cycle_is_looked_up_and_stops_the_venue_if_every_validator_has_pruned_it(
-    network: Network, tmp_path: Path, lacking: int
-) -> None:
-    """The journal gave nonce 0 to "a", and another journal gave it to "b"."""
-    key, pruned = network.keys[0], network.genesis.apis[:lacking]
-    mine, other = Journal(tmp_path / "mine", network.genesis.chain, 0), tmp_path / "other"
-    unsent = Batch.sign(network.genesis, key, [PAYMENT], first_nonce=0, valid_until_ms=0)
-    mine.append(Entry("a", Event.BEGUN, [unsent.encoded], 1))
-    mine.close()
-    async with Client(network.genesis) as client:
-        with Venue(client, key, other) as venue:
-            await venue.settle("b", [PAYMENT])
-
-    def doctor(request: Request) -> bytes | tuple[int, bytes]:
-        if request.api in pruned and "/nonces/" in request.path:
-            return 404, b'{"code":"not_held"}'
-        return request.forward()
-
-    with intercepted(network, doctor) as genesis:
-        async with Client(Genesis.load(genesis), min_height=client.height) as client:
-            refusal = pytest.raises(JournalError, match="does not know" if lacking < 4 else "--history")
-            with Venue(client, key, mine.path) as venue, refusal:
-                await venue.check_journal()
-
-
-async def test_a_height_that_has_been_looked_at_may_be_pruned(network: Network, tmp_path: Path) -> None:
-    key, journal = network.keys[0], Journal(tmp_path / "journal", network.genesis.chain, 0)
-    unanswered = Batch.sign(network.genesis, key, [PAYMENT], first_nonce=0, valid_until_ms=1 << 60)
-    journal.append(Entry("a", Event.BEGUN, [unanswered.encoded], 1))
-    journal.close()
-    async with Client(network.genesis) as client:
-        await client.submit([unanswered])
-        with Venue(client, key, journal.path) as venue:
-            await venue.check_journal()
-
-    def doctor(request: Request) -> bytes | tuple[int, bytes]:
-        return (404, b'{"code":"not_held"}') if "/nonces/" in request.path else request.forward()
-
-    with intercepted(network, doctor) as genesis:
-        async with Client(Genesis.load(genesis), min_height=client.height) as client:
-            with Venue(client, key, journal.path) as venue:
-                await venue.settle("b", [PAYMENT])
-                assert await venue.unfinished() == ["a"]

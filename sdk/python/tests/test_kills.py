@@ -13,13 +13,14 @@ import sys
 import time
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
+from datetime import date, timedelta
 from pathlib import Path
 from typing import IO
 
 import pytest
 from network import Network, localnet
 
-from tidewater import Client
+from tidewater import Client, nonces_of
 
 EXAMPLES = Path(__file__).parents[1] / "examples"
 VENUES = 8
@@ -27,6 +28,16 @@ KILLS_FOR_A_VENUE = 25
 ACCOUNTS = 2000
 BALANCE = 10**12
 CYCLES = 16
+FIRST_CYCLE = 16
+
+
+def date_of(day: int) -> date:
+    return date(2027, 1, 1) + timedelta(days=day)
+
+
+def nonces_of_day(day: int) -> range:
+    first = int(f"{date_of(day):%y%m%d}{FIRST_CYCLE:05}")
+    return range(nonces_of(first).start, nonces_of(first + CYCLES).start)
 
 
 class Desk:
@@ -50,7 +61,7 @@ class Desk:
         self.command += ["--genesis", network.genesis_file, "--key", network.key_files[venue]]
 
     def start(self, day: int, output: IO[bytes] | int) -> "subprocess.Popen[bytes]":
-        command = [*self.command, "--journal", self.journal, "--day", str(day)]
+        command = [*self.command, "--journal", self.journal, "--day", str(date_of(day))]
         return subprocess.Popen(command, stdout=output, stderr=subprocess.PIPE)
 
     def finish(self, day: int) -> list[bytes]:
@@ -121,7 +132,7 @@ async def test_every_cycle_is_paid_exactly_once(tmp_path: Path) -> None:
 
         async with Client(network.genesis, min_height=max(height for _, height in results)) as client:
             for venue, (desk, (days, _)) in enumerate(zip(desks, results, strict=True)):
-                assert (await client.nonces(venue)).used == (range(days * CYCLES),)
+                assert (await client.nonces(venue)).used == tuple(map(nonces_of_day, range(days)))
                 for number, change in desk.changes.items():
                     account = (await client.account(number, at_least=client.height)).account
                     assert account

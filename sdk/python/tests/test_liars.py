@@ -211,33 +211,13 @@ async def test_when_everyone_lies_the_error_says_how(network: Network) -> None:
                 await client.latest()
 
 
-@pytest.mark.parametrize("lie_ms", [0, 1 << 62])
-async def test_a_liar_cannot_set_the_clock_of_a_quorum(network: Network, lie_ms: int) -> None:
-    def doctor(request: Request) -> bytes | int:
-        if request.api == network.genesis.apis[0]:
-            return wire.unsigned(lie_ms)
-        return 503 if request.api == network.genesis.apis[1] else request.forward()
-
-    with intercepted(network, doctor) as genesis:
-        async with Client(Genesis.load(genesis)) as client:
-            before_ms = time.time_ns() // 1_000_000
-            assert before_ms <= await client.clock_of_a_quorum_ms() <= time.time_ns() // 1_000_000
-
-
-@pytest.fixture
-def unused_network(tmp_path: Path) -> Iterator[Network]:
-    """One on which no key has settled, since a new journal is made only for such a key."""
-    with localnet(tmp_path / "net") as network:
-        yield network
-
-
 @pytest.mark.parametrize("lagging", [2, 4])
-async def test_a_recovery_by_a_slow_clock_is_not_fooled_by_validators_that_lag(
-    unused_network: Network, tmp_path: Path, monkeypatch: pytest.MonkeyPatch, lagging: int
+async def test_a_lost_journal_on_a_slow_clock_pays_nothing_again_though_validators_lag(
+    network: Network, tmp_path: Path, monkeypatch: pytest.MonkeyPatch, lagging: int
 ) -> None:
     """The nearest two, or all four, tell of the chain as it was 30 s ago. The clock agrees."""
-    network = unused_network
     lag_s, key, true_ns = 30, network.keys[1], time.time_ns
+    rent = [Settle({2000: -1, 2000 + lagging: 1})]
     paths, source = ("/v1/headers/latest", "/v1/venues/1/nonces"), network.genesis.apis[0]
     past: list[tuple[float, dict[str, bytes]]] = []
     asked: dict[str, None] = {}
@@ -269,11 +249,15 @@ async def test_a_recovery_by_a_slow_clock_is_not_fooled_by_validators_that_lag(
     await asyncio.sleep(lag_s + 2)
     async with Client(network.genesis) as client:
         with Venue(client, key, tmp_path / "lost") as venue:
-            await venue.settle("rent", [Settle({2000: -1, 2001: 1})])
+            receipts = await venue.settle(lagging, rent)
     monkeypatch.setattr(time, "time_ns", lambda: true_ns() - (lag_s + 5) * 10**9)
     monkeypatch.setattr(time, "time", lambda: time.time_ns() / 10**9)
     with intercepted(network, doctor) as genesis:
         async with Client(Genesis.load(genesis)) as client:
-            recovery = await Venue.recover(client, key, tmp_path / "new")
+            with Venue(client, key, tmp_path / "new") as venue:
+                assert await venue.settle(lagging, rent) == receipts
     remembering.cancel()
-    assert recovery.recovered == 1
+    async with Client(network.genesis, min_height=client.height) as client:
+        account = (await client.account(2000 + lagging)).account
+    assert account
+    assert account.balance == OPENING_BALANCE + 1

@@ -32,6 +32,7 @@ from tidewater import (
     Ok,
     Open,
     Opened,
+    Part,
     Receipt,
     Record,
     Restrict,
@@ -101,8 +102,8 @@ def transaction_of(fields: Any) -> Transaction:
     return Noop()
 
 
-def runs_of(pairs: list[list[int]]) -> tuple[range, ...]:
-    return tuple(range(first, last + 1) for first, last in pairs)
+def runs_of(pairs: list[list[str]]) -> tuple[range, ...]:
+    return tuple(range(int(first), int(last) + 1) for first, last in pairs)
 
 
 def answers_in(response: bytes) -> list[Answer]:
@@ -155,16 +156,16 @@ def test_each_member_has_signed_its_entry(case: Any) -> None:
 
 @cases(BATCHES["valid"])
 def test_a_batch_is_signed_to_the_same_bytes(case: Any) -> None:
-    fields = case["json"]
+    fields, part = case["json"], case["json"].get("part")
     batch = Batch.sign(
         genesis,
         key,
         [transaction_of(tx) for tx in fields["txs"]],
-        first_nonce=fields["first_nonce"],
+        first_nonce=int(fields["first_nonce"]),
         valid_until_ms=fields["valid_until"],
-        after=fields["after"],
+        after=fields["after"] and int(fields["after"]),
         cosigners=fields.get("cosigners", ()),
-        label=unhex(fields.get("label", "")),
+        part=part and Part(unhex(part["cycle"]), part["spare"], tuple(part["numbers"])),
     )
     for cosigner, signature in zip(batch.cosigners, fields.get("cosignatures", ()), strict=True):
         batch = batch.with_signature(cosigner, unhex(signature))
@@ -294,10 +295,13 @@ def test_account_proofs(case: Any) -> None:
 
 @cases(STATE["nonce_proofs"])
 def test_nonce_proofs(case: Any) -> None:
-    def verify(venue: int) -> tuple[range, ...]:
+    def verify(venue: int) -> object:
         return read_nonce_proof(wire.Reader(unhex(case["bytes"])), unhex(STATE["state_root"]), venue)
 
-    assert verify(case["venue"]) == runs_of(case["used"])
+    assert verify(case["venue"]) == (
+        runs_of(case["used"]),
+        {number: unhex(digest) for number, digest in case["proof"]["leaf"]["open"]},
+    )
     with pytest.raises(InvalidError):
         verify(case["venue"] + 1)
 
@@ -310,7 +314,7 @@ def verify_account_read(account: int, encoded: bytes) -> Account | None:
 def verify_nonce_read(encoded: bytes) -> NonceRead:
     reader = wire.Reader(encoded)
     header = read_certified(reader, genesis)
-    return NonceRead(header, read_nonce_proof(reader, header.state, RECEIPTS["nonce_read"]["venue"]))
+    return NonceRead(header, *read_nonce_proof(reader, header.state, RECEIPTS["nonce_read"]["venue"]))
 
 
 @cases(RECEIPTS["account_reads"])

@@ -11,6 +11,7 @@ from .delivery import Answer, Expired, Superseded
 from .draft import Draft
 from .errors import (
     FailedError,
+    IdInUseError,
     IdReusedError,
     InvalidError,
     JournalError,
@@ -62,6 +63,7 @@ __all__ = [
     "Funder",
     "Genesis",
     "Header",
+    "IdInUseError",
     "IdReusedError",
     "InvalidError",
     "JournalError",

@@ -64,6 +64,16 @@ class IdReusedError(TidewaterError):
     """Something else has committed under this id. It may be the same payments in another order."""
 
 
+class IdInUseError(TidewaterError):
+    """The journal has other transactions under this id, which may still commit. Nothing was sent."""
+
+    def __init__(self, number: int) -> None:
+        super().__init__(
+            f"id_in_use: the journal has other transactions under the id {number}, which may still commit,"
+            " so nothing was sent. Finish those, or withdraw the id"
+        )
+
+
 class UsedBeforeError(TidewaterError):
     """The id was used at a height that is no longer held. That means NEITHER PAID NOR UNPAID.
 

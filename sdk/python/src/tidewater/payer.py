@@ -197,7 +197,7 @@ def _require_not_reused(ours: Batch, read: NonceRead) -> None:
     """A withdrawal of an id that has meanwhile been partly paid is merely superseded."""
     assert ours.part
     number, digest = ours.nonces.start // CYCLE_NONCES, ours.part.cycle
-    if digest != NO_CYCLE and read.open.get(number, digest) not in (digest, NO_CYCLE):
+    if digest != NO_CYCLE and read.open.get(number, digest) != digest:
         raise reused(number)
 
 

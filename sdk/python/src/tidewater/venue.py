@@ -22,6 +22,7 @@ from .delivery import Answer, Expired, Superseded
 from .draft import MAX_DESCRIBED, Draft
 from .errors import (
     FailedError,
+    IdInUseError,
     IdReusedError,
     InvalidError,
     JournalError,
@@ -94,17 +95,20 @@ class Venue:
         """
         number, given = parse_id(cycle_id), list(transactions)
 
-        def begin() -> tuple[Sequence[Batch], Sequence[Taker]]:
+        def begin() -> tuple[Sequence[Batch], _Known]:
             batches = self._sender.sign_pieces(Cycle.of(given, ordered=ordered).pieces(number))
             known = self._known(number)
-            if _is_same(known.signed, batches):
-                return known.signed, known.takers
-            # Another cycle that the journal has may be partly paid, so it stays there.
             if not (known.signed or known.takers):
                 self._write_signed(number, batches)
-            return batches, known.takers
+            return (known.signed if _is_same(known.signed, batches) else batches), known
 
-        return await self._finish(number, *await self._on_thread(begin))
+        batches, known = await self._on_thread(begin)
+        # The chain says which of two cycles has the id. Until it does, the journal's stays there.
+        if known.signed and not known.takers and batches is not known.signed:
+            read = await self._client.latest_nonces(self.number)
+            if read.first_used(nonces_of(number)) is None:
+                raise IdInUseError(number)
+        return await self._finish(number, batches, known.takers)
 
     async def resume(self, cycle_id: int | str) -> list[Receipt]:
         """The same for a cycle that is in the journal, for a caller who no longer has its transactions.
@@ -172,6 +176,8 @@ class Venue:
             if (used := read.first_used(nonces_of(number))) is not None:
                 return used
             old = known.draft
+            if known.signed and not (old and old.content == content):
+                raise IdInUseError(number)
             is_same = old and (old.venue, old.content, old.numbers) == (self.number, content, numbers)
             if old and is_same and max(now_ms, time.time_ns() // 1_000_000) <= old.valid_until_ms:
                 return old
@@ -349,6 +355,8 @@ class Venue:
         """The caller's draft may have been signed on another machine, or before the journal was lost."""
         known = self._known(number)
         old = known.draft
+        if known.signed and not (old or known.takers):
+            raise IdInUseError(number)
         if drafts:
             (given := drafts[0].batch).check(self._client.genesis, blanks=True)
             is_ours = given.signatures.get(self.number, BLANK) != BLANK

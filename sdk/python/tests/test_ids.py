@@ -1,0 +1,253 @@
+"""An id is paid once by the ledger's rules, and what a venue is told of it is true."""
+
+import asyncio
+import time
+from collections.abc import Iterator, Sequence
+from contextlib import contextmanager
+from pathlib import Path
+from urllib.parse import parse_qs
+
+import pytest
+from network import OPENING_BALANCE, Network, Request, intercepted, join_frames, split_frames
+
+from tidewater import (
+    Answer,
+    Batch,
+    Client,
+    Genesis,
+    IdInUseError,
+    IdReusedError,
+    InvalidError,
+    NonceTakenError,
+    Noop,
+    NotHeldError,
+    Part,
+    Receipt,
+    Sender,
+    Settle,
+    Superseded,
+    TooManyRunsError,
+    UsedBeforeError,
+    Venue,
+    nonces_of,
+    parse_id,
+    wire,
+)
+from tidewater.batch import CYCLE_NONCES
+from tidewater.cycle import Cycle, Piece
+
+pytestmark = pytest.mark.anyio
+PAYMENT = Settle({0: -1, 1: 1})
+THREE_BATCHES = [PAYMENT] * 2049
+
+
+async def credited(network: Network) -> int:
+    async with Client(network.genesis) as client:
+        account = (await client.account(1)).account
+    assert account
+    return account.balance - OPENING_BALANCE
+
+
+async def pay_in_part(
+    client: Client, network: Network, number: int, parts: Sequence[int], *, ordered: bool = False
+) -> list[Answer]:
+    """As a machine would that died meanwhile."""
+    pieces = list(Cycle.of(THREE_BATCHES, ordered=ordered).pieces(number))
+    return await client.submit(
+        Sender(client, network.keys[0], lifetime_s=600).sign_pieces(pieces[i] for i in parts)
+    )
+
+
+def test_an_id_is_a_number_and_anything_else_is_shown_a_good_one() -> None:
+    good: list[int | str] = [270104_00017, "270104_00017", "0" * 5000 + "27010400017"]
+    assert set(map(parse_id, good)) == {27010400017}
+    assert (parse_id("0"), parse_id(2**44 - 1)) == (0, 2**44 - 1)
+    for bad in "rent", "", "_1", "1__2", "1_", " 1", "1\n", "+1", "٣", "9" * 5000, -1, 2**44, 1.0, True, None:
+        with pytest.raises(InvalidError, match="such as 270104_00017"):
+            parse_id(bad)  # type: ignore[arg-type]
+
+
+def test_one_batch_is_not_ordered_and_a_cycle_has_at_most_its_ids_nonces() -> None:
+    assert Cycle.of([PAYMENT], ordered=True) == Cycle.of([PAYMENT])
+    assert Cycle.of(THREE_BATCHES, ordered=True).digest != Cycle.of(THREE_BATCHES).digest
+    [[noop]] = Cycle.of([]).cuts
+    assert list(Cycle.of([noop] * CYCLE_NONCES).pieces(2**44 - 1))[-1].first_nonce == 2**64 - 1024
+    with pytest.raises(InvalidError, match="at most"):
+        Cycle.of([noop] * (CYCLE_NONCES + 1))
+
+
+async def test_consecutive_ids_are_one_run_though_one_is_empty(network: Network, tmp_path: Path) -> None:
+    async with Client(network.genesis) as client:
+        with Venue(client, network.keys[0], tmp_path / "journal") as venue:
+            for number, cycle in enumerate([[PAYMENT], [], THREE_BATCHES], 2**44 - 3):
+                receipts = await venue.settle(number, cycle)
+                assert await venue.withdraw(number) == receipts
+        read = await client.nonces(0)
+    assert (read.used, read.open) == ((range(2**64 - 3 * CYCLE_NONCES, 2**64),), {})
+
+
+@pytest.mark.parametrize(("ordered", "paid"), [(False, 1), (True, 0)])
+async def test_a_half_paid_cycle_is_finished_by_itself_and_by_no_other(
+    network: Network, tmp_path: Path, ordered: bool, paid: int
+) -> None:
+    async with Client(network.genesis) as client:
+        [early] = await pay_in_part(client, network, 17, [paid], ordered=ordered)
+        # The others' batches live for an hour, as a fast clock's would, and none of them is answered so.
+        with Venue(client, network.keys[0], tmp_path / "journal", lifetime_s=3600) as venue:
+            with pytest.raises(IdReusedError):
+                await venue.settle(17, [*THREE_BATCHES, PAYMENT], ordered=ordered)
+            with pytest.raises(IdReusedError):
+                await venue.draft(17, [PAYMENT], {1: 1})
+            assert (await venue.settle(17, THREE_BATCHES, ordered=ordered))[paid] == early
+    assert await credited(network) == 2049
+
+
+async def test_a_cycle_that_was_given_up_still_shows_what_it_paid(network: Network, tmp_path: Path) -> None:
+    async with Client(network.genesis) as client:
+        [middle] = await pay_in_part(client, network, 17, [1])
+        for journal in "first", "first", "second":
+            with Venue(client, network.keys[0], tmp_path / journal) as venue:
+                if journal == "first":
+                    assert await venue.withdraw(17) == [middle]
+                with pytest.raises(NonceTakenError) as error:
+                    await venue.settle(17, THREE_BATCHES)
+                assert list(map(type, error.value.answers)) == [Superseded, Receipt, Superseded]
+                assert error.value.answers[1] == middle
+                with pytest.raises(IdReusedError):
+                    await venue.settle(17, [PAYMENT])
+        read = await client.nonces(0)
+    assert (read.used, read.open, await credited(network)) == ((nonces_of(17),), {}, 1024)
+
+
+async def test_skipped_ids_are_closed_and_no_others(network: Network, tmp_path: Path) -> None:
+    last = 17 + 2**25
+    async with Client(network.genesis) as client:
+        await pay_in_part(client, network, 20, [1])
+        with Venue(client, network.keys[0], tmp_path / "journal") as venue:
+            await venue.close_ids(17, last)
+            assert await venue.withdraw(18) == await venue.withdraw(last) == []
+            with pytest.raises(NonceTakenError):
+                await venue.settle(19, [PAYMENT])
+            # Whichever batch a validator names, a cycle under a half-paid id is not called merely cancelled.
+            with pytest.raises(IdReusedError):
+                await venue.settle(20, [PAYMENT])
+            for first, through in (5, 4), (0, 2**32):
+                with pytest.raises(InvalidError, match="at most 2"):
+                    await venue.close_ids(first, through)
+        read = await client.nonces(0)
+    assert (read.used, read.open) == ((range(nonces_of(17).start, nonces_of(last).stop),), {})
+
+
+@pytest.mark.parametrize("full_of", ["gaps", "half-paid cycles"])
+async def test_a_full_leaf_is_called_by_its_name_and_can_be_emptied(
+    network: Network, tmp_path: Path, full_of: str
+) -> None:
+    count, spare = (4096, CYCLE_NONCES - 1) if full_of == "gaps" else (256, 0)
+    pieces = [Piece([Noop()], nonces_of(2 * n).start, None, Part(b"\1" * 32, spare)) for n in range(count)]
+    async with Client(network.genesis) as client:
+        await client.submit(Sender(client, network.keys[0], lifetime_s=600).sign_pieces(pieces))
+        with Venue(client, network.keys[0], tmp_path / "journal", lifetime_s=3600) as venue:
+            with pytest.raises(TooManyRunsError, match="same id"):
+                await venue.settle(9000, THREE_BATCHES)
+            assert await venue.unfinished() == [9000]
+            with pytest.raises(IdInUseError):
+                await venue.settle(9000, [PAYMENT])
+            await venue.close_ids(0, 8999)
+            await venue.resume(9000)
+        assert (await client.nonces(0)).used == (range(nonces_of(9000).stop),)
+    assert await credited(network) == 2049
+
+
+@contextmanager
+def pruned(network: Network, lacking: int, height: int, nonces: range) -> Iterator[Genesis]:
+    """So many validators have pruned all up to `height`, at which the venue had used `nonces`."""
+
+    def doctor(request: Request) -> bytes | tuple[int, bytes]:
+        path, _, query = request.path.partition("?")
+        if request.api not in network.genesis.apis[:lacking]:
+            time.sleep(0.5)  # The archive is far away.
+        elif request.body:
+            reader = wire.Reader(request.body)
+            sent = [Batch.decode(one) for one in reader.listed(reader.sized)]
+            if old := [index for index, batch in enumerate(sent) if batch.nonces.start in nonces]:
+                if len(old) < len(sent):
+                    real = split_frames(request.forward())
+                    return join_frames(*without_answers(real, old))
+                return join_frames(*(bytes([3, index, 3]) for index in old))
+        elif ("/nonces/" in path and int(path.rpartition("/")[2]) in nonces) or (
+            path == "/v1/log" and int(parse_qs(query)["from_height"][0]) <= height
+        ):
+            return 404, b'{"code":"not_held"}'
+        return request.forward()
+
+    with intercepted(network, doctor) as genesis:
+        yield Genesis.load(genesis)
+
+
+def without_answers(frames: Sequence[bytes], old: Sequence[int]) -> Iterator[bytes]:
+    """A header comes just before its first reply, and `old` batches have heights to themselves."""
+    for frame, following in zip(frames, [*frames[1:], b""], strict=True):
+        if frame[0] != 0:
+            yield bytes([3, frame[1], 3]) if frame[1] in old else frame
+        elif following[1] not in old:
+            yield frame
+
+
+@pytest.mark.parametrize("lacking", [3, 4])
+async def test_a_pruned_id_is_neither_paid_nor_unpaid_unless_an_archive_has_it(
+    network: Network, tmp_path: Path, lacking: int
+) -> None:
+    async with Client(network.genesis) as client:
+        with Venue(client, network.keys[0], tmp_path / "kept") as venue:
+            receipts = await venue.settle(1, [PAYMENT])
+    with pruned(network, lacking, client.height, nonces_of(1)) as genesis:
+        async with Client(genesis) as client:
+            with Venue(client, network.keys[0], tmp_path / "new") as venue:
+                calls = venue.withdraw(1), venue.settle(1, [PAYMENT]), venue.settle(1, [PAYMENT] * 2)
+                told = [(await asyncio.gather(call, return_exceptions=True))[0] for call in calls]
+                if lacking == 4:
+                    assert list(map(type, told)) == [UsedBeforeError] * 3
+                else:
+                    assert (told[:2], type(told[2])) == ([receipts, receipts], IdReusedError)
+                await venue.settle(2, [PAYMENT])
+                assert await venue.unfinished() == []
+            with Venue(client, network.keys[0], tmp_path / "kept") as venue:
+                assert await venue.settle(1, [PAYMENT]) == receipts
+    assert await credited(network) == 2
+
+
+async def test_the_rest_of_a_cycle_is_paid_though_its_first_part_has_been_pruned(
+    network: Network, tmp_path: Path
+) -> None:
+    async with Client(network.genesis) as client:
+        await pay_in_part(client, network, 1, [0], ordered=True)
+    with pruned(network, 4, client.height, nonces_of(1)[:1024]) as genesis:
+        async with Client(genesis) as client:
+            with Venue(client, network.keys[0], tmp_path / "journal") as venue:
+                with pytest.raises(IdReusedError):
+                    await venue.settle(1, [PAYMENT])
+                with pytest.raises(UsedBeforeError) as error:
+                    await venue.settle(1, THREE_BATCHES, ordered=True)
+    assert [isinstance(answer, Receipt) for answer in error.value.answers] == [False, True, True]
+    assert await credited(network) == 2049
+
+
+@pytest.mark.parametrize("liars", [1, 4])
+async def test_not_held_is_not_believed_of_an_unused_id(network: Network, tmp_path: Path, liars: int) -> None:
+    with pruned(network, liars, 0, nonces_of(1)) as genesis:
+        async with Client(genesis) as client:
+            with Venue(client, network.keys[0], tmp_path / "journal") as venue:
+                [told] = await asyncio.gather(venue.settle(1, [PAYMENT]), return_exceptions=True)
+                assert isinstance(told, list if liars == 1 else NotHeldError)
+                assert await venue.unfinished() == ([] if liars == 1 else [1])
+
+
+async def test_a_receipt_whose_batch_nobody_holds_ends_the_wait(network: Network, tmp_path: Path) -> None:
+    """A liar has kept the receipt of a pruned height, and keeps its batch back."""
+    async with Client(network.genesis) as client:
+        with Venue(client, network.keys[0], tmp_path / "lost") as venue:
+            await venue.settle(1, [PAYMENT])
+    with pruned(network, 4, client.height, range(0)) as genesis:
+        async with Client(genesis) as client:
+            with Venue(client, network.keys[0], tmp_path / "new") as venue, pytest.raises(UsedBeforeError):
+                await venue.settle(1, [PAYMENT])
