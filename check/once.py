@@ -20,7 +20,7 @@ from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from tidewater import Client, Genesis, Key, Settle, Venue
+from tidewater import Client, Genesis, Key, Settle, Venue, nonces_of
 
 VALIDATORS, FAULTY, VENUES, ACCOUNTS, BALANCE = 10, 3, 8, 2000, 10**9
 PATIENCE_S = 180
@@ -143,8 +143,8 @@ async def judge(genesis, desks):
     async with Client(genesis, min_height=top) as client:
         for desk in desks:
             total = sum(payments for payments, _ in desk.cycles)
-            if (used := (await client.nonces(desk.venue)).used) != (range(total),):
-                broken.append(f"venue {desk.venue} used {used} for {total} payments")
+            if (used := (await client.nonces(desk.venue)).used) != (range(nonces_of(len(desk.cycles)).start),):
+                broken.append(f"venue {desk.venue} used {used} for {len(desk.cycles)} cycles")
             for number, due in enumerate([-total] + [payments for payments, _ in desk.cycles]):
                 if (paid := (await client.account(desk.payer + number, at_least=top)).account.balance - BALANCE) != due:
                     broken.append(f"account {desk.payer + number} got {paid} of {due}")

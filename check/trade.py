@@ -25,7 +25,7 @@ from itertools import islice
 from pathlib import Path
 
 from once import ACCOUNTS, BALANCE, FAULTY, PATIENCE_S, VALIDATORS, VENUES, Desk, Validators
-from tidewater import Batch, Client, Draft, Genesis, Key
+from tidewater import Batch, Client, Draft, Genesis, Key, nonces_of
 
 PAIRS, BANK, BROKER, LOAD = [(0, 1), (2, 3)], 4, 5, [6, 7]
 ROOM, GRANT, TAKE = 100, 30, 7
@@ -37,12 +37,12 @@ def is_free(port):
         return probe.connect_ex(("127.0.0.1", port)) != 0
 
 
-def forge(file, drafter, nonce):
-    """Rewrites a draft as its venue could with no journal. Nothing but the nonce sets it apart."""
+def forge(file, drafter, number):
+    """Rewrites a draft under another id of its venue's. Nothing but the nonces sets it apart."""
     genesis = Genesis.load("genesis.toml")
     honest = Draft.verify(genesis, Path(file).read_bytes())
-    terms = dict(first_nonce=nonce, valid_until_ms=honest.batch.valid_until_ms, cosigners=honest.batch.cosigners)
-    batch = Batch.sign(genesis, Key.load(key(drafter)), honest.batch.transactions, **terms)
+    terms = dict(valid_until_ms=honest.batch.valid_until_ms, cosigners=honest.batch.cosigners, part=honest.batch.part)
+    batch = Batch.sign(genesis, Key.load(key(drafter)), honest.batch.transactions, first_nonce=nonces_of(number).start, **terms)
     return Path(file).write_bytes(Draft(batch, honest.nonces, honest.reads).encode())
 
 
@@ -124,24 +124,29 @@ class Run:
                 return
             postings = [[a, -1], [b + number, 1], [b, -2], [a + number, 2]]
             Path(file).write_text(json.dumps({"settle": postings}))
-            drafting = ["cosign", "draft", file, "--cosigner", cosigner, "--out", draft, "--valid-for", 4]
+            drafting = ["cosign", "draft", file, "--cosigner", f"{cosigner}:{number}", "--out", draft, "--valid-for", 4]
             deadline = time.time() + PATIENCE_S
             while time.time() < deadline:
                 answer = self.harried(rng, *drafting, *signer(drafter, number))
                 if "error" not in answer and "error" not in (answer := sign(number)):
                     time.sleep(4.5 * (rng.random() < 0.1))  # It expires unsent.
                     first, second = rng.sample([drafter, cosigner], 2)
-                    if "error" not in (answer := self.harried(rng, "cosign", "settle", signed, *signer(first, number))):
+                    if "error" not in (answer := self.harried(rng, "cosign", "settle", signed, "--allow-renewal", *signer(first, number))):
                         break
             assert "error" not in answer, answer
             self.must("cosign", "settle", signed, *signer(second, number))
             self.due.update(dict(postings))
             # The drafter cheats: it offers the same trade under other nonces.
-            if rng.random() < 0.3 and forge(draft, drafter, 2**40 + number) and "error" not in sign(number):
-                self.broken.append(f"venue {cosigner} signed trade {number} twice")
+            if rng.random() < 0.3 and forge(draft, drafter, 2**40 + number):
+                if "error" not in sign(number):
+                    self.broken.append(f"venue {cosigner} signed trade {number} twice")
+                # With no journal the cosigner signs, and then the chain must refuse.
+                os.unlink(f"journal-{cosigner}")
+                if "error" in sign(number) or self.must("cosign", "settle", *signer(cosigner, number))["batch"] != answer["batch"]:
+                    self.broken.append(f"venue {cosigner} was not told of trade {number} after it lost its journal")
 
     def repeat(self, venue, transactions):
-        rng, number = random.Random(f"{self.seed}/{venue}"), 0
+        rng, number = random.Random(f"{self.seed}/{venue}"), 1
         Path(f"cycle-{venue}").write_text("".join(json.dumps(tx) + "\n" for tx in transactions))
         while not self.over.is_set():
             answer = self.harried(rng, "submit", f"cycle-{venue}", *signer(venue, number := number + 1))
@@ -223,7 +228,7 @@ class Run:
 
     def play(self, validators):
         pool, line = BANK * ACCOUNTS, BROKER * ACCOUNTS
-        meter = self.must("mandate", pool, "--venue", BROKER, "--room", ROOM, *signer(BANK, "cap"))["meter"]
+        meter = self.must("mandate", pool, "--venue", BROKER, "--room", ROOM, *signer(BANK, 0), "--second-id", 1)["meter"]
         desks = [Desk(self.program, Path.cwd(), venue, self.seed) for venue in LOAD]
         with ThreadPoolExecutor(16) as threads:
             jobs = [threads.submit(self.cosign, *pair) for pair in PAIRS] + [threads.submit(d.trade, self.over) for d in desks]

@@ -1,8 +1,10 @@
-from collections.abc import Iterator
+from collections.abc import AsyncIterator, Iterator
 from pathlib import Path
 
 import pytest
+from tidewater import Client
 
+from desk import Desk
 from workspace import Workspace
 
 
@@ -23,3 +25,10 @@ def net(workspace: Workspace) -> Workspace:
     """The same, with four validators running on the default ledger."""
     workspace.start_network()
     return workspace
+
+
+@pytest.fixture
+async def desks(net: Workspace) -> AsyncIterator[list[Desk]]:
+    """Venue 0, which uses the command, and venue 1, which uses the package."""
+    async with Client(net.genesis()) as client:
+        yield [Desk(net, client, 0), Desk(net, client, 1)]

@@ -57,7 +57,11 @@ async def test_two_venues_together_cannot_pass_their_caps_and_the_books_follow_t
     draw, moved = random.Random(SEED), 0
     async with Client(workspace.genesis()) as client:
         with Venue(client, workspace.key(0), workspace.folder / "journal") as keeper:
-            grants = (keeper.grant_capped(f"{a}/{v}", a, v, room=ROOM) for a in (0, 1) for v in (1, 2))
+            grants = (
+                keeper.grant_capped(4 * a + 2 * v, 4 * a + 2 * v + 1, a, v, room=ROOM)
+                for a in (0, 1)
+                for v in (1, 2)
+            )
             await asyncio.gather(*grants)
         senders = {number: Sender(client, workspace.key(number)) for number in (1, 2)}
 
@@ -86,7 +90,7 @@ async def test_two_venues_together_cannot_pass_their_caps_and_the_books_follow_t
         for books in ["all.db"] + ["own.db"] * (account < 3):
             statement = json.loads(workspace.run(f"books statement {account} --books {books} --json"))
             assert int(statement["closing"]) == balance
-            assert all(line["nonce"] > 2**62 for line in statement["lines"])
+            assert all(int(line["nonce"]) > 2**62 for line in statement["lines"])
     workspace.run("audit --validator 0")
 
 
@@ -129,10 +133,10 @@ def damaged(draw: random.Random, whole: bytes) -> bytes:
 )
 def test_a_changed_file_is_refused_or_says_what_it_said(net: Workspace, file: str, command: str) -> None:
     net.write("trade.jsonl", '{"settle": [[0, -985], [2000, 985]], "ref": "T-4711"}')
-    drafting = f"cosign draft trade.jsonl --cosigner 1 --valid-for 300 --out first.draft {venue(0)} --id T"
+    drafting = f"cosign draft trade.jsonl --cosigner 1:1 --valid-for 300 --out first.draft {venue(0)} --id 1"
     signing = f"--agree {net.json(drafting)['digest']} --max-valid-for 300 --out signed.draft"
-    net.run(f"cosign sign first.draft {signing} {venue(1)} --id T")
-    net.run(f"cosign settle {venue(1)} --id T --receipts receipts")
+    net.run(f"cosign sign first.draft {signing} {venue(1)} --id 1")
+    net.run(f"cosign settle {venue(1)} --id 1 --receipts receipts")
     whole, truth, draw = (net.folder / file).read_bytes(), net.run(f"{command} {file}"), random.Random(SEED)
 
     def attempt(number: int, changed: bytes) -> None:

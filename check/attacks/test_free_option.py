@@ -9,7 +9,7 @@ import re
 from collections.abc import AsyncIterator
 
 import pytest
-from tidewater import Batch, Client, Draft, Expired, InvalidError, Noop, Receipt, Settle, Venue
+from tidewater import Batch, Client, Draft, Expired, InvalidError, Noop, Part, Receipt, Settle, Venue
 
 from workspace import Workspace, venue
 
@@ -25,7 +25,7 @@ accounts = [
 ]
 """
 TRADE = Settle({0: -985000, 2: 985000, 3: -10, 1: 10}, ref="T-4711")
-SOUTH = f"{venue(1)} --id sale-17"
+SOUTH = f"{venue(1)} --id 17"
 MAX_RUNS = 4096
 
 
@@ -49,6 +49,7 @@ class North:
             valid_until_ms=until_ms,
             cosigners=[1],
             after=after,
+            part=Part(bytes(32), 0, (17,)),
         )
         draft = Draft(batch, read if dated else None)
         (self.workspace.folder / "trade.draft").write_bytes(draft.encode())
@@ -85,7 +86,7 @@ def sign(draft: Draft) -> str:
 @pytest.mark.parametrize(
     ("life_s", "after", "dated", "refusal"),
     [
-        (595, None, True, "cannot cancel"),
+        (595, None, True, "kept as an option"),
         (10, 1, True, "not allowed an `after`"),
         (10, None, False, "does not prove the chain's time"),
     ],
@@ -99,7 +100,7 @@ async def test_south_does_not_sign_a_draft_made_for_keeping(
     assert refusal in workspace.attempt(sign(draft)).stderr
     south = Venue(north.client, workspace.key(1), workspace.folder / "python.journal")
     with south, pytest.raises(InvalidError, match=refusal):
-        await south.cosign("sale-17", draft)
+        await south.cosign(17, draft)
 
 
 async def test_filled_runs_keep_a_trade_no_longer_than_the_review_said(
@@ -114,7 +115,7 @@ async def test_filled_runs_keep_a_trade_no_longer_than_the_review_said(
     assert "Even if you send it at once, venue 0 can delay it" in review
 
     workspace.run(sign(draft))
-    assert "has expired (verified)" in workspace.attempt(f"cosign settle {SOUTH}").stdout
+    assert "has expired (verified)" in workspace.attempt(f"cosign settle {SOUTH} --allow-renewal").stdout
     await north.wait_until_after(reviewed_at_ms + 1000 * int(stated[1]))
     await north.use_nonces(range(1, 2))
     [answer] = await north.client.submit([north.signed()])
@@ -125,7 +126,7 @@ async def test_drafting_again_does_not_extend_the_option_unless_south_agrees(
     workspace: Workspace, north: North
 ) -> None:
     workspace.run(sign(await north.draft(life_s=0)))
-    assert "has expired (verified)" in workspace.attempt(f"cosign settle {SOUTH}").stdout
+    assert "has expired (verified)" in workspace.attempt(f"cosign settle {SOUTH} --allow-renewal").stdout
     await north.wait_until_after(north.signed().valid_until_ms)
     renewal = await north.draft(life_s=10)
     assert workspace.error_code(sign(renewal)) == "bad_draft"
@@ -136,10 +137,10 @@ async def test_an_honest_draft_lives_for_seconds_and_its_drafter_is_told(
     workspace: Workspace, north: North
 ) -> None:
     workspace.write("trade.jsonl", '{"settle": [[3, -10], [1, 10]]}\n')
-    said = workspace.run(f"cosign draft trade.jsonl --cosigner 1 --out trade.draft {venue(0)} --id T-1")
+    said = workspace.run(f"cosign draft trade.jsonl --cosigner 1:1 --out trade.draft {venue(0)} --id 1")
     by_command = Draft.verify(north.genesis, (workspace.folder / "trade.draft").read_bytes())
     with Venue(north.client, workspace.key(1), workspace.folder / "python.journal") as south:
-        by_package = await south.draft("T-2", [TRADE], [0])
+        by_package = await south.draft(2, [TRADE], {0: 2})
     for draft in by_command, by_package:
         assert draft.nonces
         assert draft.batch.valid_until_ms <= draft.nonces.header.timestamp_ms + 10_000

@@ -4,9 +4,8 @@ The chain's log and balances must show each transaction exactly once. No journal
 
 Before each loss a venue has cycles that are finished, killed, half paid or held back by the network, and
 trades that it has drafted or co-signed. Its counterparty is hostile: it signs anything, offers each
-trade again under new nonces, and keeps every signed batch to send at a random later time, and once more at
-the end. Half of the losses are noticed only if a command refuses to go on. The command and the Python package
-take turns by lot, on the same journal.
+trade again under new ids, and keeps every signed batch to send at a random later time, and once more at
+the end. The command and the Python package take turns by lot, on the same journal.
 """
 
 import asyncio
@@ -21,8 +20,21 @@ from pathlib import Path
 from typing import Any
 
 import pytest
-from tidewater import Answer, Batch, Client, Draft, Expired, Receipt, Sender, Settle, TidewaterError, Venue
+from tidewater import (
+    Answer,
+    Batch,
+    Client,
+    Draft,
+    Expired,
+    Receipt,
+    Sender,
+    Settle,
+    TidewaterError,
+    Venue,
+    nonces_of,
+)
 
+from desk import code_of, offer
 from workspace import HANG_S, Workspace
 
 pytestmark = pytest.mark.anyio
@@ -30,7 +42,6 @@ pytestmark = pytest.mark.anyio
 VENUES, LOSSES_FOR_A_VENUE = 67, 3
 ROGUE = VENUES  # Each venue keeps the account of its own number, and pays the rogue's.
 BALANCE = 10**12
-# Some drafts outlive the 25 s for which a recovery waits in any case.
 LONGEST_DRAFT_S = 32
 MAX_TRADE = 3  # Transactions in one trade.
 assert VENUES * LOSSES_FOR_A_VENUE >= 200
@@ -44,11 +55,11 @@ class RefusedError(Exception):
 class Job:
     """What a venue's own books say is to be paid under an id."""
 
-    name: str
+    number: int
     kind: str  # "cycle", "draft" or "cosign".
     payments: list[Settle]
     ordered: bool = False
-    offers: dict[int, Draft] = field(default_factory=dict)  # The rogue's last draft on each nonce.
+    offers: dict[int, Draft] = field(default_factory=dict)  # The rogue's last draft under each of its ids.
 
 
 class World:
@@ -56,7 +67,7 @@ class World:
 
     def __init__(self, workspace: Workspace, client: Client, tasks: asyncio.TaskGroup) -> None:
         self.workspace, self.client, self.tasks = workspace, client, tasks
-        self.rogue, self.rogues_nonces = Sender(client, workspace.key(ROGUE)), count(0, MAX_TRADE)
+        self.rogue, self.rogues_ids = Sender(client, workspace.key(ROGUE)), count()
         self.held: list[Batch] = []
         self.seen = Counter[str]()
 
@@ -70,11 +81,11 @@ class World:
         self.held.append(batch)
         self.tasks.create_task(send())
 
-    async def offer(self, job: Job, venue: int, nonce: int, life_s: float) -> Draft:
-        read = await self.client.latest_nonces(ROGUE)
-        terms = {"first_nonce": nonce, "valid_for_s": life_s, "chain_time_ms": read.header.timestamp_ms}
-        job.offers[nonce] = Draft(self.rogue.draft(job.payments, [venue], **terms), read)
-        return job.offers[nonce]
+    async def offer(self, job: Job, venue: int, under: int, life_s: float) -> Draft:
+        job.offers[under] = await offer(
+            self.client, self.rogue, job.payments, {venue: job.number}, under, life_s
+        )
+        return job.offers[under]
 
 
 class Withholding(Client):
@@ -106,7 +117,9 @@ class Desk:
     def new_job(self, kind: str, size: int = 1) -> Job:
         name = f"{self.number}/{len(self.jobs)}"
         payments = [Settle({self.number: -amount, ROGUE: amount}, ref=name) for amount in range(1, size + 1)]
-        self.jobs.append(Job(name, kind, payments, ordered=kind == "cycle" and self.rng.random() < 0.4))
+        self.jobs.append(
+            Job(len(self.jobs), kind, payments, ordered=kind == "cycle" and self.rng.random() < 0.4)
+        )
         return self.jobs[-1]
 
     async def command(self, *words: object) -> Any:
@@ -130,8 +143,7 @@ class Desk:
             with Venue(client or self.world.client, self.key, self.journal) as venue:
                 return await getattr(venue, call)(*args, **options)
         except TidewaterError as error:
-            code = "id_reused" if type(error).__name__ == "IdReusedError" else getattr(error, "code", None)
-            raise RefusedError(code, str(error)) from error
+            raise RefusedError(code_of(error), str(error)) from error
 
     def uses_library(self) -> bool:
         return self.rng.random() < 0.3
@@ -143,27 +155,28 @@ class Desk:
 
     async def settle(self, job: Job) -> None:
         if self.uses_library():
-            await self.library("settle", job.name, job.payments, ordered=job.ordered)
+            await self.library("settle", job.number, job.payments, ordered=job.ordered)
             return
         report = await self.command(
-            "submit", self.cycle_file(job), "--id", job.name, *["--ordered"] * job.ordered
+            "submit", self.cycle_file(job), "--id", job.number, *["--ordered"] * job.ordered
         )
         assert {batch["answer"] for batch in report["batches"]} == {"committed"}, report
 
     async def draft(self, job: Job, life_s: int) -> Batch:
         """Drafts the trade, and returns it with the rogue's signature too."""
+        theirs = next(self.world.rogues_ids)
         if self.uses_library():
-            draft = await self.library("draft", job.name, job.payments, [ROGUE], valid_for_s=life_s)
+            draft = await self.library("draft", job.number, job.payments, {ROGUE: theirs}, valid_for_s=life_s)
         else:
             options = [
                 "--cosigner",
-                ROGUE,
+                f"{ROGUE}:{theirs}",
                 "--valid-for",
                 life_s,
                 "--out",
                 self.path("draft"),
                 "--id",
-                job.name,
+                job.number,
             ]
             await self.command("cosign", "draft", self.cycle_file(job), *options)
             draft = Draft.verify(self.world.client.genesis, self.path("draft").read_bytes())
@@ -171,10 +184,10 @@ class Desk:
 
     async def cosign(self, job: Job, draft: Draft) -> Batch:
         if self.uses_library():
-            return (await self.library("cosign", job.name, draft, longest_s=60, allow_renewal=True)).batch
+            return (await self.library("cosign", job.number, draft, longest_s=60, allow_renewal=True)).batch
         (file := self.path("draft")).write_bytes(draft.encode())
         options = ["--agree", draft.batch.digest.hex(), "--max-valid-for", 60, "--allow-renewal"]
-        await self.command("cosign", "sign", file, *options, "--out", file, "--id", job.name)
+        await self.command("cosign", "sign", file, *options, "--out", file, "--id", job.number)
         return Draft.verify(self.world.client.genesis, file.read_bytes()).batch
 
     async def start(self, job: Job) -> None:
@@ -186,7 +199,7 @@ class Desk:
         if job.kind == "draft":
             signed = await self.draft(job, life_s)
         else:
-            offer = await self.world.offer(job, self.number, next(self.world.rogues_nonces), life_s)
+            offer = await self.world.offer(job, self.number, next(self.world.rogues_ids), life_s)
             signed = await self.cosign(job, offer)
         self.world.hold(signed, self.rng.uniform(0, life_s + 8))
 
@@ -199,21 +212,31 @@ class Desk:
             while isinstance(await self.send(await self.draft(job, 20)), Expired):
                 pass
         else:
-            await self.world.offer(job, self.number, next(self.world.rogues_nonces), 20)
-            for nonce in reversed(list(job.offers)):
-                await self.press(job, nonce)
-        assert (await self.command("cosign", "settle", "--id", job.name))["answer"] == "committed"
+            await self.world.offer(job, self.number, next(self.world.rogues_ids), 20)
+            for under in reversed(list(job.offers)):
+                await self.press(job, under)
+        assert (await self.command("cosign", "settle", "--id", job.number))["answer"] == "committed"
 
-    async def press(self, job: Job, nonce: int) -> None:
-        """The rogue has the trade paid on this nonce, unless the venue refuses to sign."""
-        try:
-            while isinstance(await self.send(await self.cosign(job, job.offers[nonce])), Expired):
-                await self.world.offer(job, self.number, nonce, 20)
-        except RefusedError as refusal:
-            if refusal.args[0] != "id_reused":
-                raise
-            if nonce == max(job.offers):
-                del job.offers[nonce]
+    async def press(self, job: Job, under: int) -> None:
+        """The rogue offers the trade under this id of its own until it is paid, or the venue refuses."""
+        while True:
+            try:
+                signed = await self.cosign(job, job.offers[under])
+            except RefusedError as refusal:
+                # Only a journal that has the trade's receipt refuses, as `repeat` then sees.
+                if refusal.args[0] != "bad_draft":
+                    raise
+                return
+            if await self.is_used(job):
+                self.world.hold(signed, 0)
+                return
+            await self.send(signed)
+            if await self.is_used(job):
+                return
+            await self.world.offer(job, self.number, under, 20)
+
+    async def is_used(self, job: Job) -> bool:
+        return (await self.world.client.nonces(self.number, at_least=0)).all_used(nonces_of(job.number))
 
     async def send(self, batch: Batch) -> Answer:
         self.world.held.append(batch)
@@ -233,7 +256,7 @@ class Desk:
     async def withheld(self, job: Job, delivered: int) -> None:
         async with Withholding(self.world, self.rng, delivered) as client:
             with pytest.raises(RefusedError, match="withheld"):
-                await self.library("settle", job.name, job.payments, ordered=job.ordered, client=client)
+                await self.library("settle", job.number, job.payments, ordered=job.ordered, client=client)
 
     async def work(self) -> None:
         """A stretch of work, with a backup after each step. The last step is interrupted."""
@@ -263,31 +286,14 @@ class Desk:
         else:
             self.journal.write_bytes(backup)
 
-    async def recover(self) -> None:
-        if self.uses_library():
-            found = vars(await Venue.recover(self.world.client, self.key, self.journal))
-        else:
-            found = await self.command("journal", "recover")
-        assert not found["conflicts"], found
-        self.world.seen["unfinished after a recovery"] += len(found["unfinished"])
-
     async def live(self) -> None:
         await self.settle(self.new_job("cycle"))
         for _ in range(LOSSES_FOR_A_VENUE):
             self.backups.append(self.journal.read_bytes())
             await self.work()
             self.lose_journal()
-            if self.rng.random() < 0.5:
-                await self.recover()
             for job in self.rng.sample(self.jobs, len(self.jobs)):
-                try:
-                    await self.repeat(job)
-                except RefusedError as refusal:
-                    if refusal.args[0] != "journal_behind":
-                        raise
-                    self.world.seen["refused as behind"] += 1
-                    await self.recover()
-                    await self.repeat(job)
+                await self.repeat(job)
 
 
 async def test_every_id_is_paid_exactly_once(workspace: Workspace) -> None:

@@ -1,182 +1,84 @@
-"""A journal that is no copy, and whose next nonce is high enough, and that is behind all the same.
+"""A journal that is behind, though nothing in the file or in the chain's highest nonce shows it.
 
-The usual cause is a standby: it recovers a journal of its own while the first machine is down, and settles
-for a while. Then it is stopped, and the first machine comes back. At 5266de4 each of these went wrong
-but the last two, which did at ec0714f. The six before those did at 24b2c2a too.
+The usual cause is a standby: it settles for a while with a journal of its own while the first machine is
+down. Then it is stopped, and the first machine comes back. Each of these went wrong at 5266de4 or at
+ec0714f, when nonces came from a counter in the journal.
 """
 
 import asyncio
-import json
-import time
-from collections.abc import AsyncIterator
-from contextlib import suppress
-from dataclasses import dataclass, replace
 
 import pytest
-from tidewater import (
-    Batch,
-    Client,
-    Draft,
-    InvalidError,
-    JournalError,
-    NonceTakenError,
-    Noop,
-    Receipt,
-    Sender,
-    Settle,
-    UnansweredError,
-    Venue,
-)
+from tidewater import Batch, Noop, Sender, Settle, nonces_of
 
-from test_hard_recoveries import Unlucky, payment
+from desk import Desk, fast_clock, offer, payment
 from test_liar import start_liar
-from workspace import Workspace
 
 pytestmark = pytest.mark.anyio
-HOUR_NS = 3600 * 10**9
+BEFORE, OTHER, RENT, AFTER, DEAL = range(1, 6)
 
 
-@dataclass
-class Desk:
-    """Venue 0 uses the command, and venue 1 the package."""
-
-    net: Workspace
-    client: Client
-    number: int
-
-    def open(self, journal: str, client: Client | None = None) -> Venue:
-        path = self.net.folder / f"{journal}-{self.number}"
-        return Venue(client or self.client, self.net.key(self.number), path)
-
-    async def command(self, line: str, journal: str) -> str | None:
-        """The code of its error, if any."""
-        line += f" --key net/venues/venue-0.key --journal {journal}-0 --json"
-        report = json.loads((await asyncio.to_thread(self.net.attempt, line)).stdout)
-        return report["error"]["code"] if "error" in report else None
-
-    async def pay(self, journal: str, name: str, amount: int) -> str | None:
-        if self.number == 0:
-            self.net.write("cycle.jsonl", json.dumps({"settle": [[0, -amount], [1, amount]]}))
-            return await self.command(f"submit cycle.jsonl --id {name}", journal)
-        try:
-            with self.open(journal) as venue:
-                await venue.settle(name, [payment(self.number, amount)])
-        except JournalError as error:
-            return error.code
-        return None
-
-    async def has_committed(self, journal: str, name: str) -> bool:
-        """What it is told of a co-signed trade."""
-        if self.number == 0:
-            line = f"cosign settle --id {name} --key net/venues/venue-0.key --journal {journal}-0"
-            return (await asyncio.to_thread(self.net.attempt, line)).returncode == 0
-        with self.open(journal) as venue:
-            return isinstance(await venue.conclude(name), Receipt)
-
-    async def recover(self, journal: str) -> None:
-        if self.number == 0:
-            assert await self.command("journal recover", journal) is None
-        else:
-            path = self.net.folder / f"{journal}-{self.number}"
-            await Venue.recover(self.client, self.net.key(self.number), path)
-
-    async def begin(self, journal: str, name: str, cycle: list[Settle]) -> list[Batch]:
-        """Signs a cycle, whose batches reach only a validator that keeps them."""
-        async with Unlucky(self.client.genesis) as unlucky:
-            with self.open(journal, unlucky) as venue, pytest.raises(UnansweredError):
-                await venue.settle(name, cycle)
-        return unlucky.kept
-
-    async def paid(self) -> int:
-        account = (await self.client.account(2000 * self.number + 1)).account
-        assert account
-        return account.balance - 1_000_000
-
-
-@pytest.fixture
-async def desks(net: Workspace) -> AsyncIterator[list[Desk]]:
-    async with Client(net.genesis()) as client:
-        yield [Desk(net, client, 0), Desk(net, client, 1)]
-
-
-async def test_a_standby_has_used_the_nonces_of_a_cycle_that_was_never_sent(desks: list[Desk]) -> None:
+async def test_a_standby_has_settled_while_a_cycle_was_never_sent(desks: list[Desk]) -> None:
     async def play(desk: Desk) -> tuple[str | None, int]:
-        await desk.pay("first", "before", 1)
-        await desk.begin("first", "unsent", [payment(desk.number, 10)] * 3)
-        await desk.recover("standby")
-        await desk.pay("standby", "rent", 100)
-        return await desk.pay("first", "rent", 100), await desk.paid()
+        await desk.pay("first", BEFORE, 1)
+        await desk.begin("first", OTHER, [payment(desk.number, 10)] * 3)
+        await desk.pay("standby", RENT, 100)
+        return await desk.pay("first", RENT, 100), await desk.paid()
 
-    async def mend(desk: Desk) -> tuple[str | None, int]:
-        await desk.recover("first")
-        return await desk.pay("first", "rent", 100), await desk.paid()
-
-    assert await asyncio.gather(*map(play, desks)) == [("journal_behind", 101)] * 2
-    assert await asyncio.gather(*map(mend, desks)) == [(None, 101)] * 2
+    assert await asyncio.gather(*map(play, desks)) == [(None, 101)] * 2
 
 
-async def test_the_first_machine_has_used_nonces_that_the_standby_took_for_a_gap(desks: list[Desk]) -> None:
+async def test_the_first_machine_has_paid_what_the_standby_saw_as_a_gap(desks: list[Desk]) -> None:
     async def play(desk: Desk) -> tuple[str | None, int]:
-        await desk.begin("first", "rent", [payment(desk.number, 100)])
-        await desk.pay("first", "after", 1)
-        await desk.recover("standby")
-        assert await desk.pay("first", "rent", 100) is None
-        return await desk.pay("standby", "rent", 100), await desk.paid()
+        await desk.begin("first", RENT, [payment(desk.number, 100)])
+        await desk.pay("first", AFTER, 1)
+        await desk.pay("standby", AFTER, 1)
+        assert await desk.pay("first", RENT, 100) is None
+        return await desk.pay("standby", RENT, 100), await desk.paid()
 
-    assert await asyncio.gather(*map(play, desks)) == [("journal_behind", 101)] * 2
+    assert await asyncio.gather(*map(play, desks)) == [(None, 101)] * 2
 
 
 @pytest.mark.parametrize("step", ["settle", "withdraw"])
-async def test_a_recovery_finds_the_forgotten_batch_that_superseded_a_draft(
+async def test_a_forgotten_cycle_that_has_superseded_a_draft_is_not_taken_for_a_withdrawal(
     desks: list[Desk], step: str
 ) -> None:
-    """The journal is lost in the key's first cycle, which nothing notices. The recovery comes late."""
+    """The journal is lost in the key's first cycle, and the books then give its id to a trade."""
 
-    async def play(desk: Desk) -> int:
-        kept = await desk.begin("lost", "rent", [payment(desk.number, 100)])
+    async def play(desk: Desk) -> tuple[object, int]:
+        kept = await desk.begin("lost", RENT, [payment(desk.number, 100)])
         with desk.open("new") as venue:
-            await venue.draft("trade", [payment(desk.number, 1)], [2], valid_for_s=15)
-            await desk.client.submit(kept)
-            if desk.number > 0:
-                with suppress(JournalError):
-                    await (venue.conclude if step == "settle" else venue.withdraw)("trade")
-        if desk.number == 0:
-            await desk.command(f"cosign {step} --id trade", "new")
+            await venue.draft(RENT, [payment(desk.number, 1)], {2: desk.number}, valid_for_s=15)
+        await desk.client.submit(kept)
+        told = await (desk.conclude if step == "settle" else desk.withdraw)("new", RENT)
+        assert await desk.pay("new", RENT, 100) is None
+        return told, await desk.paid()
 
-        await desk.recover("new")
-        assert await desk.pay("new", "rent", 100) is None
-        return await desk.paid()
-
-    assert await asyncio.gather(*map(play, desks)) == [100, 100]
+    assert await asyncio.gather(*map(play, desks)) == [("id_reused" if step == "settle" else 1, 100)] * 2
 
 
-async def test_a_batch_that_was_signed_by_a_fast_clock_does_not_outlive_a_recovery(
-    desks: list[Desk], monkeypatch: pytest.MonkeyPatch
+@pytest.mark.parametrize("ahead_s", [3600, 173], ids=["by an hour", "by 20 days at 100 ppm"])
+async def test_a_batch_that_was_signed_by_a_fast_clock_outlives_its_journal(
+    desks: list[Desk], ahead_s: int
 ) -> None:
-    """The clock is an hour fast for one cycle, and is then put right. Rust has this test in `clock.rs`."""
-    desk, true_ns = desks[1], time.time_ns
-    await desk.pay("lost", "before", 1)
-    async with Unlucky(desk.client.genesis) as unlucky:
-        with desk.open("lost", unlucky) as venue, monkeypatch.context() as patch:
-            await venue.check_journal()
-            patch.setattr(time, "time_ns", lambda: true_ns() + HOUR_NS)
-            with pytest.raises(UnansweredError):
-                await venue.settle("rent", [payment(1, 100)])
-    await desk.pay("lost", "after", 1)
+    for desk in desks:
+        await desk.pay("lost", BEFORE, 1)
+        with fast_clock(ahead_s):
+            await desk.begin("lost", OTHER, [payment(desk.number, 10)])
+            kept = await desk.begin("lost", RENT, [payment(desk.number, 100)])
+        await desk.pay("lost", AFTER, 1)
 
-    await desk.recover("new")
-    assert await desk.pay("new", "rent", 100) is None
-    await desk.client.submit(unlucky.kept)
-    assert await desk.paid() == 102
+        assert await desk.pay("new", RENT, 100) is None
+        await desk.client.submit(kept)
+        assert await desk.paid() == 102
 
 
 async def test_a_standby_is_not_missed_because_its_heights_have_been_pruned(desks: list[Desk]) -> None:
-    """The package has this test in its own `test_journal.py`."""
+    """The package has this test in its own `test_ids.py`."""
     desk = desks[0]
-    await desk.begin("first", "unsent", [payment(0, 10)] * 3)
-    await desk.pay("standby", "rent", 100)
-    refusal = await desk.command(f"submit cycle.jsonl --id rent {start_liar(desk.net, 'pruned')}", "first")
-    assert (refusal, await desk.paid()) == ("not_held", 100)
+    await desk.begin("first", OTHER, [payment(0, 10)] * 3)
+    await desk.pay("standby", RENT, 100)
+    refusal = await desk.pay("first", RENT, 100, start_liar(desk.net, "pruned"))
+    assert (refusal, await desk.paid()) == ("used_before", 100)
 
 
 async def test_one_batch_of_a_cycle_does_not_vouch_for_its_other_nonces(desks: list[Desk]) -> None:
@@ -184,146 +86,78 @@ async def test_one_batch_of_a_cycle_does_not_vouch_for_its_other_nonces(desks: l
 
     async def play(desk: Desk) -> tuple[str | None, int]:
         padding = [Noop()] * 1024
-        ours = await desk.begin("first", "other", [*padding, payment(desk.number, 1)])
-        theirs = await desk.begin("standby", "rent", [*padding, payment(desk.number, 100)])
+        ours = await desk.begin("first", OTHER, [*padding, payment(desk.number, 1)])
+        theirs = await desk.begin("standby", RENT, [*padding, payment(desk.number, 100)])
         await desk.client.submit([ours[0], theirs[1]])
-        await desk.client.latest()
-        return await desk.pay("first", "rent", 100), await desk.paid()
+        return await desk.pay("first", RENT, 100), await desk.paid()
 
-    assert await asyncio.gather(*map(play, desks)) == [("journal_behind", 100)] * 2
+    assert await asyncio.gather(*map(play, desks)) == [("id_reused", 100)] * 2
 
 
-async def test_a_cancelled_cycle_does_not_vouch_for_the_nonces_that_it_left_unused(desks: list[Desk]) -> None:
+async def test_a_cycle_that_was_cancelled_by_hand_hides_no_other(desks: list[Desk]) -> None:
     async def play(desk: Desk) -> tuple[str | None, int]:
-        cycle, by_hand = [payment(desk.number, 10)] * 3, Sender(desk.client, desk.net.key(desk.number))
-        await desk.begin("first", "cancelled", cycle)
-        await by_hand.settle(by_hand.sign([Noop()], first_nonce=0))
-        with desk.open("first") as venue, pytest.raises(NonceTakenError):
-            await venue.settle("cancelled", cycle)
-        await desk.recover("standby")
-        await desk.pay("standby", "rent", 100)
-        return await desk.pay("first", "rent", 100), await desk.paid()
+        by_hand = Sender(desk.client, desk.net.key(desk.number))
+        await desk.begin("first", OTHER, [payment(desk.number, 10)])
+        await by_hand.settle(by_hand.sign([Noop()], first_nonce=nonces_of(OTHER).start))
+        assert await desk.pay("first", OTHER, 10) == await desk.pay("standby", OTHER, 10) == "superseded"
+        await desk.pay("standby", RENT, 100)
+        return await desk.pay("first", RENT, 100), await desk.paid()
 
-    assert await asyncio.gather(*map(play, desks)) == [("journal_behind", 100)] * 2
+    assert await asyncio.gather(*map(play, desks)) == [(None, 100)] * 2
 
 
-async def test_a_backup_that_was_written_by_a_fast_clock_is_known_for_a_copy(
-    desks: list[Desk], monkeypatch: pytest.MonkeyPatch
+@pytest.mark.parametrize("kept_arrives", ["before", "after"])
+async def test_a_backup_is_restored_while_what_it_has_forgotten_is_on_its_way(
+    desks: list[Desk], kept_arrives: str
 ) -> None:
-    """Its stamp is an hour ahead, so the time of its restoring is not later than that."""
-
-    async def play(desk: Desk, backup: bytes) -> int:
-        await desk.begin("only", "other", [payment(desk.number, 10)])
-        kept = await desk.begin("only", "rent", [payment(desk.number, 100)])
-        (desk.net.folder / f"only-{desk.number}").write_bytes(backup)
-        repeating = asyncio.create_task(desk.pay("only", "rent", 100))
-        await asyncio.wait([repeating], timeout=8)
+    async def play(desk: Desk) -> int:
+        await desk.pay("only", BEFORE, 1)
+        backup = desk.path("only").read_bytes()
+        await desk.begin("only", OTHER, [payment(desk.number, 10)])
+        kept = await desk.begin("only", RENT, [payment(desk.number, 100)])
+        desk.path("only").write_bytes(backup)
+        if kept_arrives == "before":
+            await desk.client.submit(kept)
+        assert await desk.pay("only", RENT, 100) is None
         await desk.client.submit(kept)
-        assert await repeating is None
         return await desk.paid()
 
-    backups, true_ns = [], time.time_ns
-    for desk in desks:
-        await desk.pay("only", "before", 1)
-        with monkeypatch.context() as patch:
-            patch.setattr(time, "time_ns", lambda: true_ns() + HOUR_NS)
-            desk.open("only").close()
-        backups.append((desk.net.folder / f"only-{desk.number}").read_bytes())
-    assert await asyncio.gather(*map(play, desks, backups)) == [101, 101]
-
-
-async def test_a_batch_that_was_signed_by_a_clock_that_has_drifted_does_not_outlive_a_recovery(
-    desks: list[Desk], monkeypatch: pytest.MonkeyPatch
-) -> None:
-    """For 20 days the program has run on a machine that gains 100 ppm, on its monotonic clock too."""
-    desk, run_ms, true_ns, monotonic_ns = desks[1], 20 * 86_400_000, time.time_ns, time.monotonic_ns
-    gained_ms = run_ms // 10_000
-    await desk.pay("lost", "before", 1)
-    async with Unlucky(desk.client.genesis) as unlucky:
-        header = await unlucky.latest()
-        with monkeypatch.context() as patch:
-            patch.setattr(time, "monotonic_ns", lambda: monotonic_ns() - (run_ms + gained_ms) * 10**6)
-            unlucky._saw(replace(header, timestamp_ms=header.timestamp_ms - run_ms))
-        with desk.open("lost", unlucky) as venue, monkeypatch.context() as patch:
-            await venue.check_journal()
-            patch.setattr(time, "time_ns", lambda: true_ns() + gained_ms * 10**6)
-            for name, amount in ("other", 10), ("rent", 100):
-                with pytest.raises(UnansweredError):
-                    await venue.settle(name, [payment(1, amount)])
-
-    await desk.recover("new")
-    assert await desk.pay("new", "rent", 100) is None
-    await desk.client.submit(unlucky.kept)
-    assert await desk.paid() == 101
+    assert await asyncio.gather(*map(play, desks)) == [101, 101]
 
 
 async def test_one_draft_is_not_booked_for_two_equal_deals(desks: list[Desk]) -> None:
     """The first machine dies while it signs for one deal. The standby is handed that draft for the other."""
     rogue = Sender(desks[0].client, desks[0].net.key(2))
 
-    async def play(desk: Desk) -> None:
-        read, trade = await desk.client.latest_nonces(2), [Settle({4000: -100, 2000 * desk.number + 1: 100})]
-        terms = {"valid_for_s": 15, "chain_time_ms": read.header.timestamp_ms}
-        draft = Draft(rogue.draft(trade, [desk.number], first_nonce=desk.number, **terms), read)
-        await desk.begin("first", "unsent", [payment(desk.number, 1)])
-        async with Unlucky(desk.client.genesis) as unlucky:
-            with desk.open("first", unlucky) as venue, pytest.raises(UnansweredError):
-                await venue.cosign("deal 1", draft)
-        with desk.open("standby") as venue:
-            await venue.cosign("deal 2", draft)
-            await venue.conclude("deal 2")
+    async def play(desk: Desk) -> tuple[object, ...]:
+        trade = [Settle({4000: -100, 2000 * desk.number + 1: 100})]
+        draft = await offer(desk.client, rogue, trade, {desk.number: DEAL}, desk.number)
+        signed = await desk.sign("first", DEAL, draft)
+        assert isinstance(signed, Batch)
+        refusals = [await desk.sign("standby", DEAL + 1, draft)]
+        await desk.client.submit([signed])
+        # Nor when it was paid long ago, and nobody remembers that.
+        refusals.append(await desk.sign("new", DEAL + 1, draft))
+        return refusals, await desk.withdraw("standby", DEAL + 1), await desk.conclude("first", DEAL)
 
-        await desk.recover("first")
-        with desk.open("first") as venue, pytest.raises(InvalidError, match="co-signed already"):
-            await venue.cosign("deal 1", draft)
-
-    assert await asyncio.gather(*map(play, desks), return_exceptions=True) == [None] * 2
+    assert await asyncio.gather(*map(play, desks)) == [(["bad_draft"] * 2, 0, "committed")] * 2
 
 
-async def test_a_trade_that_was_paid_under_another_label_is_not_called_superseded(desks: list[Desk]) -> None:
-    """The drafter gives each machine the same trade with a label of its own, so their notes are alike."""
+@pytest.mark.parametrize("differs_in", ["its digest", "its nonces"])
+async def test_a_trade_that_was_paid_by_another_draft_is_not_called_superseded(
+    desks: list[Desk], differs_in: str
+) -> None:
+    """The drafter gives each machine a draft of its own, and each machine signs and sends it."""
     rogue = Sender(desks[0].client, desks[0].net.key(2))
 
-    async def play(desk: Desk) -> tuple[list[bool], int]:
-        await desk.pay("first", "before", 1)
-        await desk.recover("standby")
-        read, trade = await desk.client.latest_nonces(2), [payment(desk.number, 100)]
-        terms = {"first_nonce": desk.number, "valid_for_s": 15, "chain_time_ms": read.header.timestamp_ms}
-        one, twin = (Draft(rogue.draft(trade, [desk.number], label=it, **terms), read) for it in (b"1", b"2"))
-        async with Unlucky(desk.client.genesis) as unlucky:
-            with desk.open("first", unlucky) as venue, pytest.raises(UnansweredError):
-                await venue.cosign("deal", one)
-        with desk.open("standby") as venue:
-            await venue.cosign("deal", twin)
-            await venue.conclude("deal")
-        return [await desk.has_committed("first", "deal") for _ in range(2)], await desk.paid()
+    async def play(desk: Desk) -> tuple[list[str], int]:
+        trade, numbers = [payment(desk.number, 100)], {desk.number: DEAL}
+        one = await offer(desk.client, rogue, trade, numbers, desk.number, 60)
+        under = desk.number + 10 * (differs_in == "its nonces")
+        twin = await offer(desk.client, rogue, trade, numbers, under, 60, b"\1" * 32)
+        await desk.sign("first", DEAL, one)
+        await desk.sign("standby", DEAL, twin)
+        told = [await desk.conclude(journal, DEAL) for journal in ("standby", "first", "first")]
+        return told, await desk.paid()
 
-    assert await asyncio.gather(*map(play, desks)) == [([True, True], 101)] * 2
-
-
-async def test_a_trade_that_was_paid_long_ago_is_not_booked_for_a_new_deal(desks: list[Desk]) -> None:
-    """Two journals at once signed two drafts for one id, so a recovery refuses the id and keeps neither."""
-    rogue = Sender(desks[0].client, desks[0].net.key(2))
-
-    async def play(desk: Desk) -> None:
-        await desk.begin("first", "unsent", [payment(desk.number, 1)])
-        with desk.open("first") as first, desk.open("standby") as standby:
-            await standby.check_journal()
-            for nonce, venue in enumerate((first, standby), 2 * desk.number):
-                read = await desk.client.latest_nonces(2)
-                trade = [Settle({4000: -100, 2000 * desk.number + 1: 100})]
-                terms = {"valid_for_s": 15, "chain_time_ms": read.header.timestamp_ms}
-                draft = Draft(rogue.draft(trade, [desk.number], first_nonce=nonce, **terms), read)
-                await venue.cosign("deal", draft)
-                await venue.conclude("deal")
-
-        await desk.recover("new")
-        if desk.number == 0:
-            (desk.net.folder / "old.draft").write_bytes(draft.encode())
-            line = f"cosign sign old.draft --agree {draft.batch.digest.hex()} --out signed.draft --id fresh"
-            assert await desk.command(line, "new") == "bad_draft"
-        else:
-            with desk.open("new") as venue, pytest.raises(InvalidError, match="used already"):
-                await venue.cosign("fresh", draft)
-
-    assert await asyncio.gather(*map(play, desks), return_exceptions=True) == [None] * 2
+    assert await asyncio.gather(*map(play, desks)) == [(["committed"] * 3, 100)] * 2

@@ -11,6 +11,7 @@ from collections.abc import AsyncIterator, Callable, Iterable, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import asynccontextmanager
 from dataclasses import replace
+from functools import partial
 from pathlib import Path
 from typing import NamedTuple, Self, TypeVar
 
@@ -386,8 +387,10 @@ class Venue:
     async def _described(self, draft: Draft) -> Draft:
         named = sorted({account for one in draft.batch.transactions for account in _accounts_of(one)})
         named, reads = named[:MAX_DESCRIBED], []
+        # Any height proves an account's asset and keeper, and the present is unknown to a fast clock.
+        read_account = partial(self._client.account, at_least=0)
         for start in range(0, len(named), READS_AT_ONCE):
-            reads += await asyncio.gather(*map(self._client.account, named[start : start + READS_AT_ONCE]))
+            reads += await asyncio.gather(*map(read_account, named[start : start + READS_AT_ONCE]))
         return replace(draft, reads=tuple(zip(named, (read.encoded for read in reads), strict=True)))
 
     def _seen(self, answer: A) -> A:
