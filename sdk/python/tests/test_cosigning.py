@@ -153,6 +153,17 @@ async def test_a_cosigner_withdraws_when_its_draft_expires_so_no_renewal_can_com
         assert await balance(client, 2000) == OPENING_BALANCE
 
 
+async def test_a_machine_whose_clock_is_fast_can_draft(
+    network: Network, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    true_ns = time.time_ns
+    monkeypatch.setattr(time, "time_ns", lambda: true_ns() + 3600 * 10**9)
+    async with Client(network.genesis) as client:
+        with open_venue(client, network, 0) as buyer:
+            draft = await buyer.draft(PURCHASE, [trade()], {1: SALE})
+    assert (draft.life_s, draft.accounts(network.genesis).keys()) == (10, {0, 2000})
+
+
 async def test_both_sides_draft_and_are_told_of_the_one_that_committed(network: Network) -> None:
     async with Client(network.genesis) as client:
         with open_venue(client, network, 0) as buyer, open_venue(client, network, 1) as seller:
