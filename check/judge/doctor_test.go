@@ -71,13 +71,18 @@ func (d doctor) receipted() *Seen {
 
 // orphan is a batch that waited for its after until it was proved to have expired.
 func (d doctor) orphan() *wire.Batch {
+	return d.expired(func(b *wire.Batch) bool { return b.After.Set })
+}
+
+// expired is the last batch that fits and was proved to have expired.
+func (d doctor) expired(fits func(*wire.Batch) bool) *wire.Batch {
 	var b *wire.Batch
 	d.last(func(s *Seen) bool {
 		if s.Ask != record.Submit || len(s.Answers) != 1 || s.Answers[0].Unused == nil {
 			return false
 		}
 		b, _ = wire.DecodeBatch(s.Batches[0])
-		return b.After.Set
+		return fits(b)
 	})
 	return b
 }
@@ -101,6 +106,7 @@ func (d doctor) commit(b *wire.Batch) {
 	d.rewrite(func(e *wire.Entry) {
 		e.Batches = append(e.Batches, b.Encode())
 		e.Committed = append(e.Committed, wire.Result{Batch: b.Digest(), Venue: b.Venue, FirstNonce: b.FirstNonce,
+			Spare: b.Spare(), Numbers: b.Numbers(),
 			FirstPosition: e.FirstPosition + e.Transactions, Outcomes: make([]wire.Outcome, len(b.Txs))})
 		e.Transactions += uint64(len(b.Txs))
 	})

@@ -86,10 +86,12 @@ fn batches(chain: &Chain) -> [Batch; 2] {
         Transaction::Room(RoomChange::add(AccountId(5), 9)),
         Transaction::Restrict { account: AccountId(3), to: Restriction::Debits },
     ];
-    let sign = |first, after, cosigners, transactions: &[Instruction]| {
+    let sign = |first, after, cosigners: &[VenueId], transactions: &[Instruction]| {
         let (first_nonce, valid_until) = (Nonce(first), Timestamp(9));
         let terms = BatchTerms { chain: chain.id(), venue: VENUE, first_nonce, valid_until, after };
-        Batch::draft(chain, &key(VENUE.0), terms, cosigners, transactions).unwrap()
+        let part = Part { cycle: Digest([7; 32]), spare: 5, numbers: vec![9] };
+        let part = (!cosigners.is_empty()).then_some(part);
+        Batch::of_cycle(chain, &key(VENUE.0), terms, part, cosigners, transactions).unwrap()
     };
     let named = pay(1).with_reference(Reference::new("T-1").unwrap());
     let draft = sign(20, Some(Nonce(6)), &[VenueId(1)][..], &[named]);

@@ -135,7 +135,7 @@ fn clients_need_no_file_and_the_state_is_exported_in_its_form() {
         json!({"restrict": {"account": 0, "to": "debits"}}),
     ];
     site.write("cycle.jsonl", &cycle.map(|line| line.to_string()).join("\n"));
-    let submitted = site.run("submit cycle.jsonl --key north/venue.key --journal j --id a");
+    let submitted = site.run("submit cycle.jsonl --key north/venue.key --journal j --id 1");
     let height = &submitted["batches"][0]["height"];
     let credit = site.run(&format!("statement 1 --key south/venue.key --from {height}"));
     assert_eq!([&credit["account"], &credit["delta"]], [&json!(3), &json!("20")]);
@@ -148,12 +148,13 @@ fn clients_need_no_file_and_the_state_is_exported_in_its_form() {
     let export =
         "export-accounts next.csv --accounts opening.csv --validator 0 --key north/venue.key";
     let exported = site.run(&format!("{export} --to-height {height}"))["exported"].take();
-    let lines =
-        "0,0,0,0,2,,debits,,\n1,1,1,7,,0,,,\n2,0,0,995,,,,,\n3,0,1,24,,,,,\n4,0,0,50,,,,2,1\n";
+    let lines = "0,0,0,0,2,,debits,,,,\n1,1,1,7,,0,,,,,\n2,0,0,995,,,,,,,\n3,0,1,24,,,,,,,\n\
+                 4,0,0,50,,,,2,1,,\n,,0,,,,,,,1048576-2097151,\n";
     assert_eq!(site.read("next.csv").split_once('\n').unwrap().1, lines);
     assert_eq!(site.run(export)["error"]["code"], "file_exists");
     let next = site.run(&format!("{ASSEMBLE} next.csv --out next.toml"));
     assert_eq!(next["accounts_file"], exported);
+    assert_eq!(next["members"]["venues"][0]["used"], json!([["1048576", "2097151"]]));
     assert_eq!([&next["assets"][0]["supply"], &next["assets"][1]["supply"]], ["1019", "7"]);
 }
 
@@ -196,4 +197,39 @@ fn a_mistake_in_the_file_is_named() {
     }
     site.write("ledger.toml", "venues = 2\nassets = ['USD', 'GILT']\naccounts = [{ count = 1, asset = 0, venue = 0, balance = 1 }]");
     assert_eq!(site.run(&format!("{ASSEMBLE} opening.csv"))["error"]["code"], "bad_genesis");
+}
+
+#[test]
+fn a_venue_is_shown_the_ids_that_it_starts_with_and_impossible_ones_are_refused() {
+    let (site, digest) = (Site::new(), "ab".repeat(32));
+    let file = format!(
+        "account,asset,venue,balance,used,open\n0,0,0,5,,\n,,0,,1048576-3145730,\n,,0,,,3 {digest}\n"
+    );
+    site.write("opening.csv", &file);
+    site.assemble();
+    let confirm = "genesis confirm genesis.toml --accounts opening.csv --contribution";
+    let says = |venue: &str, words: &str| {
+        let said = site.command(&format!("{confirm} {venue}/venue.toml")).output().unwrap().stdout;
+        assert!(String::from_utf8(said).unwrap().contains(words), "{words}");
+    };
+    says("north", "  1 to 3 (nonces 1048576 to 3145730)\n  3 is only partly paid");
+    says("south", "None of your ids is used");
+
+    let runs = Vec::from_iter((0..4096).map(|run| format!(",,0,,{0}-{0},\n", 2 * run)));
+    let mistakes = [
+        ("1048576-3145730", "3145730-1048576", "line 3: `used`"),
+        ("1048576-3145730", "1.04858E+6", "line 3: `used`"),
+        (",,0,,1048576", "1,0,0,5,1048576", "line 3: a line with `used` or `open`"),
+        ("0,0,0,5,,\n", "0,0,0,5,,\n,,0,,0-1048576,\n", "do not overlap"),
+        ("0,0,0,5,,\n", &format!("0,0,0,5,,\n{}", runs.concat()), "at most 4,096 runs"),
+        ("0,0,0,5,,\n", "0,0,0,5,,\n,,2,,0-9,\n", "venue 2 is not in the genesis"),
+        ("3 ab", "3 xx", "line 4: `open`"),
+        ("3 ab", "2 ab", "not partly used"),
+        ("3 ab", "4 ab", "not partly used"),
+        ("3 ab", &format!("3 {digest}\n,,0,,,3 ab"), "in rising order"),
+    ];
+    for (right, wrong, words) in mistakes {
+        site.write("wrong.csv", &file.replace(right, wrong));
+        site.refuses(&format!("{ASSEMBLE} wrong.csv --out wrong.toml"), words);
+    }
 }

@@ -2,8 +2,9 @@
 //!
 //! Whoever wrote the file need not be trusted: it gives only a state that transactions could have.
 
+use tidewater_types::protocol::MAX_OPEN_CYCLES;
 use tidewater_types::state::{Meter, Profile, VenueState};
-use tidewater_types::{AccountId, Genesis};
+use tidewater_types::{AccountId, Genesis, Nonce, VenueId};
 
 use crate::opening::Opening;
 use crate::venues::Venues;
@@ -20,6 +21,7 @@ pub struct Listing {
     balances: Balances,
     profiles: Profiles,
     supplies: Vec<u64>,
+    venues: Vec<VenueState>,
 }
 
 impl Listing {
@@ -30,6 +32,7 @@ impl Listing {
             balances: Balances::reserve(opening.capacity(), opening.accounts()),
             profiles: Profiles::from_pages(Vec::new()),
             supplies: vec![0; opening.assets],
+            venues: vec![VenueState::default(); opening.venues],
             opening,
         }
     }
@@ -72,6 +75,24 @@ impl Listing {
         Ok(())
     }
 
+    /// Starts `venue` with the nonces that it used, and the cycles that it left open, on an earlier
+    /// chain. Its quota of accounts begins afresh.
+    pub fn carry_over(&mut self, venue: VenueId, past: VenueState) -> Result<(), &'static str> {
+        let VenueState { used, open, .. } = past;
+        let is_partly_used = |number| {
+            let nonces = Nonce::all_of(number);
+            Nonce::is_number(number) && used.overlaps(nonces.clone()) && !used.contains_all(nonces)
+        };
+        if open.len() > MAX_OPEN_CYCLES || !open.is_sorted_by(|below, above| below.0 < above.0) {
+            return Err("must have at most 256 open cycles, in rising order");
+        } else if !open.iter().all(|&(number, _)| is_partly_used(number)) {
+            return Err("has an open cycle whose nonces are not partly used");
+        }
+        let state = self.venues.get_mut(venue.index()).ok_or("is not in the genesis")?;
+        *state = VenueState { opened: 0, used, open };
+        Ok(())
+    }
+
     /// The state, with its root fresh.
     pub fn finish(self) -> Result<State, Unfit> {
         let count = self.profiles.count();
@@ -89,7 +110,7 @@ impl Listing {
                 return Err(Unfit(id, "has a funder that is not another account of its asset"));
             }
         }
-        let venues = Venues::new(vec![VenueState::default(); self.opening.venues]);
+        let venues = Venues::new(self.venues);
         Ok(State::assemble(self.opening, self.balances, self.profiles, venues))
     }
 }

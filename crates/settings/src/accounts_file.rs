@@ -1,24 +1,29 @@
 //! The file of opening accounts that a genesis may name by its digest: CSV, with a line for each.
 //!
+//! Further lines give the nonces that venues have used on an earlier chain. They are in this file so
+//! that nobody can carry over the balances and forget which ids have paid into them.
+//!
 //! It is only ever streamed, and whether it is the right file is known only at its end. So nothing
 //! that was read may be kept unless the reader has finished without an error.
 
+use std::collections::BTreeMap;
 use std::fs::File;
 use std::io::{self, BufWriter, Read, Write};
+use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
 use std::str::FromStr;
 use std::sync::Arc;
 
 use csv::StringRecord;
 use tidewater_ledger::{Listing, State, Unfit};
-use tidewater_types::state::{Capped, Metering, Profile, Restriction, VenueSet};
-use tidewater_types::{AccountId, AccountsFile, AssetId, Chain, Digest, VenueId};
+use tidewater_types::state::{Capped, Metering, Profile, Restriction, VenueSet, VenueState};
+use tidewater_types::{AccountId, AccountsFile, AssetId, Chain, Digest, Nonce, VenueId};
 
 use super::{FileError, FileKind};
 
 const ACCOUNTS: FileKind = FileKind::new("accounts file", "bad_accounts_file");
 /// A file has these columns in this order, and may leave out any from `funder` on.
-const COLUMNS: [&str; 9] = [
+const COLUMNS: [&str; 11] = [
     "account",
     "asset",
     "venue",
@@ -28,8 +33,12 @@ const COLUMNS: [&str; 9] = [
     "restriction",
     "meter_on",
     "meter_for",
+    "used",
+    "open",
 ];
 const REQUIRED_COLUMNS: usize = 4;
+/// The rest are for the lines about venues.
+const ACCOUNT_COLUMNS: usize = 9;
 
 /// The state at height 0. `accounts_file` is read only if the genesis names one.
 pub fn opening_state(chain: &Chain, accounts_file: &Path) -> Result<State, FileError> {
@@ -38,9 +47,14 @@ pub fn opening_state(chain: &Chain, accounts_file: &Path) -> Result<State, FileE
     };
     let unfit = |unfit: Unfit| ACCOUNTS.error(accounts_file, unfit);
     let mut listing = Listing::new(chain.genesis());
-    for account in Accounts::open(accounts_file, Some(expected))? {
+    let mut accounts = Accounts::open(accounts_file, Some(expected))?;
+    for account in &mut accounts {
         let (profile, balance) = account?;
         listing.push(&profile, balance).map_err(unfit)?;
+    }
+    for (venue, past) in accounts.venues {
+        let refuse = |problem| ACCOUNTS.error(accounts_file, format!("venue {venue} {problem}"));
+        listing.carry_over(venue, past).map_err(refuse)?;
     }
     listing.finish().map_err(unfit)
 }
@@ -52,34 +66,52 @@ pub fn survey_accounts(path: &Path) -> Result<AccountsFile, FileError> {
     Ok(accounts.found())
 }
 
-/// Writes every account of `state`, meters included. The file appears only when it is whole.
+/// Writes every account of `state`, meters included, and then every venue's used nonces and open
+/// cycles. The file appears only when it is whole.
 pub fn save_accounts(path: &Path, state: &State) -> Result<(), FileError> {
-    save_lines(path, state, (0..state.account_count()).map(AccountId))
+    save(path, &COLUMNS, |out| {
+        for id in (0..state.account_count()).map(AccountId) {
+            write_account(state, id, out)?;
+            writeln!(out, ",,")?;
+        }
+        for (venue, VenueState { used, open, .. }) in state.venues().iter().enumerate() {
+            for run in used.runs() {
+                writeln!(out, ",,{venue},,,,,,,{}-{},", run.start(), run.end())?;
+            }
+            for (number, digest) in open {
+                writeln!(out, ",,{venue},,,,,,,,{number} {digest}")?;
+            }
+        }
+        Ok(())
+    })
 }
 
-/// The same for the accounts that one venue keeps, and their meters.
+/// The same for only the accounts that one venue keeps, and their meters.
 pub fn save_accounts_of(path: &Path, state: &State, keeper: VenueId) -> Result<(), FileError> {
     let is_kept = |&id: &AccountId| state.profiles().get(id).is_some_and(|one| one.venue == keeper);
-    save_lines(path, state, (0..state.account_count()).map(AccountId).filter(is_kept))
+    save(path, &COLUMNS[..ACCOUNT_COLUMNS], |out| {
+        let mut ids = (0..state.account_count()).map(AccountId).filter(is_kept);
+        ids.try_for_each(|id| write_account(state, id, out).and_then(|()| writeln!(out)))
+    })
 }
 
-fn save_lines(
+fn save(
     path: &Path,
-    state: &State,
-    mut ids: impl Iterator<Item = AccountId>,
+    columns: &[&str],
+    write_lines: impl FnOnce(&mut BufWriter<File>) -> io::Result<()>,
 ) -> Result<(), FileError> {
     let draft = path.with_added_extension("draft");
-    let mut write = || -> io::Result<()> {
+    let write = || -> io::Result<()> {
         let mut out = BufWriter::new(File::create(&draft)?);
-        writeln!(out, "{}", COLUMNS.join(","))?;
-        ids.try_for_each(|id| write_line(state, id, &mut out))?;
+        writeln!(out, "{}", columns.join(","))?;
+        write_lines(&mut out)?;
         out.into_inner()?.sync_all()?;
         std::fs::rename(&draft, path)
     };
     write().map_err(|error| ACCOUNTS.error(path, error))
 }
 
-fn write_line(state: &State, id: AccountId, out: &mut impl Write) -> io::Result<()> {
+fn write_account(state: &State, id: AccountId, out: &mut impl Write) -> io::Result<()> {
     let account = state.account(id).expect("numbers are dense");
     let funder = account.funder.map(|funder| funder.to_string()).unwrap_or_default();
     let mandates: Vec<_> = account.mandates.iter().map(VenueId::to_string).collect();
@@ -89,8 +121,8 @@ fn write_line(state: &State, id: AccountId, out: &mut impl Write) -> io::Result<
         write!(out, "{}", account.restriction.code())?;
     }
     match account.meter_of {
-        Some(Capped { account, venue }) => writeln!(out, ",{account},{venue}"),
-        None => writeln!(out, ",,"),
+        Some(Capped { account, venue }) => write!(out, ",{account},{venue}"),
+        None => write!(out, ",,"),
     }
 }
 
@@ -103,6 +135,8 @@ pub struct Accounts {
     places: [Option<usize>; COLUMNS.len()],
     line: StringRecord,
     count: u32,
+    /// What the lines about venues have said so far.
+    venues: BTreeMap<VenueId, VenueState>,
 }
 
 struct Hashed(File, blake3::Hasher);
@@ -132,7 +166,8 @@ impl Accounts {
             let problem = format!("the heading must be `{required}`, and then any of `{optional}`");
             return Err(ACCOUNTS.error(path, problem).at_line(1));
         }
-        Ok(Self { path: path.into(), expected, reader, places, line: <_>::default(), count: 0 })
+        let (line, venues) = Default::default();
+        Ok(Self { path: path.into(), expected, reader, places, line, count: 0, venues })
     }
 
     fn found(&self) -> AccountsFile {
@@ -143,15 +178,46 @@ impl Accounts {
     }
 
     fn read(&mut self) -> Result<Option<(Profile, u64)>, FileError> {
-        let more = self.reader.read_record(&mut self.line);
-        if !more.map_err(|error| ACCOUNTS.error(&self.path, error))? {
-            return self.check_digest().map(|()| None);
+        loop {
+            let more = self.reader.read_record(&mut self.line);
+            if !more.map_err(|error| ACCOUNTS.error(&self.path, error))? {
+                return self.check_digest().map(|()| None);
+            }
+            let line = self.line.position().map_or(0, |position| position.line() as usize);
+            let account = self.take_line();
+            let refuse = |problem| ACCOUNTS.error(&self.path, problem).at_line(line);
+            if let Some(account) = account.map_err(refuse)? {
+                return Ok(Some(account));
+            }
         }
-        let line = self.line.position().map_or(0, |position| position.line() as usize);
-        let refuse = |problem| ACCOUNTS.error(&self.path, problem).at_line(line);
-        let account = self.parse().map_err(refuse)?;
-        self.count = self.count.checked_add(1).ok_or_else(|| refuse("too many accounts".into()))?;
-        Ok(Some(account))
+    }
+
+    /// The account on this line, unless the line is about a venue.
+    fn take_line(&mut self) -> Result<Option<(Profile, u64)>, String> {
+        let cells = self.cells();
+        let [_, _, venue, .., used, open] = cells;
+        if used.1.is_empty() && open.1.is_empty() {
+            let account = self.parse()?;
+            self.count = self.count.checked_add(1).ok_or("too many accounts")?;
+            return Ok(Some(account));
+        }
+        if cells.iter().filter(|cell| !cell.1.is_empty()).count() != 2 {
+            return Err("a line with `used` or `open` has that and its `venue`, and no more".into());
+        }
+        let venue = VenueId(venue.number()?);
+        if open.1.is_empty() {
+            let run = used.run()?;
+            let problem = "a venue's `used` must be in at most 4,096 runs, which do not overlap";
+            self.venues.entry(venue).or_default().used.insert(run).or(Err(problem))?;
+        } else {
+            let cycle = open.cycle()?;
+            self.venues.entry(venue).or_default().open.push(cycle);
+        }
+        Ok(None)
+    }
+
+    fn cells(&self) -> [Cell<'_>; COLUMNS.len()] {
+        std::array::from_fn(|at| Cell(COLUMNS[at], self.places[at].map_or("", |at| &self.line[at])))
     }
 
     fn check_digest(&self) -> Result<(), FileError> {
@@ -164,9 +230,8 @@ impl Accounts {
     }
 
     fn parse(&self) -> Result<(Profile, u64), String> {
-        let cell = |at: usize| Cell(COLUMNS[at], self.places[at].map_or("", |at| &self.line[at]));
-        let [id, asset, venue, balance, funder, mandates, restriction, meter_on, meter_for] =
-            std::array::from_fn(cell);
+        let [id, asset, venue, balance, funder, mandates, restriction, meter_on, meter_for, ..] =
+            self.cells();
         if id.number::<u32>()? != self.count {
             return Err(format!("account {} must come next: numbers have no gaps", self.count));
         }
@@ -216,6 +281,23 @@ impl Cell<'_> {
             return Ok(VenueSet::default());
         }
         self.1.split(' ').map(|venue| Cell(self.0, venue).number().map(VenueId)).collect()
+    }
+
+    fn run(self) -> Result<RangeInclusive<Nonce>, String> {
+        let nonce = |text: &str| text.parse().ok().map(Nonce);
+        let run =
+            self.1.split_once('-').and_then(|(first, last)| Some(nonce(first)?..=nonce(last)?));
+        let problem =
+            || format!("`{}` must be a first and a last nonce, such as 0-1048575", self.0);
+        run.filter(|run| !run.is_empty()).ok_or_else(problem)
+    }
+
+    fn cycle(self) -> Result<(u64, Digest), String> {
+        let digest_of = |text| blake3::Hash::from_hex(text).ok().map(|hash| Digest(hash.into()));
+        let parts = self.1.split_once(' ');
+        let cycle = parts.and_then(|(id, digest)| id.parse().ok().zip(digest_of(digest)));
+        cycle
+            .ok_or_else(|| format!("`{}` must be an id and a digest, with a space between", self.0))
     }
 
     fn restriction(self) -> Result<Restriction, String> {

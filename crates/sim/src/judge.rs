@@ -5,6 +5,7 @@
 //! counts quorums and nonces by itself, so that a mistake in the product's counting is not shared.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -12,7 +13,7 @@ use serde::Serialize;
 use tidewater_consensus::{Orderer, ParcelId, Slot, Vertex};
 use tidewater_ledger::{Block, State, reference};
 use tidewater_types::{
-    AccountId, AccountProof, Batch, Chain, Digest, Height, HeightRecord, Round, ValidatorId,
+    AccountId, AccountProof, Batch, Chain, Digest, Height, HeightRecord, Nonce, Round, ValidatorId,
     ValidatorSet, VenueId, Wire,
 };
 use tidewater_validator::{HeaderSignature, Hinted, Memory, Parcel, Recovered};
@@ -81,7 +82,8 @@ pub(super) struct Judge {
     chain: Arc<Chain>,
     log: Vec<Arc<HeightRecord>>,
     reference: State,
-    used_nonces: BTreeSet<(VenueId, u64)>,
+    /// The last nonce of each run that a batch used, by its venue and first nonce.
+    used_nonces: BTreeMap<(VenueId, Nonce), Nonce>,
     /// When each batch left its venue for the first time.
     first_sent: BTreeMap<Digest, Duration>,
     /// Since when no quorum has been up and connected.
@@ -112,7 +114,7 @@ impl Judge {
             reference: State::genesis(chain.genesis()),
             chain,
             log: Vec::new(),
-            used_nonces: BTreeSet::new(),
+            used_nonces: BTreeMap::new(),
             first_sent: BTreeMap::new(),
             stalled_since: None,
             signed_headers: BTreeMap::new(),
@@ -140,10 +142,15 @@ impl Judge {
 
     /// Whether a batch has a final answer: one of its nonces has committed, or it has expired.
     pub(super) fn is_settled(&self, batch: &Batch) -> bool {
-        let (terms, nonces) = (batch.terms(), batch.nonces());
-        let nonces = (terms.venue, nonces.start().0)..=(terms.venue, nonces.end().0);
-        self.used_nonces.range(nonces).next().is_some()
+        let terms = batch.terms();
+        self.has_used(terms.venue, &batch.nonces())
             || self.log.last().is_some_and(|last| last.header().timestamp > terms.valid_until)
+    }
+
+    fn has_used(&self, venue: VenueId, nonces: &RangeInclusive<Nonce>) -> bool {
+        let nearest =
+            self.used_nonces.range((venue, Nonce(0))..=(venue, *nonces.end())).next_back();
+        nearest.is_some_and(|(_, last)| last >= nonces.start())
     }
 
     pub(super) fn venue_sent(&mut self, batch: &Batch, now: Duration) {
@@ -286,10 +293,14 @@ impl Judge {
             if self.stalled_since.is_some_and(|since| since < sent) {
                 return wrong("commits a batch that has never met a quorum".into());
             }
-            for nonce in result.nonces().start().0..=result.nonces().end().0 {
-                if !self.used_nonces.insert((result.venue, nonce)) {
-                    return wrong(format!("commits nonce {nonce} of venue {} again", result.venue));
+            for (venue, nonces) in result.spent() {
+                let (first, last) = (*nonces.start(), *nonces.end());
+                if self.has_used(venue, &nonces) {
+                    return wrong(format!(
+                        "commits a nonce from {first} to {last} of venue {venue} again"
+                    ));
                 }
+                self.used_nonces.insert((venue, first), last);
             }
         }
         Ok(())

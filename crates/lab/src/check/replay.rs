@@ -88,16 +88,18 @@ impl Replay {
         self.ordered += record.batches.iter().map(|batch| batch.count() as u64).sum::<u64>();
         let mut position = record.header().first_position;
         for result in &record.results {
-            let (venue, (first, last)) = (result.venue, result.nonces().into_inner());
-            let nearest = self.nonces.range((venue, Nonce(0))..=(venue, last)).next_back();
-            if let Some((_, (_, earlier))) = nearest.filter(|(_, (end, _))| *end >= first) {
-                let evidence = format!(
-                    "nonces {first} to {last} of venue {venue} committed at position {position}, \
-                     but the batch at position {earlier} had used one of them"
-                );
-                self.violations.add(Promise::NonceOnce, evidence);
+            for (venue, nonces) in result.spent() {
+                let (first, last) = nonces.into_inner();
+                let nearest = self.nonces.range((venue, Nonce(0))..=(venue, last)).next_back();
+                if let Some((_, (_, earlier))) = nearest.filter(|(_, (end, _))| *end >= first) {
+                    let evidence = format!(
+                        "nonces {first} to {last} of venue {venue} committed at position \
+                         {position}, but the batch at position {earlier} had used one of them"
+                    );
+                    self.violations.add(Promise::NonceOnce, evidence);
+                }
+                self.nonces.insert((venue, first), (last, position));
             }
-            self.nonces.insert((venue, first), (last, position));
             self.committed.entry(result.batch).or_insert(HeldReceipt::of(record.header(), result));
             position = position + result.outcomes.len() as u64;
         }

@@ -3,12 +3,13 @@
 use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
+use tidewater_types::protocol::CYCLE_NONCES;
 use tidewater_types::{
-    AccountId, AssetId, Batch, Genesis, Mandates, Nonce, Posting, Restriction, RoomChange,
-    Transaction, VenueId,
+    AccountId, AssetId, Batch, Digest, Genesis, Mandates, Nonce, Part, Posting, Restriction,
+    RoomChange, Transaction, VenueId,
 };
 
-use super::{NOW, batch, cosigned, genesis, range, terms};
+use super::{NOW, batch, cosigned, genesis, range, terms, with_part};
 
 /// Enough for a keeper that does not sign, a batch's venue, and two cosigners.
 const VENUES: u16 = 4;
@@ -113,6 +114,30 @@ impl World {
             batches.push(cosigned(terms, &cosigners, &transactions));
         }
         batches
+    }
+
+    /// Parts of cycles, trades and withdrawals, which fight over a few numbers from `first` on.
+    pub fn numbered(&mut self, first: u64, count: usize) -> Vec<Batch> {
+        let one = |_| {
+            let (venue, numbers) = (self.rng.random_range(0..VENUES), first..first + 6);
+            let (start, count) = (self.rng.random_range(0..3), self.rng.random_range(1..3));
+            let rest = CYCLE_NONCES - start - count;
+            let spares = [0, 0, 0, rest, rest, rest - 1, rest + 1, rest + CYCLE_NONCES];
+            let share = *[0.0, 0.0, 0.5].choose(&mut self.rng).unwrap();
+            let others = (0..VENUES).filter(|&other| other != venue && self.rng.random_bool(share));
+            let cosigners: Vec<_> = others.collect();
+            let part = Part {
+                cycle: Digest([self.rng.random_range(0..2); 32]),
+                spare: *spares.choose(&mut self.rng).unwrap(),
+                numbers: cosigners.iter().map(|_| self.rng.random_range(numbers.clone())).collect(),
+            };
+            let part = self.rng.random_ratio(9, 10).then_some(part);
+            let mut terms = terms(venue, self.rng.random_range(numbers) * CYCLE_NONCES + start);
+            terms.after = self.rng.random_ratio(1, 10).then_some(terms.first_nonce - 1);
+            let transactions: Vec<_> = (0..count).map(|_| self.transaction(venue)).collect();
+            with_part(terms, part, &cosigners, &transactions)
+        };
+        (0..count).map(one).collect()
     }
 
     fn odd(&mut self) -> bool {

@@ -11,8 +11,8 @@ use std::collections::BTreeSet;
 use common::{World, block};
 use model::Model;
 use rand::RngExt;
-use tidewater_ledger::{Hasher, OneThread, Partitioning, State, reference};
-use tidewater_types::{AccountId, Outcome};
+use tidewater_ledger::{Hasher, OneThread, Partitioning, Restore, State, reference};
+use tidewater_types::{AccountId, DropReason, Outcome};
 
 #[test]
 fn the_reference_follows_the_rules_and_its_root_equals_a_rebuild_with_any_simd() {
@@ -46,4 +46,31 @@ fn the_reference_follows_the_rules_and_its_root_equals_a_rebuild_with_any_simd()
         }
     }
     assert_eq!(seen.len(), 12, "not every outcome came up: {seen:?}");
+}
+
+#[test]
+fn numbered_batches_follow_the_rules_and_a_snapshot_keeps_their_open_cycles() {
+    let (mut trades, mut other_cycles, mut open) = (0, 0, 0);
+    for seed in 0..120 {
+        let mut world = World::new(seed, 0);
+        let (mut state, mut model) = (State::genesis(&world.genesis), Model::new(&world.genesis));
+        for first in [0, 0, 5, 5, 1 << 40, 1 << 40] {
+            let batches = world.numbered(first, 40);
+            let executed = reference::execute(&mut state, block(&batches));
+            assert_eq!(executed, model.execute(&batches), "seed {seed}");
+            assert_eq!(state.root(), model.root(), "seed {seed}");
+            trades += executed.results.iter().filter(|one| !one.numbers.is_empty()).count();
+            other_cycles +=
+                executed.dropped.iter().filter(|one| one.1 == DropReason::OtherCycle).count();
+            open += state.venues()[0].open.len();
+
+            let (root, manifest) = (state.root(), state.begin_snapshot());
+            let mut restore = Restore::new(&world.genesis, root, &manifest).unwrap();
+            while let Some((index, piece)) = state.next_piece() {
+                restore.add(index, &piece).unwrap();
+            }
+            state = restore.finish().unwrap();
+        }
+    }
+    assert!(trades.min(other_cycles).min(open) > 100, "{trades}, {other_cycles}, {open}");
 }

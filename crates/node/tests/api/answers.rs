@@ -111,3 +111,62 @@ async fn thousands_of_one_transaction_batches_each_get_their_own_receipt() {
         assert_eq!(receipt(&reply).result.first_nonce, Nonce(nonce));
     }
 }
+
+/// A batch of one no-op that has a part. Its cosigner is venue 1, if it has a number for that.
+fn numbered(network: &Network, venue: u16, first: Nonce, spare: u64, numbers: &[u64]) -> Batch {
+    let (chain, cosigners) = (&network.chain, &[VenueId(1)][..numbers.len()]);
+    let terms = BatchTerms { venue: VenueId(venue), ..network.terms(first.0) };
+    let part = Some(Part { cycle: Digest([7; 32]), spare, numbers: numbers.into() });
+    let noop = [Transaction::Noop {}];
+    let batch = Batch::of_cycle(chain, &venue_key(venue), terms, part, cosigners, &noop).unwrap();
+    if numbers.is_empty() {
+        batch
+    } else {
+        batch.cosigned(chain, VenueId(1), &venue_key(1)).unwrap()
+    }
+}
+
+#[tokio::test]
+async fn a_trade_answers_for_every_nonce_of_every_signer_even_from_the_disk() {
+    let mut network = Network::start().await;
+    let (ours, theirs) = (Nonce::all_of(1 << 40), Nonce::all_of((1 << 44) - 1));
+    let trade = |first, spare| numbered(&network, 0, first, spare, &[(1 << 44) - 1]);
+    let (trade, again) = (trade(*ours.start(), (1 << 20) - 1), trade(Nonce(0), 0));
+    let paid = receipt(&network.submit(0, &[trade], WAIT).await[0]).result.clone();
+    let dropped = Reply::NotFinal(Progress::Dropped(DropReason::OtherCycle));
+    assert_eq!(network.submit(0, &[again], WAIT).await, [dropped]);
+
+    network.restart(1);
+    for id in 0..VALIDATORS {
+        let rivals = [(0, *ours.end(), 0), (1, *theirs.start() - 9, 9), (1, *theirs.end(), 0)];
+        let rivals =
+            rivals.map(|(venue, first, spare)| numbered(&network, venue, first, spare, &[]));
+        for reply in network.submit(id, &rivals, WAIT).await {
+            let Reply::Final(Answer::Superseded(taker)) = reply else { panic!("{reply:?}") };
+            assert_eq!(taker.result, paid);
+        }
+        for (venue, nonce) in [(0, ours.end()), (1, theirs.end())] {
+            let (_, found) = network.get(id, &format!("/v1/venues/{venue}/nonces/{nonce}")).await;
+            assert_eq!(found["committed"]["result"]["first_nonce"], ours.start().to_string());
+            let lookup: Lookup = serde_json::from_value(found).unwrap();
+            lookup.verify(&network.chain, VenueId(venue), *nonce).unwrap();
+        }
+    }
+}
+
+#[tokio::test]
+async fn json_never_has_a_nonce_that_a_reader_could_round() {
+    let network = Network::start().await;
+    let first = *Nonce::all_of(1 << 40).start() + 1;
+    let batch = numbered(&network, 0, first, 2, &[]);
+    let mut body = json!({"batches": [BatchJson::from(&batch)]});
+    assert_eq!(body["batches"][0]["first_nonce"], "1152921504606846977");
+    body["batches"][0]["first_nonce"] = first.0.into();
+    let (_, sent) = network.post_json("/v1/batches?wait_ms=30000", &body).await;
+    let receipt = &sent["replies"][0]["final"]["committed"];
+    assert_eq!(receipt["result"]["first_nonce"], "1152921504606846977");
+    let height = &receipt["certified"]["header"]["height"];
+    let (_, leaf) = network.get(0, &format!("/v1/venues/0/nonces?min_height={height}")).await;
+    assert_eq!(leaf["used"], json!([["1152921504606846977", "1152921504606846979"]]));
+    assert_eq!(leaf["open"], json!([[1u64 << 40, Digest([7; 32])]]));
+}

@@ -8,7 +8,7 @@ use std::fmt;
 
 use serde::Serialize;
 use tidewater_ledger::State;
-use tidewater_types::state::Profile;
+use tidewater_types::state::{Profile, VenueState};
 use tidewater_types::{AccountId, Asset, AssetId, Restriction, VenueId, amount};
 
 /// The most runs of a venue's own accounts that are shown one by one.
@@ -26,6 +26,9 @@ pub struct Holdings {
     rights_of_others: Vec<Finding>,
     /// Its own mandates, funders and restrictions.
     arrangements: Vec<Finding>,
+    /// In JSON this is in its entry among the members.
+    #[serde(skip)]
+    ids: VenueState,
 }
 
 #[derive(Serialize)]
@@ -192,7 +195,8 @@ impl Holdings {
         }
         let (rights_of_others, arrangements) =
             survey.found.into_values().partition(|one| one.kind <= Tie::IdleFunder);
-        Self { accounts, more_accounts, rights_of_others, arrangements }
+        let ids = state.venues()[me.index()].clone();
+        Self { accounts, more_accounts, rights_of_others, arrangements, ids }
     }
 
     pub fn write(&self, f: &mut fmt::Formatter<'_>, assets: &[Asset]) -> fmt::Result {
@@ -221,7 +225,29 @@ impl Holdings {
             }
             findings.iter().try_for_each(|one| writeln!(f, "  {}", one.words(assets)))?;
         }
+        self.write_ids(f)?;
         writeln!(f)
+    }
+
+    /// Every one is shown. An id that is left out would be paid again, and one that is added never.
+    fn write_ids(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        if self.ids.used.runs().len() == 0 {
+            return writeln!(
+                f,
+                "None of your ids is used. One that an earlier chain paid can be paid again."
+            );
+        }
+        writeln!(
+            f,
+            "Your ids that are used, and that this chain will not pay. Compare them with your books:"
+        )?;
+        for (first, last) in self.ids.used.runs().map(|run| run.into_inner()) {
+            writeln!(f, "  {} to {} (nonces {first} to {last})", first.cycle(), last.cycle())?;
+        }
+        for (number, digest) in &self.ids.open {
+            writeln!(f, "  {number} is only partly paid, as the cycle with digest {digest}")?;
+        }
+        Ok(())
     }
 }
 

@@ -9,9 +9,10 @@ use serde::Serialize;
 use serde_json::Value;
 use tidewater_ledger::State;
 use tidewater_types::contribution::is_private_api;
+use tidewater_types::state::VenueState;
 use tidewater_types::{
     AccountId, AccountsFile, Asset, AssetId, Chain, Digest, Genesis, Protocol, PublicKey,
-    ValidatorEntry, amount,
+    UsedNonces, ValidatorEntry, amount,
 };
 
 use super::holdings::Holdings;
@@ -55,6 +56,9 @@ struct VenueEntry {
     key: PublicKey,
     /// What it keeps of each asset in which it has an account, if the accounts are known.
     keeps: Option<BTreeMap<AssetId, Kept>>,
+    /// The nonces that it starts with used, and the cycles that it starts with partly paid.
+    used: Option<UsedNonces>,
+    open: Option<Vec<(u64, Digest)>>,
 }
 
 #[derive(Clone, Default, Serialize)]
@@ -125,7 +129,8 @@ impl Summary {
             let (address, api) = (address.escape_debug(), api.escape_debug());
             writeln!(f, "  validator {number}  {key}  at {address}, API {api}{warning}")?;
         }
-        for (number, VenueEntry { key, keeps }) in self.members.venues.iter().enumerate() {
+        for (number, VenueEntry { key, keeps, used, .. }) in self.members.venues.iter().enumerate()
+        {
             write!(f, "  venue {number}  {key}")?;
             if let Some(keeps) = keeps {
                 let accounts: u32 = keeps.values().map(|kept| kept.accounts).sum();
@@ -133,6 +138,9 @@ impl Summary {
                 for (asset, kept) in keeps.iter().filter(|(_, kept)| kept.balance > 0) {
                     write!(f, ", {}", assets[asset.index()].display(kept.balance))?;
                 }
+            }
+            if let Some(last) = used.as_ref().and_then(|used| used.runs().next_back()) {
+                write!(f, ", and has used ids up to {}", last.end().cycle())?;
             }
             writeln!(f)?;
         }
@@ -151,8 +159,13 @@ fn venues(genesis: &Genesis, opening: Option<&State>) -> Vec<VenueEntry> {
             }
         }
     }
-    let entry = |(key, keeps)| VenueEntry { key, keeps: opening.map(|_| keeps) };
-    genesis.venues.iter().cloned().zip(keeps).map(entry).collect()
+    let entry = |(number, (key, keeps))| {
+        let leaf = opening.and_then(|state| state.venues().get(number));
+        let (used, open) =
+            leaf.map(|leaf: &VenueState| (leaf.used.clone(), leaf.open.clone())).unzip();
+        VenueEntry { key, keeps: opening.map(|_| keeps), used, open }
+    };
+    genesis.venues.iter().cloned().zip(keeps).enumerate().map(entry).collect()
 }
 
 impl fmt::Display for Summary {
