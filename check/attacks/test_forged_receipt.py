@@ -32,7 +32,7 @@ EVERY_KIND = [
 @pytest.fixture
 def receipt(net: Workspace) -> Any:
     net.write("one.jsonl", '{"settle": [[0, -1], [2000, 1]], "ref": "T-1"}\n')
-    net.run(f"submit one.jsonl {venue(0)} --id one --receipts receipts")
+    net.run(f"submit one.jsonl {venue(0)} --id 1 --receipts receipts")
     [file] = (net.folder / "receipts").iterdir()
     net.run(f"verify {file}")
     return json.loads(file.read_text())
@@ -41,7 +41,7 @@ def receipt(net: Workspace) -> Any:
 @pytest.fixture
 def rich_receipt(net: Workspace) -> Any:
     net.write("all.jsonl", "\n".join(map(json.dumps, EVERY_KIND)))
-    net.run(f"submit all.jsonl {venue(0)} --id all --receipts .")
+    net.run(f"submit all.jsonl {venue(0)} --id 0 --receipts .")
     net.run("verify 0-0.json")
     return json.loads((net.folder / "0-0.json").read_text())
 

@@ -33,7 +33,7 @@ def start_liar(net: Workspace, mode: str) -> str:
 def stale(net: Workspace, request: pytest.FixtureRequest) -> str:
     """North has just paid, and the liar gives answers from before that."""
     through_liar = start_liar(net, request.param)
-    net.run(f"submit one.jsonl {venue(0)} --id one")
+    net.run(f"submit one.jsonl {venue(0)} --id 0")
     return through_liar
 
 
@@ -70,7 +70,7 @@ def test_books_and_history_until_now_have_the_last_payment(net: Workspace, stale
 
 def test_nothing_is_called_the_present_while_the_chain_is_stalled(net: Workspace) -> None:
     stale = start_liar(net, "stale")
-    height = net.json(f"submit one.jsonl {venue(0)} --id one")["batches"][0]["height"]
+    height = net.json(f"submit one.jsonl {venue(0)} --id 0")["batches"][0]["height"]
     net.run(f"audit --validator 1 --to-height {height}")
     for validator in json.loads((net.folder / "net/localnet.json").read_text())["validators"][2:]:
         os.kill(validator["pid"], signal.SIGKILL)
@@ -91,7 +91,7 @@ def test_a_statement_from_beyond_the_present_is_not_called_verified(net: Workspa
 @pytest.mark.anyio
 async def test_a_receipt_that_the_command_keeps_is_good_for_python(net: Workspace) -> None:
     through_liar = start_liar(net, "sides")
-    ids = [f"cycle-{number}" for number in range(5)]
+    ids = range(5)
     for one in ids:
         net.run(f"submit one.jsonl {venue(0)} --id {one} {through_liar}")
     async with Client(net.genesis()) as client:

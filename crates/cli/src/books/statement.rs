@@ -87,7 +87,7 @@ fn write_sheet(
         Number("height", 8),
         Number("position", 10),
         Number("venue", 5),
-        Number("nonce", 10),
+        Number("nonce", 17),
         Text("cause", 7),
         Number("amount", 16),
         Number("balance", 18),

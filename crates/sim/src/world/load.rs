@@ -28,6 +28,10 @@ impl World<'_> {
                 let clock = self.true_time().max(chain_time.unwrap_or_default());
                 let batch = self.venues.draw(clock, now, &mut self.rng);
                 self.send_batch(&batch);
+                if self.plan.numbered {
+                    let batch = self.venues.contest(clock, now, &mut self.rng);
+                    self.send_batch(&batch);
+                }
             }
             Act::Watch(_) => self.probe(),
             Act::Recovery(_) | Act::Over => {}

@@ -1,0 +1,95 @@
+"""A venue repeats its ids on a chain that starts from the old one's accounts. This fails on 34ef07c."""
+
+import json
+import socket
+
+import pytest
+from tidewater import Client, Key, Settle, UsedBeforeError, Venue
+
+from workspace import Workspace
+
+pytestmark = pytest.mark.anyio
+LEDGER = 'venues = 1\nassets = ["USD"]\n'
+
+
+def start_chain(workspace: Workspace, name: str, accounts: str) -> str:
+    """Starts one as docs/operations.md says, and returns the options with which North signs on it."""
+    run = workspace.run
+    with socket.create_server(("127.0.0.1", 0)) as peer, socket.create_server(("127.0.0.1", 0)) as api:
+        ports = [one.getsockname()[1] for one in (peer, api)]
+    run(f"keygen validator {name} --address 127.0.0.1:{ports[0]} --api http://127.0.0.1:{ports[1]}")
+    members = f"{name}/validator.toml north/venue.toml"
+    run(f"genesis assemble --name {name} --ledger {name}.ledger {accounts} --out {name}.toml {members}")
+    chain = workspace.genesis(f"{name}.toml").chain.hex()
+    run(f"setup {name} --genesis {name}.toml --chain-id {chain} {accounts}")
+    workspace.start("tidewater", "node", "--config", f"{name}/config.toml", until_exists=name)
+    return f"--genesis {name}.toml --key north/venue.key"
+
+
+@pytest.fixture
+def old(workspace: Workspace) -> str:
+    workspace.write(
+        "old.ledger", LEDGER + "accounts = [{ count = 2, asset = 0, venue = 0, balance = 10000 }]"
+    )
+    workspace.write("new.ledger", LEDGER)
+    workspace.run("keygen venue north")
+    return start_chain(workspace, "old", "")
+
+
+def move(workspace: Workspace, old: str) -> str:
+    workspace.run(f"export-accounts accounts.csv {old} --validator 0")
+    return start_chain(workspace, "new", "--accounts accounts.csv")
+
+
+def paid(workspace: Workspace, chain: str) -> int:
+    return int(workspace.json(f"account 1 {chain}")["account"]["balance"]) - 10000
+
+
+async def test_an_id_that_was_paid_on_the_old_chain_is_repeated_on_the_new(
+    workspace: Workspace, old: str
+) -> None:
+    workspace.write("cycle.jsonl", json.dumps({"settle": [[0, -100], [1, 100]]}))
+    workspace.run(f"submit cycle.jsonl {old} --journal old.journal --id 1")
+    new = move(workspace, old)
+    repeats = [
+        workspace.attempt(f"submit cycle.jsonl {new} --journal {one}.journal --id 1 --json")
+        for one in ("old", "new")
+    ]
+    assert paid(workspace, new) == 100
+    assert [json.loads(one.stdout)["error"]["code"] for one in repeats] == ["foreign_journal", "used_before"]
+
+    key = Key.load(workspace.folder / "north/venue.key")
+    async with Client(workspace.genesis("new.toml"), key=key) as client:
+        with Venue(client, key, workspace.folder / "python.journal") as north:
+            with pytest.raises(UsedBeforeError):
+                await north.settle(1, [Settle({0: -100, 1: 100})])
+            await north.settle(2, [Settle({0: -1, 1: 1})])
+    assert paid(workspace, new) == 101
+    workspace.run(f"audit {new} --accounts accounts.csv --validator 0")
+
+
+async def test_a_cycle_that_the_old_chain_paid_in_part_is_finished_on_the_new(
+    workspace: Workspace, old: str
+) -> None:
+    class Dying(Client):
+        async def submit(self, batches, *args, **options):
+            await super().submit(batches[:1], *args, **options)
+            raise ConnectionAbortedError
+
+    key = Key.load(workspace.folder / "north/venue.key")
+    async with Dying(workspace.genesis("old.toml"), key=key) as client:
+        with (
+            Venue(client, key, workspace.folder / "old.journal") as north,
+            pytest.raises(ConnectionAbortedError),
+        ):
+            await north.settle(7, [Settle({0: -1, 1: 1})] * 1030)
+    new = move(workspace, old)
+    assert paid(workspace, new) == 1024
+
+    for name, amount in ("other", 2), ("same", 1):
+        workspace.write(name, (json.dumps({"settle": [[0, -amount], [1, amount]]}) + "\n") * 1030)
+    assert workspace.error_code(f"submit other {new} --journal new.journal --id 7") == "id_reused"
+    assert paid(workspace, new) == 1024
+    for _ in range(2):
+        assert workspace.error_code(f"submit same {new} --journal new.journal --id 7") == "used_before"
+        assert paid(workspace, new) == 1030
