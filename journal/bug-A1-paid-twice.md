@@ -73,3 +73,22 @@ since one large `spare` would have made its earlier search take their product.
 | `check/attacks/test_paying_twice.py` | The other cases above |
 
 `test_liar.py`, `test_forged_receipt.py` and `test_spreadsheet.py` changed only in their ids.
+
+`check/attacks/test_many_machines.py` has two venues with three machines each settle the same 30 cycles and 30 trades, through the command and the package.
+Their clocks are true, an hour fast and an hour slow, their journals are lost, copied and rolled back under them, and validators are killed, paused and cut off.
+The log must have each id once, and bear out every final answer. `sdk/python/tests/test_ids.py` has pruned heights, half-paid cycles and full leaves.
+
+The older attacks asked for a refusal and a recovery. They now ask for the payment itself, once:
+
+| At `34ef07c` | Now |
+| --- | --- |
+| `test_standby.py`: `journal_behind`, and the same balance | The same moves and balances. The repeated id succeeds, or is `id_reused` or `used_before` where that is the truth. |
+| There, a fast and a drifting clock, and a backup with a fast stamp | `test_a_batch_that_was_signed_by_a_fast_clock_outlives_its_journal`, `test_a_backup_is_restored_while_what_it_has_forgotten_is_on_its_way` |
+| There, a draft for two deals, an old draft for a new deal, and twins with other labels | `test_one_draft_is_not_booked_for_two_equal_deals`, `test_a_trade_that_was_paid_by_another_draft_is_not_called_superseded` |
+| `test_hard_recoveries.py`: a copy waits, and a recovery outlives every draft | The test of a backup above, and `test_a_venue_with_no_journal_can_end_every_trade_that_it_signed` in `test_lost_journal.py` |
+| There, an id that was paid twice is named, and a foreign label is refused | Neither can be set up any more. |
+| `test_lost_journal.py`: a second signature is refused | Both are given, and the chain takes one. The old draft, which now outlives the journal, wins. |
+| `test_many_lost_journals.py`, `check/recover.py` | The same losses and judgement, with no recovery between a loss and the repeats |
+| `test_slow_clock.py`, and its like in the package's `test_liars.py`: a recovery finds the id | The repeated id gets its first receipt. A lag of 45 s is added. |
+| The package's `test_journal.py`: stamps, labels, old reads and pruned heights | The first two are gone. An old read hides no payment, and `test_ids.py` has the pruning. |
+| `test_free_option.py`: a cosigner sees its draft expire | It passes `--allow-renewal`, since it would otherwise withdraw. |

@@ -46,13 +46,14 @@ from tidewater import (
     wire,
 )
 from tidewater.batch import cut
+from tidewater.cycle import Cycle
 from tidewater.delivery import Replies, answer_from_nonces, answer_from_receipt
 from tidewater.header import Certificates, read_certified
 from tidewater.state import read_account_proof, read_nonce_proof
 
-GENESIS, MEMBERS, BATCHES, HEADERS, RECEIPTS, STATE = (
+GENESIS, MEMBERS, BATCHES, HEADERS, RECEIPTS, STATE, CYCLES = (
     json.loads((Path(__file__).parents[3] / "vectors" / f"{name}.json").read_text())
-    for name in ("genesis", "members", "batches", "headers", "receipts", "state")
+    for name in ("genesis", "members", "batches", "headers", "receipts", "state", "cycles")
 )
 unhex = bytes.fromhex
 genesis = Genesis(GENESIS["genesis"])
@@ -201,6 +202,13 @@ def test_a_cycle_is_cut_by_count_and_by_size() -> None:
     assert [len(part) for part in cut([Noop()] * 2049)] == [1024, 1024, 1]
     largest = Settle({2**32 - 1 - i: 2**63 - 1 for i in range(16_384)})
     assert [len(part) for part in cut([largest, Noop(), largest])] == [2, 1]
+
+
+@cases(CYCLES["cycles"])
+def test_a_cycle_has_the_same_cut_and_digest(case: Any) -> None:
+    transactions = [one for run in case["runs"] for one in [transaction_of(run["tx"])] * run["times"]]
+    cycle = Cycle.of(transactions, ordered=case["ordered"])
+    assert (list(map(len, cycle.cuts)), cycle.digest.hex()) == (case["counts"], case["digest"])
 
 
 @cases(HEADERS["certified"])
