@@ -45,9 +45,8 @@ enum Command {
     /// Settles one batch together with other venues, who each sign it.
     #[command(subcommand)]
     Cosign(venue::cosign::Step),
-    /// Rebuilds a venue's lost or old journal from the chain.
-    #[command(subcommand)]
-    Journal(venue::journal::Step),
+    /// Ends an id, or closes ids that were skipped, so that nothing more can be paid under them.
+    Withdraw(venue::withdraw::Options),
     /// Lets another venue debit an account, up to a cap.
     Mandate(venue::mandate::Options),
     /// Reads an account or a meter, with proof.
@@ -94,7 +93,7 @@ fn main() -> ExitCode {
         Command::Localnet(options) => with_local_network(localnet::run(&options)),
         Command::Submit(options) => venue::submit::run(&options),
         Command::Cosign(step) => venue::cosign::run(&step),
-        Command::Journal(step) => venue::journal::run(&step),
+        Command::Withdraw(options) => venue::withdraw::run(&options),
         Command::Mandate(options) => venue::mandate::run(&options),
         Command::Account(options) => venue::read::account(&options),
         Command::Nonce(options) => venue::read::nonce(&options),

@@ -7,20 +7,17 @@ use std::time::Duration;
 
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
-use tidewater_types::api::Identity;
-use tidewater_types::{
-    CertifiedHeader, Chain, Height, ProofError, UsedNonces, ValidatorId, VenueId,
-};
+use tidewater_types::api::{Identity, NonceRead};
+use tidewater_types::{CertifiedHeader, Chain, Height, ProofError, ValidatorId, VenueId};
 use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep_until};
 
 use crate::backoff::Backoff;
 use crate::certificates::Certificates;
-use crate::clock::ChainClock;
 use crate::denials::Denials;
 use crate::link::Link;
 use crate::routing::{Order, Ranking};
-use crate::{Distance, Error, Fault, Log, LogStart, Observation, Options, Proved, Remote, survey};
+use crate::{Distance, Error, Fault, Log, LogStart, Observation, Options, Remote, survey};
 
 /// A read that has had no answer for this long is put to as many validators again.
 const READ_PATIENCE: Duration = Duration::from_millis(500);
@@ -46,7 +43,6 @@ pub(crate) struct Shared {
     pub(crate) health_news: watch::Sender<()>,
     backoff: Backoff,
     certificates: Certificates,
-    pub(crate) clock: ChainClock,
     verified_height: AtomicU64,
 }
 
@@ -80,7 +76,6 @@ impl Client {
             links,
             backoff: Backoff::default(),
             certificates: Certificates::default(),
-            clock: ChainClock::default(),
             verified_height: AtomicU64::new(0),
         })))
     }
@@ -118,11 +113,11 @@ impl Client {
 
     /// The latest of `f + 1` validators' reads, so no older than what some honest validator has.
     /// Unlike [`Client::used_nonces`] it waits for no commit, and may miss the last few.
-    pub(crate) async fn latest_used_nonces(&self, venue: VenueId) -> Result<UsedNonces, Error> {
+    pub(crate) async fn latest_nonce_read(&self, venue: VenueId) -> Result<NonceRead, Error> {
         let enough = self.chain().committee().max_faulty() + 1;
-        let question = |remote: Remote| async move { remote.used_nonces(venue).await };
+        let question = |remote: Remote| async move { Ok(remote.read_nonces(venue).await?.0) };
         let reads = self.ask_several(enough, Height(0), question).await?;
-        Ok(reads.into_iter().max_by_key(Proved::height).expect("one at least").value)
+        Ok(reads.into_iter().max_by_key(|read| read.certified.header.height).expect("one at least"))
     }
 
     pub(crate) async fn ask<T, F>(
@@ -196,7 +191,6 @@ impl Client {
     pub(crate) fn verify(&self, certified: &mut Arc<CertifiedHeader>) -> Result<(), ProofError> {
         self.0.certificates.verify(self.chain(), certified)?;
         self.0.verified_height.fetch_max(certified.header.height.0, Ordering::Relaxed);
-        self.0.clock.saw(certified.header.timestamp, std::time::Instant::now());
         Ok(())
     }
 

@@ -4,6 +4,7 @@
 //! The first good answer wins. If every validator that had the part is busy, the whole venue backs
 //! off, or overload would feed itself.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::future::BoxFuture;
@@ -11,6 +12,7 @@ use futures_util::stream::FuturesUnordered;
 use futures_util::{FutureExt, StreamExt};
 use tidewater_types::api::{Answer, ApiError, Code, Progress, Reply};
 use tidewater_types::{Batch, DropReason, ValidatorId};
+use tokio::sync::Notify;
 use tokio::time::{Instant, sleep_until};
 
 use crate::routing::{Part, Recipient, Recipients, Setback};
@@ -47,13 +49,16 @@ struct Delivery {
     unanswered: usize,
     listening: FuturesUnordered<BoxFuture<'static, (Attempt, Heard)>>,
     too_many_runs: bool,
+    dropped: Arc<Notify>,
 }
 
-/// Sends a part's batches to its first recipients, and then to whoever it takes.
+/// Sends a part's batches to its first recipients, and then to whoever it takes. It tells `dropped`
+/// whenever a validator says that one was dropped.
 pub(crate) async fn deliver(
     client: &Client,
     batches: Vec<Batch>,
     part: Part,
+    dropped: &Arc<Notify>,
 ) -> Result<Delivered, Error> {
     let _out = client.backoff().admit(bytes_of(&batches)).await;
     let delivery = Delivery {
@@ -64,6 +69,7 @@ pub(crate) async fn deliver(
         batches,
         listening: FuturesUnordered::new(),
         too_many_runs: false,
+        dropped: dropped.clone(),
     };
     delivery.run().await
 }
@@ -186,6 +192,7 @@ impl Delivery {
             Progress::Pending => self.set_back(attempt, Setback::LetGo),
             Progress::Dropped(reason) => {
                 self.too_many_runs |= reason == DropReason::TooManyRuns;
+                self.dropped.notify_one();
                 self.set_back(attempt, Setback::Dropped);
             }
             Progress::RetryLater => {

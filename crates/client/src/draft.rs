@@ -7,14 +7,14 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
-use tidewater_types::api::{AccountRead, Answer, NonceRead};
+use tidewater_types::api::{AccountRead, NonceRead};
 use tidewater_types::{
-    Account, AccountId, Batch, BatchError, BatchTerms, Chain, Claim, DecodeError, Nonce,
-    ProofError, Reader, Signature, VenueId, Wire, wire,
+    Account, AccountId, Batch, BatchError, Chain, Claim, DecodeError, Nonce, ProofError, Reader,
+    Signature, VenueId, Wire, wire,
 };
 
 /// How a draft's file begins. The digit is the format's version.
-const MAGIC: [u8; 18] = *b"tidewater draft 1\n";
+const MAGIC: [u8; 18] = *b"tidewater draft 2\n";
 /// The most accounts that one draft describes, at about 6 KB each on a chain of 150 validators.
 pub(crate) const MAX_DESCRIBED: usize = 256;
 
@@ -30,10 +30,16 @@ pub enum DraftError {
     /// It does not name this venue as a cosigner.
     #[error("it does not ask for the signature of venue {0}")]
     NotAsked(VenueId),
+    /// It does not use up the id under which it was to be signed or settled.
+    #[error(
+        "it does not use up your id {0}, so nothing would stop it being paid twice; tell its venue \
+         that id, and ask for a draft that names it"
+    )]
+    OtherId(u64),
     /// Its venue could hold it, and then commit or cancel it, for longer than [`Consent::longest`].
     #[error(
-        "its venue could keep it as an option for {life:?}, and a cosigner cannot cancel; you \
-         allow {longest:?}, so ask for a shorter one"
+        "its venue could keep it as an option for {life:?}; you allow {longest:?}, so ask for a \
+         shorter one"
     )]
     TooLong {
         /// Its [`Draft::life`].
@@ -52,38 +58,32 @@ pub enum DraftError {
         "it waits until its venue chooses to use nonce {0}, and you have not allowed an `after`"
     )]
     Waits(Nonce),
-    /// It replaces a draft that was signed and has expired, and [`Consent::renewal`] is not set.
+    /// It replaces a draft that was signed under this id, and [`Consent::renewal`] is not set.
     #[error(
-        "it renews a draft that you signed and that expired, and you have not allowed a renewal; \
-         allow it if you still want the trade at this price"
+        "it renews a draft that you have signed, and you have not allowed a renewal; allow \
+         it if you still want the trade at this price"
     )]
     Renewal,
     /// It is not the batch that the journal has under this id.
     #[error("it is not the batch that the journal has under this id")]
     AnotherBatch,
-    /// It has been co-signed under this other id. One payment would be booked as two.
-    #[error("it has been co-signed already, under the id {0:?}")]
-    SignedBefore(String),
-    /// One of its nonces is used, so it has committed before or never will.
-    #[error("its nonces are used already, so it can pay nothing new; ask for a new draft")]
-    Spent,
-    /// It replaces an earlier draft that may yet commit, or may have.
-    #[error("it does not prove that the draft which was signed under this id has expired")]
-    NotExpired,
+    /// The id has been paid or withdrawn, so no new draft of it can commit.
+    #[error("the id {0} has ended already; settle it to see how")]
+    Ended(u64),
 }
 
 /// How much of an option a cosigner is willing to give the drafter.
 ///
 /// A drafter can always delay a fully signed batch, for instance by filling its runs of nonces, and
-/// then commit or cancel it as prices move. Only `valid_until` ends that.
+/// then commit or cancel it as prices move. That ends at `valid_until`, or when a signer withdraws.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Consent {
     /// The longest [`Draft::life`] to sign. The default is 20 s.
     pub longest: Duration,
     /// Whether to sign a batch that has an `after`, which commits only when its venue chooses.
     pub after: bool,
-    /// Whether to sign again a draft that was signed under this id and has expired. Each renewal is
-    /// a new option at the old price, which starts when the drafter chooses.
+    /// Whether to sign another draft of a trade that was signed under this id. Each renewal is a new
+    /// option at the old price. Only the journal knows of the first, so a lost one does not ask.
     pub renewal: bool,
 }
 
@@ -113,8 +113,7 @@ impl Default for Consent {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Draft {
     pub(crate) batch: Batch,
-    /// Its venue's nonces at a certified height. That proves a time which the chain has reached, and
-    /// that an earlier draft on the same nonces has expired, if one has.
+    /// Its venue's nonces at a certified height. That proves a time which the chain has reached.
     pub(crate) nonces: Option<NonceRead>,
     /// An [`AccountRead`] of each account that it names. They stay encoded until they are verified,
     /// one at a time, since each may decode to several times its size.
@@ -151,6 +150,15 @@ impl Draft {
     /// What is to be signed.
     pub fn batch(&self) -> &Batch {
         &self.batch
+    }
+
+    /// The id of `signer` that it uses up wholly, if it does.
+    pub fn id_of(&self, signer: VenueId) -> Option<u64> {
+        let own = self.batch.terms().first_nonce.cycle();
+        if signer == self.batch.terms().venue {
+            return Some(own).filter(|&id| self.batch.nonces() == Nonce::all_of(id));
+        }
+        self.batch.numbers().into_iter().find(|named| named.0 == signer).map(|(_, id)| id)
     }
 
     /// The cosigners that have yet to sign.
@@ -200,20 +208,6 @@ impl Draft {
             }
         }
         Ok(())
-    }
-
-    /// Whether it is `earlier` but for its time. With the same nonces, at most one of them commits.
-    pub(crate) fn renews(&self, earlier: &Batch) -> bool {
-        let valid_until = earlier.terms().valid_until;
-        BatchTerms { valid_until, ..*self.batch.terms() } == *earlier.terms()
-            && self.batch.signers() == earlier.signers()
-            && self.batch.instructions().eq(earlier.instructions())
-    }
-
-    /// Whether it proves that `earlier` never will commit.
-    pub(crate) fn proves_expired(&self, earlier: &Batch, chain: &Chain) -> bool {
-        let proof = self.nonces.clone().map(Answer::Expired);
-        proof.is_some_and(|proof| proof.verify(chain, earlier).is_ok())
     }
 }
 

@@ -13,20 +13,16 @@
 //! let client = Client::connect(chain, Options::default()).await?;
 //! let venue = Venue::open(client, VenueId(3), key, "venue.journal".as_ref())?;
 //! for id in venue.unfinished().await {
-//!     match venue.resume(&id).await {
-//!         // It is left from a recovery, and is finished when its transactions are settled again.
-//!         Ok(_) | Err(Error::NeedsTransactions(_)) => {}
-//!         Err(error) => return Err(error),
-//!     }
+//!     venue.resume(id).await?;
 //! }
-//! // After any error or crash, make the same call again.
-//! for settled in venue.settle("2027-01-04/17", Cycle::new(txs)).await? {
+//! // After any error or crash, make the same call again, on this machine or any other.
+//! for settled in venue.settle(270104_00017, Cycle::new(txs)).await? {
 //!     println!("{:?}", settled.receipt().map(|receipt| &receipt.result.outcomes));
 //! }
 //! # Ok(()) }
 //! ```
 //!
-//! A journal that is lost or old is rebuilt from the chain: see [`Venue::recover`].
+//! An id is a number, and the ledger itself pays it once. The journal is only a cache.
 //!
 //! Two venues settle a trade together through a [`Draft`]: see [`Venue::draft`].
 //!
@@ -36,16 +32,15 @@
 mod backoff;
 mod certificates;
 mod client;
-mod clock;
 mod cycle;
 mod delay;
 mod delivery;
 mod denials;
 mod draft;
 mod error;
+mod id;
 mod journal;
 mod keepers;
-mod label;
 mod link;
 mod log;
 mod observer;
@@ -66,6 +61,7 @@ pub use cycle::{Cycle, Settled};
 pub use delay::{Distance, Packets, delayed};
 pub use draft::{Consent, Draft, DraftError};
 pub use error::{Error, Fault};
+pub use id::parse_id;
 pub use journal::{JournalError, Stage};
 pub use log::{Log, LogStart};
 pub use observer::{Observation, Observer};
@@ -76,4 +72,4 @@ pub use remote::{Heights, Proved, Remote, Replies};
 pub use routing::Escape;
 pub use sender::{Sender, Settlement};
 pub use statement::{Cause, Movement, Page, Statement, for_each_movement};
-pub use venue::{History, MAX_BATCH_LIFE, MAX_ID_BYTES, Recovery, Venue};
+pub use venue::Venue;

@@ -46,29 +46,8 @@ impl Client {
     }
 
     /// The highest of the latest headers of `f + 1` validators.
-    pub(crate) async fn header_of_an_honest_validator(
-        &self,
-    ) -> Result<Arc<CertifiedHeader>, Error> {
-        self.highest_header(self.chain().committee().one_honest()).await
-    }
-
-    /// The highest of the latest headers of `n - f` validators. Any quorum that carries the chain on
-    /// has an honest validator among these, so `f` liars and `f` that lag cannot make it old.
-    pub(crate) async fn header_of_a_quorum(&self) -> Result<Arc<CertifiedHeader>, Error> {
-        self.highest_header(self.chain().committee().quorum()).await
-    }
-
-    /// The time by the clocks of `n - f` validators, which run on when the chain does not. With the
-    /// `f` highest left out, it is neither ahead of every honest clock nor behind them all.
-    pub(crate) async fn clock_of_a_quorum(&self) -> Result<Timestamp, Error> {
-        let committee = self.chain().committee();
-        let clock = |remote: Remote| async move { remote.clock().await };
-        let mut clocks = self.ask_several(committee.quorum(), Height(0), clock).await?;
-        clocks.sort_unstable();
-        Ok(clocks[clocks.len() - committee.one_honest()])
-    }
-
-    async fn highest_header(&self, among: usize) -> Result<Arc<CertifiedHeader>, Error> {
+    async fn header_of_an_honest_validator(&self) -> Result<Arc<CertifiedHeader>, Error> {
+        let among = self.chain().committee().one_honest();
         let latest = |remote: Remote| async move { remote.latest_header().await };
         let highest = |headers: Vec<Arc<CertifiedHeader>>| {
             headers.into_iter().max_by_key(|one| one.header.height).expect("one at least")

@@ -56,7 +56,7 @@ impl Client {
         self.ask(Height(0), |remote| async move { remote.record(height).await }).await
     }
 
-    /// A verified read of a venue's nonces, to be shown to someone else.
+    /// A verified read of a venue's whole leaf.
     pub(crate) async fn nonce_read(&self, venue: VenueId) -> Result<NonceRead, Error> {
         self.ask(Height(0), |remote| async move { Ok(remote.read_nonces(venue).await?.0) }).await
     }

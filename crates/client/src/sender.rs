@@ -6,15 +6,16 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::{Arc, Mutex};
-use std::time::{Duration, Instant, SystemTime};
+use std::time::{Duration, SystemTime};
 
 use futures_util::FutureExt;
-use futures_util::future::{BoxFuture, ok, try_join_all};
+use futures_util::future::{BoxFuture, try_join_all};
 use tidewater_types::api::{Answer, Identity};
 use tidewater_types::{
-    Batch, BatchTerms, Instruction, Label, Nonce, SecretKey, Signers, Timestamp, ValidatorId,
+    Batch, BatchTerms, Digest, Instruction, Nonce, SecretKey, Signers, Timestamp, ValidatorId,
     VenueId,
 };
+use tokio::sync::Notify;
 
 use crate::delivery::deliver;
 use crate::routing::{Part, Route};
@@ -26,7 +27,8 @@ const SIGNED_TOGETHER: usize = 512;
 /// A venue's key and a counter of nonces, with no journal: for tests and generated load.
 ///
 /// **Every call is a new payment**, and after a crash nothing says which were made. Settle real
-/// money through a [`Venue`](crate::Venue). Clones share the counter.
+/// money through a [`Venue`](crate::Venue), and never give the two one key: nonce 0 is id 0's.
+/// Clones share the counter.
 #[derive(Clone)]
 pub struct Sender(Arc<Shared>);
 
@@ -36,9 +38,6 @@ struct Shared {
     key: SecretKey,
     cosigners: Mutex<BTreeMap<VenueId, SecretKey>>,
     next_nonce: Mutex<Nonce>,
-    valid_for: Duration,
-    /// Whether a recovery relies on its batches being short-lived.
-    is_bounded: bool,
 }
 
 /// A cycle that has its nonces. Await it to send it, and to get each batch's answer in order.
@@ -50,8 +49,8 @@ pub(crate) struct Course<'a> {
     pub via: &'a [ValidatorId],
     /// Whether the caller chose the nonces.
     pub forced: bool,
-    /// Is given batches that have been signed again. They are sent once it has succeeded.
-    pub renewed: &'a (dyn Fn(Vec<Batch>) -> BoxFuture<'a, Result<(), Error>> + Sync),
+    /// Is told whenever a batch is said to be dropped, or is proved expired.
+    pub dropped: Arc<Notify>,
 }
 
 impl Sender {
@@ -63,26 +62,12 @@ impl Sender {
         key: SecretKey,
         next_nonce: Nonce,
     ) -> Result<Self, Error> {
-        Self::with_longest_life(client, id, key, next_nonce, None)
-    }
-
-    /// The same for one whose batches are valid for `longest` at most, whatever the options and
-    /// this machine's clock say.
-    pub(crate) fn with_longest_life(
-        client: Client,
-        id: VenueId,
-        key: SecretKey,
-        next_nonce: Nonce,
-        longest: Option<Duration>,
-    ) -> Result<Self, Error> {
-        let valid_for = client.options().valid_for.min(longest.unwrap_or(Duration::MAX));
-        let is_bounded = longest.is_some();
         if client.chain().venue_key(id) != Some(&key.public()) {
             return Err(Error::WrongKey(id));
         }
         client.adopt(Identity::venue(client.chain(), key.clone()).ok_or(Error::WrongKey(id))?);
         let (cosigners, next_nonce) = (Mutex::default(), Mutex::new(next_nonce));
-        Ok(Self(Arc::new(Shared { client, id, key, cosigners, next_nonce, valid_for, is_bounded })))
+        Ok(Self(Arc::new(Shared { client, id, key, cosigners, next_nonce })))
     }
 
     /// Takes another venue's key, so that cycles may name it among their [`Cycle::cosigners`].
@@ -112,10 +97,9 @@ impl Sender {
         let (first_nonce, sender) = (self.take_nonces(&cycle)?, self.clone());
         let settlement = async move {
             let cycle = Arc::new(cycle);
-            let terms = sender.terms(first_nonce);
-            let batches = sender.sign_all(cycle.clone(), cuts, terms, None).await?;
+            let batches = sender.sign_all(cycle.clone(), cuts, first_nonce, None).await?;
             let forced = cycle.first_nonce.is_some();
-            let course = Course { via: &cycle.via, forced, renewed: &|_| ok(()).boxed() };
+            let course = Course { via: &cycle.via, forced, dropped: Arc::default() };
             sender.deliver_all(&batches, &course).await
         };
         Ok(settlement.boxed())
@@ -183,7 +167,7 @@ impl Sender {
     pub(crate) async fn deliver_as_signed(&self, batch: Batch) -> Result<Settled, Error> {
         let batches = vec![batch];
         let part = self.route(&[], false, &batches).swap_remove(0);
-        let mut delivered = deliver(self.client(), batches, part).await?;
+        let mut delivered = deliver(self.client(), batches, part, &Arc::default()).await?;
         Ok(delivered.settled.swap_remove(0))
     }
 
@@ -197,7 +181,7 @@ impl Sender {
         stranded: bool,
     ) -> Result<Vec<Settled>, Error> {
         let chained = is_chained(&batches);
-        let mut delivered = deliver(self.client(), batches, part).await?;
+        let mut delivered = deliver(self.client(), batches, part, &course.dropped).await?;
         let mut settled = std::mem::take(&mut delivered.settled);
         loop {
             let hopeless = stranded || delivered.too_many_runs && course.forced;
@@ -210,44 +194,38 @@ impl Sender {
                 return Ok(settled);
             }
             let batches = self.sign_again(&expired)?;
-            (course.renewed)(batches.clone()).await?;
+            course.dropped.notify_one();
             part = self.route(course.via, chained, &batches[..1]).swap_remove(0);
-            delivered = deliver(self.client(), batches, part).await?;
+            delivered = deliver(self.client(), batches, part, &course.dropped).await?;
             for (old, new) in expired.iter_mut().zip(delivered.settled) {
                 **old = new;
             }
         }
     }
 
-    /// The terms of a batch that is signed now.
-    pub(crate) fn terms(&self, first_nonce: Nonce) -> BatchTerms {
+    pub(crate) fn terms(&self, first_nonce: Nonce, valid_until: Timestamp) -> BatchTerms {
         let (chain, venue) = (self.client().chain().id(), self.0.id);
-        let valid_until = self.valid_until(Timestamp(0));
         BatchTerms { chain, venue, first_nonce, valid_until, after: None }
     }
 
     /// Counts from the chain's time if that is ahead, so that a slow clock cannot expire every try.
     fn valid_until(&self, chain_time: Timestamp) -> Timestamp {
-        let now = match self.0.is_bounded {
-            true => self.client().0.clock.bound(now(), Instant::now()),
-            false => now(),
-        };
-        chain_time.max(now) + self.0.valid_for.as_millis().try_into().unwrap_or(u64::MAX)
+        later_by(chain_time.max(now()), self.client().options().valid_for)
     }
 
-    /// Signs some cuts of a cycle whose first batch has `terms`.
+    /// Signs every cut of a cycle. With a `digest`, they are its parts, and use up its whole id.
     pub(crate) async fn sign_all(
         &self,
         cycle: Arc<Cycle>,
         cuts: Vec<Range<usize>>,
-        terms: BatchTerms,
-        label: Option<Label>,
+        first_nonce: Nonce,
+        digest: Option<Digest>,
     ) -> Result<Vec<Batch>, Error> {
+        let terms = self.terms(first_nonce, self.valid_until(Timestamp(0)));
         let signer = |cuts: &[Range<usize>]| {
             let (sender, cycle, cuts) = (self.clone(), cycle.clone(), cuts.to_vec());
-            let label = label.clone();
             move || {
-                let sign = |cut| sender.sign(&cycle, terms, label.as_ref(), cut);
+                let sign = |cut| sender.sign(&cycle, terms, digest, cut);
                 cuts.into_iter().map(sign).collect::<Result<Vec<_>, _>>()
             }
         };
@@ -267,25 +245,27 @@ impl Sender {
         &self,
         cycle: &Cycle,
         first: BatchTerms,
-        label: Option<&Label>,
+        digest: Option<Digest>,
         cut: Range<usize>,
     ) -> Result<Batch, Error> {
         let first_nonce = first.first_nonce + cut.start as u64;
         let after = (cycle.ordered && cut.start > 0).then(|| first_nonce - 1);
         let terms = BatchTerms { first_nonce, after, ..first };
-        self.sign_batch(terms, label, &cycle.cosigners, &cycle.transactions[cut])
+        let part = digest.map(|digest| cycle.part(digest, &cut));
+        self.sign_batch(terms, part, &cycle.cosigners, &cycle.transactions[cut])
     }
 
     /// Signs for this venue, and for each cosigner whose key it holds.
     pub(crate) fn sign_batch(
         &self,
         terms: BatchTerms,
-        label: Option<&Label>,
+        part: Option<tidewater_types::Part>,
         cosigners: &[VenueId],
         transactions: &[Instruction],
     ) -> Result<Batch, Error> {
         let chain = self.client().chain();
-        let draft = Batch::labelled(chain, &self.0.key, terms, label, cosigners, transactions)?;
+        let draft =
+            Batch::of_cycle(chain, &self.0.key, (terms, part), None, cosigners, transactions)?;
         Ok(cosigners.iter().fold(draft, |batch, &id| {
             self.cosigners_key(id).and_then(|key| batch.cosigned(chain, id, &key)).unwrap_or(batch)
         }))
@@ -301,15 +281,11 @@ impl Sender {
     }
 
     /// The same batch with another time, which may be signed only once it is proved expired.
-    pub(crate) fn sign_anew(
-        &self,
-        expired: &Batch,
-        valid_until: Timestamp,
-    ) -> Result<Batch, Error> {
+    fn sign_anew(&self, expired: &Batch, valid_until: Timestamp) -> Result<Batch, Error> {
         let terms = BatchTerms { valid_until, ..*expired.terms() };
         self.sign_batch(
             terms,
-            expired.label().as_ref(),
+            expired.part(),
             &expired.signers().cosigners,
             &Vec::from_iter(expired.instructions()),
         )
@@ -332,7 +308,11 @@ pub(crate) fn now() -> Timestamp {
     Timestamp(SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64)
 }
 
+pub(crate) fn later_by(time: Timestamp, life: Duration) -> Timestamp {
+    time + life.as_millis().try_into().unwrap_or(u64::MAX)
+}
+
 /// Whether these batches of one cycle must commit in their order.
-pub(crate) fn is_chained(batches: &[Batch]) -> bool {
+fn is_chained(batches: &[Batch]) -> bool {
     batches.iter().any(|batch| batch.terms().after.is_some())
 }

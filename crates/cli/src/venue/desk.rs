@@ -4,7 +4,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidewater_client::{Client, Error, JournalError, Stage, Venue};
+use tidewater_client::{Client, Error, JournalError, Stage, Venue, parse_id};
 use tidewater_node::KeyFile;
 use tidewater_types::api::Identity;
 use tidewater_types::{Chain, SecretKey, VenueId};
@@ -17,26 +17,20 @@ use crate::output::Failure;
 const BUSY_PAUSE: Duration = Duration::from_millis(50);
 
 #[derive(clap::Args)]
-pub struct KeyAndJournal {
+pub struct Desk {
     #[command(flatten)]
     pub genesis: Genesis,
     /// The venue's key file.
     #[arg(long, value_name = "FILE")]
     key: PathBuf,
-    /// The file that remembers every id. Keep one for each key. It is made by itself only for a key
-    /// that has never settled: `journal recover` rebuilds one that is lost.
+    /// A file that keeps your batches and receipts, and is made if it is missing. Nothing is paid
+    /// twice if it is lost or old.
     #[arg(long, value_name = "FILE")]
-    pub journal: PathBuf,
-}
-
-#[derive(clap::Args)]
-pub struct Desk {
-    #[command(flatten)]
-    pub files: KeyAndJournal,
-    /// Your name for this cycle or trade. However often the command is run or interrupted, that is
-    /// settled at most once for it, and every run that ends gives the same receipts.
-    #[arg(long)]
-    pub id: String,
+    journal: PathBuf,
+    /// Your number for this cycle or trade, such as 270104_00017. However often and wherever the
+    /// command is run, that is settled at most once for it.
+    #[arg(long, allow_hyphen_values = true)]
+    id: String,
     /// Stops waiting after this many seconds.
     #[arg(long, value_name = "SECONDS", default_value_t = 120)]
     timeout: u64,
@@ -46,35 +40,31 @@ pub struct Desk {
 pub struct Signer<'a> {
     desk: &'a Desk,
     chain: Arc<Chain>,
-    id: VenueId,
+    venue: VenueId,
     key: SecretKey,
+    id: u64,
 }
 
 /// A venue whose journal is open, and when its command stops waiting.
 pub struct Open {
     pub venue: Venue,
+    /// The id of the job.
+    pub id: u64,
     deadline: Instant,
 }
 
-impl KeyAndJournal {
-    /// Reads the genesis and the key, and finds the key's venue.
-    pub fn load(&self) -> Result<(Arc<Chain>, VenueId, SecretKey), Failure> {
+impl Desk {
+    /// Reads the id, the genesis and the key, and finds the key's venue.
+    pub fn load(&self) -> Result<Signer<'_>, Failure> {
+        let id = parse_id(&self.id)?;
         let chain = self.genesis.load()?;
         let key = KeyFile::load_for(&self.key, &chain)?;
-        let Some(id) = chain.genesis().venues.iter().position(|one| *one == key.public()) else {
+        let Some(venue) = chain.genesis().venues.iter().position(|one| *one == key.public()) else {
             let message =
                 format!("{} is not the key of a venue in the genesis", self.key.display());
             return Err(Failure::new("unknown_venue", message));
         };
-        Ok((chain, VenueId(id as u16), key))
-    }
-}
-
-impl Desk {
-    /// Reads the genesis and the key.
-    pub fn load(&self) -> Result<Signer<'_>, Failure> {
-        let (chain, id, key) = self.files.load()?;
-        Ok(Signer { desk: self, chain, id, key })
+        Ok(Signer { desk: self, chain, venue: VenueId(venue as u16), key, id })
     }
 }
 
@@ -94,27 +84,26 @@ impl Signer<'_> {
         // A longer wait than this would overflow the clock.
         let deadline = Instant::now() + Duration::from_secs(self.desk.timeout.min(u32::MAX.into()));
         loop {
-            match Venue::open(client.clone(), self.id, self.key.clone(), &self.desk.files.journal) {
+            match Venue::open(client.clone(), self.venue, self.key.clone(), &self.desk.journal) {
                 Err(Error::Journal { source: JournalError::Busy, .. })
                     if Instant::now() < deadline =>
                 {
                     sleep(BUSY_PAUSE).await;
                 }
-                opened => return Ok(Open { venue: opened?, deadline }),
+                opened => return Ok(Open { venue: opened?, id: self.id, deadline }),
             }
         }
     }
 }
 
 impl Open {
-    /// Waits for `work` on the cycle of `id`. One that is finished is only read from the journal,
-    /// and has no time limit.
+    /// Waits for `work` on the job's id. One that is finished is only read from the journal, and has
+    /// no time limit.
     pub async fn in_time<T>(
         &self,
-        id: &str,
         work: impl Future<Output = Result<T, Error>>,
     ) -> Result<T, Failure> {
-        if self.venue.stage(id).await == Stage::Finished {
+        if self.venue.stage(self.id).await == Stage::Finished {
             return Ok(work.await?);
         }
         self.before_deadline(work).await

@@ -4,6 +4,7 @@ use std::fmt;
 use std::process::ExitCode;
 
 use serde::Serialize;
+use tidewater_client::parse_id;
 use tidewater_types::{AccountId, Asset, VenueId, amount};
 
 use super::assets::Assets;
@@ -24,6 +25,9 @@ pub struct Options {
     room: u64,
     #[command(flatten)]
     desk: Desk,
+    /// Another id of yours. The cap is one cycle, under --id, and the mandate is a second.
+    #[arg(long, value_name = "ID")]
+    second_id: String,
     #[command(flatten)]
     format: Format,
 }
@@ -45,10 +49,11 @@ pub fn run(options: &Options) -> ExitCode {
 
 fn grant(options: &Options) -> Result<Report, Failure> {
     let (desk, account, room) = (&options.desk, AccountId(options.account), options.room);
+    let second_id = parse_id(&options.second_id)?;
     desk.load()?.online(async |open| {
         let venue = known_venue(open.venue.client().chain(), options.venue)?;
-        let granted = open.venue.grant_capped(&desk.id, account, venue, room);
-        let meter = open.in_time(&desk.id, granted).await?;
+        let granted = open.venue.grant_capped([open.id, second_id], account, venue, room);
+        let meter = open.before_deadline(granted).await?;
         let mut assets = Assets::new(open.venue.client().chain());
         assets.learn_from_chain(open.venue.client(), &[account]).await;
         Ok(Report { account, venue, meter, room, asset: assets.of(account).cloned() })

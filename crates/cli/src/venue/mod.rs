@@ -5,13 +5,13 @@ mod assets;
 pub mod cosign;
 mod cycle_file;
 mod desk;
-pub mod journal;
 pub mod mandate;
 pub mod read;
 pub mod receipt;
 pub mod statement;
 pub mod submit;
 pub mod verify;
+pub mod withdraw;
 mod words;
 
 use std::path::{Path, PathBuf};

@@ -1,6 +1,6 @@
 //! `tidewater submit`: settles one cycle at most once for its id, and shows what became of it.
 //!
-//! Receipts and the report are only copies of what the journal has, so whatever fails after the
+//! Receipts and the report are only copies of what the chain has, so whatever fails after the
 //! cycle is sent, running the same command again mends it.
 
 use std::path::{Path, PathBuf};
@@ -49,7 +49,7 @@ struct Report {
     unfinished: Vec<String>,
 }
 
-/// What this run had to do.
+/// What this run had to do, as far as the journal and the receipts show.
 #[derive(Serialize)]
 #[serde(rename_all = "snake_case")]
 enum Run {
@@ -85,18 +85,18 @@ fn submit(options: &Options) -> Result<Report, Failure> {
 }
 
 async fn settle(options: &Options, open: &Open, cycle: Cycle) -> Result<Report, Failure> {
-    let (venue, id) = (&open.venue, &options.desk.id);
+    let (venue, id) = (&open.venue, open.id);
     let started = Instant::now();
-    // A journal that is a copy may only now learn that it has the id.
-    if venue.stage(id).await != Stage::Finished {
-        open.before_deadline(venue.check_journal()).await?;
-    }
-    let run = match venue.stage(id).await {
-        Stage::New => Run::New,
-        Stage::Unfinished => Run::Resumed,
+    let stage = venue.stage(id).await;
+    let settled = open.in_time(venue.settle(id, cycle)).await?;
+    // A receipt that no validator gave as an answer is the journal's, or another signing's.
+    let paid_before = |one: &Settled| one.validator.is_none() && one.receipt().is_some();
+    let run = match stage {
         Stage::Finished => Run::Repeated,
+        _ if settled.iter().all(paid_before) => Run::Repeated,
+        Stage::New if !settled.iter().any(paid_before) => Run::New,
+        Stage::New | Stage::Unfinished => Run::Resumed,
     };
-    let settled = open.in_time(id, venue.settle(id, cycle)).await?;
     let keep = |one| Fate::keep(venue.client().chain(), one, options.receipts.as_deref());
     let wait_ms = started.elapsed().as_millis();
     let mut batches: Vec<_> = settled.iter().map(keep).collect::<Result<_, _>>()?;
@@ -109,12 +109,12 @@ async fn settle(options: &Options, open: &Open, cycle: Cycle) -> Result<Report, 
     }
     Ok(Report {
         venue: venue.id(),
-        id: id.clone(),
+        id: id.to_string(),
         run,
         transactions: settled.iter().map(|one| one.batch.count()).sum(),
         wait_ms,
         batches,
-        unfinished: venue.unfinished().await,
+        unfinished: venue.unfinished().await.iter().map(u64::to_string).collect(),
     })
 }
 
@@ -161,30 +161,35 @@ impl fmt::Display for Report {
         let id = &self.id;
         match self.run {
             Run::New => {}
-            Run::Resumed => writeln!(f, "cycle {id:?} had been interrupted, and is now finished")?,
-            Run::Repeated => writeln!(f, "cycle {id:?} was finished before; nothing was sent")?,
+            Run::Resumed => writeln!(f, "cycle {id} had been interrupted, and is now finished")?,
+            Run::Repeated => writeln!(f, "cycle {id} was finished before; nothing more was paid")?,
         }
         for other in &self.unfinished {
             writeln!(
                 f,
-                "cycle {other:?} is UNFINISHED, and may be partly paid; submit it again, or if it \
-                 is co-signed, settle or withdraw it"
+                "cycle {other} is UNFINISHED, and may be partly paid; submit it again, settle it if it \
+                 is co-signed, or withdraw it"
             )?;
         }
-        for fate in &self.batches {
-            match fate {
-                Fate::Committed(summary) => writeln!(f, "{summary}")?,
-                Fate::Superseded { first_nonce, last_nonce } => writeln!(
-                    f,
-                    "nonces {first_nonce} to {last_nonce}: NOT committed, since another batch took \
-                     one of them. Look that up before paying again: does another program have this key?"
-                )?,
-                Fate::Expired { first_nonce, last_nonce } => writeln!(
-                    f,
-                    "nonces {first_nonce} to {last_nonce}: NOT committed, since another batch was not"
-                )?,
-            }
-        }
+        self.batches.iter().try_for_each(|fate| writeln!(f, "{fate}"))?;
         write!(f, "{} transactions answered in {} ms", self.transactions, self.wait_ms)
+    }
+}
+
+impl fmt::Display for Fate {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Committed(summary) => write!(f, "{summary}"),
+            Self::Superseded { first_nonce, last_nonce } => write!(
+                f,
+                "nonces {first_nonce} to {last_nonce}: NOT committed, since another batch took one \
+                 of them, as a withdrawal does. Look that up before paying again"
+            ),
+            Self::Expired { first_nonce, last_nonce } => write!(
+                f,
+                "nonces {first_nonce} to {last_nonce}: NOT committed, since an earlier batch was \
+                 not. Withdraw the id to end it"
+            ),
+        }
     }
 }

@@ -1,266 +1,321 @@
 //! Settling one batch together with other venues, at most once for each signer's own id.
 //!
 //! One venue drafts and signs first. Each cosigner then signs, and whoever has every signature may
-//! send the batch. Until its `valid_until` it is an option in another's hands: the last to sign can
-//! keep it unsent, and the drafter can have it dropped and send it again later. So drafts are short,
-//! and their lives are measured by the chain's certified time, which no signer's clock can stretch.
+//! send the batch, which uses up one id of each. Until its `valid_until` it is an option in another's
+//! hands: the last to sign can keep it unsent, and any signer can have it dropped and send it again
+//! later. So drafts are short, and their lives are measured by the chain's certified time.
 //!
-//! Invariant: a signature is in the journal, and a note of it is on the chain, before it leaves.
-//! Under one id there is never more than one batch that can still commit.
+//! Invariant: a signer's answer is the batch that took its own id, and never the fate of a draft. It
+//! may have signed others, and forgotten them.
 
 use std::collections::BTreeSet;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use futures_util::{StreamExt, TryStreamExt, stream};
 use tidewater_types::api::{Answer, Lookup, NonceRead};
-use tidewater_types::{
-    Batch, BatchTerms, Height, Instruction, Label, Signers, Timestamp, VenueId, Wire,
-};
+use tidewater_types::{Batch, Height, Instruction, Nonce, Part, Signers, VenueId, Wire};
+use tokio::time::sleep;
 
-use super::{Venue, check_id};
+use super::Venue;
+use super::takers::{NO_CYCLE, has, is_touched, settled};
 use crate::draft::MAX_DESCRIBED;
-use crate::journal::{Journal, Outline, Recorded};
-use crate::sender::now;
+use crate::id::check_id;
+use crate::journal::{Recorded, Taker};
+use crate::sender::{later_by, now};
 use crate::{Consent, Cycle, Draft, DraftError, Error, Settled};
 
 /// How many accounts are read at a time, to describe them in a draft.
 const READS_AT_ONCE: usize = 8;
-/// How often a signer that cannot send the batch asks what has become of it.
+/// How often a signer asks what has become of the batch.
 const WATCH_EVERY: Duration = Duration::from_millis(250);
-/// Once in this many times it asks `f + 1` validators, so that a near liar cannot keep it waiting
-/// with an old read.
-const WIDELY_ONE_IN: u32 = 16;
+/// Once in this many turns of the signers it asks `f + 1` validators, so that a near liar cannot keep
+/// it waiting with an old read.
+const WIDELY_ONE_IN: usize = 8;
+/// A signer that sends the batch has usually had its receipt by then.
+const WATCH_AFTER_SENDING: Duration = Duration::from_secs(1);
+
+/// What has become of one draft.
+enum Fate {
+    Committed(Settled),
+    /// Some signer's nonces are used, perhaps by this very batch.
+    Spent,
+    /// With the drafter's leaf as proof.
+    Expired(NonceRead),
+}
 
 impl Venue {
-    /// Signs one batch that `cosigners` must sign too, and gives the draft to hand to them.
+    /// Signs one batch that `cosigners` must sign too, and gives the draft to hand to them. Each comes
+    /// with its own id for the trade, which it tells you with the price.
     ///
     /// The last cosigner can keep it as an option for `valid_for`, so keep that near
     /// [`Draft::USUAL_LIFE`].
     ///
-    /// For the same id it gives the same batch again, until that is proved to have expired. It is
-    /// then signed anew, on the same nonces, and the draft carries the proof. End every draft with
-    /// [`Venue::conclude`] or [`Venue::withdraw`]: until then its nonces are a gap.
+    /// For the same id it gives the same batch again, until that has expired, and then signs anew.
+    /// End every draft with [`Venue::conclude`] or [`Venue::withdraw`]: until then its id is a gap.
     pub async fn draft(
         &self,
-        id: &str,
+        id: u64,
         transactions: Vec<Instruction>,
-        cosigners: &[VenueId],
+        cosigners: &[(VenueId, u64)],
         valid_for: Duration,
     ) -> Result<Draft, Error> {
-        check_id(id)?;
-        let known = cosigners.iter().all(|&one| self.client().chain().venue_key(one).is_some());
-        if cosigners.is_empty() || !known || !Signers::are_well_formed(self.id(), cosigners) {
+        let (venues, numbers): (Vec<_>, Vec<_>) = cosigners.iter().copied().unzip();
+        numbers.iter().copied().try_for_each(check_id)?;
+        let known = venues.iter().all(|&one| self.client().chain().venue_key(one).is_some());
+        if venues.is_empty() || !known || !Signers::are_well_formed(self.id(), &venues) {
             return Err(Error::BadCycle("cosigners must be 1 to 15 other venues, in rising order"));
         }
-        let cycle = Cycle { cosigners: cosigners.into(), ..Cycle::new(transactions) };
-        if cycle.cut_part(0..cycle.transactions.len(), Label::MAX_ENCODED_BYTES)?.len() != 1 {
+        let is_empty = transactions.is_empty();
+        let mut trade = Cycle { cosigners: venues, ..Cycle::new(transactions) };
+        let (cuts, digest) = trade.cut_for_id()?;
+        if is_empty || cuts.len() != 1 {
             return Err(Error::BadCycle(
                 "a draft is one batch: 1 to 1,024 transactions in 256 KiB",
             ));
         }
         let _turn = self.turn(id).await;
-        let mut draft = match self.recall(id).await? {
-            None => {
-                let recent = self.client().header_of_an_honest_validator().await?;
-                let until = later_by(recent.header.timestamp, valid_for);
-                self.begin(id, cycle, Some(until)).await?.batches.swap_remove(0).into()
-            }
-            Some(recorded) => match self.repeat(id, cycle, recorded).await? {
-                recorded if recorded.answers.is_none() => {
-                    self.draft_again(id, recorded, valid_for).await?
-                }
-                mut finished => finished.batches.swap_remove(0).into(),
-            },
+        let (recorded, read) = (self.recall(id).await?, self.latest_leaf().await?);
+        let earlier = recorded.draft().filter(|batch| has(batch, &trade.transactions));
+        // A draft's life starts at a certified time. By this machine's clock, if that were an hour
+        // fast, the last cosigner could keep it for an hour.
+        let time = read.certified.header.timestamp;
+        // But the read may lag behind an expiry that the caller knows of, and signing anew is safe.
+        let still_serves = |batch: &&Batch| {
+            batch.terms().venue == self.id()
+                && batch.numbers() == cosigners
+                && time.max(now()) <= batch.terms().valid_until
         };
-        self.note(id).await?;
-        if draft.nonces.is_none() {
-            draft.nonces = Some(self.client().nonce_read(self.id()).await?);
-        }
+        let mut draft = if is_touched(&read, id) {
+            let taker = self.end(id, &trade.transactions, &recorded).await?;
+            if taker.is_withdrawal() {
+                return Err(Error::Superseded(id));
+            }
+            let read = self.client().nonce_read(taker.batch.terms().venue).await?;
+            Draft::dated(taker.batch, read)
+        } else if earlier.is_none() && !recorded.signed.is_empty() {
+            return Err(Error::IdInUse(id));
+        } else if let Some(batch) = earlier.filter(still_serves) {
+            Draft::dated(batch.clone(), read)
+        } else {
+            let sender = &self.0.sender;
+            let terms = sender.terms(*Nonce::all_of(id).start(), later_by(time, valid_for));
+            let part = Some(Part { numbers, ..trade.part(digest, &cuts[0]) });
+            let batch = sender.sign_batch(terms, part, &trade.cosigners, &trade.transactions)?;
+            self.record_signed(id, vec![batch.clone()]).await?;
+            Draft::dated(batch, read)
+        };
         self.describe_accounts(&mut draft).await?;
         Ok(draft)
     }
 
-    /// Signs another venue's draft, at most once for `id`, and gives it back with that signature.
-    /// That takes as long as a commit: a note of the signature goes on the chain first, so that it is
-    /// not forgotten if the journal is lost.
+    /// Signs another venue's draft, and gives it back with that signature. This asks nobody.
     ///
     /// **The signature lends the batch every right of this venue**, so first see that its
-    /// transactions are what was agreed. Take `id` from your own books: a second draft of the same
-    /// trade is refused only if it is signed under the same id. [`Consent`] bounds how long the
-    /// drafter can keep the signature.
-    pub async fn cosign(&self, id: &str, draft: &Draft, consent: Consent) -> Result<Draft, Error> {
+    /// transactions are what was agreed. The draft must use up `id`, so of all that you ever sign
+    /// under it at most one commits. [`Consent`] bounds how long the drafter can keep the signature.
+    pub async fn cosign(&self, id: u64, draft: &Draft, consent: Consent) -> Result<Draft, Error> {
         check_id(id)?;
         let chain = self.client().chain();
         draft.verify(chain)?;
         let batch = self.0.sender.cosign(draft.batch()).ok_or(DraftError::NotAsked(self.id()))?;
-
+        if draft.id_of(self.id()) != Some(id) {
+            return Err(DraftError::OtherId(id).into());
+        }
         let _turn = self.turn(id).await;
-        let earlier = self.recall(id).await?;
-        let outline = Outline::of(std::slice::from_ref(&batch));
-        match earlier.as_ref().map(|earlier| (earlier, &earlier.batches[..])) {
-            Some((_, [same])) if same.digest() == batch.digest() => {
-                self.note(id).await?;
-                return Ok(Draft { batch, ..draft.clone() });
+        let recorded = self.recall(id).await?;
+        let mut known = recorded.signed.iter().chain(recorded.takers.iter().map(|it| &it.batch));
+        if !known.any(|earlier| earlier.digest() == batch.digest()) {
+            let trade = Vec::from_iter(batch.instructions());
+            if let Some(taker) = recorded.takers.first() {
+                self.check_taker(id, &trade, taker)?;
+                return Err(DraftError::Ended(id).into());
             }
-            Some((_, [earlier])) if draft.renews(earlier) => {
-                if !draft.proves_expired(earlier, chain) {
-                    return Err(DraftError::NotExpired.into());
-                }
-                if !consent.renewal {
-                    return Err(DraftError::Renewal.into());
-                }
+            match recorded.draft() {
+                None if recorded.signed.is_empty() => {}
+                Some(earlier) if has(earlier, &trade) && consent.renewal => {}
+                Some(earlier) if has(earlier, &trade) => return Err(DraftError::Renewal.into()),
+                _ => return Err(DraftError::AnotherBatch.into()),
             }
-            // The recovery saw to it that what was signed before can no longer commit.
-            Some((lost, [])) if lost.recovered == Some(outline) => {
-                let lasts_longer = Some(batch.terms().valid_until) > lost.noted_until;
-                if lasts_longer && !consent.renewal {
-                    return Err(DraftError::Renewal.into());
-                }
-            }
-            Some(_) => return Err(Error::IdReused(id.into())),
-            None => {}
+            consent.check(draft, chain)?;
+            self.record_signed(id, vec![batch.clone()]).await?;
         }
-        consent.check(draft, chain)?;
-        // The journal keeps no batch of an id that is in conflict. A drafter handed one over again
-        // for a new deal, and the old receipt passed for that deal's payment.
-        let is_new = earlier.is_none() && self.lock().await.cosigned_as(&outline).is_none();
-        if is_new && self.client().latest_used_nonces(outline.venue).await?.overlaps(batch.nonces())
-        {
-            return Err(DraftError::Spent.into());
-        }
-        self.finish_pending_note(id, earlier.as_ref()).await?;
-        // Held from the look to the sync, or two ids could each find the batch unsigned.
-        let journal = self.lock().await;
-        if let Some(other) = journal.cosigned_as(&outline).filter(|&other| other != id) {
-            return Err(DraftError::SignedBefore(other.into()).into());
-        }
-        let (owned, signed) = (id.to_owned(), [batch.clone()]);
-        let record = move |journal: &mut Journal| match earlier {
-            Some(_) => journal.renew(owned, &signed),
-            None => journal.begin(owned, &signed, journal.next_nonce()),
-        };
-        self.on_disk(journal, record).await?;
-        self.note(id).await?;
         Ok(Draft { batch, ..draft.clone() })
     }
 
-    /// The final answer for the batch that was drafted or co-signed under `id`.
+    /// What became of the trade that was drafted or co-signed under `id`. If the journal has been
+    /// lost, give any draft of it.
     ///
     /// If the journal and `drafts` have every signature between them, this sends the batch.
-    /// Otherwise it waits for another signer to do so, or for the batch to expire. After `Expired`,
-    /// nothing has moved, and the batch's venue may [draft](Venue::draft) it again.
-    pub async fn conclude(&self, id: &str, drafts: &[Draft]) -> Result<Settled, Error> {
-        let (batch, mut recorded) = match self.whole(id).await? {
-            noted if !noted.needs_note() => only_batch(id, noted)?,
-            _ => {
-                let _turn = self.turn(id).await;
-                self.cosigned(id).await?
+    /// Otherwise it waits for another signer to. `Committed` has the batch that paid the trade,
+    /// which may be another draft of it. `Superseded` has the receipt of this venue's withdrawal, and
+    /// means never: this withdraws when the draft cannot commit, and a cosigner's also when it expires.
+    ///
+    /// A drafter may get `Expired`, **which is not final**: draft it again, or withdraw.
+    pub async fn conclude(&self, id: u64, drafts: &[Draft]) -> Result<Settled, Error> {
+        self.conclude_as(id, drafts, false).await
+    }
+
+    /// The same for a cosigner that would sign a renewal. It gets `Expired` as a drafter does, and
+    /// must then sign again or withdraw.
+    pub async fn conclude_allowing_renewal(
+        &self,
+        id: u64,
+        drafts: &[Draft],
+    ) -> Result<Settled, Error> {
+        self.conclude_as(id, drafts, true).await
+    }
+
+    async fn conclude_as(
+        &self,
+        id: u64,
+        drafts: &[Draft],
+        allows_renewal: bool,
+    ) -> Result<Settled, Error> {
+        let mut recorded = self.recall(id).await?;
+        let mut batch = self.assemble(id, &recorded, drafts)?;
+        let trade = Vec::from_iter(batch.instructions());
+        // The wait may be long, so it is out of turn: another call may bring the signatures.
+        while recorded.takers.is_empty() {
+            let fate = self.fate(&batch).await?;
+            if let Fate::Committed(paid) = fate {
+                let receipt = paid.receipt().expect("it has committed").clone();
+                self.record_takers(id, vec![Taker { batch, receipt }]).await?;
+                return Ok(paid);
             }
-        };
-        let mut whole = Draft::from(batch);
-        drafts.iter().try_for_each(|draft| whole.merge(draft, self.client().chain()))?;
-        loop {
-            if let Some(answer) = recorded {
-                return self.verify_again(id, whole.batch, answer);
-            }
-            // The wait may be long, so it is out of turn: another call may bring the signatures.
-            let settled = if whole.unsigned().is_empty() {
-                self.0.sender.deliver_as_signed(whole.batch.clone()).await?
-            } else {
-                self.watch(whole.batch.clone()).await?
+            recorded = self.recall(id).await?;
+            let renews = |latest: &&Batch| {
+                latest.terms().valid_until > batch.terms().valid_until && has(latest, &trade)
             };
-            let _turn = self.turn(id).await;
-            let latest;
-            (latest, recorded) = self.cosigned(id).await?;
-            if latest.digest() != whole.batch.digest() {
-                // It was renewed meanwhile, and what superseded it may be that very trade.
-                whole = latest.into();
-            } else if recorded.is_none() {
-                let settled = self.adopt_twin(id, settled).await?;
-                // Our own draft stays unfinished when it expires: its nonces have still to be used.
-                let is_ours = latest.terms().venue == self.id();
-                if !(is_ours && matches!(settled.answer, Answer::Expired(_))) {
-                    self.check_withdrawn(id, &latest, &settled.answer).await?;
-                    self.record_answers(id, vec![settled.answer.clone()]).await?;
+            let may_renew = allows_renewal || batch.terms().venue == self.id();
+            match (recorded.draft().filter(renews), fate) {
+                (Some(latest), _) => batch = latest.clone(),
+                (None, Fate::Expired(proof))
+                    if may_renew
+                        && !is_touched(&self.client().nonce_read(self.id()).await?, id) =>
+                {
+                    return Ok(settled(batch, Answer::Expired(proof)));
                 }
-                return Ok(settled);
+                (None, _) => break,
             }
         }
+        let taker = self.end(id, &trade, &recorded).await?;
+        Ok(if taker.is_withdrawal() { taker.supersedes(&batch) } else { taker.paid() })
     }
 
-    /// Uses up the nonces of this venue's draft, so that it can never commit, and gives its answer.
-    /// That is `Superseded`, or **`Committed` if a cosigner sent it first**.
-    pub async fn withdraw(&self, id: &str) -> Result<Settled, Error> {
-        let _turn = self.turn(id).await;
-        let (batch, answer) = self.cosigned(id).await?;
-        if batch.terms().venue != self.id() {
-            return Err(Error::BadCycle("only the venue that drafted it can withdraw it"));
-        }
-        if let Some(answer) = answer {
-            return self.verify_again(id, batch, answer);
-        }
-        let (first_nonce, label) = (batch.terms().first_nonce, self.note_label(id, &batch));
-        let (settled, receipt) = self.send_noops(first_nonce, batch.count(), &label).await?;
-        let answer = Answer::from_receipt(receipt, batch.digest());
-        self.check_withdrawn(id, &batch, &answer).await?;
-        self.record_answers(id, vec![answer.clone()]).await?;
-        Ok(Settled { batch, answer, ..settled })
-    }
-
-    /// The one batch of `id`, with its note on the chain, and its answer if the journal has it. The
-    /// caller has the turn.
-    async fn cosigned(&self, id: &str) -> Result<(Batch, Option<Answer>), Error> {
-        let recorded = self.whole(id).await?;
-        if recorded.needs_note() {
-            self.note(id).await?;
-        }
-        only_batch(id, recorded)
-    }
-
-    /// A note that was interrupted may be on the chain with the old time, so its nonce cannot serve
-    /// for a renewal. Left alone, it would be a gap for ever.
-    async fn finish_pending_note(
-        &self,
-        id: &str,
-        recorded: Option<&Recorded>,
-    ) -> Result<(), Error> {
-        if recorded.is_some_and(|it| it.pending_note.is_some()) {
-            self.note(id).await
-        } else {
-            Ok(())
-        }
-    }
-
-    /// The draft of a batch that has no answer yet, signed anew if it has expired.
-    async fn draft_again(
-        &self,
-        id: &str,
-        mut recorded: Recorded,
-        valid_for: Duration,
-    ) -> Result<Draft, Error> {
-        self.finish_pending_note(id, Some(&recorded)).await?;
-        let batch = recorded.batches.swap_remove(0);
-        // Validators' reads lag a little. One from before an expiry that we know of proves nothing,
-        // and the draft would be of no use to a cosigner.
-        let lapsed = Some(batch.terms().valid_until).filter(|&until| until <= now());
-        let read = loop {
-            let Lookup::Unused(read) = self.look_up(&batch, true).await? else {
-                return Ok(batch.into());
-            };
-            if Some(read.certified.header.timestamp) > lapsed.max(recorded.replaced_until) {
-                break read;
-            }
-            tokio::time::sleep(WATCH_EVERY).await;
+    /// The draft to conclude, with every signature that is here.
+    fn assemble(&self, id: u64, recorded: &Recorded, drafts: &[Draft]) -> Result<Batch, Error> {
+        // A draft that has our signature counts even if an old journal does not know it.
+        let is_ours = |given: &Draft, earlier: &Batch| {
+            given.batch.digest() != earlier.digest()
+                && !given.unsigned().contains(&self.id())
+                && given.batch.instructions().eq(earlier.instructions())
         };
-        // The read goes with a batch that has not expired too, which may itself be a renewal.
-        let mut draft = Draft::dated(batch.clone(), read.clone());
-        if has_expired(&batch, &read) {
-            let valid_until = later_by(read.certified.header.timestamp, valid_for);
-            draft.batch = self.0.sender.sign_anew(&batch, valid_until)?;
-            let (id, renewed) = (id.to_owned(), [draft.batch.clone()]);
-            self.on_disk(self.lock().await, move |journal| journal.renew(id, &renewed)).await?;
+        let mut whole = match (recorded.draft(), drafts.first()) {
+            (Some(earlier), Some(given)) if is_ours(given, earlier) => given.clone(),
+            (Some(earlier), _) => earlier.clone().into(),
+            (None, _) if !recorded.signed.is_empty() && recorded.takers.is_empty() => {
+                return Err(Error::IdInUse(id));
+            }
+            (None, Some(given)) => given.clone(),
+            (None, None) => return Err(Error::UnknownId(id)),
+        };
+        drafts.iter().try_for_each(|draft| whole.merge(draft, self.client().chain()))?;
+        if whole.batch.signature_count() == 1 || whole.id_of(self.id()) != Some(id) {
+            return Err(DraftError::OtherId(id).into());
         }
-        Ok(draft)
+        Ok(whole.batch)
+    }
+
+    /// Sends the batch if it has every signature, and waits until it has committed or cannot.
+    async fn fate(&self, batch: &Batch) -> Result<Fate, Error> {
+        if !Draft::from(batch.clone()).unsigned().is_empty() {
+            return self.watch(batch).await;
+        }
+        // Validators say nothing final of a batch whose cosigner has withdrawn, until it expires.
+        let watch = async {
+            sleep(WATCH_AFTER_SENDING).await;
+            self.watch(batch).await
+        };
+        let delivered = tokio::select! {
+            delivered = self.0.sender.deliver_as_signed(batch.clone()) => delivered,
+            fate = watch => return fate,
+        };
+        match delivered {
+            Ok(Settled { answer: Answer::Expired(proof), .. }) => Ok(Fate::Expired(proof)),
+            Ok(Settled { answer: Answer::Superseded(_), .. }) => Ok(Fate::Spent),
+            Ok(paid) => Ok(Fate::Committed(paid)),
+            // That is only the validators' word, and a leaf is proof.
+            Err(Error::NotHeld) => self.watch(batch).await,
+            Err(error) => Err(error),
+        }
+    }
+
+    /// Reads the signers' leaves in turn.
+    async fn watch(&self, batch: &Batch) -> Result<Fate, Error> {
+        let (client, terms) = (self.client(), batch.terms());
+        let theirs = batch.numbers().into_iter().map(|(venue, id)| (venue, Nonce::all_of(id)));
+        let signers = Vec::from_iter([(terms.venue, batch.nonces())].into_iter().chain(theirs));
+        for (asked, (venue, nonces)) in signers.iter().cycle().enumerate() {
+            let read = match (asked + 1) % (WIDELY_ONE_IN * signers.len()) {
+                0 => client.latest_nonce_read(*venue).await,
+                _ => client.nonce_read(*venue).await,
+            };
+            match read {
+                Ok(read) if read.proof.leaf.used.overlaps(nonces.clone()) => break,
+                Ok(read) if read.certified.header.timestamp > terms.valid_until => {
+                    if *venue == terms.venue {
+                        return Ok(Fate::Expired(read));
+                    }
+                }
+                Ok(_) | Err(Error::Unanswered { .. }) => sleep(WATCH_EVERY).await,
+                Err(error) => return Err(error),
+            }
+        }
+        Ok(Fate::Spent)
+    }
+
+    /// The batch that took `id`: the trade or a withdrawal, which this sends if the id is unused.
+    async fn end(
+        &self,
+        id: u64,
+        trade: &[Instruction],
+        recorded: &Recorded,
+    ) -> Result<Taker, Error> {
+        if let Some(taker) = recorded.takers.first() {
+            return self.check_taker(id, trade, taker).map(|()| taker.clone());
+        }
+        let found = self.or_used_before(id, self.taker_or_withdrawal(id).await).await;
+        let mut found = found.and_then(|taker| self.check_taker(id, trade, &taker).map(|()| taker));
+        if recorded.draft().is_some_and(|draft| has(draft, trade)) {
+            found = self.forget_if_over(id, found).await;
+        }
+        let taker = found?;
+        self.record_takers(id, vec![taker.clone()]).await?;
+        Ok(taker)
+    }
+
+    /// It fills no holes: an id that is partly used is some cycle's, which may yet be finished.
+    async fn taker_or_withdrawal(&self, id: u64) -> Result<Taker, Error> {
+        let (all, mut signed) = (Nonce::all_of(id), Vec::new());
+        let mut nonce = *all.start();
+        loop {
+            let read = match self.client().at_least(Height(0)).lookup(self.id(), nonce).await? {
+                Lookup::Committed(receipt) => {
+                    return Ok(self.takers(id, vec![receipt], &signed).await?.swap_remove(0));
+                }
+                Lookup::Unused(read) => read,
+            };
+            let used = read.proof.leaf.used.runs().find(|run| all.contains(run.start()));
+            match used {
+                Some(run) => nonce = *run.start(),
+                None => signed = self.fill(&read, vec![(all.clone(), NO_CYCLE)]).await?,
+            }
+        }
+    }
+
+    fn check_taker(&self, id: u64, trade: &[Instruction], taker: &Taker) -> Result<(), Error> {
+        let is_never = taker.is_withdrawal() && self.have_all_of(id, std::slice::from_ref(taker));
+        if taker.is_trade(trade) || is_never { Ok(()) } else { Err(Error::IdReused(id)) }
     }
 
     async fn describe_accounts(&self, draft: &mut Draft) -> Result<(), Error> {
@@ -275,47 +330,4 @@ impl Venue {
         draft.accounts = reads.buffered(READS_AT_ONCE).try_collect().await?;
         Ok(())
     }
-
-    /// Waits for the answer of a batch that only another can send.
-    async fn watch(&self, batch: Batch) -> Result<Settled, Error> {
-        let mut asked = 0u32;
-        let answer = loop {
-            asked += 1;
-            match self.look_up(&batch, asked.is_multiple_of(WIDELY_ONE_IN)).await? {
-                Lookup::Committed(receipt) => break Answer::from_receipt(receipt, batch.digest()),
-                Lookup::Unused(read) if has_expired(&batch, &read) => break Answer::Expired(read),
-                Lookup::Unused(_) => tokio::time::sleep(WATCH_EVERY).await,
-            }
-        };
-        Ok(Settled { batch, answer, validator: None, verified_at: Instant::now() })
-    }
-
-    /// What has become of the batch's first nonce. If it asks `widely`, that is no older than what
-    /// some honest validator has, since no read goes back behind a verified height.
-    async fn look_up(&self, batch: &Batch, widely: bool) -> Result<Lookup, Error> {
-        let BatchTerms { venue, first_nonce, .. } = *batch.terms();
-        if widely {
-            self.client().latest_used_nonces(venue).await?;
-        }
-        self.client().at_least(Height(0)).lookup(venue, first_nonce).await
-    }
-}
-
-/// A draft's life starts at a certified time. By this machine's clock, if that were an hour fast, the
-/// last cosigner could keep it for an hour.
-fn later_by(certified: Timestamp, life: Duration) -> Timestamp {
-    certified + life.as_millis().try_into().unwrap_or(u64::MAX)
-}
-
-/// `unused` is a verified read in which one of the batch's nonces is unused.
-fn has_expired(batch: &Batch, unused: &NonceRead) -> bool {
-    unused.certified.header.timestamp > batch.terms().valid_until
-}
-
-fn only_batch(id: &str, mut recorded: Recorded) -> Result<(Batch, Option<Answer>), Error> {
-    if !recorded.is_cosigned() {
-        return Err(Error::IdReused(id.into()));
-    }
-    let answer = recorded.answers.and_then(|mut answers| answers.pop());
-    Ok((recorded.batches.swap_remove(0), answer))
 }

@@ -1,7 +1,6 @@
 //! `tidewater cosign`: one batch that several venues sign, each under an id of its own.
 //!
-//! A draft's file is only a copy of what its venue's journal has, so whatever fails, running the
-//! same command again mends it.
+//! The batch uses up each signer's id, so whatever fails, running the same command again mends it.
 
 mod review;
 
@@ -11,12 +10,12 @@ use std::time::Duration;
 use std::{fmt, fs};
 
 use serde::Serialize;
-use tidewater_client::{Consent, Draft, Error, Settled};
-use tidewater_types::{Chain, Digest, VenueId, Wire};
+use tidewater_client::{Consent, Draft, Error, Settled, parse_id};
+use tidewater_types::{Chain, Digest, Nonce, VenueId, Wire};
 
 use self::review::{Deadline, Review};
 use super::cycle_file::read_cycle;
-use super::desk::Desk;
+use super::desk::{Desk, Open};
 use super::submit::Fate;
 use super::{Genesis, known_venue, unreadable, unwritable};
 use crate::output::{Failure, Format};
@@ -27,12 +26,12 @@ pub enum Step {
     Draft(DraftOptions),
     /// Says in plain words what signing a draft would agree to. It needs no network and no key.
     Review(ReviewOptions),
-    /// Co-signs a draft, at most once for your id. A note of that goes on the chain first.
+    /// Co-signs a draft that names your id. Of all that you sign under it, at most one commits.
     Sign(SignOptions),
     /// Sends the batch once every signature is here, or else waits for another signer to. Verifies
-    /// its receipt.
+    /// its receipt. It withdraws a trade that can no longer commit.
     Settle(SettleOptions),
-    /// Cancels your own draft, unless it has committed.
+    /// Cancels a trade that you drafted or co-signed, unless it has committed.
     Withdraw(EndOptions),
 }
 
@@ -40,9 +39,10 @@ pub enum Step {
 pub struct DraftOptions {
     /// The transactions, one a line. Put both sides of a trade in one `settle`.
     cycle: PathBuf,
-    /// A venue that must sign too. Give it once for each, up to 15.
-    #[arg(long, value_name = "VENUE", required = true)]
-    cosigner: Vec<u16>,
+    /// A venue that must sign too, and its own id for the trade, such as 1:270104_00042. Give it once
+    /// for each, up to 15.
+    #[arg(long, value_name = "VENUE:ID", required = true)]
+    cosigner: Vec<String>,
     /// Where to write the draft.
     #[arg(long, value_name = "FILE")]
     out: PathBuf,
@@ -86,8 +86,8 @@ pub struct SignOptions {
     /// that venue chooses.
     #[arg(long)]
     allow_after: bool,
-    /// Signs even if you signed this trade before and it expired. That gives its venue a new option
-    /// at the old price.
+    /// Signs even if you signed another draft of this trade. That gives its venue a new option at
+    /// the old price.
     #[arg(long)]
     allow_renewal: bool,
     #[command(flatten)]
@@ -98,8 +98,11 @@ pub struct SignOptions {
 
 #[derive(clap::Args)]
 pub struct SettleOptions {
-    /// Copies of the draft that have other venues' signatures.
+    /// Copies of the draft that have other venues' signatures. If the journal is lost, give one.
     drafts: Vec<PathBuf>,
+    /// As a cosigner, does not withdraw when the draft expires, so that you can sign a renewal.
+    #[arg(long)]
+    allow_renewal: bool,
     #[command(flatten)]
     end: EndOptions,
 }
@@ -135,19 +138,32 @@ pub fn run(step: &Step) -> ExitCode {
         Step::Review(options) => options.format.finish(review(options)),
         Step::Sign(options) => options.format.finish(sign(options)),
         Step::Settle(options) => options.end.finish(settle(options), true),
-        Step::Withdraw(options) => options.finish(withdraw(&options.desk), false),
+        Step::Withdraw(options) => options.finish(withdraw(options), false),
     }
 }
 
 fn draft(options: &DraftOptions) -> Result<Written, Failure> {
     let (desk, transactions) = (&options.desk, read_cycle(&options.cycle)?);
-    let mut cosigners: Vec<_> = options.cosigner.iter().copied().map(VenueId).collect();
+    let cosigners = options.cosigner.iter().map(|text| parse_cosigner(text));
+    let mut cosigners = cosigners.collect::<Result<Vec<_>, _>>()?;
     cosigners.sort_unstable();
     desk.load()?.online(async |open| {
         let valid_for = Duration::from_secs(options.valid_for);
-        let drafted = open.venue.draft(&desk.id, transactions, &cosigners, valid_for);
-        write(&options.out, &open.in_time(&desk.id, drafted).await?, open.venue.client().chain())
+        let drafted = open.venue.draft(open.id, transactions, &cosigners, valid_for);
+        write(&options.out, &open.before_deadline(drafted).await?, open.venue.client().chain())
     })
+}
+
+fn parse_cosigner(text: &str) -> Result<(VenueId, u64), Failure> {
+    let named = text.split_once(':').and_then(|(venue, id)| Some((venue.parse().ok()?, id)));
+    let Some((venue, id)) = named else {
+        let message = format!(
+            "--cosigner {text} must be a venue and its own id for the trade, such as \
+             1:270104_00042; ask that venue for its id"
+        );
+        return Err(Failure::new("bad_id", message));
+    };
+    Ok((VenueId(venue), parse_id(id)?))
 }
 
 fn review(options: &ReviewOptions) -> Result<Review, Failure> {
@@ -169,32 +185,47 @@ fn sign(options: &SignOptions) -> Result<Written, Failure> {
         renewal: options.allow_renewal,
     };
     desk.load()?.online(async |open| {
-        let signed = open.before_deadline(open.venue.cosign(&desk.id, &draft, consent)).await?;
+        let signed = open.before_deadline(open.venue.cosign(open.id, &draft, consent)).await?;
         write(&options.out, &signed, open.venue.client().chain())
     })
 }
 
-fn settle(options: &SettleOptions) -> Result<Settled, Failure> {
+fn settle(options: &SettleOptions) -> Result<Fate, Failure> {
     let drafts = options.drafts.iter().map(|path| read(path)).collect::<Result<Vec<_>, _>>()?;
-    let id = &options.end.desk.id;
-    options
-        .end
-        .desk
-        .load()?
-        .online(async |open| open.in_time(id, open.venue.conclude(id, &drafts)).await)
+    options.end.desk.load()?.online(async |open| {
+        let settled = match options.allow_renewal {
+            true => open.in_time(open.venue.conclude_allowing_renewal(open.id, &drafts)).await,
+            false => open.in_time(open.venue.conclude(open.id, &drafts)).await,
+        };
+        options.end.keep(&open, &settled?)
+    })
 }
 
-fn withdraw(desk: &Desk) -> Result<Settled, Failure> {
-    desk.load()?.online(async |open| open.in_time(&desk.id, open.venue.withdraw(&desk.id)).await)
+fn withdraw(options: &EndOptions) -> Result<Fate, Failure> {
+    options.desk.load()?.online(async |open| {
+        let (first_nonce, last_nonce) = Nonce::all_of(open.id).into_inner();
+        match &open.in_time(open.venue.withdraw(open.id)).await?[..] {
+            [] => Ok(Fate::Superseded { first_nonce, last_nonce }),
+            // If the journal knows the trade, it must be that one.
+            [paid] if paid.batch.signature_count() > 1 => {
+                match open.venue.conclude(open.id, &[]).await {
+                    Ok(_) | Err(Error::UnknownId(_)) => options.keep(&open, paid),
+                    Err(error) => Err(error.into()),
+                }
+            }
+            _ => Err(Error::IdReused(open.id).into()),
+        }
+    })
 }
 
 impl EndOptions {
-    /// Reports the batch's answer, and fails unless it committed just if it was `meant_to`.
-    fn finish(&self, settled: Result<Settled, Failure>, meant_to: bool) -> ExitCode {
-        let as_meant = settled.as_ref().is_ok_and(|one| one.receipt().is_some() == meant_to);
-        let keep =
-            |one| Fate::keep(&self.desk.files.genesis.load()?, &one, self.receipts.as_deref());
-        let fate = settled.and_then(keep);
+    fn keep(&self, open: &Open, settled: &Settled) -> Result<Fate, Failure> {
+        Fate::keep(open.venue.client().chain(), settled, self.receipts.as_deref())
+    }
+
+    /// Reports the trade's answer, and fails unless it committed just if it was `meant_to`.
+    fn finish(&self, fate: Result<Fate, Failure>, meant_to: bool) -> ExitCode {
+        let as_meant = fate.as_ref().is_ok_and(|it| matches!(it, Fate::Committed(_)) == meant_to);
         let code = self.format.finish(fate.map(Ending));
         if as_meant { code } else { ExitCode::FAILURE }
     }
@@ -231,16 +262,12 @@ impl fmt::Display for Ending {
         match &self.0 {
             Fate::Committed(summary) => write!(f, "{summary}"),
             Fate::Superseded { .. } => {
-                write!(
-                    f,
-                    "NOT committed, and it never will be: another batch of its venue took its nonce \
-                     (verified), as a withdrawal does"
-                )
+                write!(f, "NOT committed, and it never will be: your id is withdrawn (verified)")
             }
             Fate::Expired { .. } => write!(
                 f,
-                "NOT committed: it has expired (verified). Its venue should draft it again under \
-                 the same id, or withdraw it"
+                "This draft has expired (verified), which does not end the trade. Have it drafted \
+                 again under the same ids, or withdraw it"
             ),
         }
     }

@@ -21,6 +21,8 @@ use crate::venue::words;
 #[derive(Serialize)]
 pub struct Review {
     digest: Digest,
+    /// The reader's id that the batch uses up.
+    id: Option<String>,
     batch: BatchJson,
     unsigned: Vec<VenueId>,
     #[serde(flatten)]
@@ -82,6 +84,7 @@ impl Review {
         assets.learn_from_draft(draft)?;
         Ok(Self {
             digest: draft.batch().digest(),
+            id: draft.id_of(reader).map(|id| id.to_string()),
             batch: draft.batch().into(),
             unsigned: draft.unsigned(),
             deadline: Deadline::of(draft, &chain)?,
@@ -103,7 +106,7 @@ impl Review {
         writeln!(
             f,
             "Even if you send it at once, venue {drafter} can delay it, and then commit or cancel \
-             it. You cannot cancel it."
+             it. You can withdraw, unless it commits first."
         )?;
         if self.batch.cosigners.len() > 1 {
             writeln!(f, "A cosigner that signs after you can keep it for as long.")?;
@@ -188,6 +191,10 @@ impl fmt::Display for Review {
             )?;
         }
         writeln!(f, "An account that is short draws on its funder, if it has one.")?;
+        match &self.id {
+            Some(id) => writeln!(f, "It uses up your id {id}."),
+            None => writeln!(f, "It names NO ID of yours, so it cannot be signed."),
+        }?;
         self.option(f)?;
         if !self.unsigned.is_empty() {
             writeln!(f, "Still to sign: {}.", venues(&self.unsigned))?;

@@ -1,0 +1,80 @@
+//! `tidewater withdraw`: ends an id, or a range of them, so that nothing more can be paid under it.
+
+use std::fmt;
+use std::path::PathBuf;
+use std::process::ExitCode;
+
+use serde::Serialize;
+use tidewater_client::parse_id;
+use tidewater_types::VenueId;
+
+use super::desk::Desk;
+use super::submit::Fate;
+use crate::output::{Failure, Format};
+
+#[derive(clap::Args)]
+pub struct Options {
+    #[command(flatten)]
+    desk: Desk,
+    /// Ends every id from --id up to this one, as for ids that were skipped. That cannot be undone,
+    /// and it does not say what was paid under them.
+    #[arg(long, value_name = "ID")]
+    through: Option<String>,
+    /// Saves each batch that had been paid, with its receipt, in this folder, as VENUE-NONCE.json.
+    #[arg(long, value_name = "DIR", conflicts_with = "through")]
+    receipts: Option<PathBuf>,
+    #[command(flatten)]
+    format: Format,
+}
+
+#[derive(Serialize)]
+struct Report {
+    venue: VenueId,
+    id: String,
+    through: Option<String>,
+    /// Unknown for a range.
+    paid: Option<Vec<Fate>>,
+}
+
+/// Fails if something had been paid under the id.
+pub fn run(options: &Options) -> ExitCode {
+    let report = withdraw(options);
+    let was_paid = report.as_ref().is_ok_and(|it| it.paid.iter().flatten().next().is_some());
+    let code = options.format.finish(report);
+    if was_paid { ExitCode::FAILURE } else { code }
+}
+
+fn withdraw(options: &Options) -> Result<Report, Failure> {
+    let through = options.through.as_deref().map(parse_id).transpose()?;
+    options.desk.load()?.online(async |open| {
+        let (venue, id) = (&open.venue, open.id);
+        let paid = if let Some(last) = through {
+            open.before_deadline(venue.close(id..=last)).await?;
+            None
+        } else {
+            let keep = |one| Fate::keep(venue.client().chain(), one, options.receipts.as_deref());
+            let paid = open.in_time(venue.withdraw(id)).await?;
+            Some(paid.iter().map(keep).collect::<Result<_, _>>()?)
+        };
+        let through = through.map(|last| last.to_string());
+        Ok(Report { venue: venue.id(), id: id.to_string(), through, paid })
+    })
+}
+
+impl fmt::Display for Report {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let id = &self.id;
+        if let Some(last) = &self.through {
+            return write!(f, "nothing more can be paid under the ids {id} to {last} (verified)");
+        }
+        let paid = self.paid.as_deref().unwrap_or_default();
+        if paid.is_empty() {
+            return write!(
+                f,
+                "nothing was paid under the id {id}, and nothing ever will be (verified)"
+            );
+        }
+        paid.iter().try_for_each(|fate| writeln!(f, "{fate}"))?;
+        write!(f, "That HAD BEEN PAID under the id {id}. Nothing more can be.")
+    }
+}

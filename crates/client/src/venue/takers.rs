@@ -1,0 +1,135 @@
+//! Finding the batches that took an id's nonces, and saying what each means for the caller.
+//!
+//! A liar can choose which true receipt to give, so each verdict here holds whichever it chooses.
+
+use std::collections::HashMap;
+use std::ops::RangeInclusive;
+use std::time::Instant;
+
+use bytes::Bytes;
+use tidewater_types::api::{Answer, NonceRead};
+use tidewater_types::state::VenueState;
+use tidewater_types::{Batch, Digest, Instruction, Nonce, Receipt, Transaction, VenueId};
+
+use super::Venue;
+use crate::journal::Taker;
+use crate::{Cycle, Error, Settled};
+
+/// The digest in a batch that uses up ids under which no cycle has begun.
+pub(super) const NO_CYCLE: Digest = Digest([0; 32]);
+
+impl Taker {
+    /// Whether it is a trade, or a part of a cycle that does not have this digest.
+    pub(super) fn is_foreign_to(&self, cycle: Digest) -> bool {
+        self.batch.signature_count() > 1
+            || self.batch.part().is_some_and(|part| ![cycle, NO_CYCLE].contains(&part.cycle))
+    }
+
+    /// Whether it is co-signed and has these transactions. A drafter chooses its part, its nonces
+    /// and the other signers, so none of those counts.
+    pub(super) fn is_trade(&self, trade: &[Instruction]) -> bool {
+        self.batch.signature_count() > 1 && has(&self.batch, trade)
+    }
+
+    /// Whether it only uses nonces up. An empty cycle is one `noop` too, but has its own digest.
+    pub(super) fn is_withdrawal(&self) -> bool {
+        let is_empty_cycle = |digest| Cycle::default().cut_for_id().is_ok_and(|it| it.1 == digest);
+        self.batch.signature_count() == 1
+            && has(&self.batch, &[Transaction::Noop {}.into()])
+            && !self.batch.part().is_some_and(|part| is_empty_cycle(part.cycle))
+    }
+
+    /// The nonces that it took of `venue`, which is one of its signers.
+    pub(super) fn nonces_of(&self, venue: VenueId) -> RangeInclusive<Nonce> {
+        spent_of(&self.receipt, venue)
+    }
+
+    /// Its receipt as the caller's own.
+    pub(super) fn paid(&self) -> Settled {
+        settled(self.batch.clone(), Answer::Committed(self.receipt.clone()))
+    }
+
+    /// Its receipt as proof that `ours` never will commit.
+    pub(super) fn supersedes(&self, ours: &Batch) -> Settled {
+        settled(ours.clone(), Answer::Superseded(self.receipt.clone()))
+    }
+}
+
+impl Venue {
+    /// The batches of these receipts of `id`, from among those `known` or else from the log.
+    pub(super) async fn takers(
+        &self,
+        id: u64,
+        receipts: Vec<Receipt>,
+        known: &[Batch],
+    ) -> Result<Vec<Taker>, Error> {
+        let mut known: HashMap<_, _> = known.iter().map(|it| (it.digest(), it.clone())).collect();
+        let mut takers = Vec::new();
+        for receipt in receipts {
+            if !known.contains_key(&receipt.result.batch) {
+                let record = self.client().record(receipt.certified.header.height).await?;
+                let of_id = |batch: &&Batch| {
+                    batch.signers().contains(self.id())
+                        && (batch.digest() == receipt.result.batch
+                            || batch.terms().first_nonce.cycle() == id)
+                };
+                for batch in record.batches.iter().filter(of_id) {
+                    // A copy, or the batch would keep the whole height in memory.
+                    let copy = Batch::parse(Bytes::copy_from_slice(batch.bytes()))?;
+                    known.insert(batch.digest(), copy);
+                }
+            }
+            let batch = known.get(&receipt.result.batch);
+            let batch = batch.expect("a certified height has the batch of each of its results");
+            takers.push(Taker { batch: batch.clone(), receipt });
+        }
+        Ok(takers)
+    }
+
+    /// This venue's leaf, no older than what some honest validator has.
+    pub(super) async fn latest_leaf(&self) -> Result<NonceRead, Error> {
+        self.client().latest_nonce_read(self.id()).await
+    }
+
+    /// Validators' word that a height is pruned proves nothing of `id`, so this asks for proof.
+    pub(super) async fn or_used_before<T>(
+        &self,
+        id: u64,
+        answer: Result<T, Error>,
+    ) -> Result<T, Error> {
+        match answer {
+            Err(Error::NotHeld) if is_touched(&self.latest_leaf().await?, id) => {
+                Err(Error::UsedBefore(id))
+            }
+            answer => answer,
+        }
+    }
+}
+
+pub(super) fn spent_of(receipt: &Receipt, venue: VenueId) -> RangeInclusive<Nonce> {
+    let spent = receipt.result.spent().find(|(signer, _)| *signer == venue);
+    spent.expect("the receipt was verified to have nonces of this venue").1
+}
+
+/// Whether any nonce of `id` is used.
+pub(super) fn is_touched(read: &NonceRead, id: u64) -> bool {
+    read.proof.leaf.used.overlaps(Nonce::all_of(id))
+}
+
+/// The digest of the cycle that is partly paid under `id`, if one is.
+pub(super) fn open_cycle(leaf: &VenueState, id: u64) -> Option<Digest> {
+    leaf.open.iter().find(|open| open.0 == id).map(|open| open.1)
+}
+
+/// Whether the leaf has room for a part of `cycle` on these unused nonces.
+pub(super) fn has_room(leaf: &VenueState, nonces: RangeInclusive<Nonce>, cycle: Digest) -> bool {
+    leaf.clone().take_nonces(nonces, Some(cycle)).is_ok()
+}
+
+pub(super) fn has(batch: &Batch, transactions: &[Instruction]) -> bool {
+    batch.instructions().eq(transactions.iter().cloned())
+}
+
+pub(super) fn settled(batch: Batch, answer: Answer) -> Settled {
+    Settled { batch, answer, validator: None, verified_at: Instant::now() }
+}

@@ -1,0 +1,189 @@
+//! Ending ids: using up what is left of their nonces, so that nothing more can commit under them.
+//!
+//! The venue's leaf is enough for that, whatever has been pruned or forgotten. Only the ids that the
+//! caller names are touched, since after one mistyped id the gap holds the venue's future.
+
+use std::ops::RangeInclusive;
+use std::time::Duration;
+
+use futures_util::future::join_all;
+use tidewater_types::api::{Lookup, NonceRead};
+use tidewater_types::protocol::{CYCLE_NONCES, SPARE_LIMIT};
+use tidewater_types::state::VenueState;
+use tidewater_types::{Batch, Digest, Height, Nonce, Part, Transaction};
+
+use super::Venue;
+use super::takers::{NO_CYCLE, has_room, open_cycle, spent_of};
+use crate::id::check_id;
+use crate::journal::Taker;
+use crate::sender::later_by;
+use crate::{Error, Settled};
+
+/// The most ids that one call closes: 256 batches' worth.
+const MAX_CLOSED: u64 = 1 << 32;
+/// How many holes are filled at a time.
+const FILLED_TOGETHER: usize = 64;
+/// A withdrawal's life, from a certified time.
+const LIFE: Duration = Duration::from_secs(20);
+
+/// Unused nonces that one batch can use up, and the digest that the ledger wants of it.
+type Hole = (RangeInclusive<Nonce>, Digest);
+
+impl Venue {
+    /// Ends `id`, and returns the batches that had been paid under it, in order.
+    ///
+    /// **If there are none, nothing was paid under it and nothing ever will be.** Any signer of a
+    /// trade can do this, and gets the trade if that came first. Of a cycle that is partly paid, it
+    /// cancels the rest.
+    pub async fn withdraw(&self, id: u64) -> Result<Vec<Settled>, Error> {
+        let recorded = self.recall(id).await?;
+        let mut takers = recorded.takers;
+        if !self.have_all_of(id, &takers) {
+            // A draft here may lack signatures, which the batch that committed has.
+            let mut known = self.use_up(id..=id).await?;
+            known.extend(recorded.signed.into_iter().filter(|it| it.signature_count() == 1));
+            let found = self.or_used_before(id, self.all_takers(id, &known).await).await;
+            takers = self.forget_if_over(id, found).await?;
+            self.record_takers(id, takers.clone()).await?;
+        }
+        Ok(takers.iter().filter(|taker| !taker.is_withdrawal()).map(Taker::paid).collect())
+    }
+
+    /// Ends all these ids, as [`Venue::withdraw`] would, without asking what was paid under them.
+    /// Each stretch of skipped ids is one of the venue's 4,095 gaps until it is closed.
+    pub async fn close(&self, ids: RangeInclusive<u64>) -> Result<(), Error> {
+        check_id(*ids.end())?;
+        if ids.is_empty() || ids.end() - ids.start() >= MAX_CLOSED {
+            return Err(Error::BadIds("a range goes upwards, and has at most 4,294,967,296 ids"));
+        }
+        self.use_up(ids).await.map(drop)
+    }
+
+    /// Fills the holes in `ids` until a proved leaf has none, and gives what it signed for that.
+    async fn use_up(&self, ids: RangeInclusive<u64>) -> Result<Vec<Batch>, Error> {
+        let mut signed = Vec::new();
+        loop {
+            let read = self.latest_leaf().await?;
+            let holes = holes(&read.proof.leaf, &ids);
+            if holes.is_empty() {
+                return Ok(signed);
+            }
+            signed.extend(self.fill(&read, holes).await?);
+        }
+    }
+
+    /// Sends one withdrawal for each of some holes, of which there is one at least, and waits until
+    /// each has committed or cannot.
+    pub(super) async fn fill(
+        &self,
+        read: &NonceRead,
+        holes: Vec<Hole>,
+    ) -> Result<Vec<Batch>, Error> {
+        let (sender, id) = (&self.0.sender, holes[0].0.start().cycle());
+        let valid_until = later_by(read.certified.header.timestamp, LIFE);
+        let sign = |(nonces, cycle): Hole| {
+            let spare = nonces.end().since(*nonces.start());
+            let (terms, numbers) = (sender.terms(*nonces.start(), valid_until), Vec::new());
+            let part = Some(Part { cycle, spare, numbers });
+            sender.sign_batch(terms, part, &[], &[Transaction::Noop {}.into()])
+        };
+        let fits = |(nonces, cycle): &Hole| has_room(&read.proof.leaf, nonces.clone(), *cycle);
+        let batches = holes.into_iter().filter(fits).take(FILLED_TOGETHER).map(sign);
+        let batches = batches.collect::<Result<Vec<_>, _>>()?;
+        if batches.is_empty() {
+            return Err(Error::TooManyRuns(id));
+        }
+        for answer in join_all(batches.iter().map(|it| sender.deliver_as_signed(it.clone()))).await
+        {
+            match answer {
+                Ok(_) | Err(Error::NotHeld) => {}
+                Err(error) => return Err(error),
+            }
+        }
+        Ok(batches)
+    }
+
+    /// Every batch that took nonces of `id`, which this client has seen wholly used.
+    async fn all_takers(&self, id: u64, known: &[Batch]) -> Result<Vec<Taker>, Error> {
+        let (mut nonce, last) = Nonce::all_of(id).into_inner();
+        let mut receipts = Vec::new();
+        loop {
+            let lookup = self.client().at_least(Height(0)).lookup(self.id(), nonce).await?;
+            let Lookup::Committed(receipt) = lookup else {
+                unreachable!("no read goes back behind a verified height")
+            };
+            let reached = *spent_of(&receipt, self.id()).end();
+            receipts.push(receipt);
+            if reached >= last {
+                return self.takers(id, receipts, known).await;
+            }
+            nonce = reached + 1;
+        }
+    }
+
+    /// Whether `takers`, which are in order, took every nonce of `id`.
+    pub(super) fn have_all_of(&self, id: u64, takers: &[Taker]) -> bool {
+        let (first, last) = Nonce::all_of(id).into_inner();
+        let spent = Vec::from_iter(takers.iter().map(|taker| taker.nonces_of(self.id())));
+        spent.first().is_some_and(|it| *it.start() <= first)
+            && spent.last().is_some_and(|it| *it.end() >= last)
+            && spent.is_sorted_by(|lower, higher| higher.start().since(*lower.end()) == 1)
+    }
+}
+
+/// The unused nonces of `ids`. A hole in an id that is partly used goes no further than that id, or
+/// the next id's cycle would find another's digest on its nonces.
+fn holes(leaf: &VenueState, ids: &RangeInclusive<u64>) -> Vec<Hole> {
+    // Wider than a nonce, since a stretch may end with the last.
+    let (size, most) = (u128::from(CYCLE_NONCES), u128::from(SPARE_LIMIT));
+    let (mut next, end) = (size * u128::from(*ids.start()), size * (u128::from(*ids.end()) + 1));
+    let runs = leaf.used.runs().map(|run| (run.start().0.into(), u128::from(run.end().0) + 1));
+    let mut holes = Vec::new();
+    for (used_from, used_to) in runs.chain([(end, end)]) {
+        let free_to = end.min(used_from);
+        while next < free_to {
+            let is_whole = next % size == 0 && next + size <= free_to;
+            let stop = match is_whole {
+                true => (free_to - free_to % size).min(next + most),
+                false => free_to.min(next - next % size + size),
+            };
+            let (first, last) = (Nonce(next as u64), Nonce((stop - 1) as u64));
+            holes.push((first..=last, open_cycle(leaf, first.cycle()).unwrap_or(NO_CYCLE)));
+            next = stop;
+        }
+        next = next.max(used_to);
+    }
+    holes
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const N: u64 = CYCLE_NONCES;
+
+    fn spans(leaf: &VenueState, ids: RangeInclusive<u64>) -> Vec<(u64, u64, u8)> {
+        let span = |(nonces, cycle): Hole| (nonces.start().0, nonces.end().0, cycle.0[0]);
+        holes(leaf, &ids).into_iter().map(span).collect()
+    }
+
+    #[test]
+    fn each_partly_paid_id_is_filled_under_its_own_digest_and_the_ids_between_under_none() {
+        let mut leaf = VenueState::default();
+        for (first, last, digest) in [(N + 5, N + 9, 1), (4 * N + 7, 5 * N - 1, 4)] {
+            leaf.take_nonces(Nonce(first)..=Nonce(last), Some(Digest([digest; 32]))).unwrap();
+        }
+        let of_one = [(N, N + 4, 1), (N + 10, 2 * N - 1, 1)];
+        assert_eq!(spans(&leaf, 1..=1), of_one);
+        let rest = [(2 * N, 4 * N - 1, 0), (4 * N, 4 * N + 6, 4), (5 * N, 6 * N - 1, 0)];
+        assert_eq!(spans(&leaf, 1..=5), [&of_one[..], &rest].concat());
+    }
+
+    #[test]
+    fn a_long_gap_is_cut_to_what_a_batch_may_spare_and_the_last_id_can_be_closed() {
+        let (leaf, last) = (VenueState::default(), (1 << 44) - 1);
+        let most = SPARE_LIMIT;
+        assert_eq!(spans(&leaf, 0..=most / N), [(0, most - 1, 0), (most, most + N - 1, 0)]);
+        assert_eq!(spans(&leaf, last..=last), [(last * N, u64::MAX, 0)]);
+    }
+}
