@@ -50,7 +50,7 @@ def settle(tidewater, folder, network):
     cycle.write_text('{"settle": [[0, -250], [1, 250]]}\n{"settle": [[2, -9000000], [1, 9000000]]}\n')
     key = network["venues"][0]["key_file"]
     files = ["--genesis", network["genesis"], "--key", key, "--journal", folder / "journal"]
-    subprocess.run([tidewater, "submit", cycle, *files, "--id", "first"], check=True)
+    subprocess.run([tidewater, "submit", cycle, *files, "--id", "0"], check=True)
 
 
 def check_a_healthy_chain(page):

@@ -48,7 +48,7 @@ fn main() {
 
 /// The co-signed batch, with a read of its venue's nonces and one of an account.
 fn draft() -> Bytes {
-    let mut bytes = b"tidewater draft 1\n".to_vec();
+    let mut bytes = b"tidewater draft 2\n".to_vec();
     WORLD.batches[1].put(&mut bytes);
     Some(WORLD.nonces.clone()).put(&mut bytes);
     wire::put_list(&[(ACCOUNT, WORLD.account.encode())], &mut bytes);
@@ -169,12 +169,12 @@ fn data_folder(with_checkpoint: bool) -> Bytes {
     input
 }
 
-/// A cycle, its renewal and its answer. Each part's tag is its entry's kind.
+/// A cycle and its receipt, and an id that is forgotten. Each part's tag is its entry's kind.
 fn journal() -> Bytes {
     let batches = vec![WORLD.batches[0].bytes().clone()];
-    let answers: Vec<_> =
-        WORLD.receipts().take(1).map(|one| Answer::Committed(one).encode()).collect();
-    join([(0, (Nonce(99), batches.clone()).encode()), (1, batches.encode()), (2, answers.encode())])
+    let takers: Vec<_> =
+        WORLD.receipts().take(1).map(|one| (None::<Bytes>, one.encode())).collect();
+    join([(0, batches.encode()), (1, takers.encode()), (0x82, Bytes::new())])
 }
 
 /// The tag's lowest bit makes a request a POST, the next its body binary, and the next its answer.

@@ -34,7 +34,7 @@ async fn main() -> Result<()> {
     for number in 0..CYCLES {
         let cycle = Cycle::new((0..TRANSACTIONS).map(transaction).collect());
         let started = Instant::now();
-        venue.settle(&format!("cycle-{number}"), cycle).await?;
+        venue.settle(number as u64, cycle).await?;
         times_ms.push(started.elapsed().as_millis());
         tokio::time::sleep(Duration::from_secs(2)).await;
     }

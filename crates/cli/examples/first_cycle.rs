@@ -36,7 +36,7 @@ async fn main() -> Result<()> {
         let (client, connected) = (sender.client().clone(), started.elapsed());
         let journal = folder.path().join(format!("journal-{id}"));
         let venue = Venue::open(client, id, network.testnet.venue_key(id), &journal)?;
-        venue.settle("first", Cycle::new(vec![Transaction::Noop {}; 1000])).await?;
+        venue.settle(1, Cycle::new(vec![Transaction::Noop {}; 1000])).await?;
         let (connected, settled) = (connected.as_millis(), started.elapsed().as_millis());
         println!("region {}: connected at {connected} ms, settled at {settled} ms", id.0 % REGIONS);
     }

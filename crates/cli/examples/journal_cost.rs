@@ -55,7 +55,7 @@ async fn main() -> Result<()> {
         let started = Instant::now();
         match turn % 2 {
             0 => sender.settle(cycle)?.await?,
-            _ => venue.settle(&turn.to_string(), cycle).await?,
+            _ => venue.settle(turn as u64 / 2, cycle).await?,
         };
         let (sent, answered) = std::mem::take(&mut *marks.0.lock().expect("no panic"));
         let (sent, answered) = sent.zip(answered).context("nothing was sent")?;

@@ -100,23 +100,23 @@ fn an_amount_is_shown_one_way_although_the_genesis_does_not_tell_its_asset() {
     let (north, south) = ("--key north/venue.key --journal n", "--key south/venue.key --journal s");
 
     site.write("cycle.jsonl", r#"{"settle": [[0, -20], [3, 20]]}"#);
-    says(&format!("submit cycle.jsonl {north} --id a --receipts ."), "drew 5 USD from account 2");
+    says(&format!("submit cycle.jsonl {north} --id 0 --receipts ."), "drew 5 USD from account 2");
     says("statement 1 --key south/venue.key", "+20 USD");
     says("verify 0-0.json --accounts opening.csv", "account 3: +20 USD");
     says("verify 0-0.json", "account 3: +20 of its asset's smallest unit");
     site.write("false.csv", &ACCOUNTS.replace("3,0,1", "3,1,1"));
     site.refuses("verify 0-0.json --accounts false.csv", "the genesis names a file with");
-    says(&format!("mandate 2 --venue 1 --room 50 {north} --id b"), "50 USD of room");
+    says(&format!("mandate 2 --venue 1 --room 50 {north} --id 1 --second-id 2"), "50 USD of room");
 
     site.write("trade.jsonl", r#"{"settle": [[2, -9], [3, 9]]}"#);
     site.run(&format!(
-        "cosign draft trade.jsonl --cosigner 0 --out draft {south} --id c --valid-for 300"
+        "cosign draft trade.jsonl --cosigner 0:3 --out draft {south} --id 0 --valid-for 300"
     ));
     says("cosign review draft --venue 0", "YOU PAY 9 USD");
     let digest = site.run("cosign review draft --venue 0")["digest"].take();
     let agree = format!("--agree {} --max-valid-for 400", digest.as_str().unwrap());
-    site.run(&format!("cosign sign draft {agree} --out signed {north} --id c"));
-    site.run(&format!("cosign settle {north} --id c --receipts ."));
+    site.run(&format!("cosign sign draft {agree} --out signed {north} --id 3"));
+    site.run(&format!("cosign settle {north} --id 3 --receipts ."));
     says("verify 1-0.json --draft signed", "account 2: -9 USD");
 }
 
@@ -135,7 +135,7 @@ fn clients_need_no_file_and_the_state_is_exported_in_its_form() {
         json!({"restrict": {"account": 0, "to": "debits"}}),
     ];
     site.write("cycle.jsonl", &cycle.map(|line| line.to_string()).join("\n"));
-    let submitted = site.run("submit cycle.jsonl --key north/venue.key --journal j --id a");
+    let submitted = site.run("submit cycle.jsonl --key north/venue.key --journal j --id 0");
     let height = &submitted["batches"][0]["height"];
     let credit = site.run(&format!("statement 1 --key south/venue.key --from {height}"));
     assert_eq!([&credit["account"], &credit["delta"]], [&json!(3), &json!("20")]);

@@ -71,7 +71,7 @@ fn trade(buyer: &mut Side, seller: &mut Side, number: u64) -> Value {
     fs::write(buyer.folder.join(format!("{to}.cycle")), cycle).unwrap();
     let mut exchange = |valid_for_s: u64| {
         let out = format!("--out {to}.draft --valid-for {valid_for_s}");
-        buyer.step(number, &format!("draft {to}.cycle --cosigner {from} {out}"));
+        buyer.step(number, &format!("draft {to}.cycle --cosigner {from}:{number} {out}"));
         let digest = seller.report(&format!("review {to}.draft --venue {from}"))["digest"].take();
         let agree =
             format!("--max-valid-for 600 --allow-renewal --agree {}", digest.as_str().unwrap());
@@ -123,12 +123,11 @@ async fn every_trade_is_paid_once_or_never_and_both_sides_know_which() {
     let client = Client::connect(network.testnet.chain().clone(), Options::default());
     let client = client.await.unwrap();
     for (buyer, trades) in (0..).step_by(2).zip(days) {
-        // Each signature's note takes a nonce too, and how many there were depends on the kills.
         let (mut paying, mut log) = (0, client.log(LogStart::Height(Height(1))));
         for venue in [buyer, buyer + 1] {
             let used = client.used_nonces(VenueId(venue)).await.unwrap().value;
-            let runs = Vec::from_iter(used.runs());
-            assert!(runs.len() == 1 && *runs[0].start() == Nonce(0), "{venue} has a gap: {runs:?}");
+            let all = Nonce(0)..=*Nonce::all_of(TRADES - 1).end();
+            assert!(used.runs().eq([all]), "{venue} has a gap: {used:?}");
         }
         for _ in 0..client.verified_height().0 {
             let record = log.next().await.unwrap();

@@ -13,7 +13,7 @@ const ASSEMBLE: &str = "genesis assemble --name harbour --ledger ledger.toml --o
 const CONFIRM: &str = "genesis confirm genesis.toml";
 const NODE: &str = "node --config alder/config.toml";
 const SUBMIT: &str =
-    "submit cycle.jsonl --genesis genesis.toml --key north/venue.key --journal journal --id a";
+    "submit cycle.jsonl --genesis genesis.toml --key north/venue.key --journal journal --id 1";
 const LEDGER: &str = "venues = 2
 assets = [
   'USD',

@@ -66,11 +66,8 @@ impl Desk<'_> {
         if self.rng.random() {
             command.stdout(File::create("/dev/full").unwrap());
         } else {
-            // Its nonces depend on how many earlier cycles were killed before they were begun.
-            for begun in 0..=u64::from(cycle) {
-                let name = format!("{}-{}.json", self.venue, begun * PAYMENTS + 1024);
-                fs::create_dir_all(receipts.join(name)).unwrap();
-            }
+            let second = *Nonce::all_of(cycle.into()).start() + 1024;
+            fs::create_dir_all(receipts.join(format!("{}-{second}.json", self.venue))).unwrap();
             command.stdout(Stdio::null());
         }
         assert!(!command.status().unwrap().success(), "output that was lost was not reported");
@@ -164,6 +161,9 @@ async fn every_cycle_is_paid_exactly_once() {
             assert_eq!(balance(payer + 1 + pair).await, BALANCE + due, "{venue}'s pair {pair}");
         }
         let used = client.used_nonces(VenueId(venue as u16)).await.unwrap().value;
-        assert!(used.runs().eq([Nonce(0)..=Nonce(paid - 1)]), "{used:?}");
+        assert!(
+            used.runs().eq([Nonce(0)..=*Nonce::all_of(u64::from(cycles) - 1).end()]),
+            "{used:?}"
+        );
     }
 }

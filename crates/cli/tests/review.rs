@@ -42,6 +42,7 @@ const WORDS: &str = r#"Venue 0 asks venue 1 to co-sign. You are venue 1.
 
 Each transaction STANDS ALONE: one in which you pay can succeed while another fails.
 An account that is short draws on its funder, if it has one.
+It uses up your id 27010400042.
 Venue 0 can KEEP THIS AS AN OPTION for at most "#;
 
 #[tokio::test]
@@ -59,8 +60,10 @@ async fn every_debit_that_may_be_the_cosigners_is_named_with_no_network() {
     }
     let file = |name| folder.path().join(name);
     fs::write(file("cycle"), CYCLE).unwrap();
-    run("cosign draft cycle --cosigner 1 --out draft --key venues/venue-0.key --journal 0 --id a");
-    let sign = "cosign sign draft --out signed --key venues/venue-1.key --journal 1 --id b --agree";
+    run(
+        "cosign draft cycle --cosigner 1:270104_00042 --out draft --key venues/venue-0.key --journal 0 --id 1",
+    );
+    let sign = "cosign sign draft --out signed --key venues/venue-1.key --journal 1 --id 27010400042 --agree";
     assert!(run(&format!("{sign} {}", "0".repeat(64))).starts_with("error[bad_draft]"));
     let digest = run("cosign review draft --venue 1").split_whitespace().last().unwrap().to_owned();
     assert!(

@@ -104,14 +104,15 @@ impl Desk {
 #[tokio::test]
 async fn a_cycle_is_settled_read_back_and_verified_offline() {
     let mut desk = Desk::open().await;
-    let report = desk.json(&format!("{SUBMIT} --id a --receipts receipts"));
+    let report = desk.json(&format!("{SUBMIT} --id 0 --receipts receipts"));
     let outcomes = json!(["ok", {"failed": {"insufficient_funds": {"account": 1}}}]);
     assert_eq!(report["batches"][0]["outcomes"], outcomes);
 
     assert_eq!(desk.json("account 2")["account"]["balance"], "300");
     assert!(desk.run("account 2").1.contains("kept by venue 1"));
     assert_eq!(desk.json("account 4")["account"], Value::Null);
-    assert_eq!(desk.json("nonce 0 2")["answer"], "unused");
+    assert_eq!(desk.json("nonce 0 2")["answer"], "spare");
+    assert_eq!(desk.json("nonce 0 1048576")["answer"], "unused");
     assert_eq!(desk.json("nonce 0 1 --save one.json")["outcome"], "insufficient_funds");
     assert_eq!(desk.code("nonce 2 0"), "unknown_venue");
 
@@ -130,7 +131,7 @@ async fn a_cycle_is_settled_read_back_and_verified_offline() {
 #[tokio::test]
 async fn a_receipt_verifies_as_the_api_gives_it() {
     let desk = Desk::open().await;
-    let outcomes = desk.submit("a --receipts receipts")["batches"][0]["outcomes"].take();
+    let outcomes = desk.submit("0 --receipts receipts")["batches"][0]["outcomes"].take();
     let saved: Value = fs::read_to_string(desk.path("receipts/0-0.json")).unwrap().parse().unwrap();
     let batches = json!({"batches": [saved["batch"]]}).to_string();
     let replies = desk.ask("POST /v1/batches?wait_ms=30000", "json", &batches);
@@ -141,25 +142,25 @@ async fn a_receipt_verifies_as_the_api_gives_it() {
         let report = desk.json("verify given");
         assert_eq!(report["outcomes"], outcomes, "{report}: {}", given.escape_ascii());
     }
-    fs::write(desk.path("given"), lookup(9, "json")).unwrap();
+    fs::write(desk.path("given"), lookup(1 << 20, "json")).unwrap();
     assert_eq!(desk.code("verify given"), "unreadable_file");
 }
 
 #[tokio::test]
 async fn an_id_settles_once_and_keeps_its_receipts_with_the_chain_down() {
     let mut desk = Desk::open().await;
-    let (first, equal) = (desk.submit("a --receipts first"), desk.submit("b"));
+    let (first, equal) = (desk.submit("0 --receipts first"), desk.submit("1"));
     assert_eq!((&first["run"], &equal["run"]), (&json!("new"), &json!("new")));
     assert_eq!(desk.json("account 2")["account"]["balance"], "600");
 
     desk.network.fleet.kill(&[0, 1, 2, 3].map(ValidatorId));
-    let again = desk.submit("a --receipts again --timeout 0");
+    let again = desk.submit("0 --receipts again --timeout 0");
     assert_eq!((&again["run"], &again["batches"]), (&json!("repeated"), &first["batches"]));
     let receipt = |folder| fs::read(desk.path(folder).join("0-0.json")).unwrap();
     assert_eq!(receipt("again"), receipt("first"));
 
     desk.write("cycle.jsonl", &CYCLE.replace("300", "301"));
-    assert_eq!(desk.submit("a")["error"]["code"], "id_reused");
+    assert_eq!(desk.submit("0")["error"]["code"], "id_reused");
 }
 
 #[tokio::test]
@@ -167,66 +168,97 @@ async fn an_interrupted_cycle_is_finished_and_not_repeated_and_holds_up_no_other
     let desk = Desk::open().await;
     let stopped = [1, 2].map(ValidatorId);
     // Reads are served from now on, even without a quorum.
-    desk.submit("first");
+    desk.submit("2");
     desk.network.fleet.signal(&stopped, Signal::STOP);
     let length = || fs::metadata(desk.path("journal")).unwrap().len();
     let before = length();
     while length() == before {
-        assert_eq!(desk.submit("a --timeout 3")["error"]["code"], "unanswered");
+        assert_eq!(desk.submit("0 --timeout 3")["error"]["code"], "unanswered");
     }
     desk.network.fleet.signal(&stopped[1..], Signal::CONT);
 
-    let other = desk.submit("b");
-    assert_eq!(other["batches"][0]["first_nonce"], 4);
-    assert_eq!(other["unfinished"], json!(["a"]));
+    let other = desk.submit("1");
+    assert_eq!(other["batches"][0]["first_nonce"], "1048576");
+    assert_eq!(other["unfinished"], json!(["0"]));
     for run in ["resumed", "repeated"] {
-        let report = desk.submit("a");
+        let report = desk.submit("0");
         assert_eq!((&report["run"], &report["unfinished"]), (&json!(run), &json!([])));
-        assert_eq!(report["batches"][0]["first_nonce"], 2);
+        assert_eq!(report["batches"][0]["first_nonce"], "0");
     }
     assert_eq!(desk.json("account 2")["account"]["balance"], "900");
-    assert_eq!(desk.json("nonce 0 6")["answer"], "unused");
+    assert_eq!(desk.json("nonce 0 3145728")["answer"], "unused");
 }
 
 #[tokio::test]
 async fn commands_that_share_a_new_journal_take_turns() {
     let desk = Desk::open().await;
     let start = |id| desk.command(&format!("{SUBMIT} --id {id}")).stdout(Stdio::null()).spawn();
-    for running in ["a", "b", "a", "b", "a", "b"].map(start) {
+    for running in [0, 1, 0, 1, 0, 1].map(start) {
         assert!(running.unwrap().wait().unwrap().success());
     }
     assert_eq!(desk.json("account 2")["account"]["balance"], "600");
-    assert_eq!(desk.submit("c")["batches"][0]["first_nonce"], 4);
+    assert_eq!(desk.submit("2")["batches"][0]["first_nonce"], "2097152");
 }
 
 #[tokio::test]
-async fn a_journal_that_is_old_damaged_or_lost_sends_nothing_until_it_is_recovered() {
+async fn a_damaged_journal_is_refused_and_an_old_or_lost_one_pays_nothing_twice() {
     let desk = Desk::open().await;
-    desk.submit("a");
+    desk.submit("0");
     let old = fs::read(desk.path("journal")).unwrap();
-    let height = desk.submit("b")["batches"][0]["height"].take();
+    let height = desk.submit("1")["batches"][0]["height"].take();
     desk.until_everyone_has(height.as_u64().unwrap()).await;
     let whole = fs::read(desk.path("journal")).unwrap();
-    for (bytes, code) in [
-        (&whole[..old.len()], "damaged_journal"),
-        (&[], "damaged_journal"),
-        (&old, "journal_behind"),
-    ] {
-        fs::write(desk.path("journal"), bytes).unwrap();
-        assert_eq!(desk.submit("b")["error"]["code"], code);
+    for damaged in [&whole[..old.len()], &[]] {
+        fs::write(desk.path("journal"), damaged).unwrap();
+        assert_eq!(desk.submit("1")["error"]["code"], "damaged_journal");
     }
-    fs::remove_file(desk.path("journal")).unwrap();
-    assert_eq!(desk.submit("c")["error"]["code"], "journal_behind");
-    assert!(!desk.path("journal").exists());
+    fs::write(desk.path("journal"), old).unwrap();
+    for _ in ["old", "lost"] {
+        let again = desk.submit("1");
+        assert_eq!((&again["run"], &again["batches"][0]["height"]), (&json!("repeated"), &height));
+        fs::remove_file(desk.path("journal")).unwrap();
+    }
+    assert_eq!(desk.submit("2")["run"], "new");
+    assert_eq!(desk.json("account 2")["account"]["balance"], "900");
 
-    let recovery = desk.json("journal recover --key venues/venue-0.key --journal journal");
-    assert_eq!((&recovery["recovered"], &recovery["unfinished"]), (&json!(2), &json!([])));
-    let repeated = desk.submit("b");
-    assert_eq!(
-        (&repeated["run"], &repeated["batches"][0]["height"]),
-        (&json!("repeated"), &height)
-    );
-    assert_eq!(desk.submit("c")["batches"][0]["first_nonce"], 4);
+    // Its trades may be those that were paid, so nothing may suggest paying them again.
+    desk.write("cycle.jsonl", &Vec::from_iter(CYCLE.lines().rev()).join("\n"));
+    let refusal = desk.submit("0")["error"].take();
+    assert_eq!(refusal["code"], "id_reused");
+    assert!(!refusal["message"].as_str().unwrap().contains("new id"), "{refusal}");
+}
+
+#[tokio::test]
+async fn an_id_is_a_number_and_its_nonces_are_text_in_json() {
+    let desk = Desk::open().await;
+    for id in ["first-trade", "-1", "17592186044416"] {
+        let refusal = desk.submit(id)["error"].take();
+        assert_eq!(refusal["code"], "bad_id");
+        assert!(refusal["message"].as_str().unwrap().contains("270104_00017"), "{refusal}");
+    }
+    let (report, nonce) = (desk.submit("270104_00017"), (27_010_400_017u64 << 20).to_string());
+    assert_eq!([&report["id"], &report["batches"][0]["first_nonce"]], ["27010400017", &nonce]);
+}
+
+#[tokio::test]
+async fn a_withdrawal_says_what_was_paid_and_a_range_closes_only_its_own_ids() {
+    let desk = Desk::open().await;
+    let withdraw = |ids: &str| {
+        let signer = "--key venues/venue-0.key --journal other --json";
+        let (succeeded, report) = desk.run(&format!("withdraw {signer} --id {ids}"));
+        (succeeded, report.parse::<Value>().unwrap()["paid"].take())
+    };
+    let paid = desk.submit("1")["batches"].take();
+    assert_eq!([withdraw("1"), withdraw("2")], [(false, paid.clone()), (true, json!([]))]);
+    assert_eq!(withdraw("0 --through 270104_00016"), (false, Value::Null), "it is too many");
+    assert_eq!(withdraw("0 --through 50_000_000"), (true, Value::Null));
+    for id in ["2", "50_000_000"] {
+        let (succeeded, report) = desk.run(&format!("{SUBMIT} --id {id} --json"));
+        assert!(!succeeded && report.contains(r#""answer":"superseded""#), "{report}");
+    }
+    assert_eq!(desk.submit("1")["batches"], paid);
+    assert_eq!(desk.submit("50_000_001")["run"], "new");
+    assert_eq!(desk.json("account 2")["account"]["balance"], "600");
 }
 
 #[tokio::test]
@@ -246,10 +278,10 @@ async fn a_statement_goes_on_from_its_cursor() {
 async fn a_bad_line_or_key_sends_nothing() {
     let desk = Desk::open().await;
     desk.write("cycle.jsonl", &format!("{CYCLE}{}", r#"{"settle": [[0, -1], [0, 1]]}"#));
-    let refusal = desk.json(&format!("{SUBMIT} --id a"))["error"].take();
+    let refusal = desk.json(&format!("{SUBMIT} --id 0"))["error"].take();
     assert_eq!(refusal["code"], "malformed_transaction");
     assert!(refusal["message"].as_str().unwrap().contains("line 4"));
     let stranger = SUBMIT.replace("venues/venue-0.key", "validator-0/validator.key");
-    assert_eq!(desk.code(&format!("{stranger} --id a")), "unknown_venue");
+    assert_eq!(desk.code(&format!("{stranger} --id 0")), "unknown_venue");
     assert_eq!(desk.json("nonce 0 0")["answer"], "unused");
 }

@@ -264,8 +264,7 @@ impl Sender {
         transactions: &[Instruction],
     ) -> Result<Batch, Error> {
         let chain = self.client().chain();
-        let draft =
-            Batch::of_cycle(chain, &self.0.key, (terms, part), None, cosigners, transactions)?;
+        let draft = Batch::of_cycle(chain, &self.0.key, terms, part, cosigners, transactions)?;
         Ok(cosigners.iter().fold(draft, |batch, &id| {
             self.cosigners_key(id).and_then(|key| batch.cosigned(chain, id, &key)).unwrap_or(batch)
         }))

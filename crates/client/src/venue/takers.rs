@@ -116,11 +116,6 @@ pub(super) fn is_touched(read: &NonceRead, id: u64) -> bool {
     read.proof.leaf.used.overlaps(Nonce::all_of(id))
 }
 
-/// The digest of the cycle that is partly paid under `id`, if one is.
-pub(super) fn open_cycle(leaf: &VenueState, id: u64) -> Option<Digest> {
-    leaf.open.iter().find(|open| open.0 == id).map(|open| open.1)
-}
-
 /// Whether the leaf has room for a part of `cycle` on these unused nonces.
 pub(super) fn has_room(leaf: &VenueState, nonces: RangeInclusive<Nonce>, cycle: Digest) -> bool {
     leaf.clone().take_nonces(nonces, Some(cycle)).is_ok()

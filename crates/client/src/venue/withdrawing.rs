@@ -13,7 +13,7 @@ use tidewater_types::state::VenueState;
 use tidewater_types::{Batch, Digest, Height, Nonce, Part, Transaction};
 
 use super::Venue;
-use super::takers::{NO_CYCLE, has_room, open_cycle, spent_of};
+use super::takers::{NO_CYCLE, has_room, spent_of};
 use crate::id::check_id;
 use crate::journal::Taker;
 use crate::sender::later_by;
@@ -148,7 +148,7 @@ fn holes(leaf: &VenueState, ids: &RangeInclusive<u64>) -> Vec<Hole> {
                 false => free_to.min(next - next % size + size),
             };
             let (first, last) = (Nonce(next as u64), Nonce((stop - 1) as u64));
-            holes.push((first..=last, open_cycle(leaf, first.cycle()).unwrap_or(NO_CYCLE)));
+            holes.push((first..=last, leaf.open_cycle(first.cycle()).unwrap_or(NO_CYCLE)));
             next = stop;
         }
         next = next.max(used_to);

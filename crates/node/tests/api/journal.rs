@@ -21,7 +21,8 @@ impl Observer for Crashes {
     fn observe(&self, observation: Observation<'_>) {
         if let Observation::Sent { batches, .. } = observation {
             let image = fs::read(&self.journal).unwrap();
-            for bytes in batches.iter().map(Batch::bytes) {
+            // A batch that is signed again differs only in its time, which is not recorded.
+            for bytes in batches.iter().map(|batch| batch.part().unwrap().cycle.0) {
                 assert!(image.windows(bytes.len()).any(|part| part == bytes), "sent unrecorded");
             }
             self.images.lock().unwrap().push(image);
@@ -37,7 +38,7 @@ async fn open(network: &Network, name: &str, valid_for: Duration) -> (Venue, Arc
     (Venue::open(client, VenueId(0), venue_key(0), &crashes.journal).unwrap(), crashes)
 }
 
-async fn settle(venue: &Venue, id: &str, cycle: Cycle) -> Result<Vec<Receipt>, Error> {
+async fn settle(venue: &Venue, id: u64, cycle: Cycle) -> Result<Vec<Receipt>, Error> {
     let settled = timeout(PATIENCE, venue.settle(id, cycle)).await.unwrap()?;
     Ok(settled.iter().map(|one| one.receipt().unwrap().clone()).collect())
 }
@@ -51,7 +52,7 @@ fn payments(count: usize) -> Cycle {
 }
 
 /// Gives up on a cycle as soon as it has been sent.
-async fn abandon(venue: &Venue, crashes: &Crashes, id: &str, cycle: Cycle) {
+async fn abandon(venue: &Venue, crashes: &Crashes, id: u64, cycle: Cycle) {
     let sent = || crashes.images.lock().unwrap().len();
     let before = sent();
     tokio::select! {
@@ -66,24 +67,24 @@ async fn a_venue_that_crashes_resumes_without_paying_twice() {
 
     // One cycle finishes, one commits without the venue hearing of it, and one reaches nobody.
     let (venue, crashes) = open(&network, "journal", PATIENCE).await;
-    let first = settle(&venue, "finished", payments(1)).await.unwrap();
+    let first = settle(&venue, 0, payments(1)).await.unwrap();
     (0..VALIDATORS).for_each(|id| network.set_manner(id, Manner::Sits));
-    abandon(&venue, &crashes, "unheard", payments(10)).await;
-    abandon(&venue, &crashes, "lost", payments(100)).await;
+    abandon(&venue, &crashes, 2, payments(10)).await;
+    abandon(&venue, &crashes, 1, payments(100)).await;
     drop(venue);
     (0..VALIDATORS).for_each(|id| network.set_manner(id, Manner::Honest));
     fs::copy(&crashes.journal, network.folder().join("copy")).unwrap();
     let (twin, _) = open(&network, "copy", PATIENCE).await;
-    twin.resume("unheard").await.unwrap();
+    twin.resume(2).await.unwrap();
     assert_eq!(credited(&twin).await, 11);
 
     let (venue, crashes) = open(&network, "journal", PATIENCE).await;
-    assert_eq!(settle(&venue, "finished", payments(1)).await.unwrap(), first);
+    assert_eq!(settle(&venue, 0, payments(1)).await.unwrap(), first);
     assert!(crashes.images.lock().unwrap().is_empty(), "a finished cycle was sent");
-    assert_eq!(venue.unfinished().await, ["unheard", "lost"]);
-    assert!(venue.resume("unheard").await.unwrap()[0].receipt().is_some());
-    settle(&venue, "lost", payments(100)).await.unwrap();
-    assert_eq!(settle(&venue, "new", payments(1)).await.unwrap()[0].result.first_nonce, Nonce(111));
+    assert_eq!(venue.unfinished().await, [2, 1]);
+    assert!(venue.resume(2).await.unwrap()[0].receipt().is_some());
+    settle(&venue, 1, payments(100)).await.unwrap();
+    assert_eq!(settle(&venue, 3, payments(1)).await.unwrap()[0].result.first_nonce, Nonce(3 << 20));
     assert_eq!(credited(&venue).await, 112);
     drop(venue);
     assert!(open(&network, "journal", PATIENCE).await.0.unfinished().await.is_empty());
@@ -94,7 +95,7 @@ async fn a_batch_that_is_signed_again_is_still_the_venues_own_after_a_crash() {
     let network = Network::start().await;
     (0..VALIDATORS).for_each(|id| network.set_manner(id, Manner::Sits));
     let (venue, crashes) = open(&network, "journal", Duration::ZERO).await;
-    abandon(&venue, &crashes, "a", payments(2)).await;
+    abandon(&venue, &crashes, 1, payments(2)).await;
     let (client, expired) = (venue.client().clone(), tidewater_node::wall_clock());
     drop(venue);
     eventually(async || client.latest_header().await.unwrap().header.timestamp > expired).await;
@@ -102,107 +103,89 @@ async fn a_batch_that_is_signed_again_is_still_the_venues_own_after_a_crash() {
 
     // Two calls at once must not each sign it again.
     let (venue, crashes) = open(&network, "journal", PATIENCE).await;
-    let call = async || settle(&venue, "a", payments(2)).await.unwrap();
+    let call = async || settle(&venue, 1, payments(2)).await.unwrap();
     let (receipts, same) = tokio::join!(call(), call());
     assert_eq!(receipts, same);
     let images = crashes.images.lock().unwrap().clone();
-    assert_ne!(images.first(), images.last(), "it was not signed again");
+    let batch = venue.resume(1).await.unwrap().swap_remove(0).batch;
+    assert!(batch.terms().valid_until > expired, "it was not signed again");
 
     fs::write(network.folder().join("crashed"), images.last().unwrap()).unwrap();
     let (crashed, _) = open(&network, "crashed", PATIENCE).await;
-    assert_eq!(crashed.stage("a").await, Stage::Unfinished);
-    assert_eq!(settle(&crashed, "a", payments(2)).await.unwrap()[0].result, receipts[0].result);
+    assert_eq!(crashed.stage(1).await, Stage::Unfinished);
+    assert_eq!(settle(&crashed, 1, payments(2)).await.unwrap()[0].result, receipts[0].result);
     assert_eq!(credited(&crashed).await, 2);
 }
 
 #[tokio::test]
-async fn an_id_belongs_to_one_cycle_and_a_key_to_one_journal() {
+async fn an_id_belongs_to_one_cycle_in_every_journal() {
     let network = Network::start().await;
     let client = network.client().await;
     let open = |name| {
         Venue::open(client.clone(), VenueId(0), venue_key(0), &network.folder().join(name)).unwrap()
     };
     let venue = open("journal");
-    let two = || Cycle { max_batch: Some(1), ..payments(2) };
-    let [a, b] = ["a", "b"].map(|id| {
+    let noops = |count| vec![Instruction::from(Transaction::Noop {}); count];
+    let two = move || {
+        Cycle::new([payments(1).transactions, noops(1023), payments(1).transactions].concat())
+    };
+    let [a, b] = [1, 2].map(|id| {
         let venue = venue.clone();
         tokio::spawn(async move { settle(&venue, id, two()).await.unwrap() })
     });
     assert_ne!(a.await.unwrap(), b.await.unwrap());
-    assert_eq!(settle(&venue, "a", payments(2)).await.unwrap().len(), 2, "cuts are not content");
-    for (id, cycle, code) in [
-        ("a", payments(1), "id_reused"),
-        ("a", payments(3), "id_reused"),
-        ("a", Cycle::new(vec![pay(0, 1, 2); 2]), "id_reused"),
-        ("a", Cycle { ordered: true, ..two() }, "id_reused"),
-        ("", payments(1), "bad_cycle"),
-        ("c", Cycle { first_nonce: Some(Nonce(9)), ..payments(1) }, "bad_cycle"),
-        ("c", Cycle::new(vec![pay(0, 0, 1)]), "malformed_transaction"),
-    ] {
-        assert_eq!(settle(&venue, id, cycle).await.unwrap_err().code(), code);
-    }
-    assert_eq!(venue.resume("c").await.unwrap_err().code(), "unknown_id");
-
     let second = open("second");
-    assert_eq!(settle(&second, "a", two()).await.unwrap_err().code(), "journal_behind");
-    let (path, history) = (network.folder().join("second"), History::new(VenueId(0)));
-    assert!(!path.exists(), "a journal was made for a key that has settled");
-    let (second, found) =
-        Venue::recover(client.clone(), venue_key(0), &path, history).await.unwrap();
-    assert_eq!((found.recovered, found.unfinished.len()), (2, 0));
-    assert_eq!(
-        settle(&second, "a", two()).await.unwrap(),
-        settle(&venue, "a", two()).await.unwrap()
-    );
-    assert_eq!(settle(&second, "b", payments(3)).await.unwrap_err().code(), "id_reused");
-    settle(&second, "c", payments(1)).await.unwrap();
+    for (id, cycle, code) in [
+        (1, payments(1), "id_reused"),
+        (1, Cycle::new(two().transactions[..1024].to_vec()), "id_reused"),
+        (1, Cycle::new([two().transactions, noops(1)].concat()), "id_reused"),
+        (1, Cycle::new(vec![pay(0, 1, 2); 2]), "id_reused"),
+        (1, Cycle { ordered: true, ..two() }, "id_reused"),
+        (1, Cycle::default(), "id_reused"),
+        (1 << 44, payments(1), "bad_id"),
+        (3, Cycle { first_nonce: Some(Nonce(9)), ..payments(1) }, "bad_cycle"),
+        (3, Cycle { max_batch: Some(1), ..payments(2) }, "bad_cycle"),
+        (3, Cycle::new(vec![pay(0, 0, 1)]), "malformed_transaction"),
+    ] {
+        for venue in [&venue, &second] {
+            assert_eq!(settle(venue, id, cycle.clone()).await.unwrap_err().code(), code);
+        }
+    }
+    assert_eq!(venue.resume(3).await.unwrap_err().code(), "unknown_id");
+    assert_eq!(second.unfinished().await, [0; 0]);
+
+    assert_eq!(settle(&second, 1, two()).await.unwrap(), settle(&venue, 1, two()).await.unwrap());
+    assert_eq!(settle(&second, 2, payments(3)).await.unwrap_err().code(), "id_reused");
+    let receipts = settle(&second, 3, payments(1)).await.unwrap();
+    let ordered = Cycle { ordered: true, ..payments(1) };
+    assert_eq!(settle(&venue, 3, ordered).await.unwrap(), receipts, "one batch has no order");
+    settle(&second, 4, Cycle::default()).await.unwrap();
     assert_eq!(credited(&second).await, 5);
+    let used = client.used_nonces(VenueId(0)).await.unwrap().value;
+    assert!(used.runs().eq([Nonce(1 << 20)..=Nonce((5 << 20) - 1)]), "{used:?}");
 }
 
 #[tokio::test]
-async fn an_old_read_from_the_nearest_validator_does_not_hide_that_a_journal_is_behind() {
+async fn an_old_read_from_the_nearest_validator_does_not_make_a_forgetful_journal_pay_again() {
     let network = Network::start().await;
-    let (venue, _) = open(&network, "journal", PATIENCE).await;
+    let (venue, crashes) = open(&network, "journal", PATIENCE).await;
     let validator = |id| venue.client().validator(ValidatorId(id));
+    settle(&venue, 1, payments(1)).await.unwrap();
+    fs::copy(&crashes.journal, network.folder().join("old")).unwrap();
     eventually(async || validator(0).used_nonces(VenueId(0)).await.is_ok()).await;
     network.set_manner(0, Manner::Stale(None));
     validator(0).used_nonces(VenueId(0)).await.unwrap();
-    settle(&venue, "a", payments(1)).await.unwrap();
-    settle(&venue, "b", payments(1)).await.unwrap();
-    let height = venue.client().verified_height();
-    for id in 0..VALIDATORS {
-        eventually(async || validator(id).at_least(height).latest_header().await.is_ok()).await;
+    let receipts = settle(&venue, 2, payments(10)).await.unwrap();
+
+    for name in ["new", "old"] {
+        let delays = [0, 60, 60, 60].map(Duration::from_millis).into();
+        let client = network.client_with(Options { delays, ..Options::default() }).await;
+        let path = network.folder().join(name);
+        let forgetful = Venue::open(client, VenueId(0), venue_key(0), &path).unwrap();
+        assert_eq!(
+            settle(&forgetful, 2, payments(10)).await.unwrap()[0].result,
+            receipts[0].result
+        );
     }
-
-    let delays = [0, 60, 60, 60].map(Duration::from_millis).into();
-    let client = network.client_with(Options { delays, ..Options::default() }).await;
-    let path = network.folder().join("forgetful");
-    let forgetful = Venue::open(client, VenueId(0), venue_key(0), &path).unwrap();
-    let refusal = timeout(PATIENCE, forgetful.settle("b", payments(1))).await.unwrap().err();
-    assert_eq!(refusal.map(|error| error.code()), Some("journal_behind"));
-}
-
-/// The file has entries and is no copy, as after a rollback of its whole disk.
-#[tokio::test]
-async fn an_old_read_does_not_hide_that_a_journal_with_entries_is_behind() {
-    let network = Network::start().await;
-    let path = network.folder().join("journal");
-    let open = |client| Venue::open(client, VenueId(0), venue_key(0), &path).unwrap();
-    let client = network.client().await;
-    settle(&open(client.clone()), "a", payments(1)).await.unwrap();
-    let validator = |id| client.validator(ValidatorId(id));
-    eventually(async || validator(0).used_nonces(VenueId(0)).await.is_ok()).await;
-    network.set_manner(0, Manner::Stale(None));
-    validator(0).used_nonces(VenueId(0)).await.unwrap();
-    let forgotten = Sender::new(client.clone(), VenueId(0), venue_key(0), Nonce(1)).unwrap();
-    forgotten.settle(payments(1)).unwrap().await.unwrap();
-    let height = client.verified_height();
-    for id in 1..VALIDATORS {
-        eventually(async || validator(id).at_least(height).latest_header().await.is_ok()).await;
-    }
-
-    let delays = [0, 60, 60, 60].map(Duration::from_millis).into();
-    let venue = open(network.client_with(Options { delays, ..Options::default() }).await);
-    let refusal = timeout(PATIENCE, venue.check_journal()).await.unwrap().err();
-    assert_eq!(refusal.map(|error| error.code()), Some("journal_behind"));
+    assert_eq!(credited(&venue).await, 11);
 }

@@ -22,17 +22,17 @@ async fn a_reference_outlives_an_expiry_and_is_on_the_payees_statement() {
 
     (0..VALIDATORS).for_each(|id| network.set_manner(id, Manner::Sits));
     tokio::select! {
-        _ = venue.settle("trade", payment("T-4711")) => panic!("it was answered"),
-        () = eventually(async || venue.stage("trade").await == Stage::Unfinished) => {}
+        _ = venue.settle(1, payment("T-4711")) => panic!("it was answered"),
+        () = eventually(async || venue.stage(1).await == Stage::Unfinished) => {}
     }
     let signed_by = tidewater_node::wall_clock() + valid_for.as_millis() as u64;
     let chain_time = async || venue.client().latest_header().await.unwrap().header.timestamp;
     eventually(async || chain_time().await > signed_by).await;
     (0..VALIDATORS).for_each(|id| network.set_manner(id, Manner::Honest));
 
-    let renamed = venue.settle("trade", payment("T-4712")).await;
-    assert!(matches!(renamed, Err(Error::IdReused(_))));
-    let settled = timeout(PATIENCE, venue.resume("trade")).await.unwrap().unwrap();
+    let renamed = venue.settle(1, payment("T-4712")).await;
+    assert!(matches!(renamed, Err(Error::IdInUse(_))));
+    let settled = timeout(PATIENCE, venue.resume(1)).await.unwrap().unwrap();
     assert!(settled[0].batch.terms().valid_until > signed_by, "it was signed again");
 
     let height = settled[0].receipt().unwrap().certified.header.height;

@@ -1,0 +1,160 @@
+//! A venue with and without its journal, when every validator has pruned the heights at which it settled.
+
+use std::fs;
+use std::path::Path;
+use std::process::{Command, Stdio};
+use std::time::Duration;
+
+use serde_json::{Value, json};
+use tempfile::TempDir;
+use tidewater_cli::testnet::{Fleet, Ports, Testnet, ready};
+use tidewater_client::{Client, Cycle, Options, Venue};
+use tidewater_node::{DelayProfile, NodeConfig};
+use tidewater_types::api::{Answer, Reply};
+use tidewater_types::{
+    AccountId, Batch, BatchTerms, Instruction, Nonce, Protocol, ValidatorId, VenueId,
+};
+
+const PROGRAM: &str = env!("CARGO_BIN_EXE_tidewater");
+/// North is venue 0 and South venue 1. Venue 2 only fills the validators' disks.
+const LEDGER: &str = "
+venues = 3
+assets = ['USD']
+accounts = [
+    { count = 1, asset = 0, venue = 0, balance = 1000 },
+    { count = 1, asset = 0, venue = 1, balance = 1000 },
+    { count = 2, asset = 0, venue = 2, balance = 1000000000 },
+]";
+const NORTH: &str = "--key venues/venue-0.key --journal";
+const SOUTH: &str = "--key venues/venue-1.key --journal south";
+
+fn run(folder: &Path, arguments: &str) -> Value {
+    let mut command = Command::new(PROGRAM);
+    command.current_dir(folder).args(arguments.split(' ')).arg("--json").stderr(Stdio::null());
+    serde_json::from_slice(&command.output().unwrap().stdout).unwrap()
+}
+
+/// South drafts a payment by North, and North co-signs it.
+fn cosign(folder: &Path, id: u64, journal: &str) -> Value {
+    let draft =
+        run(folder, &format!("cosign draft pay --cosigner 0:{id} --out {id} {SOUTH} --id {id}"));
+    let agree = format!("--agree {}", draft["digest"].as_str().unwrap());
+    run(folder, &format!("cosign sign {id} {agree} --out {id} {NORTH} {journal} --id {id}"))
+}
+
+async fn fill_disks_until_pruned(testnet: &Testnet, height: u64) {
+    let filler = testnet.connect_venue(VenueId(2), &DelayProfile::none(), Options::default()).await;
+    let payment = json!({"settle": [[2, -1], [3, 1]], "ref": "a reference, to fill the disks"});
+    let (filler, payment) =
+        (filler.unwrap(), serde_json::from_value::<Instruction>(payment).unwrap());
+    for id in (0..4).map(ValidatorId) {
+        let oldest =
+            async || filler.client().validator(id).status().await.ok()?["oldest_height"].as_u64();
+        while oldest().await <= Some(height) {
+            filler.settle(Cycle::new(vec![payment.clone(); 1000])).unwrap().await.unwrap();
+        }
+    }
+}
+
+/// Four validators that keep 1 MB of history, the keys of North and South, and a payment by North.
+async fn start(folder: &Path, ports: &Ports) -> (Testnet, Fleet) {
+    let ledger = toml::from_str(LEDGER).unwrap();
+    let protocol = Protocol { checkpoint_heights: 16, ..Protocol::default() };
+    let testnet = Testnet::create(folder, "pruning", &ledger, protocol, ports.endpoints()).unwrap();
+    let mut fleet = Fleet::new().unwrap();
+    for id in (0..4).map(ValidatorId) {
+        testnet.install(id, &NodeConfig { retention_mb: 1, ..NodeConfig::default() }).unwrap();
+        let command = testnet.node_command(Path::new(PROGRAM), id);
+        fleet.start(id, &command, &testnet.home(id).join("log.txt")).unwrap();
+    }
+    fleet.until_ready(ready(testnet.chain())).await.unwrap();
+    [0, 1].into_iter().for_each(|venue| _ = testnet.save_venue_key(VenueId(venue)).unwrap());
+    fs::write(folder.join("pay"), r#"{"settle": [[0, -1], [1, 1]]}"#).unwrap();
+    (testnet, fleet)
+}
+
+#[tokio::test]
+async fn a_pruned_id_is_never_paid_again_and_the_key_goes_on_working() {
+    let (home, ports) = (TempDir::new().unwrap(), Ports::claim(4).unwrap());
+    let (folder, (testnet, _fleet)) = (home.path(), start(home.path(), &ports).await);
+
+    // North pays alone, pays in a trade, and signs a trade that South then withdraws.
+    let submit =
+        |journal: &str, id| run(folder, &format!("submit pay {NORTH} {journal} --id {id}"));
+    let settle = |signer: &str, id| run(folder, &format!("cosign settle {id} {signer} --id {id}"));
+    let paid = submit("north", 1)["batches"].take();
+    cosign(folder, 2, "north");
+    let sold = settle(&format!("{NORTH} north"), 2);
+    assert_eq!(sold["answer"], "committed", "{sold}");
+    cosign(folder, 3, "north");
+    run(folder, &format!("cosign withdraw {SOUTH} --id 3"));
+    fs::rename(folder.join("north"), folder.join("copy")).unwrap();
+    let height = run(folder, "account 0")["height"].take();
+    fill_disks_until_pruned(&testnet, height.as_u64().unwrap()).await;
+
+    // A copy has the receipts. Without one, a used id is called neither paid nor unpaid.
+    assert_eq!(submit("copy", 1)["batches"], paid);
+    assert_eq!(settle(&format!("{NORTH} copy"), 2), sold);
+    let withdrawal = run(folder, &format!("withdraw {NORTH} empty --id 2"));
+    for unknown in [submit("empty", 1), settle(&format!("{NORTH} empty"), 2), withdrawal] {
+        assert_eq!(unknown["error"]["code"], "used_before", "{unknown}");
+        assert!(!unknown["error"]["message"].as_str().unwrap().contains("new id"));
+    }
+    assert_eq!(settle(&format!("{NORTH} empty"), 3)["answer"], "superseded");
+    let later = submit("empty", 4);
+    assert_eq!((&later["run"], &later["unfinished"]), (&json!("new"), &json!([])), "{later}");
+    assert_eq!(run(folder, "account 0")["account"]["balance"], "997");
+
+    // South never asked what became of its first draft, which holds up nothing.
+    fs::write(folder.join("noop"), r#"{"noop": {}}"#).unwrap();
+    let later = run(folder, &format!("submit noop {SOUTH} --id 4"));
+    assert_eq!((&later["run"], &later["unfinished"]), (&json!("new"), &json!(["2"])), "{later}");
+    assert_eq!(settle(SOUTH, 2)["error"]["code"], "used_before");
+}
+
+#[tokio::test]
+async fn with_its_journal_lost_the_library_pays_only_what_is_missing_of_a_pruned_cycle() {
+    let (home, ports) = (TempDir::new().unwrap(), Ports::claim(4).unwrap());
+    let (folder, (testnet, _fleet)) = (home.path(), start(home.path(), &ports).await);
+    let client = Client::connect(testnet.chain().clone(), Options::default()).await.unwrap();
+    let open = |journal| {
+        let key = testnet.venue_key(VenueId(0));
+        Venue::open(client.clone(), VenueId(0), key, &folder.join(journal)).unwrap()
+    };
+    let read = |line| serde_json::from_value::<Instruction>(line).unwrap();
+    let pay = |amount: i64| read(json!({"settle": [[0, -amount], [1, amount]]}));
+    let noops = vec![read(json!({"noop": {}})); 1023];
+    let halves = || Cycle::new([vec![pay(10)], noops.clone(), vec![pay(100)]].concat());
+
+    // Only the first batch of id 2 is sent. It is that of id 1, moved to the next id.
+    let first = open("lost").settle(1, halves()).await.unwrap().swap_remove(0).batch;
+    let terms = BatchTerms { first_nonce: *Nonce::all_of(2).start(), ..*first.terms() };
+    let (terms, key) = (
+        BatchTerms { valid_until: terms.valid_until + 600_000, ..terms },
+        testnet.venue_key(VenueId(0)),
+    );
+    let half = Batch::of_cycle(
+        testnet.chain(),
+        &key,
+        terms,
+        first.part(),
+        &[],
+        &halves().transactions[..1024],
+    );
+    let validator = client.validator(ValidatorId(0));
+    let mut replies = validator
+        .submit(vec![half.unwrap()], Duration::ZERO, Duration::from_secs(30))
+        .await
+        .unwrap();
+    assert!(matches!(replies.next().await.unwrap(), Some((_, Reply::Final(Answer::Committed(_))))));
+    fill_disks_until_pruned(&testnet, client.verified_height().0).await;
+
+    let venue = open("new");
+    assert_eq!(venue.settle(2, Cycle::new(vec![pay(5)])).await.unwrap_err().code(), "id_reused");
+    for id in [1, 2, 2] {
+        assert_eq!(venue.settle(id, halves()).await.unwrap_err().code(), "used_before");
+    }
+    assert!(venue.settle(3, Cycle::new(vec![pay(1)])).await.unwrap()[0].receipt().is_some());
+    assert_eq!(client.account(AccountId(1)).await.unwrap().value.unwrap().balance, 1221);
+    assert_eq!(venue.unfinished().await, [0; 0]);
+}

@@ -1,0 +1,277 @@
+//! Several machines have one key, and journals that are lost, copied or rolled back. Each id is paid
+//! once, and no answer is false.
+
+use std::fs;
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use futures_util::future::join_all;
+use tidewater_client::*;
+use tidewater_types::api::{Answer, Reply};
+use tidewater_types::*;
+use tokio::time::timeout;
+
+use crate::network::*;
+
+const HOUR: Duration = Duration::from_secs(3600);
+
+/// A program with the key of venue 0. It remembers what it has sent, as a liar would.
+struct Machine {
+    venue: Venue,
+    sent: Arc<Sent>,
+}
+
+#[derive(Default)]
+struct Sent(Mutex<Vec<Batch>>);
+
+impl Observer for Sent {
+    fn observe(&self, observation: Observation<'_>) {
+        if let Observation::Signed(batches) = observation {
+            self.0.lock().unwrap().extend_from_slice(batches);
+        }
+    }
+}
+
+impl Machine {
+    /// Its batches outlive the test, as those of a clock that is an hour fast would.
+    async fn start(network: &Network, journal: &str) -> Self {
+        Self::signing_for(network, journal, HOUR).await
+    }
+
+    async fn signing_for(network: &Network, journal: &str, valid_for: Duration) -> Self {
+        let (sent, path) = (Arc::<Sent>::default(), network.folder().join(journal));
+        let options = Options { valid_for, observer: Some(sent.clone()), ..Options::default() };
+        let client = network.client_with(options).await;
+        Self { venue: Venue::open(client, VenueId(0), venue_key(0), &path).unwrap(), sent }
+    }
+
+    async fn settle(&self, id: u64, cycle: Cycle) -> Result<Vec<Settled>, Error> {
+        timeout(PATIENCE, self.venue.settle(id, cycle)).await.unwrap()
+    }
+
+    /// The results of a cycle that is paid wholly.
+    async fn pay(&self, id: u64, cycle: Cycle) -> Vec<BatchResult> {
+        let settled = self.settle(id, cycle).await.unwrap();
+        settled.iter().map(|one| one.receipt().unwrap().result.clone()).collect()
+    }
+
+    /// Signs and records a cycle, and crashes. The batches are in a liar's hands.
+    async fn begin(&self, network: &Network, id: u64, cycle: Cycle) -> Vec<Batch> {
+        (0..VALIDATORS).for_each(|one| network.set_manner(one, Manner::Sits));
+        self.sent.0.lock().unwrap().clear();
+        tokio::select! {
+            _ = self.venue.settle(id, cycle) => panic!("it was answered"),
+            () = eventually(async || self.venue.stage(id).await == Stage::Unfinished) => {}
+        }
+        (0..VALIDATORS).for_each(|one| network.set_manner(one, Manner::Honest));
+        self.sent.0.lock().unwrap().clone()
+    }
+
+    async fn paid(&self) -> u64 {
+        self.venue.client().account(AccountId(1)).await.unwrap().value.unwrap().balance - BALANCE
+    }
+}
+
+fn payment(amount: i64) -> Cycle {
+    Cycle::new(vec![pay(0, 1, amount)])
+}
+
+/// One batch for each amount.
+fn batches(amounts: &[i64]) -> Cycle {
+    let batch = |&amount| [vec![pay(0, 1, amount)], vec![Transaction::Noop {}; 1023]].concat();
+    Cycle::new(amounts.iter().flat_map(batch).collect())
+}
+
+/// Sends batches that were kept back, and says whether they all committed.
+async fn release(network: &Network, kept: &[Batch]) -> bool {
+    let replies = network.submit(0, kept, WAIT).await;
+    replies.iter().all(|reply| matches!(reply, Reply::Final(Answer::Committed(_))))
+}
+
+fn copy(network: &Network, from: &str, to: &str) {
+    fs::copy(network.folder().join(from), network.folder().join(to)).unwrap();
+}
+
+#[tokio::test]
+async fn a_disk_is_rolled_back_and_an_id_is_repeated_at_once() {
+    let network = Network::start().await;
+    let machine = Machine::start(&network, "journal").await;
+    machine.pay(1, payment(1)).await;
+    copy(&network, "journal", "snapshot");
+    machine.begin(&network, 2, payment(10)).await;
+    let kept = machine.begin(&network, 3, payment(100)).await;
+    drop(machine);
+    copy(&network, "snapshot", "journal");
+
+    let machine = Machine::start(&network, "journal").await;
+    machine.pay(3, payment(100)).await;
+    release(&network, &kept).await;
+    assert_eq!(machine.paid().await, 101);
+}
+
+#[tokio::test]
+async fn a_machine_is_restored_with_its_memory_after_everything_has_committed() {
+    let network = Network::start().await;
+    let restored = Machine::start(&network, "journal").await;
+    restored.pay(1, payment(1)).await;
+    copy(&network, "journal", "future");
+    let future = Machine::start(&network, "future").await;
+    let paid = [future.pay(2, payment(10)).await, future.pay(3, payment(100)).await];
+
+    let due = [(4, 500), (2, 10), (3, 100)].map(|(id, amount)| restored.pay(id, payment(amount)));
+    assert_eq!(join_all(due).await[1..], paid);
+    assert_eq!(restored.paid().await, 611);
+}
+
+#[tokio::test]
+async fn a_journal_is_lost_during_its_first_cycles() {
+    let network = Network::start().await;
+    let lost = Machine::start(&network, "lost").await;
+    lost.begin(&network, 1, payment(10)).await;
+    let kept = lost.begin(&network, 2, payment(100)).await;
+
+    let machine = Machine::start(&network, "new").await;
+    machine.pay(2, payment(100)).await;
+    release(&network, &kept).await;
+    assert_eq!(machine.paid().await, 100);
+}
+
+#[tokio::test]
+async fn a_standby_takes_over_from_a_machine_that_is_not_dead_and_hands_back() {
+    let network = Network::start().await;
+    let first = Machine::start(&network, "first").await;
+    let standby = Machine::start(&network, "standby").await;
+    assert_eq!(first.pay(1, payment(1)).await, standby.pay(1, payment(1)).await);
+    first.begin(&network, 2, payment(10)).await;
+    let kept = first.begin(&network, 3, payment(100)).await;
+    let paid = standby.pay(3, payment(100)).await;
+    release(&network, &kept).await;
+    assert_eq!(standby.paid().await, 101);
+
+    let later = standby.pay(4, payment(200)).await;
+    assert_eq!([first.pay(3, payment(100)).await, first.pay(4, payment(200)).await], [paid, later]);
+    assert_eq!(first.pay(2, payment(10)).await, standby.pay(2, payment(10)).await);
+    assert_eq!(first.paid().await, 311);
+}
+
+#[tokio::test]
+async fn two_journals_do_not_both_get_the_receipt_of_one_draft() {
+    let network = Network::start().await;
+    let path = network.folder().join("drafter");
+    let drafter = Venue::open(network.client().await, VenueId(1), venue_key(1), &path).unwrap();
+    let (trade, life) = (vec![pay(10, 1, 100).into()], Duration::from_secs(600));
+    let draft = [drafter.draft(9, trade, &[(VenueId(0), 0)], life).await.unwrap()];
+    let consent = Consent { longest: life, ..Consent::DEFAULT };
+
+    let first = Machine::start(&network, "first").await;
+    let standby = Machine::start(&network, "standby").await.venue;
+    let signed = [first.venue.cosign(0, &draft[0], consent).await.unwrap()];
+    assert_eq!(standby.cosign(1, &draft[0], consent).await.unwrap_err().code(), "bad_draft");
+    assert!(first.venue.conclude(0, &[]).await.unwrap().receipt().is_some());
+    assert_eq!(standby.conclude(1, &signed).await.unwrap_err().code(), "bad_draft");
+    assert_eq!(first.paid().await, 100);
+}
+
+/// All that a slow clock can do is to sign batches that have expired already.
+#[tokio::test]
+async fn an_ordered_cycle_that_a_slow_clock_signed_is_finished_behind_another_machines_batch() {
+    let network = Network::start().await;
+    let ordered = || Cycle { ordered: true, ..batches(&[1, 10, 100]) };
+    let slow = Machine::signing_for(&network, "slow", Duration::ZERO).await;
+    slow.begin(&network, 1, ordered()).await;
+    drop(slow);
+    let kept = Machine::start(&network, "other").await.begin(&network, 1, ordered()).await;
+    assert!(release(&network, &kept[..1]).await);
+
+    let machine = Machine::start(&network, "slow").await;
+    let paid = machine.pay(1, ordered()).await;
+    assert_eq!(paid[0].batch, kept[0].digest());
+    assert!(paid.is_sorted_by_key(|result| result.first_position));
+    release(&network, &kept).await;
+    assert_eq!(machine.paid().await, 111);
+}
+
+#[tokio::test]
+async fn machines_that_settle_the_same_cycles_at_once_get_the_same_receipts() {
+    let network = Network::start().await;
+    let machines = join_all(["a", "b", "c"].map(|name| Machine::start(&network, name))).await;
+    let cycle = |id| Cycle { ordered: id % 2 == 0, ..batches(&[1, 2, 4]) };
+    let day = async |machine: &Machine| join_all((0..6).map(|id| machine.pay(id, cycle(id)))).await;
+    let days = join_all(machines.iter().map(day)).await;
+    assert!(days.iter().all(|day| *day == days[0]));
+    assert_eq!(machines[0].paid().await, 42);
+}
+
+#[tokio::test]
+async fn another_cycle_is_never_mixed_with_one_that_is_partly_paid() {
+    let network = Network::start().await;
+    let first = Machine::start(&network, "first").await;
+    let kept = first.begin(&network, 1, batches(&[1, 10, 100])).await;
+    assert_eq!(first.settle(1, payment(5)).await.unwrap_err().code(), "id_in_use");
+    assert!(release(&network, &kept[..1]).await);
+
+    // Its second batch has nonces that are unused, and would not expire for an hour.
+    let other = Machine::start(&network, "other").await;
+    for machine in [&first, &other] {
+        assert_eq!(machine.settle(1, batches(&[1, 20])).await.unwrap_err().code(), "id_reused");
+    }
+    assert_eq!((first.venue.unfinished().await, other.venue.unfinished().await), (vec![1], vec![]));
+    assert_eq!(first.venue.resume(1).await.unwrap().len(), 3);
+    assert_eq!(first.paid().await, 111);
+}
+
+#[tokio::test]
+async fn an_old_journal_does_not_refuse_the_very_cycle_that_was_paid() {
+    let network = Network::start().await;
+    let old = Machine::start(&network, "old").await;
+    old.begin(&network, 1, payment(5)).await;
+    let paid = Machine::start(&network, "new").await.pay(1, payment(7)).await;
+    assert_eq!(old.pay(1, payment(7)).await, paid);
+    assert_eq!(old.settle(1, payment(5)).await.unwrap_err().code(), "id_reused");
+    assert_eq!(old.paid().await, 7);
+}
+
+#[tokio::test]
+async fn a_withdrawal_fills_the_holes_of_a_cycle_and_what_was_paid_keeps_its_receipt() {
+    let network = Network::start().await;
+    let first = Machine::start(&network, "first").await;
+    let kept = first.begin(&network, 1, batches(&[1, 10, 100])).await;
+    assert!(release(&network, &kept[1..2]).await);
+
+    let other = Machine::start(&network, "other").await;
+    let paid = other.venue.withdraw(1).await.unwrap();
+    assert_eq!(Vec::from_iter(paid.iter().map(|one| &one.batch)), [&kept[1]]);
+    for machine in [&first, &first, &other] {
+        let settled = machine.settle(1, batches(&[1, 10, 100])).await.unwrap();
+        let [Answer::Superseded(_), Answer::Committed(_), Answer::Superseded(_)] =
+            Vec::from_iter(settled.into_iter().map(|one| one.answer))[..]
+        else {
+            panic!("only the second batch was paid")
+        };
+    }
+    assert_eq!(first.venue.withdraw(1).await.unwrap().len(), 1);
+    assert_eq!(first.paid().await, 10);
+    let used = first.venue.client().used_nonces(VenueId(0)).await.unwrap().value;
+    assert!(used.runs().eq([Nonce::all_of(1)]), "{used:?}");
+}
+
+#[tokio::test]
+async fn a_venue_with_too_many_gaps_is_told_so_and_can_close_one() {
+    let network = Network::start().await;
+    let part = Part { cycle: Digest([0; 32]), spare: (1 << 20) - 1, numbers: Vec::new() };
+    let close = |run: u64| {
+        let (terms, noop) = (network.terms((10 * run) << 20), [Transaction::Noop {}]);
+        Batch::of_cycle(&network.chain, &venue_key(0), terms, Some(part.clone()), &[], &noop)
+    };
+    let runs = (0..protocol::MAX_NONCE_RUNS as u64).map(|run| close(run).unwrap());
+    for some in Vec::from_iter(runs).chunks(256) {
+        eventually(async || release(&network, some).await).await;
+    }
+    let machine = Machine::start(&network, "journal").await;
+    assert_eq!(machine.settle(5, payment(1)).await.unwrap_err().code(), "too_many_runs");
+    assert_eq!(machine.venue.withdraw(15).await.unwrap_err().code(), "too_many_runs");
+
+    machine.venue.close(21..=29).await.unwrap();
+    machine.pay(5, payment(1)).await;
+    assert_eq!(machine.paid().await, 1);
+}
