@@ -36,9 +36,11 @@ fn run(folder: &Path, arguments: &str) -> Value {
 
 /// South drafts a payment by North, and North co-signs it.
 fn cosign(folder: &Path, id: u64, journal: &str) -> Value {
-    let draft =
-        run(folder, &format!("cosign draft pay --cosigner 0:{id} --out {id} {SOUTH} --id {id}"));
-    let agree = format!("--agree {}", draft["digest"].as_str().unwrap());
+    let draft = run(
+        folder,
+        &format!("cosign draft pay --cosigner 0:{id} --valid-for 600 --out {id} {SOUTH} --id {id}"),
+    );
+    let agree = format!("--max-valid-for 600 --agree {}", draft["digest"].as_str().unwrap());
     run(folder, &format!("cosign sign {id} {agree} --out {id} {NORTH} {journal} --id {id}"))
 }
 

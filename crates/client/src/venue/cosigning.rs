@@ -28,9 +28,9 @@ use crate::{Consent, Cycle, Draft, DraftError, Error, Settled};
 const READS_AT_ONCE: usize = 8;
 /// How often a signer asks what has become of the batch.
 const WATCH_EVERY: Duration = Duration::from_millis(250);
-/// Once in this many turns of the signers it asks `f + 1` validators, so that a near liar cannot keep
+/// Once in this many times it asks `f + 1` validators, so that a near liar cannot keep
 /// it waiting with an old read.
-const WIDELY_ONE_IN: usize = 8;
+const WIDELY_ONE_IN: usize = 16;
 /// A signer that sends the batch has usually had its receipt by then.
 const WATCH_AFTER_SENDING: Duration = Duration::from_secs(1);
 
@@ -256,7 +256,7 @@ impl Venue {
         let theirs = batch.numbers().into_iter().map(|(venue, id)| (venue, Nonce::all_of(id)));
         let signers = Vec::from_iter([(terms.venue, batch.nonces())].into_iter().chain(theirs));
         for (asked, (venue, nonces)) in signers.iter().cycle().enumerate() {
-            let read = match (asked + 1) % (WIDELY_ONE_IN * signers.len()) {
+            let read = match (asked + 1) % WIDELY_ONE_IN {
                 0 => client.latest_nonce_read(*venue).await,
                 _ => client.nonce_read(*venue).await,
             };
@@ -299,15 +299,15 @@ impl Venue {
         let (all, mut signed) = (Nonce::all_of(id), Vec::new());
         let mut nonce = *all.start();
         loop {
-            let read = match self.client().at_least(Height(0)).lookup(self.id(), nonce).await? {
-                Lookup::Committed(receipt) => {
-                    return Ok(self.takers(id, vec![receipt], &signed).await?.swap_remove(0));
-                }
-                Lookup::Unused(read) => read,
-            };
-            let used = read.proof.leaf.used.runs().find(|run| all.contains(run.start()));
-            match used {
-                Some(run) => nonce = *run.start(),
+            let lookup = self.client().at_least(Height(0)).lookup(self.id(), nonce).await?;
+            if let Lookup::Committed(receipt) = lookup {
+                return Ok(self.takers(id, vec![receipt], &signed).await?.swap_remove(0));
+            }
+            // A liar could give the same old lookup for ever.
+            let read = self.latest_leaf().await?;
+            let used = read.proof.leaf.used.runs().find(|run| run.end() >= all.start());
+            match used.filter(|run| run.start() <= all.end()) {
+                Some(run) => nonce = *run.start().max(all.start()),
                 None => signed = self.fill(&read, vec![(all.clone(), NO_CYCLE)]).await?,
             }
         }

@@ -2,9 +2,11 @@
 //! once, and no answer is false.
 
 use std::fs;
+use std::panic::{AssertUnwindSafe, resume_unwind};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
+use futures_util::FutureExt;
 use futures_util::future::join_all;
 use tidewater_client::*;
 use tidewater_types::api::{Answer, Reply};
@@ -15,19 +17,23 @@ use crate::network::*;
 
 const HOUR: Duration = Duration::from_secs(3600);
 
-/// A program with the key of venue 0. It remembers what it has sent, as a liar would.
+/// A program with the key of venue 0.
 struct Machine {
     venue: Venue,
-    sent: Arc<Sent>,
+    crash: Arc<Crash>,
 }
 
+/// While it has a list, it notes what is signed, and ends the call just before anything is sent.
 #[derive(Default)]
-struct Sent(Mutex<Vec<Batch>>);
+struct Crash(Mutex<Option<Vec<Batch>>>);
 
-impl Observer for Sent {
+impl Observer for Crash {
     fn observe(&self, observation: Observation<'_>) {
-        if let Observation::Signed(batches) = observation {
-            self.0.lock().unwrap().extend_from_slice(batches);
+        let is_due = self.0.lock().unwrap().is_some();
+        match observation {
+            Observation::Signed(all) if is_due => *self.0.lock().unwrap() = Some(all.into()),
+            Observation::Sent { .. } if is_due => resume_unwind(Box::new(())),
+            _ => {}
         }
     }
 }
@@ -39,10 +45,10 @@ impl Machine {
     }
 
     async fn signing_for(network: &Network, journal: &str, valid_for: Duration) -> Self {
-        let (sent, path) = (Arc::<Sent>::default(), network.folder().join(journal));
-        let options = Options { valid_for, observer: Some(sent.clone()), ..Options::default() };
+        let (crash, path) = (Arc::<Crash>::default(), network.folder().join(journal));
+        let options = Options { valid_for, observer: Some(crash.clone()), ..Options::default() };
         let client = network.client_with(options).await;
-        Self { venue: Venue::open(client, VenueId(0), venue_key(0), &path).unwrap(), sent }
+        Self { venue: Venue::open(client, VenueId(0), venue_key(0), &path).unwrap(), crash }
     }
 
     async fn settle(&self, id: u64, cycle: Cycle) -> Result<Vec<Settled>, Error> {
@@ -56,15 +62,11 @@ impl Machine {
     }
 
     /// Signs and records a cycle, and crashes. The batches are in a liar's hands.
-    async fn begin(&self, network: &Network, id: u64, cycle: Cycle) -> Vec<Batch> {
-        (0..VALIDATORS).for_each(|one| network.set_manner(one, Manner::Sits));
-        self.sent.0.lock().unwrap().clear();
-        tokio::select! {
-            _ = self.venue.settle(id, cycle) => panic!("it was answered"),
-            () = eventually(async || self.venue.stage(id).await == Stage::Unfinished) => {}
-        }
-        (0..VALIDATORS).for_each(|one| network.set_manner(one, Manner::Honest));
-        self.sent.0.lock().unwrap().clone()
+    async fn begin(&self, id: u64, cycle: Cycle) -> Vec<Batch> {
+        *self.crash.0.lock().unwrap() = Some(Vec::new());
+        assert!(AssertUnwindSafe(self.venue.settle(id, cycle)).catch_unwind().await.is_err());
+        assert_eq!(self.venue.stage(id).await, Stage::Unfinished);
+        self.crash.0.lock().unwrap().take().unwrap()
     }
 
     async fn paid(&self) -> u64 {
@@ -98,8 +100,8 @@ async fn a_disk_is_rolled_back_and_an_id_is_repeated_at_once() {
     let machine = Machine::start(&network, "journal").await;
     machine.pay(1, payment(1)).await;
     copy(&network, "journal", "snapshot");
-    machine.begin(&network, 2, payment(10)).await;
-    let kept = machine.begin(&network, 3, payment(100)).await;
+    machine.begin(2, payment(10)).await;
+    let kept = machine.begin(3, payment(100)).await;
     drop(machine);
     copy(&network, "snapshot", "journal");
 
@@ -127,8 +129,8 @@ async fn a_machine_is_restored_with_its_memory_after_everything_has_committed() 
 async fn a_journal_is_lost_during_its_first_cycles() {
     let network = Network::start().await;
     let lost = Machine::start(&network, "lost").await;
-    lost.begin(&network, 1, payment(10)).await;
-    let kept = lost.begin(&network, 2, payment(100)).await;
+    lost.begin(1, payment(10)).await;
+    let kept = lost.begin(2, payment(100)).await;
 
     let machine = Machine::start(&network, "new").await;
     machine.pay(2, payment(100)).await;
@@ -142,8 +144,8 @@ async fn a_standby_takes_over_from_a_machine_that_is_not_dead_and_hands_back() {
     let first = Machine::start(&network, "first").await;
     let standby = Machine::start(&network, "standby").await;
     assert_eq!(first.pay(1, payment(1)).await, standby.pay(1, payment(1)).await);
-    first.begin(&network, 2, payment(10)).await;
-    let kept = first.begin(&network, 3, payment(100)).await;
+    first.begin(2, payment(10)).await;
+    let kept = first.begin(3, payment(100)).await;
     let paid = standby.pay(3, payment(100)).await;
     release(&network, &kept).await;
     assert_eq!(standby.paid().await, 101);
@@ -178,9 +180,9 @@ async fn an_ordered_cycle_that_a_slow_clock_signed_is_finished_behind_another_ma
     let network = Network::start().await;
     let ordered = || Cycle { ordered: true, ..batches(&[1, 10, 100]) };
     let slow = Machine::signing_for(&network, "slow", Duration::ZERO).await;
-    slow.begin(&network, 1, ordered()).await;
+    slow.begin(1, ordered()).await;
     drop(slow);
-    let kept = Machine::start(&network, "other").await.begin(&network, 1, ordered()).await;
+    let kept = Machine::start(&network, "other").await.begin(1, ordered()).await;
     assert!(release(&network, &kept[..1]).await);
 
     let machine = Machine::start(&network, "slow").await;
@@ -206,7 +208,7 @@ async fn machines_that_settle_the_same_cycles_at_once_get_the_same_receipts() {
 async fn another_cycle_is_never_mixed_with_one_that_is_partly_paid() {
     let network = Network::start().await;
     let first = Machine::start(&network, "first").await;
-    let kept = first.begin(&network, 1, batches(&[1, 10, 100])).await;
+    let kept = first.begin(1, batches(&[1, 10, 100])).await;
     assert_eq!(first.settle(1, payment(5)).await.unwrap_err().code(), "id_in_use");
     assert!(release(&network, &kept[..1]).await);
 
@@ -224,7 +226,7 @@ async fn another_cycle_is_never_mixed_with_one_that_is_partly_paid() {
 async fn an_old_journal_does_not_refuse_the_very_cycle_that_was_paid() {
     let network = Network::start().await;
     let old = Machine::start(&network, "old").await;
-    old.begin(&network, 1, payment(5)).await;
+    old.begin(1, payment(5)).await;
     let paid = Machine::start(&network, "new").await.pay(1, payment(7)).await;
     assert_eq!(old.pay(1, payment(7)).await, paid);
     assert_eq!(old.settle(1, payment(5)).await.unwrap_err().code(), "id_reused");
@@ -235,7 +237,7 @@ async fn an_old_journal_does_not_refuse_the_very_cycle_that_was_paid() {
 async fn a_withdrawal_fills_the_holes_of_a_cycle_and_what_was_paid_keeps_its_receipt() {
     let network = Network::start().await;
     let first = Machine::start(&network, "first").await;
-    let kept = first.begin(&network, 1, batches(&[1, 10, 100])).await;
+    let kept = first.begin(1, batches(&[1, 10, 100])).await;
     assert!(release(&network, &kept[1..2]).await);
 
     let other = Machine::start(&network, "other").await;
@@ -253,6 +255,20 @@ async fn a_withdrawal_fills_the_holes_of_a_cycle_and_what_was_paid_keeps_its_rec
     assert_eq!(first.paid().await, 10);
     let used = first.venue.client().used_nonces(VenueId(0)).await.unwrap().value;
     assert!(used.runs().eq([Nonce::all_of(1)]), "{used:?}");
+}
+
+#[tokio::test]
+async fn an_ordered_batch_behind_one_that_was_cancelled_by_hand_expires_and_stays_unfinished() {
+    let network = Network::start().await;
+    assert!(release(&network, &[network.sign(network.terms(0), &[Transaction::Noop {}])]).await);
+    // Longer than a leaf may be full, which this one is not.
+    let machine = Machine::signing_for(&network, "journal", Duration::from_secs(8)).await;
+    let settled = machine.settle(0, Cycle { ordered: true, ..batches(&[1, 10]) }).await.unwrap();
+    assert!(matches!(settled[0].answer, Answer::Superseded(_)));
+    assert!(matches!(settled[1].answer, Answer::Expired(_)));
+    assert_eq!(machine.venue.unfinished().await, [0]);
+    assert!(machine.venue.withdraw(0).await.unwrap().is_empty());
+    assert_eq!((machine.venue.unfinished().await, machine.paid().await), (vec![], 0));
 }
 
 #[tokio::test]
