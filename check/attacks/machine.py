@@ -155,7 +155,7 @@ class Machine:
         allow = not may_be_withdrawn(number)
         if self.by_command:
             report = await self.command(number, "cosign", "settle", *["--allow-renewal"] * allow)
-            return {"committed": [report["batch"]], "superseded": [], "expired": None}[report["answer"]]
+            return {"committed": [report.get("batch")], "superseded": [], "expired": None}[report["answer"]]
         with self.open() as venue:
             answer = await venue.conclude(number, allow_renewal=allow)
         if isinstance(answer, Receipt):

@@ -10,12 +10,14 @@ import random
 import subprocess
 from collections.abc import Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
+from dataclasses import replace
 from typing import Any
 
 import pytest
 from tidewater import (
     Batch,
     Client,
+    Draft,
     Failed,
     Funder,
     Mandate,
@@ -126,6 +128,14 @@ def damaged(draw: random.Random, whole: bytes) -> bytes:
     return whole[:at] + draw.choice([bytes([other])] * 4 + [bytes([other, whole[at]]), b""]) + whole[at + 1 :]
 
 
+def test_a_draft_whose_proof_is_given_to_a_neighbouring_account_is_refused(net: Workspace) -> None:
+    net.write("trade.jsonl", '{"settle": [[0, -985], [2000, 985]]}')
+    net.run(f"cosign draft trade.jsonl --cosigner 1:0 --out first.draft {venue(0)} --id 0")
+    draft = Draft.verify(net.genesis(), (file := net.folder / "first.draft").read_bytes())
+    file.write_bytes(replace(draft, reads=(draft.reads[0], (2001, draft.reads[1][1]))).encode())
+    assert net.error_code("cosign review first.draft --venue 1") == "bad_draft"
+
+
 @pytest.mark.parametrize(
     ("file", "command"),
     [("receipts/0-0.json", "verify"), ("signed.draft", "cosign review --venue 1")],
@@ -133,10 +143,10 @@ def damaged(draw: random.Random, whole: bytes) -> bytes:
 )
 def test_a_changed_file_is_refused_or_says_what_it_said(net: Workspace, file: str, command: str) -> None:
     net.write("trade.jsonl", '{"settle": [[0, -985], [2000, 985]], "ref": "T-4711"}')
-    drafting = f"cosign draft trade.jsonl --cosigner 1:1 --valid-for 300 --out first.draft {venue(0)} --id 1"
+    drafting = f"cosign draft trade.jsonl --cosigner 1:0 --valid-for 300 --out first.draft {venue(0)} --id 0"
     signing = f"--agree {net.json(drafting)['digest']} --max-valid-for 300 --out signed.draft"
-    net.run(f"cosign sign first.draft {signing} {venue(1)} --id 1")
-    net.run(f"cosign settle {venue(1)} --id 1 --receipts receipts")
+    net.run(f"cosign sign first.draft {signing} {venue(1)} --id 0")
+    net.run(f"cosign settle {venue(1)} --id 0 --receipts receipts")
     whole, truth, draw = (net.folder / file).read_bytes(), net.run(f"{command} {file}"), random.Random(SEED)
 
     def attempt(number: int, changed: bytes) -> None:

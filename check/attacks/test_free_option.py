@@ -86,7 +86,7 @@ def sign(draft: Draft) -> str:
 @pytest.mark.parametrize(
     ("life_s", "after", "dated", "refusal"),
     [
-        (595, None, True, "kept as an option"),
+        (595, None, True, "as an option for"),
         (10, 1, True, "not allowed an `after`"),
         (10, None, False, "does not prove the chain's time"),
     ],

@@ -3,7 +3,7 @@
 //! A draft may come from anyone, so nothing in it is believed until it has been verified against the
 //! genesis. Only the batch is signed: the rest proves itself.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -186,14 +186,29 @@ impl Draft {
     /// The proofs may be of any age, so rely only on what never changes: an account's asset and
     /// keeper, and whether it is a meter. One that is left out may be anyone's.
     pub fn accounts(&self, chain: &Chain) -> Result<BTreeMap<AccountId, Account>, DraftError> {
-        let mut accounts = BTreeMap::new();
+        let (mut accounts, mut named) = (BTreeMap::new(), self.named());
         for &(id, ref read) in &self.accounts {
+            // One read proves a whole leaf, so a damaged number would pass for a neighbour's.
+            if !named.remove(&id) {
+                let why =
+                    ProofError::Irrelevant("is of an account that is not named, or is repeated");
+                return Err(DraftError::FalseAccount(id, why));
+            }
             let read = AccountRead::decode(read).map_err(|_| ProofError::Mismatch("encoding"));
             let account = read.and_then(|read| read.verify(chain, id));
             let account = account.map_err(|why| DraftError::FalseAccount(id, why))?;
             accounts.extend(account.map(|account| (id, account)));
         }
         Ok(accounts)
+    }
+
+    /// The accounts in its transactions.
+    pub(crate) fn named(&self) -> BTreeSet<AccountId> {
+        let mut named = BTreeSet::new();
+        for transaction in self.batch.transactions() {
+            transaction.as_ref().for_each_account(|account| _ = named.insert(account));
+        }
+        named
     }
 
     /// Takes the cosignatures that `other` has, which must be a draft of the very same batch.

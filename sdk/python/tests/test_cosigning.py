@@ -161,7 +161,7 @@ async def test_a_machine_whose_clock_is_fast_can_draft(
     async with Client(network.genesis) as client:
         with open_venue(client, network, 0) as buyer:
             draft = await buyer.draft(PURCHASE, [trade()], {1: SALE})
-    assert (draft.life_s, draft.accounts(network.genesis).keys()) == (10, {0, 2000})
+    assert (draft.life_s, set(draft.accounts(network.genesis))) == (10, {0, 2000})
 
 
 async def test_both_sides_draft_and_are_told_of_the_one_that_committed(network: Network) -> None:

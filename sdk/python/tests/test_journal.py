@@ -75,6 +75,20 @@ def test_the_bytes_are_those_of_version_3(tmp_path: Path) -> None:
     assert journal.path.read_bytes()[HEAD_BYTES:] == b"".join(framed)
 
 
+def test_the_bytes_are_those_of_the_rust_library(tmp_path: Path) -> None:
+    def whole(number: int, valid_until_ms: int) -> bytes:
+        return batch(0, valid_until_ms).replace(CHAIN + b"\1\0", CHAIN + b"\1" + wire.unsigned(number << 20))
+
+    journal = Journal(tmp_path / "journal", CHAIN, 1)
+    for number in range(7, 0, -1):
+        journal.append(Entry(number, Event.SIGNED, [whole(number, 5)]))
+    journal.append(Entry(7, Event.FORGOTTEN))
+    journal.append(Entry(5, Event.SIGNED, [whole(5, 9)]))
+    assert journal.unfinished() == [6, 4, 3, 2, 1, 5]
+    journal.close()
+    assert wire.digest("journal", journal.path.read_bytes()).hex()[:16] == "e87c3dc899f4c293"
+
+
 def test_a_closed_journal_is_free_though_a_child_has_its_descriptor(path: Path) -> None:
     journal = Journal(path, CHAIN, 1)
     with subprocess.Popen(["cat"], stdin=subprocess.PIPE, pass_fds=[journal.file._file.fileno()]):
@@ -87,7 +101,7 @@ def test_a_journal_that_arrives_late_is_used_and_loses_nothing(path: Path, how: 
     whole = path.read_bytes()
     journal = Journal(late := path.with_name("late"), CHAIN, 1)
     _ = path.rename(late) if how == "renamed" else late.write_bytes(whole)
-    assert journal.unfinished() == [5, 4, 1, 0]
+    assert journal.unfinished() == [5, 4, 0, 1]
     journal.append(Entry(6, Event.SIGNED, [batch(60, 5)]))
     journal.close()
     assert late.read_bytes()[HEAD_BYTES:].startswith(whole[HEAD_BYTES:])
@@ -104,7 +118,7 @@ def test_a_write_that_has_failed_does_not_stop_the_next(path: Path, monkeypatch:
             journal.append(Entry(6, Event.SIGNED, [batch(60, 5)]))
     assert not journal.recall(6).signed
     journal.append(Entry(7, Event.SIGNED, [batch(70, 5)]))
-    assert journal.unfinished() == [5, 4, 1, 0, 7]
+    assert journal.unfinished() == [5, 4, 0, 1, 7]
     journal.close()
 
 
@@ -129,7 +143,7 @@ def test_what_the_head_does_not_cover_is_ignored(path: Path, tail: bytes) -> Non
     journal.append(Entry(6, Event.SIGNED, [batch(60, 5)]))
     journal.close()
     journal = Journal(path, CHAIN, 1)
-    assert journal.unfinished() == [5, 4, 1, 0, 6]
+    assert journal.unfinished() == [5, 4, 0, 1, 6]
     assert journal.recall(1).signed == [Batch.decode(batch(10, 9))]
     journal.close()
 

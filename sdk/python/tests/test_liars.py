@@ -22,7 +22,7 @@ from network import (
     split_frames,
 )
 
-from tidewater import Batch, Client, Genesis, Receipt, Sender, Settle, UnansweredError, Venue, wire
+from tidewater import Batch, Client, Genesis, Noop, Receipt, Sender, Settle, UnansweredError, Venue, wire
 from tidewater.header import read_certified
 
 pytestmark = pytest.mark.anyio
@@ -94,6 +94,40 @@ async def test_a_payment_is_made_once_despite(network: Network, lie: str) -> Non
     assert saved == batches
     async with Client(network.genesis, min_height=client.height) as client:
         assert await client.lookup(0, account) == receipt
+
+
+@pytest.mark.parametrize("by", [Sender, Venue])
+async def test_an_old_proof_of_expiry_does_not_date_the_next_signing(
+    network: Network, tmp_path: Path, monkeypatch: pytest.MonkeyPatch, by: type
+) -> None:
+    """Or a liar could have each signing of a slow clock expire, with one old proof after another."""
+    old = Request(network.genesis, network.genesis.apis[0], "/v1/venues/2/nonces?min_height=1", b"").forward()
+    then = read_certified(reader := wire.Reader(old), network.genesis)
+    async with Client(network.genesis) as client:
+        while (now := await client.latest()).timestamp_ms <= then.timestamp_ms:
+            pass
+    sent: list[Batch] = []
+
+    def doctor(request: Request) -> bytes:
+        if not request.body:
+            return request.forward(f"{request.path.partition('?')[0]}?min_height={now.height}")
+        sent.append(batch := Batch.decode((body := wire.Reader(request.body)).listed(body.sized)[0]))
+        if batch.valid_until_ms > then.timestamp_ms:
+            return request.forward()
+        return join_frames(
+            b"\0" + reader.since(0), b"\2\0" + wire.unsigned(then.height) + old[reader.offset :]
+        )
+
+    monkeypatch.setattr(time, "time_ns", lambda: 0)
+    with intercepted(network, doctor) as genesis:
+        async with Client(Genesis.load(genesis)) as client:
+            if by is Sender:
+                sender = Sender(client, network.keys[2], lifetime_s=600)
+                await sender.settle(sender.sign([Noop()], first_nonce=0))
+            else:
+                with Venue(client, network.keys[2], tmp_path / "journal", lifetime_s=600) as venue:
+                    await venue.settle(1, [])
+    assert max(batch.valid_until_ms for batch in sent) >= now.timestamp_ms + 600_000
 
 
 async def test_a_standby_proposes_what_the_first_validator_sits_on(network: Network) -> None:

@@ -8,7 +8,6 @@
 //! Invariant: a signer's answer is the batch that took its own id, and never the fate of a draft. It
 //! may have signed others, and forgotten them.
 
-use std::collections::BTreeSet;
 use std::time::Duration;
 
 use futures_util::{StreamExt, TryStreamExt, stream};
@@ -217,7 +216,11 @@ impl Venue {
                 return Err(Error::IdInUse(id));
             }
             (None, Some(given)) => given.clone(),
-            (None, None) => return Err(Error::UnknownId(id)),
+            // Drafting again with a new journal finds the trade paid, and signs nothing.
+            (None, None) => match recorded.takers.first() {
+                Some(paid) if paid.batch.signature_count() > 1 => paid.batch.clone().into(),
+                _ => return Err(Error::UnknownId(id)),
+            },
         };
         drafts.iter().try_for_each(|draft| whole.merge(draft, self.client().chain()))?;
         if whole.batch.signature_count() == 1 || whole.id_of(self.id()) != Some(id) {
@@ -319,14 +322,10 @@ impl Venue {
     }
 
     async fn describe_accounts(&self, draft: &mut Draft) -> Result<(), Error> {
-        let mut named = BTreeSet::new();
-        for transaction in draft.batch.transactions() {
-            transaction.as_ref().for_each_account(|account| _ = named.insert(account));
-        }
         let read = |id| async move {
             self.client().account_read(id).await.map(|read| (id, read.encode()))
         };
-        let reads = stream::iter(named).take(MAX_DESCRIBED).map(read);
+        let reads = stream::iter(draft.named()).take(MAX_DESCRIBED).map(read);
         draft.accounts = reads.buffered(READS_AT_ONCE).try_collect().await?;
         Ok(())
     }

@@ -47,21 +47,21 @@ class Payer:
                     takers[fate.batch.nonces.start] = fate
                 else:
                     answers[index] = fate
-            proofs = {}
+            expired = []
             for index, answer in enumerate(answers):
                 if is_ordered and isinstance(answer, Superseded):
                     break  # The rest wait for a batch that will never commit.
                 if isinstance(answer, Expired):
-                    proofs[index] = answer.proof
-            if not proofs:
+                    expired.append(index)
+            if not expired:
                 break
-            latest = max(proofs.values(), key=lambda proof: proof.header.height)
+            latest = await self._client.latest_nonces(self._venue)  # A liar's proof may be hours old.
             _require_not_reused(sent[0], latest)
-            if lacks_room(stuck := [unsent[index] for index in proofs], latest):
+            if lacks_room(stuck := [unsent[index] for index in expired], latest):
                 raise no_room(stuck[0], latest)
             if signings == MAX_SIGNINGS:
                 raise expired_too_often()
-            unsent = {i: await asyncio.to_thread(self._sender.sign_again, unsent[i], latest) for i in proofs}
+            unsent = {i: await asyncio.to_thread(self._sender.sign_again, unsent[i], latest) for i in expired}
         if not all(answers):
             _require_not_reused(batches[0], await self._client.latest_nonces(self._venue))
             raise UsedBeforeError(number, answers)
@@ -180,7 +180,8 @@ class Payer:
         while True:
             await asyncio.sleep(OVERDUE_S)
             with suppress(UnansweredError):
-                read = await self._read(self._venue, next(turns))
+                # A liar could show a leaf that was full long ago.
+                read = await self._read(self._venue, 0 if full_since_ms else next(turns))
                 _require_not_reused(batches[0], read)
                 now_ms = read.header.timestamp_ms
                 full_since_ms = (full_since_ms or now_ms) if lacks_room(batches, read) else None

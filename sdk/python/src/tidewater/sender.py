@@ -98,10 +98,10 @@ class Sender:
             answers.update(zip(unsent, await self._client.submit(list(unsent.values())), strict=True))
             # A batch that is chained after one which will never commit is not worth signing again.
             hopeful = takewhile(lambda i: not (chained and isinstance(answers[i], Superseded)), answers)
-            expired = {i: answer.proof for i in hopeful if isinstance(answer := answers[i], Expired)}
+            expired = [index for index in hopeful if isinstance(answers[index], Expired)]
             if not expired:
                 break
-            latest = max(expired.values(), key=lambda proof: proof.header.height)
+            latest = await self._client.latest_nonces(self.number)  # A liar's proof may be hours old.
             if lacks_room(stuck := [unsent[index] for index in expired], latest):
                 raise no_room(stuck[0], latest)
             if signings == MAX_SIGNINGS:
