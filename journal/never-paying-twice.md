@@ -15,6 +15,8 @@ Every figure from here on is our own, from a shared machine of 32 cores with a l
 | The journal: truncations that did | 168 of 212 |
 | The Python example, with its SQLite file emptied | Paid the day again, and printed "reconciled" |
 
+*The journal is now only a cache, and an id is a number: see [paying once, by number](paying-once-by-number.md).*
+
 ## A cycle needs a name
 
 The journal marked a cycle finished before its receipts were saved, and the tempting fix is to swap

@@ -1,5 +1,7 @@
 # Recovering a journal
 
+*All of this has been removed: see [paying once, by number](paying-once-by-number.md).*
+
 ## The problem
 [A venue's journal](never-paying-twice.md) was the only place that tied a cycle's id to its nonces. An [internal review](README.md#reviews) of
 68054f5 paid twice in three ways (its findings, which `check/attacks/test_lost_journal.py` repeats):
@@ -58,7 +60,7 @@ other nonces, and both attempts can commit.
 | **The file states its own inode and the time of its last write** | Chosen. No program can set a file's change time back, so a copy knows that it is one, and is recovered before it is used. |
 
 A false alarm, as after `mv` or `chmod`, costs 25 s and nothing else. A snapshot of a whole disk restores the change time too, so
-[that case](../docs/venues.md#if-nobody-notices-a-rollback) is left to whoever restores it.
+that case is left to whoever restores it.
 
 ## Nothing may still commit
 A recovery sends nothing. It waits until a certified time has passed the 20 s for which a `Venue` may sign, and 5 s for clocks, and then until each

@@ -2,10 +2,14 @@
 
 use std::fs;
 use std::process::{Child, Command, Stdio};
+use std::sync::Arc;
 
 use serde_json::{Value, json};
 use tempfile::TempDir;
 use tidewater_cli::testnet::Ports;
+use tidewater_client::{Client, Cycle, Options, Venue};
+use tidewater_node::{KeyFile, load_chain};
+use tidewater_types::{AccountId, Instruction, VenueId};
 
 const ASSEMBLE: &str = "genesis assemble --name harbour --ledger ledger.toml \
     alder/validator.toml north/venue.toml south/venue.toml --accounts";
@@ -156,6 +160,37 @@ fn clients_need_no_file_and_the_state_is_exported_in_its_form() {
     assert_eq!(next["accounts_file"], exported);
     assert_eq!(next["members"]["venues"][0]["used"], json!([["1048576", "2097151"]]));
     assert_eq!([&next["assets"][0]["supply"], &next["assets"][1]["supply"]], ["1019", "7"]);
+}
+
+#[tokio::test]
+async fn the_library_does_not_pay_an_id_of_the_old_chain_on_the_new() {
+    let start = async |accounts: &str| {
+        let mut site = Site::new();
+        site.write("opening.csv", accounts);
+        site.run(&format!("{} --accounts opening.csv", site.assemble()));
+        let node = site.command("node --config alder/config.toml").stderr(Stdio::null()).spawn();
+        site.node = Some(node.unwrap());
+        let path = |name| site.folder.path().join(name);
+        let chain = Arc::new(load_chain(&path("genesis.toml")).unwrap());
+        let key = KeyFile::load_for(&path("north/venue.key"), &chain).unwrap();
+        let client = Client::connect(chain, Options::default()).await.unwrap();
+        (Venue::open(client, VenueId(0), key, &path("journal")).unwrap(), site)
+    };
+    let payment: Instruction =
+        serde_json::from_value(json!({"settle": [[2, -100], [3, 100]]})).unwrap();
+    let cycle = || Cycle::new(vec![payment.clone()]);
+
+    let (venue, old) = start(ACCOUNTS).await;
+    venue.settle(1, cycle()).await.unwrap();
+    let export =
+        "export-accounts next.csv --accounts opening.csv --validator 0 --key north/venue.key";
+    old.run(&format!("{export} --to-height {}", venue.client().verified_height()));
+
+    let (venue, _new) = start(&old.read("next.csv")).await;
+    assert_eq!(venue.settle(1, cycle()).await.unwrap_err().code(), "used_before");
+    assert_eq!(venue.withdraw(1).await.unwrap_err().code(), "used_before");
+    venue.settle(2, cycle()).await.unwrap();
+    assert_eq!(venue.client().account(AccountId(3)).await.unwrap().value.unwrap().balance, 204);
 }
 
 #[test]
