@@ -96,6 +96,7 @@ async fn either_signer_sends_it_and_both_get_the_one_receipt_across_crashes() {
         }
         lose_journal(&network, 0);
         let buyer = open(&network, 0).await;
+        assert_eq!(taken(&buyer).await, 7 * id);
         assert_eq!(buyer.draft(id, trade(8), &named, LONG).await.unwrap_err().code(), "id_reused");
         let again = buyer.draft(id, trade(7), &named, LONG).await.unwrap();
         assert_eq!(again.batch().digest(), draft.batch().digest());

@@ -211,6 +211,7 @@ async fn another_cycle_is_never_mixed_with_one_that_is_partly_paid() {
     let kept = first.begin(1, batches(&[1, 10, 100])).await;
     assert_eq!(first.settle(1, payment(5)).await.unwrap_err().code(), "id_in_use");
     assert!(release(&network, &kept[..1]).await);
+    assert_eq!(first.paid().await, 1);
 
     // Its second batch has nonces that are unused, and would not expire for an hour.
     let other = Machine::start(&network, "other").await;
@@ -228,6 +229,7 @@ async fn an_old_journal_does_not_refuse_the_very_cycle_that_was_paid() {
     let old = Machine::start(&network, "old").await;
     old.begin(1, payment(5)).await;
     let paid = Machine::start(&network, "new").await.pay(1, payment(7)).await;
+    assert_eq!(old.paid().await, 7);
     assert_eq!(old.pay(1, payment(7)).await, paid);
     assert_eq!(old.settle(1, payment(5)).await.unwrap_err().code(), "id_reused");
     assert_eq!(old.paid().await, 7);
