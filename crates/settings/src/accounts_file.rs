@@ -105,8 +105,8 @@ fn save(
         let mut out = BufWriter::new(File::create(&draft)?);
         writeln!(out, "{}", columns.join(","))?;
         write_lines(&mut out)?;
-        out.into_inner()?.sync_all()?;
-        std::fs::rename(&draft, path)
+        out.flush()?;
+        crate::publish(&draft, path)
     };
     write().map_err(|error| ACCOUNTS.error(path, error))
 }
