@@ -20,6 +20,7 @@ from tidewater import (
     Failed,
     IdReusedError,
     InvalidError,
+    JournalError,
     NonceTakenError,
     Ok,
     Part,
@@ -182,6 +183,28 @@ async def test_both_sides_draft_and_are_told_of_the_one_that_committed(network: 
                 with pytest.raises(IdReusedError):
                     await venue.draft(IDS[venue.number], [trade(8)], {1 - venue.number: 9})
         assert await balance(client, 2000) == OPENING_BALANCE - 7
+
+
+async def test_another_trade_under_the_id_is_never_called_ours(network: Network, tmp_path: Path) -> None:
+    async with Client(network.genesis) as client:
+        with open_venue(client, network, 0) as buyer, open_venue(client, network, 1) as seller:
+            await buyer.draft(PURCHASE, [trade(8)], {1: SALE}, valid_for_s=120)
+            with Venue(client, network.keys[0], tmp_path / "standby") as standby:
+                other = await standby.draft(PURCHASE, [trade()], {1: SALE}, valid_for_s=120)
+            await seller.cosign(SALE, other, longest_s=120)
+            paid = await seller.conclude(SALE)
+            for call in buyer.conclude, buyer.conclude, buyer.resume:
+                with pytest.raises(IdReusedError):
+                    await call(PURCHASE)
+                assert (await buyer.withdraw(PURCHASE), await buyer.unfinished()) == ([paid], [])
+
+        # Nor is it taken for a cycle that the journal has had to forget.
+        with Venue(client, network.keys[0], tmp_path / "third") as third:
+            with pytest.raises(IdReusedError):
+                await third.settle(PURCHASE, [trade()])
+            assert await third.withdraw(PURCHASE) == [paid]
+            with pytest.raises(JournalError, match="may still have been paid"):
+                await third.resume(PURCHASE)
 
 
 async def test_drafts_go_both_ways_between_the_package_and_the_command(

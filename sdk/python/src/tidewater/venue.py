@@ -118,10 +118,10 @@ class Venue:
         """
         number = parse_id(cycle_id)
         known = await self._on_thread(lambda: self._known(number))
-        if known.signed and not known.draft:
+        if not known.signed:
+            raise _unknown(number)
+        if not known.draft:
             return await self._finish(number, *known)
-        if not known.signed and known.takers:
-            return await self.withdraw(number)
         return [answer] if isinstance(answer := await self.conclude(number), Receipt) else []
 
     async def unfinished(self) -> list[int]:
@@ -292,9 +292,9 @@ class Venue:
                 if isinstance(fate, Receipt)
                 else await self._payer.end_trade(number, batch)
             )
-            answer = taker.answer_for_trade(number, batch.content)
+        # Also if it is another trade's, so that the draft stays beside it and is never called paid.
         await self._record(number, [taker])
-        return self._seen(answer)
+        return self._seen(taker.answer_for_trade(number, batch.content))
 
     async def withdraw(self, ended_id: int | str) -> list[Receipt]:
         """Uses up what is left of an id, and returns the receipts of whatever had been paid under it.
@@ -368,11 +368,7 @@ class Venue:
                 return known, given
             require(given.content == old.content, "a draft is not the batch that the journal has")
         if not (old or known.takers):
-            raise JournalError(
-                "unknown_id",
-                f"the journal has no trade with the id {number}, which does not mean that it is unpaid."
-                " Settle, draft or co-sign it again under that id, or withdraw it",
-            )
+            raise _unknown(number)
         return known, old
 
     def _require_names(self, draft: Batch, number: int) -> None:
@@ -450,6 +446,14 @@ class Venue:
 
     async def _on_thread(self, job: Callable[[], T]) -> T:
         return await asyncio.wrap_future(self._thread.submit(job))
+
+
+def _unknown(number: int) -> JournalError:
+    return JournalError(
+        "unknown_id",
+        f"the journal has nothing signed under the id {number}, which may still have been paid. Settle, draft"
+        " or co-sign it again under that id, or withdraw it",
+    )
 
 
 def _is_same(ours: Sequence[Batch], others: Sequence[Batch]) -> bool:
