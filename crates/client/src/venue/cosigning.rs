@@ -284,14 +284,18 @@ impl Venue {
         if let Some(taker) = recorded.takers.first() {
             return self.check_taker(id, trade, taker).map(|()| taker.clone());
         }
-        let found = self.or_used_before(id, self.taker_or_withdrawal(id).await).await;
-        let mut found = found.and_then(|taker| self.check_taker(id, trade, &taker).map(|()| taker));
-        if recorded.draft().is_some_and(|draft| has(draft, trade)) {
+        let is_recorded = recorded.draft().is_some_and(|draft| has(draft, trade));
+        let mut found = self.or_used_before(id, self.taker_or_withdrawal(id).await).await;
+        if is_recorded {
             found = self.forget_if_over(id, found).await;
         }
         let taker = found?;
-        self.record_takers(id, vec![taker.clone()]).await?;
-        Ok(taker)
+        let verdict = self.check_taker(id, trade, &taker);
+        // Another trade's receipt is kept beside our draft, so that it never passes for ours.
+        if is_recorded || verdict.is_ok() {
+            self.record_takers(id, vec![taker.clone()]).await?;
+        }
+        verdict.map(|()| taker)
     }
 
     /// It fills no holes: an id that is partly used is some cycle's, which may yet be finished.

@@ -172,6 +172,7 @@ async fn a_signer_that_forgot_one_trade_is_not_told_that_another_was_paid_or_tha
 
     assert_eq!(seller.conclude(SELL, &[]).await.unwrap_err().code(), "id_reused");
     assert_eq!(&seller.withdraw(SELL).await.unwrap()[0].batch, signed.batch());
+    assert_eq!(seller.conclude(SELL, &[]).await.unwrap_err().code(), "id_reused");
     assert_eq!(taken(&seller).await, 100);
 }
 
