@@ -92,10 +92,10 @@ async fn settle(options: &Options, open: &Open, cycle: Cycle) -> Result<Report, 
     // A receipt that no validator gave as an answer is the journal's, or another signing's.
     let paid_before = |one: &Settled| one.validator.is_none() && one.receipt().is_some();
     let run = match stage {
-        Stage::Finished => Run::Repeated,
+        Stage::Finished if settled.iter().all(|one| one.validator.is_none()) => Run::Repeated,
         _ if settled.iter().all(paid_before) => Run::Repeated,
         Stage::New if !settled.iter().any(paid_before) => Run::New,
-        Stage::New | Stage::Unfinished => Run::Resumed,
+        _ => Run::Resumed,
     };
     let keep = |one| Fate::keep(venue.client().chain(), one, options.receipts.as_deref());
     let wait_ms = started.elapsed().as_millis();
