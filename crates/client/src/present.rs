@@ -46,7 +46,9 @@ impl Client {
     }
 
     /// The highest of the latest headers of `f + 1` validators.
-    async fn header_of_an_honest_validator(&self) -> Result<Arc<CertifiedHeader>, Error> {
+    pub(crate) async fn header_of_an_honest_validator(
+        &self,
+    ) -> Result<Arc<CertifiedHeader>, Error> {
         let among = self.chain().committee().one_honest();
         let latest = |remote: Remote| async move { remote.latest_header().await };
         let highest = |headers: Vec<Arc<CertifiedHeader>>| {

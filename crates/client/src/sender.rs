@@ -193,7 +193,7 @@ impl Sender {
             if expired.is_empty() {
                 return Ok(settled);
             }
-            let batches = self.sign_again(&expired)?;
+            let batches = self.sign_again(&expired).await?;
             course.dropped.notify_one();
             part = self.route(course.via, chained, &batches[..1]).swap_remove(0);
             delivered = deliver(self.client(), batches, part, &course.dropped).await?;
@@ -210,7 +210,11 @@ impl Sender {
 
     /// Counts from the chain's time if that is ahead, so that a slow clock cannot expire every try.
     fn valid_until(&self, chain_time: Timestamp) -> Timestamp {
-        later_by(chain_time.max(now()), self.client().options().valid_for)
+        later_by(chain_time.max(self.clock()), self.client().options().valid_for)
+    }
+
+    fn clock(&self) -> Timestamp {
+        Timestamp(now().0.saturating_sub(self.client().options().clock_lag.as_millis() as u64))
     }
 
     /// Signs every cut of a cycle. With a `digest`, they are its parts, and use up its whole id.
@@ -270,9 +274,16 @@ impl Sender {
         }))
     }
 
-    fn sign_again(&self, expired: &[&mut Settled]) -> Result<Vec<Batch>, Error> {
+    async fn sign_again(&self, expired: &[&mut Settled]) -> Result<Vec<Batch>, Error> {
         let chain_time = expired.iter().map(|one| one.answer.certified().header.timestamp).max();
-        let valid_until = self.valid_until(chain_time.unwrap_or_default());
+        let mut chain_time = chain_time.unwrap_or_default();
+        // Our clock is slow. A liar could give the oldest proof each time, and have every try expire.
+        if chain_time > self.clock()
+            && let Ok(latest) = self.client().header_of_an_honest_validator().await
+        {
+            chain_time = latest.header.timestamp;
+        }
+        let valid_until = self.valid_until(chain_time);
         let sign = |one: &&mut Settled| self.sign_anew(&one.batch, valid_until);
         let batches = expired.iter().map(sign).collect::<Result<Vec<_>, _>>()?;
         self.client().observe(Observation::Signed(&batches));

@@ -49,6 +49,8 @@ pub enum Manner {
     Lingers,
     /// Answers every read of venue 0's nonces as it answered the first, which is kept here.
     Stale(Option<&'static [u8]>),
+    /// The same for every submission.
+    Repeats(Option<&'static [u8]>),
 }
 
 pub struct Network {
@@ -313,6 +315,13 @@ async fn behave(
             let (head, body) = next.run(request).await.into_parts();
             let body = to_bytes(body, usize::MAX).await.unwrap();
             *shared.lock().unwrap() = Manner::Stale(Some(body.to_vec().leak()));
+            Response::from_parts(head, Body::from(body))
+        }
+        (Manner::Repeats(Some(first)), "/v1/batches") => first.into_response(),
+        (Manner::Repeats(None), "/v1/batches") => {
+            let (head, body) = next.run(request).await.into_parts();
+            let body = to_bytes(body, usize::MAX).await.unwrap();
+            *shared.lock().unwrap() = Manner::Repeats(Some(body.to_vec().leak()));
             Response::from_parts(head, Body::from(body))
         }
         (Manner::Busy, "/v1/batches") => {

@@ -38,6 +38,17 @@ impl Observer for Crash {
     }
 }
 
+#[derive(Default)]
+struct Signed(Mutex<Vec<Batch>>);
+
+impl Observer for Signed {
+    fn observe(&self, observation: Observation<'_>) {
+        if let Observation::Signed(batches) = observation {
+            self.0.lock().unwrap().extend_from_slice(batches);
+        }
+    }
+}
+
 impl Machine {
     /// Its batches outlive the test, as those of a clock that is an hour fast would.
     async fn start(network: &Network, journal: &str) -> Self {
@@ -174,9 +185,35 @@ async fn two_journals_do_not_both_get_the_receipt_of_one_draft() {
     assert_eq!(first.paid().await, 100);
 }
 
-/// All that a slow clock can do is to sign batches that have expired already.
 #[tokio::test]
-async fn an_ordered_cycle_that_a_slow_clock_signed_is_finished_behind_another_machines_batch() {
+async fn a_slow_clock_and_a_liars_old_proof_neither_pay_an_id_twice_nor_date_the_next_signing() {
+    let network = Network::start().await;
+    network.set_manner(0, Manner::Repeats(None));
+    let expired = BatchTerms { valid_until: Timestamp(0), ..network.terms(0) };
+    let old = network.submit(0, &[network.sign(expired, &[Transaction::Noop {}])], WAIT).await;
+    assert!(matches!(old[..], [Reply::Final(Answer::Expired(_))]));
+    let machine = Machine::start(&network, "lost").await;
+    let paid = machine.pay(1, payment(100)).await;
+
+    // The liar is the only validator that takes a batch, until one is signed again.
+    (1..VALIDATORS).for_each(|id| network.set_manner(id, Manner::Sits));
+    let signed = Arc::new(Signed::default());
+    let observer = Some(signed.clone() as _);
+    let options = Options { clock_lag: 24 * HOUR, valid_for: HOUR, observer, ..Options::default() };
+    let (client, path) = (network.client_with(options).await, network.folder().join("new"));
+    let present = client.latest_header().await.unwrap().header.timestamp;
+    let slow = Venue::open(client, VenueId(0), venue_key(0), &path).unwrap();
+    let (settled, ()) = tokio::join!(timeout(PATIENCE, slow.settle(2, payment(10))), async {
+        eventually(async || signed.0.lock().unwrap().len() > 1).await;
+        (0..VALIDATORS).for_each(|id| network.set_manner(id, Manner::Honest));
+    });
+    assert!(settled.unwrap().unwrap()[0].batch.terms().valid_until >= present + 3_600_000);
+    assert_eq!(slow.settle(1, payment(100)).await.unwrap()[0].receipt().unwrap().result, paid[0]);
+    assert_eq!(machine.paid().await, 110);
+}
+
+#[tokio::test]
+async fn an_ordered_cycle_that_has_expired_is_finished_behind_another_machines_batch() {
     let network = Network::start().await;
     let ordered = || Cycle { ordered: true, ..batches(&[1, 10, 100]) };
     let slow = Machine::signing_for(&network, "slow", Duration::ZERO).await;
