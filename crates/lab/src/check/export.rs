@@ -7,7 +7,7 @@ use std::path::Path;
 
 use serde::Serialize;
 use tidewater_ledger::State;
-use tidewater_types::{AccountId, Height, HeightRecord, Instruction, Nonce, Position, VenueId};
+use tidewater_types::{AccountId, Height, HeightRecord, Instruction, Position, VenueId};
 
 const BUFFER_BYTES: usize = 1 << 20;
 
@@ -22,7 +22,8 @@ struct Entry<'a> {
     height: Height,
     position: Position,
     venue: VenueId,
-    nonce: Nonce,
+    /// A number, as in a trace, and unlike the API's.
+    nonce: u64,
     #[serde(skip_serializing_if = "<[_]>::is_empty")]
     cosigners: &'a [VenueId],
     tx: Instruction,
@@ -49,7 +50,7 @@ impl Export {
                     height: record.height(),
                     position: result.first_position + index,
                     venue: result.venue,
-                    nonce: result.first_nonce + index,
+                    nonce: (result.first_nonce + index).0,
                     cosigners,
                     tx,
                     outcome: outcome.code(),

@@ -16,7 +16,7 @@ struct Entry {
     height: Height,
     position: Position,
     venue: VenueId,
-    nonce: Nonce,
+    nonce: u64,
     #[serde(default)]
     cosigners: Vec<VenueId>,
     tx: Instruction,
@@ -59,7 +59,7 @@ fn replay_export(name: &str, numbers: u32) -> String {
         let terms = BatchTerms {
             chain: chain.id(),
             venue,
-            first_nonce: nonce,
+            first_nonce: Nonce(nonce),
             valid_until: timestamp,
             after: None,
         };
