@@ -2,10 +2,14 @@
 
 use std::fs;
 use std::process::{Child, Command, Stdio};
+use std::sync::Arc;
 
 use serde_json::{Value, json};
 use tempfile::TempDir;
 use tidewater_cli::testnet::Ports;
+use tidewater_client::{Client, Cycle, Options, Venue};
+use tidewater_node::{KeyFile, load_chain};
+use tidewater_types::{AccountId, Instruction, VenueId};
 
 const ASSEMBLE: &str = "genesis assemble --name harbour --ledger ledger.toml \
     alder/validator.toml north/venue.toml south/venue.toml --accounts";
@@ -100,23 +104,23 @@ fn an_amount_is_shown_one_way_although_the_genesis_does_not_tell_its_asset() {
     let (north, south) = ("--key north/venue.key --journal n", "--key south/venue.key --journal s");
 
     site.write("cycle.jsonl", r#"{"settle": [[0, -20], [3, 20]]}"#);
-    says(&format!("submit cycle.jsonl {north} --id a --receipts ."), "drew 5 USD from account 2");
+    says(&format!("submit cycle.jsonl {north} --id 0 --receipts ."), "drew 5 USD from account 2");
     says("statement 1 --key south/venue.key", "+20 USD");
     says("verify 0-0.json --accounts opening.csv", "account 3: +20 USD");
     says("verify 0-0.json", "account 3: +20 of its asset's smallest unit");
     site.write("false.csv", &ACCOUNTS.replace("3,0,1", "3,1,1"));
     site.refuses("verify 0-0.json --accounts false.csv", "the genesis names a file with");
-    says(&format!("mandate 2 --venue 1 --room 50 {north} --id b"), "50 USD of room");
+    says(&format!("mandate 2 --venue 1 --room 50 {north} --id 1 --second-id 2"), "50 USD of room");
 
     site.write("trade.jsonl", r#"{"settle": [[2, -9], [3, 9]]}"#);
     site.run(&format!(
-        "cosign draft trade.jsonl --cosigner 0 --out draft {south} --id c --valid-for 300"
+        "cosign draft trade.jsonl --cosigner 0:3 --out draft {south} --id 0 --valid-for 300"
     ));
     says("cosign review draft --venue 0", "YOU PAY 9 USD");
     let digest = site.run("cosign review draft --venue 0")["digest"].take();
     let agree = format!("--agree {} --max-valid-for 400", digest.as_str().unwrap());
-    site.run(&format!("cosign sign draft {agree} --out signed {north} --id c"));
-    site.run(&format!("cosign settle {north} --id c --receipts ."));
+    site.run(&format!("cosign sign draft {agree} --out signed {north} --id 3"));
+    site.run(&format!("cosign settle {north} --id 3 --receipts ."));
     says("verify 1-0.json --draft signed", "account 2: -9 USD");
 }
 
@@ -135,7 +139,7 @@ fn clients_need_no_file_and_the_state_is_exported_in_its_form() {
         json!({"restrict": {"account": 0, "to": "debits"}}),
     ];
     site.write("cycle.jsonl", &cycle.map(|line| line.to_string()).join("\n"));
-    let submitted = site.run("submit cycle.jsonl --key north/venue.key --journal j --id a");
+    let submitted = site.run("submit cycle.jsonl --key north/venue.key --journal j --id 1");
     let height = &submitted["batches"][0]["height"];
     let credit = site.run(&format!("statement 1 --key south/venue.key --from {height}"));
     assert_eq!([&credit["account"], &credit["delta"]], [&json!(3), &json!("20")]);
@@ -148,13 +152,45 @@ fn clients_need_no_file_and_the_state_is_exported_in_its_form() {
     let export =
         "export-accounts next.csv --accounts opening.csv --validator 0 --key north/venue.key";
     let exported = site.run(&format!("{export} --to-height {height}"))["exported"].take();
-    let lines =
-        "0,0,0,0,2,,debits,,\n1,1,1,7,,0,,,\n2,0,0,995,,,,,\n3,0,1,24,,,,,\n4,0,0,50,,,,2,1\n";
+    let lines = "0,0,0,0,2,,debits,,,,\n1,1,1,7,,0,,,,,\n2,0,0,995,,,,,,,\n3,0,1,24,,,,,,,\n\
+                 4,0,0,50,,,,2,1,,\n,,0,,,,,,,1048576-2097151,\n";
     assert_eq!(site.read("next.csv").split_once('\n').unwrap().1, lines);
     assert_eq!(site.run(export)["error"]["code"], "file_exists");
     let next = site.run(&format!("{ASSEMBLE} next.csv --out next.toml"));
     assert_eq!(next["accounts_file"], exported);
+    assert_eq!(next["members"]["venues"][0]["used"], json!([["1048576", "2097151"]]));
     assert_eq!([&next["assets"][0]["supply"], &next["assets"][1]["supply"]], ["1019", "7"]);
+}
+
+#[tokio::test]
+async fn the_library_does_not_pay_an_id_of_the_old_chain_on_the_new() {
+    let start = async |accounts: &str| {
+        let mut site = Site::new();
+        site.write("opening.csv", accounts);
+        site.run(&format!("{} --accounts opening.csv", site.assemble()));
+        let node = site.command("node --config alder/config.toml").stderr(Stdio::null()).spawn();
+        site.node = Some(node.unwrap());
+        let path = |name| site.folder.path().join(name);
+        let chain = Arc::new(load_chain(&path("genesis.toml")).unwrap());
+        let key = KeyFile::load_for(&path("north/venue.key"), &chain).unwrap();
+        let client = Client::connect(chain, Options::default()).await.unwrap();
+        (Venue::open(client, VenueId(0), key, &path("journal")).unwrap(), site)
+    };
+    let payment: Instruction =
+        serde_json::from_value(json!({"settle": [[2, -100], [3, 100]]})).unwrap();
+    let cycle = || Cycle::new(vec![payment.clone()]);
+
+    let (venue, old) = start(ACCOUNTS).await;
+    venue.settle(1, cycle()).await.unwrap();
+    let export =
+        "export-accounts next.csv --accounts opening.csv --validator 0 --key north/venue.key";
+    old.run(&format!("{export} --to-height {}", venue.client().verified_height()));
+
+    let (venue, _new) = start(&old.read("next.csv")).await;
+    assert_eq!(venue.settle(1, cycle()).await.unwrap_err().code(), "used_before");
+    assert_eq!(venue.withdraw(1).await.unwrap_err().code(), "used_before");
+    venue.settle(2, cycle()).await.unwrap();
+    assert_eq!(venue.client().account(AccountId(3)).await.unwrap().value.unwrap().balance, 204);
 }
 
 #[test]
@@ -196,4 +232,39 @@ fn a_mistake_in_the_file_is_named() {
     }
     site.write("ledger.toml", "venues = 2\nassets = ['USD', 'GILT']\naccounts = [{ count = 1, asset = 0, venue = 0, balance = 1 }]");
     assert_eq!(site.run(&format!("{ASSEMBLE} opening.csv"))["error"]["code"], "bad_genesis");
+}
+
+#[test]
+fn a_venue_is_shown_the_ids_that_it_starts_with_and_impossible_ones_are_refused() {
+    let (site, digest) = (Site::new(), "ab".repeat(32));
+    let file = format!(
+        "account,asset,venue,balance,used,open\n0,0,0,5,,\n,,0,,1048576-3145730,\n,,0,,,3 {digest}\n"
+    );
+    site.write("opening.csv", &file);
+    site.assemble();
+    let confirm = "genesis confirm genesis.toml --accounts opening.csv --contribution";
+    let says = |venue: &str, words: &str| {
+        let said = site.command(&format!("{confirm} {venue}/venue.toml")).output().unwrap().stdout;
+        assert!(String::from_utf8(said).unwrap().contains(words), "{words}");
+    };
+    says("north", "  1 to 3 (nonces 1048576 to 3145730)\n  3 is only partly paid");
+    says("south", "None of your ids is used");
+
+    let runs = Vec::from_iter((0..4096).map(|run| format!(",,0,,{0}-{0},\n", 2 * run)));
+    let mistakes = [
+        ("1048576-3145730", "3145730-1048576", "line 3: `used`"),
+        ("1048576-3145730", "1.04858E+6", "line 3: `used`"),
+        (",,0,,1048576", "1,0,0,5,1048576", "line 3: a line with `used` or `open`"),
+        ("0,0,0,5,,\n", "0,0,0,5,,\n,,0,,0-1048576,\n", "do not overlap"),
+        ("0,0,0,5,,\n", &format!("0,0,0,5,,\n{}", runs.concat()), "at most 4,096 runs"),
+        ("0,0,0,5,,\n", "0,0,0,5,,\n,,2,,0-9,\n", "venue 2 is not in the genesis"),
+        ("3 ab", "3 xx", "line 4: `open`"),
+        ("3 ab", "2 ab", "not partly used"),
+        ("3 ab", "4 ab", "not partly used"),
+        ("3 ab", &format!("3 {digest}\n,,0,,,3 ab"), "in rising order"),
+    ];
+    for (right, wrong, words) in mistakes {
+        site.write("wrong.csv", &file.replace(right, wrong));
+        site.refuses(&format!("{ASSEMBLE} wrong.csv --out wrong.toml"), words);
+    }
 }
