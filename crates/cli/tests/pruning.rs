@@ -1,19 +1,23 @@
 //! A venue with and without its journal, when every validator has pruned the heights at which it settled.
 
-use std::fs;
+use std::panic::{AssertUnwindSafe, resume_unwind};
 use std::path::Path;
 use std::process::{Command, Stdio};
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
+use std::{fs, thread};
 
+use futures_util::FutureExt;
 use serde_json::{Value, json};
 use tempfile::TempDir;
 use tidewater_cli::testnet::{Fleet, Ports, Testnet, ready};
-use tidewater_client::{Client, Cycle, Options, Venue};
+use tidewater_client::{Client, Cycle, Observation, Observer, Options, Venue};
 use tidewater_node::{DelayProfile, NodeConfig};
 use tidewater_types::api::{Answer, Reply};
 use tidewater_types::{
-    AccountId, Batch, BatchTerms, Instruction, Nonce, Protocol, ValidatorId, VenueId,
+    AccountId, Batch, BatchTerms, Chain, Instruction, Nonce, Protocol, ValidatorId, VenueId,
 };
+use tokio::time::timeout;
 
 const PROGRAM: &str = env!("CARGO_BIN_EXE_tidewater");
 /// North is venue 0 and South venue 1. Venue 2 only fills the validators' disks.
@@ -25,6 +29,7 @@ accounts = [
     { count = 1, asset = 0, venue = 1, balance = 1000 },
     { count = 2, asset = 0, venue = 2, balance = 1000000000 },
 ]";
+const HOUR: Duration = Duration::from_secs(3600);
 const NORTH: &str = "--key venues/venue-0.key --journal";
 const SOUTH: &str = "--key venues/venue-1.key --journal south";
 
@@ -159,4 +164,103 @@ async fn with_its_journal_lost_the_library_pays_only_what_is_missing_of_a_pruned
     assert!(venue.settle(3, Cycle::new(vec![pay(1)])).await.unwrap()[0].receipt().is_some());
     assert_eq!(client.account(AccountId(1)).await.unwrap().value.unwrap().balance, 1221);
     assert_eq!(venue.unfinished().await, [0; 0]);
+}
+
+/// Is called with the batches of each request, just before it is sent.
+struct BeforeSending<F>(F);
+
+impl<F: Fn(&[Batch]) + Send + Sync + 'static> Observer for BeforeSending<F> {
+    fn observe(&self, observation: Observation<'_>) {
+        if let Observation::Sent { batches, .. } = observation {
+            self.0(batches);
+        }
+    }
+}
+
+async fn north(testnet: &Testnet, journal: &Path, options: Options) -> Venue {
+    let client = Client::connect(testnet.chain().clone(), options).await.unwrap();
+    Venue::open(client, VenueId(0), testnet.venue_key(VenueId(0)), journal).unwrap()
+}
+
+/// An ordered cycle of three batches, which pay 1, 10 and 100.
+fn three_batches() -> Cycle {
+    let read = |line| serde_json::from_value::<Instruction>(line).unwrap();
+    let batch = |amount: i64| {
+        let payment = read(json!({"settle": [[0, -amount], [1, amount]]}));
+        [vec![payment], vec![read(json!({"noop": {}})); 1023]].concat()
+    };
+    Cycle { ordered: true, ..Cycle::new([1, 10, 100].map(batch).concat()) }
+}
+
+/// Returns once every validator has the batch's receipt, and gives its height.
+fn commit(chain: &Arc<Chain>, batch: &Batch) -> u64 {
+    let everywhere = async {
+        let client = Client::connect(chain.clone(), Options::default()).await.unwrap();
+        for validator in (0..4).map(|id| client.validator(ValidatorId(id))) {
+            while {
+                let sent = validator.submit(vec![batch.clone()], Duration::ZERO, HOUR / 120).await;
+                let reply = sent.unwrap().next().await.unwrap();
+                !matches!(reply, Some((_, Reply::Final(Answer::Committed(_)))))
+            } {}
+        }
+        client.verified_height().0
+    };
+    let run = || tokio::runtime::Runtime::new().unwrap().block_on(everywhere);
+    thread::scope(|scope| scope.spawn(run).join().unwrap())
+}
+
+#[tokio::test]
+async fn a_pruned_id_is_answered_long_before_the_batch_of_a_fast_clock_expires() {
+    let (home, ports) = (TempDir::new().unwrap(), Ports::claim(4).unwrap());
+    let (folder, (testnet, _fleet)) = (home.path(), start(home.path(), &ports).await);
+    let paid = run(folder, &format!("submit pay {NORTH} lost --id 1"));
+    fill_disks_until_pruned(&testnet, paid["batches"][0]["height"].as_u64().unwrap()).await;
+
+    let options = Options { valid_for: HOUR, ..Options::default() };
+    let venue = north(&testnet, &folder.join("new"), options).await;
+    let told = timeout(HOUR / 30, venue.settle(1, three_batches())).await.expect("it is stuck");
+    assert_eq!(told.unwrap_err().code(), "used_before");
+}
+
+#[tokio::test]
+async fn the_end_of_a_pruned_cycle_is_paid_though_another_machine_pays_its_middle_meanwhile() {
+    let (home, ports) = (TempDir::new().unwrap(), Ports::claim(4).unwrap());
+    let (folder, (testnet, _fleet)) = (home.path(), start(home.path(), &ports).await);
+    let (chain, journal) = (testnet.chain().clone(), folder.join("north"));
+
+    // One machine crashes before it sends anything, and its batches expire in its journal.
+    fn crash(_: &[Batch]) {
+        resume_unwind(Box::new(()))
+    }
+    let observer = Some(Arc::new(BeforeSending(crash)) as _);
+    let options = Options { clock_lag: HOUR, observer, ..Options::default() };
+    let crashed = north(&testnet, &journal, options).await;
+    assert!(AssertUnwindSafe(crashed.settle(1, three_batches())).catch_unwind().await.is_err());
+    drop(crashed);
+
+    // Another pays the first batch. It signs as for id 0, which is paid wholly.
+    let other = north(&testnet, &folder.join("other"), Options::default()).await;
+    let paid = other.settle(0, three_batches()).await.unwrap();
+    let [first, second] = [0, 1].map(|place| {
+        let (batch, key) = (&paid[place].batch, testnet.venue_key(VenueId(0)));
+        let first_nonce = batch.terms().first_nonce + (1 << 20);
+        let (after, valid_until) = (Some(first_nonce - 1), batch.terms().valid_until + 3_600_000);
+        let terms = BatchTerms { first_nonce, valid_until, after, ..*batch.terms() };
+        let transactions = Vec::from_iter(batch.instructions());
+        Batch::of_cycle(&chain, &key, terms, batch.part(), &[], &transactions).unwrap()
+    });
+    fill_disks_until_pruned(&testnet, commit(&chain, &first)).await;
+
+    // It pays the second just after the first machine has found that missing, and then dies.
+    let second = Mutex::new(Some(second));
+    let overtake = move |sent: &[Batch]| {
+        let twin = second.lock().unwrap().take_if(|twin| twin.nonces() == sent[0].nonces());
+        if let Some(twin) = twin {
+            commit(&chain, &twin);
+        }
+    };
+    let observer = Some(Arc::new(BeforeSending(overtake)) as _);
+    let venue = north(&testnet, &journal, Options { observer, ..Options::default() }).await;
+    assert_eq!(venue.resume(1).await.unwrap_err().code(), "used_before");
+    assert_eq!(venue.client().account(AccountId(1)).await.unwrap().value.unwrap().balance, 1222);
 }
