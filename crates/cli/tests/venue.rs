@@ -164,6 +164,27 @@ async fn an_id_settles_once_and_keeps_its_receipts_with_the_chain_down() {
 }
 
 #[tokio::test]
+async fn the_timeout_holds_for_an_id_of_which_the_journal_has_only_some_receipts() {
+    let mut desk = Desk::open().await;
+    let standby = "--key venues/venue-0.key --journal standby --id 1";
+    desk.json(&format!("cosign draft cycle.jsonl --cosigner 1:1 --out draft {standby}"));
+    desk.write("cycle.jsonl", &"{\"noop\": {}}\n".repeat(1025));
+    desk.submit("1");
+    assert_eq!(desk.code(&format!("cosign settle {standby}")), "id_reused");
+
+    desk.network.fleet.kill(&[0, 1, 2, 3].map(ValidatorId));
+    let mut submit = desk.command(&format!("submit cycle.jsonl {standby} --timeout 1"));
+    let mut waiting = submit.stdout(Stdio::null()).spawn().unwrap();
+    for _ in 0..600 {
+        if waiting.try_wait().unwrap().is_none() {
+            tokio::time::sleep(std::time::Duration::from_millis(100)).await;
+        }
+    }
+    waiting.kill().unwrap();
+    assert_eq!(waiting.wait().unwrap().code(), Some(1), "it waited for ever");
+}
+
+#[tokio::test]
 async fn an_interrupted_cycle_is_finished_and_not_repeated_and_holds_up_no_other() {
     let desk = Desk::open().await;
     let stopped = [1, 2].map(ValidatorId);

@@ -4,7 +4,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidewater_client::{Client, Error, JournalError, Stage, Venue, parse_id};
+use tidewater_client::{Client, Error, JournalError, Venue, parse_id};
 use tidewater_node::KeyFile;
 use tidewater_types::api::Identity;
 use tidewater_types::{Chain, SecretKey, VenueId};
@@ -97,13 +97,12 @@ impl Signer<'_> {
 }
 
 impl Open {
-    /// Waits for `work` on the job's id. One that is finished is only read from the journal, and has
-    /// no time limit.
+    /// Waits for `work` on the job's id. One that is only read from the journal has no time limit.
     pub async fn in_time<T>(
         &self,
         work: impl Future<Output = Result<T, Error>>,
     ) -> Result<T, Failure> {
-        if self.venue.stage(self.id).await == Stage::Finished {
+        if self.venue.has_all_receipts(self.id).await? {
             return Ok(work.await?);
         }
         self.before_deadline(work).await
