@@ -18,10 +18,12 @@ from tidewater import (
     Draft,
     Expired,
     Failed,
+    IdInUseError,
     IdReusedError,
     InvalidError,
     JournalError,
     NonceTakenError,
+    Noop,
     Ok,
     Part,
     Receipt,
@@ -32,6 +34,7 @@ from tidewater import (
     nonces_of,
 )
 from tidewater.batch import CYCLE_NONCES
+from tidewater.transactions import encode_transaction
 
 pytestmark = pytest.mark.anyio
 EXAMPLES = Path(__file__).parents[1] / "examples"
@@ -97,6 +100,8 @@ async def test_a_drafter_cannot_take_one_unit_more_or_be_paid_twice(network: Net
             ]:
                 with pytest.raises(InvalidError, match=problem):
                     await seller.cosign(trade_id, draft, longest_s=600, allow_renewal=True)
+            with pytest.raises(IdInUseError):
+                await seller.settle(SALE, [trade(100)])
             second = forged(nonce=CYCLE_NONCES, until_ms=time.time_ns() // 1_000_000 + 2000)
             assert await seller.resume(SALE) == await client.submit([signed.batch])
             with pytest.raises(IdReusedError):
@@ -205,6 +210,39 @@ async def test_another_trade_under_the_id_is_never_called_ours(network: Network,
             assert await third.withdraw(PURCHASE) == [paid]
             with pytest.raises(JournalError, match="may still have been paid"):
                 await third.resume(PURCHASE)
+
+
+async def test_asking_about_a_trade_does_not_make_another_pass_for_it(network: Network) -> None:
+    async with Client(network.genesis) as client:
+        with open_venue(client, network, 0) as buyer, open_venue(client, network, 1) as seller:
+            paid = await buyer.draft(PURCHASE, [trade()], {1: SALE}, valid_for_s=120)
+            unpaid = await buyer.draft(PURCHASE + 1, [trade(8)], {1: SALE}, valid_for_s=120)
+            await seller.cosign(SALE, paid, longest_s=120)
+            await seller.conclude(SALE)
+            journal(network, 1).unlink()
+            with pytest.raises(IdReusedError):
+                await seller.conclude(SALE, [unpaid])
+            with pytest.raises(JournalError, match="may still have been paid"):
+                await seller.conclude(SALE)
+
+
+@pytest.mark.parametrize("over", [0, 1])
+async def test_the_package_and_the_command_draft_the_same_largest_trade(
+    network: Network, tmp_path: Path, over: int
+) -> None:
+    """Or a standby could not draft again what the first machine had."""
+    largest = Settle({number: (-1) ** number * 2**62 for number in range(100)})
+    count, rest = divmod(262_144 - 520 - 69 + over, len(encode_transaction(largest)))
+    lines: list[object] = [{"settle": list(largest.postings.items())}] * count + [{"noop": {}}] * rest
+    (cycle := tmp_path / "cycle").write_text("\n".join(map(json.dumps, lines)))
+    async with Client(network.genesis) as client:
+        with Venue(client, network.keys[0], tmp_path / "standby") as buyer:
+            drafts = await asyncio.gather(
+                command(network, 0, "draft", cycle, "--cosigner", "1:1", "--out", tmp_path / "draft"),
+                buyer.draft(PURCHASE, [largest] * count + [Noop()] * rest, {1: 1}),
+                return_exceptions=True,
+            )
+    assert [isinstance(one, Exception) for one in drafts] == [bool(over)] * 2
 
 
 async def test_drafts_go_both_ways_between_the_package_and_the_command(

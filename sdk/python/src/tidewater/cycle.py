@@ -46,9 +46,11 @@ class Cycle:
     digest: bytes
 
     @classmethod
-    def of(cls, transactions: Iterable[Transaction | Encoded], *, ordered: bool = False) -> Self:
+    def of(
+        cls, transactions: Iterable[Transaction | Encoded], *, ordered: bool = False, cosigners: int = 0
+    ) -> Self:
         # An empty cycle uses up its id too, or it would leave a gap.
-        cuts = list(cut(transactions, numbered=True)) or [[NOOP]]
+        cuts = list(cut(transactions, numbered=True, cosigners=cosigners)) or [[NOOP]]
         require(sum(map(len, cuts)) <= CYCLE_NONCES, "a cycle has at most 2^20 transactions")
         ordered = bool(ordered) and len(cuts) > 1
         return cls(cuts, ordered, _digest(cuts, ordered))

@@ -164,7 +164,7 @@ class Venue:
         is_mapping = isinstance(cosigners, Mapping) and len(cosigners) > 0
         require(is_mapping, "a draft needs each cosigner with its own id, such as {1: 270104_00042}")
         numbers = {one: parse_id(cosigners[one]) for one in sorted(cosigners)}
-        trade = await self._on_thread(lambda: Cycle.of(given))
+        trade = await self._on_thread(lambda: Cycle.of(given, cosigners=len(numbers)))
         require(len(given) > 0 and len(trade.cuts) == 1, "a trade must be one batch, and not an empty one")
         part = Part(trade.digest, CYCLE_NONCES - len(given), tuple(numbers.values()))
         content, read = wire.listed(trade.cuts[0]), await self._client.latest_nonces(self.number)
@@ -292,9 +292,12 @@ class Venue:
                 if isinstance(fate, Receipt)
                 else await self._payer.end_trade(number, batch)
             )
-        # Also if it is another trade's, so that the draft stays beside it and is never called paid.
+        # Another trade's receipt is kept only beside our draft, so that it never passes for ours.
+        if (await self._on_thread(lambda: self._known(number))).draft:
+            await self._record(number, [taker])
+        answer = taker.answer_for_trade(number, batch.content)
         await self._record(number, [taker])
-        return self._seen(taker.answer_for_trade(number, batch.content))
+        return self._seen(answer)
 
     async def withdraw(self, ended_id: int | str) -> list[Receipt]:
         """Uses up what is left of an id, and returns the receipts of whatever had been paid under it.
