@@ -53,6 +53,7 @@ since one large `spare` would have made its earlier search take their product.
 - Each stretch of skipped ids is a run until the venue closes it. At one a day, a venue must close a gap after 11 years.
 - Nonces pass 2^53, so JSON has them as strings. A spreadsheet rounds them in a statement's CSV unless it reads that column as text.
 - Any signer can now cancel a trade until it commits.
+- The waits of a cycle and of a trade are [measured apart](paying-once-by-number.md).
 
 ## What is left
 

@@ -4,6 +4,7 @@ At 24b2c2a a venue took their word for the present, and paid again. At ec0714f i
 lagged, and at 34ef07c if they lagged by 45 s. The package has this test in its own `test_liars.py`.
 """
 
+import json
 import sys
 
 import pytest
@@ -23,5 +24,10 @@ def test_the_last_payment_is_found(net: Workspace, lie: str, slow_s: int) -> Non
     with pytest.MonkeyPatch.context() as patch:
         patch.setenv("LD_PRELOAD", wrong_clock(net, -slow_s))
         again = net.json(f"submit one.jsonl {venue(0)} --id 2 {through_liar}")
+        # Settling reads nothing. A withdrawal does, and gets an answer only if somebody is up to date.
+        if lie == "late":
+            (net.folder / "venue-0.journal").unlink()
+            ended = net.attempt(f"withdraw {venue(0)} --id 2 {through_liar} --json")
+            assert json.loads(ended.stdout)["paid"] == paid["batches"]
     assert (again["run"], again["batches"]) == ("repeated", paid["batches"])
     assert int(net.json("account 2000")["account"]["balance"]) == 1_000_000 + 9850

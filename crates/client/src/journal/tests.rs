@@ -162,3 +162,13 @@ fn the_bytes_are_those_of_version_3() {
     let digest = Domain::new("tidewater/journal").hash(&fs::read(path).unwrap());
     assert_eq!(&digest.to_string()[..16], "e87c3dc899f4c293");
 }
+
+/// The Python package's tests expect the same bytes.
+#[test]
+fn an_answer_has_each_receipt_and_each_batch_that_was_not_signed_here() {
+    let takers = vec![(None, "c".into()), (Some("d".into()), "e".into())];
+    assert_eq!(
+        (300u64, Event::Answered(takers)).encode(),
+        b"\xac\x02\x01\x02\0\x01c\x01\x01d\x01e"[..]
+    );
+}

@@ -22,8 +22,13 @@ impl Observer for Crashes {
         if let Observation::Sent { batches, .. } = observation {
             let image = fs::read(&self.journal).unwrap();
             // A batch that is signed again differs only in its time, which is not recorded.
-            for bytes in batches.iter().map(|batch| batch.part().unwrap().cycle.0) {
-                assert!(image.windows(bytes.len()).any(|part| part == bytes), "sent unrecorded");
+            for batch in batches {
+                let (terms, bytes) = (batch.terms(), batch.bytes());
+                let head = (terms.chain, (terms.venue, terms.first_nonce)).encode();
+                let time_ends = head.len() + terms.valid_until.encode().len();
+                let rest = &bytes[time_ends..bytes.len() - 64];
+                let is_it = |at: &[u8]| at.starts_with(&head) && at.ends_with(rest);
+                assert!(image.windows(time_ends + rest.len()).any(is_it), "sent unrecorded");
             }
             self.images.lock().unwrap().push(image);
         }
@@ -171,17 +176,24 @@ async fn an_old_read_from_the_nearest_validator_does_not_make_a_forgetful_journa
     let (venue, crashes) = open(&network, "journal", PATIENCE).await;
     let validator = |id| venue.client().validator(ValidatorId(id));
     settle(&venue, 1, payments(1)).await.unwrap();
-    fs::copy(&crashes.journal, network.folder().join("old")).unwrap();
+    for copy in ["old", "older"] {
+        fs::copy(&crashes.journal, network.folder().join(copy)).unwrap();
+    }
     eventually(async || validator(0).used_nonces(VenueId(0)).await.is_ok()).await;
     network.set_manner(0, Manner::Stale(None));
     validator(0).used_nonces(VenueId(0)).await.unwrap();
     let receipts = settle(&venue, 2, payments(10)).await.unwrap();
 
-    for name in ["new", "old"] {
+    // Settling reads nothing, so only a withdrawal meets the old read.
+    for (name, withdraws) in [("new", false), ("old", false), ("newer", true), ("older", true)] {
         let delays = [0, 60, 60, 60].map(Duration::from_millis).into();
         let client = network.client_with(Options { delays, ..Options::default() }).await;
         let path = network.folder().join(name);
         let forgetful = Venue::open(client, VenueId(0), venue_key(0), &path).unwrap();
+        if withdraws {
+            let paid = timeout(PATIENCE, forgetful.withdraw(2)).await.unwrap().unwrap();
+            assert_eq!(paid[0].receipt().unwrap().result, receipts[0].result);
+        }
         assert_eq!(
             settle(&forgetful, 2, payments(10)).await.unwrap()[0].result,
             receipts[0].result

@@ -1,0 +1,62 @@
+# Attacking numbered ids
+
+An independent check, by someone who wrote none of it, tried to make a venue pay twice, believe something false, or be stuck.
+It read the ledger in Rust and Go, the API, both libraries and the command, and then played what it found on four real validators.
+**No id was paid twice, and no "never" was false.** Five faults were found and mended.
+
+| Kind | Fault |
+| --- | --- |
+| A false answer | [`used_before` ended an ordered cycle whose last batch was unpaid](bug-used-before-leaves-a-batch-unpaid.md), in Rust |
+| A false answer | [Another trade's receipt passed for ours](bug-another-trade-passes-for-ours.md), in Python |
+| Stuck | [A pruned id had no answer until its batch expired](bug-pruned-id-waits-for-expiry.md), which with a fast clock is never |
+| Stuck | [The command ignored `--timeout`](bug-timeout-ignored-after-id-reused.md) after one kind of `id_reused` |
+| A difference | [The largest trade](bug-largest-trade-differs.md) was not the same in both languages |
+
+## What held
+
+**Played**
+
+| Attack | Result |
+| --- | --- |
+| 26 cycles, paid by Python and repeated by the command with another journal: one byte under, at and over the cut, 0, 1, 1,024 and 1,025 transactions, long references with quotes and backslashes, ordered and not, on the last ids that there are | The same batches each time. Both refuse a reference that is not ASCII. |
+| 16 venues each fill their leaf with 256 open cycles and 4,096 runs, by trades that all 16 sign, and go on trading | A validator grew from 34 MB to at most 120 MB. An honest venue's cycles took 0.2 to 1.0 s meanwhile, on a busy machine. `audit` of each validator, the export and the books all passed. |
+| One validator is then killed, and another loses its disk | Both came back with the same full leaves, from the log. No checkpoint was fetched, and Go did not replay this run. |
+| One of those venues settles a new id | `too_many_runs`. Closing 2^32 ids took 1.6 s by the command and 0.5 s in Python. |
+| `withdraw` of a paid id, with no journal, when two of four validators lag by 30 s, and when all do | The payment, and `unanswered`. |
+
+**Only reasoned**
+
+| Attack | Why it fails |
+| --- | --- |
+| A stranger burns or opens another's number | The numbers and the cosigners are under the digest that each signs. A cosigner's number is taken whole, so it is never opened, and only its own key has a `spare` on its nonces. |
+| One payment under two ids | A batch names one number for each signer, and `cosign` and `conclude` refuse a draft that names another, or none. |
+| Two payments under one id | Both take its first nonce, or differ in their digest while it is open. |
+| A stale read makes a withdrawal mix with a cycle | One under zeros takes whole ids, so it is superseded. One under a digest has the digest that the id keeps for ever. |
+| A liar makes `withdraw` say "never" | It needs a receipt for every nonce, and each batch by its digest. No read goes back behind one that showed the id used. |
+| A liar spoils the signatures of a batch that is fetched | The header covers them. |
+| Rust and Go differ at 256 open cycles, or at the last nonce | Both count the new entry before they remove a finished one, and neither wraps. |
+| Serial and parallel execution differ | Which batches commit is settled before either runs, by the same code. |
+| A message advises a new id | Only that of a `mandate` that has committed and failed, which has granted no mandate. |
+| JSON rounds a nonce | All are strings, but for the lab's own `log.jsonl`. |
+
+**Seen and left.** An empty cycle under a withdrawn id is called committed, since the withdrawal is the same `noop`. Nothing moves either way.
+A draft whose cosigner has withdrawn is not counted as waste in a parcel, just as one that waits for its `after`. That ends with its life, or its drafter's withdrawal.
+
+## The fault tests that changed
+
+Each was compared with its form at `34ef07c`. [The old and new names](bug-A1-paid-twice.md#the-test) are on the bug's page.
+
+| Test | Verdict |
+| --- | --- |
+| `crates/node/tests/api/journal.rs`, "sent unrecorded" | **Was weaker, and is restored.** It looked only for the cycle's digest, which an equal cycle under another id has too. It now looks for all of the batch but its time and signature. |
+| There, an old read; `check/attacks/test_slow_clock.py` | **Were weaker, and are restored.** Settling reads nothing, so the liar was never asked. Each now also withdraws, which does read. |
+| `sdk/python/tests/test_cosigning.py`, a drafter that cheats | **Was weaker, and is restored.** It no longer tried a cycle under the id of a trade that is still open. |
+| `crates/client/src/journal/tests.rs` | **Was weaker, and is restored.** The pinned bytes had no answer in them. The tests of stamps and recoveries went with their code. |
+| `test_standby.py`, `test_hard_recoveries.py`, `test_lost_journal.py` | As strict. The moves and the balances are the same, and a refusal has become the one payment. A kept draft lives for 10 s and not 45 s, which was only to outlast a recovery. |
+| `test_many_lost_journals.py`, `check/recover.py` | Stricter: the same losses and judgement, and no refusal is excused. |
+| `check/trade.py`, `check/once.py`, `crates/cli/tests/{kills,cosigning_kills}.rs`, Python's `test_kills.py` and `test_example.py` | As strict, or stricter. The kills, seeds and counts are the same, and the used nonces are still checked exactly. |
+| `test_free_option.py` | As strict. Without `--allow-renewal` the cosigner would withdraw, and hide a draft that outlived its time. |
+| `crates/cli/tests/recovery.rs`, now `pruning.rs` | As strict on payments. No receipt is now rebuilt from exported history, which is a recorded cost. |
+| `crates/node/tests/api/{cosigning,references}.rs`, `crates/cli/tests/venue.rs`, Python's `test_journal.py` and `test_liars.py` | As strict. A renewal needs no proof of expiry, and the tests show the chain refusing the second draft. The false clocks went with `/v1/clock`. |
+| The simulator's judge, Go's forgeries, the hostile vectors, the planted fault `no-nonce-check` | As strict, with more cases. |
+| `test_at_random.py`, `test_cosigners_money.py`, `test_forged_receipt.py`, `test_liar.py`, `test_spreadsheet.py`, `files.rs`, `review.rs` | Only ids and the form of a nonce changed. |
