@@ -3,6 +3,9 @@
 //! A validator prunes only what a checkpoint covers, so `retention_mb` alone bounds nothing. When
 //! the whole history does not fit, checkpoints are made more frequent until what lies between two
 //! of them does. That gives validators more work, never less, and the report shows it.
+//!
+//! A busy machine makes fewer and larger heights of the same trace. So only
+//! `checkpoint_transactions` is trusted to bound the transactions between two checkpoints.
 
 use std::fs;
 use std::os::unix::fs::MetadataExt;
@@ -26,6 +29,9 @@ const USABLE: f64 = 0.8;
 const AROUND_THE_TRACE_S: f64 = 15.0;
 /// With less history than this, the checker could not keep up with the pruning.
 const LEAST_INTERVAL_S: f64 = 10.0;
+/// Checkpoints that must be made more frequent aim at this many times less than there is room for.
+/// On a busy machine standbys send batches again, and the uncollected rounds hold more of them.
+const SLACK: f64 = 2.0;
 /// From when a parcel is sent until its height is certified.
 const ROUNDS_IN_A_TRIP: f64 = 5.0;
 
@@ -109,8 +115,11 @@ fn footprints(
 struct Forecast {
     seconds: f64,
     transactions: f64,
+    /// At most, since a busy machine makes fewer.
     rounds: f64,
-    log_bytes: f64,
+    /// The log's bytes for all the transactions, and for all the rounds.
+    transaction_bytes: f64,
+    round_bytes: f64,
     checkpoint_bytes: f64,
 }
 
@@ -135,7 +144,8 @@ impl Forecast {
             transactions,
             rounds,
             // Each transaction has a byte of outcome.
-            log_bytes: encoded + transactions + batches * BYTES_FOR_A_BATCH + rounds * round_bytes,
+            transaction_bytes: encoded + transactions + batches * BYTES_FOR_A_BATCH,
+            round_bytes: rounds * round_bytes,
             // A checkpoint holds a few bytes for each account that has changed since the genesis.
             checkpoint_bytes: (5.0 * workload.ledger.account_count() as f64).min(encoded / 4.0),
         })
@@ -148,19 +158,21 @@ impl Forecast {
 
     /// Two checkpoints are kept while a third is written.
     fn unpruned_bytes(&self, protocol: &Protocol) -> f64 {
-        self.log_bytes + self.checkpoints(protocol).floor().min(3.0) * self.checkpoint_bytes
+        let checkpoints = self.checkpoints(protocol).floor().min(3.0);
+        self.transaction_bytes + self.round_bytes + checkpoints * self.checkpoint_bytes
     }
 
-    /// The part of the run that lies between two checkpoints, at most.
-    fn interval(&self, protocol: &Protocol) -> f64 {
-        (protocol.checkpoint_transactions as f64 / self.transactions)
-            .min(protocol.checkpoint_heights as f64 / self.rounds)
+    /// The log that lies between two checkpoints, at most.
+    fn interval_bytes(&self, protocol: &Protocol) -> f64 {
+        let transactions = (protocol.checkpoint_transactions as f64 / self.transactions).min(1.0);
+        let rounds = (protocol.checkpoint_heights as f64 / self.rounds).min(transactions);
+        transactions * self.transaction_bytes + rounds * self.round_bytes
     }
 
     /// The size below which no `retention_mb` can keep a folder. Half an interval more allows for
     /// the time that a checkpoint takes, and for pruning by whole segments.
     fn least_bytes(&self, protocol: &Protocol) -> f64 {
-        let pruned = 1.5 * self.interval(protocol) * self.log_bytes + 2.0 * self.checkpoint_bytes;
+        let pruned = 1.5 * self.interval_bytes(protocol) + 2.0 * self.checkpoint_bytes;
         pruned.min(self.unpruned_bytes(protocol))
     }
 
@@ -172,11 +184,26 @@ impl Forecast {
 
     /// `protocol`, with checkpoints as much more frequent as a folder of `bytes` needs and allows.
     fn fitted(&self, mut protocol: Protocol, bytes: f64) -> Protocol {
-        while self.least_bytes(&protocol) > bytes
-            && self.interval(&protocol) * self.seconds / 2.0 >= LEAST_INTERVAL_S
-        {
-            protocol.checkpoint_transactions = protocol.checkpoint_transactions.div_ceil(2);
-            protocol.checkpoint_heights = protocol.checkpoint_heights.div_ceil(2);
+        let halved = |interval: u64, in_all: f64| {
+            let half = interval.div_ceil(2);
+            if half as f64 / in_all * self.seconds >= LEAST_INTERVAL_S { half } else { interval }
+        };
+        if self.least_bytes(&protocol) <= bytes {
+            return protocol;
+        }
+        while self.least_bytes(&protocol) * SLACK > bytes {
+            let oftener = Protocol {
+                checkpoint_transactions: halved(
+                    protocol.checkpoint_transactions,
+                    self.transactions,
+                ),
+                checkpoint_heights: halved(protocol.checkpoint_heights, self.rounds),
+                ..protocol
+            };
+            if oftener == protocol {
+                break;
+            }
+            protocol = oftener;
         }
         protocol
     }
@@ -221,5 +248,36 @@ impl Room {
         );
         self.bytes -= bytes;
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// About that of seven validators at 8,000 transactions a second for 40 s.
+    const RUN: Forecast = Forecast {
+        seconds: 55.0,
+        transactions: 326_000.0,
+        rounds: 750.0,
+        transaction_bytes: 7.0 * MB,
+        round_bytes: 4.0 * MB,
+        checkpoint_bytes: 0.1 * MB,
+    };
+
+    #[test]
+    fn a_run_that_was_fitted_still_fits_when_a_busy_machine_slows_its_rounds() {
+        let protocol = RUN.fitted(Protocol::default(), 6.0 * MB);
+        for slower in [1.0, 2.0, 3.0, 10.0] {
+            let (rounds, round_bytes) = (RUN.rounds / slower, RUN.round_bytes / slower);
+            let bytes = Forecast { rounds, round_bytes, ..RUN }.least_bytes(&protocol);
+            assert!(bytes <= 6.0 * MB, "{bytes} bytes with rounds {slower} times as long");
+        }
+    }
+
+    #[test]
+    fn fitting_ends_though_nothing_fits_and_the_trace_is_empty() {
+        let idle = Forecast { transactions: 0.0, transaction_bytes: 0.0, ..RUN };
+        assert_eq!(idle.fitted(Protocol::default(), 0.0).checkpoint_heights, 256);
     }
 }
