@@ -1,7 +1,7 @@
 # A7: A clock that was fast for a second left the chain's time a year ahead
 
 **State:** partly mended
-**Cost:** protocol and links change; availability: the chain waits up to 30 s after a quorum's clocks leap, and while clocks are in dispute at a start or most are slow
+**Cost:** protocol and links change; availability: the chain waits up to 30 s after a quorum's clocks leap, and beside `f` dead for as long as the others' clocks differ at a start
 
 ## How it showed
 Two clocks of four were a year fast for two seconds. One of the two stands for a liar. When all were right again the chain's time was still a year ahead, and stood still.
@@ -25,11 +25,14 @@ When the two are far apart, as at most starts, the validator asks its peers.
 
 - The agreed time rises to the latest time that a quorum's clocks have reached. So `f` liars need `f + 1` fast clocks to move it. After a start it rises at once, by a day if need be.
   Later, a leap must first last about as long as it is large, or 30 s, since a shared time source can mislead everybody for a moment.
-- If `f + 1` peers say that it is no later than the agreed time, this clock is the wrong one, and the agreed time is signed.
+- If no quorum has leapt, and `f + 1` peers say that it is no later than the agreed time, this clock is the wrong one, and the agreed time is signed.
 - Otherwise nothing is signed. Of the three answers "yesterday, today, today", the first may be a liar's after a day's stop, or the only right one beside a liar and a fast clock.
+  The wait ends when it has lasted as long as the answers differ. If the later time is the wrong one, the chain's time then stands still for no longer than that.
 
 The test of a day's stop showed a second way past an expiry. The first anchor after a stall may have mostly parents from before it, and so their time, while its history also has
-acknowledgements from after it. So an acknowledgement counts only if its vertex is stamped at most 2 s after the height. Whatever commits was then in an honest validator's hands within 2 s of its expiry.
+acknowledgements from after it. So `f + 1` of a parcel's acknowledgements must be stamped at most 2 s after the height. Whatever commits was then in an honest validator's hands within 2 s of its expiry.
+
+[An independent check](attacking-the-fixes-for-disks-and-clocks.md) found four bugs in the first form of these rules. Two let a batch commit a day after it had expired, and two stopped a chain with `f` dead validators and no liar.
 
 ## The test
 `crates/validator/tests/validator/clocks.rs`.

@@ -37,10 +37,11 @@ impl Disk {
         self.then(move || empty(&data));
     }
 
-    /// Puts the copy back for a dead validator. With no copy, that leaves it an empty folder.
+    /// Puts the copy back for a dead validator, as an image of its disk would, so that only its peers can
+    /// tell it. With no copy, that leaves it an empty folder.
     pub fn roll_back(&mut self) {
         let (data, copy) = (self.data.clone(), self.copy.clone());
-        self.then(move || copy_into(open_all(&copy)?, &data));
+        self.then(move || copy_into(open_all(&copy)?, &data).and_then(|()| hide_birth(&data)));
     }
 
     /// Waits until the folder is as the faults so far have left it.
@@ -105,6 +106,15 @@ fn copy_into(entries: Vec<Entry>, root: &Path) -> io::Result<()> {
         }
         None => fs::create_dir(root.join(path)),
     })
+}
+
+/// The watermark ends with its time of birth, which shows that it is a copy, and which an image would keep true.
+fn hide_birth(data: &Path) -> io::Result<()> {
+    const BIRTH_AT: u64 = 24;
+    match File::options().write(true).open(data.join("watermark")) {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
+        file => file?.set_len(BIRTH_AT),
+    }
 }
 
 fn empty(folder: &Path) -> io::Result<()> {
