@@ -27,7 +27,7 @@ When the two are far apart, as at most starts, the validator asks its peers.
   Later, a leap must first last about as long as it is large, or 30 s, since a shared time source can mislead everybody for a moment.
 - If no quorum has leapt, and `f + 1` peers say that it is no later than the agreed time, this clock is the wrong one, and the agreed time is signed.
 - Otherwise nothing is signed. Of the three answers "yesterday, today, today", the first may be a liar's after a day's stop, or the only right one beside a liar and a fast clock.
-  The wait ends when it has lasted as long as the answers differ. If the later time is the wrong one, the chain's time then stands still for no longer than that.
+  The wait ends when rounds have stalled for as long as the answers differ. If the later time is the wrong one, the chain's time then stands still for no longer than that.
 
 The test of a day's stop showed a second way past an expiry. The first anchor after a stall may have mostly parents from before it, and so their time, while its history also has
 acknowledgements from after it. So `f + 1` of a parcel's acknowledgements must be stamped at most 2 s after the height. Whatever commits was then in an honest validator's hands within 2 s of its expiry.

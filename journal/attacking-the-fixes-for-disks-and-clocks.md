@@ -1,0 +1,56 @@
+# Attacking the fixes for disks and clocks
+
+An independent check tried to break the fixes for [A2](bug-A2-lost-disk-forks.md), [A3](bug-A3-old-backup-forks.md), [A4](bug-A4-late-proof-ignored.md), [A7](bug-A7-clock-jump.md),
+[B6](bug-B6-lost-parcel-halts.md), [P12](bug-P12-damaged-last-write.md) and [P13](bug-P13-more-than-f-lost-disks.md). It read for holes, and played each one that it found.
+Six were new bugs that the fixes had caused, and one was a way round a fix. Each test below failed before its fix.
+
+## What broke
+
+| What happened | Why | Now | Test |
+| --- | --- | --- | --- |
+| Every clock leapt a day, one after another. For 30 s more the chain committed batches that had expired a day before. | Each validator found `f + 1` witnesses for the old time, and then was one itself. | Nobody signs the old time while a quorum's leap is on trial. | `nothing_commits_at_the_old_time_once_every_clock_has_leapt` |
+| The same after a day's suspension, beside one liar. | Answers were carried on by the monotonic clock, which had stood still. | That too, and a leap of the wall clock discards the answers. | `answers_from_before_a_suspension` |
+| Three of four started, one with a clock 5 s slow. The chain never began. | No quorum had reached the later time, and too few denied it. | A dispute ends when the chain has stood still for as long as the clocks differ. | `clocks_that_differ_by_seconds` |
+| Three of four were up, one clock a minute after the others. Heights went on, and no batch was ordered. | All three acknowledgements were needed, and one was always stamped too late. | Only `f + 1` need be in time, which is all that the argument uses. | `batches_commit_beside_f_dead` |
+| `f` liars kept a wiped validator out for ever while the chain went on. | They signed vertices and did not answer. | A vertex that was signed after the start counts as an answer. | `liars_that_sign_and_do_not_answer` |
+| A folder that was moved to a file system without times of birth forgot at every start. | Its old note was never replaced. | The watermark is made anew. | `forgets_only_once` |
+| A backup that was written over the files in place was not noticed. | That leaves a file its time of birth. | The watermark is made anew at each start and every 32 syncs. | `written_over_the_files_in_place` |
+
+Two more tests guard the new rules, and each fails if its condition is loosened: `an_old_vertex_does_not_pass_for_an_answer` and `a_dispute_does_not_end_while_the_chain_goes_on`.
+
+The costs: the rule on acknowledgements changes the protocol, and one sync in 32 also makes a file and syncs the folder.
+A dispute that ends the wrong way, which takes `f` liars, a fast clock and `f` honest validators out of reach, puts the chain's time ahead by as long as it lasted.
+
+## What held
+
+By reading, unless a run is named.
+
+- **The count of answers.** Any `2f + 1` include an honest member of the last quorum. Peers that have forgotten are not counted, so more lost disks change nothing. The model holds with two of four lost and a liar.
+- **Late proofs.** A proof must be the validator's own signature on a round above all that it knows of, so no liar can make a current disk look old.
+- **The messages about time.** Both have a fixed size. A peer gets at most one answer for each step, in a lane that may drop it. One reading is kept for each peer, and sums saturate. `f` liars can neither start a trial nor reset one.
+- **Acknowledgements.** The honest suffice at every size, from 1 up.
+- **Real processes.** Chains of 1, 2, 3 and 4 go on after a restart of everyone with their folders renamed, and nobody forgets. If every folder is copied they wait, and the override starts them.
+
+## What is left
+
+The arguments that the rest of A3 and P13 cannot be mended are sound: each gives two runs that the honest validators cannot tell apart.
+
+So is A7's, for the chain's time. But while that is ahead and stands still, a new draft outlives its review, and there is something to try for that.
+A cosigner could refuse a draft whose height is far ahead of its own clock. Today it reads no clock, on purpose, and a cosigner with a slow one would then sign nothing.
+
+Where `f` is 0, or `f` validators are down, moving one folder to another file system stops the chain until the override. Nothing tells a move from an old backup.
+With `f` validators silent, a clock that is an hour slow at the chain's very first start holds it up for an hour, or until it is put right.
+
+## The fault tests that the fixes changed
+
+| Test | Change | Verdict |
+| --- | --- | --- |
+| The lab's `rollback` | None, but the store now noticed its copy, so it had become a second `wipe`. | **Weaker. Restored:** the lab hides the time of birth, as an image would. |
+| The model's planted error `CountsForgottenPeers` | Its scene has a liar. | **Weaker:** nothing showed that this scene holds without the error. `two_lost_disks` now does. |
+| The planted fault `few-answers-after-forgetting` | Rewritten, and now to be caught by the model and not the simulator. | The same fault. MUTANT |
+| The planted fault `stale-answer` | Rewritten for the new lines. | The same fault. |
+| Two unit tests of `rejoin.rs` | They need a fifth answer. | Stricter: four are shown not to be enough. |
+| The validators' test network | It does not wait for silent peers at a start. | As before. The wait has its own tests. |
+| The figures, the model of keeping parcels, and `a_checkpoint_is_taken_from_the_only_honest_validator_that_is_ahead` | `extra_acks_percent = 0` | As strict: at four validators that is the old threshold, which is the harder one. |
+| The fixed history of the vectors | Other validators acknowledge each twin. | No fault test. Its check that every rare case occurs is unchanged. |
+| The simulator's judge | None. Its eavesdropper passes over the two new messages. | As strict. |
