@@ -47,7 +47,7 @@ With `f` validators silent, a clock that is an hour slow at the chain's very fir
 | --- | --- | --- |
 | The lab's `rollback` | None, but the store now noticed its copy, so it had become a second `wipe`. | **Weaker. Restored:** the lab hides the time of birth, as an image would. |
 | The model's planted error `CountsForgottenPeers` | Its scene has a liar. | **Weaker:** nothing showed that this scene holds without the error. `two_lost_disks` now does. |
-| The planted fault `few-answers-after-forgetting` | Rewritten, and now to be caught by the model and not the simulator. | The same fault. MUTANT |
+| The planted fault `few-answers-after-forgetting` | Rewritten, and now to be caught by the model and not the simulator. | The same fault. It was planted, and three of the model's scenes and three unit tests fail. Whether the simulator still finds it was not tried. |
 | The planted fault `stale-answer` | Rewritten for the new lines. | The same fault. |
 | Two unit tests of `rejoin.rs` | They need a fifth answer. | Stricter: four are shown not to be enough. |
 | The validators' test network | It does not wait for silent peers at a start. | As before. The wait has its own tests. |

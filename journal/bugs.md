@@ -8,12 +8,12 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 | | What happened | State | What the fix cost |
 | --- | --- | --- | --- |
 | A1 | [An id was paid twice after a rollback, with a standby, with a slow clock and on a new chain](bug-A1-paid-twice.md) | mended | formats and protocol: an id is a number and no longer text; batches, results, a venue's leaf, the journal and drafts have changed; nonces in JSON are strings |
-| A2 | [One wiped disk beside f liars forked the chain](bug-A2-lost-disk-forks.md) | mended | availability: when `n = 3f + 1`, a wiped validator waits for as long as `f` peers do not answer it, even if they sign vertices |
+| A2 | [One wiped disk beside f liars forked the chain](bug-A2-lost-disk-forks.md) | mended | availability: when `n = 3f + 1`, a wiped validator waits for as long as `f` peers neither answer it nor sign vertices |
 | A3 | [Two restored backups of four undid a receipt](bug-A3-old-backup-forks.md) | **partly mended** | availability: a folder that is moved to another file system counts as a lost disk, and a start takes 2 s more while any peer is silent |
 | A4 | [Proof that a disk was old was ignored if it came after a quorum of answers](bug-A4-late-proof-ignored.md) | mended | availability: a start takes 2 s more while any peer is down or silent |
 | A5 | [A venue's program deleted the real journal, if that was put in place after it started](bug-A5-late-journal-deleted.md) | mended | none beyond those of A1 |
 | A6 | [A recovery found a second payment, hid it, and advised a third](bug-A6-hidden-conflict.md) | mended | none beyond those of A1 |
-| A7 | [A clock that was fast for a second left the chain's time a year ahead](bug-A7-clock-jump.md) | **partly mended** | protocol and links change; availability: the chain waits up to 30 s after a quorum's clocks leap, and while clocks are in dispute at a start or most are slow |
+| A7 | [A clock that was fast for a second left the chain's time a year ahead](bug-A7-clock-jump.md) | **partly mended** | protocol and links change; availability: the chain waits up to 30 s after a quorum's clocks leap, and beside `f` dead for as long as the others' clocks differ at a start |
 | A8 | [Damage to restored history was never reported or mended](bug-A8-restored-heights-rot.md) | mended | none |
 | A9 | [One bad bit in an index made a sound segment `not_held` for ever](bug-A9-damaged-index.md) | mended | rebuilding reads the segment once, up to 64 MiB, on the thread that serves history to peers |
 | A10 | [The books showed an asset named `USD ` as `USD`](bug-A10-books-asset-name.md) | mended | a name that is not one plain word is now in quotes in CSV and in camt.053 too |
@@ -52,9 +52,14 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 | P13 | [More than f lost disks stop the chain, and the override could contradict receipts](bug-P13-more-than-f-lost-disks.md) | **partly mended** | none beyond that of A4 |
 | S4 | [A copy of a credential from the future works after a restart](bug-S4-credential-from-the-future.md) | **open** | none |
 | S5 | [A flood from hundreds of addresses can keep a venue's new connections out](bug-S5-floods-from-many-addresses.md) | **partly mended** | none |
+|  | [Python called a trade `id_reused`, and then gave another trade's receipt for it](bug-another-trade-passes-for-ours.md) | mended | none |
 |  | [A journal that had been closed stayed `journal_busy` while another thread started a child process](bug-closed-journal-stays-busy.md) | mended | none |
 |  | [A draft with a damaged account number passed `cosign review`, and said less than it had](bug-damaged-draft-passes-review.md) | mended | none |
 |  | [The example seller said that a deal had not settled, after it was paid](bug-example-seller-denies-a-payment.md) | mended | none |
 |  | [The Python package could not draft a trade on a machine whose clock was fast](bug-fast-clock-cannot-draft.md) | mended | none; `draft` no longer waits for a commit |
+|  | [Python drafted a trade that Rust refused as too large](bug-largest-trade-differs.md) | mended | a trade in Python may have 69 bytes less for each cosigner |
 |  | [One liar could keep a venue with a slow clock from settling](bug-old-proof-of-expiry.md) | mended | one read of `f + 1` validators before a batch is signed again |
+|  | [A repeated id whose height was pruned had no answer until its batch expired](bug-pruned-id-waits-for-expiry.md) | mended | one read of a venue's leaf for each request that has waited 2 s |
 |  | [Each start scrubbed from the oldest segment, so most of a large archive was never read](bug-scrubbing-starts-again.md) | mended | one more file in the data folder, of 8 bytes, which may be lost |
+|  | [The command ignored `--timeout` for an id of which its journal had only one receipt](bug-timeout-ignored-after-id-reused.md) | mended | none |
+|  | [`used_before` ended an ordered cycle whose last batch was still unpaid](bug-used-before-leaves-a-batch-unpaid.md) | mended | none |
