@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tidewater_sim::{Bounds, Count, Figures, Plan, Tally, Traitor};
+use tidewater_sim::{Bounds, Count, Figures, Plan, Rigour, Tally, Traitor, simulate, sweep};
 use tidewater_types::{Committee, ValidatorId};
 use tidewater_workload::Behaviour::{self, *};
 
@@ -43,4 +43,21 @@ fn a_height_that_one_honest_validator_has_is_not_sought_from_each_liar_in_turn()
 #[test]
 fn a_public_vertex_is_cited_whatever_is_thought_of_its_author() {
     assert!(keeps_the_target(Wedge, 64, 4).of(Count::Convictions) >= 7);
+}
+
+#[test]
+fn some_seeds_of_these_liars_among_other_faults_keep_every_promise() {
+    let summary = sweep(4..17, 0..13, Rigour::Stalls, None);
+    assert!(summary.violations.is_empty(), "{:#?}", summary.violations);
+}
+
+/// In the first, a mute liar led a round that eight skipped ones had made overdue. In the second, a validator that
+/// lacked parcels idled after each height that it fetched.
+#[test]
+fn seeds_that_once_waited_too_long_keep_their_bound() {
+    for (size, seed, rigour) in
+        [(16, 6_000_084, Rigour::Cargo), (16, 5_002_880, Rigour::Full), (10, 700_426, Rigour::Full)]
+    {
+        assert_eq!(simulate(&Plan::draw(size, seed, rigour)).violation, None, "seed {seed}");
+    }
 }
