@@ -18,6 +18,8 @@ so an attacker could choose whom to corrupt years ahead.
   With the shuffles no number was proved, and the longest stretch that was found was 198 rounds at 150.
 - **Its order is drawn** from the digest of the first anchor, and again every 1,024 rounds. Liars that are chosen before a draw lead `k` turns in a row once in `3ᵏ` times.
 
+The first case now keeps a batch waiting for 3.6 s.
+
 What we weighed and left:
 - *A leader that holds three rounds in a row* gives the same bound of `3f` rounds as the cycle. But each leader that is merely down or silent would cost three rounds and not one. We did not build it.
 - *A draw at every height* changes who leads rounds that are already played, and gives a lying leader a thousand times as many tries.
@@ -25,8 +27,8 @@ What we weighed and left:
 - *The chain's id* adds nothing, since every digest covers it.
 
 ## The test
-`cordoned::liars_that_are_chosen_before_the_draw_do_not_lead_every_third_round` at 64 validators, `the_pause_does_not_double_before_every_validator_has_had_its_turn_to_lead`,
-and `the_rotation_is_drawn_from_the_first_anchor_and_again_every_1024_rounds`.
+`the_pause_does_not_double_before_every_validator_has_had_its_turn_to_lead` and `the_rotation_is_drawn_from_the_first_anchor_and_again_every_1024_rounds` fail without their fixes.
+`cordoned::liars_that_are_chosen_before_the_draw_do_not_lead_every_third_round` runs the attack at 64 validators, and guards the draw. It passes under the old pacing too, which took about 100 validators to halt.
 
 ## What is left
 An attacker that can corrupt validators of its choice within two minutes of a draw still stalls the chain, for three rounds of 2.9 s for each liar. It then resumes.
