@@ -31,8 +31,10 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 | B12 | [One liar made Python's calls fail with a raw TLS error](bug-B12-python-raw-tls-error.md) | mended | none |
 | B13 | [A validator that started with a fast clock refused every credential](bug-B13-clock-at-start.md) | mended | a credential that was taken while the clock was fast can be taken once more, by a later run of that validator, when its time comes |
 | B14 | [A `chmod` of its journal stopped a venue for as long as its longest draft lived](bug-B14-chmod-stops-venue.md) | mended | none beyond those of A1 |
+| C1 | [Silent leaders that were first in line made cycles wait 14.5 s, over and over](bug-C1-silent-leaders.md) | mended | protocol: more leaders get strikes, and the line for vacancies is drawn |
 | C2 | [Lying primaries let a few honest validators order in private, and the heights stopped for 13 s](bug-C2-private-heights.md) | mended | none beyond that of lockstep |
 | C3 | [A restarted validator fetched rounds from each near liar in turn](bug-C3-slow-sources.md) | mended | every other request for whole rounds goes to a peer that may be far away |
+| C4 | [Three seeds of the simulator waited for longer than their bound](bug-C4-slow-seeds.md) | mended | none |
 | D1 | [One venue with no money made the executor keep 2.5 GB](bug-D1-executor-memory.md) | mended | after a stretch of over 65,536 versions in one buffer, the next allocates it again |
 | D2 | [One or two venues made everyone wait for seconds, by amendments that changed nothing](bug-D2-amendment-flood.md) | mended | protocol: amendments in random order weigh 1,046 and not 22, so 1,024 of them fill a parcel; sorted by account they weigh as before |
 | D3 | [The default quota let nine venues take every validator past 2 GB](bug-D3-quota-memory.md) | **partly mended** | protocol: a genesis that names no `open_quota` gives each venue 100,000 numbers, and not 1,000,000 |
@@ -61,5 +63,6 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 |  | [One liar could keep a venue with a slow clock from settling](bug-old-proof-of-expiry.md) | mended | one read of `f + 1` validators before a batch is signed again |
 |  | [A repeated id whose height was pruned had no answer until its batch expired](bug-pruned-id-waits-for-expiry.md) | mended | one read of a venue's leaf for each request that has waited 2 s |
 |  | [Each start scrubbed from the oldest segment, so most of a large archive was never read](bug-scrubbing-starts-again.md) | mended | one more file in the data folder, of 8 bytes, which may be lost |
+|  | [An honest holder of parcels that had once been down was never asked again](bug-slow-holders-in-one-order.md) | mended | none |
 |  | [The command ignored `--timeout` for an id of which its journal had only one receipt](bug-timeout-ignored-after-id-reused.md) | mended | none |
 |  | [`used_before` ended an ordered cycle whose last batch was still unpaid](bug-used-before-leaves-a-batch-unpaid.md) | mended | none |
