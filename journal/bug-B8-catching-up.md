@@ -31,7 +31,9 @@ if no peer serves a vertex at all, the collection round passes it within 32 roun
    the vertices or the parcels of a height that `f + 1` have certified asks for it at once. In a stall, heights do not wait behind a checkpoint.
 
 ## The test
-- `returning::` in the simulator is the case above. The slowest is now current after 4.9 s.
+- `returning::` in the simulator is the case above. The slowest was then current after 4.9 s. It was seen to fail at `34ef07c`, but that race is lost only on some schedules, so the tests below are the sharp ones.
 - `returning::` in `crates/validator/tests` has one test for each rule, and the first serves no vertex at all.
 - `asking::a_validator_that_is_rounds_behind…` and `asking::vertices_that_are_sent_along…` are causes 2 and 3.
 - `an_answer_that_takes_seconds_is_still_taken`, `the_next_height_is_asked_of_twice_as_many…` and `heights_do_not_wait_for_a_checkpoint…` are beside `catch_up`.
+
+On real processes at 150, `combined` with seed 8208 then kept every promise through all five episodes. Validator 95, which had never come back, was running 8 s after it began to catch up.

@@ -13,4 +13,4 @@ Such a batch is live at its carrier and dead at the peers. They charged it to th
 An expiry has the same grace, `late_copy`. Meanwhile the batch counts against its venue, like any other load.
 
 ## The test
-`expiring::batches_that_expire_on_the_way_delay_other_venues_no_more_than_any_flood`, which is the case above.
+`expiring::batches_that_expire_on_the_way_delay_other_venues_no_more_than_any_flood`, which is the case above. The simulator's own tests, with its liars that waste and replay, pass with the new rule.

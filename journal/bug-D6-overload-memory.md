@@ -1,0 +1,33 @@
+# D6: Overload alone took validators past their bound on memory
+
+**State:** partly mended
+**Cost:** the heap grows by small pages after the start, which an earlier trial put at 3% of the processor time, and 14% under `pests`
+
+## How it showed
+With no fault and too little CPU, validators of a committee of 150 reached 922 MB, and later 1,026. At four validators, `pests` with seven threads of execution passed its bound of 187 MB.
+
+## The cause
+- **`pests`.** mimalloc gives each thread a block for every size that it asks for, and a huge page makes all of each resident.
+- **Overload.** Answers that peers were too busy to read had only a limit for each link, and parcels that were ordered had none. Validators that fell behind drowned in copies.
+  And every budget fills at once: the queue, the carriers' windows, the heights that wait to be executed, and the API's open requests.
+
+## The fix
+Once the heap is warm it grows by small pages. The ledger and what is touched at the start keep their huge ones. The rest is the fixes of [D4](bug-D4-link-memory.md),
+[D5](bug-D5-flooded-parcels.md) and [B8](bug-B8-catching-up.md). These are one run each, on a machine that was busy with other work:
+
+| The largest validator, MB | Bound | `34ef07c` | Now |
+| --- | ---: | ---: | ---: |
+| `pests` at 4, seed 13, `--tls`, seven threads | 187 | 203 | 154 |
+| `standard` at 40, seed 13, 40,000 tx/s for 50 s, all on two cores | 236 | 425 | 116 |
+| The same for 200 s, with about one core for all 40 | 236 | not run | **286**, and level from 140 s on |
+
+In the second row the new code got more of its cores, and committed 27,500 a second where the old committed 15,400.
+
+## The test
+`the_heap_grows_by_small_pages_once_it_is_warm`, in `tidewater-node`.
+
+## What is left
+A long overload still passes the bound, by about 50 MB at 40 validators. Memory levels off there, since callers are slowed and refused, but the budgets add up to more than the bound allows for them.
+Smaller ones would turn honest bursts away. `costs::a_long_overload_keeps_to_the_bound_on_memory` is expected to fail: it reaches about 84 MB, where the simulator allows 68.
+
+`check run -full` with 20 million accounts has not been run again.
