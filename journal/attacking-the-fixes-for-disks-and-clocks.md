@@ -30,6 +30,8 @@ By reading, unless a run is named.
 - **The messages about time.** Both have a fixed size. A peer gets at most one answer for each step, in a lane that may drop it. One reading is kept for each peer, and sums saturate. `f` liars can neither start a trial nor reset one.
 - **Acknowledgements.** The honest suffice at every size, from 1 up.
 - **Real processes.** Chains of 1, 2, 3 and 4 go on after a restart of everyone with their folders renamed, and nobody forgets. If every folder is copied they wait, and the override starts them.
+  A wiped validator comes back beside `f` of the lab's plotting liars at 4, 7 and 10. The first cases of A3 and A7 still pass.
+- **The simulator.** 400 new seeds at 4 to 10 validators broke no promise.
 
 ## What is left
 
@@ -46,6 +48,7 @@ With `f` validators silent, a clock that is an hour slow at the chain's very fir
 | Test | Change | Verdict |
 | --- | --- | --- |
 | The lab's `rollback` | None, but the store now noticed its copy, so it had become a second `wipe`. | **Weaker. Restored:** the lab hides the time of birth, as an image would. |
+| `rolled back` in `check/` | None, and the same happened. | **Weaker. Restored** likewise. The storms that go beyond `f` still restore a copy. |
 | The model's planted error `CountsForgottenPeers` | Its scene has a liar. | **Weaker:** nothing showed that this scene holds without the error. `two_lost_disks` now does. |
 | The planted fault `few-answers-after-forgetting` | Rewritten, and now to be caught by the model and not the simulator. | The same fault. It was planted, and three of the model's scenes and three unit tests fail. Whether the simulator still finds it was not tried. |
 | The planted fault `stale-answer` | Rewritten for the new lines. | The same fault. |
