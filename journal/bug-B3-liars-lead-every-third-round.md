@@ -32,7 +32,7 @@ What we weighed and left:
 
 ## What is left
 An attacker that can corrupt validators of its choice within two minutes of a draw still stalls the chain, for three rounds of 2.9 s for each liar. It then resumes.
-In the simulator a cycle waited 78 s at 31 validators. By arithmetic it is about seven minutes at 150. `liars_that_are_chosen_after_the_draw_keep_no_cycle_waiting_for_long` is expected to fail.
+In the simulator a cycle waited 56 to 78 s at 31 validators, and 166 s at 64. By arithmetic it is about seven minutes at 150. `liars_that_are_chosen_after_the_draw_keep_no_cycle_waiting_for_long` is expected to fail.
 
 A lying leader whose anchor makes a draw can also try digests, and gets one more turn for each threefold of its work. A million tries give about 12 turns, which is 85 s. No liar does that yet.
 Only an order that nobody can foresee or grind, such as a threshold coin, would end both.

@@ -22,7 +22,9 @@ The third was not traced.
 ## The fix
 1. [Skipped rounds do not lengthen the wait](bug-C1-silent-leaders.md), and a leader of the rotation is waited for like any other.
 2. A validator that lacks the parcels of its next height [asks for that height at once](bug-B8-catching-up.md).
+3. A later sweep found seed 9800024 at 28 validators, with `--rigour cargo`. Its only leader had failed, and went on sending anchors that were too heavy to cite. Everyone waited for the slow path in each of its rounds,
+   up to a second. A leader that has failed is no longer waited for in that way either.
 
 ## The test
-`seeds_that_once_waited_too_long_keep_their_bound` replays all three. Any change shifts a seed's run, so that says little by itself: the second still failed after the first fix, and passed after its own.
+`seeds_that_once_waited_too_long_keep_their_bound` replays all four. Any change shifts a seed's run, so that says little by itself: the second still failed after the first fix, and passed after its own.
 `skipped_rounds_do_not_lengthen_the_wait` shows the first cause.

@@ -35,6 +35,7 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 | C2 | [Lying primaries let a few honest validators order in private, and the heights stopped for 13 s](bug-C2-private-heights.md) | mended | none beyond that of lockstep |
 | C3 | [A restarted validator fetched rounds from each near liar in turn](bug-C3-slow-sources.md) | mended | every other request for whole rounds goes to a peer that may be far away |
 | C4 | [Three seeds of the simulator waited for longer than their bound](bug-C4-slow-seeds.md) | mended | none |
+| C5 | [Liars can make a cycle wait for longer than 6 s](bug-C5-waits-over-six-seconds.md) | **partly mended** | none beyond that of lockstep |
 | D1 | [One venue with no money made the executor keep 2.5 GB](bug-D1-executor-memory.md) | mended | after a stretch of over 65,536 versions in one buffer, the next allocates it again |
 | D2 | [One or two venues made everyone wait for seconds, by amendments that changed nothing](bug-D2-amendment-flood.md) | mended | protocol: amendments in random order weigh 1,046 and not 22, so 1,024 of them fill a parcel; sorted by account they weigh as before |
 | D3 | [The default quota let nine venues take every validator past 2 GB](bug-D3-quota-memory.md) | **partly mended** | protocol: a genesis that names no `open_quota` gives each venue 100,000 numbers, and not 1,000,000 |

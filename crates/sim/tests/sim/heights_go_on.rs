@@ -52,12 +52,16 @@ fn some_seeds_of_these_liars_among_other_faults_keep_every_promise() {
 }
 
 /// In the first, a mute liar led a round that eight skipped ones had made overdue. In the second, a validator that
-/// lacked parcels idled after each height that it fetched.
+/// lacked parcels idled after each height that it fetched. In the last, a leader that had failed was waited for in
+/// each of its rounds, since its anchors were too heavy to cite.
 #[test]
 fn seeds_that_once_waited_too_long_keep_their_bound() {
-    for (size, seed, rigour) in
-        [(16, 6_000_084, Rigour::Cargo), (16, 5_002_880, Rigour::Full), (10, 700_426, Rigour::Full)]
-    {
+    for (size, seed, rigour) in [
+        (16, 6_000_084, Rigour::Cargo),
+        (16, 5_002_880, Rigour::Full),
+        (10, 700_426, Rigour::Full),
+        (28, 9_800_024, Rigour::Cargo),
+    ] {
         assert_eq!(simulate(&Plan::draw(size, seed, rigour)).violation, None, "seed {seed}");
     }
 }
