@@ -78,9 +78,10 @@ impl Allowance {
         let header = FIELDS_BYTES * (1 + certified.certificate.descendants.len())
             + size_of_val(&certified.certificate.signatures[..]);
         let (proof, outcomes) = match answer {
-            Answer::Committed(receipt) | Answer::Superseded(receipt) => {
-                (receipt.path.encode().len(), receipt.result.outcomes.encoded_bytes())
-            }
+            Answer::Committed(receipt) | Answer::Superseded(receipt) => (
+                receipt.path.encode().len() + size_of_val(&receipt.result.numbers[..]),
+                receipt.result.outcomes.encoded_bytes(),
+            ),
             Answer::Expired(read) => (
                 read.proof.encode().len()
                     + 2 * size_of::<Nonce>() * read.proof.leaf.used.runs().len(),
