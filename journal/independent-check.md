@@ -2,7 +2,7 @@
 
 The lab's checker shares its types, ledger and verifier with the validators, so a mistake in those
 would agree with itself. `check/` was written in Go from the documents alone. Its results are in
-[docs/checks.md](../docs/checks.md), and all the figures here are its own.
+[the earlier checks](earlier-checks.md), and all the figures here are its own.
 
 ## Choices
 

@@ -102,7 +102,7 @@ The last defence had lost its test without our noticing. That test opened a new 
 it passed with the defence off. Rust and Python now each have a second one, for a journal with entries.
 
 `python check/trade.py target/debug DIR 4`, which kills commands and validators during trades, kept every promise with notes in place. It
-settled 50 trades, where [an earlier run](../docs/checks.md) settled 175. The notes and the busy machine both slow it, and we have not told them apart.
+settled 50 trades, where [an earlier run](earlier-checks.md) settled 175. The notes and the busy machine both slow it, and we have not told them apart.
 
 ## What is left
 [An independent check](trying-to-cheat-a-venue.md) then paid twice in three more ways, which are mended.

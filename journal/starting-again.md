@@ -10,7 +10,7 @@ has reached a height that orders a vertex which it signed since the start. That 
 **The fault.** Reads opened when the validator *executed that height from its own graph*, and `/health` passed when it had *ordered* it.
 A validator that is short of parcels or of CPU orders the height, and then takes it from a peer before it can execute it. So it
 served no reads for as long as that lasted, while a load balancer kept sending it venues. It is the likely cause of
-[promise 18 being broken at 150](../docs/checks.md), where it has not been checked again.
+[promise 18 being broken at 150](earlier-checks.md), where it has not been checked again.
 
 | Option | |
 | --- | --- |
