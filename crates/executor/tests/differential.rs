@@ -114,12 +114,13 @@ fn a_chain_of_dependent_payments_is_finished_serially_and_guessing_then_resumes(
     let chain: Vec<_> =
         (0..5000).map(|n| Transaction::Settle(pay(n, n + 1, 5000).into())).collect();
     let spread: Vec<_> = (0..5000).map(|n| Transaction::Settle(pay(5000, n, 1).into())).collect();
-    for threads in [2, 8] {
+    // One thread guesses nothing, and does everything serially.
+    for (threads, serial) in [(1, [5000, 10_000]), (2, [4999; 2]), (8, [4999; 2])] {
         let mut pair = Pair::new(&genesis, threads);
         assert!(pair.results_agree(&batches(0, &chain)) && pair.roots_agree());
-        assert_eq!(pair.executor.stats().finished_serially, 4999);
+        assert_eq!(pair.executor.stats().finished_serially, serial[0]);
         assert!(pair.results_agree(&batches(5000, &spread)) && pair.roots_agree());
-        assert_eq!(pair.executor.stats().finished_serially, 4999);
+        assert_eq!(pair.executor.stats().finished_serially, serial[1]);
     }
 }
 
