@@ -2,7 +2,7 @@
 
 An independent check, by someone who wrote none of it, tried to make a venue pay twice, believe something false, or be stuck.
 It read the ledger in Rust and Go, the API, both libraries and the command, and then played what it found on four real validators.
-**No id was paid twice, and no "never" was false.** Five faults were found and mended.
+**No id was paid twice, and no "never" was false.** Five faults were found and mended. [A second check](#a-second-check) found five more.
 
 | Kind | Fault |
 | --- | --- |
@@ -39,9 +39,6 @@ It read the ledger in Rust and Go, the API, both libraries and the command, and 
 | A message advises a new id | Only that of a `mandate` that has committed and failed, which has granted no mandate. |
 | JSON rounds a nonce | All are strings, but for the lab's own `log.jsonl`. |
 
-**Seen and left.** An empty cycle under a withdrawn id is called committed, since the withdrawal is the same `noop`. Nothing moves either way.
-A draft whose cosigner has withdrawn is not counted as waste in a parcel, just as one that waits for its `after`. That ends with its life, or its drafter's withdrawal.
-
 ## The fault tests that changed
 
 Each was compared with its form at `34ef07c`. [The old and new names](bug-A1-paid-twice.md#the-test) are on the bug's page.
@@ -60,3 +57,41 @@ Each was compared with its form at `34ef07c`. [The old and new names](bug-A1-pai
 | `crates/node/tests/api/{cosigning,references}.rs`, `crates/cli/tests/venue.rs`, Python's `test_journal.py` and `test_liars.py` | As strict. A renewal needs no proof of expiry, and the tests show the chain refusing the second draft. The false clocks went with `/v1/clock`. |
 | The simulator's judge, Go's forgeries, the hostile vectors, the planted fault `no-nonce-check` | As strict, with more cases. |
 | `test_at_random.py`, `test_cosigners_money.py`, `test_forged_receipt.py`, `test_liar.py`, `test_spreadsheet.py`, `files.rs`, `review.rs` | Only ids and the form of a nonce changed. |
+
+## A second check
+
+Someone else then compared the two libraries line by line, attacked the five mends, and went where the first check had not.
+**Again no id was paid twice, and no "never" was false.** Five more faults were found and mended.
+
+| Kind | Fault |
+| --- | --- |
+| Stuck | [In a large committee, a pruned id had no answer in time](bug-pruned-id-in-a-large-committee.md): in Python always, and in Rust beside liars |
+| Stuck | [One near liar hid a full leaf](bug-old-leaf-hides-a-full-one.md) from a fast clock, in Rust |
+| A false answer | [An empty cycle under a withdrawn id was called committed](bug-withdrawal-pays-an-empty-cycle.md) |
+| A difference | [An id that had ended seemed open](bug-an-ended-id-seems-open.md) |
+| A trap | [`tidewater nonce`, given a paid id, said "unused"](bug-an-id-taken-for-a-nonce.md) |
+
+**Played,** on four real validators
+
+| Attack | Result |
+| --- | --- |
+| 170 random stories of nine steps, each under three ids: by the command, by Python, and by both on one journal. The steps were four cycles, half-paid cycles, two trades of three signers, drafted here and elsewhere, renewals, withdrawals by each signer, and journals that were lost or rolled back. In 110, every validator really pruned its log half-way. | In 2,500 answers, none disagreed with the balances. The differences are the fourth fault above. |
+| A leaf with 4,096 runs and 256 open cycles, on ids near the last. One validator is killed, and the others prune. | Both languages paid just what was missing of ordered and unordered cycles, refused another cycle, and said `used_before` within 3 s. |
+| That validator comes back, and another is paused | It fetched a checkpoint and had the same leaf. Two more cycles were finished, and all the ids closed. |
+| Go's ledger replays 7,521 heights, with such a leaf and 1,381 drops | The same results and state root at each. |
+| The nearest validator says `not_held` to every batch, lookup and height | The command paid once, and repeated, withdrew and drafted with true answers. |
+| An export, with one trade signed and unsent, one paid, and one id withdrawn | The old draft and journal were refused. The first trade was drafted again and paid once. The second was `used_before` for both signers. A new draft that named a used id moved nothing. |
+| The last ids in `verify`, `statement` and the books; `mandate` repeated, with its ids swapped, and with another room | True answers, and `id_reused`. |
+| Text ids, forgotten flags, a cosigner with no id, and a journal and a draft of `34ef07c` | Each is refused by name. |
+
+**Only reasoned**
+
+| Attack | Why it fails |
+| --- | --- |
+| Liars fill parcels with batches that are dropped as `other_cycle`, such as a draft whose cosigner has withdrawn | These count as live, like one that waits for its `after`. So only four copies are free, none after its life, and the first counts against its venue's rate. A venue that helps them gains nothing over sending `noop`s. |
+| The API's read after 2 s makes an honest validator say `not_held` falsely | It searches the store and the recent heights after the read, and says so only if that search reached the height that it knew. |
+| A drafter names a cosigner's id for two equal deals, or the two sides each draft one deal | Both batches take one id of some signer. The other's signers withdraw. |
+
+The first check's changes to existing tests only add cases or assertions, and are as strict.
+
+**Seen and left.** The books keep a trade under its drafter's nonce, so a cosigner that is told `used_before` must look there by `ref`, and not by its own id.

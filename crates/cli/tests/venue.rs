@@ -113,6 +113,8 @@ async fn a_cycle_is_settled_read_back_and_verified_offline() {
     assert_eq!(desk.json("account 4")["account"], Value::Null);
     assert_eq!(desk.json("nonce 0 2")["answer"], "spare");
     assert_eq!(desk.json("nonce 0 1048576")["answer"], "unused");
+    let (_, an_id_by_mistake) = desk.run("nonce 0 27010400017");
+    assert!(an_id_by_mistake.contains("NOTHING of the id 27010400017"), "{an_id_by_mistake}");
     assert_eq!(desk.json("nonce 0 1 --save one.json")["outcome"], "insufficient_funds");
     assert_eq!(desk.code("nonce 2 0"), "unknown_venue");
 

@@ -35,6 +35,7 @@ from tidewater import (
 )
 from tidewater.batch import CYCLE_NONCES
 from tidewater.cycle import Cycle, Piece
+from tidewater.validators import RefusedError
 
 pytestmark = pytest.mark.anyio
 PAYMENT = Settle({0: -1, 1: 1})
@@ -117,6 +118,16 @@ async def test_a_cycle_that_was_given_up_still_shows_what_it_paid(network: Netwo
                     await venue.settle(17, [PAYMENT])
         read = await client.nonces(0)
     assert (read.used, read.open, await credited(network)) == ((nonces_of(17),), {}, 1024)
+
+
+async def test_an_empty_cycle_is_not_paid_by_a_withdrawal_of_its_id(network: Network, tmp_path: Path) -> None:
+    async with Client(network.genesis) as client:
+        for journal in "first", "other":
+            with Venue(client, network.keys[0], tmp_path / journal) as venue:
+                if journal == "first":
+                    assert await venue.withdraw(17) == []
+                with pytest.raises(NonceTakenError):
+                    await venue.settle(17, [])
 
 
 async def test_skipped_ids_are_closed_and_no_others(network: Network, tmp_path: Path) -> None:
@@ -214,6 +225,46 @@ async def test_a_pruned_id_is_neither_paid_nor_unpaid_unless_an_archive_has_it(
             with Venue(client, network.keys[0], tmp_path / "kept") as venue:
                 assert await venue.settle(1, [PAYMENT]) == receipts
     assert await credited(network) == 2
+
+
+@pytest.mark.parametrize("silent", [0, 49])
+async def test_all_of_150_validators_are_asked_for_a_pruned_receipt_within_the_usual_patience(
+    network: Network, monkeypatch: pytest.MonkeyPatch, silent: int
+) -> None:
+    """The liars are spread among the others, and use all the time that they are given."""
+    genesis, asked = network.genesis, list[int]()
+    genesis.apis, genesis.validators = genesis.apis[:1] * 150, genesis.validators[:1] * 150
+    genesis.max_faulty, genesis.quorum = 49, 101
+
+    async def ask(_path: str, _height: int, _verify: object, validator: int, time_limit_s: float) -> None:
+        asked.append(validator)
+        if asked.index(validator) in range(0, 3 * silent, 3):
+            await asyncio.sleep(time_limit_s)
+            raise TimeoutError
+        raise RefusedError(404, '{"code":"not_held"}')
+
+    async with Client(genesis) as client:
+        monkeypatch.setattr(client, "_ask", ask)
+        assert await client.receipt_if_held(0, 0) is None
+    assert sorted(asked) == list(range(150))
+
+
+async def test_a_draft_that_finds_its_id_taken_does_not_leave_it_unfinished(
+    network: Network, tmp_path: Path
+) -> None:
+    async with Client(network.genesis) as client:
+        with (
+            Venue(client, network.keys[0], tmp_path / "journal") as venue,
+            Venue(client, network.keys[0], tmp_path / "standby") as standby,
+        ):
+            for number in 1, 2:
+                await venue.draft(number, [PAYMENT], {1: number})
+            await standby.settle(1, [PAYMENT])
+            await standby.withdraw(2)
+            for number, error in (1, IdReusedError), (2, NonceTakenError):
+                with pytest.raises(error):
+                    await venue.draft(number, [PAYMENT], {1: number})
+            assert await venue.unfinished() == []
 
 
 async def test_the_rest_of_a_cycle_is_paid_though_its_first_part_has_been_pruned(

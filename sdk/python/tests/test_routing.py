@@ -96,3 +96,20 @@ def test_whatever_validators_say_a_part_soon_makes_only_one_request_in_two_secon
             now = max(now, part.deadline(ranking))
             sent = part.poll(ranking, now)
         assert requests <= (198 if setback is Setback.NOT_HELD else 48)
+
+
+def test_liars_that_sit_on_a_pruned_part_do_not_slow_the_search_to_minutes() -> None:
+    """An honest validator takes two seconds to say `not_held`. A liar says nothing until its time is up."""
+    for step in 1, 3:
+        ranking = virginia()
+        [part], liars = cycle(ranking, 1), ranking.order(0).validators[::step][:49]
+        now, sent, due, lacking = 0.0, part.first, dict[int, float](), set[int]()
+        while len(lacking) < 101:
+            assert now < 40, f"only {len(lacking)} have said so"
+            due |= {one.validator: now + (10 if one.validator in liars else 2) for one in sent}
+            now += 0.01
+            for validator in [one for one, at in due.items() if at <= now]:
+                del due[validator]
+                part.set_back(validator, Setback.LET_GO if validator in liars else Setback.NOT_HELD)
+                lacking |= {validator}.difference(liars)
+            sent = part.poll(ranking, now)

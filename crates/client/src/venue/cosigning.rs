@@ -16,7 +16,7 @@ use tidewater_types::{Batch, Height, Instruction, Nonce, Part, Signers, VenueId,
 use tokio::time::sleep;
 
 use super::Venue;
-use super::takers::{NO_CYCLE, has, is_touched, settled};
+use super::takers::{NO_CYCLE, WIDELY_ONE_IN, has, is_touched, settled};
 use crate::draft::MAX_DESCRIBED;
 use crate::id::check_id;
 use crate::journal::{Recorded, Taker};
@@ -27,9 +27,6 @@ use crate::{Consent, Cycle, Draft, DraftError, Error, Settled};
 const READS_AT_ONCE: usize = 8;
 /// How often a signer asks what has become of the batch.
 const WATCH_EVERY: Duration = Duration::from_millis(250);
-/// Once in this many times it asks `f + 1` validators, so that a near liar cannot keep
-/// it waiting with an old read.
-const WIDELY_ONE_IN: usize = 16;
 /// A signer that sends the batch has usually had its receipt by then.
 const WATCH_AFTER_SENDING: Duration = Duration::from_secs(1);
 
@@ -171,6 +168,12 @@ impl Venue {
         allows_renewal: bool,
     ) -> Result<Settled, Error> {
         let mut recorded = self.recall(id).await?;
+        // Drafting again with a new journal finds the id taken, and signs nothing. So does a withdrawal.
+        if let (None, [], [taker, ..]) = (recorded.draft(), drafts, &recorded.takers[..]) {
+            self.check_taker(id, &Vec::from_iter(taker.batch.instructions()), taker)?;
+            let is_never = taker.is_withdrawal();
+            return Ok(if is_never { taker.supersedes(&taker.batch) } else { taker.paid() });
+        }
         let mut batch = self.assemble(id, &recorded, drafts)?;
         let trade = Vec::from_iter(batch.instructions());
         // The wait may be long, so it is out of turn: another call may bring the signatures.
@@ -216,11 +219,7 @@ impl Venue {
                 return Err(Error::IdInUse(id));
             }
             (None, Some(given)) => given.clone(),
-            // Drafting again with a new journal finds the trade paid, and signs nothing.
-            (None, None) => match recorded.takers.first() {
-                Some(paid) if paid.batch.signature_count() > 1 => paid.batch.clone().into(),
-                _ => return Err(Error::UnknownId(id)),
-            },
+            (None, None) => return Err(Error::UnknownId(id)),
         };
         drafts.iter().try_for_each(|draft| whole.merge(draft, self.client().chain()))?;
         if whole.batch.signature_count() == 1 || whole.id_of(self.id()) != Some(id) {

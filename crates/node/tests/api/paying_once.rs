@@ -297,6 +297,28 @@ async fn a_withdrawal_fills_the_holes_of_a_cycle_and_what_was_paid_keeps_its_rec
 }
 
 #[tokio::test]
+async fn an_empty_cycle_is_not_paid_by_a_withdrawal_of_its_id() {
+    let network = Network::start().await;
+    let first = Machine::start(&network, "first").await;
+    assert!(first.venue.withdraw(1).await.unwrap().is_empty());
+    for machine in [first, Machine::start(&network, "other").await] {
+        let settled = machine.settle(1, Cycle::default()).await.unwrap();
+        assert!(matches!(settled[0].answer, Answer::Superseded(_)));
+    }
+}
+
+#[tokio::test]
+async fn a_trade_is_concluded_with_no_draft_if_the_journal_knows_what_took_its_id() {
+    let network = Network::start().await;
+    let machine = Machine::start(&network, "journal").await;
+    machine.venue.withdraw(1).await.unwrap();
+    machine.pay(2, payment(1)).await;
+    assert!(matches!(machine.venue.conclude(1, &[]).await.unwrap().answer, Answer::Superseded(_)));
+    assert_eq!(machine.venue.conclude(2, &[]).await.unwrap_err().code(), "id_reused");
+    assert_eq!(machine.venue.conclude(3, &[]).await.unwrap_err().code(), "unknown_id");
+}
+
+#[tokio::test]
 async fn an_ordered_batch_behind_one_that_was_cancelled_by_hand_expires_and_stays_unfinished() {
     let network = Network::start().await;
     assert!(release(&network, &[network.sign(network.terms(0), &[Transaction::Noop {}])]).await);
@@ -310,9 +332,8 @@ async fn an_ordered_batch_behind_one_that_was_cancelled_by_hand_expires_and_stay
     assert_eq!((machine.venue.unfinished().await, machine.paid().await), (vec![], 0));
 }
 
-#[tokio::test]
-async fn a_venue_with_too_many_gaps_is_told_so_and_can_close_one() {
-    let network = Network::start().await;
+/// Ends every tenth id, until the leaf has no room for another run.
+async fn fill_leaf(network: &Network) {
     let part = Part { cycle: Digest([0; 32]), spare: (1 << 20) - 1, numbers: Vec::new() };
     let close = |run: u64| {
         let (terms, noop) = (network.terms((10 * run) << 20), [Transaction::Noop {}]);
@@ -320,8 +341,31 @@ async fn a_venue_with_too_many_gaps_is_told_so_and_can_close_one() {
     };
     let runs = (0..protocol::MAX_NONCE_RUNS as u64).map(|run| close(run).unwrap());
     for some in Vec::from_iter(runs).chunks(256) {
-        eventually(async || release(&network, some).await).await;
+        eventually(async || release(network, some).await).await;
     }
+}
+
+#[tokio::test]
+async fn the_nearest_validators_old_leaf_does_not_hide_a_full_one_from_a_fast_clock() {
+    let network = Network::start().await;
+    let liar = network.client_with(Options::default()).await.validator(ValidatorId(0));
+    eventually(async || liar.used_nonces(VenueId(0)).await.is_ok()).await;
+    network.set_manner(0, Manner::Stale(None));
+    liar.used_nonces(VenueId(0)).await.unwrap();
+    fill_leaf(&network).await;
+
+    let delays = [0, 60, 60, 60].map(Duration::from_millis).into();
+    let client = network.client_with(Options { delays, valid_for: HOUR, ..Options::default() });
+    let path = network.folder().join("journal");
+    let venue = Venue::open(client.await, VenueId(0), venue_key(0), &path).unwrap();
+    let told = timeout(PATIENCE, venue.settle(5, payment(1))).await.expect("it is stuck");
+    assert_eq!(told.unwrap_err().code(), "too_many_runs");
+}
+
+#[tokio::test]
+async fn a_venue_with_too_many_gaps_is_told_so_and_can_close_one() {
+    let network = Network::start().await;
+    fill_leaf(&network).await;
     let machine = Machine::start(&network, "journal").await;
     assert_eq!(machine.settle(5, payment(1)).await.unwrap_err().code(), "too_many_runs");
     assert_eq!(machine.venue.withdraw(15).await.unwrap_err().code(), "too_many_runs");

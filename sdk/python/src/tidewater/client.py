@@ -2,7 +2,7 @@
 
 import asyncio
 import time
-from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
+from collections.abc import AsyncIterator, Callable, Sequence
 from functools import partial
 from itertools import count
 from typing import Self, TypeVar
@@ -177,11 +177,13 @@ class Client:
                 raise InvalidError("a read is from before the nonce was used")
             return answer
 
-        return await self._if_held(f"/v1/{path}", partial(self._ask, path, self.height, verify))
+        return await self._validators.held_answer(
+            f"/v1/{path}", partial(self._ask, path, self.height, verify)
+        )
 
     async def record_if_held(self, height: int) -> Record | None:
         """A height that has been reached, such as a receipt's, or None if it has been pruned likewise."""
-        page = await self._if_held(f"height {height}", partial(self._page, height, 1))
+        page = await self._validators.held_answer(f"height {height}", partial(self._page, height, 1))
         return page[0] if page else None
 
     async def log(self, *, after: int = 0, until: int | None = None) -> AsyncIterator[Record]:
@@ -249,22 +251,6 @@ class Client:
         return await self._get(
             path, min_height, lambda reader: read_proof(reader, self._read_header(min_height, reader))
         )
-
-    async def _if_held(self, task: str, ask: Callable[[int, float], Awaitable[T]]) -> T | None:
-        asked, lacking = set[int](), set[int]()
-
-        async def ask_counting(validator: int, time_limit_s: float) -> T | None:
-            asked.add(validator)
-            try:
-                return await ask(validator, time_limit_s)
-            except FAULTS as fault:
-                if isinstance(fault, RefusedError) and '"not_held"' in str(fault):
-                    lacking.add(validator)
-                if len(asked) < len(self.genesis.apis) or len(lacking) < self.genesis.quorum:
-                    raise
-                return None
-
-        return await self._validators.first_answer(task, ask_counting)
 
     async def _get(self, path: str, min_height: int, verify: Callable[[wire.Reader], T]) -> T:
         return await self._validators.first_answer(

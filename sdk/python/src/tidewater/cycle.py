@@ -111,7 +111,9 @@ class Taker:
         if theirs.cosigners or (theirs.part and theirs.part.cycle not in (ours.part.cycle, NO_CYCLE)):
             raise reused(ours.nonces.start // CYCLE_NONCES)
         is_twin = (theirs.nonces, theirs.content) == (ours.nonces, ours.content)
-        return self.receipt if is_twin else Superseded(self.receipt)
+        # A withdrawal of a whole id differs from an empty cycle only in its digest.
+        is_cancelled = theirs.part and theirs.part.cycle == NO_CYCLE
+        return self.receipt if is_twin and not is_cancelled else Superseded(self.receipt)
 
     def answer_for_trade(self, number: int, content: bytes | None) -> Receipt | Superseded:
         """A drafter chooses its part, its nonces and the other signers, so only the `content` counts."""

@@ -135,7 +135,7 @@ class Payer:
         """None is for a batch of which a nonce is proved to be used, at a height that has been pruned."""
         read = None if all(answers) else await self._client.latest_nonces(self._venue)
         fates: list[Taker | Expired | None] = [None] * len(batches)
-        receipts: dict[int, Receipt] = {}
+        receipts, is_held = dict[int, Receipt](), True
         for index, (batch, answer) in enumerate(zip(batches, answers, strict=True)):
             if isinstance(answer, Receipt | Superseded):
                 receipts[index] = answer if isinstance(answer, Receipt) else answer.by
@@ -143,8 +143,10 @@ class Payer:
             proof = answer.proof if answer else read
             assert proof
             if (used := proof.first_used(batch.nonces)) is not None:
-                if receipt := await self._client.receipt_if_held(self._venue, used):
+                # Each search asks every validator, and after one in vain the cycle has no whole answer.
+                if is_held and (receipt := await self._client.receipt_if_held(self._venue, used)):
                     receipts[index] = receipt
+                is_held = index in receipts
             elif answer:
                 fates[index] = answer
             else:

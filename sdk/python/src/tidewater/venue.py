@@ -195,10 +195,11 @@ class Venue:
 
         if isinstance(found := await self._on_thread(sign), Batch):
             return await self._described(Draft(found, read))
-        taker = found if isinstance(found, Taker) else await self._payer.taker(found, [])
-        if isinstance(answer := taker.answer_for_trade(number, content), Superseded):
+        old = (await self._on_thread(lambda: self._known(number))).draft
+        async with self._forgetting(number, [old] if old and old.content == content else []):
+            taker = found if isinstance(found, Taker) else await self._payer.taker(found, [])
+        if isinstance(answer := await self._judge(number, content, taker), Superseded):
             raise NonceTakenError([answer])
-        await self._record(number, [taker])
         read = await self._client.nonces(taker.batch.venue, at_least=0)
         return await self._described(Draft(taker.batch, read))
 
@@ -292,12 +293,7 @@ class Venue:
                 if isinstance(fate, Receipt)
                 else await self._payer.end_trade(number, batch)
             )
-        # Another trade's receipt is kept only beside our draft, so that it never passes for ours.
-        if (await self._on_thread(lambda: self._known(number))).draft:
-            await self._record(number, [taker])
-        answer = taker.answer_for_trade(number, batch.content)
-        await self._record(number, [taker])
-        return self._seen(answer)
+        return await self._judge(number, batch.content, taker)
 
     async def withdraw(self, ended_id: int | str) -> list[Receipt]:
         """Uses up what is left of an id, and returns the receipts of whatever had been paid under it.
@@ -325,6 +321,16 @@ class Venue:
         first, last = parse_id(first_id), parse_id(last_id)
         require(0 <= last - first < MAX_CLOSED_IDS, "ids to close must rise, and be at most 2^32")
         await self._payer.use_up(range(nonces_of(first).start, nonces_of(last).stop))
+
+    async def _judge(self, number: int, content: bytes, taker: Taker) -> Receipt | Superseded:
+        """Records what took a trade's id, and says what that means for the trade."""
+        # Another trade's receipt is kept only beside our draft, so that it never passes for ours.
+        old = (await self._on_thread(lambda: self._known(number))).draft
+        if old and old.content == content:
+            await self._record(number, [taker])
+        answer = taker.answer_for_trade(number, content)
+        await self._record(number, [taker])
+        return self._seen(answer)
 
     async def _finish(self, number: int, batches: Sequence[Batch], takers: Sequence[Taker]) -> list[Receipt]:
         """Returns the answers that the journal's takers prove, or else gets them and records them first."""

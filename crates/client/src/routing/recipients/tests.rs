@@ -135,3 +135,26 @@ fn whatever_validators_say_a_part_soon_makes_only_one_request_in_two_seconds() {
     }
     assert!((150..=198).contains(&requests_in_a_minute(Setback::NotHeld)));
 }
+
+/// An honest validator takes two seconds to say `not_held`, and a liar says nothing until its time is up.
+#[test]
+fn liars_that_sit_on_a_pruned_part_do_not_slow_the_search_to_minutes() {
+    for nearest in [true, false] {
+        let (ranking, mut recipients, start) = one_part(150);
+        let order = ranking.order(start).validators;
+        let liars = Vec::from_iter(order.into_iter().step_by(if nearest { 1 } else { 3 }).take(49));
+        let (mut now, mut sent, mut due) = (start, recipients.first().to_vec(), Vec::new());
+        while recipients.lacking().len() < 101 || recipients.sent() <= 150 {
+            assert!(now < start + ms(40_000), "only {} have said so", recipients.lacking().len());
+            due.extend(sent.iter().map(|one| match liars.contains(&one.validator) {
+                true => (now + ms(10_000), one.validator, Setback::LetGo),
+                false => (now + ms(2000), one.validator, Setback::NotHeld),
+            }));
+            now += ms(10);
+            for (_, validator, setback) in due.extract_if(.., |reply| reply.0 <= now) {
+                recipients.set_back(validator, setback);
+            }
+            sent = recipients.poll(&ranking, now);
+        }
+    }
+}

@@ -88,6 +88,7 @@ class Recipients:
         self._holders: dict[int, _Holder] = {}  # In the order in which they were sent it.
         self._tried: set[int] = set()  # Who has been asked since everyone last had been.
         self._lacking: set[int] = set()
+        self._searches, self._size = 0, len(order.validators)  # Requests that `not_held` has caused.
         self._requests = [0, 0]  # To near validators, and to far ones.
         self._owed, self._must_carry, self._paused_until = 0, True, now
         self._gap_s = max(OVERDUE_S, min(order.usual_wait_s, LONGEST_GAP_S))
@@ -112,7 +113,7 @@ class Recipients:
             if recipient := self._add(is_far, ranking.order(now), down, now):
                 added.append(recipient)
                 # The search for a validator that still holds an old height is not slowed down.
-                excess = sum(self._requests) - PROMPT_REQUESTS - len(self._lacking)
+                excess = sum(self._requests) - PROMPT_REQUESTS - self._searches
                 pause_s = 0 if excess < 0 else min(pause_s, FIRST_PAUSE_S * (1 << min(excess, 16)))
             self._paused_until = now + pause_s
         return added
@@ -129,7 +130,9 @@ class Recipients:
             self._owed, self._must_carry = max(1, self._owed), True
         elif setback is Setback.NOT_HELD and validator not in self._lacking:
             self._lacking.add(validator)
-            self._owed += 1
+            # Two for one, or each liar that sits on the part would end one line of the search.
+            more = min(2, self._size - self._searches)
+            self._owed, self._searches = self._owed + more, self._searches + more
 
     def finish(self, ranking: Ranking, now: float) -> None:
         ranking.delivered(self.first, now - self._started, now)
