@@ -95,3 +95,4 @@ Someone else then compared the two libraries line by line, attacked the five men
 The first check's changes to existing tests only add cases or assertions, and are as strict.
 
 **Seen and left.** The books keep a trade under its drafter's nonce, so a cosigner that is told `used_before` must look there by `ref`, and not by its own id.
+A draft that `conclude` is given after the journal was lost is listed as unfinished by Python, and not by Rust. The answers are the same.
