@@ -17,7 +17,7 @@ The argument for liveness had missed this, since it rested on waits that each va
 [Lockstep](../docs/protocol.md#advancing-rounds), in `proposer/lockstep.rs`. Twelve rounds after the last certified anchor, a round lasts for a fixed pause after its quorum, and every vertex
 takes the slow path meanwhile, unless it is only execution that lags. [The argument](../docs/protocol.md#why-it-is-live) is new, and says which steps are not proved.
 
-Two rules that the old argument needed are gone. The leader of the rotation is no longer waited for when it has failed or is a suspect. The wait grows by two steps while a height is overdue, and not by eight.
+A rule that the old argument needed is gone: the leader of the rotation is no longer waited for when it has failed or is a suspect. The wait that grows while a height is overdue stays, since [it saves time](bug-C5-waits-over-six-seconds.md).
 
 ## The test
 `long_stalls::the_slow_path_runs_in_rounds_that_a_long_stall_has_slowed_down`, which is the case above, and

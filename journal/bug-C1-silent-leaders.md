@@ -13,7 +13,7 @@ Half of all cycles in 100 s waited over 3.5 s. Liars that were picked at random 
 3. Vacancies were filled from one line, the same on every chain. So the stall came again until the liars were used up.
 
 ## The fix
-1. Skipped rounds do not lengthen the wait, and it grows by two steps at most.
+1. Skipped rounds do not lengthen the wait.
 2. Every leader of a wholly skipped round is replaced, and gets a strike.
 3. The line is [drawn from the committed history](bug-B3-liars-lead-every-third-round.md).
 

@@ -11,26 +11,20 @@ tidewater-lab generate spoil w --seed 7106 --seconds 60
 ```
 
 ## The cause
-By reading: the wait grew to 3 s a round while a height was overdue, and a lying leader then used all of it. The run itself was not traced.
+By reading: the liars delay one honest vote in every third round, and the wait grows by 340 ms a round until it outlasts that. On one loaded machine that takes several rounds. The run itself was not traced.
 
 ## The fix
-The wait grows to 1 s at most, and [lockstep](bug-B4-halt-after-an-absence.md) takes over from there. These are the longest cycles in the simulator, in ms.
+Skipped rounds no longer lengthen the wait, a leader that has failed is not waited for, and [lockstep](bug-B4-halt-after-an-absence.md) ends what the growing wait does not.
 
-```sh
-tidewater-lab measure spoil seesaw --validators N --scaled --rate 200 --seconds 12 --fault-at-s 1
-```
-| `N` | `spoil` | `seesaw` |
-| --- | ---: | ---: |
-| 64, seeds 0 to 3 | 3,662 | 3,188 |
-| 100, for 9 s | 3,121 | 3,537 |
-| 150 | 3,417 | |
+We also tried letting the wait grow to 1 s only, since a lying leader can use all of it. In the simulator `spoil` and `seesaw` then took at most 3.7 s at 64 to 150 validators, in runs of 9 to 12 s.
+But on 150 real processes and a busy machine `spoil` took 27 s, which is about as long as the pause of lockstep takes to grow. So that was undone.
 
 ## The test
-`heights_go_on` holds both liars to 5 s.
+`heights_go_on` holds `spoil` and `seesaw` to 5 s.
 
 ## What is left
-**The first case has not been run again on 150 real processes.** The one run at 64 was on a machine with a load of nine times its cores. It kept every promise, and its longest cycle took 33 s.
+**The first case is not shown to be mended.** It has not been run again on an idle machine.
 
 Six seconds is not a bound. Once liars have left the scheduled slots undecided, the stall goes on for as long as every third leader of the rotation is a liar. A third of the validators, picked at random, lead three such turns about once in 27 times.
-A cycle then waited 14.5 s at 31 validators. `liars_that_happen_to_lead_three_turns_keep_no_cycle_waiting_for_long` is expected to fail.
+A cycle then waited 14 s or more at 31 validators. `liars_that_happen_to_lead_three_turns_keep_no_cycle_waiting_for_long` is expected to fail.
 The pause cannot stay short meanwhile, since a validator cannot tell a lying leader from an honest one whose votes the liars delay.
