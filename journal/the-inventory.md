@@ -31,7 +31,7 @@ A review of `34ef07c` listed every fault that the documents and this journal the
 | H2 | So does `pests` with several threads | [Mended](bug-D6-overload-memory.md) |
 | H3 | 800 MB under 49 liars is not shown | [**Open**](bug-D4-link-memory.md), and partly mended: it was false |
 | H4 | Liars can perhaps halt the chain | They could. [Two](bug-B4-halt-after-an-absence.md) [ways](bug-B6-lost-parcel-halts.md) are mended, and a stall of minutes is [**open**](bug-B3-liars-lead-every-third-round.md). |
-| H5 | Some liars make a cycle wait for over 5 s | [Mended](bug-C2-private-heights.md) [in part](bug-C1-silent-leaders.md). In the simulator `seesaw` now gives 3.2 s at 100 validators, and `unseat` 2.6 s at 31. `split`, `smother`, and `spoil` on 150 real processes (7.9 s) are not yet examined. |
+| H5 | Some liars make a cycle wait for over 5 s | [**Open**](bug-C5-waits-over-six-seconds.md), and partly mended. In the simulator `seesaw` now gives under 4 s at 100 validators, and `unseat` 2.6 s at 31. `split` and `smother` are not yet examined. |
 | H6 | With more than `f` convicts and lost disks, a stall is permanent | [Mended](bug-B7-stall-outlasts-its-cause.md) |
 | H7 | Rounds slow down exponentially while nothing is certified | [Mended](bug-B4-halt-after-an-absence.md): the pause is even for a whole rotation, and doubles only then |
 | H8 | Seed 181 at 17 validators waited too long | It passes, but a seed is no longer the same run, and its cause was never found. [Newer seeds](bug-C4-slow-seeds.md) are mended. |
