@@ -24,7 +24,7 @@ Set-up does not note a time of birth. Folders are often set up in one place and 
 `a_copy_of_a_folder_has_forgotten_and_one_that_is_only_renamed_has_not` and the two after it in the store's tests, and `crates/validator/tests/validator/backups.rs`.
 
 ## What is left
-These pass for an image: a backup of the last 32 syncs that is written back in place, any copy between file systems without times of birth, a copy from before the first start,
+These pass for an image: a backup of the last 32 syncs that is written back in place, any copy between file systems without times of birth, one whose [time of birth is ten years out](bug-lost-time-of-birth.md), a copy from before the first start,
 and the original folder after a copy has run in its place.
 
 Old images of whole disks, together with liars more than `f`, fork the chain if no validator that knows better answers them in time. No rule can mend that.

@@ -26,11 +26,14 @@ struct Platter {
     capacity_bytes: Option<u64>,
     /// How many more changes and syncs succeed.
     operations_left: Option<u64>,
+    /// The time of birth of the next file, if files have one.
+    next_birth: Option<u64>,
 }
 
 #[derive(Default)]
 struct Contents {
     bytes: Vec<u8>,
+    born: Option<u64>,
     synced_size: usize,
     /// What each page that has changed since the last sync held then.
     old_pages: BTreeMap<usize, Vec<u8>>,
@@ -48,6 +51,16 @@ impl SimulatedDisk {
         }
         platter.names = platter.synced_names.clone();
         platter.names.values().for_each(|inode| inode.lock().cut_power(survival, rng));
+    }
+
+    /// Gives the files that are made from now on times of birth, which begin at `nanos`.
+    pub fn keep_births(&self, nanos: u64) {
+        self.0.lock().next_birth = Some(nanos);
+    }
+
+    /// Gives every file this time of birth.
+    pub fn garble_births(&self, nanos: u64) {
+        self.0.lock().names.values().for_each(|inode| inode.lock().born = Some(nanos));
     }
 
     /// Makes every change and sync fail, once this many more have succeeded.
@@ -177,8 +190,10 @@ impl Disk for SimulatedDisk {
     }
 
     fn create(&self, name: &str) -> io::Result<Box<dyn File>> {
-        let inode = Inode::default();
-        self.operate()?.rename(vec![(name.into(), Some(inode.clone()))]);
+        let (mut platter, inode) = (self.operate()?, Inode::default());
+        inode.lock().born = platter.next_birth;
+        platter.next_birth = platter.next_birth.map(|nanos| nanos + 1);
+        platter.rename(vec![(name.into(), Some(inode.clone()))]);
         Ok(Box::new(SimulatedFile { disk: self.clone(), inode }))
     }
 
@@ -255,5 +270,9 @@ impl File for SimulatedFile {
         let _platter = self.disk.operate()?;
         self.inode.lock().sync();
         Ok(())
+    }
+
+    fn born(&self) -> Option<u64> {
+        self.inode.lock().born
     }
 }
