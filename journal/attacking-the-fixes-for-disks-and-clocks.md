@@ -37,8 +37,7 @@ By reading, unless a run is named.
 
 The arguments that the rest of A3 and P13 cannot be mended are sound: each gives two runs that the honest validators cannot tell apart.
 
-So is A7's, for the chain's time. But while that is ahead and stands still, a new draft outlives its review, and there is something to try for that.
-A cosigner could refuse a draft whose height is far ahead of its own clock. Today it reads no clock, on purpose, and a cosigner with a slow one would then sign nothing.
+So is A7's, for the chain's time. While that is ahead and stands still, [no new draft is signed](bug-A7-clock-jump.md#the-fix).
 
 Where `f` is 0, or `f` validators are down, moving one folder to another file system stops the chain until the override. Nothing tells a move from an old backup.
 With `f` validators silent, a clock that is an hour slow at the chain's very first start holds it up for an hour, or until it is put right.
@@ -57,3 +56,22 @@ With `f` validators silent, a clock that is an hour slow at the chain's very fir
 | The figures, the model of keeping parcels, and `a_checkpoint_is_taken_from_the_only_honest_validator_that_is_ahead` | `extra_acks_percent = 0` | As strict: at four validators that is the old threshold, which is the harder one. |
 | The fixed history of the vectors | Other validators acknowledge each twin. | No fault test. Its check that every rare case occurs is unchanged. |
 | The simulator's judge | None. Its eavesdropper passes over the two new messages. | As strict. |
+
+## A second check
+
+Another independent check attacked the mends above. It found two bugs of availability, and none of safety.
+
+| What happened | Now | Test |
+| --- | --- | --- |
+| [A clock that was put right kept its validator silent for 30 s.](bug-clock-put-right.md) | A leap to the chain's own time has no trial. | `a_clock_that_leaps_to_the_time_of_the_chain` |
+| [A power cut on Btrfs could pass for a restored backup.](bug-lost-time-of-birth.md) | A time of birth that is ten years out says nothing. | `a_time_of_birth_that_a_power_cut_has_lost` |
+
+These held:
+
+- **A vertex as an answer,** by reading. One of the `f + 1` cited vertices is honest and was sent after an answer to this start's challenge, so no replay passes. Twins and changed answers
+  give the liars only their own `f`. They cannot take an answer back between its being read and its being counted.
+- **Making the watermark anew.** No test of crashes had reached it, since the simulated disk had no times of birth. `a_crash_at_any_step_of_making_the_watermark_anew_is_not_forgetting` now fails
+  each operation of a start and 35 rounds in turn, with and without a power cut. The simulator's own disks still have none.
+- **A clock that creeps ahead beside a liar,** and never leaps: `a_liar_and_a_clock_that_creeps_ahead_do_not_take_the_time_with_them`.
+- **The three restored tests,** by reading against 34ef07c. Both rollbacks cut only the time of birth from the watermark, which leaves what it then held. The model checks the old scene and the new one without the error.
+  The planted error itself is looked for only in the new one, since it does no harm in the old.

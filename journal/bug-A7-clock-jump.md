@@ -1,7 +1,7 @@
 # A7: A clock that was fast for a second left the chain's time a year ahead
 
 **State:** partly mended
-**Cost:** protocol and links change; availability: the chain waits up to 30 s after a quorum's clocks leap, and beside `f` dead for as long as the others' clocks differ at a start
+**Cost:** protocol and links change; availability: the chain waits up to 30 s after a quorum's clocks leap, and beside `f` dead for as long as the others' clocks differ at a start; a signer whose clock is over 2 s slow must reach a moving chain to sign a draft
 
 ## How it showed
 Two clocks of four were a year fast for two seconds. One of the two stands for a liar. When all were right again the chain's time was still a year ahead, and stood still.
@@ -34,11 +34,16 @@ acknowledgements from after it. So `f + 1` of a parcel's acknowledgements must b
 
 [An independent check](attacking-the-fixes-for-disks-and-clocks.md) found four bugs in the first form of these rules. Two let a batch commit a day after it had expired, and two stopped a chain with `f` dead validators and no liar.
 
+Where the time is stuck ahead all the same, a new draft would outlive its review. A signer cannot simply refuse a draft that is dated ahead of its own clock, since every draft is to
+a slow one, and a machine that is an hour slow must still trade. What tells the two apart is that a stuck time does not move. So if a draft is dated over 2 s ahead, the drafter and each
+cosigner take the latest time that `f + 1` validators offer, and sign only if they see a later one within 5 s.
+
 ## The test
-`crates/validator/tests/validator/clocks.rs`.
+`crates/validator/tests/validator/clocks.rs`, and `check/attacks/test_stuck_time.py` for the command and the Python package.
 
 ## What is left
 - If a quorum, liars included, starts with fast clocks or keeps them for over 30 s, the chain's time still goes ahead and stays there. No rule can mend that while time never falls:
   those validators see just what they would after a real stop of a year with `f` others dead, and then the time must follow them at once.
   `the_time_comes_back_after_a_quorum_has_started_with_fast_clocks` is expected to fail.
+- A draft that was signed before the time stopped still outlives its review, until a signer withdraws it. So can one whose signer hears only liars and validators that lag from before then.
 - A batch that validators took before it expired can still commit after a stall, at a time from before it. Nobody can know that a stall will come between a vertex and its commit.

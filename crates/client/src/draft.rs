@@ -47,6 +47,14 @@ pub enum DraftError {
         /// What the cosigner allows.
         longest: Duration,
     },
+    /// The chain's time is this far ahead of this machine's clock, and stands still.
+    #[error(
+        "the chain's time is {} s ahead of this machine's clock and was not seen to move, so a \
+         draft might not expire. If this clock is slow, put it right; otherwise sign no draft until \
+         the chain's time moves again",
+        .0.as_secs()
+    )]
+    TimeStandsStill(Duration),
     /// It has no certified time, so nothing shows how long it can be held.
     #[error("it does not prove the chain's time, so nothing shows how long it could be kept")]
     Undated,
@@ -140,7 +148,7 @@ impl Draft {
     ///
     /// This is measured from the certified height that it carries, which is in the past. So it is
     /// a bound whatever this machine's clock says, and a drafter that picks an old height only makes
-    /// its draft look longer.
+    /// its draft look longer. It is in the chain's time, so nothing is signed while that is stuck ahead.
     pub fn life(&self, chain: &Chain) -> Result<Option<Duration>, DraftError> {
         let (terms, Some(read)) = (self.batch.terms(), &self.nonces) else { return Ok(None) };
         read.verify(chain, terms.venue).map_err(DraftError::FalseTime)?;

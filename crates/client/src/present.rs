@@ -10,12 +10,16 @@ use std::time::Duration;
 use futures_util::TryFutureExt;
 use tidewater_types::api::Code;
 use tidewater_types::{CertifiedHeader, Height, Timestamp};
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
-use crate::{Client, Error, Fault, Remote, sender};
+use crate::{Client, DraftError, Error, Fault, Remote, sender};
 
 /// An honest validator says that it lacks a height only after waiting for it. A liar need not wait.
 const PAUSE_AFTER_NOT_HELD: Duration = Duration::from_millis(200);
+/// How far the chain's time may be ahead of this machine's clock, and need no second look.
+const CLOCK_SLACK: Duration = Duration::from_secs(2);
+/// How long the chain's time is watched before it counts as standing still.
+const MOVES_WITHIN: Duration = Duration::from_secs(5);
 
 impl Client {
     /// A header at or above every height that was final when this was called.
@@ -43,6 +47,23 @@ impl Client {
             return Err(Error::NotCurrent { height, age_ms: sender::now().since(timestamp) });
         };
         Ok(std::cmp::max_by_key(vouched, fresh, |certified| certified.header.height))
+    }
+
+    /// Refuses a draft that is dated `time`, if the chain's time is stuck ahead, where nothing expires.
+    ///
+    /// To a slow clock every chain seems to be ahead. But then its time moves.
+    pub(crate) async fn check_time_moves(&self, time: Timestamp) -> Result<(), Error> {
+        let ahead = Duration::from_millis(time.since(sender::now()));
+        if ahead <= CLOCK_SLACK {
+            return Ok(());
+        }
+        // The drafter chose `time`, and may have taken it from before the chain's time stopped.
+        let time = time.max(self.header_of_an_honest_validator().await?.header.timestamp);
+        let later = self.ask(Height(0), |remote| self.header_stamped_after(time, remote));
+        match timeout(MOVES_WITHIN, later).await {
+            Ok(Ok(_)) => Ok(()),
+            _ => Err(DraftError::TimeStandsStill(ahead).into()),
+        }
     }
 
     /// The highest of the latest headers of `f + 1` validators.

@@ -93,6 +93,7 @@ impl Venue {
         } else if let Some(batch) = earlier.filter(still_serves) {
             Draft::dated(batch.clone(), read)
         } else {
+            self.client().check_time_moves(time).await?;
             let sender = &self.0.sender;
             let terms = sender.terms(*Nonce::all_of(id).start(), later_by(time, valid_for));
             let part = Some(Part { numbers, ..trade.part(digest, &cuts[0]) });
@@ -104,7 +105,8 @@ impl Venue {
         Ok(draft)
     }
 
-    /// Signs another venue's draft, and gives it back with that signature. This asks nobody.
+    /// Signs another venue's draft, and gives it back with that signature. This asks nobody, unless
+    /// the draft is dated ahead of this machine's clock: the chain's time must then be seen to move.
     ///
     /// **The signature lends the batch every right of this venue**, so first see that its
     /// transactions are what was agreed. The draft must use up `id`, so of all that you ever sign
@@ -133,6 +135,8 @@ impl Venue {
                 _ => return Err(DraftError::AnotherBatch.into()),
             }
             consent.check(draft, chain)?;
+            let dated = draft.nonces.as_ref().ok_or(DraftError::Undated)?;
+            self.client().check_time_moves(dated.certified.header.timestamp).await?;
             self.record_signed(id, vec![batch.clone()]).await?;
         }
         Ok(Draft { batch, ..draft.clone() })

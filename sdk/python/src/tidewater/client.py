@@ -34,6 +34,9 @@ PAGE_BYTES = 4 << 20
 PAGE_WAIT_MS = 500
 READS_AT_ONCE = 16
 MAX_RECORD_BYTES = 256 << 20
+LATEST = "headers/latest"
+CLOCK_SLACK_MS = 2000  # How far the chain's time may be ahead of this machine's clock with no second look.
+MOVES_WITHIN_S = 5  # How long the chain's time is watched before it counts as standing still.
 
 
 class Client:
@@ -92,29 +95,53 @@ class Client:
         And whatever the clocks say, it is no lower than the latest headers of f + 1 validators.
         That takes about as long as a commit. On a stalled chain it raises `NotCurrentError`.
         """
-        called_at_ms, path = time.time_ns() // 1_000_000, "headers/latest"
-
-        async def ask(min_height: int, validator: int, time_limit_s: float) -> Header:
-            verify = partial(self._read_header, min_height)
-            return await self._ask(path, min_height, verify, validator, time_limit_s)
-
-        async def follow(validator: int, time_limit_s: float) -> Header:
-            async with asyncio.timeout(time_limit_s):
-                while (
-                    header := await ask(self.height + 1, validator, time_limit_s)
-                ).timestamp_ms <= called_at_ms:
-                    pass
-                return header
-
-        enough = self.genesis.max_faulty + 1
-        offered = await self._validators.answers(f"/v1/{path}", enough, partial(ask, self.height))
-        highest = max(offered, key=lambda header: header.height)
+        called_at_ms = time.time_ns() // 1_000_000
+        highest = await self._header_of_an_honest_validator()
         if highest.timestamp_ms > called_at_ms:
             return highest
         try:
-            return await self._validators.first_answer(f"/v1/{path}", follow)
+            return await self._header_stamped_after(called_at_ms)
         except UnansweredError as error:
             raise NotCurrentError(self.height) from error
+
+    async def require_moving_time(self, time_ms: int) -> None:
+        """Refuses a draft that is dated `time_ms`, if the chain's time is stuck ahead, where nothing expires.
+
+        To a slow clock every chain seems to be ahead. But then its time moves.
+        """
+        ahead_ms = time_ms - time.time_ns() // 1_000_000
+        if ahead_ms <= CLOCK_SLACK_MS:
+            return
+        # The drafter chose the time, and may have taken it from before the chain's time stopped.
+        time_ms = max(time_ms, (await self._header_of_an_honest_validator()).timestamp_ms)
+        try:
+            await asyncio.wait_for(self._header_stamped_after(time_ms), MOVES_WITHIN_S)
+        except (TimeoutError, UnansweredError) as error:
+            raise InvalidError(
+                f"the chain's time is {ahead_ms // 1000} s ahead of this machine's clock and was not seen to "
+                f"move, so a draft might not expire. If this clock is slow, put it right; otherwise sign no "
+                f"draft until the chain's time moves again"
+            ) from error
+
+    async def _latest_header(self, min_height: int, validator: int, time_limit_s: float) -> Header:
+        verify = partial(self._read_header, min_height)
+        return await self._ask(LATEST, min_height, verify, validator, time_limit_s)
+
+    async def _header_of_an_honest_validator(self) -> Header:
+        enough, ask = self.genesis.max_faulty + 1, partial(self._latest_header, self.height)
+        offered = await self._validators.answers(f"/v1/{LATEST}", enough, ask)
+        return max(offered, key=lambda header: header.height)
+
+    async def _header_stamped_after(self, time_ms: int) -> Header:
+        async def follow(validator: int, time_limit_s: float) -> Header:
+            async with asyncio.timeout(time_limit_s):
+                while (
+                    header := await self._latest_header(self.height + 1, validator, time_limit_s)
+                ).timestamp_ms <= time_ms:
+                    pass
+                return header
+
+        return await self._validators.first_answer(f"/v1/{LATEST}", follow)
 
     async def account(self, account: int, *, at_least: int | None = None) -> AccountRead:
         require(0 <= account < 1 << 32, f"{account} is not an account's number")

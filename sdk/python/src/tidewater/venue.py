@@ -168,6 +168,8 @@ class Venue:
         require(len(given) > 0 and len(trade.cuts) == 1, "a trade must be one batch, and not an empty one")
         part = Part(trade.digest, CYCLE_NONCES - len(given), tuple(numbers.values()))
         content, read = wire.listed(trade.cuts[0]), await self._client.latest_nonces(self.number)
+        if read.first_used(nonces_of(number)) is None:
+            await self._client.require_moving_time(read.header.timestamp_ms)
 
         def sign() -> Batch | Taker | int:
             """Or what has taken the id, or a nonce of it that is used."""
@@ -221,15 +223,27 @@ class Venue:
         draft whose `life_s` is over `longest_s`. Unless you allow them, it also refuses one with an `after`,
         which commits when the drafter chooses, and a second draft under the id, which is a new option at
         the old price. Only the journal knows that a draft is the second.
+
+        This asks nobody, unless the draft is dated ahead of this machine's clock: the chain's time must then
+        be seen to move.
         """
         number = parse_id(trade_id)
         batch = self._sender.cosign(draft.batch)
         self._require_names(batch, number)
 
-        def record() -> None:
+        def is_known() -> bool:
             known = self._known(number)
-            if any(one.digest == batch.digest for one in [*known.signed, *(t.batch for t in known.takers)]):
+            return any(
+                one.digest == batch.digest for one in [*known.signed, *(t.batch for t in known.takers)]
+            )
+
+        if draft.nonces and not await self._on_thread(is_known):
+            await self._client.require_moving_time(draft.nonces.header.timestamp_ms)
+
+        def record() -> None:
+            if is_known():
                 return
+            known = self._known(number)
             if known.takers:
                 is_paid = isinstance(known.takers[0].answer_for_trade(number, batch.content), Receipt)
                 fate = "paid by another draft" if is_paid else "withdrawn"
