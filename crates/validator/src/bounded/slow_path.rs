@@ -12,6 +12,7 @@
 //! validator's latest vertex is delivered if a round stays held up, and then anyone may cite it.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeBounds;
 use std::time::Duration;
 
 use tidewater_consensus::{Citation, Graph, Slot};
@@ -158,6 +159,14 @@ impl SlowPath {
     /// All that we have said of uncollected vertices, for peers that may have missed it.
     pub(crate) fn said(&self) -> impl Iterator<Item = Message> {
         self.said.in_parts().map(Message::Words)
+    }
+
+    /// The part of that which speaks of these `rounds`.
+    pub(crate) fn said_of(&self, rounds: impl RangeBounds<Round>) -> Vec<Message> {
+        let is_meant = |citation: &Citation| rounds.contains(&citation.slot.round);
+        let [echoes, vouches] = [&self.said.echoes, &self.said.vouches]
+            .map(|all| all.iter().copied().filter(is_meant).collect());
+        Words { echoes, vouches }.in_parts().map(Message::Words).collect()
     }
 
     /// Takes our own words from the log.

@@ -1,5 +1,7 @@
 //! Bounded history on real validators: convictions, the stock of twins, and the slow path.
 
+use std::collections::BTreeSet;
+
 use tidewater_consensus::{Citation, Draft, Equivocation, Vertex};
 use tidewater_types::{Effort, ValidatorId};
 use tidewater_validator::thresholds::{CONVICTION_PERIOD_ROUNDS, twin_stock};
@@ -91,11 +93,28 @@ fn with_more_than_f_convicted_rounds_go_on_by_the_slow_path_or_else_by_the_opera
     }
 }
 
-/// Validator 5 is needed for every quorum. It rests on more hidden history than an honest validator would, as one does
-/// if those who made that history public for it have since lost their disks.
 #[test]
 fn a_vertex_that_never_looks_honest_is_made_public_once_the_rounds_have_stood_still_for_long() {
-    let (mut network, honest, _) = honest_of(7);
+    let (mut network, top) = needing_a_heavy_vertex(false);
+    network.run_ms(8000);
+    assert!(network.proposals(top + 1).is_empty());
+    network.run_ms(3000);
+    assert_eq!(network.proposals(top + 1).len(), 4);
+}
+
+#[test]
+fn with_the_operators_override_it_is_cited_at_once() {
+    let (mut network, top) = needing_a_heavy_vertex(true);
+    network.run_ms(1000);
+    assert_eq!(network.proposals(top + 1).len(), 4);
+}
+
+/// Validator 5 is needed for every quorum. Its vertex of the round that is returned rests on more hidden history than
+/// an honest validator's would, as one does if those who made that history public for it have since lost their disks.
+fn needing_a_heavy_vertex(is_lifted: bool) -> (Network, u64) {
+    let (mut network, honest) = (Network::of(7), 0..5);
+    network.lift_history_bound = is_lifted;
+    honest.clone().for_each(|id| network.start(id));
     network.run_ms(1500);
     network.link(4, false);
     network.run_ms(500);
@@ -116,10 +135,7 @@ fn a_vertex_that_never_looks_honest_is_made_public_once_the_rounds_have_stood_st
     // It also helps to make the other four's public.
     let others = Vec::from_iter(network.proposals(top).iter().map(Vertex::citation));
     network.tell(5, 0..4, Message::Words(Words { echoes: others.clone(), vouches: others }));
-    network.run_ms(8000);
-    assert!(network.proposals(top + 1).is_empty());
-    network.run_ms(3000);
-    assert_eq!(network.proposals(top + 1).len(), 4);
+    (network, top)
 }
 
 #[test]
@@ -305,4 +321,35 @@ fn in_a_stall_words_are_repeated_to_a_few_peers_at_a_time_in_turn() {
         Vec::from_iter(words.map(|(_, to, _)| to))
     });
     assert_eq!(told, [[1, 2], [3, 4], [5, 6], [1, 2]]);
+}
+
+/// A validator that was far behind has dropped the words of the latest rounds, and may need a quorum's to sign again.
+/// Here the older words alone fill a second's allowance, as they do at 150 validators after ten minutes of lockstep.
+#[test]
+fn the_words_of_the_last_rounds_do_not_wait_behind_those_of_a_long_stall() {
+    const TOP: u64 = 14;
+    let mut network = Network::of(7);
+    network.tuning.serving.burst = 1000;
+    network.start(0);
+    let answer = Message::Answer { challenge: [1; 8], forgotten: false, mine: None, yours: None };
+    (1..5).for_each(|peer| network.say(peer, 0, answer.clone()));
+    let mut vertices = Vec::new();
+    for round in 1..=TOP {
+        vertices = network.round(round, 1..7, &vertices);
+        network.publish(&vertices, 0..1);
+        let spoken_of = if round < TOP - 1 { &vertices[..] } else { &vertices[..1] };
+        let vouches = Vec::from_iter(spoken_of.iter().map(Vertex::citation));
+        let words = Message::Words(Words { echoes: Vec::new(), vouches });
+        (1..5).for_each(|peer| network.say(peer, 0, words.clone()));
+        network.run_ms(10);
+    }
+    network.run_ms(1000);
+    let mut told_within = |ms, round| {
+        network.overhear();
+        network.run_ms(ms);
+        let tells = |it: &Message| matches!(it, Message::Words(words) if words.vouches.iter().any(|vouch| vouch.slot.round.0 == round));
+        let told = network.overhear().into_iter().filter(|(.., it)| tells(it));
+        BTreeSet::from_iter(told.map(|(_, to, _)| to)).len()
+    };
+    assert_eq!([told_within(2000, TOP), told_within(6000, 1)], [6, 6]);
 }
