@@ -16,7 +16,7 @@ so an attacker could choose whom to corrupt years ahead.
 - **[Lockstep](../docs/protocol.md#advancing-rounds)** replaces the slowing of rounds. It keeps an even pace for a whole rotation, and the graph holds that many more rounds.
 - **The rotation is one cycle,** and no longer a new shuffle every `n` rounds. A cycle of `n > 3f` always has three honest leaders in a row, so `n + 2` rounds are enough.
   With the shuffles no number was proved, and the longest stretch that was found was 198 rounds at 150.
-- **Its order is drawn** from the digest of the first anchor, and again every 1,024 rounds. Liars that are chosen before a draw lead `k` turns in a row once in `3ᵏ` times.
+- **Its order is drawn** from the digest of the first anchor, and again every 1,024 rounds. Liars that are chosen before a draw lead `k` turns in a row at one place in `3ᵏ`.
 
 The first case now keeps a batch waiting for 3.6 s.
 
@@ -34,5 +34,6 @@ What we weighed and left:
 An attacker that can corrupt validators of its choice within two minutes of a draw still stalls the chain, for three rounds of 2.9 s for each liar. It then resumes.
 In the simulator a cycle waited 78 s at 31 validators. By arithmetic it is about seven minutes at 150. `liars_that_are_chosen_after_the_draw_keep_no_cycle_waiting_for_long` is expected to fail.
 
-A lying leader whose anchor makes a draw can also try digests, and gets one more turn for each threefold of its work. A million tries give about 12 turns, which is 85 s. No liar does that yet.
+Liars that are both primaries need corrupt nobody more. They know the order for two minutes, and choose when to strike. By arithmetic, at 150 the best place in one draw gives
+about four turns, or 20 s, and the best in an hour about seven, or 45 s. A lying leader whose anchor makes a draw can also try digests, and gets one more turn for each threefold of its work. A million tries give about 12 turns, which is 85 s. No liar does that yet.
 Only an order that nobody can foresee or grind, such as a threshold coin, would end both.

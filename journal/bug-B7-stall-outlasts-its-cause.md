@@ -1,7 +1,7 @@
 # B7: With more than `f` convicts and lost disks, a stall lasted until operators stepped in
 
 **State:** mended
-**Cost:** in a stall of over 10 s, liars can have their hidden first vertices made public, and 61 kB of twins for each second of it
+**Cost:** in a stall of over 10 s, liars can have their hidden first vertices made public, and 184 kB of twins for each second of it
 
 ## How it showed
 Two validators of four had once signed twins, as after old copies of their disks were restored, and now behaved. The rounds stopped for good. A test pinned that,
