@@ -17,6 +17,7 @@ Every limit was for one peer, and none was for all together. A link held 2 MiB o
 
 ## The test
 `all_four_lanes_together_hold_one_large_message…` and `peers_that_read_nothing_have_only_a_total…`, in `tidewater-transport`.
+The same 49 liars, each with the one long message that it may now leave unfinished and with four answers unread, took the node from 180 MB to 276.
 
 ## What is left
 [The limits still add up](../docs/operations.md#memory) to about 1.6 GB, where the target is 800 MB. That is arithmetic: no liar of ours fills them all.
