@@ -11,6 +11,7 @@
 //! bodies only, the unused end of each write's last block included.
 
 use std::io;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use bytes::Bytes;
 use tidewater_types::{Wire, wire_struct};
@@ -204,13 +205,14 @@ pub(crate) struct BlockReader {
     file: Box<dyn File>,
     checksum: Checksum,
     blocks: u64,
+    has_failed: AtomicBool,
 }
 
 impl BlockReader {
     pub(crate) fn open(disk: &dyn Disk, name: Name) -> io::Result<Self> {
         let file = disk.open(&name.to_string())?;
         let blocks = file.size()? / PAGE_BYTES as u64;
-        Ok(Self { file, checksum: Checksum::of_file(name), blocks })
+        Ok(Self { file, checksum: Checksum::of_file(name), blocks, has_failed: false.into() })
     }
 
     /// How many whole blocks the file had when it was opened.
@@ -220,6 +222,11 @@ impl BlockReader {
 
     pub(crate) fn file_bytes(&self) -> u64 {
         self.blocks * PAGE_BYTES as u64
+    }
+
+    /// Whether the disk has refused to read some block. Unlike a bad checksum, that may pass.
+    pub(crate) fn has_failed(&self) -> bool {
+        self.has_failed.load(Relaxed)
     }
 
     /// Shows `visit` each block of a range, or `None` for one that is damaged.
@@ -235,6 +242,9 @@ impl BlockReader {
             let all_read = self.file.read_at(first * PAGE_BYTES as u64, &mut pages).is_ok();
             for (number, page) in (first..).zip(pages.chunks_mut(PAGE_BYTES)) {
                 let read = all_read || self.file.read_at(number * PAGE_BYTES as u64, page).is_ok();
+                if !read {
+                    self.has_failed.store(true, Relaxed);
+                }
                 visit(number, read.then(|| self.checksum.check(number, page)).flatten());
             }
         }

@@ -26,6 +26,7 @@ struct Platter {
     capacity_bytes: Option<u64>,
     /// How many more changes and syncs succeed.
     operations_left: Option<u64>,
+    fails_reads: bool,
 }
 
 #[derive(Default)]
@@ -53,6 +54,11 @@ impl SimulatedDisk {
     /// Makes every change and sync fail, once this many more have succeeded.
     pub fn fail_after(&self, operations: u64) {
         self.0.lock().operations_left = Some(operations);
+    }
+
+    /// Makes every read fail, or work again.
+    pub fn fail_reads(&self, fails: bool) {
+        self.0.lock().fails_reads = fails;
     }
 
     /// Leaves room for only this many more bytes.
@@ -219,6 +225,9 @@ impl File for SimulatedFile {
     }
 
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
+        if self.disk.0.lock().fails_reads {
+            return Err(io::Error::other("the disk cannot be read"));
+        }
         let contents = self.inode.lock();
         let found = contents.bytes.get(offset as usize..).and_then(|rest| rest.get(..buffer.len()));
         buffer.copy_from_slice(found.ok_or(io::ErrorKind::UnexpectedEof)?);
