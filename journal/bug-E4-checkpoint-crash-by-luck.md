@@ -14,5 +14,8 @@ The first counted jobs only while the validator was still catching up, and by th
 The first now crashes after 0 to 7 jobs whatever the phase, on 12 seeds each, and demands the crash in every one. The second keeps its 8 seeds
 of random damage, and adds 8 that lose a segment, each of which must lack heights and mend them. No bug of the system hid behind either.
 
+[An independent check](attacking-the-fixes-for-the-api-and-the-store.md) gave each back a demand that it had lost: that the first three crashes come while the validator is catching up, and
+that damage *within* a segment is found and mended, on 8 more seeds.
+
 ## The test
 Those two, in `crates/sim/tests/sim/how_others_broke.rs`.
