@@ -13,12 +13,12 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tidewater_types::Wire;
 use tidewater_types::api::{BINARY, Code};
-use tokio::sync::mpsc;
+use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, timeout_at};
 
 use super::Refusal;
 use super::limits::{Pool, SMALL_RESPONSE_BYTES};
-use super::quota::Quota;
+use super::quota::{Quota, guarded};
 
 /// About how much longer a value is in JSON than in binary.
 pub(super) const JSON_EXPANSION: usize = 4;
@@ -83,12 +83,21 @@ impl Format {
         }
         let bytes = encoded.len();
         drop(encoded);
-        // A party may have thousands of these waiting for its turn, and a receipt can be a megabyte.
-        let held = (bytes > SMALL_RESPONSE_BYTES).then(|| quota.hold(Pool::ResponseBytes, bytes));
-        match held.transpose() {
-            Ok(_held) => json(quota, JSON_EXPANSION * bytes, value).await,
-            Err(refusal) => refusal.into_response(),
-        }
+        json_read(quota, bytes, value).await
+    }
+}
+
+/// Writes the answer to a read, which takes about `bytes` meanwhile. A party may have thousands of these
+/// waiting for its turn, so a large one is charged to it.
+pub(super) async fn json_read(
+    quota: &Quota,
+    bytes: usize,
+    value: impl Serialize + Send + 'static,
+) -> Response {
+    let held = (bytes > SMALL_RESPONSE_BYTES).then(|| quota.hold(Pool::ResponseBytes, bytes));
+    match held.transpose() {
+        Ok(_held) => json(quota, JSON_EXPANSION * bytes, value).await,
+        Err(refusal) => refusal.into_response(),
     }
 }
 
@@ -125,6 +134,20 @@ impl Chunks {
     /// Sends a chunk, or returns `None` if the reader has gone, or has left too much unread.
     pub async fn send(&self, chunk: Vec<u8>) -> Option<()> {
         self.0.send(self.1.hold_response(chunk.into()).ok()?).await.ok()
+    }
+
+    /// Sends a chunk that the reader is owed, however much it holds. One that is beyond its share counts
+    /// against its next requests, and must have gone before this returns.
+    pub async fn send_owed(&self, chunk: Vec<u8>) -> Option<()> {
+        let chunk = Bytes::from(chunk);
+        if let Ok(held) = self.1.hold_response(chunk.clone()) {
+            return self.0.send(held).await.ok();
+        }
+        let held = self.1.overdraw(Pool::Requests, chunk.len().div_ceil(SMALL_RESPONSE_BYTES));
+        let (going, gone) = oneshot::channel::<()>();
+        self.0.send(guarded(chunk, (held, going))).await.ok()?;
+        _ = gone.await;
+        Some(())
     }
 }
 

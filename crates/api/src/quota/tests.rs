@@ -2,6 +2,7 @@
 
 use std::net::Ipv4Addr;
 
+use tidewater_types::api::MAX_REQUEST_BYTES;
 use tokio::task::JoinSet;
 
 use super::*;
@@ -60,6 +61,20 @@ fn a_member_is_served_though_others_have_filled_every_pool() {
         let _large = class.quota(venue(0)).hold(pool, size / 2).unwrap();
         assert!(class.quota(venue(0)).hold(pool, 1).is_err());
     }
+}
+
+#[test]
+fn a_venue_can_send_the_largest_request_though_others_leave_bodies_unfinished() {
+    const CHUNK_BYTES: usize = 16 << 10;
+    let class = members();
+    let receive = |number, bytes: usize| {
+        let mut body = class.quota(venue(number)).hold(Pool::BodyBytes, 0).ok()?;
+        (0..bytes / CHUNK_BYTES).try_for_each(|_| body.grow(CHUNK_BYTES)).ok().map(|()| body)
+    };
+    let fill = |number| std::iter::from_fn(move || receive(number, CHUNK_BYTES));
+    let _unfinished = Vec::from_iter((1..8).flat_map(fill));
+    assert!(receive(0, MAX_REQUEST_BYTES).is_some());
+    assert!(receive(0, MAX_REQUEST_BYTES + CHUNK_BYTES).is_none());
 }
 
 #[tokio::test(start_paused = true)]

@@ -15,15 +15,20 @@ use tokio::time::{Instant, Sleep, sleep_until};
 
 use super::session::Session;
 
+/// A connection gives way to the others after this many bytes, which may be 1,800 frames of HTTP/2.
+const TURN_BYTES: usize = 16 << 10;
+
 pub(super) struct Metered {
     socket: TcpStream,
     session: Arc<Session>,
     pause: Pin<Box<Sleep>>,
+    /// What has been read since it last gave way.
+    turn_bytes: usize,
 }
 
 impl Metered {
     pub fn new(socket: TcpStream, session: Arc<Session>) -> Self {
-        Self { socket, session, pause: Box::pin(sleep_until(Instant::now())) }
+        Self { socket, session, pause: Box::pin(sleep_until(Instant::now())), turn_bytes: 0 }
     }
 }
 
@@ -33,6 +38,11 @@ impl AsyncRead for Metered {
         context: &mut Context<'_>,
         buffer: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
+        if self.turn_bytes >= TURN_BYTES {
+            self.turn_bytes = 0;
+            context.waker().wake_by_ref();
+            return Poll::Pending;
+        }
         if let Some(until) = self.session.unheard_until() {
             // A quiet socket needs no timer, and a party may have a thousand.
             ready!(self.socket.poll_read_ready(context))?;
@@ -41,7 +51,9 @@ impl AsyncRead for Metered {
         }
         let before = buffer.filled().len();
         ready!(Pin::new(&mut self.socket).poll_read(context, buffer))?;
-        self.session.transferred(buffer.filled().len() - before);
+        let read = buffer.filled().len() - before;
+        self.turn_bytes += read;
+        self.session.transferred(read);
         Poll::Ready(Ok(()))
     }
 }

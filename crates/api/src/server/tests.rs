@@ -190,6 +190,58 @@ async fn one_address_cannot_keep_the_other_strangers_waiting_with_requests_that_
     timeout(Duration::from_secs(1), other.turn()).await.expect("it waited in line");
 }
 
+#[tokio::test(start_paused = true)]
+async fn a_venue_pays_for_a_flood_of_requests_with_no_credential_on_its_connection() {
+    let (server, header) = (server(), authorization());
+    let session = Session::new(server.clone(), Party::at(REMOTE.into()));
+    let credential = header.strip_prefix("Authorization: ").unwrap().trim();
+    let headers = [(AUTHORIZATION, credential.parse().unwrap())].into_iter().collect();
+    let venue = session.caller(&headers).quota;
+    assert_eq!(venue.party(), Party::Venue(VenueId(1)));
+
+    // As through a proxy, a stranger's ordinary requests cost the venue nothing.
+    let ask = |count| (0..count).for_each(|_| drop(session.caller(&Default::default())));
+    ask(2500);
+    assert!(venue.in_debt_until().is_none());
+    ask(10_000);
+    assert!(venue.in_debt_until().is_some());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_venue_pays_for_the_time_that_its_connection_takes_with_frames_that_ask_nothing() {
+    let (server, header) = (server(), authorization());
+    let session = Session::new(server.clone(), Party::at(REMOTE.into()));
+    let credential = header.strip_prefix("Authorization: ").unwrap().trim();
+    let headers = [(AUTHORIZATION, credential.parse().unwrap())].into_iter().collect();
+    let venue = session.caller(&headers).quota;
+
+    // This pipe charges nothing for bytes, and the paused clock earns the venue nothing.
+    let (mut ours, theirs) = tokio::io::duplex(1 << 20);
+    tokio::spawn(async move { converse(theirs, &session, Router::new()).await });
+    ours.write_all(b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n\0\0\0\x04\0\0\0\0\0").await.unwrap();
+    let of_no_known_type = b"\0\0\0\x77\0\0\0\0\0".repeat(100_000);
+    for _ in 0..300 {
+        ours.write_all(&of_no_known_type).await.unwrap();
+        if venue.in_debt_until().is_some() {
+            return;
+        }
+    }
+    panic!("thirty million frames cost it nothing");
+}
+
+#[tokio::test]
+async fn a_connection_that_always_has_more_to_read_lets_the_others_run() {
+    let listener = TcpListener::bind((LOCAL, 0)).await.unwrap();
+    let mut ours = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
+    let theirs = listener.accept().await.unwrap().0;
+    ours.write_all(&[0; 40 << 10]).await.unwrap();
+    theirs.readable().await.unwrap();
+    let mut socket = Metered::new(theirs, Session::new(server(), Party::Operator));
+    let read = || futures_util::FutureExt::now_or_never(socket.read(&mut [0; 1024]));
+    let at_once: usize = std::iter::from_fn(read).map(Result::unwrap).sum();
+    assert!(at_once <= 16 << 10, "{at_once}");
+}
+
 #[tokio::test]
 async fn a_flood_of_connections_leaves_descriptors_for_the_peer_port_and_the_log() {
     const DESCRIPTORS: usize = 700;

@@ -4,11 +4,13 @@ use std::time::Duration;
 
 use axum::body::Body;
 use axum::extract::Request;
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
 use hyper::service::Service;
 use hyper_util::service::TowerToHyperService;
-use tidewater_client::{LogStart, Options};
+use tidewater_client::{Fault, LogStart, Options};
 use tidewater_node::wall_clock;
-use tidewater_types::api::{Answer, BINARY, MAX_JSON_BATCHES, Progress, Reply};
+use tidewater_types::api::{Answer, BINARY, MAX_JSON_BATCHES, Progress, Reply, ReplyDecoder};
 use tidewater_types::*;
 
 use crate::network::*;
@@ -65,6 +67,70 @@ async fn a_batchs_own_receipts_stop_at_its_callers_share_of_the_memory() {
     let json = str::from_utf8(&json).unwrap();
     let [answered, pending] = ["committed", "pending"].map(|word| json.matches(word).count());
     assert!(answered > 0 && pending > 0, "{answered} receipts took {} bytes", json.len());
+}
+
+#[tokio::test]
+async fn reads_of_many_runs_of_nonces_stop_at_their_callers_share_of_the_memory() {
+    let network = Network::start().await;
+    let apart = |run: u64| network.sign(network.terms(2 * run), &[Transaction::Noop {}]);
+    network.submit(0, &Vec::from_iter((0..4000).map(apart)), WAIT).await;
+    let api = TowerToHyperService::new(tidewater_api::router(network.handle(0)));
+    // Each answer is dropped as soon as it is written, so only those that wait for that take memory.
+    let status = async |_| {
+        let request = Request::get("/v1/venues/0/nonces?proof=true").body(Body::empty());
+        api.call(request.unwrap()).await.unwrap().status()
+    };
+    eventually(async || {
+        let mut statuses = FuturesUnordered::from_iter((0..1500).map(status));
+        while let Some(status) = statuses.next().await {
+            if status == 429 {
+                return true;
+            }
+        }
+        false
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn a_liar_cannot_make_a_client_hold_much_more_than_a_true_answer_takes() {
+    let network = Network::start().await;
+    let liar = network.client().await.validator(ValidatorId(0));
+    let is_too_long = |fault| matches!(fault, Fault::Garbled(DecodeError::Invalid(what)) if what.starts_with("length"));
+
+    // A client asks every validator for these at once.
+    for status in [200, 503] {
+        network.set_manner(0, Manner::Bloats(status));
+        assert!(liar.health().await.is_err_and(is_too_long));
+        assert!(liar.latest_header().await.is_err_and(is_too_long));
+        assert!(liar.used_nonces(VenueId(0)).await.is_err_and(is_too_long));
+    }
+    network.set_manner(0, Manner::Bloats(200));
+    let mut log = liar.log(LogStart::Height(Height(1)), WAIT).await.unwrap();
+    assert!(log.next().await.is_err_and(is_too_long));
+}
+
+#[tokio::test]
+async fn a_batch_that_was_taken_gets_its_reply_though_its_caller_has_since_used_up_its_share() {
+    let network = Network::start().await;
+    let batch = network.sign(network.terms(0), &[pay(0, 1, 1)]);
+    let api = TowerToHyperService::new(tidewater_api::router(network.handle(0)));
+    // It stands by, so nothing is said until another validator is given the batch.
+    let request = Request::post("/v1/batches?hold_ms=10000&wait_ms=30000");
+    let request = request.header("Content-Type", BINARY).header("Accept", BINARY);
+    let body = Body::from(vec![batch.bytes().clone()].encode());
+    let waiting = api.call(request.body(body).unwrap()).await.unwrap();
+
+    let get = async || api.call(Request::get("/none").body(Body::empty()).unwrap()).await.unwrap();
+    let mut unread = vec![get().await];
+    while unread.last().unwrap().status() != 429 {
+        unread.push(get().await);
+    }
+    network.submit(1, std::slice::from_ref(&batch), WAIT).await;
+    let mut replies = ReplyDecoder::new(vec![batch]);
+    let first = waiting.into_body().into_data_stream().next().await;
+    replies.push(&first.expect("the response is empty").unwrap());
+    assert!(replies.pop().unwrap().is_some());
 }
 
 #[tokio::test]

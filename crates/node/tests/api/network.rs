@@ -47,6 +47,8 @@ pub enum Manner {
     Lags(Duration),
     /// Serves one height of the true log at once, and ends the response two seconds later.
     Lingers,
+    /// Answers everything with this status and a megabyte, which begins a frame of 256 MiB.
+    Bloats(u16),
     /// Answers every read of venue 0's nonces as it answered the first, which is kept here.
     Stale(Option<&'static [u8]>),
     /// The same for every submission.
@@ -309,6 +311,10 @@ async fn behave(
             let end = async { tokio::time::sleep(Duration::from_secs(2)).await };
             let chunks = stream::iter([body]).chain(stream::once(end).map(|()| Bytes::new()));
             Response::from_parts(head, Body::from_stream(chunks.map(Ok::<_, Infallible>)))
+        }
+        (Manner::Bloats(status), _) => {
+            let body = (256u32 << 20).to_le_bytes().repeat(1 << 18);
+            (StatusCode::from_u16(status).unwrap(), body).into_response()
         }
         (Manner::Stale(Some(first)), "/v1/venues/0/nonces") => first.into_response(),
         (Manner::Stale(None), "/v1/venues/0/nonces") => {
