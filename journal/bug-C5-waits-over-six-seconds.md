@@ -1,0 +1,30 @@
+# C5: Liars can make a cycle wait for longer than 6 s
+
+**State:** partly mended
+**Cost:** none beyond that of lockstep
+
+## How it showed
+On real processes at 150 validators, the longest cycle took 7.9 s under `spoil`, and 6.1 s under a mix of the first eight liars.
+
+```sh
+tidewater-lab generate spoil w --seed 7106 --seconds 60
+```
+
+## The cause
+By reading: the liars delay one honest vote in every third round, and the wait grows by 340 ms a round until it outlasts that. On one loaded machine that takes several rounds. The run itself was not traced.
+
+## The fix
+Skipped rounds no longer lengthen the wait, a leader that has failed is not waited for, and [lockstep](bug-B4-halt-after-an-absence.md) ends what the growing wait does not.
+
+We also tried letting the wait grow to 1 s only, since a lying leader can use all of it. In the simulator `spoil` and `seesaw` then took at most 3.7 s at 64 to 150 validators, in runs of 9 to 12 s.
+But on 150 real processes and a busy machine `spoil` took 27 s, which is about as long as the pause of lockstep takes to grow. So that was undone.
+
+## The test
+`heights_go_on` holds `spoil` and `seesaw` to 5 s.
+
+## What is left
+**The first case is not shown to be mended.** It has not been run again on an idle machine.
+
+Six seconds is not a bound. Once liars have left the scheduled slots undecided, the stall goes on for as long as every third leader of the rotation is a liar. A third of the validators, picked at random, lead three such turns about once in 27 times.
+A cycle then waited 14 s or more at 31 validators. `liars_that_happen_to_lead_three_turns_keep_no_cycle_waiting_for_long` is expected to fail.
+The pause cannot stay short meanwhile, since a validator cannot tell a lying leader from an honest one whose votes the liars delay.
