@@ -37,3 +37,7 @@ if no peer serves a vertex at all, the collection round passes it within 32 roun
 - `an_answer_that_takes_seconds_is_still_taken`, `the_next_height_is_asked_of_twice_as_many…` and `heights_do_not_wait_for_a_checkpoint…` are beside `catch_up`.
 
 On real processes at 150, `combined` with seed 8208 then kept every promise through all five episodes. Validator 95, which had never come back, was running 8 s after it began to catch up.
+With seed 8204 every validator also came back after each episode, but that run was stopped before its record was judged.
+
+`pause` with seed 7103, for 60 s at 20 million accounts, passed with 585 MB. The 49 were current after 9 to 19.4 s, so its target of 15 s was missed. Those are one run each, on a machine that had no core to spare.
+Ten minutes away has not been run at 150.
