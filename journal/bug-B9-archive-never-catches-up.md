@@ -12,7 +12,7 @@ Once one peer lacked the next height, only that height was asked for, of each pe
 so each height cost a walk round the committee.
 
 ## The fix
-An archive first asks the peers whose last answer had true heights, and asks for a whole range. A peer that lacks them, lies or times out
+An archive first asks the peers whose last answer was [full of true heights](bug-liars-keep-an-archive-behind.md), and asks for a whole range. A peer that lacks them, lies or times out
 loses that place. The same cases now give 12 to 43 heights a second.
 
 ## The test

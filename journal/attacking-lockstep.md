@@ -1,0 +1,60 @@
+# Attacking lockstep and catching up
+
+Someone with no part in [lockstep](bug-B4-halt-after-an-absence.md) or in [the new catching up](bug-B8-catching-up.md) tried for 40 minutes to halt the heights with `f` liars. They read the code against
+[the argument](../docs/protocol.md#why-it-is-live) first, and then wrote liars for what looked weak. **They succeeded,** so someone new should try again.
+
+## What broke
+| Hole | Shown at | Caused by |
+| --- | --- | --- |
+| [Liars that claim every height stop the heights for ever](bug-boasts-stop-the-parcels.md) | 7 and 16 validators. Nothing in it depends on the size. | The fix for B8 |
+| [Liars keep an archive behind for ever](bug-liars-keep-an-archive-behind.md) | One archive among 150 | The fix for B9 |
+| [After a long stall, the words that a round needs wait their turn](bug-recent-words-wait-their-turn.md) | One validator | Lockstep |
+
+All three are mended. The first was a gap in step 6 of the argument, which took it that the honest fetch the parcels that they lack.
+
+Three statements were false, and are corrected.
+- A stuck validator lets liars make 184 kB of twins public in a second, and not 61. It echoes three rounds: the last two with a quorum, and the next.
+- A request for vertices was said never to be refused, but a link may now drop the answer.
+- "Once in `3ᵏ` times" took no account of liars that wait for the best place in the order. That is part of [B3](bug-B3-liars-lead-every-third-round.md), which stays open.
+
+## What held
+**In the simulator,** with one seed each.
+
+| Attack | Validators | Result |
+| --- | --- | --- |
+| One honest validator is down for 30 s, and from the 24th undecided round the liars play `seesaw` in every round | 31, 64 | The chain resumed within 7 s and 4 s of its return |
+| It is down for 150 s or 210 s. The liars abstain, help to make a heavy chain public, and fall silent before it is back. | 31, 64 | It was current after 9.5 s and 12.5 s, before the fix for words |
+| The liars fill their vertices with invented acknowledgements, hide them from one that has restarted, claim every height and answer nothing | 64, 100 | It was current within 3 s and 4 s |
+
+**By reading only.**
+- *No fork from the drawn order.* The seed is a committed anchor's digest, and is in the ordering state that a header certifies. Restarts, checkpoints and fetched heights all resume from that.
+  Strikes read only the verdicts up to the committed anchor, and never whether one was direct.
+- *Striking a whole round* lets a lying primary have honest backups struck. It ends once both primaries are honest.
+- *More than 16 rounds behind.* A claim of a round needs one honest peer with a quorum there, so `f + 1` honest validators have signed that round and can serve it.
+- *The pause of ordering at 64 MiB* never holds back the next height to be certified.
+- *A full total on the links* costs an honest peer only what is queued behind another message, and its lanes empty in a stall. The two ends agree on what may be open, in any order of packets.
+- *`f + 2` acknowledgements,* and a quorum's answers about the time, can come from the honest alone.
+- *False offers of checkpoints* can cost a download that was not needed, and no more.
+
+## What was not settled
+- **Catching up is still a race if liars hide large vertices from the one that is behind.** Those keep coming, so its gap is not fixed, and it gains one answer of 1.5 MB in a round trip. That is about five rounds at 150.
+  It was imitated at 31 with smaller answers. With five rounds in one the validator was current after 8.6 s, and with three, among near liars, not within 23 s. The simulator has no congestion window, and nothing was run at 150.
+- Whether the stocks of twins suffice after half an hour of being stuck.
+- Nothing was run on real processes.
+
+## The fault tests that changed
+| Test | Verdict |
+| --- | --- |
+| `long_stalls::the_slow_path_runs…`, the test of B4 | **It passed with lockstep taken out.** `outlast` waited for 99 undecided rounds, and two minutes now hold about 55, so it never struck. It now strikes after 50. The test fails with the planted fault `silent-lockstep`. |
+| `with_more_than_f_convicted…` | Stricter in its second case, but **it no longer needed the operators' override.** `with_the_operators_override_it_is_cited_at_once` does. |
+| `whole_rounds_are_asked_by_turns…` | **It had lost the case of a failure.** That is now `after_a_failure_whole_rounds_are_asked_only_by_lot`. |
+| The planted fault `fixed-wait` | Caught by a unit test, and no longer by the simulator. That is fair, since the growing wait now only saves time. |
+| `the_wait_grows…`, `rounds_slow_down…`, `a_suspect_is_cited_for_a_quorum…` | As strict. They pin the new rules exactly. |
+| `a_backup_that_goes_dark…`, `far_past_the_last_anchor…` | As strict, for an order that is drawn and repeats |
+| `whole_rounds_are_asked_of_one_peer…` | As strict: the same times, and two different peers that are ahead |
+| `a_batch_may_still_commit_at_the_very_time…` | Changed as [D8](bug-D8-expiring-batches.md) intends, and pins both edges |
+| The bound on an archive's disk, and `flooding::` | Stricter |
+| The transport's tests, the planted fault `no-horizon`, and the simulator's judge | Only additions, or context. The bound of 6 s is for the new rigour `stalls` alone. |
+| `cordon` at 100 validators | It was ignored, and is gone. Nothing in CI plays a stall of a whole rotation above 31 validators, and a unit test pins the pause at each size. |
+
+Each of the three restored tests was seen to fail with its rule switched off.
