@@ -1,6 +1,6 @@
 # Attacking lockstep and catching up
 
-Someone with no part in [lockstep](bug-B4-halt-after-an-absence.md) or in [the new catching up](bug-B8-catching-up.md) tried for 40 minutes to halt the heights with `f` liars. They read the code against
+Someone with no part in [lockstep](bug-B4-halt-after-an-absence.md) or in [the new catching up](bug-B8-catching-up.md) tried for 35 minutes to halt the heights with `f` liars. They read the code against
 [the argument](../docs/protocol.md#why-it-is-live) first, and then wrote liars for what looked weak. **They succeeded,** so someone new should try again.
 
 ## What broke
@@ -54,7 +54,7 @@ Three statements were false, and are corrected.
 | `whole_rounds_are_asked_of_one_peer…` | As strict: the same times, and two different peers that are ahead |
 | `a_batch_may_still_commit_at_the_very_time…` | Changed as [D8](bug-D8-expiring-batches.md) intends, and pins both edges |
 | The bound on an archive's disk, and `flooding::` | Stricter |
-| The transport's tests, the planted fault `no-horizon`, and the simulator's judge | Only additions, or context. The bound of 6 s is for the new rigour `stalls` alone. |
+| The transport's tests, the planted fault `no-horizon`, and the simulator's bounds | Only additions, or context. These fixes did not touch the judge. The bound of 6 s is for the new rigour `stalls` alone. |
 | `cordon` at 100 validators | It was ignored, and is gone. Nothing in CI plays a stall of a whole rotation above 31 validators, and a unit test pins the pause at each size. |
 
 Each of the three restored tests was seen to fail with its rule switched off.
