@@ -23,7 +23,7 @@ Three statements were false, and are corrected.
 | Attack | Validators | Result |
 | --- | --- | --- |
 | One honest validator is down for 30 s, and from the 24th undecided round the liars play `seesaw` in every round | 31, 64 | The chain resumed within 7 s and 4 s of its return |
-| It is down for 150 s or 210 s. The liars abstain, help to make a heavy chain public, and fall silent before it is back. | 31, 64 | It was current after 9.5 s and 12.5 s, before the fix for words |
+| It is down for 150 s or 210 s. The liars abstain, help to make a heavy chain public, and fall silent before it is back. | 31, 64 | It was current after 9.5 s and 12.5 s. The latter is the same with the fix for words, so this liar missed that hole. |
 | The liars fill their vertices with invented acknowledgements, hide them from one that has restarted, claim every height and answer nothing | 64, 100 | It was current within 3 s and 4 s |
 
 **By reading only.**
