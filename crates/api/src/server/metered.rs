@@ -14,6 +14,7 @@ use tokio::net::TcpStream;
 use tokio::time::{Instant, Sleep, sleep_until};
 
 use super::session::Session;
+use crate::quota::Quota;
 
 /// A connection gives way to the others after this many bytes, which may be 1,800 frames of HTTP/2.
 const TURN_BYTES: usize = 16 << 10;
@@ -53,7 +54,7 @@ impl AsyncRead for Metered {
         ready!(Pin::new(&mut self.socket).poll_read(context, buffer))?;
         let read = buffer.filled().len() - before;
         self.turn_bytes += read;
-        self.session.transferred(read);
+        self.session.transferred(read, Quota::spend_on_hearing);
         Poll::Ready(Ok(()))
     }
 }
@@ -73,7 +74,7 @@ impl AsyncWrite for Metered {
         slices: &[IoSlice<'_>],
     ) -> Poll<io::Result<usize>> {
         let written = ready!(Pin::new(&mut self.socket).poll_write_vectored(context, slices))?;
-        self.session.transferred(written);
+        self.session.transferred(written, Quota::spend);
         Poll::Ready(Ok(written))
     }
 

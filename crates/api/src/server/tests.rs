@@ -1,6 +1,7 @@
 //! The server by itself, with callers who seem to come from wherever a test likes.
 
 use std::net::Ipv4Addr;
+use std::sync::atomic::AtomicUsize;
 
 use axum::http::header::AUTHORIZATION;
 use tidewater_types::VenueId;
@@ -187,7 +188,7 @@ async fn one_address_cannot_keep_the_other_strangers_waiting_with_requests_that_
         sleep(Duration::from_millis(1)).await;
     }
     let other = server.quota(Party::at(LOCAL.into()));
-    timeout(Duration::from_secs(1), other.turn()).await.expect("it waited in line");
+    timeout(Duration::from_secs(1), other.admission()).await.expect("it waited in line");
 }
 
 #[tokio::test(start_paused = true)]
@@ -283,4 +284,69 @@ async fn a_venues_handshake_outlasts_a_flood_from_hundreds_of_addresses() {
     let venue = arrive(REMOTE);
     let _flood = Vec::from_iter((0..300).map(Ipv4Addr::from_bits).map(arrive));
     assert!(futures_util::FutureExt::now_or_never(venue.evicted()).is_none(), "known issue S5");
+}
+
+/// How many requests a second are answered within 8 s, once 16 connections have asked for 10 s as fast
+/// as they are heard. Each is read as [`Metered`] reads it, and `serve` does a request's work.
+async fn answered_in_a_flood<F: Future + Send + 'static>(
+    party: Party,
+    serve: fn(Quota) -> F,
+) -> usize {
+    let (server, answered) = (server(), Arc::new(AtomicUsize::new(0)));
+    let mut connections = tokio::task::JoinSet::new();
+    for _ in 0..16 {
+        let (session, answered) = (Session::new(server.clone(), party), answered.clone());
+        connections.spawn(async move {
+            loop {
+                if let Some(until) = session.unheard_until() {
+                    tokio::time::sleep_until(until).await;
+                }
+                session.transferred(16 << 10, Quota::spend_on_hearing);
+                for _ in 0..16 {
+                    let quota = session.caller(&Default::default()).quota;
+                    let Ok(place) = quota.hold(Pool::Requests, 1) else { continue };
+                    let answered = answered.clone();
+                    tokio::spawn(timeout(Duration::from_secs(8), async move {
+                        serve(quota).await;
+                        answered.fetch_add(1, Relaxed);
+                        drop(place);
+                    }));
+                }
+                tokio::task::yield_now().await;
+            }
+        });
+    }
+    sleep(Duration::from_secs(10)).await;
+    answered.store(0, Relaxed);
+    sleep(Duration::from_secs(10)).await;
+    answered.load(Relaxed) / 10
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_caller_that_asks_for_more_than_its_share_still_has_submissions_answered() {
+    let submit = |quota: Quota| async move {
+        quota.work(0, || ((), 1 << 10)).await;
+        quota.work(0, || ((), CHECK_WEIGHT)).await;
+    };
+    let parties = [(Party::Venue(VenueId(0)), MEMBERS), (Party::at(LOCAL.into()), STRANGERS)];
+    for (party, limits) in parties {
+        let share = limits.weight_per_s / (REQUEST_WEIGHT + (1 << 10) + CHECK_WEIGHT);
+        let answered = answered_in_a_flood(party, submit).await;
+        assert!((share / 4..2 * share).contains(&answered), "{party}: {answered} of {share}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "known issue overasking-starves-the-asker")]
+async fn a_caller_that_asks_for_more_than_its_share_still_has_reads_answered() {
+    let read = |quota: Quota| async move {
+        quota.admission().await;
+        quota.spend(READ_WEIGHT);
+    };
+    let share = STRANGERS.weight_per_s / (REQUEST_WEIGHT + READ_WEIGHT);
+    let answered = answered_in_a_flood(Party::at(LOCAL.into()), read).await;
+    assert!(
+        answered >= share / 4,
+        "known issue overasking-starves-the-asker: {answered} of {share}"
+    );
 }
