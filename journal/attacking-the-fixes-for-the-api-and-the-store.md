@@ -33,7 +33,7 @@ Each is mended, and has a test that failed before.
 A10, B12, D3, D10 and E1 were not attacked, and no proxy or IPv6 network was tried.
 
 ## What was noticed and left
-- Three venues that each spend their whole rate on tiny frames fill one validator's API thread. A read there took 0.13 s, and was served.
+- Three venues that each spend their whole rate on tiny frames fill one validator's API thread. A read there took 0.13 s, and was served. That is [open](bug-venues-fill-the-api-thread.md).
 - An account's proof is charged to nobody while its height awaits a certificate, which is 3 s at most. By arithmetic that is up to 60 kB for each open request, and 75 kB for nonces.
 - A start that rebuilds an index still leaves out blocks that the disk refuses just then. An archive fetches those heights from its peers.
 

@@ -20,3 +20,5 @@ A movement of 19 digits is written as up to 11 entries. For dust, `--smallest-un
 
 ## What is left
 A *balance* of 19 significant digits has no form in the standard, in any unit. The account must really hold a ninth of the largest supply.
+That is no bug: no valid file exists, the refusal is the documented one, and the statement itself is exact.
+`a_balance_of_19_digits_is_refused_as_camt_053_and_is_exact_in_the_statement` pins that.

@@ -52,8 +52,12 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 | E3 | [The independent check passed runs that broke promises](bug-E3-the-check-could-not-fail.md) | mended | none |
 | E4 | [Two fault tests reached their case only by luck](bug-E4-checkpoint-crash-by-luck.md) | mended | none |
 | E5 | [Two checks could fail by chance](bug-E5-tests-that-fail-by-chance.md) | mended | none |
+| H13 | [Beyond its capacity, a chain that is short of CPU commits less](bug-H13-overload-collapses.md) | **open** | none |
+| H21 | [One liar keeps a reader of the log as far behind as its clock is slow](bug-H21-reader-with-a-slow-clock.md) | no bug | none |
 | P12 | [Damage to the last write, with a loss of power, passed for an old disk](bug-P12-damaged-last-write.md) | mended | speed: each proposal waits for a second `fdatasync`, which took 0.9 ms beside the log's 1.7 on a busy virtual disk |
 | P13 | [More than f lost disks stop the chain, and the override could contradict receipts](bug-P13-more-than-f-lost-disks.md) | **partly mended** | none beyond that of A4 |
+| R9 | [A validator that an old disk image led to sign twins serves no reads for minutes](bug-R9-convicted-serves-no-reads.md) | **open** | none |
+| S2 | [Anyone can hand out the addresses that a validator has left](bug-S2-old-addresses.md) | **open** | none |
 | S4 | [A copy of a credential from the future works after a restart](bug-S4-credential-from-the-future.md) | **open** | none |
 | S5 | [A flood from hundreds of addresses can keep a venue's new connections out](bug-S5-floods-from-many-addresses.md) | **partly mended** | none |
 |  | [An id that had ended seemed open, in other ways in each language](bug-an-ended-id-seems-open.md) | mended | none |
@@ -66,6 +70,7 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 |  | [The example venues once withdrew from a deal in a test](bug-example-deals-on-a-starved-machine.md) | no bug | none |
 |  | [The example seller said that a deal had not settled, after it was paid](bug-example-seller-denies-a-payment.md) | mended | none |
 |  | [The Python package could not draft a trade on a machine whose clock was fast](bug-fast-clock-cannot-draft.md) | mended | none; `draft` no longer waits for a commit |
+|  | [Liars that hide large vertices can keep a busy validator from coming back](bug-hidden-vertices-outrun-a-return.md) | **open** | none |
 |  | [On a busy machine, a run of the lab took more disk than `--disk-mb`](bug-lab-outgrows-its-disk.md) | mended | a run whose history does not fit its disk makes more checkpoints |
 |  | [Python drafted a trade that Rust refused as too large](bug-largest-trade-differs.md) | mended | a trade in Python may have 69 bytes less for each cosigner |
 |  | [Liars could make the Rust client hold gigabytes](bug-liar-bloats-the-client.md) | mended | none |
@@ -80,4 +85,5 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 |  | [An honest holder of parcels that had once been down was never asked again](bug-slow-holders-in-one-order.md) | mended | none |
 |  | [The command ignored `--timeout` for an id of which its journal had only one receipt](bug-timeout-ignored-after-id-reused.md) | mended | none |
 |  | [`used_before` ended an ordered cycle whose last batch was still unpaid](bug-used-before-leaves-a-batch-unpaid.md) | mended | none |
+|  | [Three venues together can fill the thread that serves a validator's API](bug-venues-fill-the-api-thread.md) | **open** | none |
 |  | [An empty cycle under a withdrawn id was called committed](bug-withdrawal-pays-an-empty-cycle.md) | mended | none |

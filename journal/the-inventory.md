@@ -36,10 +36,10 @@ A review of `34ef07c` listed every fault that the documents and this journal the
 | H7 | Rounds slow down exponentially while nothing is certified | [Mended](bug-B4-halt-after-an-absence.md): the pause is even for a whole rotation, and doubles only then |
 | H8 | Seed 181 at 17 validators waited too long | It passes, but a seed is no longer the same run, and its cause was never found. [Newer seeds](bug-C4-slow-seeds.md) are mended. |
 | H9 | So did eight more seeds | [One cause is mended](bug-slow-holders-in-one-order.md). Seven pass, one at 96% of its bound. The one at 150 validators is not yet examined. |
-| H10 | Catching up can go on for ever at 150 | [Mended](bug-B8-catching-up.md) |
+| H10 | Catching up can go on for ever at 150 | [Mended](bug-B8-catching-up.md). It is [**open**](bug-hidden-vertices-outrun-a-return.md) for a busy validator from which liars hide large vertices. |
 | H11 | No reads after a restart in a stall, or when short of CPU | In a stall it is no bug: the validator cannot know the present. Short of CPU it is [mended](bug-B8-catching-up.md), if it can keep up at all. |
 | H12 | `besieged` at 150 filled one machine, and did not finish | Not yet examined |
-| H13 | At four times capacity the rate falls, and cycles wait 100 s | The rate and the waits are not yet examined. Memory in a long overload is [**open**](bug-D6-overload-memory.md). |
+| H13 | At four times capacity the rate falls, and cycles wait 100 s | [**Open**](bug-H13-overload-collapses.md), and so is [memory in a long overload](bug-D6-overload-memory.md) |
 | H14 | Liars and a hostile venue fill heights with parcels | The memory is [mended](bug-D5-flooded-parcels.md). What it adds to others' waits is not yet examined. |
 | H15 | An amendment costs up to 300 times its weight | [Mended](bug-D2-amendment-flood.md), to at most seven times |
 | H16 | Liars can have honest leaders struck, for good | No bug by itself: nothing promises who leads. The waits are H5. |
@@ -47,7 +47,7 @@ A review of `34ef07c` listed every fault that the documents and this journal the
 | H18 | An archive keeps liars' junk for ever | [Mended](bug-D11-archive-keeps-junk.md). That junk can shorten others' history is not yet examined. |
 | H19 | With its journal lost and the log pruned, a key is dead | [Mended](bug-A1-paid-twice.md) |
 | H20 | Gaps run out, a journal only grows, and an idle program signs an expired batch | [Mended](bug-A1-paid-twice.md) for the first two: a gap can be closed, and a journal thrown away. The third is not yet examined. |
-| H21 | One liar keeps a reader with a slow clock a minute behind | Not yet examined |
+| H21 | One liar keeps a reader with a slow clock a minute behind | [No bug](bug-H21-reader-with-a-slow-clock.md): the lag is at most its clock's error and 3 s |
 | H22 | Books of every venue pause every 16 minutes at full load | Not yet examined at that size. Nothing promises how soon books follow. |
 | H23 | Each start scrubs from the oldest segment | [Mended](bug-scrubbing-starts-again.md) |
 | H24 | A test failed once, another hung once, and `babble` and `standard` have short stalls | The first is [mended](bug-E5-tests-that-fail-by-chance.md), by its likeliest cause. The rest are not yet examined. |
@@ -58,7 +58,7 @@ A review of `34ef07c` listed every fault that the documents and this journal the
 | | What was admitted | How it ended |
 | --- | --- | --- |
 | S1 | No key can be replaced or revoked | No bug: a feature that is missing, and [among the limits](../README.md#limits) |
-| S2 | A validator's old signed addresses can be handed out again | Not yet examined. [The threat model](../SECURITY.md#the-threat-model) still admits it. |
+| S2 | A validator's old signed addresses can be handed out again | [**Open**](bug-S2-old-addresses.md) |
 | S3 | The assembler can add members, unless people call the roll | No bug. No program can know who ought to be a member. |
 | S4 | A credential can be replayed in three narrow ways | [**Open**](bug-S4-credential-from-the-future.md) in two. A lying validator's page that asks for another's credential is not yet examined. |
 | S5 | A flood keeps a venue's new connections out | [**Open**](bug-S5-floods-from-many-addresses.md), and partly mended |

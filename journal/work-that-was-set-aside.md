@@ -27,9 +27,9 @@ These are the bugs that its pages report, and that `34ef07c` might have had too.
 | R6 | Links hold 25 MB for each peer | [**Open**](bug-D4-link-memory.md), and partly mended |
 | R7 | Huge pages take `pests` past its bound on memory | [Mended](bug-D6-overload-memory.md) |
 | R8 | Slow holders of a parcel are always asked in the same order | [Mended](bug-slow-holders-in-one-order.md) |
-| R9 | A validator on an old disk signs twins, and serves no reads while it is convicted | **Not yet examined.** A conviction lasts two to four minutes, and the simulator allows such a validator 60 s more than the others. Seed 243 at 23 validators failed so. |
+| R9 | A validator on an old disk signs twins, and serves no reads while it is convicted | [**Open**](bug-R9-convicted-serves-no-reads.md) |
 | R10 | After a ragged start, a far primary stays for ever | **Not yet examined.** It was seen once, and cost only speed: rounds of 157 ms, and not 110. |
-| R11 | In overload the rate collapses, since standbys' copies feed themselves and the API takes the processor | **Not yet examined,** like [H13](the-inventory.md#halts-waits-and-memory). Memory in overload is [**open**](bug-D6-overload-memory.md). |
+| R11 | In overload the rate collapses, since standbys' copies feed themselves and the API takes the processor | [**Open**](bug-H13-overload-collapses.md), and so is [memory in overload](bug-D6-overload-memory.md) |
 | R12 | After a restart, a validator carries batches that committed long ago | **Not yet examined.** It still knows only the nonces that were used since its start. Execution drops such batches, and peers refuse a parcel with many, so it costs time. |
 | R13 | A closed journal stays `journal_busy` while a child process starts | [Mended](bug-closed-journal-stays-busy.md) |
 | R14 | The example seller denies a payment | [Mended](bug-example-seller-denies-a-payment.md) |

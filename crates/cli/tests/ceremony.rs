@@ -173,3 +173,17 @@ fn a_host_that_nobody_could_dial_is_neither_signed_nor_assembled() {
     }
     ceremony.run("keygen validator cedar --address [2001:db8::1]:7400 --api a_b.c-d.example.:7401");
 }
+
+#[test]
+#[should_panic(expected = "known issue S2")]
+fn nobody_else_can_put_back_the_addresses_that_a_validator_has_left() {
+    let ceremony = Ceremony::new();
+    ceremony.assemble();
+    let addresses = "--address thorn:7400 --api thorn:7401";
+    ceremony.run(&format!("genesis move --key birch/validator.key {addresses} --out moved.toml"));
+    assert_eq!(ceremony.code("genesis update genesis.toml moved.toml"), Value::Null);
+    assert!(!ceremony.read("genesis.toml").contains("birch:"));
+    // Its first contribution is public.
+    ceremony.run("genesis update genesis.toml birch/validator.toml");
+    assert!(!ceremony.read("genesis.toml").contains("birch:"), "known issue S2");
+}

@@ -6,7 +6,7 @@ use tidewater_types::api::MAX_REQUEST_BYTES;
 use tokio::task::JoinSet;
 
 use super::*;
-use crate::limits::{MEMBERS, STRANGERS};
+use crate::limits::{MEMBERS, STRANGERS, weight_of_time};
 
 fn members() -> Arc<Class> {
     Class::new(MEMBERS, [(VenueId(9), 3)].into())
@@ -133,4 +133,19 @@ async fn parties_that_have_gone_are_forgotten() {
     tokio::time::sleep(MAX_DEBT).await;
     class.quota(stranger(0)).spend(1);
     assert_eq!(class.books.lock().unwrap().tabs.len(), 1);
+}
+
+/// Every connection is served by one thread. Each venue here is charged for a third of it, as for frames that ask nothing.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "known issue venues-fill-the-api-thread")]
+async fn three_venues_cannot_have_all_of_the_thread_that_serves_connections() {
+    const STEP: Duration = Duration::from_millis(30);
+    let (class, mut was_held_back) = (members(), false);
+    let floods = [0, 1, 2].map(|number| class.quota(venue(number)));
+    for _ in 0..1000 {
+        floods.iter().for_each(|flood| flood.spend(weight_of_time(STEP / 3)));
+        was_held_back |= floods.iter().any(|flood| flood.in_debt_until().is_some());
+        tokio::time::advance(STEP).await;
+    }
+    assert!(was_held_back, "known issue venues-fill-the-api-thread");
 }

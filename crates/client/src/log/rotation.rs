@@ -126,6 +126,22 @@ mod tests {
         assert!(took < alone * 3 / 2, "{took} s");
     }
 
+    /// Heights that seem fresh by the reader's clock give it no reason to leave, and older ones do.
+    #[test]
+    fn a_liar_keeps_a_reader_behind_by_no_more_than_its_clock_is_slow() {
+        const SLOW_MS: u64 = 60_000;
+        let stays = |lag_ms| {
+            let mut rotation = Rotation::new(Committee::of(4));
+            (0..60).all(|second| {
+                let timestamp = Timestamp(1000 * second);
+                let now = timestamp + (lag_ms - SLOW_MS);
+                rotation.served(ValidatorId(0), Duration::from_secs(1), timestamp, now);
+                !rotation.is_over(ValidatorId(0))
+            })
+        };
+        assert!(stays(SLOW_MS + BEHIND_MS) && !stays(SLOW_MS + BEHIND_MS + 1));
+    }
+
     #[test]
     fn a_reader_that_has_caught_up_goes_back_to_the_nearest_and_stays() {
         let (mut rotation, ranked) =

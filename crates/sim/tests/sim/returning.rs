@@ -1,7 +1,9 @@
 //! Validators that come back among liars gain on the chain until they sign and serve reads.
 
+use std::sync::Arc;
 use std::time::Duration;
 
+use tidewater_adversary::Scheme;
 use tidewater_node::DelayProfile;
 use tidewater_sim::{Figures, Harm, Plan, Traitor};
 use tidewater_types::{Committee, ValidatorId};
@@ -49,4 +51,38 @@ fn whole_rounds_are_not_sought_from_each_liar_in_turn() {
     let figures = Figures::of(&plan, SECOND, 30 * SECOND);
     println!("{:?}", figures.catch_up_ms);
     assert!(figures.violation.is_none() && figures.catch_up_ms.max <= 7600, "{figures:?}");
+}
+
+/// Its 16 nearest peers fill their vertices, show them to all but it, and answer nothing. Had it never been away it would
+/// keep up, on three quarters of a core. If they hide nothing, it is current after 3 s.
+///
+/// The limit is 2 s for the links and the heights, 3.5 s for 32 rounds to be collected, and 1 s for a vertex of
+/// its own to be ordered. It is a race, so one seed might win it.
+#[test]
+#[should_panic(expected = "known issue hidden-vertices-outrun-a-return")]
+fn one_from_which_liars_hide_large_vertices_is_current_once_its_gap_is_collected() {
+    const SIZE: usize = 49;
+    const HIDE: &str = r#"
+        period = 1
+        rules = [
+            { who = "all", rounds = [0, 1], when = "always", do = "ack-invented" },
+            { who = "all", rounds = [0, 1], when = "always", do = { favour = ["one", "never", "now"] } },
+        ]"#;
+    let scheme: Arc<Scheme> = Arc::new(toml::from_str(HIDE).unwrap());
+    let (committee, world, away) = (Committee::of(SIZE), DelayProfile::world(), ValidatorId(0));
+    let mut nearest = Vec::from_iter(committee.members().filter(|id| *id != away));
+    nearest.sort_by_key(|id| world.one_way(away.index(), id.index()));
+    let liars = &nearest[..committee.max_faulty()];
+    for seed in 0..4 {
+        let traitors = liars.iter().map(|id| (*id, Traitor::Schemer(SECOND))).collect();
+        let mut plan =
+            Plan { traitors, scheme: Some(scheme.clone()), ..Plan::internet(SIZE, seed) };
+        plan.add(2 * SECOND, 5 * SECOND, [away].into_iter().collect(), KILL);
+        (plan.ordering_slowdown, plan.calm) = (22, 14 * SECOND);
+        plan.scale_bytes();
+        let figures = Figures::of(&plan, SECOND, Duration::ZERO);
+        assert_eq!(figures.violation, None);
+        let took_ms = figures.catch_up_ms.max;
+        assert!(took_ms <= 6500, "known issue hidden-vertices-outrun-a-return: {took_ms} ms");
+    }
 }
