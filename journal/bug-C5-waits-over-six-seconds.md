@@ -23,7 +23,7 @@ But on 150 real processes and a busy machine `spoil` took 27 s, which is about a
 `heights_go_on` holds `spoil` and `seesaw` to 5 s.
 
 ## What is left
-**The first case is not shown to be mended.** It has not been run again on an idle machine.
+**The first case is not mended.** On an idle machine its longest cycle [took 5.4 to 10.5 s](what-the-fixes-cost.md), and 5.3 to 8.2 s before. [The independent check](../docs/checks.md) saw 11.0 s under a mix of liars, with the CPUs full.
 
 Six seconds is not a bound. Once liars have left the scheduled slots undecided, the stall goes on for as long as every third leader of the rotation is a liar. A third of the validators, picked at random, lead three such turns about once in 27 times.
 A cycle then waited 14 s or more at 31 validators. `liars_that_happen_to_lead_three_turns_keep_no_cycle_waiting_for_long` is expected to fail.

@@ -1,0 +1,31 @@
+# What the fixes cost at full size
+
+[The index of bugs](bugs.md) has each fix's own cost. This page has their sum, against `34ef07c`.
+
+All 150 validators ran on one otherwise idle machine of 32 cores, with 20 million accounts, 40,000 transactions a second and the delays of `world`. The old and the new code took turns,
+three times each, and these are all the runs, in their order. Times are in ms. The last fixes came after these commits.
+
+```sh
+tidewater-lab generate NAME w --seed SEED --seconds S && tidewater-lab run w --out o
+```
+
+| | | `34ef07c` | With the fixes | Their commit |
+| --- | --- | --- | --- | --- |
+| `standard`, seed 7107, 50 s | Cycle p50 | 717, 698, 708 | 709, 733, 697 | `5a7c6b3` |
+| | p99 | 1,487, 829, 848 | 848, 913, 848 | |
+| | CPU, µs a transaction | 3.5, 3.6, 3.5 | 3.6, 3.6, 3.3 | |
+| `crash`, seed 7108, 50 s | Cycle p50 | 880, 884, 868 | 889, 887, 878 | `5a7c6b3` |
+| | p99 | 1,056, 1,403, 1,157 | **1,665, 1,356, 1,197** | |
+| `pause`, seed 7103, 60 s | Cycle p99 | 5,675, 5,568, 3,724 | 4,961, 3,473, 4,340 | `82e11b6` |
+| | Slowest to be current, s | 54, never, 67 | 25, 10, 24 | |
+| | Peak MB, while timed | 766, 1,018, 780 | 546, 500, 560 | |
+| | Within 800 MB to the end | Yes, no, no | Yes, yes, yes | |
+| `spoil`, seed 7106, 60 s | Cycle p99 | 7,711, 4,743, 4,861 | 5,996, 4,590, 5,052 | `6efc28a` |
+| | Longest cycle | 8,183, 6,171, 5,349 | 6,700, **10,492**, 5,365 | |
+
+- **With all well, no cost shows.**
+- **`crash` may be slower at its tail.** The median of its p99 rose from 1,157 to 1,356, but the ranges overlap, and three runs cannot tell.
+- **`pause` no longer passes the bound on memory,** and everyone comes back. Two runs of three still miss the target of 15 s for that.
+- **`spoil` is no better.** [That bug is open](bug-C5-waits-over-six-seconds.md).
+
+No run left a line unanswered, or broke a promise of safety.
