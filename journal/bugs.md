@@ -23,7 +23,7 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 | B4 | [After one honest validator had been away for two minutes, liars kept the chain halted](bug-B4-halt-after-an-absence.md) | mended | availability: after a stall in which rounds went on, each round takes up to 2.9 s until a height is certified. In a stall every vertex is echoed. |
 | B5 | [With `min_round_ms = 0`, a stall of 30 s ended the chain for ever](bug-B5-a-timer-ends-the-chain.md) | mended | none |
 | B6 | [One liar and one failed disk stopped the heights for ever](bug-B6-lost-parcel-halts.md) | mended | protocol change; speed: a parcel waits for one more acknowledgement below ten validators, and at `n = 3f + 1` while `f` are absent |
-| B7 | [With more than `f` convicts and lost disks, a stall lasted until operators stepped in](bug-B7-stall-outlasts-its-cause.md) | mended | in a stall of over 10 s, liars can have their hidden first vertices made public, and 61 kB of twins for each second of it |
+| B7 | [With more than `f` convicts and lost disks, a stall lasted until operators stepped in](bug-B7-stall-outlasts-its-cause.md) | mended | in a stall of over 10 s, liars can have their hidden first vertices made public, and 184 kB of twins for each second of it |
 | B8 | [A validator that came back could chase the chain for ever](bug-B8-catching-up.md) | mended | a validator that is catching up also checks and parks the broadcasts of up to 96 rounds, and signs nothing while it is 16 rounds behind; no format changes |
 | B9 | [An archive that fell behind the others' retention never caught up](bug-B9-archive-never-catches-up.md) | mended | none; other validators fetch as before |
 | B10 | [One validator's malformed API host made every client refuse the chain](bug-B10-bad-api-host.md) | mended | none |
@@ -59,6 +59,7 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 |  | [An id that had ended seemed open, in other ways in each language](bug-an-ended-id-seems-open.md) | mended | none |
 |  | [`tidewater nonce` seemed to say that a paid id was unused](bug-an-id-taken-for-a-nonce.md) | mended | none |
 |  | [Python called a trade `id_reused`, and then gave another trade's receipt for it](bug-another-trade-passes-for-ours.md) | mended | none |
+|  | [Liars that claimed every height stopped the heights for ever](bug-boasts-stop-the-parcels.md) | mended | none |
 |  | [A journal that had been closed stayed `journal_busy` while another thread started a child process](bug-closed-journal-stays-busy.md) | mended | none |
 |  | [A draft with a damaged account number passed `cosign review`, and said less than it had](bug-damaged-draft-passes-review.md) | mended | none |
 |  | [An honest validator took batches, and answered with an empty body](bug-empty-response-to-a-submission.md) | mended | a party can pass its share of open requests by one piece of each response to a submission |
@@ -68,11 +69,13 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 |  | [On a busy machine, a run of the lab took more disk than `--disk-mb`](bug-lab-outgrows-its-disk.md) | mended | a run whose history does not fit its disk makes more checkpoints |
 |  | [Python drafted a trade that Rust refused as too large](bug-largest-trade-differs.md) | mended | a trade in Python may have 69 bytes less for each cosigner |
 |  | [Liars could make the Rust client hold gigabytes](bug-liar-bloats-the-client.md) | mended | none |
+|  | [Liars that served one height at a time kept an archive behind for ever](bug-liars-keep-an-archive-behind.md) | mended | none |
 |  | [A test of memory counted another test's backtrace](bug-memory-test-counts-a-backtrace.md) | mended | none |
 |  | [One near liar kept a venue from hearing `too_many_runs`](bug-old-leaf-hides-a-full-one.md) | mended | `f + 1` reads every 8 s while a cycle is being dropped |
 |  | [One liar could keep a venue with a slow clock from settling](bug-old-proof-of-expiry.md) | mended | one read of `f + 1` validators before a batch is signed again |
 |  | [In a large committee, a pruned id had no answer in time](bug-pruned-id-in-a-large-committee.md) | mended | each `not_held` has a part sent to two more validators and not one, but to no more than `n` in all |
 |  | [A repeated id whose height was pruned had no answer until its batch expired](bug-pruned-id-waits-for-expiry.md) | mended | one read of a venue's leaf for each request that has waited 2 s |
+|  | [After minutes of lockstep, the words that a round needed waited behind all the older ones](bug-recent-words-wait-their-turn.md) | mended | in a stall the older words are repeated half as fast |
 |  | [Each start scrubbed from the oldest segment, so most of a large archive was never read](bug-scrubbing-starts-again.md) | mended | one more file in the data folder, of 8 bytes, which may be lost |
 |  | [An honest holder of parcels that had once been down was never asked again](bug-slow-holders-in-one-order.md) | mended | none |
 |  | [The command ignored `--timeout` for an id of which its journal had only one receipt](bug-timeout-ignored-after-id-reused.md) | mended | none |
