@@ -71,7 +71,8 @@ class Validators:
             (cue := self.folder / "lies.cue").write_text(str(int(time.time() * 1000)))
             for v, lie in zip(victims, ["forge", "censor", "withhold-parcels"], strict=True):
                 program, _, *config = self.commands[v]
-                self.commands[v] = [f"{program}-lab", "liar", *config, "--behaviour", lie, "--from-file", cue]
+                script = ["--behaviour", lie, "--from-file", cue, "--tally", self.folder / f"tally-{v}.json"]
+                self.commands[v] = [f"{program}-lab", "liar", *script, *config]
         self.start(victims)
 
     def play(self):

@@ -8,6 +8,7 @@
 - Runs with cycles of 14 s, and with validators at 922 MB, would have passed, since it judged neither time nor memory.
 - A run of `spoil` at 10 validators passed, and its liars had told no lie.
 - Liars had no keys but their own, so the plots that sign an accomplice's twins were weaker than in the lab.
+- The liars of `once.py`, `trade.py` and `recover.py` exited at once, for want of `--tally`, and nothing noticed.
 
 ## The cause
 Catching up meant a read above the last *receipt*. A validator that stands for ever at an empty height has one. The rest was never asked for.
@@ -17,7 +18,7 @@ Catching up meant a read above the last *receipt*. A validator that stands for e
 - `-longest-wait` bounds the time from the sending of a batch to the first receipt for it or any later one, while at most `f` fail.
   `-bound-memory` holds every honest process's peak, those that are killed included, to [the lab's bound](../docs/lab.md#the-bounds-on-memory-and-disk).
   A machine that is short of CPU can break either by itself, so CI leaves them off. `-full` turns both on, and every run prints both figures.
-- A run with liars fails if they told no lie. Each liar has its accomplices' keys.
+- A run with liars fails if they told no lie. Each liar has its accomplices' keys. The Python scripts give theirs `--tally`.
 - The schedule `lost-disks` wipes, damages and restores disks beside `f` liars, and `-liars-lead` makes the liars those who lead first.
 
 ## The test
@@ -25,4 +26,5 @@ Catching up meant a read above the last *receipt*. A validator that stands for e
 
 ## What is left
 The wait is the chain's, so a single unlucky venue may wait longer. One plot among several may still tell no lie, which the report shows and does not fail.
+The Python scripts do not count their liars' lies.
 Liars are chosen before the chain starts, so they are sure to lead only until its first leaders are replaced.
