@@ -53,7 +53,8 @@ fn start() -> Validator {
         archive: false,
     };
     let (memory, vertices, parcels) = (Memory::NeverSigned, Vec::new(), Vec::new());
-    let recovered = Recovered { memory, height: None, vertices, said: Vec::new(), parcels };
+    let (nonces, said) = Default::default();
+    let recovered = Recovered { memory, height: None, nonces, vertices, said, parcels };
     let mut validator = Validator::new(config, recovered, at(0));
     (1..4).for_each(|peer| validator.connected(ValidatorId(peer)));
     validator

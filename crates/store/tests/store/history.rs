@@ -83,6 +83,13 @@ fn a_restart_returns_the_height_the_last_vertex_and_the_uncollected_graph() {
 }
 
 #[test]
+fn a_restart_returns_the_nonces_of_heights_that_are_pruned() {
+    let store = start(&disk_after(100, Retention::Bytes(0)), Retention::Bytes(0));
+    assert_eq!(store.reader.height_of_nonces(VenueId(0), Nonce(0)..=Nonce(0)), None);
+    assert!(store.recovered.nonces[&VenueId(0)].overlaps(Nonce(0)..=Nonce(0)));
+}
+
+#[test]
 fn the_folder_stays_within_its_size_and_says_what_it_no_longer_holds() {
     let (disk, limit) = (new_disk(), 1 << 20);
     let mut store = start(&disk, Retention::Bytes(limit));

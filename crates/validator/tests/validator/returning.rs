@@ -1,6 +1,6 @@
 //! A validator that comes back takes each thing once, and burdens nobody on its way.
 
-use tidewater_types::{Height, Round, Transaction};
+use tidewater_types::{Height, Round, Transaction, VenueId};
 use tidewater_validator::thresholds::HORIZON_ROUNDS;
 use tidewater_validator::{Fetch, Holdings, Message, Phase};
 
@@ -97,4 +97,17 @@ fn a_peer_that_lacks_whole_rounds_is_sent_only_the_history_that_it_asks_about() 
     network.say(6, 0, Message::Fetch(Fetch { wanted, held: Holdings::default() }));
     network.run_ms(20);
     assert_eq!(network.relays_to[&6], 2 * 6 + 1);
+}
+
+/// The API holds back only the batches that it finds in the log, and that may have been pruned.
+#[test]
+fn a_batch_that_committed_before_the_start_is_not_carried() {
+    let mut network = Network::of(4);
+    let [old, new] = [0, 1].map(|nonce| network.batch(nonce, u64::MAX, &[Transaction::Noop {}]));
+    network.used_nonces.entry(VenueId(0)).or_default().insert(old.nonces()).unwrap();
+    (0..4).for_each(|id| network.start(id));
+    network.run_ms(1000);
+    [&old, &new].into_iter().for_each(|batch| network.submit(0, batch, 0));
+    network.run_ms(3000);
+    assert_eq!(network.batches_ordered(0), 1);
 }
