@@ -1,7 +1,7 @@
 # R12: After a restart, a validator carried batches that had committed long ago
 
 **State:** mended
-**Cost:** a start copies each venue's used nonces once
+**Cost:** a start copies the used nonces once; a batch whose nonces the genesis has used is told `not_held` after 2 s, as one at a pruned height is
 
 ## How it showed
 By reading, after [the work that was set aside](work-that-was-set-aside.md) had mended it. The API holds back a batch that it finds in the log. One whose height was pruned, and that had not expired, went on to a

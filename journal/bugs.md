@@ -57,7 +57,7 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 | P12 | [Damage to the last write, with a loss of power, passed for an old disk](bug-P12-damaged-last-write.md) | mended | speed: each proposal waits for a second `fdatasync`, which took 0.9 ms beside the log's 1.7 on a busy virtual disk |
 | P13 | [More than f lost disks stop the chain, and the override could contradict receipts](bug-P13-more-than-f-lost-disks.md) | **partly mended** | none beyond that of A4 |
 | R9 | [A validator that an old disk image led to sign twins serves no reads for minutes](bug-R9-convicted-serves-no-reads.md) | **open** | none |
-| R12 | [After a restart, a validator carried batches that had committed long ago](bug-R12-old-batches-after-a-restart.md) | mended | a start copies each venue's used nonces once |
+| R12 | [After a restart, a validator carried batches that had committed long ago](bug-R12-old-batches-after-a-restart.md) | mended | a start copies the used nonces once; a batch whose nonces the genesis has used is told `not_held` after 2 s, as one at a pruned height is |
 | S2 | [Anyone can hand out the addresses that a validator has left](bug-S2-old-addresses.md) | **open** | none |
 | S4 | [A copy of a credential from the future works after a restart](bug-S4-credential-from-the-future.md) | **open** | none |
 | S5 | [A flood from hundreds of addresses can keep a venue's new connections out](bug-S5-floods-from-many-addresses.md) | **partly mended** | none |
