@@ -10,10 +10,11 @@
 //! The checksum also covers the file's name and the block's number. Offsets in the stream count
 //! bodies only, the unused end of each write's last block included.
 
+use std::collections::BTreeSet;
 use std::io;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use bytes::Bytes;
+use parking_lot::Mutex;
 use tidewater_types::{Wire, wire_struct};
 
 use crate::disk::PAGE_BYTES;
@@ -24,6 +25,8 @@ const HEADER_BYTES: usize = 12;
 pub(crate) const BODY_BYTES: usize = PAGE_BYTES - HEADER_BYTES;
 /// The most blocks in one call to the disk, which bounds the buffers.
 const TRANSFER_BLOCKS: usize = 64;
+/// A disk that refuses more of one file than this has failed, perhaps only for now.
+const MAX_BAD_SECTORS: usize = 16;
 
 /// Where some bytes lie in a stream.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -205,14 +208,15 @@ pub(crate) struct BlockReader {
     file: Box<dyn File>,
     checksum: Checksum,
     blocks: u64,
-    has_failed: AtomicBool,
+    /// The blocks that the disk has refused to read.
+    refused: Mutex<BTreeSet<u64>>,
 }
 
 impl BlockReader {
     pub(crate) fn open(disk: &dyn Disk, name: Name) -> io::Result<Self> {
         let file = disk.open(&name.to_string())?;
         let blocks = file.size()? / PAGE_BYTES as u64;
-        Ok(Self { file, checksum: Checksum::of_file(name), blocks, has_failed: false.into() })
+        Ok(Self { file, checksum: Checksum::of_file(name), blocks, refused: Mutex::default() })
     }
 
     /// How many whole blocks the file had when it was opened.
@@ -226,7 +230,23 @@ impl BlockReader {
 
     /// Whether the disk has refused to read some block. Unlike a bad checksum, that may pass.
     pub(crate) fn has_failed(&self) -> bool {
-        self.has_failed.load(Relaxed)
+        !self.refused.lock().is_empty()
+    }
+
+    /// Comes before anything is given up because it could not be read. It fails if the disk has refused
+    /// blocks, unless those are bad sectors: a few, which it refuses again while it reads the rest.
+    pub(crate) fn confirm_damage(&self) -> io::Result<()> {
+        let refused = std::mem::take(&mut *self.refused.lock());
+        if refused.is_empty() {
+            return Ok(());
+        }
+        self.for_each(0, self.blocks, |_, _| ());
+        let again = self.refused.lock();
+        let are_few = again.len() <= MAX_BAD_SECTORS && (again.len() as u64) < self.blocks;
+        if are_few && refused.is_subset(&again) {
+            return Ok(());
+        }
+        Err(io::Error::other("it refused to read"))
     }
 
     /// Shows `visit` each block of a range, or `None` for one that is damaged.
@@ -243,7 +263,7 @@ impl BlockReader {
             for (number, page) in (first..).zip(pages.chunks_mut(PAGE_BYTES)) {
                 let read = all_read || self.file.read_at(number * PAGE_BYTES as u64, page).is_ok();
                 if !read {
-                    self.has_failed.store(true, Relaxed);
+                    self.refused.lock().insert(number);
                 }
                 visit(number, read.then(|| self.checksum.check(number, page)).flatten());
             }

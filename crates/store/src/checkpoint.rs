@@ -33,7 +33,7 @@ wire_struct!(Footer { collected, head, pieces[TRUSTED] });
 /// A finished checkpoint.
 pub(crate) struct Checkpoint {
     pub height: Height,
-    file: BlockReader,
+    pub file: BlockReader,
     footer: Footer,
 }
 
@@ -41,7 +41,8 @@ impl Checkpoint {
     /// Opens a checkpoint, unless its footer is damaged.
     pub(crate) fn open(disk: &dyn Disk, height: Height) -> io::Result<Option<Self>> {
         let file = BlockReader::open(disk, Name::Checkpoint(height))?;
-        Ok(file.footer().map(|footer| Self { height, file, footer }))
+        let Some(footer) = file.footer() else { return file.confirm_damage().map(|()| None) };
+        Ok(Some(Self { height, file, footer }))
     }
 
     /// Vertices at or below this round are not needed to go on from it.

@@ -42,6 +42,7 @@ pub(crate) fn restore_newest(
         if let Some((state, record)) = restore(checkpoint, chain) {
             return Ok(Some((state, Some((record, checkpoint.collected())))));
         }
+        checkpoint.file.confirm_damage()?;
         // It must not stay, or the log that it seems to replace could be pruned.
         reader.0.catalogue.lock().checkpoints.pop();
         discard(&*reader.0.disk, Name::Checkpoint(checkpoint.height))?;

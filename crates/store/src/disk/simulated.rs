@@ -33,6 +33,8 @@ struct Platter {
 struct Contents {
     bytes: Vec<u8>,
     synced_size: usize,
+    /// A page that can never be read.
+    bad_sector: Option<u64>,
     /// What each page that has changed since the last sync held then.
     old_pages: BTreeMap<usize, Vec<u8>>,
 }
@@ -59,6 +61,12 @@ impl SimulatedDisk {
     /// Makes every read fail, or work again.
     pub fn fail_reads(&self, fails: bool) {
         self.0.lock().fails_reads = fails;
+    }
+
+    /// Makes every read of one page of a file fail, for good.
+    pub fn spoil_sector(&self, name: &str, page: u64) -> io::Result<()> {
+        self.0.lock().inode(name)?.lock().bad_sector = Some(page);
+        Ok(())
     }
 
     /// Leaves room for only this many more bytes.
@@ -225,7 +233,10 @@ impl File for SimulatedFile {
     }
 
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
-        if self.disk.0.lock().fails_reads {
+        let page_bytes = PAGE_BYTES as u64;
+        let pages = offset / page_bytes..(offset + buffer.len() as u64).div_ceil(page_bytes);
+        let is_spoilt = self.inode.lock().bad_sector.is_some_and(|page| pages.contains(&page));
+        if is_spoilt || self.disk.0.lock().fails_reads {
             return Err(io::Error::other("the disk cannot be read"));
         }
         let contents = self.inode.lock();

@@ -88,6 +88,35 @@ fn an_archive_keeps_every_height_and_not_the_parcels_that_lapsed() {
     (1..=ROUNDS).for_each(|round| assert_holds(&store.reader, round));
 }
 
+/// The disk takes writes all along, and nothing on it is damaged.
+#[test]
+fn reads_that_fail_while_segments_are_compacted_cost_no_height() {
+    let disk = new_disk();
+    let mut store = start(&disk, LIMIT);
+    for round in 1..CHECKPOINTED {
+        disk.fail_reads((40..44).contains(&round));
+        play_beside(log_lapsing, &mut store, round).unwrap();
+    }
+    (1..CHECKPOINTED).for_each(|round| assert_holds(&store.reader, round));
+    assert!(disk.used_bytes() <= LIMIT_BYTES, "compaction must go on afterwards");
+}
+
+/// A search of an index fails, but the segment has all its heights.
+#[test]
+fn a_damaged_index_costs_no_height_when_its_segment_is_compacted() {
+    let disk = new_disk();
+    let mut store = start(&disk, LIMIT);
+    for round in 1..CHECKPOINTED {
+        play_beside(log_lapsing, &mut store, round).unwrap();
+        if round == 5 {
+            let indexes = disk.list().unwrap().into_iter().filter(|name| name.starts_with("index"));
+            disk.open(&Vec::from_iter(indexes)[1]).unwrap().write_at(100, b"scratch").unwrap();
+        }
+    }
+    (1..CHECKPOINTED).for_each(|round| assert_holds(&store.reader, round));
+    assert!(disk.used_bytes() <= LIMIT_BYTES, "compaction must go on afterwards");
+}
+
 #[test]
 fn what_piled_up_while_nothing_was_certified_goes_once_it_is_collected() {
     let disk = new_disk();
