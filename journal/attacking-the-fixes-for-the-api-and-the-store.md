@@ -35,7 +35,7 @@ A10, B12, D3, D10 and E1 were not attacked, and no proxy or IPv6 network was tri
 ## What was noticed and left
 - Three venues that each spend their whole rate on tiny frames fill one validator's API thread. A read there took 0.13 s, and was served.
 - An account's proof is charged to nobody while its height awaits a certificate, which is 3 s at most. By arithmetic that is up to 60 kB for each open request, and 75 kB for nonces.
-- A start that rebuilds an index still leaves out blocks that the disk refuses just then. An archive fetches those heights from its peers.
+- A start that rebuilds an index left out blocks that the disk refused just then. That has [since been mended](bug-unread-heights-are-thrown-away.md).
 
 ## The fault tests that changed
 

@@ -20,6 +20,8 @@ use crate::{Client, Error, Fault, Observation, Replies, Settled};
 
 /// How long each validator is asked to wait for the answers.
 const WAIT: Duration = Duration::from_secs(10);
+/// Once `n - f` have said that they lack a receipt, the rest have this long. One may be an archive.
+const WAIT_FOR_THE_REST: Duration = Duration::from_secs(5);
 
 /// What became of a part.
 pub(crate) struct Delivered {
@@ -82,13 +84,21 @@ impl Delivery {
     async fn run(mut self) -> Result<Delivered, Error> {
         let mut health_news = self.client.0.health_news.subscribe();
         self.recipients.first().to_vec().into_iter().for_each(|one| self.send(one));
+        let mut give_up_at = None;
         while self.unanswered > 0 {
+            if self.is_pruned() {
+                let at = *give_up_at.get_or_insert(Instant::now() + WAIT_FOR_THE_REST);
+                if at <= Instant::now() || !self.recipients.may_yet_be_answered() {
+                    return Err(Error::NotHeld);
+                }
+            }
             let more = self.recipients.poll(&self.client.ranking(), Instant::now());
             more.into_iter().for_each(|one| self.send(one));
             let deadline = self.recipients.deadline(&self.client.ranking());
+            let deadline = give_up_at.map_or(deadline, |at| deadline.min(at));
             tokio::select! {
                 biased;
-                Some((attempt, heard)) = self.listening.next() => self.hear(attempt, heard)?,
+                Some((attempt, heard)) = self.listening.next() => self.hear(attempt, heard),
                 _ = health_news.changed() => {}
                 () = sleep_until(deadline) => {}
             }
@@ -124,7 +134,7 @@ impl Delivery {
         self.listening.push(heard.map(|heard| (attempt, heard)).boxed());
     }
 
-    fn hear(&mut self, mut attempt: Attempt, heard: Heard) -> Result<(), Error> {
+    fn hear(&mut self, mut attempt: Attempt, heard: Heard) {
         match heard.and_then(|heard| heard.map(|heard| self.read(&mut attempt, heard)).transpose())
         {
             Ok(Some(replies)) => self.listen(attempt, async { Ok(replies) }),
@@ -140,12 +150,12 @@ impl Delivery {
                 }
             }
         }
+    }
+
+    /// Whether every validator has been asked, and `n - f` have said `not_held`.
+    fn is_pruned(&self) -> bool {
         let committee = self.client.chain().committee();
-        let all_asked = self.recipients.sent() > committee.size();
-        if self.unanswered > 0 && all_asked && committee.is_quorum(self.recipients.lacking()) {
-            return Err(Error::NotHeld);
-        }
-        Ok(())
+        self.recipients.sent() > committee.size() && committee.is_quorum(self.recipients.lacking())
     }
 
     /// Takes in every reply of an attempt that has arrived.

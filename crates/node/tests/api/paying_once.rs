@@ -9,7 +9,7 @@ use std::time::Duration;
 use futures_util::FutureExt;
 use futures_util::future::join_all;
 use tidewater_client::*;
-use tidewater_types::api::{Answer, Reply};
+use tidewater_types::api::{Answer, Progress, Reply, ReplyEncoder};
 use tidewater_types::*;
 use tokio::time::timeout;
 
@@ -294,6 +294,24 @@ async fn a_withdrawal_fills_the_holes_of_a_cycle_and_what_was_paid_keeps_its_rec
     assert_eq!(first.paid().await, 10);
     let used = first.venue.client().used_nonces(VenueId(0)).await.unwrap().value;
     assert!(used.runs().eq([Nonce::all_of(1)]), "{used:?}");
+}
+
+/// Among 150 it is enough that the archive is one of the last 49 to answer.
+#[tokio::test]
+async fn a_receipt_that_only_the_farthest_validator_holds_is_waited_for() {
+    let network = Network::start().await;
+    let paid = Machine::start(&network, "first").await.pay(1, payment(1)).await;
+    let mut not_held = Vec::new();
+    ReplyEncoder::default().put(0, Reply::NotFinal(Progress::NotHeld), &mut not_held);
+    let not_held = Manner::Repeats(Some(not_held.leak()));
+    (0..3).for_each(|validator| network.set_manner(validator, not_held));
+
+    let delays = [0, 0, 0, 50].map(Duration::from_millis).into();
+    let client = network.client_with(Options { delays, ..Options::default() }).await;
+    let venue = Venue::open(client, VenueId(0), venue_key(0), &network.folder().join("other"));
+    let venue = venue.unwrap();
+    let settled = timeout(PATIENCE, venue.settle(1, payment(1))).await.unwrap().unwrap();
+    assert_eq!(settled[0].receipt().unwrap().result, paid[0]);
 }
 
 #[tokio::test]
