@@ -33,7 +33,7 @@ Both are mended, and their tests failed before.
 ## The fault tests that changed
 | Test | Verdict |
 | --- | --- |
-| `long_stalls::the_slow_path_runs…`, where `outlast` strikes after 50 rounds | Stricter, and new since `34ef07c`. The plan, seed and limits are unchanged. MUTANT |
+| `long_stalls::the_slow_path_runs…`, where `outlast` strikes after 50 rounds | Stricter, and new since `34ef07c`. The plan, seed and limits are unchanged. It passed, and with the planted fault `silent-lockstep` it failed, with nothing committed. |
 | `a_crash_in_the_middle_of_fetching_a_checkpoint…` | As strict. The three old cases have their old seeds and demands. The 128 runs that demanded a crash at the fourth and fifth job in only one run each have become 96 that all must crash, 24 of them at those jobs. It passed. |
 | `an_archive_finds_and_mends…` | As strict. The old plan and seeds are judged as before. That some seed lacks a height is no longer demanded of it, but of every seed in two cases whose damage is certain. It passed. |
 | The executor's tests of memory | As strict, and new since `34ef07c`. Only the lock moved, and each of the three tests holds it throughout. |
