@@ -39,3 +39,6 @@ Both are mended, and their tests failed before.
 | The executor's tests of memory | As strict, and new since `34ef07c`. Only the lock moved, and each of the three tests holds it throughout. |
 | `a_peer_is_not_asked_again…` | Stricter: the test of `34ef07c`, with one more assertion. |
 | `machines::receipts_hold…` | As strict on receipts: the fault, its time and the judgement are the same, and nothing is tried again after the venues play. **Weaker in one way:** a first start that takes over 10 s, or hangs, no longer fails it, unless three do. |
+
+One more test was changed by this check, and somebody else should look at it. `a_search_for_nonces_pays_for_every_index…` timed out once, at a load of 360.
+It has a venue owe 3.5 s, and asked through the library, which waits 5 s for a response to begin. It now sends the same request by hand. The workload and the least time that it demands are as before.

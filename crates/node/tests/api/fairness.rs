@@ -4,9 +4,10 @@ use std::net::Ipv4Addr;
 use std::time::{Duration, Instant};
 
 use tidewater_client::{Client, LogStart, Options, Remote};
-use tidewater_types::api::{BINARY, Code, Identity, MAX_REQUEST_BYTES, Reply};
+use tidewater_node::wall_clock;
+use tidewater_types::api::{BINARY, Code, Identity, MAX_REQUEST_BYTES, Reply, ReplyDecoder};
 use tidewater_types::*;
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::net::{TcpSocket, TcpStream};
 
 use crate::network::*;
@@ -118,9 +119,33 @@ async fn a_search_for_nonces_pays_for_every_index_that_it_goes_through() {
     }
     let expired = BatchTerms { valid_until: Timestamp(1), ..network.terms(between.start().0) };
     let questions = vec![network.sign(expired, &[Transaction::Noop {}]); 8192];
-    let (venue, before, started) = (newly(&network, Some(0)), indexes(), Instant::now());
-    let mut replies = venue.submit(questions, Duration::ZERO, WAIT).await.unwrap();
-    replies.next().await.unwrap();
+    // By hand, since the library waits only 5 s for a response to begin, and 3.5 s of that are owed.
+    let (identity, mut body) = (Identity::venue(&network.chain, venue_key(0)).unwrap(), Vec::new());
+    wire::put_list(&questions, &mut body);
+    let fresh =
+        || identity.credential(&network.chain, ValidatorId(0), wall_clock(), rand::random());
+    // A validator takes no credential just after its start.
+    eventually(async || network.get_as(0, "/v1/status", &fresh().to_string()).await.0 == 200).await;
+    let credential = fresh();
+    let head = format!(
+        "POST /v1/batches?wait_ms=30000 HTTP/1.0\r\nAuthorization: {credential}\r\n\
+         Content-Type: {BINARY}\r\nAccept: {BINARY}\r\nContent-Length: {}\r\n\r\n",
+        body.len()
+    );
+    let (before, started) = (indexes(), Instant::now());
+    let mut socket = BufReader::new(connect_from(&network, 1).await);
+    socket.write_all(&[head.as_bytes(), &body].concat()).await.unwrap();
+    let mut head = String::new();
+    while !head.ends_with("\r\n\r\n") {
+        assert!(socket.read_line(&mut head).await.unwrap() > 0, "{head}");
+    }
+    assert!(head.starts_with("HTTP/1.0 200"), "{head}");
+    let mut replies = ReplyDecoder::new(questions);
+    while replies.pop().unwrap().is_none() {
+        let mut bytes = Vec::new();
+        assert!(socket.read_buf(&mut bytes).await.unwrap() > 0, "there is no reply");
+        replies.push(&bytes);
+    }
 
     // A venue earns 16,384 seeks a second, and may be a little in debt. A busy machine only adds to this.
     let owed = Duration::from_millis(500) * before.min(indexes()) as u32;
