@@ -30,4 +30,5 @@ In the second row the new code got more of its cores, and committed 27,500 a sec
 A long overload still passes the bound, by about 50 MB at 40 validators. Memory levels off there, since callers are slowed and refused, but the budgets add up to more than the bound allows for them.
 Smaller ones would turn honest bursts away. `costs::a_long_overload_keeps_to_the_bound_on_memory` is expected to fail: it reaches about 84 MB, where the simulator allows 68.
 
+At 150 validators with 2 million accounts and full CPUs, [the independent check](../docs/checks.md) saw 606 MB where 404 are allowed, and a wait of 55 s among 49 liars.
 `check run -full` with 20 million accounts has not been run again.

@@ -42,3 +42,11 @@ Both are mended, and their tests failed before.
 
 One more test was changed by this check, and somebody else should look at it. `a_search_for_nonces_pays_for_every_index…` timed out once, at a load of 360.
 It has a venue owe 3.5 s, and asked through the library, which waits 5 s for a response to begin. It now sends the same request by hand. The workload and the least time that it demands are as before.
+
+## Two more changed tests
+Someone who wrote neither change read both afterwards.
+
+| Test | Verdict |
+| --- | --- |
+| `a_search_for_nonces_pays_for_every_index…` | As strict. It demands that the answer take *at least* what is owed, and has the same workload. Only the library's own timeout is out of its way. |
+| `one_address_cannot_keep_the_other_strangers_waiting…` | As strict. It waits for `admission`, which includes the `turn` that it waited for before, within the same second. |
