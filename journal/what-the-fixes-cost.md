@@ -3,7 +3,7 @@
 [The index of bugs](bugs.md) has each fix's own cost. This page has their sum, against `34ef07c`.
 
 All 150 validators ran on one otherwise idle machine of 32 cores, with 20 million accounts, 40,000 transactions a second and the delays of `world`. The old and the new code took turns,
-three times each, and these are all the runs, in their order. Times are in ms. The last fixes came after these commits.
+three times each, and these are all the runs, in their order. Times are in ms. Only [one fix](bug-unread-tail-is-cut-off.md), to a start, came after `fcec25e`.
 
 ```sh
 tidewater-lab generate NAME w --seed SEED --seconds S && tidewater-lab run w --out o
@@ -16,6 +16,10 @@ tidewater-lab generate NAME w --seed SEED --seconds S && tidewater-lab run w --o
 | | CPU, µs a transaction | 3.5, 3.6, 3.5 | 3.6, 3.6, 3.3 | |
 | `crash`, seed 7108, 50 s | Cycle p50 | 880, 884, 868 | 889, 887, 878 | `5a7c6b3` |
 | | p99 | 1,056, 1,403, 1,157 | **1,665, 1,356, 1,197** | |
+| `standard` again | Cycle p50 | 723, 779, 713 | 718, 708, 720 | `fcec25e` |
+| | p99 | 1,676, 916, 852 | 901, 855, 837 | |
+| `crash` again | Cycle p50 | 879, 874, 874 | 881, 881, 883 | `fcec25e` |
+| | p99 | 1,413, 1,361, 1,322 | **1,664, 1,389, 1,424** | |
 | `pause`, seed 7103, 60 s | Cycle p99 | 5,675, 5,568, 3,724 | 4,961, 3,473, 4,340 | `82e11b6` |
 | | Slowest to be current, s | 54, never, 67 | 25, 10, 24 | |
 | | Peak MB, while timed | 766, 1,018, 780 | 546, 500, 560 | |
@@ -24,7 +28,7 @@ tidewater-lab generate NAME w --seed SEED --seconds S && tidewater-lab run w --o
 | | Longest cycle | 8,183, 6,171, 5,349 | 6,700, **10,492**, 5,365 | |
 
 - **With all well, no cost shows.**
-- **`crash` may be slower at its tail.** The median of its p99 rose from 1,157 to 1,356, but the ranges overlap, and three runs cannot tell.
+- **`crash` may be slower at its tail.** The median of its p99 rose from 1,157 to 1,356, and then from 1,361 to 1,424. The ranges overlap, but it was slower in five pairs of six.
 - **`pause` no longer passes the bound on memory,** and everyone comes back. Two runs of three still miss the target of 15 s for that.
 - **`spoil` is no better.** [That bug is open](bug-C5-waits-over-six-seconds.md).
 
