@@ -39,7 +39,7 @@ Three statements were false, and are corrected.
 ## What was not settled
 - **Catching up is still a race if liars hide large vertices from the one that is behind.** Those keep coming, so its gap is not fixed, and it gains one answer of 1.5 MB in a round trip. That is about five rounds at 150.
   It was imitated at 31 with smaller answers. With five rounds in one the validator was current after 8.6 s, and with three, among near liars, not within 23 s. The simulator has no congestion window, and nothing was run at 150.
-  It has since been shown, and is [open](bug-hidden-vertices-outrun-a-return.md).
+  It has since been shown, and [mended](bug-hidden-vertices-outrun-a-return.md).
 - Whether the stocks of twins suffice after half an hour of being stuck.
 - Nothing was run on real processes.
 

@@ -20,7 +20,7 @@ So every new round had to be fetched too, from one peer at a time, and whoever d
 5. An answer of heights that took over 1.5 s was thrown away. When its graph stood still it asked every peer for the same heights, and after each fetched height it waited for another stall.
 
 ## The fix
-There is no race any more, unless [liars hide large vertices](bug-hidden-vertices-outrun-a-return.md). The horizon is counted from the round that `f + 1` peers have reached, so what a validator lacks is a fixed gap. Fetching fills it, and
+There is no race any more, except for [vertices that liars hide](bug-hidden-vertices-outrun-a-return.md). The horizon is counted from the round that `f + 1` peers have reached, so what a validator lacks is a fixed gap. Fetching fills it, and
 if no peer serves a vertex at all, the collection round passes it within 32 rounds. No limit was raised: the parking and the inbox were already bounded for each peer.
 
 1. Such a copy takes its turn with the rest of its answer, and its signature is not checked again.

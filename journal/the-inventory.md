@@ -36,7 +36,7 @@ A review of `34ef07c` listed every fault that the documents and this journal the
 | H7 | Rounds slow down exponentially while nothing is certified | [Mended](bug-B4-halt-after-an-absence.md): the pause is even for a whole rotation, and doubles only then |
 | H8 | Seed 181 at 17 validators waited too long | It passes, but a seed is no longer the same run, and its cause was never found. [Newer seeds](bug-C4-slow-seeds.md) are mended. |
 | H9 | So did eight more seeds | [One cause is mended](bug-slow-holders-in-one-order.md). Seven pass, one at 96% of its bound. The one at 150 validators is not yet examined. |
-| H10 | Catching up can go on for ever at 150 | [Mended](bug-B8-catching-up.md). It is [**open**](bug-hidden-vertices-outrun-a-return.md) for a busy validator from which liars hide large vertices. |
+| H10 | Catching up can go on for ever at 150 | [Mended](bug-B8-catching-up.md). It is [mended too](bug-hidden-vertices-outrun-a-return.md) for a busy validator from which liars hide large vertices. |
 | H11 | No reads after a restart in a stall, or when short of CPU | In a stall it is no bug: the validator cannot know the present. Short of CPU it is [mended](bug-B8-catching-up.md), if it can keep up at all. |
 | H12 | `besieged` at 150 filled one machine, and did not finish | Not yet examined |
 | H13 | At four times capacity the rate falls, and cycles wait 100 s | [**Open**](bug-H13-overload-collapses.md), and so is [memory in a long overload](bug-D6-overload-memory.md) |

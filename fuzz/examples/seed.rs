@@ -84,7 +84,7 @@ fn liars_parcel() -> Parcel {
 
 fn fetch() -> Fetch {
     let held = Holdings::of(&WORLD.graph(), &[Round(1)].into());
-    Fetch { wanted: vec![WORLD.vertices[5].vertex.citation()], held }
+    Fetch { wanted: vec![WORLD.vertices[5].vertex.citation()], held, subscribes: true }
 }
 
 /// One of each kind, as validator 3 might send it.
@@ -109,7 +109,7 @@ fn messages() -> Vec<Message> {
         Message::Relay(WORLD.vertices[0].clone()),
         WORLD.messages().pop().unwrap().1,
         Message::Fetch(fetch()),
-        Message::Fetch(Fetch { wanted: Vec::new(), held: Holdings::default() }),
+        Message::Fetch(Fetch { wanted: Vec::new(), held: Holdings::default(), subscribes: true }),
         Message::Fetched(WORLD.vertices[..2].to_vec()),
         Message::Parcel(liars_parcel()),
         Message::FetchParcels(first.acks().to_vec()),

@@ -13,7 +13,7 @@ use tidewater_validator::Fetch;
 static GRAPH: LazyLock<Graph> = LazyLock::new(|| WORLD.graph());
 
 libfuzzer_sys::fuzz_target!(|input: &[u8]| {
-    let (Some(Fetch { wanted, held }), graph) = (decode(input), &*GRAPH) else { return };
+    let (Some(Fetch { wanted, held, .. }), graph) = (decode(input), &*GRAPH) else { return };
     bounded(input, || {
         let _ = held.top();
         wanted.iter().for_each(|root| _ = held.differing(graph, *root));

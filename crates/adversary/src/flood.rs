@@ -46,7 +46,11 @@ impl Flood {
         let mut wave = vec![
             Message::Proposal(dangling(stage, far)),
             Message::Proposal(dangling(stage, near)),
-            Message::Fetch(Fetch { wanted: Vec::new(), held: Holdings::default() }),
+            Message::Fetch(Fetch {
+                wanted: Vec::new(),
+                held: Holdings::default(),
+                subscribes: true,
+            }),
             Message::FetchParcels(self.parcels.iter().copied().collect()),
             Message::Request(Request { id: stage.random.random(), query, offset: 0 }),
             Message::Challenge(stage.random.random()),

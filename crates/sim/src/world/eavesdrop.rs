@@ -93,6 +93,7 @@ impl World<'_> {
             | Message::Proposal(_)
             | Message::Parcel(_)
             | Message::Relay(_)
+            | Message::StopRelays
             | Message::Words(_)
             | Message::Proofs(_) => {}
             // These answer no request that is followed here.

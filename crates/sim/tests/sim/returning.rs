@@ -59,7 +59,6 @@ fn whole_rounds_are_not_sought_from_each_liar_in_turn() {
 /// The limit is 2 s for the links and the heights, 3.5 s for 32 rounds to be collected, and 1 s for a vertex of
 /// its own to be ordered. It is a race, so one seed might win it.
 #[test]
-#[should_panic(expected = "known issue hidden-vertices-outrun-a-return")]
 fn one_from_which_liars_hide_large_vertices_is_current_once_its_gap_is_collected() {
     const SIZE: usize = 49;
     const HIDE: &str = r#"
@@ -83,6 +82,6 @@ fn one_from_which_liars_hide_large_vertices_is_current_once_its_gap_is_collected
         let figures = Figures::of(&plan, SECOND, Duration::ZERO);
         assert_eq!(figures.violation, None);
         let took_ms = figures.catch_up_ms.max;
-        assert!(took_ms <= 6500, "known issue hidden-vertices-outrun-a-return: {took_ms} ms");
+        assert!(took_ms <= 6500, "{took_ms} ms with seed {seed}");
     }
 }

@@ -5,14 +5,15 @@
 //! - **It hides this vertex from others too.** Near peers ask first. When two of them lack the same parent
 //!   of our latest vertex, it goes to everyone before the far ones ask.
 //! - **It will hide its next ones from this peer too,** which it can do for ever if its victims are too few
-//!   to make it a suspect. The peer is sent them as we cite them, for as long as it accuses that author.
+//!   to make it a suspect. If it subscribes, it is sent them as we cite them, for as long as it accuses that
+//!   author, or until its [`Pruner`] says that they are of no use.
 //!
 //! Both only save time, and both send nothing but the history of our own vertices.
 
 use std::collections::BTreeMap;
 
 use tidewater_consensus::{Citation, Graph};
-use tidewater_types::{Round, ValidatorId, ValidatorSet, Wire};
+use tidewater_types::{Committee, Round, ValidatorId, ValidatorSet, Wire};
 
 use crate::context::Context;
 use crate::{Effect, Hinted, Message, Urgency};
@@ -28,6 +29,10 @@ const ROUNDS_BETWEEN_SPREADS: u64 = 64;
 /// After a peer has fetched an author's vertex from us, it has this many rounds to accuse that author.
 /// If it does not, we forget the fetch.
 const ROUNDS_TO_ACCUSE: u64 = 8;
+/// A peer may go on pushing while one of its pushes in this many is the copy that is accepted.
+const PUSHES_FOR_A_USE: usize = 4;
+/// How many needless pushes a peer starts with, if `f` is fewer.
+const LEAST_GRACE: usize = 8;
 
 #[derive(Default)]
 pub(crate) struct Pusher {
@@ -35,7 +40,7 @@ pub(crate) struct Pusher {
     lacked: BTreeMap<Citation, ValidatorSet>,
     /// When each peer last had one of those spread.
     spread_at: BTreeMap<ValidatorId, Round>,
-    /// Whose vertices each peer has fetched here, and in which round it last did.
+    /// Whose vertices each subscriber has fetched here, and in which round it last did.
     fetched: BTreeMap<ValidatorId, (ValidatorSet, Round)>,
 }
 
@@ -49,9 +54,10 @@ impl Pusher {
         top: Round,
         cx: &mut Context,
     ) {
-        let (authors, at) = self.fetched.entry(asker).or_default();
-        *authors |= history.iter().map(|hinted| hinted.vertex.author()).collect();
-        *at = top;
+        if let Some((authors, at)) = self.fetched.get_mut(&asker) {
+            *authors |= history.iter().map(|hinted| hinted.vertex.author()).collect();
+            *at = top;
+        }
 
         let is_too_soon = |at: &Round| top < *at + ROUNDS_BETWEEN_SPREADS;
         if !of_own
@@ -70,6 +76,15 @@ impl Pusher {
                 cx.outbox.broadcast(&Message::Relay(hinted.clone()), Urgency::Now);
             }
         }
+    }
+
+    pub(super) fn subscribe(&mut self, peer: ValidatorId) {
+        self.fetched.entry(peer).or_default();
+    }
+
+    /// Sends `peer` nothing more along, until it subscribes again.
+    pub(crate) fn stop(&mut self, peer: ValidatorId) {
+        self.fetched.remove(&peer);
     }
 
     /// Sends each peer those parents of our `own` new vertex that it would otherwise fetch.
@@ -99,5 +114,37 @@ impl Pusher {
             }
             !authors.is_empty()
         });
+    }
+}
+
+/// Tells the peers whose pushes are mostly of no use to stop, as with Plumtree's PRUNE.
+///
+/// Whoever is late asks many peers. If each went on pushing, the copies would make it later still. It goes by use
+/// alone, so liars can have the last honest pusher stopped only by delivering most of the vertices themselves.
+pub(super) struct Pruner {
+    /// Each peer's pushes, less [`PUSHES_FOR_A_USE`] for each that was of use.
+    debts: BTreeMap<ValidatorId, usize>,
+    /// The debt that is let pass. A round can have `f` hidden vertices.
+    grace: usize,
+}
+
+impl Pruner {
+    pub(super) fn new(committee: Committee) -> Self {
+        Self { debts: BTreeMap::new(), grace: committee.max_faulty().max(LEAST_GRACE) }
+    }
+
+    pub(super) fn pushed(&mut self, peer: ValidatorId) {
+        *self.debts.entry(peer).or_default() += 1;
+    }
+
+    pub(super) fn used(&mut self, peer: ValidatorId) {
+        self.debts.entry(peer).and_modify(|debt| *debt = debt.saturating_sub(PUSHES_FOR_A_USE));
+    }
+
+    /// A peer that misses the message runs up its debt anew, and is told again.
+    pub(super) fn prune(&mut self, cx: &mut Context) {
+        for (peer, _) in self.debts.extract_if(.., |_, debt| *debt > self.grace) {
+            cx.outbox.send(peer, &Message::StopRelays);
+        }
     }
 }

@@ -5,15 +5,19 @@ use std::collections::BTreeSet;
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use tidewater_consensus::{Slot, Vertex};
-use tidewater_types::{Height, Round, ValidatorSet, Wire};
+use tidewater_consensus::{Draft, Slot, Vertex};
+use tidewater_types::{Height, Round, ValidatorId, ValidatorSet, Wire};
 use tidewater_validator::{Fetch, Hinted, Holdings, MAX_MESSAGE_BYTES, Message, Query, Request};
 
 use crate::liars::Liars;
-use crate::network::Network;
+use crate::network::{Network, key};
 
 fn fetch(wanted: &[&Vertex], held: Holdings) -> Message {
-    Message::Fetch(Fetch { wanted: wanted.iter().map(|vertex| vertex.citation()).collect(), held })
+    Message::Fetch(Fetch {
+        wanted: wanted.iter().map(|vertex| vertex.citation()).collect(),
+        held,
+        subscribes: true,
+    })
 }
 
 /// The answer to a peer that holds nothing, from one with many rounds, and its size in memory.
@@ -192,6 +196,34 @@ fn a_parent_that_two_peers_lack_is_sent_to_everyone_but_not_for_the_same_two_aga
     let mut spread = |askers: &[u16]| spreads(&mut network, &mut others, askers);
     assert_eq!([spread(&[1]), spread(&[1, 2, 3]), spread(&[3, 4])], [0, 1, 1]);
     assert_eq!((0..70).map(|_| spread(&[1, 2])).position(|count| count > 0), Some(62));
+}
+
+/// Peer 6 accuses validator 1, and fetches a vertex of that one's.
+#[test]
+fn hidden_vertices_are_sent_along_only_between_a_subscription_and_a_stop() {
+    let (mut network, mut others) = (Network::of(7), Liars::new(1..5));
+    network.start(0);
+    let answer = Message::Answer { challenge: [1; 8], forgotten: false, mine: None, yours: None };
+    (1..5).for_each(|peer| network.say(peer, 0, answer.clone()));
+    others.run_ms(&mut network, 1000, 0..1, &[]);
+    let (round, own) = network.proposed.last_key_value().map(|(at, by)| (*at, &by[&0].0)).unwrap();
+    let hidden = ValidatorSet::from_iter([ValidatorId(1)]);
+    let below = own.previous_round() - hidden;
+    let held = Holdings::decode(&((round - 2, vec![below]), Vec::<u8>::new()).encode()).unwrap();
+    let wanted = vec![own.citation()];
+    let fetch = |subscribes| {
+        Message::Fetch(Fetch { wanted: wanted.clone(), held: held.clone(), subscribes })
+    };
+    let draft = Draft { accusations: hidden, ..network.vertex(1, 6, 0, &[]).draft().clone() };
+    network.publish(&[Vertex::sign(&network.chain, &key(6), draft)], 0..1);
+    let is_relayed_after = [fetch(false), fetch(true), Message::StopRelays].map(|message| {
+        network.say(6, 0, message);
+        others.run_ms(&mut network, 30, 0..1, &[]);
+        network.overhear();
+        others.run_ms(&mut network, 600, 0..1, &[]);
+        network.overhear().iter().any(|(_, to, it)| *to == 6 && matches!(it, Message::Relay(_)))
+    });
+    assert_eq!(is_relayed_after, [false, true, false]);
 }
 
 #[test]

@@ -270,7 +270,11 @@ fn an_answer_of_whole_rounds_holds_no_twins_that_only_a_liar_has_shown() {
     let mut held = [rounds.concat(), twins].concat();
     held.sort_by_key(Vertex::round);
     network.start_holding(0, &held);
-    network.say(1, 0, Message::Fetch(Fetch { wanted: Vec::new(), held: Holdings::default() }));
+    network.say(
+        1,
+        0,
+        Message::Fetch(Fetch { wanted: Vec::new(), held: Holdings::default(), subscribes: true }),
+    );
     network.run_ms(20);
     let answer = network.overhear().into_iter().find_map(|(.., message)| match message {
         Message::Fetched(vertices) => Some(vertices),

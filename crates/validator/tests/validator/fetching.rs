@@ -194,8 +194,11 @@ fn a_request_pays_for_the_history_that_is_searched_and_not_sent() {
         rounds.push(network.round(round, 0..34, rounds.last().unwrap()));
     }
     network.start_holding(0, &rounds.concat());
-    let everything =
-        Message::Fetch(Fetch { wanted: vec![rounds[89][1].citation()], held: Holdings::default() });
+    let everything = Message::Fetch(Fetch {
+        wanted: vec![rounds[89][1].citation()],
+        held: Holdings::default(),
+        subscribes: true,
+    });
     network.run_ms_with(1000, |network| network.say(33, 0, everything.clone()));
     network.sent.clear();
 
@@ -304,7 +307,11 @@ fn a_peer_is_sent_the_authors_that_it_accuses_unless_it_accuses_more_than_could_
         liars.accusations = accused.map(ValidatorId).collect();
         liars.run_ms(&mut network, 1500, 0..12, &[]);
         let wanted = vec![network.proposals(liars.round - 2)[0].citation()];
-        network.say(12, 0, Message::Fetch(Fetch { wanted, held: Holdings::default() }));
+        network.say(
+            12,
+            0,
+            Message::Fetch(Fetch { wanted, held: Holdings::default(), subscribes: true }),
+        );
         liars.run_ms(&mut network, 100, 0..12, &[]);
         network.sent.clear();
         liars.run_ms(&mut network, 500, 0..12, &[]);
@@ -341,7 +348,11 @@ fn a_peer_that_is_far_behind_is_sent_the_authors_that_it_accuses() {
     let stale = network.sign_draft(Draft { accusations, ..stale.draft().clone() });
     network.say(12, 0, Message::Proposal(plain(&stale)));
     let wanted = vec![network.proposals(network.status(0).round.0)[0].citation()];
-    network.say(12, 0, Message::Fetch(Fetch { wanted, held: Holdings::default() }));
+    network.say(
+        12,
+        0,
+        Message::Fetch(Fetch { wanted, held: Holdings::default(), subscribes: true }),
+    );
     network.run_ms(100);
     network.sent.clear();
     network.run_ms(500);

@@ -178,7 +178,8 @@ fn vertices_are_served_at_the_allowance_and_a_request_over_it_waits() {
     network.tuning.serving = Allowance { total_per_s: 40_000, burst: 1000 };
     let first = network.round(1, 1..4, &[]);
     network.start_holding(0, &first);
-    let fetch = Message::Fetch(Fetch { wanted: Vec::new(), held: Holdings::default() });
+    let fetch =
+        Message::Fetch(Fetch { wanted: Vec::new(), held: Holdings::default(), subscribes: true });
     let answers = |network: &mut Network| {
         network
             .overhear()

@@ -94,7 +94,11 @@ fn a_peer_that_lacks_whole_rounds_is_sent_only_the_history_that_it_asks_about() 
     network.run_ms(2000);
     assert!(network.status(0).certified_height > Height(10));
     let wanted = vec![network.proposals(3)[1].citation()];
-    network.say(6, 0, Message::Fetch(Fetch { wanted, held: Holdings::default() }));
+    network.say(
+        6,
+        0,
+        Message::Fetch(Fetch { wanted, held: Holdings::default(), subscribes: true }),
+    );
     network.run_ms(20);
     assert_eq!(network.relays_to[&6], 2 * 6 + 1);
 }
