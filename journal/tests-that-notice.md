@@ -81,6 +81,9 @@ No test showed a bug in the code itself.
 | 64 | Local judgement: how long to wait, whom to ask first, what to send along or twice, what a search or a bad parcel costs. None changes what is valid or ordered. They can cost time, which only the benchmarks would show. |
 | 5 | **Not harmless, and untested.** Two would leak memory (the arrival times in `intake`, the decisions in `status`). One is how long a retired leader is set aside, which the transcript never reaches. Two would fail an assertion at a start: an own vertex exactly at the collection round, and a slot that already has our parcel. |
 
+Four of those five have since got a test, each seen to fail with its fault planted by hand: `times_of_arrival_are_kept…`, `decisions_are_kept_only…`,
+`a_start_leaves_out_logged_vertices…` and `after_a_start_no_slot…`. Leaders are no longer retired.
+
 Of the 64, these may not be worth their lines: ranking reserves by `doubters`, the charge for vertices that
 are looked at and not sent, sending vertices as critical after a narrow vote, and the wait for an
 acknowledgement to be cited. Each should be measured, and then tested or removed.

@@ -51,7 +51,7 @@ A review of `34ef07c` listed every fault that the documents and this journal the
 | H22 | Books of every venue pause every 16 minutes at full load | Not yet examined at that size. Nothing promises how soon books follow. |
 | H23 | Each start scrubs from the oldest segment | [Mended](bug-scrubbing-starts-again.md) |
 | H24 | A test failed once, another hung once, and `babble` and `standard` have short stalls | The first is [mended](bug-E5-tests-that-fail-by-chance.md), by its likeliest cause. The rest are not yet examined. |
-| H25 | Five harmful mutants pass every test | Not yet examined |
+| H25 | Five harmful mutants pass every test | No bug in the code. [Four now fail a test](tests-that-notice.md#cargo-mutants), and the fifth's rule is gone. Blind mutation has not been run again. |
 
 ## Security
 
