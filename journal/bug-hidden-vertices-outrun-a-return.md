@@ -26,7 +26,7 @@ Our first guess, that fetching every round is too slow, was wrong. With no relay
 ## The fix
 The receiver now says who relays to it.
 
-- **A fetch says whether it subscribes.** One does in 400 ms, and none while the validator is rounds behind. A peer that has had a turn rests for `f + 1` turns.
+- **A fetch says whether it subscribes.** One does in 400 ms, and none while the validator is rounds behind. A peer that has had a turn rests for `n` turns.
 - **A peer is told to stop** (`StopRelays`) once it has sent `f` more relays than four times those that were of use. That is Plumtree's PRUNE.
 
 Neither can halt anything: relays only save time, and what is fetched, from whom and when is unchanged.
@@ -37,7 +37,7 @@ Neither can halt anything: relays only save time, and what is fetched, from whom
 | Both | 3.8 | 4.2 | 5.3 | 3.6 |
 | No relays, which costs a far victim a round trip in every round | 3.9 | 4.0 | 3.9 | 4.1 |
 
-FIRSTCASE
+The first case, at 20 times the price with seed 0, now takes 3.9 s. At 30 times, where the busiest validator needs three quarters of a core, two seeds took 5.3 and 5.8 s.
 
 ## The test
 `returning::one_from_which_liars_hide_large_vertices_is_current_once_its_gap_is_collected`, in the simulator, which was an expected failure.
