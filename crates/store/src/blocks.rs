@@ -234,16 +234,18 @@ impl BlockReader {
     }
 
     /// Comes before anything is given up because it could not be read. It fails if the disk has refused
-    /// blocks, unless those are bad sectors: a few, which it refuses again while it reads the rest.
+    /// blocks, unless those are bad sectors: a few, which it refuses again after it has read the rest.
     pub(crate) fn confirm_damage(&self) -> io::Result<()> {
         let refused = std::mem::take(&mut *self.refused.lock());
         if refused.is_empty() {
             return Ok(());
         }
         self.for_each(0, self.blocks, |_, _| ());
-        let again = self.refused.lock();
-        let are_few = again.len() <= MAX_BAD_SECTORS && (again.len() as u64) < self.blocks;
-        if are_few && refused.is_subset(&again) {
+        let bad = std::mem::take(&mut *self.refused.lock());
+        let are_few = bad.len() <= MAX_BAD_SECTORS && (bad.len() as u64) < self.blocks;
+        // An outage may have ended while the rest was read, so these are tried once more after that.
+        let is_bad = |number: &u64| bad.contains(number) && self.inspect(*number, |_| ()).is_none();
+        if are_few && refused.iter().all(is_bad) {
             return Ok(());
         }
         Err(io::Error::other("it refused to read"))

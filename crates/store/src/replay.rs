@@ -9,8 +9,11 @@ use tidewater_ledger::{Restore, State};
 use tidewater_types::{Chain, Height, HeightRecord, Round};
 use tidewater_validator::Execution;
 
+use crate::blocks::BlockReader;
 use crate::checkpoint::Checkpoint;
+use crate::index::{Index, Key};
 use crate::name::Name;
+use crate::reader::read_height;
 use crate::recovery::discard;
 use crate::{Options, StoreError, StoreReader};
 
@@ -26,12 +29,34 @@ pub(crate) fn replay(
     let header = reached.as_ref().map(|(record, _)| *record.header());
     let mut execution = Execution::new(options.chain.clone(), options.threads, state, header);
     let mut next = header.map_or(Height(1), |header| header.height + 1);
-    while let Some((record, collected)) = reader.logged(next) {
+    let mut rebuilt = None;
+    while let Some((record, collected)) = find(reader, next, &mut rebuilt)? {
         execution.replay(&record)?;
         (reached, next) = (Some((Arc::new(record), collected)), next + 1);
     }
     execution.settle()?;
     Ok((execution, reached))
+}
+
+/// A height that the log holds. A read that fails, or a damaged index, is not the end of the log:
+/// perhaps no peer holds what follows. `rebuilt` keeps the index of the last segment that was searched.
+fn find(
+    reader: &StoreReader,
+    height: Height,
+    rebuilt: &mut Option<(u64, Index)>,
+) -> io::Result<Option<(HeightRecord, Round)>> {
+    let mut found = reader.logged(height);
+    let mut segments = reader.candidates(Key::Height(height)).into_iter();
+    while found.is_none()
+        && let Some(number) = segments.next().map(|segment| segment.number)
+    {
+        let segment = BlockReader::open(&*reader.0.disk, Name::Segment(number))?;
+        rebuilt.take_if(|(of, _)| *of != number);
+        let (_, index) = rebuilt.get_or_insert_with(|| (number, Index::rebuild(&segment)));
+        found = index.span(height).and_then(|span| read_height(&segment, span));
+        segment.confirm_damage()?;
+    }
+    Ok(found)
 }
 
 pub(crate) fn restore_newest(

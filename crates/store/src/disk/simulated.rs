@@ -292,7 +292,7 @@ impl File for SimulatedFile {
         Ok(())
     }
 
-    fn born(&self) -> Option<u64> {
-        self.inode.lock().born
+    fn born(&self) -> io::Result<Option<u64>> {
+        Ok(self.inode.lock().born)
     }
 }

@@ -1,5 +1,6 @@
 //! The store, through its public interface, on the simulated disk and on a real one.
 
+mod calls;
 mod compaction;
 mod faults;
 mod folder;

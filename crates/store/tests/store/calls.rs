@@ -1,0 +1,323 @@
+//! Every call to the disk fails in turn: once, for a while, or for good, with and without a loss of power.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::ops::Range;
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use rand::SeedableRng;
+use rand_chacha::ChaCha8Rng;
+use tidewater_store::{
+    Disk, File, Options, Retention, Scrubber, SimulatedDisk, Store, StoreError, open,
+};
+use tidewater_types::{Height, ValidatorId};
+use tidewater_validator::{History, Log};
+
+use crate::compaction::log_lapsing;
+use crate::faults::{BORN, newest, scratch};
+use crate::script::*;
+
+/// Which calls fail after the first that does.
+#[derive(Clone, Copy, Debug)]
+enum Then {
+    /// So many more.
+    Next(u64),
+    /// All of the same kind.
+    Kind,
+    /// All of the same kind on the same file.
+    File,
+}
+
+/// A read is tried twice, and then with the whole file, so outages of a few calls all differ.
+const THEN: [Then; 6] =
+    [Then::Next(0), Then::Next(1), Then::Next(3), Then::Next(7), Then::Kind, Then::File];
+
+struct Fault {
+    at: u64,
+    then: Then,
+    calls: u64,
+    first: Option<(&'static str, String)>,
+    /// What has been written to each file since its last sync.
+    unsynced: BTreeMap<String, Vec<Range<u64>>>,
+    /// What a sync failed to write. Linux goes on serving it from memory, and no later sync writes it.
+    dropped: BTreeMap<String, Vec<Range<u64>>>,
+}
+
+#[derive(Clone)]
+struct Failing(SimulatedDisk, Arc<Mutex<Fault>>);
+
+impl Failing {
+    fn new(disk: &SimulatedDisk, at: u64, then: Then) -> Self {
+        let (unsynced, dropped) = Default::default();
+        let fault = Fault { at, then, calls: 0, first: None, unsynced, dropped };
+        Self(disk.clone(), Arc::new(Mutex::new(fault)))
+    }
+
+    fn call(&self, kind: &'static str, name: &str) -> io::Result<()> {
+        let fault = &mut *self.1.lock();
+        fault.calls += 1;
+        let Some(since) = (fault.calls - 1).checked_sub(fault.at) else { return Ok(()) };
+        let first = fault.first.get_or_insert((kind, name.into()));
+        let fails = match fault.then {
+            Then::Next(more) => since <= more,
+            Then::Kind => first.0 == kind,
+            Then::File => first.0 == kind && first.1 == name,
+        };
+        if fails { Err(io::Error::other("simulated failure")) } else { Ok(()) }
+    }
+
+    fn file(&self, name: &str, file: Box<dyn File>) -> Box<dyn File> {
+        let name = name.trim_end_matches(".unfinished").into();
+        Box::new(FailingFile { disk: self.clone(), name, file })
+    }
+
+    fn open_store(&self, options: &Options) -> Result<Store, StoreError> {
+        open(Arc::new(self.clone()), options)
+    }
+
+    fn repair(&self) {
+        self.1.lock().at = u64::MAX;
+    }
+
+    fn cut_power(&self, seed: u64) {
+        self.0.cut_power(&mut ChaCha8Rng::seed_from_u64(seed));
+        for (name, ranges) in std::mem::take(&mut self.1.lock().dropped) {
+            let Ok(file) = self.0.open(&name) else { continue };
+            for Range { start, end } in ranges {
+                let bytes = end.min(file.size().unwrap()).saturating_sub(start);
+                file.write_at(start, &vec![0; bytes as usize]).unwrap();
+            }
+            file.sync().unwrap();
+        }
+    }
+}
+
+impl Disk for Failing {
+    fn list(&self) -> io::Result<Vec<String>> {
+        self.call("list", "").and_then(|()| self.0.list())
+    }
+
+    fn create(&self, name: &str) -> io::Result<Box<dyn File>> {
+        self.call("create", name)?;
+        Ok(self.file(name, self.0.create(name)?))
+    }
+
+    fn open(&self, name: &str) -> io::Result<Box<dyn File>> {
+        self.call("open", name)?;
+        Ok(self.file(name, self.0.open(name)?))
+    }
+
+    fn rename(&self, from: &str, to: &str) -> io::Result<()> {
+        self.call("rename", to).and_then(|()| self.0.rename(from, to))
+    }
+
+    fn remove(&self, name: &str) -> io::Result<()> {
+        self.call("remove", name).and_then(|()| self.0.remove(name))
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        self.call("sync", "").and_then(|()| self.0.sync())
+    }
+}
+
+struct FailingFile {
+    disk: Failing,
+    name: String,
+    file: Box<dyn File>,
+}
+
+impl File for FailingFile {
+    fn size(&self) -> io::Result<u64> {
+        self.disk.call("stat", &self.name).and_then(|()| self.file.size())
+    }
+
+    fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
+        self.disk.call("read", &self.name).and_then(|()| self.file.read_at(offset, buffer))
+    }
+
+    fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        let result = self.disk.call("write", &self.name);
+        let bytes = if result.is_ok() { bytes } else { &bytes[..bytes.len() / 2] };
+        let (fault, range) = (&mut *self.disk.1.lock(), offset..offset + bytes.len() as u64);
+        for dropped in fault.dropped.get_mut(&self.name).into_iter().flatten() {
+            if range.contains(&dropped.start) {
+                dropped.start = range.end;
+            }
+        }
+        fault.unsynced.entry(self.name.clone()).or_default().push(range);
+        self.file.write_at(offset, bytes).and(result)
+    }
+
+    fn truncate(&self, size: u64) -> io::Result<()> {
+        self.disk.call("truncate", &self.name).and_then(|()| self.file.truncate(size))
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        let result = self.disk.call("sync", &self.name);
+        let fault = &mut *self.disk.1.lock();
+        let unsynced = fault.unsynced.remove(&self.name).unwrap_or_default();
+        // The other files have no name until they are synced, but for the watermark, which is written again.
+        if result.is_err() && self.name.starts_with("log") && self.disk.0.open(&self.name).is_ok() {
+            let is_open_segment = self.name == newest(&self.disk.0, "log");
+            fault.dropped.extend(is_open_segment.then(|| (self.name.clone(), unsynced)));
+        }
+        result.and_then(|()| self.file.sync())
+    }
+
+    fn born(&self) -> io::Result<Option<u64>> {
+        self.disk.call("stat", &self.name).and_then(|()| self.file.born())
+    }
+}
+
+/// Runs `play` with each fault, on a new disk, and lists what went wrong.
+fn with_each_fault(
+    prepare: impl Fn() -> SimulatedDisk,
+    play: impl Fn(&Failing, u64) -> Result<(), String>,
+) {
+    let mut wrong = Vec::new();
+    for (number, then) in (0..).zip(THEN) {
+        for at in 0.. {
+            let disk = Failing::new(&prepare(), at, then);
+            let result = play(&disk, at * 7 + number);
+            let Some((kind, name)) = disk.1.lock().first.clone() else {
+                result.expect("with no fault");
+                break;
+            };
+            let fault = format!("call {at}, {kind} {name}, then {then:?}");
+            wrong.extend(result.err().map(|what| format!("{fault}: {what}")));
+        }
+    }
+    assert!(wrong.is_empty(), "{} faults:\n{}", wrong.len(), wrong.join("\n"));
+}
+
+fn ensure(holds: bool, what: impl FnOnce() -> String) -> Result<(), String> {
+    if holds { Ok(()) } else { Err(what()) }
+}
+
+/// A disk with times of birth, on which a liar's parcels have filled some segments.
+fn disk_with(rounds: u64, retention: Retention) -> SimulatedDisk {
+    let disk = new_disk();
+    disk.keep_births(BORN);
+    let mut store = start(&disk, retention);
+    (1..=rounds).for_each(|round| play_round(&mut store, round, &mut 0).unwrap());
+    disk
+}
+
+fn play_round(store: &mut Store, round: u64, synced: &mut u64) -> io::Result<()> {
+    let scene = SCRIPT.scene(round);
+    if round % 8 == 3 {
+        log_lapsing(store, round)?;
+    }
+    scene.append_vertices(store)?;
+    scene.append_height(store)?;
+    store.log.sync()?;
+    *synced = round;
+    scene.write_checkpoint(store)
+}
+
+/// What any start that succeeds must give, if `synced` was the last round to be synced.
+fn check_start(store: &Store, synced: u64) -> Result<(), String> {
+    let (last, reached) = (last_signed(store), replayed(store));
+    ensure(last >= Some(synced), || format!("it last signed {last:?}, not {synced}"))?;
+    ensure(reached >= synced, || format!("it starts at height {reached}, not {synced}"))?;
+    (collected(Height(reached)).0 + 1..=synced).try_for_each(|round| {
+        let (scene, held) = (SCRIPT.scene(round), &store.recovered);
+        let has_all = scene.vertices.iter().all(|one| held.vertices.contains(one))
+            && scene.parcels.iter().all(|one| held.parcels.contains(one));
+        ensure(has_all, || format!("it lacks some of round {round}"))
+    })
+}
+
+/// A start, and then load, with the scrubber, a checkpoint of its own and one from peers.
+fn no_fault_loses_anything(retention: Retention, keeps_all: bool, rounds: Range<u64>) {
+    let options = options(retention);
+    let life = |disk: &Failing, synced: &mut u64| {
+        let Ok(mut store) = disk.open_store(&options) else { return Ok(()) };
+        check_start(&store, *synced)?;
+        ensure(store.reader.newest_checkpoint().is_some(), || "its checkpoint is lost".into())?;
+        let mut scrubber = Scrubber::new(store.reader.clone(), retention);
+        let _stopped = (rounds.clone())
+            .try_for_each(|round| {
+                play_round(&mut store, round, synced).map(|()| scrubber.step()).map(drop)
+            })
+            .and_then(|()| SCRIPT.scene(64).write_checkpoint(&mut store));
+        Ok::<_, String>(())
+    };
+    let restart = |disk: &Failing, synced: u64| {
+        let store = disk.open_store(&options).map_err(|error| error.to_string())?;
+        check_start(&store, synced)?;
+        let covered = store.reader.newest_checkpoint().filter(|_| !keeps_all).unwrap_or_default();
+        for round in covered.0 + 1..=synced {
+            let is_held = store.reader.height(Height(round)).is_some();
+            ensure(is_held, || format!("height {round} is lost"))?;
+        }
+        // What a start returns is sent and served, so it counts as synced.
+        Ok::<_, String>(replayed(&store).min(last_signed(&store).unwrap()))
+    };
+    with_each_fault(
+        || disk_with(rounds.start - 1, retention),
+        |disk, seed| {
+            let mut synced = rounds.start - 1;
+            life(disk, &mut synced)?;
+            disk.repair();
+            if seed % 2 == 0 {
+                synced = restart(disk, synced).map_err(|what| format!("after a restart {what}"))?;
+            }
+            disk.cut_power(seed);
+            restart(disk, synced).map(drop).map_err(|what| format!("after a power cut {what}"))
+        },
+    );
+}
+
+#[test]
+fn no_failed_call_costs_a_height_or_a_vertex_while_segments_are_pruned_and_compacted() {
+    no_fault_loses_anything(Retention::Bytes(0), false, 26..36);
+}
+
+#[test]
+fn no_failed_call_costs_a_height_or_a_vertex_where_all_are_kept() {
+    no_fault_loses_anything(Retention::Bytes(4 << 20), true, 19..22);
+}
+
+/// A start that fails to read must not destroy the sign, either.
+#[test]
+fn no_failed_call_hides_that_a_folder_cannot_know_what_was_signed() {
+    let harms: [(&str, fn(&SimulatedDisk)); 3] = [
+        ("a backup", |disk| disk.garble_births(BORN - 1)),
+        ("a damaged last write", |disk| scratch(disk, &newest(disk, "log"), 100)),
+        ("a lost last segment", |disk| disk.remove(&newest(disk, "log")).unwrap()),
+    ];
+    let (retention, options) = (Retention::Archive, options(Retention::Archive));
+    for (harm, inflict) in harms {
+        let prepare = || {
+            let disk = disk_with(1, retention);
+            play_round(&mut start(&disk, retention), 2, &mut 0).unwrap();
+            inflict(&disk);
+            disk
+        };
+        with_each_fault(prepare, |disk, _| {
+            let during = disk.open_store(&options).ok().and_then(|store| last_signed(&store));
+            disk.repair();
+            let believed = during.or(last_signed(&start(&disk.0, retention)));
+            ensure(believed.is_none(), || format!("{harm} is believed"))
+        });
+    }
+}
+
+#[test]
+fn no_failed_call_lets_a_validator_take_over_the_folder_of_another() {
+    let theirs = Options { validator: ValidatorId(1), ..options(TIGHT) };
+    with_each_fault(new_disk, |disk, _| {
+        ensure(disk.open_store(&theirs).is_err(), || "it has".into())
+    });
+}
+
+/// With no peer that holds them, the validator would never execute the later heights.
+#[test]
+fn a_damaged_index_does_not_stop_a_start_short_of_its_last_height() {
+    let disk = disk_after(40, Retention::Archive);
+    start(&disk, Retention::Archive);
+    disk.open(&newest(&disk, "index")).unwrap().write_at(100, b"scratch").unwrap();
+    assert_eq!(replayed(&start(&disk, Retention::Archive)), 40);
+}
