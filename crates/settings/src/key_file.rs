@@ -61,7 +61,11 @@ impl KeyFile {
         (File::options().write(true).create_new(true).mode(0o600).open(path))
             .and_then(|mut file| {
                 file.write_all(text.as_bytes())?;
-                if self.usage == KeyUse::Real { file.sync_all() } else { Ok(()) }
+                if self.usage == KeyUse::Real {
+                    file.sync_all().and_then(|()| crate::sync_name(path))
+                } else {
+                    Ok(())
+                }
             })
             .map_err(|error| KEY.error(path, error))
     }

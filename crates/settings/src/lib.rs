@@ -19,7 +19,7 @@ pub use accounts_file::{
 };
 pub use config::{Emulation, NodeConfig, Share, cores, execution_threads};
 pub use delay::DelayProfile;
-pub use file::{FileError, FileKind, publish};
+pub use file::{FileError, FileKind, create_folder, publish, sync_name};
 pub use key_file::KeyFile;
 pub use partition::{Partition, Partitions};
 pub use tidewater_types::KeyUse;

@@ -3,8 +3,8 @@
 use axum::http::header::{CACHE_CONTROL, CONTENT_SECURITY_POLICY, CONTENT_TYPE};
 use axum::response::Json;
 use axum::{Router, routing};
-use serde_json::json;
-use tidewater_types::{Chain, ValidatorId};
+use serde_json::{Value, json};
+use tidewater_types::{Asset, Chain, ValidatorId};
 
 const SCRIPT: &str = "text/javascript";
 const FILES: [(&str, &str, &str); 9] = [
@@ -21,14 +21,7 @@ const FILES: [(&str, &str, &str); 9] = [
 
 /// The page's files, and what it shows of the genesis. Anyone may have these, and none has a figure.
 pub(crate) fn router(chain: &Chain, validator: ValidatorId) -> Router {
-    let genesis = chain.genesis();
-    let facts = Json(json!({
-        "validator": validator,
-        "name": genesis.name,
-        "test": genesis.test,
-        "assets": genesis.assets,
-        "quorum": chain.committee().quorum(),
-    }));
+    let facts = Json(facts(chain, validator));
     let router = Router::new().route("/page/chain.json", routing::get(async || facts));
     FILES.into_iter().fold(router, |router, (path, media_type, text)| {
         let headers = [
@@ -38,4 +31,30 @@ pub(crate) fn router(chain: &Chain, validator: ValidatorId) -> Router {
         ];
         router.route(path, routing::get(async move || (headers, text)))
     })
+}
+
+fn facts(chain: &Chain, validator: ValidatorId) -> Value {
+    let genesis = chain.genesis();
+    let shown = |asset: &Asset| Asset { name: asset.shown_name(), ..*asset };
+    json!({
+        "validator": validator,
+        "name": genesis.name,
+        "test": genesis.test,
+        "assets": Vec::from_iter(genesis.assets.iter().map(shown)),
+        "quorum": chain.committee().quorum(),
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// A browser hides the space.
+    #[test]
+    fn the_page_does_not_show_one_asset_as_another() {
+        let mut genesis = crate::fixture::chain("ours").genesis().clone();
+        genesis.assets.push("USD ".into());
+        let facts = facts(&Chain::new(genesis).unwrap(), ValidatorId(0));
+        assert_eq!(facts["assets"], json!(["USD", "\"USD \""]));
+    }
 }

@@ -1,14 +1,13 @@
 //! `tidewater keygen`: a new private key, and the public contribution that goes with it.
 
 use std::fmt;
-use std::fs::DirBuilder;
 use std::io::ErrorKind;
-use std::os::unix::fs::DirBuilderExt;
 use std::path::PathBuf;
 use std::process::ExitCode;
 
 use serde::Serialize;
 use tidewater_node::{KeyFile, KeyUse, NodeConfig};
+use tidewater_settings::create_folder;
 use tidewater_types::{Contribution, PublicKey, Role as Offer};
 
 use super::contribution::{self, Addresses};
@@ -77,8 +76,7 @@ fn generate(Options { dir, test, .. }: &Options, offer: Offer) -> Result<Generat
         return Err(cannot_write(taken, ErrorKind::AlreadyExists.into()));
     }
 
-    (DirBuilder::new().recursive(true).mode(0o700).create(dir))
-        .map_err(|error| cannot_write(dir, error))?;
+    create_folder(dir, 0o700).map_err(|error| cannot_write(dir, error))?;
     secret.save(&key_file)?;
     if let Offer::Validator { .. } = public.role {
         ticket::issue(&dir.join(NodeConfig::default().data_dir), &public_key)?;

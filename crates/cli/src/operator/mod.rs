@@ -13,12 +13,15 @@ use std::fs::File;
 use std::io::{self, Write};
 use std::path::Path;
 
+use tidewater_settings::sync_name;
+
 use crate::output::Failure;
 
 fn write_new(path: &Path, text: &str) -> Result<(), Failure> {
     let written = File::create_new(path).and_then(|mut file| {
         file.write_all(text.as_bytes())?;
-        file.sync_all()
+        file.sync_all()?;
+        sync_name(path)
     });
     written.map_err(|error| cannot_write(path, error))
 }

@@ -8,6 +8,7 @@
 use std::fs::{self, File};
 use std::path::Path;
 
+use tidewater_settings::create_folder;
 use tidewater_types::PublicKey;
 
 use super::{cannot_write, write_new};
@@ -21,7 +22,7 @@ fn text(key: &PublicKey) -> String {
 
 /// Only for a key that was drawn a moment ago.
 pub fn issue(data_dir: &Path, key: &PublicKey) -> Result<(), Failure> {
-    fs::create_dir_all(data_dir).map_err(|error| cannot_write(data_dir, error))?;
+    create_folder(data_dir, 0o777).map_err(|error| cannot_write(data_dir, error))?;
     write_new(&data_dir.join(NAME), &text(key))
 }
 

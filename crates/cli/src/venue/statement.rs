@@ -10,6 +10,7 @@ use std::{fmt, fs};
 
 use serde::Serialize;
 use tidewater_client::{Client, Movement, Page};
+use tidewater_settings::publish;
 use tidewater_types::{Asset, Height, Timestamp, VenueId};
 
 use super::{Caller, Genesis, known_venue, present, unreadable, unwritable, with_client, words};
@@ -140,7 +141,7 @@ fn load_cursor(path: &Path) -> Result<Option<Height>, Failure> {
 fn save_cursor(path: &Path, cursor: Height) -> io::Result<()> {
     let fresh = path.with_added_extension("new");
     fs::write(&fresh, format!("{cursor}\n"))?;
-    fs::rename(fresh, path)
+    publish(&fresh, path)
 }
 
 impl fmt::Display for Line<'_> {

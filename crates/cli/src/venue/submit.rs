@@ -12,6 +12,7 @@ use std::{fmt, fs};
 use futures_util::future::join_all;
 use serde::Serialize;
 use tidewater_client::{Cycle, Settled, Stage};
+use tidewater_settings::{create_folder, publish};
 use tidewater_types::api::Answer;
 use tidewater_types::{Batch, Chain, Nonce, Receipt, VenueId};
 
@@ -79,7 +80,7 @@ fn submit(options: &Options) -> Result<Report, Failure> {
     let signer = options.desk.load()?;
     let cycle = Cycle { ordered: options.ordered, ..Cycle::new(read_cycle(&options.cycle)?) };
     if let Some(folder) = &options.receipts {
-        fs::create_dir_all(folder).map_err(|why| unwritable(folder, why))?;
+        create_folder(folder, 0o777).map_err(|why| unwritable(folder, why))?;
     }
     signer.online(async |open| settle(options, &open, cycle).await)
 }
@@ -147,13 +148,13 @@ impl Fate {
     }
 }
 
-/// The file appears whole, so a run that is killed cannot spoil what an earlier one saved.
+/// The file appears whole, so a run that is killed, or loses power, cannot spoil what an earlier one saved.
 fn save(folder: &Path, receipt: &Receipt, batch: &Batch) -> Result<(), Failure> {
     fs::create_dir_all(folder).map_err(|why| unwritable(folder, why))?;
     let name = format!("{}-{}.json", receipt.result.venue, receipt.result.first_nonce);
     let (draft, path) = (folder.join(format!(".{name}.new")), folder.join(name));
     receipt::save(&draft, receipt, Some(batch))?;
-    fs::rename(draft, &path).map_err(|why| unwritable(&path, why))
+    publish(&draft, &path).map_err(|why| unwritable(&path, why))
 }
 
 impl fmt::Display for Report {

@@ -31,7 +31,7 @@ enum Then {
 
 /// A read is tried twice, and then with the whole file, so outages of a few calls all differ.
 const THEN: [Then; 6] =
-    [Then::Next(0), Then::Next(1), Then::Next(3), Then::Next(7), Then::Kind, Then::File];
+    [Then::Next(0), Then::Next(1), Then::Next(4), Then::Next(7), Then::Kind, Then::File];
 
 struct Fault {
     at: u64,
@@ -206,7 +206,7 @@ fn disk_with(rounds: u64, retention: Retention) -> SimulatedDisk {
 
 fn play_round(store: &mut Store, round: u64, synced: &mut u64) -> io::Result<()> {
     let scene = SCRIPT.scene(round);
-    if round % 8 == 3 {
+    if round % 4 == 3 {
         log_lapsing(store, round)?;
     }
     scene.append_vertices(store)?;
