@@ -12,9 +12,10 @@ Those two commands, and the account's name in camt.053, used the bare name.
 
 ## The fix
 They use `Asset::shown_name`, in tables and in CSV, where a spreadsheet would hide the space. JSON keeps the exact name, in JSON's own quotes.
+The operator's page had the same fault, which an attack on this fix found. It is now given the names in that form.
 
 ## The test
-`no_table_or_csv_shows_one_asset_as_another`, in `crates/cli/tests/books.rs`.
+`no_table_or_csv_shows_one_asset_as_another`, in `crates/cli/tests/books.rs`, and `the_page_does_not_show_one_asset_as_another`, in `crates/api/src/page/mod.rs`.
 
 ## What is left
 A plain word can resemble another, as `U5D` does. No rule about names can mend that: whoever assembles the genesis could as well call the

@@ -12,6 +12,7 @@ The tail was cut before [the check for refused blocks](bug-unread-heights-are-th
 
 ## The fix
 If the watermark says nothing of the last segment and the disk refuses some of its blocks, nothing is cut. The start ends with `disk_failed`, unless those are a few bad sectors. Then the validator has forgotten what it signed, as after any damage.
+[Other failed calls](bug-a-failed-call-passes-for-an-answer.md) were mended later.
 
 ## The test
 `a_start_that_cannot_read_the_watermark_cuts_off_no_block_that_it_cannot_read`, in `crates/store/tests/store`. Without the fix a block is cut, and the validator believes the rest.

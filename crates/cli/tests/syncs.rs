@@ -2,7 +2,7 @@
 #![cfg(target_os = "linux")]
 
 use std::fs;
-use std::os::unix::fs::MetadataExt;
+use std::os::unix::fs::{MetadataExt, symlink};
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
@@ -48,16 +48,25 @@ impl Watcher {
         Self(home)
     }
 
+    fn command(&self, folder: &Path, arguments: &str) -> Command {
+        let (mut command, notes) = (Command::new(PROGRAM), self.0.path().join("synced"));
+        fs::write(&notes, "").unwrap();
+        command.env("LD_PRELOAD", self.0.path().join("sync.so")).env("SYNCED", &notes);
+        command.current_dir(folder).args(arguments.split(' '));
+        command
+    }
+
+    fn notes(&self) -> String {
+        fs::read_to_string(self.0.path().join("synced")).unwrap()
+    }
+
     /// Runs a command, and checks each file and folder that it makes.
     fn run(&self, folder: &Path, arguments: &str) -> Value {
-        let (before, notes) = (all_in(folder), self.0.path().join("synced"));
-        fs::write(&notes, "").unwrap();
-        let mut command = Command::new(PROGRAM);
-        command.env("LD_PRELOAD", self.0.path().join("sync.so")).env("SYNCED", &notes);
-        let output = command.current_dir(folder).args(arguments.split(' ')).output().unwrap();
+        let before = all_in(folder);
+        let output = self.command(folder, arguments).output().unwrap();
         assert!(output.status.success(), "{arguments}: {output:?}");
 
-        let notes = fs::read_to_string(notes).unwrap();
+        let notes = self.notes();
         let is_synced = |path: &PathBuf| {
             let (it, name) = (path.metadata().unwrap(), path.file_name().unwrap().display());
             let folder = path.parent().unwrap().metadata().unwrap().ino();
@@ -92,8 +101,36 @@ fn keys_and_settings_are_synced_with_their_folders() {
     run("delegate reader.key --key north/venue.key");
 }
 
+/// A link that leads to itself stands for any file that the system cannot look at just now.
+#[test]
+fn a_file_that_cannot_be_looked_at_is_not_taken_for_none() {
+    let (watcher, home) = (Watcher::new(), TempDir::new().unwrap());
+    let run = |arguments: &str| watcher.run(home.path(), arguments);
+    let refuses = |arguments: &str, name: &str| {
+        let (path, aside) = (home.path().join(name), home.path().join("aside"));
+        let was_there = fs::rename(&path, &aside).is_ok();
+        symlink(&path, &path).unwrap();
+        let output = watcher.command(home.path(), arguments).output().unwrap();
+        assert!(!output.status.success() && path.is_symlink(), "{name}: {output:?}");
+        if was_there { fs::rename(&aside, &path) } else { fs::remove_file(&path) }.unwrap();
+    };
+    fs::write(home.path().join("ledger.toml"), LEDGER).unwrap();
+    run("keygen validator alder --address alder:7400 --api https://alder:7401");
+    run("keygen venue north");
+    let assemble = "genesis assemble --json --name one --ledger ledger.toml";
+    let assemble = format!("{assemble} alder/validator.toml north/venue.toml");
+    refuses(&assemble, "genesis.toml");
+    let chain = run(&assemble)["chain_id"].take();
+    let setup =
+        format!("setup alder --json --genesis genesis.toml --chain-id {}", chain.as_str().unwrap());
+    for name in ["alder/config.toml", "alder/genesis.toml", "alder/data/unused-key"] {
+        refuses(&setup, name);
+    }
+    assert_eq!(run(&setup)["data"], "never_signed");
+}
+
 #[tokio::test]
-async fn receipts_and_a_cursor_are_synced() {
+async fn receipts_history_and_a_statement_are_synced() {
     let (net, ports) = (TempDir::new().unwrap(), Ports::claim(1).unwrap());
     let (ledger, id) = (toml::from_str(LEDGER).unwrap(), ValidatorId(0));
     let testnet =
@@ -113,5 +150,16 @@ async fn receipts_and_a_cursor_are_synced() {
     let journal = net.path().join("journal");
     let submit = format!("submit pay --key key --journal {} --id 0", journal.display());
     watcher.run(home.path(), &format!("{submit} --receipts saved/receipts"));
+    watcher.run(home.path(), "nonce 0 0 --save receipt.json");
+    watcher.run(home.path(), "history export old/history --until 1");
     watcher.run(home.path(), "statement 0 --until 1 --cursor cursor");
+
+    // A cursor that outlived the lines before it would skip them for good.
+    let out = fs::File::create(home.path().join("lines")).unwrap();
+    let mut statement = watcher.command(home.path(), "statement 0 --cursor cursor-2");
+    assert!(statement.stdout(out.try_clone().unwrap()).status().unwrap().success());
+    let lines = fs::read_to_string(home.path().join("lines")).unwrap();
+    let movements: usize = lines.split_inclusive('\n').take(2).map(str::len).sum();
+    let synced = format!("<{} has {movements} bytes>", out.metadata().unwrap().ino());
+    assert!(watcher.notes().contains(&synced), "the cursor passed unsynced lines: {lines}");
 }

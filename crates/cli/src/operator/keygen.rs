@@ -1,7 +1,6 @@
 //! `tidewater keygen`: a new private key, and the public contribution that goes with it.
 
 use std::fmt;
-use std::io::ErrorKind;
 use std::path::PathBuf;
 use std::process::ExitCode;
 
@@ -11,7 +10,7 @@ use tidewater_settings::create_folder;
 use tidewater_types::{Contribution, PublicKey, Role as Offer};
 
 use super::contribution::{self, Addresses};
-use super::{cannot_write, ticket};
+use super::{cannot_write, refuse_to_replace, ticket};
 use crate::output::{Failure, Format};
 
 #[derive(clap::Subcommand)]
@@ -72,9 +71,8 @@ fn generate(Options { dir, test, .. }: &Options, offer: Offer) -> Result<Generat
     let public = Contribution::sign(&secret.key, secret.usage, offer);
     let key_file = dir.join(public.role.name()).with_extension("key");
     let contribution = key_file.with_extension("toml");
-    if let Some(taken) = [&key_file, &contribution].into_iter().find(|path| path.exists()) {
-        return Err(cannot_write(taken, ErrorKind::AlreadyExists.into()));
-    }
+    refuse_to_replace(&key_file)?;
+    refuse_to_replace(&contribution)?;
 
     create_folder(dir, 0o700).map_err(|error| cannot_write(dir, error))?;
     secret.save(&key_file)?;

@@ -26,6 +26,21 @@ fn write_new(path: &Path, text: &str) -> Result<(), Failure> {
     written.map_err(|error| cannot_write(path, error))
 }
 
+/// Unlike [`Path::exists`], this does not take a failed call for a no.
+fn is_there(path: &Path) -> Result<bool, Failure> {
+    match path.symlink_metadata() {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(false),
+        found => found.map(|_| true).map_err(|error| cannot_write(path, error)),
+    }
+}
+
+fn refuse_to_replace(path: &Path) -> Result<(), Failure> {
+    if is_there(path)? {
+        return Err(cannot_write(path, io::ErrorKind::AlreadyExists.into()));
+    }
+    Ok(())
+}
+
 fn cannot_write(path: &Path, error: io::Error) -> Failure {
     let path = path.display();
     if error.kind() == io::ErrorKind::AlreadyExists {

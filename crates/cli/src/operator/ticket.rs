@@ -11,7 +11,7 @@ use std::path::Path;
 use tidewater_settings::create_folder;
 use tidewater_types::PublicKey;
 
-use super::{cannot_write, write_new};
+use super::{cannot_write, is_there, write_new};
 use crate::output::Failure;
 
 const NAME: &str = "unused-key";
@@ -29,7 +29,8 @@ pub fn issue(data_dir: &Path, key: &PublicKey) -> Result<(), Failure> {
 /// Whether there was a ticket for `key`. It is durably gone before this says so.
 pub fn redeem(data_dir: &Path, key: &PublicKey) -> Result<bool, Failure> {
     let path = data_dir.join(NAME);
-    if fs::read_to_string(&path).ok() != Some(text(key)) {
+    let read = || fs::read(&path).map_err(|error| cannot_write(&path, error));
+    if !is_there(&path)? || read()? != text(key).as_bytes() {
         return Ok(false);
     }
     let removed = fs::remove_file(&path).and_then(|()| File::open(data_dir)?.sync_all());

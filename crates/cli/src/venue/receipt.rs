@@ -2,10 +2,11 @@
 
 use std::path::Path;
 use std::sync::Arc;
-use std::{fmt, fs};
+use std::{fmt, fs, io};
 
 use serde::{Deserialize, Serialize};
 use tidewater_client::Client;
+use tidewater_settings::sync_name;
 use tidewater_types::api::BatchJson;
 use tidewater_types::{
     Batch, BatchResult, CertifiedHeader, Chain, Height, MerklePath, Outcome, Receipt, Timestamp,
@@ -48,6 +49,18 @@ pub fn save(path: &Path, receipt: &Receipt, batch: Option<&Batch>) -> Result<(),
     let written =
         serde_json::to_vec(&file).map_err(Into::into).and_then(|json| fs::write(path, json));
     written.map_err(|why| unwritable(path, why))
+}
+
+/// Makes a saved file durable. A pipe, such as `/dev/stdout` may be, needs nothing.
+pub fn sync(path: &Path) -> Result<(), Failure> {
+    let sync = || -> io::Result<()> {
+        if path.metadata()?.is_file() {
+            fs::File::open(path)?.sync_all()?;
+            sync_name(&path.canonicalize()?)?;
+        }
+        Ok(())
+    };
+    sync().map_err(|why| unwritable(path, why))
 }
 
 /// What a verified receipt says.

@@ -1,9 +1,11 @@
 //! `tidewater statement`: every movement on a venue's accounts, a line each.
 //!
 //! The cursor moves only after a height has been printed, so an interruption can repeat a height
-//! and never skips one. Positions tell a repeat from a new movement.
+//! and never skips one. Positions tell a repeat from a new movement. If the output is a file, that holds
+//! after a loss of power too.
 
 use std::io::{self, Write};
+use std::os::fd::AsFd;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use std::{fmt, fs};
@@ -139,6 +141,11 @@ fn load_cursor(path: &Path) -> Result<Option<Height>, Failure> {
 }
 
 fn save_cursor(path: &Path, cursor: Height) -> io::Result<()> {
+    // After a loss of power the cursor must not be ahead of the lines.
+    let out = fs::File::from(io::stdout().as_fd().try_clone_to_owned()?);
+    if out.metadata()?.is_file() {
+        out.sync_data()?;
+    }
     let fresh = path.with_added_extension("new");
     fs::write(&fresh, format!("{cursor}\n"))?;
     publish(&fresh, path)

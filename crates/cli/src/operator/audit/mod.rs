@@ -9,7 +9,6 @@ mod auditor;
 mod tests;
 
 use std::fmt;
-use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use std::sync::Arc;
@@ -24,9 +23,9 @@ use tidewater_types::api::Code;
 use tidewater_types::{AccountsFile, Chain, Digest, Height, Timestamp, ValidatorId};
 
 use self::auditor::{Auditor, Difference};
-use super::cannot_write;
 use super::contribution::api_url;
 use super::history::Reader;
+use super::refuse_to_replace;
 use crate::output::{Failure, Format};
 use crate::venue::{Caller, present};
 
@@ -108,9 +107,7 @@ pub fn export(options: &Export) -> ExitCode {
 
 /// Only a state that has matched its certified root is ever exported.
 fn audit(options: &Options, export_to: Option<&Path>) -> Result<Passed, Failure> {
-    if let Some(path) = export_to.filter(|path| path.exists()) {
-        return Err(cannot_write(path, ErrorKind::AlreadyExists.into()));
-    }
+    export_to.map_or(Ok(()), refuse_to_replace)?;
     let (chain, last) = (Arc::new(load_chain(&options.genesis)?), options.to_height.map(Height));
     let mut auditor = Auditor::new(&chain, opening_state(&chain, &options.accounts)?);
     if let Some(folder) = &options.history {

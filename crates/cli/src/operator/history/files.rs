@@ -9,6 +9,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::{fmt, vec};
 
+use tidewater_settings::create_folder;
 use tidewater_types::api::{Frames, put_frame};
 use tidewater_types::protocol::MAX_HEIGHT_WEIGHT;
 use tidewater_types::{Chain, Digest, Height, HeightRecord};
@@ -172,7 +173,7 @@ struct Draft {
 impl Writer {
     /// Goes on after the folder's last height. An empty one starts at `first`.
     pub fn open(folder: &Path, chain: &Arc<Chain>, first: Height) -> Result<Self, Failure> {
-        let handle = fs::create_dir_all(folder).and_then(|()| File::open(folder));
+        let handle = create_folder(folder, 0o777).and_then(|()| File::open(folder));
         let handle = handle.map_err(|error| cannot_write(folder, error))?;
         if handle.try_lock().is_err() {
             let message =

@@ -1,0 +1,28 @@
+# A start took a failed call to the disk for an answer
+
+**State:** mended
+**Cost:** availability: a validator whose `watermark` has a bad sector does not start until that file is removed, and any start ends with `disk_failed` if a read of the last segment fails and then works
+
+## How it showed
+An attack on the fixes for [unread heights](bug-unread-heights-are-thrown-away.md) and [an unread tail](bug-unread-tail-is-cut-off.md) made each call to the simulated disk fail in turn, alone or with those after it.
+
+| What failed | What the start did |
+| --- | --- |
+| A read of the watermark, or of its time of birth | It believed a backup, or a log whose last write or last segment was lost. So the validator could sign twins. |
+| Reads of the last segment, for a moment | It took them for damage, and forgot what it had signed. |
+| A read of a segment's first block | It took over another validator's folder. |
+| A read during the replay, or a block of an index | It stopped short of the last height. Perhaps no peer holds the rest. |
+| A sync, in the run before | It took for durable what only Linux's cache held. A later loss of power took that away. |
+
+## The cause
+Each of those calls gave "nothing there" and "cannot say" as the same value. And Linux does not write again what a failed sync has dropped.
+
+## The fix
+Those errors end the start with `disk_failed`, before anything is cut. A refused block is a bad sector only if it is refused once more after the rest has been read.
+The replay searches a segment itself for a height that its index does not give. A start writes again the blocks that nothing shows to have been synced, and then syncs them.
+
+## The test
+`crates/store/tests/store/calls.rs`. All five tests fail without the fix.
+
+## What is left
+On a full disk that copies on writing, the blocks cannot be written again, and the start goes on so that it can prune. That matters only after a failed sync, and with a loss of power still to come.
