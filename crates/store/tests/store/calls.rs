@@ -283,7 +283,8 @@ fn no_failed_call_costs_a_height_or_a_vertex_where_all_are_kept() {
 /// A start that fails to read must not destroy the sign, either.
 #[test]
 fn no_failed_call_hides_that_a_folder_cannot_know_what_was_signed() {
-    let harms: [(&str, fn(&SimulatedDisk)); 3] = [
+    type Harm = fn(&SimulatedDisk);
+    let harms: [(&str, Harm); 3] = [
         ("a backup", |disk| disk.garble_births(BORN - 1)),
         ("a damaged last write", |disk| scratch(disk, &newest(disk, "log"), 100)),
         ("a lost last segment", |disk| disk.remove(&newest(disk, "log")).unwrap()),
