@@ -30,7 +30,7 @@ Each is mended, and has a test that failed before.
 - **B11, B13, D1, B9, A8:** no way round was found. Nor was a race of a rebuilt index with pruning, compaction or the writing of indexes.
 - **HTTP/2 against the client.** The library bounds empty and tiny frames, and our time limits cover a stream that is never granted.
 
-A10, B12, D3, D10 and E1 were not attacked, and no proxy or IPv6 network was tried.
+A10, B12, D3, D10 and E1 were not attacked, and no proxy or IPv6 network was tried. All but D3 [were later](attacking-the-remaining-fixes.md).
 
 ## What was noticed and left
 - Three venues that each spend their whole rate on tiny frames fill one validator's API thread. A read there took 0.13 s, and was served. That is [open](bug-venues-fill-the-api-thread.md).

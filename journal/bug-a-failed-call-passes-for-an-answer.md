@@ -8,8 +8,9 @@ An attack on the fixes for [unread heights](bug-unread-heights-are-thrown-away.m
 
 | What failed | What the start did |
 | --- | --- |
-| A read of the watermark, or of its time of birth | It believed a backup, or a log whose last write or last segment was lost. So the validator could sign twins. |
-| Reads of the last segment, for a moment | It took them for damage, and forgot what it had signed. |
+| Opening or reading the watermark | It believed a backup, so the validator could sign twins. |
+| The look at the watermark's time of birth, or reads of the last segment for a moment | It forgot what it had signed. |
+| Reads of a checkpoint, for a moment | It removed the checkpoint. |
 | A read of a segment's first block | It took over another validator's folder. |
 | A read during the replay, or a block of an index | It stopped short of the last height. Perhaps no peer holds the rest. |
 | A sync, in the run before | It took for durable what only Linux's cache held. A later loss of power took that away. |
@@ -21,8 +22,12 @@ Each of those calls gave "nothing there" and "cannot say" as the same value. And
 Those errors end the start with `disk_failed`, before anything is cut. A refused block is a bad sector only if it is refused once more after the rest has been read.
 The replay searches a segment itself for a height that its index does not give. A start writes again the blocks that nothing shows to have been synced, and then syncs them.
 
+As first written, the fix had two bugs of its own.
+- With no watermark it wrote again blocks that had been sent, and a loss of power could then tear them. It now does so only if a watermark shows that they were never sent.
+- It took the first block of a segment that had been cut to nothing for one that the disk refused, and so never started. A block beyond the end of a file is now plain damage.
+
 ## The test
-`crates/store/tests/store/calls.rs`. All five tests fail without the fix.
+`crates/store/tests/store/calls.rs`. Five tests fail without the fix, and the last two with it as first written.
 
 ## What is left
 On a full disk that copies on writing, the blocks cannot be written again, and the start goes on so that it can prune. That matters only after a failed sync, and with a loss of power still to come.

@@ -272,10 +272,10 @@ impl BlockReader {
         }
     }
 
-    /// Looks at one block, unless it is damaged.
+    /// Looks at one block, unless it is damaged or missing.
     pub(crate) fn inspect<T>(&self, number: u64, look: impl Fn(Block<'_>) -> T) -> Option<T> {
         let mut seen = None;
-        self.for_each(number, number + 1, |_, block| seen = block.map(&look));
+        self.for_each(number, self.blocks.min(number + 1), |_, block| seen = block.map(&look));
         seen
     }
 

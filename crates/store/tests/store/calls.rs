@@ -322,3 +322,26 @@ fn a_damaged_index_does_not_stop_a_start_short_of_its_last_height() {
     disk.open(&newest(&disk, "index")).unwrap().write_at(100, b"scratch").unwrap();
     assert_eq!(replayed(&start(&disk, Retention::Archive)), 40);
 }
+
+/// With no watermark, the last write may have been synced and sent. Writing it again could tear it.
+#[test]
+fn a_start_without_a_watermark_puts_no_sent_vertex_at_risk() {
+    let prepare = || {
+        let disk = disk_with(2, TIGHT);
+        disk.remove("watermark").and_then(|()| disk.sync()).unwrap();
+        disk
+    };
+    with_each_fault(prepare, |disk, seed| {
+        drop(disk.open_store(&options(TIGHT)));
+        disk.cut_power(seed);
+        check_start(&start(&disk.0, TIGHT), 2)
+    });
+}
+
+/// A block that is not in the file is damage, and no refusal by the disk.
+#[test]
+fn a_segment_with_no_whole_block_does_not_stop_a_start() {
+    let disk = disk_with(2, TIGHT);
+    disk.open(&newest(&disk, "log")).unwrap().truncate(100).unwrap();
+    assert_eq!(last_signed(&start(&disk, TIGHT)), None);
+}
