@@ -1,0 +1,120 @@
+//! A draft is an option for whoever holds it, so it must end in time even if the chain's time stands still.
+
+use tidewater_types::{Batch, BatchTerms, Transaction, VenueId};
+use tidewater_validator::Message;
+
+use crate::liars::Liars;
+use crate::network::{Network, cosigner_key, venue_key};
+
+const AHEAD_MS: u64 = 100_000;
+
+/// A chain that has run with fast clocks, which have just been put right, and a draft of `life_ms` from just before.
+fn stuck(life_ms: u64) -> (Network, Batch) {
+    let mut network = Network::of(4);
+    network.fast.extend((0..3).map(|id| (id, AHEAD_MS)));
+    (0..3).for_each(|id| network.start(id));
+    network.run_ms(3000);
+    let draft = draft(&network, 0, time_ms(&network) + life_ms);
+    network.fast.clear();
+    (network, draft)
+}
+
+fn draft(network: &Network, nonce: u64, valid_until: u64) -> Batch {
+    let terms: BatchTerms = *network.batch(nonce, valid_until, &[Transaction::Noop {}]).terms();
+    let (chain, cosigner) = (&network.chain, VenueId(1));
+    let draft = Batch::draft(chain, &venue_key(), terms, &[cosigner], &[Transaction::Noop {}]);
+    draft.unwrap().cosigned(chain, cosigner, &cosigner_key()).unwrap()
+}
+
+fn time_ms(network: &Network) -> u64 {
+    network.records(0).next_back().unwrap().header().timestamp.0
+}
+
+fn committed(network: &Network) -> usize {
+    network.records(0).map(|record| record.results.len()).sum()
+}
+
+/// Has the liar carry and acknowledge the draft.
+fn carry_as_liar(network: &mut Network, liar: &mut Liars, draft: &Batch) {
+    let parcel = network.parcel(liar.round + 1, 3, &[draft.bytes().clone()]);
+    let id = parcel.id().unwrap();
+    network.tell(3, 0..3, Message::Parcel(parcel));
+    liar.run_ms(network, 2000, 0..3, &[id]);
+}
+
+#[test]
+fn a_draft_commits_while_the_time_stands_still_only_within_its_life() {
+    for (held_ms, commits) in [(8000, 1), (13_000, 0), (40_000, 0)] {
+        let (mut network, draft) = stuck(10_000);
+        network.run_ms(held_ms);
+        network.submit(0, &draft, 0);
+        network.submit(0, &network.batch(1, time_ms(&network) + 1000, &[Transaction::Noop {}]), 0);
+        network.run_ms(2000);
+        assert_eq!(committed(&network), commits + 1, "held for {held_ms} ms");
+    }
+}
+
+#[test]
+fn a_liar_cannot_carry_a_draft_after_its_life_even_when_the_clocks_reach_it() {
+    for (held_ms, commits) in [(8000, 1), (13_000, 0), (AHEAD_MS + 2000, 0), (AHEAD_MS + 8500, 0)] {
+        let ((mut network, draft), mut liar) = (stuck(10_000), Liars::new(3..4));
+        liar.run_ms(&mut network, held_ms, 0..3, &[]);
+        carry_as_liar(&mut network, &mut liar, &draft);
+        assert_eq!(committed(&network), commits, "held for {held_ms} ms");
+    }
+}
+
+#[test]
+fn drafts_commit_again_a_minute_after_the_time_has_begun_to_move() {
+    let (mut network, _) = stuck(0);
+    network.run_ms(AHEAD_MS + 60_000);
+    network.submit(0, &draft(&network, 0, time_ms(&network) + 10_000), 0);
+    network.run_ms(2000);
+    assert_eq!(committed(&network), 1);
+}
+
+/// A batch does not say when it was signed. To refuse this one is to refuse new ones for as long, later on.
+#[test]
+#[should_panic(expected = "known issue A7")]
+fn a_draft_of_over_a_minute_does_not_outlive_its_review() {
+    let (mut network, draft) = stuck(70_000);
+    network.run_ms(90_000);
+    network.submit(0, &draft, 0);
+    network.run_ms(2000);
+    assert_eq!(committed(&network), 0, "known issue A7");
+}
+
+/// They see the stuck time for the first time, just as they would if it had been reached a moment ago.
+#[test]
+#[should_panic(expected = "known issue A7")]
+fn a_draft_does_not_outlive_its_review_at_validators_that_have_only_just_caught_up() {
+    let (mut network, draft) = stuck(10_000);
+    network.run_ms(20_000);
+    network.start(3);
+    network.run_ms(1000);
+    network.restart(2);
+    network.run_ms(2000);
+    network.restart(1);
+    network.run_ms(2000);
+    network.submit(3, &draft, 0);
+    network.run_ms(2000);
+    assert_eq!(committed(&network), 0, "known issue A7");
+}
+
+/// Whether there will be a stall is not known when the votes are cast.
+#[test]
+#[should_panic(expected = "known issue A7")]
+fn a_draft_that_was_acknowledged_in_time_does_not_commit_after_a_stall() {
+    let late = (0..400).step_by(50).filter(|&before_ms| {
+        let mut network = Network::of(4);
+        (0..3).for_each(|id| network.start(id));
+        network.run_ms(3000);
+        network.submit(0, &draft(&network, 0, time_ms(&network) + 10_000), 0);
+        network.run_ms(before_ms);
+        let in_time = committed(&network);
+        network.freeze_ms(40_000);
+        network.run_ms(3000);
+        committed(&network) > in_time
+    });
+    assert_eq!(late.count(), 0, "known issue A7");
+}
