@@ -177,7 +177,8 @@ class Run:
 
         def credential(v, genesis="genesis.toml", file="reader.key"):
             words = [self.program, "credential", str(v), "--key", file, "--genesis", genesis]
-            return subprocess.check_output(words, text=True).strip().removeprefix("Authorization: ")
+            printed = subprocess.check_output(words, text=True, stderr=subprocess.PIPE)
+            return printed.strip().removeprefix("Authorization: ")
 
         while not self.over.wait(0.1):
             v = rng.randrange(VALIDATORS)

@@ -1,7 +1,7 @@
 # A7: A clock that was fast for a second left the chain's time a year ahead
 
 **State:** partly mended
-**Cost:** protocol and links change; availability: the chain waits up to 30 s after a quorum's clocks leap, and beside `f` dead for as long as the others' clocks differ at a start; a signer whose clock is over 2 s slow must reach a moving chain to sign a draft
+**Cost:** protocol and links change; availability: the chain waits up to 30 s after a quorum's clocks leap, and beside `f` dead for as long as the others' clocks differ at a start; a signer whose clock is over 2 s slow must reach a quorum of a moving chain to sign a draft; no draft commits while the time stands still, nor for a minute after
 
 ## How it showed
 Two clocks of four were a year fast for two seconds. One of the two stands for a liar. When all were right again the chain's time was still a year ahead, and stood still.
@@ -24,7 +24,7 @@ A validator keeps an **agreed time**, in `crates/validator/src/clock.rs`. It beg
 When the two are far apart, as at most starts, the validator asks its peers.
 
 - The agreed time rises to the latest time that a quorum's clocks have reached. So `f` liars need `f + 1` fast clocks to move it. After a start it rises at once, by a day if need be.
-  Later, a leap must first last about as long as it is large, or 30 s, since a shared time source can mislead everybody for a moment.
+  Later, a leap must first last as long as it is large, or 30 s, since a shared time source can mislead everybody for a moment.
 - If no quorum has leapt, and `f + 1` peers say that it is no later than the agreed time, this clock is the wrong one, and the agreed time is signed.
 - Otherwise nothing is signed. Of the three answers "yesterday, today, today", the first may be a liar's after a day's stop, or the only right one beside a liar and a fast clock.
   The wait ends when rounds have stalled for as long as the answers differ. If the later time is the wrong one, the chain's time then stands still for no longer than that.
@@ -36,14 +36,43 @@ acknowledgements from after it. So `f + 1` of a parcel's acknowledgements must b
 
 Where the time is stuck ahead all the same, a new draft would outlive its review. A signer cannot simply refuse a draft that is dated ahead of its own clock, since every draft is to
 a slow one, and a machine that is an hour slow must still trade. What tells the two apart is that a stuck time does not move. So if a draft is dated over 2 s ahead, the drafter and each
-cosigner take the latest time that `f + 1` validators offer, and sign only if they see a later one within 5 s.
+cosigner take the latest time that a quorum of validators offer, and sign only if they see a later one within 5 s. With only `f + 1`, liars and validators that lag could show the last heights before the time stuck.
+
+### A draft that was signed before the time stuck
+Validators took, carried and acknowledged such a draft for as long as the time stood still. One of 10 s committed after 13.
+
+| Option | Why not |
+| --- | --- |
+| Let the chain's time run on by the monotonic clock | Validators cannot tell fast clocks that were put right from right ones that went slow. In the first case the time would stay ahead for ever, and reads of the present would be stale. |
+| Refuse every batch that is past its time by the monotonic clock | New batches are dated from the stuck time too, so nothing would commit. |
+| Refuse drafts only while the time stands still | The holder waits until the clocks reach it. |
+| **Carry each height's time on by the monotonic clock, for a minute, and refuse co-signed batches that this has passed** | Taken. |
+
+That is the **running time**, in `crates/validator/src/parcels/overdue.rs`. A validator does not carry a co-signed batch that is 1 s behind it, and does not acknowledge a parcel with one that is 2 s behind.
+Every ordered parcel has an honest acknowledgement, so liars cannot carry it either. A validator that starts with its clock behind its last height counts the whole minute as gone, until it sees the time move.
+Where clocks are right, no parcel is refused. A refused draft gets no final answer until the time passes it, or a signer withdraws.
+
+### What a wrong clock costs
+A wrong clock cannot be made free. After a stop, three validators of four are up and say "yesterday, today, today". If the first is slow, progress needs today to be signed at once. If it is the only right one,
+beside a liar and a fast clock, with the fourth delayed, then signing today is this bug. The second validator that says "today" hears the same in both runs.
+So the wait stays, but only for such a start and for a quorum's leap. A validator that starts now also takes the time of the heights that it fetches, so one wrong clock does not hold up its return to a running chain.
 
 ## The test
-`crates/validator/tests/validator/clocks.rs`, and `check/attacks/test_stuck_time.py` for the command and the Python package.
+`clocks.rs` and `drafts.rs` in `crates/validator/tests/validator`, and `check/attacks/test_stuck_time.py` for the command and the Python package. That and `sdk/python/tests/test_liars.py` have `test_a_liar_and_a_laggard_cannot_show_a_stuck_time_moving`.
 
 ## What is left
-- If a quorum, liars included, starts with fast clocks or keeps them for over 30 s, the chain's time still goes ahead and stays there. No rule can mend that while time never falls:
+Each has a test that is expected to fail.
+
+- If a quorum's clocks, liars included, are fast for over 30 s or while a validator starts, the chain's time still goes ahead and stays there. No rule can mend that while time never falls:
   those validators see just what they would after a real stop of a year with `f` others dead, and then the time must follow them at once.
-  `the_time_comes_back_after_a_quorum_has_started_with_fast_clocks` is expected to fail.
-- A draft that was signed before the time stopped still outlives its review, until a signer withdraws it. So can one whose signer hears only liars and validators that lag from before then.
-- A batch that validators took before it expired can still commit after a stall, at a time from before it. Nobody can know that a stall will come between a vertex and its commit.
+  The test is `the_time_comes_back_after_a_quorum_has_started_with_fast_clocks`.
+- While the time stands still, a draft that lives for over a minute does not expire. A batch does not say when it was signed, so the same bytes could be a new draft once the clocks are there.
+  To enforce a longer life is to refuse new drafts for as long. The test is `a_draft_of_over_a_minute_does_not_outlive_its_review`.
+- A validator that first sees the stuck height late, having been away or lost its disk, counts from then. It sees just what it would if the height were new. Enough of those, with the liars,
+  can have an old draft ordered: two beside `f` liars. The test is `a_draft_does_not_outlive_its_review_at_validators_that_have_only_just_caught_up`.
+  The same holds, by reading, for validators that restart just as the clocks reach the stuck time.
+- A batch that validators acknowledged in time can commit later: after a stall, at a time from before it, or while the time stands still, until its parcel lapses.
+  Two runs are alike until the last vote is cast, and in one that vote is then delayed. Some validator may have committed, so the others must too.
+  The test is `a_draft_that_was_acknowledged_in_time_does_not_commit_after_a_stall`.
+
+A signer ends a draft in all these cases by withdrawing it, unless it has committed first.

@@ -1,20 +1,24 @@
 # S2: Anyone can hand out the addresses that a validator has left
 
-**State:** open
-**Cost:** none
+**State:** partly mended
+**Cost:** format: a move has a `serial`, and a genesis with one has `signatures.serials`
 
 ## How it showed
-A validator moves, and a member runs `genesis update` with its new contribution. Given the validator's first contribution, which is public, the same command puts the old addresses back.
+A validator moves, and a member runs `genesis update` with its new contribution. Given the validator's first contribution, which is public, the same command put the old addresses back.
 Only a validator is meant to change its own addresses.
 
 Whoever now owns the old name can then pass for that one validator's API, with an ordinary certificate, and read the batches that the venue sends it. They cannot forge a receipt, or link as a peer.
 
 ## The cause
-A contribution has no date or serial number, and the chain id leaves addresses out so that a move needs no new chain.
+A contribution had no date or serial number, and the chain id leaves addresses out so that a move needs no new chain.
 
 ## The fix
-None. A serial number in what is signed would let `genesis update` refuse, and changes the genesis for Rust, Python and Go. It would not help someone who is handed a whole old genesis.
-So [take a move from the operator itself](../docs/operations.md#changing-an-address), and read what the command prints.
+`genesis move` signs a serial, which is the time unless `--serial` gives another. The genesis keeps it beside the signature, and `genesis update` refuses a contribution that is no newer.
+A first contribution has none, so a genesis in which nobody has moved is unchanged.
 
 ## The test
-`nobody_else_can_put_back_the_addresses_that_a_validator_has_left`, in `crates/cli/tests/ceremony.rs`, is expected to fail.
+`nobody_else_can_put_back_the_addresses_that_a_validator_has_left` and `moves_are_taken_only_in_their_order`, in `crates/cli/tests/ceremony.rs`. `vectors/members.json` holds Rust, Python and Go to the same rule.
+
+## What is left
+Someone who is handed a whole old genesis, or is never handed the move, has the old addresses. No check of the file can tell: it is just what it would be if nobody had moved.
+So keep your own genesis, and change it only with `genesis update`. `a_whole_genesis_from_before_a_move_is_not_confirmed` is expected to fail.

@@ -1,11 +1,11 @@
 # S4: A copy of a credential from the future works after a restart
 
-**State:** open
-**Cost:** none
+**State:** partly mended
+**Cost:** a small file in the data folder, and an unsynced write for each credential that is too new
 
 ## How it showed
 By reading. A validator refuses a credential that is over 100 ms ahead, and remembers it, so that whoever saw it cannot use it when its time comes.
-It forgets at a restart, and remembers only 1,024 for a venue. A copy of a credential also works through a proxy that puts the thief on the connection that spent it.
+It forgot at a restart, and remembers only 1,024 for a venue. A copy of a credential also works through a proxy that puts the thief on the connection that spent it.
 
 Either needs someone who sees a request inside TLS. That caller can then read, and use up the venue's share at one validator. It cannot sign a batch.
 
@@ -13,8 +13,18 @@ Either needs someone who sees a request inside TLS. That caller can then read, a
 A credential is made fresh by a time alone. It is bound neither to the validator's run nor to the connection.
 
 ## The fix
-None was tried. A number drawn at each start, given in `WWW-Authenticate` and covered by the signature, would end the first case. It changes the credential's format in three
-languages, adds a round trip to every first request, and ends `tidewater credential`, which works offline. Behind a proxy that ends TLS, a validator cannot tell callers apart.
+Those credentials are also written to `early-credentials` in the data folder, and read at a start. The file is not synced, or a venue could stall the API's thread.
+
+A number drawn at each start and covered by the signature would need no disk. But it adds a round trip to every first request, and ends `tidewater credential`, which works offline.
 
 ## The test
-`a_credential_that_was_refused_as_too_new_is_not_taken_after_a_restart`, in `crates/api/src/server/credentials.rs`, is expected to fail.
+`a_credential_that_was_refused_as_too_new_is_not_taken_after_a_restart`, in `crates/api/src/server/credentials.rs`.
+
+## What is left
+- A validator that has lost that file or its last seconds, or has 1,024 for the venue already, takes the copy. A credential that is made offline cannot show when it was made, so only memory can refuse it.
+  `a_credential_that_was_refused_as_too_new_is_not_taken_after_a_lost_disk` is expected to fail.
+- Behind a proxy that ends TLS and shares connections, the thief's request is byte for byte the venue's next one.
+- A lying validator writes its own page, and can ask for a credential that names another validator. Whoever pastes one lets the liar call that validator in the venue's name, on one connection or with a token for 8 hours.
+  The liar could read everything already and still cannot sign, but it can use up the venue's share there, or only its readers' if the key was a read key.
+  No page can take a credential unasked: there are no cookies, and a token is stored for one origin. Nor can any rule stop a page from asking, since it could as well ask for the key.
+  So `tidewater credential` now says at which address alone to show it, as `a_credential_comes_with_the_only_address_at_which_to_show_it` checks. That is only a warning.

@@ -33,7 +33,7 @@ its start. The rehearsal in `docs/operations.md` got as far as `curl` within tha
 A review of 68054f5 found that a credential which was refused for being ahead of the validator's clock worked later, for
 whoever had seen it. It is now remembered as spent (5412aab). Counting it among those taken would have been simpler, but it could
 raise the party's floor into the future and lock the venue out, so these are kept apart, 1,024 for each party. **What is left:** that
-memory is not on disk, and one past the 1,024th is not remembered. Either needs a venue whose clock is fast, and someone who reads its requests.
+memory is [lost with the disk](bug-S4-credential-from-the-future.md), and one past the 1,024th is not remembered. Either needs a venue whose clock is fast, and someone who reads its requests.
 Without the memory, `a_credential_that_was_refused_as_too_new_is_not_taken_when_its_time_comes` fails (tried at decb7de).
 
 ### A browser

@@ -7,11 +7,14 @@ import asyncio
 import json
 import shutil
 import sys
+from pathlib import Path
 
+import httpx
 import pytest
-from tidewater import Client, InvalidError, Sender
+from tidewater import Client, InvalidError, Sender, wire
 
 from desk import Desk, offer, payment, wrong_clock
+from liar import BINARY
 from workspace import HANG_S, Workspace
 
 pytestmark = [
@@ -63,3 +66,31 @@ async def test_nobody_drafts_or_cosigns_while_the_time_is_stuck_ahead(workspace:
         assert "was not seen to move" in report["error"]["message"]
         with desks[1].open("journal") as venue, pytest.raises(InvalidError, match="was not seen to move"):
             await venue.draft(4, trade, {0: 4})
+
+
+async def test_a_liar_and_a_laggard_cannot_show_a_stuck_time_moving(workspace: Workspace) -> None:
+    """They are the nearest, and give the true heights that followed the draft's, one by one."""
+    net, trade = workspace, [payment(0, 5)]
+    fast = net.start("env", f"LD_PRELOAD={wrong_clock(net, 3600)}", *LOCALNET, until_exists=READY)
+    shutil.copy(net.folder / "net/genesis.toml", net.folder)
+    async with Client(net.genesis()) as client, httpx.AsyncClient(headers=BINARY, trust_env=False) as http:
+        draft = await offer(client, Sender(client, net.key(1)), trade, {0: 1}, 1, 500)
+        headers, height = list[str](), client.height
+        while len(headers) < 4:
+            url = f"{client.genesis.apis[0]}/v1/headers/latest?min_height={height + 2}"
+            if (got := await http.get(url, timeout=HANG_S)).status_code == 200:
+                headers.append(got.content.hex())
+                height = wire.Reader(got.content).unsigned()
+    net.write("lying.headers", "\n".join(headers))
+    fast.terminate()
+    fast.wait()
+    (net.folder / READY).unlink(missing_ok=True)
+    net.start(*LOCALNET, until_exists=READY)
+    async with Client(net.genesis("net/genesis.toml")) as client:
+        await client.nonces(0, at_least=(await client.latest()).height + 20)
+
+    liar = Path(__file__).with_name("liar.py")
+    net.start(sys.executable, liar, "net/genesis.toml", "lying.toml", "replay", until_exists="lying.toml")
+    shutil.copy(net.folder / "lying.toml", net.folder / "genesis.toml")
+    async with Client(net.genesis()) as client:
+        assert await Desk(net, client, 0).sign("journal", 1, draft) == "bad_draft"

@@ -15,7 +15,10 @@ import (
 )
 
 // Signatures holds the signature of each member's contribution, in hexadecimal and in their order.
-type Signatures struct{ Validators, Venues []string }
+type Signatures struct {
+	Validators, Venues []string
+	Serials            []uint64 // of the validators' contributions, or none if all are zero
+}
 
 var hostAndPort = regexp.MustCompile(`^([-A-Za-z0-9_.:\[\]]+):([1-9][0-9]*)$`)
 
@@ -33,23 +36,30 @@ func (g *Genesis) CheckMembers() error {
 		return errors.New("a key or an address is given twice")
 	}
 	signed := g.Signatures
-	if g.Test && len(signed.Validators)+len(signed.Venues) == 0 {
+	if g.Test && len(signed.Validators)+len(signed.Venues)+len(signed.Serials) == 0 {
 		return nil
 	}
 	if len(signed.Validators) != len(g.Validators) || len(signed.Venues) != len(g.Venues) {
 		return errors.New("the signatures must be one for each validator and each venue")
+	}
+	serials := signed.Serials
+	if len(serials) == 0 {
+		serials = make([]uint64, len(g.Validators))
+	}
+	if len(serials) != len(g.Validators) {
+		return errors.New("the serials must be one for each validator")
 	}
 	for i, v := range g.Validators {
 		if host(v.Address) == "" || !g.allowsAPI(v.API) {
 			return fmt.Errorf("validator %d has a malformed address, or uses plain HTTP", i)
 		}
 		role := Writer{}.Byte(0).Bytes([]byte(v.Address)).Bytes([]byte(v.API))
-		if !g.contributed(role, v.Key, signed.Validators[i]) {
+		if !g.contributed(role, v.Key, serials[i], signed.Validators[i]) {
 			return fmt.Errorf("validator %d has not signed its entry", i)
 		}
 	}
 	for i, key := range g.Venues {
-		if !g.contributed(Writer{}.Byte(1), key, signed.Venues[i]) {
+		if !g.contributed(Writer{}.Byte(1), key, 0, signed.Venues[i]) {
 			return fmt.Errorf("venue %d has not signed its entry", i)
 		}
 	}
@@ -95,11 +105,15 @@ func (g *Genesis) allowsAPI(url string) bool {
 }
 
 // contributed says whether key signed this role, as a real key or, on a test chain, as a test key.
-func (g *Genesis) contributed(role Writer, key Digest, text string) bool {
+func (g *Genesis) contributed(role Writer, key Digest, serial uint64, text string) bool {
 	const kind = "tidewater/contribution"
 	signature, err := hex.DecodeString(text)
+	var number Writer
+	if serial > 0 {
+		number = number.Uint(serial)
+	}
 	signedAs := func(testKey bool) bool {
-		digest := Hash(kind, role, Writer{}.Bool(testKey), key[:])
+		digest := Hash(kind, role, Writer{}.Bool(testKey), key[:], number)
 		noChainAndEpoch := make([]byte, 32+8)
 		message := Writer{}.Byte(byte(len(kind))).Raw([]byte(kind)).Raw(noChainAndEpoch).Raw(digest[:])
 		return ed25519consensus.Verify(key[:], message, signature)

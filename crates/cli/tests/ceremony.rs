@@ -175,7 +175,6 @@ fn a_host_that_nobody_could_dial_is_neither_signed_nor_assembled() {
 }
 
 #[test]
-#[should_panic(expected = "known issue S2")]
 fn nobody_else_can_put_back_the_addresses_that_a_validator_has_left() {
     let ceremony = Ceremony::new();
     ceremony.assemble();
@@ -185,5 +184,52 @@ fn nobody_else_can_put_back_the_addresses_that_a_validator_has_left() {
     assert!(!ceremony.read("genesis.toml").contains("birch:"));
     // Its first contribution is public.
     ceremony.run("genesis update genesis.toml birch/validator.toml");
-    assert!(!ceremony.read("genesis.toml").contains("birch:"), "known issue S2");
+    assert!(!ceremony.read("genesis.toml").contains("birch:"));
+}
+
+#[test]
+fn moves_are_taken_only_in_their_order() {
+    let ceremony = Ceremony::new();
+    ceremony.assemble();
+    for (host, serial) in [("thorn", 5), ("hazel", 6), ("holly", 6), ("birch", 7)] {
+        let addresses = format!("--address {host}:7400 --api {host}:7401 --serial {serial}");
+        ceremony
+            .run(&format!("genesis move --key birch/validator.key {addresses} --out {host}.toml"));
+    }
+    let update = |file: &str| ceremony.code(&format!("genesis update genesis.toml {file}.toml"));
+    assert_eq!([update("hazel"), update("hazel")], [Value::Null, Value::Null]);
+    ceremony.write("forged.toml", &ceremony.read("thorn.toml").replace("serial = 5", "serial = 9"));
+    for old in ["thorn", "holly", "forged", "birch/validator"] {
+        assert_eq!(update(old), "bad_contribution", "{old}");
+    }
+    assert_eq!(update("birch"), Value::Null, "its own operator can move it back");
+    ceremony.run("genesis move --key alder/validator.key --address a:1 --api a:2 --out a.toml");
+    assert_eq!(update("a"), Value::Null);
+    assert_eq!(update("hazel"), "bad_contribution");
+}
+
+/// It is byte for byte what this member would rightly accept if nobody had moved.
+#[test]
+#[should_panic(expected = "known issue S2")]
+fn a_whole_genesis_from_before_a_move_is_not_confirmed() {
+    let ceremony = Ceremony::new();
+    ceremony.assemble();
+    ceremony.write("old.toml", &ceremony.read("genesis.toml"));
+    let addresses = "--address thorn:7400 --api thorn:7401";
+    ceremony.run(&format!("genesis move --key birch/validator.key {addresses} --out moved.toml"));
+    assert_eq!(ceremony.code("genesis update genesis.toml moved.toml"), Value::Null);
+    let confirm = "genesis confirm old.toml --contribution north/venue.toml";
+    assert_ne!(ceremony.code(confirm), Value::Null, "known issue S2");
+}
+
+/// A lying validator's page can ask for the credential of another, so the command says whose it is.
+#[test]
+fn a_credential_comes_with_the_only_address_at_which_to_show_it() {
+    let ceremony = Ceremony::new();
+    ceremony.assemble();
+    let mut command = Command::new(env!("CARGO_BIN_EXE_tidewater"));
+    command.current_dir(&ceremony.0).args(["credential", "1", "--key", "north/venue.key"]);
+    let output = command.output().unwrap();
+    assert!(output.stdout.starts_with(b"Authorization: Tidewater "));
+    assert!(String::from_utf8_lossy(&output.stderr).contains("only to https://birch:7401"));
 }

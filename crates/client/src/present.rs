@@ -57,8 +57,10 @@ impl Client {
         if ahead <= CLOCK_SLACK {
             return Ok(());
         }
-        // The drafter chose `time`, and may have taken it from before the chain's time stopped.
-        let time = time.max(self.header_of_an_honest_validator().await?.header.timestamp);
+        // The drafter chose `time`, and may have taken it from before the chain's time stopped. So may
+        // `f` liars and `f` validators that lag, who could then show it moving.
+        let time = time
+            .max(self.highest_header_of(self.chain().committee().quorum()).await?.header.timestamp);
         let later = self.ask(Height(0), |remote| self.header_stamped_after(time, remote));
         match timeout(MOVES_WITHIN, later).await {
             Ok(Ok(_)) => Ok(()),
@@ -70,7 +72,10 @@ impl Client {
     pub(crate) async fn header_of_an_honest_validator(
         &self,
     ) -> Result<Arc<CertifiedHeader>, Error> {
-        let among = self.chain().committee().one_honest();
+        self.highest_header_of(self.chain().committee().one_honest()).await
+    }
+
+    async fn highest_header_of(&self, among: usize) -> Result<Arc<CertifiedHeader>, Error> {
         let latest = |remote: Remote| async move { remote.latest_header().await };
         let highest = |headers: Vec<Arc<CertifiedHeader>>| {
             headers.into_iter().max_by_key(|one| one.header.height).expect("one at least")

@@ -61,6 +61,9 @@ pub struct Contribution {
     pub usage: KeyUse,
     /// Its key.
     pub key: PublicKey,
+    /// Zero in a member's first contribution. A validator's later ones have ever higher numbers.
+    #[serde(skip_serializing_if = "is_zero")]
+    pub serial: u64,
     /// That key's signature on all the rest.
     pub signature: Signature,
 }
@@ -68,7 +71,13 @@ pub struct Contribution {
 impl Contribution {
     /// The contribution of whoever holds `secret`.
     pub fn sign(secret: &SecretKey, usage: KeyUse, role: Role) -> Self {
-        let unsigned = Self { role, usage, key: secret.public(), signature: Signature::BLANK };
+        Self::sign_numbered(secret, usage, role, 0)
+    }
+
+    /// One that replaces those with a lower `serial`.
+    pub fn sign_numbered(secret: &SecretKey, usage: KeyUse, role: Role, serial: u64) -> Self {
+        let unsigned =
+            Self { role, usage, key: secret.public(), serial, signature: Signature::BLANK };
         Self { signature: secret.sign_contribution(unsigned.digest()), ..unsigned }
     }
 
@@ -78,6 +87,9 @@ impl Contribution {
         self.role.put(&mut out);
         (self.usage == KeyUse::Test).put(&mut out);
         self.key.put(&mut out);
+        if self.serial > 0 {
+            self.serial.put(&mut out);
+        }
         CONTRIBUTION.hash(&out)
     }
 
@@ -93,6 +105,8 @@ impl Contribution {
                 Flaw::unless(split.is_some_and(|(host, _)| can_be_dialled(host)), place, problem)?;
             }
         }
+        let is_numbered = self.role != Role::Venue || self.serial == 0;
+        Flaw::unless(is_numbered, "serial", "is for validators only")?;
         // This comes first, since anyone can make a signature that a key of small order accepts.
         self.key.check_sound("key")?;
         let problem = "is not its key's signature on these values, so someone has altered them";
@@ -102,6 +116,10 @@ impl Contribution {
     pub(crate) fn is_signed(&self) -> bool {
         self.key.signed_contribution(self.digest(), &self.signature)
     }
+}
+
+fn is_zero(number: &u64) -> bool {
+    *number == 0
 }
 
 /// Splits `host:port`.

@@ -16,22 +16,40 @@ pub struct MemberSignatures {
     pub validators: Vec<Signature>,
     /// The venues'.
     pub venues: Vec<Signature>,
+    /// The [`Contribution::serial`] of each validator, or none if all are zero.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub serials: Vec<u64>,
 }
 
 impl MemberSignatures {
     /// Whether there are none, which only a test chain allows.
     pub fn is_empty(&self) -> bool {
-        self.validators.is_empty() && self.venues.is_empty()
+        self.validators.is_empty() && self.venues.is_empty() && self.serials.is_empty()
+    }
+
+    /// The serial that the validator at this place has signed.
+    pub fn serial(&self, at: usize) -> u64 {
+        self.serials.get(at).copied().unwrap_or(0)
+    }
+
+    /// Takes the signature and serial of the validator at this place, which may be the next.
+    pub fn put_validator(&mut self, at: usize, signature: Signature, serial: u64) {
+        self.validators.resize(self.validators.len().max(at + 1), signature);
+        self.validators[at] = signature;
+        if serial > 0 || !self.serials.is_empty() {
+            self.serials.resize(self.validators.len(), 0);
+            self.serials[at] = serial;
+        }
     }
 }
 
 impl Genesis {
     /// Adds a member, with the next number of its role.
-    pub fn admit(&mut self, Contribution { role, key, signature, .. }: Contribution) {
+    pub fn admit(&mut self, Contribution { role, key, serial, signature, .. }: Contribution) {
         match role {
             Role::Validator { address, api } => {
+                self.signatures.put_validator(self.validators.len(), signature, serial);
                 self.validators.push(ValidatorEntry { key, address, api });
-                self.signatures.validators.push(signature);
             }
             Role::Venue => {
                 self.venues.push(key);
@@ -71,10 +89,12 @@ impl Genesis {
     }
 
     fn check_signatures(&self) -> Result<(), Flaw> {
-        let MemberSignatures { validators, venues } = &self.signatures;
+        let MemberSignatures { validators, venues, serials } = &self.signatures;
         let complete =
             validators.len() == self.validators.len() && venues.len() == self.venues.len();
         Flaw::unless(complete, "signatures", "must have one for each validator and each venue")?;
+        let complete = serials.is_empty() || serials.len() == validators.len();
+        Flaw::unless(complete, "signatures.serials", "must have one for each validator")?;
         for (at, (entry, signature)) in self.validators.iter().zip(validators).enumerate() {
             let role = Role::Validator { address: entry.address.clone(), api: entry.api.clone() };
             self.check_signature(at, role, &entry.key, *signature)?;
@@ -92,7 +112,8 @@ impl Genesis {
         signature: Signature,
     ) -> Result<(), Flaw> {
         let place = format!("{}s.{at}", role.name());
-        let real = Contribution { role, usage: KeyUse::Real, key: key.clone(), signature };
+        let serial = if role == Role::Venue { 0 } else { self.signatures.serial(at) };
+        let real = Contribution { role, usage: KeyUse::Real, key: key.clone(), serial, signature };
         let signed = real.is_signed()
             || self.test && Contribution { usage: KeyUse::Test, ..real }.is_signed();
         let problem = "is not what that member signed, so someone has altered it. A validator \

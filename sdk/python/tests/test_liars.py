@@ -22,7 +22,19 @@ from network import (
     split_frames,
 )
 
-from tidewater import Batch, Client, Genesis, Noop, Receipt, Sender, Settle, UnansweredError, Venue, wire
+from tidewater import (
+    Batch,
+    Client,
+    Genesis,
+    InvalidError,
+    Noop,
+    Receipt,
+    Sender,
+    Settle,
+    UnansweredError,
+    Venue,
+    wire,
+)
 from tidewater.header import read_certified
 
 pytestmark = pytest.mark.anyio
@@ -295,3 +307,28 @@ async def test_a_lost_journal_on_a_slow_clock_pays_nothing_again_though_validato
         account = (await client.account(2000 + lagging)).account
     assert account
     assert account.balance == OPENING_BALANCE + 1
+
+
+async def test_a_liar_and_a_laggard_cannot_show_a_stuck_time_moving(
+    network: Network, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    """The time sticks at the last of some heights. Those two are the nearest, and give them one by one."""
+    genesis, headers = network.genesis, dict[int, bytes]()
+    while len(headers) < 5:
+        path = f"/v1/headers/latest?min_height={max(headers, default=1) + 2}"
+        if not (header := Request(genesis, genesis.apis[0], path, b"").forward()).startswith(b'{"code"'):
+            headers[wire.Reader(header).unsigned()] = header
+    dated_ms = read_certified(wire.Reader(headers[min(headers)]), genesis).timestamp_ms
+
+    def doctor(request: Request) -> bytes | int:
+        least = int(request.path.partition("min_height=")[2] or 0)
+        held = [height for height in headers if height >= least]
+        lags = request.api in genesis.apis[:2]
+        time.sleep(0 if lags else 0.5)
+        return headers[held[0 if lags else -1]] if held else 404
+
+    monkeypatch.setattr(time, "time_ns", lambda: (dated_ms - 3_600_000) * 10**6)
+    with intercepted(network, doctor) as file:
+        async with Client(Genesis.load(file)) as client:
+            with pytest.raises(InvalidError, match="was not seen to move"):
+                await client.require_moving_time(dated_ms)

@@ -20,6 +20,8 @@ struct Written {
     key: PublicKey,
     address: Option<String>,
     api: Option<String>,
+    #[serde(default)]
+    serial: u64,
     signature: Signature,
 }
 
@@ -32,7 +34,7 @@ enum RoleName {
 
 impl Written {
     fn check(self) -> Result<Contribution, Flaw> {
-        let Self { role, usage, key, address, api, signature } = self;
+        let Self { role, usage, key, address, api, serial, signature } = self;
         let role = match role {
             RoleName::Validator => Role::Validator {
                 address: address.unwrap_or_default(),
@@ -44,7 +46,7 @@ impl Written {
                 Role::Venue
             }
         };
-        let contribution = Contribution { role, usage, key, signature };
+        let contribution = Contribution { role, usage, key, serial, signature };
         contribution.check().map(|()| contribution)
     }
 }

@@ -78,6 +78,9 @@ pub fn credential(CredentialOptions { validator, key, now }: &CredentialOptions)
         let identity = KeyFile::load_identity(key, chain)?;
         let now = now.map_or_else(wall_clock, Timestamp);
         let credential = identity.credential(chain, id, now, rand::random());
+        // A lying validator's page may have asked for another's.
+        let api = chain.genesis().validators[id.index()].api.escape_debug();
+        eprintln!("Show this only to {api}. Anyone else could call that validator in your name.");
         Ok(Text::Authorization(credential.to_string()))
     })
 }

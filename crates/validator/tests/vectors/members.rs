@@ -16,6 +16,10 @@ fn alder() -> Contribution {
     validator(KeyUse::Real, "alder.example:7400", "https://alder.example:7401")
 }
 
+fn moved() -> Contribution {
+    Contribution::sign_numbered(&validator_key(0), KeyUse::Real, alder().role, 300)
+}
+
 fn north() -> Contribution {
     Contribution::sign(&venue_key(0), KeyUse::Real, Role::Venue)
 }
@@ -45,8 +49,17 @@ fn files() -> Vec<Value> {
     let at = |api| real(validator(KeyUse::Real, "alder.example:7400", api));
     let of_test_key = || real(validator(KeyUse::Test, "alder:7400", "http://alder:7401"));
     let as_venue = Contribution::sign(&validator_key(0), KeyUse::Real, Role::Venue);
+    let renumbered = |serials: &[u64]| {
+        let mut genesis = real(moved());
+        genesis.signatures.serials = serials.to_vec();
+        genesis
+    };
     vec![
         case("a real chain", true, real(alder())),
+        case("a validator that has moved", true, real(moved())),
+        case("a move with another serial", false, renumbered(&[299])),
+        case("a move without its serial", false, renumbered(&[])),
+        case("a serial too many", false, renumbered(&[300, 0])),
         case("plain HTTP on loopback", true, at("http://[::1]:7401")),
         case(
             "a test key and plain HTTP on a test chain",
@@ -117,7 +130,7 @@ fn members() {
         one.check().unwrap();
         json!({"digest": one.digest(), "contribution": one})
     };
-    let contributions = [alder(), north()].map(contribution);
+    let contributions = [alder(), north(), moved()].map(contribution);
     pin(
         "members",
         json!({"contributions": contributions, "weak_keys": weak_keys(), "files": files()}),

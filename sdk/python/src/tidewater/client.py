@@ -96,7 +96,7 @@ class Client:
         That takes about as long as a commit. On a stalled chain it raises `NotCurrentError`.
         """
         called_at_ms = time.time_ns() // 1_000_000
-        highest = await self._header_of_an_honest_validator()
+        highest = await self._highest_header_of(self.genesis.max_faulty + 1)
         if highest.timestamp_ms > called_at_ms:
             return highest
         try:
@@ -113,7 +113,8 @@ class Client:
         if ahead_ms <= CLOCK_SLACK_MS:
             return
         # The drafter chose the time, and may have taken it from before the chain's time stopped.
-        time_ms = max(time_ms, (await self._header_of_an_honest_validator()).timestamp_ms)
+        # So may f liars and f validators that lag, who could then show it moving.
+        time_ms = max(time_ms, (await self._highest_header_of(self.genesis.quorum)).timestamp_ms)
         try:
             await asyncio.wait_for(self._header_stamped_after(time_ms), MOVES_WITHIN_S)
         except (TimeoutError, UnansweredError) as error:
@@ -127,8 +128,8 @@ class Client:
         verify = partial(self._read_header, min_height)
         return await self._ask(LATEST, min_height, verify, validator, time_limit_s)
 
-    async def _header_of_an_honest_validator(self) -> Header:
-        enough, ask = self.genesis.max_faulty + 1, partial(self._latest_header, self.height)
+    async def _highest_header_of(self, enough: int) -> Header:
+        ask = partial(self._latest_header, self.height)
         offered = await self._validators.answers(f"/v1/{LATEST}", enough, ask)
         return max(offered, key=lambda header: header.height)
 

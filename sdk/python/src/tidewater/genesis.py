@@ -34,7 +34,7 @@ class Genesis:
     def __init__(self, fields: Mapping[str, Any]) -> None:
         # Any version will do: what a venue verifies is covered by the chain id, or fails to verify.
         _require_known(fields, (*GENESIS, "protocol_version", "accounts_file", "signatures"))
-        _require_known(fields.get("signatures", {}), ("validators", "venues"))
+        _require_known(fields.get("signatures", {}), ("validators", "venues", "serials"))
         _require_known(fields["protocol"], PROTOCOL)
         for validator in fields["validators"]:
             _require_known(validator, VALIDATOR)

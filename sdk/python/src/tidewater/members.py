@@ -41,12 +41,16 @@ def check_members(fields: Mapping[str, Any], validators: Sequence[bytes], venues
         (len(signatures["validators"]), len(signatures["venues"])) == (len(validators), len(venues)),
         "`signatures` must have one for each validator and each venue",
     )
-    for key, entry, signature in zip(validators, fields["validators"], signatures["validators"], strict=True):
+    serials = signatures.get("serials") or [0] * len(validators)
+    require(len(serials) == len(validators), "`serials` must have one for each validator")
+    require(all(type(it) is int and 0 <= it < 1 << 64 for it in serials), "a serial is not a number")
+    signed = zip(validators, fields["validators"], signatures["validators"], serials, strict=True)
+    for key, entry, signature, serial in signed:
         _check_addresses(entry["address"], entry["api"], is_test)
         role = b"\0" + wire.sized(entry["address"].encode()) + wire.sized(entry["api"].encode())
-        _check_signature(role, key, signature, is_test)
+        _check_signature(role, key, serial, signature, is_test)
     for key, signature in zip(venues, signatures["venues"], strict=True):
-        _check_signature(b"\1", key, signature, is_test)
+        _check_signature(b"\1", key, 0, signature, is_test)
 
 
 def require_distinct(values: Sequence[Hashable], what: str) -> None:
@@ -67,11 +71,12 @@ def _check_addresses(address: str, api: str, is_test: bool) -> None:
     require(is_test or is_private, f"the API {api!r} would send trades and credentials in the clear")
 
 
-def _check_signature(role: bytes, key: bytes, text: str, is_test: bool) -> None:
+def _check_signature(role: bytes, key: bytes, serial: int, text: str, is_test: bool) -> None:
     signature = bytes.fromhex(text)
     require(len(signature) == 64, "a signature is not 64 bytes")
     uses = (b"\0", b"\1") if is_test else (b"\0",)
-    digests = (wire.digest("contribution", role + use + key) for use in uses)
+    number = wire.unsigned(serial) if serial else b""
+    digests = (wire.digest("contribution", role + use + key + number) for use in uses)
     require(
         any(is_valid(key, signed_message("contribution", NO_CHAIN, digest), signature) for digest in digests),
         f"the entry of key {key.hex()} is not what that member signed, so someone has altered it",

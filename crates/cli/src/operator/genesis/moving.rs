@@ -4,7 +4,7 @@ use std::fmt;
 use std::path::PathBuf;
 
 use serde::Serialize;
-use tidewater_node::{KeyFile, load_chain, save_genesis};
+use tidewater_node::{KeyFile, load_chain, save_genesis, wall_clock};
 use tidewater_types::{Contribution, Role, ValidatorEntry, ValidatorId};
 
 use super::checked;
@@ -19,6 +19,9 @@ pub struct Move {
     key: PathBuf,
     #[command(flatten)]
     addresses: Addresses,
+    /// A number above that of its last move. By default it is the time, in milliseconds since 1970.
+    #[arg(long, value_name = "NUMBER", value_parser = clap::value_parser!(u64).range(1..1 << 53))]
+    serial: Option<u64>,
     /// Where to write the new contribution.
     #[arg(long, value_name = "FILE")]
     out: PathBuf,
@@ -50,21 +53,33 @@ pub struct Updated {
 
 pub fn sign(options: &Move) -> Result<Signed, Failure> {
     let KeyFile { key, usage, .. } = KeyFile::load(&options.key)?;
-    contribution::save(&options.out, &Contribution::sign(&key, usage, options.addresses.role()))?;
+    let serial = options.serial.unwrap_or_else(|| wall_clock().0);
+    let moved = Contribution::sign_numbered(&key, usage, options.addresses.role(), serial);
+    contribution::save(&options.out, &moved)?;
     Ok(Signed { contribution: options.out.clone() })
 }
 
 pub fn update(options: &Update) -> Result<Updated, Failure> {
     let chain = load_chain(&options.genesis)?;
-    let Contribution { role, key, signature, .. } = contribution::load(&options.contribution)?;
+    let Contribution { role, key, serial, signature, .. } =
+        contribution::load(&options.contribution)?;
     let Role::Validator { address, api } = role else {
         return Err(refuse(&options.contribution, "it is a venue's, and a venue has no address"));
     };
     let (validator, mut genesis) = (validator_of(&chain, &key)?, chain.genesis().clone());
     let after = ValidatorEntry { key, address, api };
     let before = std::mem::replace(&mut genesis.validators[validator.index()], after.clone());
-    if let Some(signed) = genesis.signatures.validators.get_mut(validator.index()) {
-        *signed = signature;
+    let last = genesis.signatures.serial(validator.index());
+    // A test chain may have no signatures, and then anyone can edit its addresses.
+    if !genesis.signatures.is_empty() {
+        if serial < last || serial == last && after != before {
+            let problem = format!(
+                "it is no newer than what the genesis has for validator {validator}. If that has \
+                 moved again, its operator must run `genesis move` with a --serial above {last}"
+            );
+            return Err(refuse(&options.contribution, &problem));
+        }
+        genesis.signatures.put_validator(validator.index(), signature, serial);
     }
     let moved = checked(genesis)?;
     assert_eq!(moved.id(), chain.id(), "the chain id leaves addresses out");
