@@ -320,10 +320,15 @@ async def test_a_liar_and_a_laggard_cannot_show_a_stuck_time_moving(
             headers[wire.Reader(header).unsigned()] = header
     dated_ms = read_certified(wire.Reader(headers[min(headers)]), genesis).timestamp_ms
 
+    asked = set[str]()
+
     def doctor(request: Request) -> bytes | int:
+        asked.add(request.api)
         least = int(request.path.partition("min_height=")[2] or 0)
         held = [height for height in headers if height >= least]
         lags = request.api in genesis.apis[:2]
+        if not lags and not asked.issuperset(genesis.apis[:2]):
+            return 503
         time.sleep(0 if lags else 0.5)
         return headers[held[0 if lags else -1]] if held else 404
 
