@@ -44,8 +44,10 @@ fn carry_as_liar(network: &mut Network, liar: &mut Liars, draft: &Batch) {
 
 #[test]
 fn a_draft_commits_while_the_time_stands_still_only_within_its_life() {
-    for (held_ms, commits) in [(8000, 1), (13_000, 0), (40_000, 0)] {
-        let (mut network, draft) = stuck(10_000);
+    for (life_ms, held_ms, commits) in
+        [(10_000, 2000, 1), (10_000, 13_000, 0), (10_000, 40_000, 0), (70_000, 90_000, 0)]
+    {
+        let (mut network, draft) = stuck(life_ms);
         network.run_ms(held_ms);
         network.submit(0, &draft, 0);
         network.submit(0, &network.batch(1, time_ms(&network) + 1000, &[Transaction::Noop {}]), 0);
@@ -56,7 +58,7 @@ fn a_draft_commits_while_the_time_stands_still_only_within_its_life() {
 
 #[test]
 fn a_liar_cannot_carry_a_draft_after_its_life_even_when_the_clocks_reach_it() {
-    for (held_ms, commits) in [(8000, 1), (13_000, 0), (AHEAD_MS + 2000, 0), (AHEAD_MS + 8500, 0)] {
+    for (held_ms, commits) in [(2000, 1), (13_000, 0), (AHEAD_MS + 2000, 0), (AHEAD_MS + 8500, 0)] {
         let ((mut network, draft), mut liar) = (stuck(10_000), Liars::new(3..4));
         liar.run_ms(&mut network, held_ms, 0..3, &[]);
         carry_as_liar(&mut network, &mut liar, &draft);
@@ -73,23 +75,10 @@ fn drafts_commit_again_a_minute_after_the_time_has_begun_to_move() {
     assert_eq!(committed(&network), 1);
 }
 
-/// A batch does not say when it was signed. To refuse this one is to refuse new ones for as long, later on.
-#[test]
-#[should_panic(expected = "known issue A7")]
-fn a_draft_of_over_a_minute_does_not_outlive_its_review() {
-    let (mut network, draft) = stuck(70_000);
-    network.run_ms(90_000);
-    network.submit(0, &draft, 0);
-    network.run_ms(2000);
-    assert_eq!(committed(&network), 0, "known issue A7");
-}
-
-/// They see the stuck time for the first time, just as they would if it had been reached a moment ago.
-#[test]
-#[should_panic(expected = "known issue A7")]
-fn a_draft_does_not_outlive_its_review_at_validators_that_have_only_just_caught_up() {
+/// All but validator 0 have only just seen the stuck time, after `held_ms`.
+fn committed_by_those_that_have_just_caught_up(held_ms: u64) -> usize {
     let (mut network, draft) = stuck(10_000);
-    network.run_ms(20_000);
+    network.run_ms(held_ms - 5000);
     network.start(3);
     network.run_ms(1000);
     network.restart(2);
@@ -98,7 +87,46 @@ fn a_draft_does_not_outlive_its_review_at_validators_that_have_only_just_caught_
     network.run_ms(2000);
     network.submit(3, &draft, 0);
     network.run_ms(2000);
+    committed(&network)
+}
+
+#[test]
+fn a_draft_does_not_outlive_its_review_at_validators_that_have_only_just_caught_up() {
+    assert_eq!(committed_by_those_that_have_just_caught_up(25_000), 0);
+}
+
+/// Its clock is an hour slow, so to it the chain's time is always ahead. But that time moves.
+#[test]
+fn drafts_commit_beside_f_dead_and_one_slow_clock() {
+    let mut network = Network::of(4);
+    network.fast.extend((0..3).map(|id| (id, 3_600_000)));
+    (0..3).for_each(|id| network.start(id));
+    network.run_ms(3000);
+    network.fast.remove(&2);
+    for nonce in 0..3 {
+        network.run_ms(5000);
+        network.submit(2, &draft(&network, nonce, time_ms(&network) + 10_000), 0);
+    }
+    network.run_ms(2000);
+    assert_eq!(committed(&network), 3);
+}
+
+/// A batch does not say when it was signed. To refuse this one is to refuse new ones for as long.
+#[test]
+#[should_panic(expected = "known issue A7")]
+fn a_draft_of_over_a_minute_does_not_commit_when_the_time_moves_again() {
+    let (mut network, draft) = stuck(70_000);
+    network.run_ms(AHEAD_MS + 2000);
+    network.submit(0, &draft, 0);
+    network.run_ms(2000);
     assert_eq!(committed(&network), 0, "known issue A7");
+}
+
+/// They have not seen how long the time stood still, and no height says.
+#[test]
+#[should_panic(expected = "known issue A7")]
+fn a_draft_does_not_commit_at_validators_that_catch_up_just_as_the_time_moves_again() {
+    assert_eq!(committed_by_those_that_have_just_caught_up(AHEAD_MS + 1000), 0, "known issue A7");
 }
 
 /// Whether there will be a stall is not known when the votes are cast.
