@@ -78,13 +78,15 @@ These held:
 
 ## A third check
 
-An independent check attacked `clock.rs` again, with the second check's mend. Each test failed before its fix. Nobody has yet attacked these fixes, and the mend for times of birth was not part of this check.
+An independent check attacked `clock.rs` again, with the second check's mend. Each test failed before its fix. Another read those fixes, and found the last two rows. Nobody has yet attacked the fixes for those two, and the mend for times of birth was not part of this check.
 
 | What happened | Now | Test |
 | --- | --- | --- |
 | [A liar cut a leap into steps that were too small for a trial.](bug-leap-without-trial.md) | No leap is too small. | `a_liar_cannot_pass_off_a_leap_as_many_small_ones` |
 | [A clock that was wrong from its start held no trials.](bug-leap-without-trial.md) | It does once rounds go on. | `a_clock_that_was_always_wrong_also_puts_a_leap_on_trial` |
 | Beside `f` dead and one slow clock, a validator that started without its last heights disputed a time that the chain had reached. | It takes the time of the heights that it fetches. | `one_clock_that_goes_wrong_does_not_stop_a_running_chain_beside_f_dead` |
+| [The agreed time stayed ahead after the clocks were put right.](bug-agreed-time-stays-ahead.md) | It falls back. | `clocks_that_were_once_fast_together_do_not_let_a_liar_and_one_clock_take_the_time_there_again` |
+| While the time stood still, validators that had just caught up took an old draft. | None takes any draft then. | `a_draft_does_not_outlive_its_review_at_validators_that_have_only_just_caught_up` |
 
 By reading, the second check's mend let each new height be followed by another free leap of 4 s. The first fix closes that too.
-Also by reading: after a stop, `f` liars and one slow clock are `f + 1` witnesses for the old time, and the chain can go on from there. That is the same pair of runs as in [what a wrong clock costs](bug-A7-clock-jump.md#what-a-wrong-clock-costs).
+Still open: after a stop, `f` liars and one slow clock are `f + 1` witnesses for the old time, and the chain can go on from there. See [what a wrong clock costs](bug-A7-clock-jump.md#what-a-wrong-clock-costs).

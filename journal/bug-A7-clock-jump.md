@@ -1,7 +1,7 @@
 # A7: A clock that was fast for a second left the chain's time a year ahead
 
 **State:** partly mended
-**Cost:** protocol and links change; availability: the chain waits up to 30 s after a quorum's clocks leap, and beside `f` dead for as long as the others' clocks differ at a start; a signer whose clock is over 2 s slow must reach a quorum of a moving chain to sign a draft; no draft commits while the time stands still, nor for a minute after
+**Cost:** protocol and links change; availability: the chain waits up to 30 s after a quorum's clocks leap, and beside `f` dead for as long as the others' clocks differ at a start; a signer whose clock is over 2 s slow must reach a quorum of a moving chain to sign a draft; no draft commits while the time stands still, nor for up to a minute after
 
 ## How it showed
 Two clocks of four were a year fast for two seconds. One of the two stands for a liar. When all were right again the chain's time was still a year ahead, and stood still.
@@ -45,17 +45,30 @@ Validators took, carried and acknowledged such a draft for as long as the time s
 | --- | --- |
 | Let the chain's time run on by the monotonic clock | Validators cannot tell fast clocks that were put right from right ones that went slow. In the first case the time would stay ahead for ever, and reads of the present would be stale. |
 | Refuse every batch that is past its time by the monotonic clock | New batches are dated from the stuck time too, so nothing would commit. |
-| Refuse drafts only while the time stands still | The holder waits until the clocks reach it. |
-| **Carry each height's time on by the monotonic clock, for a minute, and refuse co-signed batches that this has passed** | Taken. |
+| Only refuse drafts while the time stands still | The holder waits until the clocks reach it. |
+| Only time drafts by the monotonic clock | Tried. A validator that had just caught up counted from then, and took an old draft. So did all of them, if its life was over a minute. |
+| **Both of those** | Taken, in `crates/validator/src/parcels/overdue.rs`. |
 
-That is the **running time**, in `crates/validator/src/parcels/overdue.rs`. A validator does not carry a co-signed batch that is 1 s behind it, and does not acknowledge a parcel with one that is 2 s behind.
-Every ordered parcel has an honest acknowledgement, so liars cannot carry it either. A validator that starts with its clock behind its last height counts the whole minute as gone, until it sees the time move.
+- A validator acknowledges no parcel with a co-signed batch if the chain's time is over 2 s ahead of its clock, and has not moved for 40 rounds. Rounds are the same for one that has just caught up.
+  After a start or a checkpoint it must first see that time move by 2 s.
+- It carries each height's time on by the monotonic clock, for a minute. That is the **running time**. It acknowledges no parcel with a co-signed batch that is 2 s behind it.
+
+A carrier gives such a batch up a little sooner. Every ordered parcel has an honest acknowledgement, so liars cannot carry it either, and it does not matter whom the signer heard.
 Where clocks are right, no parcel is refused. A refused draft gets no final answer until the time passes it, or a signer withdraws.
 
 ### What a wrong clock costs
-A wrong clock cannot be made free. After a stop, three validators of four are up and say "yesterday, today, today". If the first is slow, progress needs today to be signed at once. If it is the only right one,
-beside a liar and a fast clock, with the fourth delayed, then signing today is this bug. The second validator that says "today" hears the same in both runs.
-So the wait stays, but only for such a start and for a quorum's leap. A validator that starts now also takes the time of the heights that it fetches, so one wrong clock does not hold up its return to a running chain.
+A wrong clock cannot be made free. A chain stopped yesterday. Validator 1's clock says today, validator 2 says today, validator 0 says yesterday, and validator 3 is silent. Validator 1 cannot tell these apart:
+
+| What is true | So it must |
+| --- | --- |
+| Validator 0 lies, and 3 is delayed. | not sign yesterday. With the liar's stamp that is the median, though every honest clock is right. |
+| Validator 0 is right, 2 lies, 3 is delayed, and its own clock is fast. | not sign today. That is this bug. |
+| Validator 0's clock is slow, and 3 is dead. | sign something, or the chain waits. |
+
+Safety comes first, so it waits. The promise of progress has no condition on clocks, so this stays a known issue. It takes a stopped chain: a validator that starts also takes the time of the heights that it fetches, so one wrong
+clock does not hold up its return to a running chain.
+
+If validator 2 says yesterday as well, validator 1 signs that, as it must if its own clock is the only wrong one and 3 is dead. But 0 may be a liar and 2 slow, and then the chain's time is a day behind until that clock is put right.
 
 ## The test
 `clocks.rs` and `drafts.rs` in `crates/validator/tests/validator`, and `check/attacks/test_stuck_time.py` for the command and the Python package. That and `sdk/python/tests/test_liars.py` have `test_a_liar_and_a_laggard_cannot_show_a_stuck_time_moving`.
@@ -66,11 +79,13 @@ Each has a test that is expected to fail.
 - If a quorum's clocks, liars included, are fast for over 30 s or while a validator starts, the chain's time still goes ahead and stays there. No rule can mend that while time never falls:
   those validators see just what they would after a real stop of a year with `f` others dead, and then the time must follow them at once.
   The test is `the_time_comes_back_after_a_quorum_has_started_with_fast_clocks`.
-- While the time stands still, a draft that lives for over a minute does not expire. A batch does not say when it was signed, so the same bytes could be a new draft once the clocks are there.
-  To enforce a longer life is to refuse new drafts for as long. The test is `a_draft_of_over_a_minute_does_not_outlive_its_review`.
-- A validator that first sees the stuck height late, having been away or lost its disk, counts from then. It sees just what it would if the height were new. Enough of those, with the liars,
-  can have an old draft ordered: two beside `f` liars. The test is `a_draft_does_not_outlive_its_review_at_validators_that_have_only_just_caught_up`.
-  The same holds, by reading, for validators that restart just as the clocks reach the stuck time.
+- After a stop, one slow clock holds the chain up beside `f` dead, and holds its time back beside `f` liars, as shown above. The tests are `a_stopped_chain_starts_again_beside_f_dead_and_one_slow_clock`
+  and `a_liar_and_one_slow_clock_cannot_hold_the_time_back_after_a_stop`.
+- When a stuck time moves again, a draft that lives for over a minute can commit. A batch does not say when it was signed, so the same bytes could be a new draft.
+  To enforce a longer life is to refuse new drafts for as long. The test is `a_draft_of_over_a_minute_does_not_commit_when_the_time_moves_again`.
+  By reading, it can also commit earlier if liars and a clock that is still fast keep the time creeping.
+- So can a shorter draft, at validators that started or caught up within its life of that moment. It takes two of those beside `f` liars, at least. A height does not say how long the time stood still.
+  The test is `a_draft_does_not_commit_at_validators_that_catch_up_just_as_the_time_moves_again`.
 - A batch that validators acknowledged in time can commit later: after a stall, at a time from before it, or while the time stands still, until its parcel lapses.
   Two runs are alike until the last vote is cast, and in one that vote is then delayed. Some validator may have committed, so the others must too.
   The test is `a_draft_that_was_acknowledged_in_time_does_not_commit_after_a_stall`.

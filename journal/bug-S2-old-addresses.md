@@ -14,7 +14,7 @@ A contribution had no date or serial number, and the chain id leaves addresses o
 
 ## The fix
 `genesis move` signs a serial, which is the time unless `--serial` gives another. The genesis keeps it beside the signature, and `genesis update` refuses a contribution that is no newer.
-A first contribution has none, so a genesis in which nobody has moved is unchanged.
+A first contribution has none, so a genesis in which nobody has moved is unchanged, and files with no serial are still read. A move that was signed without one cannot be told from a first contribution, and must be signed again.
 
 ## The test
 `nobody_else_can_put_back_the_addresses_that_a_validator_has_left` and `moves_are_taken_only_in_their_order`, in `crates/cli/tests/ceremony.rs`. `vectors/members.json` holds Rust, Python and Go to the same rule.

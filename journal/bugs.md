@@ -13,7 +13,7 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 | A4 | [Proof that a disk was old was ignored if it came after a quorum of answers](bug-A4-late-proof-ignored.md) | mended | availability: a start takes 2 s more while any peer is down or silent |
 | A5 | [A venue's program deleted the real journal, if that was put in place after it started](bug-A5-late-journal-deleted.md) | mended | none beyond those of A1 |
 | A6 | [A recovery found a second payment, hid it, and advised a third](bug-A6-hidden-conflict.md) | mended | none beyond those of A1 |
-| A7 | [A clock that was fast for a second left the chain's time a year ahead](bug-A7-clock-jump.md) | **partly mended** | protocol and links change; availability: the chain waits up to 30 s after a quorum's clocks leap, and beside `f` dead for as long as the others' clocks differ at a start; a signer whose clock is over 2 s slow must reach a quorum of a moving chain to sign a draft; no draft commits while the time stands still, nor for a minute after |
+| A7 | [A clock that was fast for a second left the chain's time a year ahead](bug-A7-clock-jump.md) | **partly mended** | protocol and links change; availability: the chain waits up to 30 s after a quorum's clocks leap, and beside `f` dead for as long as the others' clocks differ at a start; a signer whose clock is over 2 s slow must reach a quorum of a moving chain to sign a draft; no draft commits while the time stands still, nor for up to a minute after |
 | A8 | [Damage to restored history was never reported or mended](bug-A8-restored-heights-rot.md) | mended | none |
 | A9 | [One bad bit in an index made a sound segment `not_held` for ever](bug-A9-damaged-index.md) | mended | rebuilding reads the segment once, up to 64 MiB, on the thread that serves history to peers |
 | A10 | [The books showed an asset named `USD ` as `USD`](bug-A10-books-asset-name.md) | mended | a name that is not one plain word is now in quotes in CSV and in camt.053 too |
@@ -61,6 +61,7 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 | S2 | [Anyone can hand out the addresses that a validator has left](bug-S2-old-addresses.md) | **partly mended** | format: a move has a `serial`, and a genesis with one has `signatures.serials` |
 | S4 | [A copy of a credential from the future works after a restart](bug-S4-credential-from-the-future.md) | **partly mended** | a small file in the data folder, and an unsynced write for each credential that is too new |
 | S5 | [A flood from hundreds of addresses can keep a venue's new connections out](bug-S5-floods-from-many-addresses.md) | **partly mended** | none |
+|  | [Once a quorum's clocks had been fast, one clock could always take the time there again](bug-agreed-time-stays-ahead.md) | mended | availability: if most clocks are slow for so long that the chain's time moves with them, then putting them right is a leap, and the chain waits up to 30 s |
 |  | [An id that had ended seemed open, in other ways in each language](bug-an-ended-id-seems-open.md) | mended | none |
 |  | [`tidewater nonce` seemed to say that a paid id was unused](bug-an-id-taken-for-a-nonce.md) | mended | none |
 |  | [Python called a trade `id_reused`, and then gave another trade's receipt for it](bug-another-trade-passes-for-ours.md) | mended | none |
