@@ -51,6 +51,16 @@ async def test_a_machine_is_restored_with_its_memory_long_after_everything_has_c
     assert (again, await desk.paid()) == (receipts, 1111)
 
 
+async def test_the_command_on_such_a_machine_has_only_its_old_journal(desks: list[Desk]) -> None:
+    desk = desks[0]
+    await desk.pay("only", 1, 1)
+    shutil.copy(desk.path("only"), desk.path("future"))
+    told = [await desk.pay("future", number, amount) for number, amount in ((2, 10), (3, 100))]
+    await asyncio.sleep(30)
+    told += [await desk.pay("only", number, amount) for number, amount in ((4, 1000), (2, 10), (3, 100))]
+    assert (told, await desk.paid()) == ([None] * 5, 1111)
+
+
 async def test_a_journal_is_lost_during_its_first_cycles(desks: list[Desk]) -> None:
     async def play(desk: Desk) -> int:
         await desk.begin("lost", 1, [payment(desk.number, 10)])

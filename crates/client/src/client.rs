@@ -14,7 +14,7 @@ use tokio::time::{Instant, sleep_until};
 
 use crate::backoff::Backoff;
 use crate::certificates::Certificates;
-use crate::denials::Denials;
+use crate::denials::{Denials, WAIT_FOR_THE_REST};
 use crate::link::Link;
 use crate::routing::{Order, Ranking};
 use crate::{Distance, Error, Fault, Log, LogStart, Observation, Options, Remote, survey};
@@ -144,18 +144,22 @@ impl Client {
     {
         let (floor, started) = (floor.max(self.verified_height()), Instant::now());
         let mut next_at = started;
-        let deadline = started + self.options().read_timeout;
+        let (mut deadline, mut is_pruned) = (started + self.options().read_timeout, false);
         let order = self.order().validators;
         let mut last = (order[0], Fault::TimedOut);
         let (mut asked, mut denials) = (0, Denials::default());
         let (mut pending, mut answers) = (FuturesUnordered::new(), BTreeMap::new());
         while answers.len() < enough {
+            let is_done = |id| answers.contains_key(&id) || is_pruned && denials.lacks(id);
+            if order.iter().copied().all(is_done) {
+                return Err(Error::NotHeld);
+            }
             tokio::select! {
                 () = sleep_until(next_at) => {
                     let turns = asked..due(enough, started.elapsed()).min(order.len()).max(asked + 1);
                     asked = turns.end;
                     for id in turns.map(|turn| order[turn % order.len()]) {
-                        if !answers.contains_key(&id) {
+                        if !is_done(id) {
                             let answer = question(self.validator(id).at_least(floor));
                             pending.push(async move { (id, answer.await) });
                             next_at = Instant::now() + READ_PATIENCE;
@@ -172,15 +176,21 @@ impl Client {
                     };
                     self.ranking().failed(id, &fault, Instant::now());
                     denials.note(id, &fault);
-                    if asked >= order.len() {
-                        denials.check(self.chain().committee())?;
+                    match denials.check(self.chain().committee()) {
+                        Err(Error::NotHeld) if asked >= order.len() => {
+                            deadline = deadline.min(Instant::now() + WAIT_FOR_THE_REST);
+                            is_pruned = true;
+                        }
+                        Err(refused) if asked >= order.len() => return Err(refused),
+                        _ => {}
                     }
                     last = (id, fault);
                     let pause = if asked < order.len() { Duration::ZERO } else { READ_PAUSE };
                     next_at = next_at.min(Instant::now() + pause);
                 }
                 () = sleep_until(deadline) => {
-                    return Err(Error::Unanswered { validator: last.0, fault: last.1 });
+                    let unanswered = Error::Unanswered { validator: last.0, fault: last.1 };
+                    return Err(if is_pruned { Error::NotHeld } else { unanswered });
                 }
             }
         }

@@ -15,13 +15,12 @@ use tidewater_types::{Batch, DropReason, ValidatorId};
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep_until};
 
+use crate::denials::WAIT_FOR_THE_REST;
 use crate::routing::{Part, Recipient, Recipients, Setback};
 use crate::{Client, Error, Fault, Observation, Replies, Settled};
 
 /// How long each validator is asked to wait for the answers.
 const WAIT: Duration = Duration::from_secs(10);
-/// Once `n - f` have said that they lack a receipt, the rest have this long. One may be an archive.
-const WAIT_FOR_THE_REST: Duration = Duration::from_secs(5);
 
 /// What became of a part.
 pub(crate) struct Delivered {
@@ -88,7 +87,8 @@ impl Delivery {
         while self.unanswered > 0 {
             if self.is_pruned() {
                 let at = *give_up_at.get_or_insert(Instant::now() + WAIT_FOR_THE_REST);
-                if at <= Instant::now() || !self.recipients.may_yet_be_answered() {
+                let size = self.client.chain().committee().size();
+                if at <= Instant::now() || self.recipients.lacking().len() == size {
                     return Err(Error::NotHeld);
                 }
             }

@@ -1,9 +1,14 @@
 //! Refusals of a read that asking again will not change.
 
+use std::time::Duration;
+
 use tidewater_types::api::{ApiError, Code};
 use tidewater_types::{Committee, ValidatorId, ValidatorSet};
 
 use crate::{Error, Fault};
+
+/// Once `n - f` have said that they lack a height, the rest have this long. One may be an archive.
+pub(crate) const WAIT_FOR_THE_REST: Duration = Duration::from_secs(5);
 
 /// Who has given such a refusal. Liars alone are never enough to end a read.
 #[derive(Default)]
@@ -24,6 +29,11 @@ impl Denials {
             }
             _ => {}
         }
+    }
+
+    /// Whether this validator has said that it lacks the height.
+    pub fn lacks(&self, id: ValidatorId) -> bool {
+        self.lacking.contains(id)
     }
 
     /// The error to give up with, for one who has asked every validator.

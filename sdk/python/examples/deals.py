@@ -17,7 +17,18 @@ from contextlib import suppress
 from dataclasses import dataclass
 from pathlib import Path
 
-from tidewater import Draft, Expired, Genesis, JournalError, Ok, Receipt, Settle, TidewaterError, Venue
+from tidewater import (
+    Draft,
+    Expired,
+    Genesis,
+    InvalidError,
+    JournalError,
+    Ok,
+    Receipt,
+    Settle,
+    TidewaterError,
+    Venue,
+)
 
 OPEN_FOR_S = 30
 LOOK_EVERY_S = 0.1
@@ -60,9 +71,9 @@ async def settle_deal(venue: Venue, genesis: Genesis, deal: Deal, tray: Path) ->
     else:
         paid = await sell(venue, genesis, deal, file, closes)
     if not paid:
-        raise DealError(f"deal {deal.settle.ref} was withdrawn, and moved nothing")
+        raise DealError("it was withdrawn, and moved nothing")
     if not isinstance(outcome := paid[0].result.outcomes[0], Ok):
-        raise DealError(f"deal {deal.settle.ref} moved nothing: {outcome}")
+        raise DealError(f"it moved nothing: {outcome}")
     return paid[0]
 
 
@@ -82,15 +93,24 @@ async def sell(venue: Venue, genesis: Genesis, deal: Deal, file: Path, closes: f
     ended, seen = False, b""
     with suppress(JournalError):  # The journal has the deal only if an earlier run signed it.
         ended = await has_ended()
-    while not ended and (draft := await next_draft(genesis, file, seen, closes)):
-        seen = draft.batch.digest
-        if draft.batch.venue != deal.buyer or draft.batch.transactions != (deal.settle,):
-            break
-        # This refuses a draft that does not use up our id, that lives long, or that has an `after`.
-        await venue.cosign(deal.seller_id, draft, allow_renewal=True)
-        ended = await has_ended()
+    with suppress(InvalidError, OSError):  # The buyer can put anything in the tray.
+        while not ended and (draft := await next_draft(genesis, file, seen, closes)):
+            seen = draft.batch.digest
+            if not is_the_deal(draft, deal):
+                break
+            # This refuses a draft that does not use up our id, that lives long, or that has an `after`.
+            await venue.cosign(deal.seller_id, draft, allow_renewal=True)
+            ended = await has_ended()
     # The tray proves nothing: a buyer can take away a draft that has been paid.
     return await venue.withdraw(deal.seller_id)
+
+
+def is_the_deal(draft: Draft, deal: Deal) -> bool:
+    """Two settles are equal in any order of their postings, but to the chain they are different trades."""
+    match draft.batch.transactions:
+        case [Settle(postings) as settle] if list(postings) == list(deal.settle.postings):
+            return draft.batch.venue == deal.buyer and settle == deal.settle
+    return False
 
 
 def hand_over(draft: Draft, file: Path) -> None:
@@ -103,7 +123,7 @@ def hand_over(draft: Draft, file: Path) -> None:
 
 async def next_draft(genesis: Genesis, file: Path, seen: bytes, closes: float) -> Draft | None:
     while time.monotonic() < closes:
-        if await asyncio.to_thread(file.exists):
+        if await asyncio.to_thread(file.is_file):
             draft = Draft.verify(genesis, await asyncio.to_thread(file.read_bytes))
             if draft.batch.digest != seen:
                 return draft

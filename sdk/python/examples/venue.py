@@ -15,7 +15,7 @@ from collections import Counter, defaultdict
 from datetime import date
 from pathlib import Path
 
-from deals import read_deals, settle_deal
+from deals import Deal, read_deals, settle_deal
 
 from tidewater import Client, Failed, Genesis, Key, Receipt, Settle, TidewaterError, Venue
 
@@ -48,6 +48,19 @@ async def proved_balance(client: Client, venue: Venue, account: int) -> tuple[in
     if read.account is None or read.account.venue != venue.number:
         raise BooksError(f"account {account} is not this venue's")
     return read.account.balance, read.header.height
+
+
+async def settle_deals(venue: Venue, genesis: Genesis, deals: list[Deal], tray: Path) -> list[str]:
+    """Returns those that have not settled. The other side can spoil its own deal, and must spoil no more."""
+    unsettled = []
+    for deal in (deal for deal in deals if venue.number in (deal.buyer, deal.seller)):
+        try:
+            receipt = await settle_deal(venue, genesis, deal, tray)
+            print(f"deal {deal.settle.ref}: height {receipt.header.height}", flush=True)
+        except (OSError, TidewaterError) as error:
+            print(f"deal {deal.settle.ref}: {error}", file=sys.stderr)
+            unsettled.append(str(deal.settle.ref))
+    return unsettled
 
 
 async def settle_day(venue: Venue, days_first_id: int, cycles: dict[int, Settle]) -> list[Receipt]:
@@ -114,14 +127,13 @@ async def main() -> None:
     accounts = {account for cycle in cycles.values() for account in cycle.postings}
     async with Client(Genesis.load(options.genesis)) as client:
         with Venue(client, Key.load(options.key), options.journal) as venue:
-            for deal in (deal for deal in deals if venue.number in (deal.buyer, deal.seller)):
-                receipt = await settle_deal(venue, client.genesis, deal, options.tray)
-                print(f"deal {deal.settle.ref}: height {receipt.header.height}", flush=True)
-            if not cycles:
-                return
-            opening = {account: await proved_balance(client, venue, account) for account in accounts}
-            receipts = await settle_day(venue, days_first_id, cycles)
-            await reconcile(client, venue, opening, list(cycles.values()), receipts)
+            unsettled = await settle_deals(venue, client.genesis, deals, options.tray)
+            if cycles:
+                opening = {account: await proved_balance(client, venue, account) for account in accounts}
+                receipts = await settle_day(venue, days_first_id, cycles)
+                await reconcile(client, venue, opening, list(cycles.values()), receipts)
+    if unsettled:
+        raise BooksError(f"a person must look at the deals {', '.join(unsettled)}")
 
 
 if __name__ == "__main__":

@@ -322,3 +322,40 @@ async def test_two_example_venues_settle_their_deals_once(network: Network, tmp_
     async with Client(network.genesis, min_height=int(outputs[0].split()[-1])) as client:
         moved = [await balance(client, number) - OPENING_BALANCE for number in (20, 1020, 2001, 3001)]
     assert moved == [-9850, 10, -3948, 4]
+
+
+@pytest.mark.parametrize("cheat", ["withdraws", "hands over rubbish", "reorders a deal that it has paid"])
+async def test_the_example_venue_settles_its_day_though_a_buyer(
+    network: Network, tmp_path: Path, cheat: str
+) -> None:
+    """Venue 0 has one deal, in which it sells to venue 1, and then its own cycles."""
+    heading, _, row = (EXAMPLES / "deals.csv").read_text().splitlines()
+    (deals := tmp_path / "deals.csv").write_text(f"{heading}\n{row}\n")
+    theirs, ours = 270104_00341, 270104_00101
+    postings = [(2001, -3948), (21, 3948), (1021, -4), (3001, 4)]
+
+    async with Client(network.genesis) as client:
+        with (
+            Venue(client, network.keys[1], tmp_path / "buyer") as buyer,
+            Venue(client, network.keys[0], tmp_path / "lost") as seller,
+        ):
+            draft = await buyer.draft(theirs, [Settle(postings, ref="X-4712")], {0: ours}, valid_for_s=15)
+            if cheat == "withdraws":
+                await buyer.withdraw(theirs)
+            elif cheat != "hands over rubbish":
+                paid = await buyer.draft(1, [Settle(postings, ref="X-4712")], {0: ours}, valid_for_s=600)
+                await seller.cosign(ours, paid, longest_s=600)
+                assert isinstance(await seller.conclude(ours), Receipt)
+                draft = await buyer.draft(2, [Settle(postings[::-1], ref="X-4712")], {0: ours})
+    offer = b"rubbish" if cheat == "hands over rubbish" else draft.encode()
+    (tmp_path / f"1-{theirs}.draft").write_bytes(offer)
+
+    whole: list[str | Path] = [sys.executable, EXAMPLES / "venue.py", EXAMPLES / "trades.csv"]
+    whole += ["--deals", deals, "--tray", tmp_path, "--genesis", network.genesis_file, "--day", "2027-01-04"]
+    whole += ["--key", network.key_files[0], "--journal", tmp_path / "journal"]
+    done = await asyncio.to_thread(subprocess.run, whole, capture_output=True, text=True, timeout=120)
+    assert "reconciled 16 accounts" in done.stdout, done.stderr
+    if cheat.startswith("reorders"):
+        assert (done.returncode, done.stdout.startswith("deal X-4712: height")) == (0, True)
+    else:
+        assert (done.returncode, "deal X-4712: it was withdrawn" in done.stderr) == (1, True)

@@ -1,6 +1,7 @@
 """An id is paid once by the ledger's rules, and what a venue is told of it is true."""
 
 import asyncio
+import threading
 import time
 from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
@@ -35,7 +36,8 @@ from tidewater import (
 )
 from tidewater.batch import CYCLE_NONCES
 from tidewater.cycle import Cycle, Piece
-from tidewater.validators import RefusedError
+from tidewater.log import Record
+from tidewater.validators import BusyError, RefusedError
 
 pytestmark = pytest.mark.anyio
 PAYMENT = Settle({0: -1, 1: 1})
@@ -302,3 +304,70 @@ async def test_a_receipt_whose_batch_nobody_holds_ends_the_wait(network: Network
         async with Client(genesis) as client:
             with Venue(client, network.keys[0], tmp_path / "new") as venue, pytest.raises(UsedBeforeError):
                 await venue.settle(1, [PAYMENT])
+
+
+async def test_a_height_that_takes_long_to_verify_still_gives_its_receipt_and_its_statement(
+    network: Network, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    """Any venue can make a height large. Threads share one interpreter, so they take turns."""
+    interpreter, verify, is_over = threading.Lock(), Record.verify, threading.Event()
+
+    def slowly(genesis: Genesis, encoded: bytes) -> Record:
+        with interpreter:
+            is_over.wait(7)
+            return verify(genesis, encoded)
+
+    async with Client(network.genesis) as client:
+        with Venue(client, network.keys[0], tmp_path / "lost", lifetime_s=600) as venue:
+            receipts = await venue.settle(1, [PAYMENT])
+        monkeypatch.setattr(Record, "verify", slowly)
+        try:
+            with Venue(client, network.keys[0], tmp_path / "new") as venue:
+                assert await venue.settle(1, [PAYMENT]) == receipts
+            height = receipts[0].header.height
+            [(_, movements)] = [line async for line in client.statement(0, after=height - 1, until=height)]
+        finally:
+            is_over.set()
+    assert [movement.delta for movement in movements] == [-1, 1]
+
+
+@pytest.mark.parametrize("manner", ["slow", "busy"])
+async def test_the_one_archive_is_not_passed_over_though_it_is(
+    network: Network, monkeypatch: pytest.MonkeyPatch, manner: str
+) -> None:
+    asked = list[int]()
+
+    async def ask(_path: str, _height: int, _verify: object, validator: int, time_limit_s: float) -> str:
+        asked.append(validator)
+        if validator != asked[0]:
+            raise RefusedError(404, '{"code":"not_held"}')
+        if manner == "slow" and time_limit_s < 4:
+            raise TimeoutError
+        if manner == "busy" and len(asked) == 1:
+            raise BusyError(429, '{"code":"retry_later"}')
+        return "its receipt"
+
+    async with Client(network.genesis) as client:
+        monkeypatch.setattr(client, "_ask", ask)
+        assert await client.receipt_if_held(0, 0) is not None
+
+
+async def test_a_program_that_has_been_idle_for_a_day_signs_no_expired_batch(
+    network: Network, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    class Asleep(Client):
+        async def submit(self, batches: Sequence[Batch]) -> list[Answer]:
+            if time.time_ns is true_ns:
+                return await super().submit(batches)
+            raise EOFError(batches[0].valid_until_ms)
+
+    true_ns, true_s, day_s = time.time_ns, time.monotonic, 86_400
+    async with Asleep(network.genesis) as client:
+        with Venue(client, network.keys[0], tmp_path / "journal") as venue:
+            await venue.settle(1, [PAYMENT])
+            monkeypatch.setattr(time, "time_ns", lambda: true_ns() + day_s * 10**9)
+            monkeypatch.setattr(time, "monotonic", lambda: true_s() + day_s)
+            woke_at_ms = time.time_ns() // 1_000_000
+            with pytest.raises(EOFError) as sent:
+                await venue.settle(2, [PAYMENT])
+    assert sent.value.args[0] >= woke_at_ms + 20_000

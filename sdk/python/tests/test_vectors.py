@@ -346,3 +346,12 @@ def test_no_byte_can_be_changed_or_cut_off(verify: Callable[[bytes], object], ve
         for false in true[:i], true[:i] + bytes([byte ^ 1 << i % 8]) + true[i + 1 :]:
             with pytest.raises(InvalidError):
                 verify(false)
+
+
+def test_a_false_record_is_refused_before_much_of_it_is_read() -> None:
+    reader = wire.Reader(true := unhex(HEADERS["height_record"]))
+    read_certified(reader, genesis), reader.sized()
+    with pytest.raises(InvalidError, match="a list is too long"):
+        Record.verify(genesis, reader.since(0) + wire.listed([b"\0"] * 200_000))
+    with pytest.raises(InvalidError, match="results are too long"):
+        Record.verify(genesis, true + bytes(8 * len(true)))

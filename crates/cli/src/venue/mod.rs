@@ -16,7 +16,7 @@ mod words;
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::{fmt, io};
+use std::{fmt, fs, io};
 
 use tidewater_client::{Client, Error, Options};
 use tidewater_node::{KeyFile, load_chain};
@@ -85,6 +85,13 @@ pub fn known_venue(chain: &Chain, venue: u16) -> Result<VenueId, Failure> {
     chain.venue_key(VenueId(venue)).map(|_| VenueId(venue)).ok_or_else(unknown)
 }
 
+/// Nobody reads a part of the file, though this run is killed, or another writes it at the same time.
+fn write_whole(path: &Path, bytes: &[u8]) -> Result<(), Failure> {
+    let fresh = path.with_file_name(format!(".{:016x}.new", 0));
+    let written = fs::write(&fresh, bytes).and_then(|()| fs::rename(&fresh, path));
+    written.inspect_err(|_| _ = fs::remove_file(&fresh)).map_err(|why| unwritable(path, why))
+}
+
 fn unreadable(path: &Path, why: impl fmt::Display) -> Failure {
     Failure::new("unreadable_file", format!("cannot read {}: {why}", path.display()))
 }
@@ -96,5 +103,26 @@ fn unwritable(path: &Path, why: io::Error) -> Failure {
 impl From<Error> for Failure {
     fn from(error: Error) -> Self {
         Self::new(error.code(), error)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn two_machines_that_save_one_receipt_in_one_folder_both_leave_it_whole() {
+        let folder = tempfile::tempdir().unwrap();
+        let (path, copies) = (&folder.path().join("0-0.json"), &[vec![1; 9000], vec![2; 8000]]);
+        std::thread::scope(|threads| {
+            for copy in copies {
+                threads.spawn(move || {
+                    for _ in 0..500 {
+                        assert!(write_whole(path, copy).is_ok());
+                        assert!(copies.contains(&fs::read(path).unwrap()), "it is torn");
+                    }
+                });
+            }
+        });
     }
 }

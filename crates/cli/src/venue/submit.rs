@@ -17,8 +17,8 @@ use tidewater_types::{Batch, Chain, Nonce, Receipt, VenueId};
 
 use super::cycle_file::read_cycle;
 use super::desk::{Desk, Open};
-use super::receipt::{self, Summary};
-use super::unwritable;
+use super::receipt::{ReceiptFile, Summary};
+use super::{unwritable, write_whole};
 use crate::output::{Failure, Format};
 
 #[derive(clap::Args)]
@@ -147,13 +147,11 @@ impl Fate {
     }
 }
 
-/// The file appears whole, so a run that is killed cannot spoil what an earlier one saved.
 fn save(folder: &Path, receipt: &Receipt, batch: &Batch) -> Result<(), Failure> {
     fs::create_dir_all(folder).map_err(|why| unwritable(folder, why))?;
     let name = format!("{}-{}.json", receipt.result.venue, receipt.result.first_nonce);
-    let (draft, path) = (folder.join(format!(".{name}.new")), folder.join(name));
-    receipt::save(&draft, receipt, Some(batch))?;
-    fs::rename(draft, &path).map_err(|why| unwritable(&path, why))
+    let json = serde_json::to_vec(&ReceiptFile::new(receipt, Some(batch)));
+    write_whole(&folder.join(name), &json.expect("it holds only text, numbers and lists"))
 }
 
 impl fmt::Display for Report {

@@ -291,7 +291,7 @@ impl Venue {
             return self.check_taker(id, trade, taker).map(|()| taker.clone());
         }
         let is_recorded = recorded.draft().is_some_and(|draft| has(draft, trade));
-        let mut found = self.or_used_before(id, self.taker_or_withdrawal(id).await).await;
+        let mut found = self.taker_or_withdrawal(id).await;
         if is_recorded {
             found = self.forget_if_over(id, found).await;
         }
@@ -309,9 +309,10 @@ impl Venue {
         let (all, mut signed) = (Nonce::all_of(id), Vec::new());
         let mut nonce = *all.start();
         loop {
-            let lookup = self.client().at_least(Height(0)).lookup(self.id(), nonce).await?;
-            if let Lookup::Committed(receipt) = lookup {
-                return Ok(self.takers(id, vec![receipt], &signed).await?.swap_remove(0));
+            let lookup = self.client().at_least(Height(0)).lookup(self.id(), nonce).await;
+            if let Lookup::Committed(receipt) = self.or_used_before(id, lookup).await? {
+                let takers = self.takers(id, vec![receipt], &signed).await;
+                return Ok(self.or_used_before(id, takers).await?.swap_remove(0));
             }
             // A liar could give the same old lookup for ever.
             let read = self.latest_leaf().await?;

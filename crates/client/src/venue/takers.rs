@@ -95,6 +95,8 @@ impl Venue {
     }
 
     /// Validators' word that a height is pruned proves nothing of `id`, so this asks for proof.
+    ///
+    /// `answer` must be from history. To a read of the state, `not_held` means "not yet".
     pub(super) async fn or_used_before<T>(
         &self,
         id: u64,

@@ -39,6 +39,8 @@ pub enum Manner {
     Sits,
     /// Says "retry later" to every batch.
     Busy,
+    /// The same so many times, and is then honest.
+    BusyFor(usize),
     /// Changes the last byte of every proof.
     Lies,
     /// Serves the true log, one height every two seconds.
@@ -53,6 +55,12 @@ pub enum Manner {
     Stale(Option<&'static [u8]>),
     /// The same for every submission.
     Repeats(Option<&'static [u8]>),
+    /// Says that it has pruned the height of any nonce, and all of the log.
+    Pruned,
+    /// Takes this long over each lookup of a nonce, and each request for the log.
+    Rummages(Duration),
+    /// Answers a lookup for which it has no receipt as one does that is far behind the caller.
+    Behind,
 }
 
 pub struct Network {
@@ -289,7 +297,19 @@ async fn behave(
     next: Next,
 ) -> Response {
     let manner = *shared.lock().unwrap();
+    let is_history = |path: &str| path == "/v1/log" || path.contains("/nonces/");
     match (manner, request.uri().path()) {
+        (Manner::Pruned, path) if is_history(path) => {
+            (StatusCode::NOT_FOUND, Json(ApiError::new(Code::NotHeld, "pruned"))).into_response()
+        }
+        (Manner::Rummages(time), path) if is_history(path) => {
+            tokio::time::sleep(time).await;
+            next.run(request).await
+        }
+        (Manner::Behind, path) if path.contains("/nonces/") => {
+            *request.uri_mut() = format!("{path}?min_height=1000000000").parse().unwrap();
+            next.run(request).await
+        }
         (Manner::Sits, "/v1/batches") => std::future::pending().await,
         (Manner::Trickles, "/v1/log") => {
             tokio::time::sleep(Duration::from_secs(2)).await;
@@ -330,7 +350,10 @@ async fn behave(
             *shared.lock().unwrap() = Manner::Repeats(Some(body.to_vec().leak()));
             Response::from_parts(head, Body::from(body))
         }
-        (Manner::Busy, "/v1/batches") => {
+        (Manner::Busy | Manner::BusyFor(1..), "/v1/batches") => {
+            if let Manner::BusyFor(left) = &mut *shared.lock().unwrap() {
+                *left = left.saturating_sub(1);
+            }
             let refusal = ApiError::new(Code::RetryLater, "busy");
             (StatusCode::TOO_MANY_REQUESTS, Json(refusal)).into_response()
         }

@@ -168,6 +168,27 @@ async fn a_standby_takes_over_from_a_machine_that_is_not_dead_and_hands_back() {
 }
 
 #[tokio::test]
+async fn a_venue_goes_over_to_its_standby_and_back_while_the_chain_is_stalled() {
+    let mut network = Network::start().await;
+    let first = Machine::start(&network, "first").await;
+    first.pay(1, payment(1)).await;
+    copy(&network, "first", "standby");
+    let standby = Machine::start(&network, "standby").await;
+    (0..2).for_each(|validator| network.stop(validator));
+    for (machine, id, amount) in
+        [(&standby, 2, 200), (&standby, 3, 10), (&first, 4, 200), (&first, 3, 10)]
+    {
+        let settling = machine.venue.settle(id, payment(amount));
+        assert!(timeout(Duration::from_secs(1), settling).await.is_err());
+    }
+    (0..2).for_each(|validator| network.restart(validator));
+    for (id, amount) in [(2, 200), (3, 10), (4, 200)] {
+        assert_eq!(first.pay(id, payment(amount)).await, standby.pay(id, payment(amount)).await);
+    }
+    assert_eq!(first.paid().await, 411);
+}
+
+#[tokio::test]
 async fn two_journals_do_not_both_get_the_receipt_of_one_draft() {
     let network = Network::start().await;
     let path = network.folder().join("drafter");
@@ -312,6 +333,54 @@ async fn a_receipt_that_only_the_farthest_validator_holds_is_waited_for() {
     let venue = venue.unwrap();
     let settled = timeout(PATIENCE, venue.settle(1, payment(1))).await.unwrap().unwrap();
     assert_eq!(settled[0].receipt().unwrap().result, paid[0]);
+}
+
+/// It is the nearest, so it is asked first, and the others have all said no before it answers.
+#[tokio::test]
+async fn a_slow_archive_is_waited_for_by_a_lookup_and_for_another_signings_batch() {
+    let network = Network::start().await;
+    let paid = Machine::start(&network, "first").await.pay(1, payment(1)).await;
+    network.set_manner(0, Manner::Rummages(Duration::from_millis(1200)));
+    (1..VALIDATORS).for_each(|validator| network.set_manner(validator, Manner::Pruned));
+
+    let open = async |journal: &str| {
+        let delays = [0, 30, 30, 30].map(Duration::from_millis).into();
+        let client = network.client_with(Options { delays, ..Options::default() }).await;
+        Venue::open(client, VenueId(0), venue_key(0), &network.folder().join(journal)).unwrap()
+    };
+    let told = [open("a").await.withdraw(1).await, open("b").await.settle(1, payment(1)).await];
+    let told = told.map(|told| told.map(|all| all[0].receipt().unwrap().result.clone()));
+    assert_eq!(told.map(|told| told.map_err(|it| it.code())), [0; 2].map(|_| Ok(paid[0].clone())));
+}
+
+#[tokio::test]
+async fn an_archive_that_is_busy_for_a_moment_is_asked_again() {
+    let network = Network::start().await;
+    let paid = Machine::start(&network, "first").await.pay(1, payment(1)).await;
+    let mut not_held = Vec::new();
+    ReplyEncoder::default().put(0, Reply::NotFinal(Progress::NotHeld), &mut not_held);
+    let not_held = Manner::Repeats(Some(not_held.leak()));
+    (1..VALIDATORS).for_each(|validator| network.set_manner(validator, not_held));
+    network.set_manner(0, Manner::BusyFor(2));
+    assert_eq!(Machine::start(&network, "other").await.pay(1, payment(1)).await, paid);
+}
+
+#[tokio::test]
+async fn validators_that_have_yet_to_reach_a_height_are_not_taken_to_have_pruned_it() {
+    let network = Network::start_with(|config| config.timers = [("api_read_ms", 500)].into()).await;
+    let machine = Machine::start(&network, "first").await;
+    assert!(release(&network, &machine.begin(1, batches(&[1, 10])).await[1..]).await);
+    (0..VALIDATORS).for_each(|validator| network.set_manner(validator, Manner::Behind));
+
+    let options = Options { read_timeout: Duration::from_secs(5), ..Options::default() };
+    let (client, path) = (network.client_with(options).await, network.folder().join("other"));
+    let venue = Venue::open(client, VenueId(0), venue_key(0), &path).unwrap();
+    // The id must be seen to be used, or this would only draft.
+    eventually(async || {
+        let told = venue.draft(1, vec![pay(0, 1, 1).into()], &[(VenueId(1), 1)], HOUR).await;
+        told.inspect_err(|error| assert_eq!(error.code(), "unanswered")).is_err()
+    })
+    .await;
 }
 
 #[tokio::test]

@@ -2,7 +2,8 @@
 
 import asyncio
 import time
-from collections.abc import AsyncIterator, Callable, Sequence
+from collections.abc import AsyncIterator, Callable, Iterator, Sequence
+from contextlib import contextmanager
 from functools import partial
 from itertools import count
 from typing import Self, TypeVar
@@ -58,6 +59,7 @@ class Client:
         self.height = min_height
         self._validators = Validators(genesis, patience_s)
         self._certificates = Certificates(genesis)
+        self._verifying = asyncio.Lock()
         if key:
             self.adopt(key)
 
@@ -301,22 +303,34 @@ class Client:
         return answer
 
     async def _page(self, first_height: int, limit: int, validator: int, time_limit_s: float) -> list[Record]:
-        """At least one record. Those that verified before a fault are kept."""
+        """At least one record. Those that verify before a fault are kept.
+
+        The time limit is the validator's, and so ends before they are verified. A large height can take
+        longer than that, and several copies of it at once would each take as long as all.
+        """
         query = {"from_height": first_height, "limit": limit, "wait_ms": PAGE_WAIT_MS}
-        records: list[Record] = []
-        page_bytes = 0
-        try:
+        frames, records, page_bytes = list[bytes](), list[Record](), 0
+        with _kept_despite_a_fault(frames):
             async with self._validators.request(validator, "/v1/log", query, time_limit_s) as body:
-                while len(records) < limit and page_bytes < PAGE_BYTES:
+                while len(frames) < limit and page_bytes < PAGE_BYTES:
                     if (frame := await body.frame(MAX_RECORD_BYTES)) is None:
                         break
-                    record = await asyncio.to_thread(Record.verify, self.genesis, frame)
-                    require(record.header.height == first_height + len(records), "the log skips a height")
-                    records.append(record)
+                    frames.append(frame)
                     page_bytes += len(frame)
-        except FAULTS:
-            if not records:
-                raise
+        with _kept_despite_a_fault(records):
+            for height, frame in enumerate(frames, first_height):
+                require(frame.startswith(wire.unsigned(height)), "the log skips a height")
+                async with self._verifying:
+                    records.append(await asyncio.to_thread(Record.verify, self.genesis, frame))
         if not records:
             raise RefusedError("no new height")
         return records
+
+
+@contextmanager
+def _kept_despite_a_fault(gathered: Sequence[object]) -> Iterator[None]:
+    try:
+        yield
+    except FAULTS:
+        if not gathered:
+            raise

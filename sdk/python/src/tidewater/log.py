@@ -14,6 +14,10 @@ from .transactions import Settle, Sweep, Transaction
 
 Cause = Literal["settle", "draw", "sweep"]
 
+# Whoever lies about a height may cost no more to refute than these allow. No true height comes near either.
+MAX_BATCHES = 1 << 17
+MAX_GROWTH = 8  # How many times longer its results can make a record.
+
 
 @dataclass(frozen=True)
 class Movement:
@@ -41,10 +45,12 @@ class Record:
         header = read_certified(reader, genesis)
         require(wire.digest("resume", reader.sized()) == header.resume, "a record has a false resume point")
 
-        batches = reader.listed(lambda: Batch.decode(reader.sized()))
+        # The header vouches for their transactions, so those are read only if someone wants them.
+        batches = reader.listed(lambda: Batch.from_terms(reader.sized()), MAX_BATCHES)
         order = b"".join(batch.digest + b"".join(batch.signatures.values()) for batch in batches)
         require(wire.digest("order", order) == header.order, "a record's batches are not its header's")
 
+        require(len(encoded) <= MAX_GROWTH * reader.offset, "a record's results are too long")
         results = reader.listed(lambda: read_result(reader), len(batches))
         reader.finish()
         require(_root([leaf for _, leaf in results]) == header.results, "a record has false results")
@@ -63,7 +69,7 @@ class Record:
 def _batch_of(result: Result, later_batches: Iterator[Batch]) -> Batch:
     batch = next((batch for batch in later_batches if batch.digest == result.batch), None)
     stated = result.venue, result.nonces, len(result.outcomes), dict(result.numbers)
-    if batch is None or (batch.venue, batch.nonces, len(batch.transactions), batch.numbers) != stated:
+    if batch is None or (batch.venue, batch.nonces, batch.count, batch.numbers) != stated:
         raise InvalidError("a record has a result of none of its batches")
     return batch
 

@@ -17,7 +17,7 @@ use self::review::{Deadline, Review};
 use super::cycle_file::read_cycle;
 use super::desk::{Desk, Open};
 use super::submit::Fate;
-use super::{Genesis, known_venue, unreadable, unwritable};
+use super::{Genesis, known_venue, unreadable, write_whole};
 use crate::output::{Failure, Format};
 
 #[derive(clap::Subcommand)]
@@ -236,12 +236,9 @@ pub fn read(path: &Path) -> Result<Draft, Failure> {
     Draft::decode(&bytes.into()).map_err(|why| unreadable(path, why))
 }
 
-/// The file appears whole, so a cosigner that watches for it never reads a part.
 fn write(path: &Path, draft: &Draft, chain: &Chain) -> Result<Written, Failure> {
     let deadline = Deadline::of(draft, chain).map_err(Error::from)?;
-    let fresh = path.with_added_extension("new");
-    let written = fs::write(&fresh, draft.encode()).and_then(|()| fs::rename(&fresh, path));
-    written.map_err(|why| unwritable(path, why))?;
+    write_whole(path, &draft.encode())?;
     let (digest, unsigned) = (draft.batch().digest(), draft.unsigned());
     Ok(Written { file: path.into(), digest, unsigned, deadline })
 }
