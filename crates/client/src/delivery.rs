@@ -11,7 +11,7 @@ use futures_util::future::BoxFuture;
 use futures_util::stream::FuturesUnordered;
 use futures_util::{FutureExt, StreamExt};
 use tidewater_types::api::{Answer, ApiError, Code, Progress, Reply};
-use tidewater_types::{Batch, DropReason, ValidatorId};
+use tidewater_types::{Batch, DropReason, ValidatorId, ValidatorSet};
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep_until};
 
@@ -47,6 +47,8 @@ struct Delivery {
     recipients: Recipients,
     batches: Vec<Batch>,
     settled: Vec<Option<Settled>>,
+    /// Who has said `not_held` of each batch that has no answer.
+    lacking: Vec<ValidatorSet>,
     unanswered: usize,
     listening: FuturesUnordered<BoxFuture<'static, (Attempt, Heard)>>,
     too_many_runs: bool,
@@ -66,6 +68,7 @@ pub(crate) async fn deliver(
         client: client.clone(),
         recipients: Recipients::new(part, client.options().escape, &client.order(), Instant::now()),
         settled: vec![None; batches.len()],
+        lacking: vec![ValidatorSet::default(); batches.len()],
         unanswered: batches.len(),
         batches,
         listening: FuturesUnordered::new(),
@@ -85,12 +88,10 @@ impl Delivery {
         self.recipients.first().to_vec().into_iter().for_each(|one| self.send(one));
         let mut give_up_at = None;
         while self.unanswered > 0 {
-            if self.is_pruned() {
-                let at = *give_up_at.get_or_insert(Instant::now() + WAIT_FOR_THE_REST);
-                let size = self.client.chain().committee().size();
-                if at <= Instant::now() || self.recipients.lacking().len() == size {
-                    return Err(Error::NotHeld);
-                }
+            let (now, left) = (Instant::now(), self.may_yet_hold());
+            give_up_at = left.map(|_| give_up_at.unwrap_or(now + WAIT_FOR_THE_REST));
+            if left == Some(0) || give_up_at.is_some_and(|at| at <= now) {
+                return Err(Error::NotHeld);
             }
             let more = self.recipients.poll(&self.client.ranking(), Instant::now());
             more.into_iter().for_each(|one| self.send(one));
@@ -152,10 +153,13 @@ impl Delivery {
         }
     }
 
-    /// Whether every validator has been asked, and `n - f` have said `not_held`.
-    fn is_pruned(&self) -> bool {
+    /// Once every validator has been asked, and `n - f` have said `not_held` of one batch that still
+    /// has no answer, how many have not.
+    fn may_yet_hold(&self) -> Option<usize> {
         let committee = self.client.chain().committee();
-        self.recipients.sent() > committee.size() && committee.is_quorum(self.recipients.lacking())
+        let lacking = (self.recipients.sent() > committee.size()).then_some(&self.lacking)?;
+        let pruned = lacking.iter().filter(|&&lacking| committee.is_quorum(lacking));
+        pruned.map(|lacking| committee.size() - lacking.len()).min()
     }
 
     /// Takes in every reply of an attempt that has arrived.
@@ -191,6 +195,7 @@ impl Delivery {
         let verified_at = std::time::Instant::now();
         self.settled[place] =
             Some(Settled { batch: batch.clone(), answer, validator: Some(validator), verified_at });
+        self.lacking[place] = ValidatorSet::default();
         self.unanswered -= 1;
         Ok(())
     }
@@ -210,7 +215,10 @@ impl Delivery {
                 self.client.ranking().failed(validator, &busy, Instant::now());
                 self.turned_away(attempt);
             }
-            Progress::NotHeld => self.set_back(attempt, Setback::NotHeld),
+            Progress::NotHeld => {
+                self.lacking[place].insert(validator);
+                self.set_back(attempt, Setback::NotHeld);
+            }
         }
     }
 

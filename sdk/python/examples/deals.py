@@ -12,6 +12,7 @@ draft lives for the library's default of 10 s, and each side withdraws once the 
 
 import asyncio
 import csv
+import secrets
 import time
 from contextlib import suppress
 from dataclasses import dataclass
@@ -114,9 +115,9 @@ def is_the_deal(draft: Draft, deal: Deal) -> bool:
 
 
 def hand_over(draft: Draft, file: Path) -> None:
-    """The file appears whole."""
+    """The file appears whole. The other side can write here too, so no name that it can guess is opened."""
     file.parent.mkdir(exist_ok=True)
-    fresh = file.with_suffix(".new")
+    fresh = file.with_suffix(f".{secrets.token_hex(8)}")
     fresh.write_bytes(draft.encode())
     fresh.replace(file)
 

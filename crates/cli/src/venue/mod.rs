@@ -87,7 +87,7 @@ pub fn known_venue(chain: &Chain, venue: u16) -> Result<VenueId, Failure> {
 
 /// Nobody reads a part of the file, though this run is killed, or another writes it at the same time.
 fn write_whole(path: &Path, bytes: &[u8]) -> Result<(), Failure> {
-    let fresh = path.with_file_name(format!(".{:016x}.new", 0));
+    let fresh = path.with_file_name(format!(".{:016x}.new", rand::random::<u64>()));
     let written = fs::write(&fresh, bytes).and_then(|()| fs::rename(&fresh, path));
     written.inspect_err(|_| _ = fs::remove_file(&fresh)).map_err(|why| unwritable(path, why))
 }

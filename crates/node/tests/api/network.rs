@@ -55,6 +55,8 @@ pub enum Manner {
     Stale(Option<&'static [u8]>),
     /// The same for every submission.
     Repeats(Option<&'static [u8]>),
+    /// Gives these replies to one submission, and is then busy.
+    OnceThenBusy(&'static [u8]),
     /// Says that it has pruned the height of any nonce, and all of the log.
     Pruned,
     /// Takes this long over each lookup of a nonce, and each request for the log.
@@ -349,6 +351,10 @@ async fn behave(
             let body = to_bytes(body, usize::MAX).await.unwrap();
             *shared.lock().unwrap() = Manner::Repeats(Some(body.to_vec().leak()));
             Response::from_parts(head, Body::from(body))
+        }
+        (Manner::OnceThenBusy(replies), "/v1/batches") => {
+            *shared.lock().unwrap() = Manner::Busy;
+            replies.into_response()
         }
         (Manner::Busy | Manner::BusyFor(1..), "/v1/batches") => {
             if let Manner::BusyFor(left) = &mut *shared.lock().unwrap() {

@@ -366,6 +366,34 @@ async fn an_archive_that_is_busy_for_a_moment_is_asked_again() {
 }
 
 #[tokio::test]
+async fn an_archives_receipt_is_not_thrown_away_because_the_rest_of_its_cycle_is_slow() {
+    let network = Network::start().await;
+    let kept = Machine::start(&network, "first").await.begin(1, batches(&[1, 10])).await;
+    let [Reply::Final(Answer::Committed(receipt))] = &network.submit(0, &kept[..1], WAIT).await[..]
+    else {
+        panic!("the first batch is paid")
+    };
+    let says = |reply| {
+        let mut bytes = Vec::new();
+        ReplyEncoder::default().put(0, reply, &mut bytes);
+        Manner::OnceThenBusy(bytes.leak())
+    };
+    network.set_manner(0, says(Reply::Final(Answer::Superseded(receipt.clone()))));
+    (1..VALIDATORS).for_each(|it| network.set_manner(it, says(Reply::NotFinal(Progress::NotHeld))));
+
+    let delays = [50, 0, 0, 0].map(Duration::from_millis).into();
+    let client = network.client_with(Options { delays, ..Options::default() }).await;
+    let venue = Venue::open(client, VenueId(0), venue_key(0), &network.folder().join("other"));
+    let venue = venue.unwrap();
+    let relent = async {
+        tokio::time::sleep(Duration::from_secs(6)).await;
+        (0..VALIDATORS).for_each(|validator| network.set_manner(validator, Manner::Honest));
+    };
+    let (settled, ()) = tokio::join!(timeout(PATIENCE, venue.settle(1, batches(&[1, 10]))), relent);
+    assert_eq!(settled.unwrap().unwrap().iter().filter_map(Settled::receipt).count(), 2);
+}
+
+#[tokio::test]
 async fn validators_that_have_yet_to_reach_a_height_are_not_taken_to_have_pruned_it() {
     let network = Network::start_with(|config| config.timers = [("api_read_ms", 500)].into()).await;
     let machine = Machine::start(&network, "first").await;
