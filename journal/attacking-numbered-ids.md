@@ -2,7 +2,7 @@
 
 An independent check, by someone who wrote none of it, tried to make a venue pay twice, believe something false, or be stuck.
 It read the ledger in Rust and Go, the API, both libraries and the command, and then played what it found on four real validators.
-**No id was paid twice, and no "never" was false.** Five faults were found and mended. [A second check](#a-second-check) found five more.
+**No id was paid twice, and no "never" was false.** Five faults were found and mended. [A second check](#a-second-check) found five more, and so did [a third](#a-third-check).
 
 | Kind | Fault |
 | --- | --- |
@@ -96,3 +96,23 @@ The first check's changes to existing tests only add cases or assertions, and ar
 
 **Seen and left.** The books keep a trade under its drafter's nonce, so a cosigner that is told `used_before` must look there by `ref`, and not by its own id.
 A draft that `conclude` is given after the journal was lost is listed as unfinished by Python, and not by Rust. The answers are the same.
+
+## A third check
+
+A third person attacked the second's mends, the search of history, and the example venue. **Again no id was paid twice, and no "never" was false.**
+
+| Kind | Fault |
+| --- | --- |
+| Stuck | [Python never finished reading a large height on a busy machine](bug-large-height-is-never-read.md) |
+| Stuck | [One hostile counterparty could stop the example venue's day](bug-one-deal-stops-the-example.md) |
+| A final answer too soon | [`used_before`, though a slow or busy archive had the receipt](bug-slow-archive-is-passed-over.md) |
+| A final answer too soon | [`used_before`, from validators that were only behind](bug-behind-is-taken-for-pruned.md) |
+| A spoilt file | [Two machines saved one receipt in one folder](bug-two-machines-tear-a-receipt.md) |
+
+**Played,** on four real validators
+
+| Attack | Result |
+| --- | --- |
+| A venue goes over to its standby and back while the chain is stalled | Each id was paid once, and both machines had the same receipts. |
+| The command repeats ids with a journal from before they were paid, after every batch has expired | Each was paid once. |
+| A Python program that has been idle for a day settles a cycle (H20 of [the inventory](the-inventory.md)) | Its first batch has its whole life. Both languages date a cycle by the clock as they sign it, and a draft by a new read. |

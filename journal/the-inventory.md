@@ -46,7 +46,7 @@ A review of `34ef07c` listed every fault that the documents and this journal the
 | H17 | Liars can stretch the fetching of a checkpoint | Not yet examined. A stalled chain [no longer waits](bug-B8-catching-up.md) behind one. |
 | H18 | An archive keeps liars' junk for ever | [Mended](bug-D11-archive-keeps-junk.md). That junk can shorten others' history is not yet examined. |
 | H19 | With its journal lost and the log pruned, a key is dead | [Mended](bug-A1-paid-twice.md) |
-| H20 | Gaps run out, a journal only grows, and an idle program signs an expired batch | [Mended](bug-A1-paid-twice.md) for the first two: a gap can be closed, and a journal thrown away. The third is not yet examined. |
+| H20 | Gaps run out, a journal only grows, and an idle program signs an expired batch | [Mended](bug-A1-paid-twice.md): a gap can be closed, a journal thrown away, and a batch is no longer dated by the last height that its program saw. [The third has a test](attacking-numbered-ids.md#a-third-check). |
 | H21 | One liar keeps a reader with a slow clock a minute behind | [No bug](bug-H21-reader-with-a-slow-clock.md): the lag is at most its clock's error and 3 s |
 | H22 | Books of every venue pause every 16 minutes at full load | Not yet examined at that size. Nothing promises how soon books follow. |
 | H23 | Each start scrubs from the oldest segment | [Mended](bug-scrubbing-starts-again.md) |

@@ -2,6 +2,7 @@
 
 import asyncio
 import json
+import runpy
 import subprocess
 import sys
 import time
@@ -359,3 +360,12 @@ async def test_the_example_venue_settles_its_day_though_a_buyer(
         assert (done.returncode, done.stdout.startswith("deal X-4712: height")) == (0, True)
     else:
         assert (done.returncode, "deal X-4712: it was withdrawn" in done.stderr) == (1, True)
+
+
+def test_the_example_venue_follows_no_link_that_a_seller_leaves_in_the_tray(tmp_path: Path) -> None:
+    (key := tmp_path / "key").write_text("secret")
+    for name in "0-1.new", "0-1.draft":
+        (tmp_path / name).symlink_to(key)
+    hand_over = runpy.run_path(str(EXAMPLES / "deals.py"))["hand_over"]
+    hand_over("a draft", tmp_path / "0-1.draft")  # Text has an `encode` too.
+    assert (key.read_text(), (tmp_path / "0-1.draft").read_text()) == ("secret", "a draft")
