@@ -351,7 +351,8 @@ def test_no_byte_can_be_changed_or_cut_off(verify: Callable[[bytes], object], ve
 def test_a_false_record_is_refused_before_much_of_it_is_read() -> None:
     reader = wire.Reader(true := unhex(HEADERS["height_record"]))
     read_certified(reader, genesis), reader.sized()
-    with pytest.raises(InvalidError, match="a list is too long"):
-        Record.verify(genesis, reader.since(0) + wire.listed([b"\0"] * 200_000))
+    least = wire.sized(bytes(36) + b"\1\5" + bytes(64))  # A batch of one `noop`.
+    with pytest.raises(InvalidError, match="weighs more than a height can"):
+        Record.verify(genesis, reader.since(0) + wire.listed([least] * 30_000))
     with pytest.raises(InvalidError, match="results are too long"):
         Record.verify(genesis, true + bytes(8 * len(true)))

@@ -15,7 +15,7 @@ from .delivery import Answer, Expired, Superseded, deliver, read_lookup
 from .errors import InvalidError, NotCurrentError, NotHeldError, UnansweredError, require
 from .genesis import Genesis
 from .header import Certificates, Header, read_certified
-from .log import Movement, Record
+from .log import MAX_GROWTH, Movement, Record
 from .receipt import Receipt
 from .signatures import Key
 from .state import (
@@ -34,7 +34,6 @@ PAGE_HEIGHTS = 256
 PAGE_BYTES = 4 << 20
 PAGE_WAIT_MS = 500
 READS_AT_ONCE = 16
-MAX_RECORD_BYTES = 256 << 20
 LATEST = "headers/latest"
 CLOCK_SLACK_MS = 2000  # How far the chain's time may be ahead of this machine's clock with no second look.
 MOVES_WITHIN_S = 5  # How long the chain's time is watched before it counts as standing still.
@@ -309,11 +308,12 @@ class Client:
         longer than that, and several copies of it at once would each take as long as all.
         """
         query = {"from_height": first_height, "limit": limit, "wait_ms": PAGE_WAIT_MS}
+        most_bytes = MAX_ANSWER_BYTES + MAX_GROWTH * self.genesis.height_weight
         frames, records, page_bytes = list[bytes](), list[Record](), 0
         with _kept_despite_a_fault(frames):
             async with self._validators.request(validator, "/v1/log", query, time_limit_s) as body:
                 while len(frames) < limit and page_bytes < PAGE_BYTES:
-                    if (frame := await body.frame(MAX_RECORD_BYTES)) is None:
+                    if (frame := await body.frame(most_bytes)) is None:
                         break
                     frames.append(frame)
                     page_bytes += len(frame)

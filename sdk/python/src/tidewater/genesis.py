@@ -49,6 +49,7 @@ class Genesis:
         check_members(fields, self.validators, self.venues)
         self.max_faulty = (len(self.validators) - 1) // 3
         self.quorum = len(self.validators) - self.max_faulty
+        self.height_weight: int = fields["protocol"]["height_weight"]
         self.chain = wire.digest(
             "chain",
             wire.sized(fields["name"].encode())

@@ -14,9 +14,9 @@ from .transactions import Settle, Sweep, Transaction
 
 Cause = Literal["settle", "draw", "sweep"]
 
-# Whoever lies about a height may cost no more to refute than these allow. No true height comes near either.
-MAX_BATCHES = 1 << 17
-MAX_GROWTH = 8  # How many times longer its results can make a record.
+# A false record may cost no more to refute than a true one can cost to verify.
+SIGNATURE_WEIGHT = 512  # What a batch weighs for each signature, beside its bytes.
+MAX_GROWTH = 5  # How many times longer its results can make a record.
 
 
 @dataclass(frozen=True)
@@ -45,8 +45,12 @@ class Record:
         header = read_certified(reader, genesis)
         require(wire.digest("resume", reader.sized()) == header.resume, "a record has a false resume point")
 
-        # The header vouches for their transactions, so those are read only if someone wants them.
-        batches = reader.listed(lambda: Batch.from_terms(reader.sized()), MAX_BATCHES)
+        batches, weight = list[Batch](), 0
+        for _ in range(reader.unsigned()):
+            # The header vouches for its transactions, so those are read only if someone wants them.
+            batches.append(batch := Batch.from_terms(reader.sized()))
+            weight += len(batch.encoded) + SIGNATURE_WEIGHT * (1 + len(batch.cosigners))
+            require(weight <= genesis.height_weight, "a record weighs more than a height can")
         order = b"".join(batch.digest + b"".join(batch.signatures.values()) for batch in batches)
         require(wire.digest("order", order) == header.order, "a record's batches are not its header's")
 
