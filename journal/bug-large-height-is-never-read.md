@@ -19,7 +19,7 @@ beside the abandoned ones, which cannot be stopped. Each try was slower than the
 ## The fix
 
 The time limit ends when the bytes have come. Heights are then verified one at a time, and the first good one ends the search.
-Transactions are parsed only when someone asks for them, since the header vouches for their bytes.
+The client parses transactions only when someone asks for them, since the header vouches for their bytes.
 
 A liar's record now holds up the others while it is refuted, so that work is bounded by the chain's `height_weight`, and by how much longer than its batches a height's results can be.
 The fix's first form bounded only the count of batches, and one false record then took 8 s to refute.

@@ -312,10 +312,10 @@ async def test_a_height_that_takes_long_to_verify_still_gives_its_receipt_and_it
     """Any venue can make a height large. Threads share one interpreter, so they take turns."""
     interpreter, verify, is_over = threading.Lock(), Record.verify, threading.Event()
 
-    def slowly(genesis: Genesis, encoded: bytes) -> Record:
+    def slowly(genesis: Genesis, encoded: bytes, **how: bool) -> Record:
         with interpreter:
             is_over.wait(7)
-            return verify(genesis, encoded)
+            return verify(genesis, encoded, **how)
 
     async with Client(network.genesis) as client:
         with Venue(client, network.keys[0], tmp_path / "lost", lifetime_s=600) as venue:

@@ -321,7 +321,7 @@ class Client:
             for height, frame in enumerate(frames, first_height):
                 require(frame.startswith(wire.unsigned(height)), "the log skips a height")
                 async with self._verifying:
-                    records.append(await asyncio.to_thread(Record.verify, self.genesis, frame))
+                    records.append(await asyncio.to_thread(Record.verify, self.genesis, frame, lazily=True))
         if not records:
             raise RefusedError("no new height")
         return records

@@ -40,14 +40,14 @@ class Record:
     committed: tuple[tuple[Batch, Result], ...]
 
     @classmethod
-    def verify(cls, genesis: Genesis, encoded: bytes) -> Self:
+    def verify(cls, genesis: Genesis, encoded: bytes, lazily: bool = False) -> Self:
+        """The header vouches for the transactions, so `lazily` leaves them unread until they are wanted."""
         reader = wire.Reader(encoded)
         header = read_certified(reader, genesis)
         require(wire.digest("resume", reader.sized()) == header.resume, "a record has a false resume point")
 
         batches, weight = list[Batch](), 0
         for _ in range(reader.unsigned()):
-            # The header vouches for its transactions, so those are read only if someone wants them.
             batches.append(batch := Batch.from_terms(reader.sized()))
             weight += len(batch.encoded) + SIGNATURE_WEIGHT * (1 + len(batch.cosigners))
             require(weight <= genesis.height_weight, "a record weighs more than a height can")
@@ -59,6 +59,8 @@ class Record:
         reader.finish()
         require(_root([leaf for _, leaf in results]) == header.results, "a record has false results")
 
+        if not lazily:
+            _ = [batch.transactions for batch in batches]  # Reading them checks them.
         later_batches = iter(batches)
         return cls(header, tuple((_batch_of(result, later_batches), result) for result, _ in results))
 
