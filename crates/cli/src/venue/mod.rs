@@ -86,9 +86,13 @@ pub fn known_venue(chain: &Chain, venue: u16) -> Result<VenueId, Failure> {
 }
 
 /// Nobody reads a part of the file, though this run is killed, or another writes it at the same time.
-fn write_whole(path: &Path, bytes: &[u8]) -> Result<(), Failure> {
+fn write_whole(
+    path: &Path,
+    bytes: &[u8],
+    rename: fn(&Path, &Path) -> io::Result<()>,
+) -> Result<(), Failure> {
     let fresh = path.with_file_name(format!(".{:016x}.new", rand::random::<u64>()));
-    let written = fs::write(&fresh, bytes).and_then(|()| fs::rename(&fresh, path));
+    let written = fs::write(&fresh, bytes).and_then(|()| rename(&fresh, path));
     written.inspect_err(|_| _ = fs::remove_file(&fresh)).map_err(|why| unwritable(path, why))
 }
 
@@ -118,7 +122,7 @@ mod tests {
             for copy in copies {
                 threads.spawn(move || {
                     for _ in 0..500 {
-                        assert!(write_whole(path, copy).is_ok());
+                        assert!(write_whole(path, copy, |from, to| fs::rename(from, to)).is_ok());
                         assert!(copies.contains(&fs::read(path).unwrap()), "it is torn");
                     }
                 });

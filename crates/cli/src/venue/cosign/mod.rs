@@ -238,7 +238,7 @@ pub fn read(path: &Path) -> Result<Draft, Failure> {
 
 fn write(path: &Path, draft: &Draft, chain: &Chain) -> Result<Written, Failure> {
     let deadline = Deadline::of(draft, chain).map_err(Error::from)?;
-    write_whole(path, &draft.encode())?;
+    write_whole(path, &draft.encode(), |from, to| fs::rename(from, to))?;
     let (digest, unsigned) = (draft.batch().digest(), draft.unsigned());
     Ok(Written { file: path.into(), digest, unsigned, deadline })
 }
