@@ -14,6 +14,10 @@ from .transactions import Settle, Sweep, Transaction
 
 Cause = Literal["settle", "draw", "sweep"]
 
+# A false record may cost no more to refute than a true one can cost to verify.
+SIGNATURE_WEIGHT = 512  # What a batch weighs for each signature, beside its bytes.
+MAX_GROWTH = 5  # How many times longer its results can make a record.
+
 
 @dataclass(frozen=True)
 class Movement:
@@ -36,19 +40,27 @@ class Record:
     committed: tuple[tuple[Batch, Result], ...]
 
     @classmethod
-    def verify(cls, genesis: Genesis, encoded: bytes) -> Self:
+    def verify(cls, genesis: Genesis, encoded: bytes, lazily: bool = False) -> Self:
+        """The header vouches for the transactions, so `lazily` leaves them unread until they are wanted."""
         reader = wire.Reader(encoded)
         header = read_certified(reader, genesis)
         require(wire.digest("resume", reader.sized()) == header.resume, "a record has a false resume point")
 
-        batches = reader.listed(lambda: Batch.decode(reader.sized()))
+        batches, weight = list[Batch](), 0
+        for _ in range(reader.unsigned()):
+            batches.append(batch := Batch.from_terms(reader.sized()))
+            weight += len(batch.encoded) + SIGNATURE_WEIGHT * (1 + len(batch.cosigners))
+            require(weight <= genesis.height_weight, "a record weighs more than a height can")
         order = b"".join(batch.digest + b"".join(batch.signatures.values()) for batch in batches)
         require(wire.digest("order", order) == header.order, "a record's batches are not its header's")
 
+        require(len(encoded) <= MAX_GROWTH * reader.offset, "a record's results are too long")
         results = reader.listed(lambda: read_result(reader), len(batches))
         reader.finish()
         require(_root([leaf for _, leaf in results]) == header.results, "a record has false results")
 
+        if not lazily:
+            _ = [batch.transactions for batch in batches]  # Reading them checks them.
         later_batches = iter(batches)
         return cls(header, tuple((_batch_of(result, later_batches), result) for result, _ in results))
 
@@ -63,7 +75,7 @@ class Record:
 def _batch_of(result: Result, later_batches: Iterator[Batch]) -> Batch:
     batch = next((batch for batch in later_batches if batch.digest == result.batch), None)
     stated = result.venue, result.nonces, len(result.outcomes), dict(result.numbers)
-    if batch is None or (batch.venue, batch.nonces, len(batch.transactions), batch.numbers) != stated:
+    if batch is None or (batch.venue, batch.nonces, batch.count, batch.numbers) != stated:
         raise InvalidError("a record has a result of none of its batches")
     return batch
 
