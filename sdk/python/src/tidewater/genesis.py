@@ -34,7 +34,7 @@ class Genesis:
     def __init__(self, fields: Mapping[str, Any]) -> None:
         # Any version will do: what a venue verifies is covered by the chain id, or fails to verify.
         _require_known(fields, (*GENESIS, "protocol_version", "accounts_file", "signatures"))
-        _require_known(fields.get("signatures", {}), ("validators", "venues"))
+        _require_known(fields.get("signatures", {}), ("validators", "venues", "serials"))
         _require_known(fields["protocol"], PROTOCOL)
         for validator in fields["validators"]:
             _require_known(validator, VALIDATOR)
@@ -49,6 +49,7 @@ class Genesis:
         check_members(fields, self.validators, self.venues)
         self.max_faulty = (len(self.validators) - 1) // 3
         self.quorum = len(self.validators) - self.max_faulty
+        self.height_weight: int = fields["protocol"]["height_weight"]
         self.chain = wire.digest(
             "chain",
             wire.sized(fields["name"].encode())
