@@ -8,9 +8,10 @@
 use std::fs::{self, File};
 use std::path::Path;
 
+use tidewater_settings::create_folder;
 use tidewater_types::PublicKey;
 
-use super::{cannot_write, write_new};
+use super::{cannot_write, is_there, write_new};
 use crate::output::Failure;
 
 const NAME: &str = "unused-key";
@@ -21,14 +22,15 @@ fn text(key: &PublicKey) -> String {
 
 /// Only for a key that was drawn a moment ago.
 pub fn issue(data_dir: &Path, key: &PublicKey) -> Result<(), Failure> {
-    fs::create_dir_all(data_dir).map_err(|error| cannot_write(data_dir, error))?;
+    create_folder(data_dir, 0o777).map_err(|error| cannot_write(data_dir, error))?;
     write_new(&data_dir.join(NAME), &text(key))
 }
 
 /// Whether there was a ticket for `key`. It is durably gone before this says so.
 pub fn redeem(data_dir: &Path, key: &PublicKey) -> Result<bool, Failure> {
     let path = data_dir.join(NAME);
-    if fs::read_to_string(&path).ok() != Some(text(key)) {
+    let read = || fs::read(&path).map_err(|error| cannot_write(&path, error));
+    if !is_there(&path)? || read()? != text(key).as_bytes() {
         return Ok(false);
     }
     let removed = fs::remove_file(&path).and_then(|()| File::open(data_dir)?.sync_all());
