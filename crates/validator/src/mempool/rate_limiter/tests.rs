@@ -70,7 +70,7 @@ impl Model {
             self.limiters.iter_mut().for_each(|limiter| limiter.ordered(slot, height));
         }
         for (id, limiter) in self.limiters.iter_mut().enumerate() {
-            limiter.certified(height, Round(0));
+            limiter.certified(height, Round(0), Duration::from_millis(100 * round));
             limiter.enter(Round(round));
             let seen = self.parcels.iter().filter(|(slot, _)| {
                 slot.round.0 + self.unseen_rounds == round && slot.author.index() != id
@@ -203,7 +203,11 @@ fn a_batch_is_not_held_back_long_after_its_venue_has_repaid_a_burst() {
     let is_held = |tenth: &u32| {
         limiter.enter(Round((*tenth).into()));
         limiter.charge(slot(*tenth), venue, LEAST_PARCEL_CHARGE);
-        limiter.certified(Height((*tenth).into()), Round(tenth.saturating_sub(32).into()));
+        limiter.certified(
+            Height((*tenth).into()),
+            Round(tenth.saturating_sub(32).into()),
+            Duration::from_millis(100) * *tenth,
+        );
         *tenth >= 50 && !limiter.allows(venue, weight, weight)
     };
     assert_eq!((0..250).filter(is_held).count(), 0, "tenths of a second, from 5 s to 25 s");
@@ -233,6 +237,22 @@ fn while_nothing_is_executed_all_venues_together_have_only_a_few_windows_carried
         }
         assert!(carried < 5 * 8 * MB, "{} MB at {validators}", carried / MB);
     }
+}
+
+/// The same load is certified in heights of 100 ms, and of 2 s.
+#[test]
+fn slow_heights_do_not_raise_the_limit() {
+    let [quick, slow] = [100, 2000].map(|every_ms: u64| {
+        let mut limiter = RateLimiter::new(&config(7));
+        for height in 1..200 {
+            let slot = Slot { round: Round(height), author: ValidatorId(1) };
+            limiter.charge(slot, VenueId(0), every_ms as usize * 1000);
+            limiter.ordered(slot, Height(height));
+            limiter.certified(Height(height), Round(0), Duration::from_millis(height * every_ms));
+        }
+        limiter.carried(VenueId(0))
+    });
+    assert!(slow < 2 * quick, "{quick} and {slow}");
 }
 
 #[test]
