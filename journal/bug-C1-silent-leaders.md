@@ -25,4 +25,4 @@ The same run at 64 real processes now has a longest cycle of 1.7 s. It is helped
 
 ## What is left
 A whole leader set of silent liars still costs one wait in each of eight rounds, which is 2.7 s. From the 13th round on, [lockstep](../docs/protocol.md#advancing-rounds) lengthens its pause whether slots are skipped or not,
-since validators may differ on that. Reaching it takes several more silent leaders in a row of the rotation, as in [B3](bug-B3-liars-lead-every-third-round.md).
+since validators may differ on that. Silent leaders do not take a stall that far, since [the rotation has backups](bug-dark-leaders-cost-a-round-each.md).

@@ -105,11 +105,11 @@ fn a_backup_that_goes_dark_is_replaced_before_it_is_needed() {
 }
 
 #[test]
-fn far_past_the_last_anchor_one_slot_rotates_over_everybody() {
+fn far_past_the_last_anchor_the_first_slot_rotates_over_everybody_and_has_f_backups() {
     let figure = Figure::run("validators a b c d e f g");
-    let turn = |first: u64| (first..first + 7).map(|round| in_line(&figure, round));
-    assert!(turn(14).all(|anchors| anchors.len() == 1));
-    assert_eq!(turn(14).fold(ValidatorSet::default(), |all, one| all | one), set("abcdefg"));
+    let turn = |first: u64| (first..first + 7).map(|round| figure.orderer.leaders_of(Round(round)));
+    assert!((14..21).all(|round| in_line(&figure, round).len() == 3));
+    assert_eq!(ValidatorSet::from_iter(turn(14).map(|leaders| leaders[0])), set("abcdefg"));
     // In a cycle of more than `3f`, some three in a row are honest. With a new order each time, none need be.
     assert!(turn(14).eq(turn(21)));
 }
