@@ -2,7 +2,7 @@
 
 An independent check, by someone who wrote none of it, tried to make a venue pay twice, believe something false, or be stuck.
 It read the ledger in Rust and Go, the API, both libraries and the command, and then played what it found on four real validators.
-**No id was paid twice, and no "never" was false.** Five faults were found and mended. [A second check](#a-second-check) found five more, and so did [a third](#a-third-check).
+**No id was paid twice, and no "never" was false.** Five faults were found and mended. [A second check](#a-second-check) found five more, and [a third](#a-third-check) six.
 
 | Kind | Fault |
 | --- | --- |
@@ -104,6 +104,7 @@ A third person attacked the second's mends, the search of history, and the examp
 | Kind | Fault |
 | --- | --- |
 | Stuck | [Python never finished reading a large height on a busy machine](bug-large-height-is-never-read.md) |
+| Stuck | [Over a narrow link, copies of a large height kept each other from arriving](bug-copies-of-a-height-crowd-each-other.md) |
 | Stuck | [One hostile counterparty could stop the example venue's day](bug-one-deal-stops-the-example.md) |
 | A final answer too soon | [`used_before`, though a slow or busy archive had the receipt](bug-slow-archive-is-passed-over.md) |
 | A final answer too soon | [`used_before`, from validators that were only behind](bug-behind-is-taken-for-pruned.md) |
@@ -116,3 +117,18 @@ A third person attacked the second's mends, the search of history, and the examp
 | A venue goes over to its standby and back while the chain is stalled | Each id was paid once, and both machines had the same receipts. |
 | The command repeats ids with a journal from before they were paid, after every batch has expired | Each was paid once. |
 | A Python program that has been idle for a day settles a cycle (H20 of [the inventory](the-inventory.md)) | Its first batch has its whole life. Both languages date a cycle by the clock as they sign it, and a draft by a new read. |
+| `check/recover.py` with seed 9853, on ten validators with three real liars | 1,722 cycles, 1,568 kills of a venue, and 230 journals lost or rolled back. Each was paid once, and no call failed. |
+
+**Only reasoned**
+
+| Attack | Why it fails |
+| --- | --- |
+| A draft names an account twice, so that Python's mapping hides a debit from the cosigner | It is refused as it is read. |
+| A drafter sends two cosigners different numbers, or other signers | They are under the digest, so at most one such batch has every signature that takes a given id. |
+| A cycle's last batch is one `noop`, and passes for a withdrawal | It is left out of what `withdraw` lists, but it paid nothing. |
+| A liar proves that an old journal's batch expired, though another signing has paid it | It is signed again, superseded, and answered by the batch that took its nonces. |
+| Python's journal has a draft without the later signatures, and the command saves its receipt | `verify` takes a blank cosignature, since the receipt covers the digest. |
+| A forged record makes Python parse for minutes | It may weigh no more than a true height, and its results are read only after its batches match the header. |
+
+**Seen and left.** An archive that needs over 5 s after `n − f` have said `not_held` is passed over, and the id must be repeated.
+The example venue skips half hours with no trades, so a quiet venue that copies it makes several gaps a day, and must close them sooner than in 11 years.

@@ -1,7 +1,7 @@
 # Python never finished reading a large height on a busy machine
 
 **State:** mended
-**Cost:** a Python client verifies one height at a time, and a validator that is silent holds up a search of history for 5 s and not 2 s
+**Cost:** a Python client verifies one height at a time, and a validator that is silent holds up a search of history for 5 s and not 2 s; a reader of `log` now parses a batch's transactions itself, when it first looks at them
 
 ## How it showed
 
@@ -27,4 +27,5 @@ The fix's first form bounded only the count of batches, and one false record the
 ## The test
 
 `test_a_height_that_takes_long_to_verify_still_gives_its_receipt_and_its_statement` in `sdk/python/tests/test_ids.py`, and
-`test_a_false_record_is_refused_before_much_of_it_is_read` in `test_vectors.py`. Both fail without the fix. The real height above is now read in 2.8 s.
+`test_a_false_record_is_refused_before_much_of_it_is_read` in `test_vectors.py`. Both fail without the fix. The real height above is now read in 2.8 s,
+and `recover.py` passed with seed 9853 on four cores of a busy machine. Its timing cannot be replayed, so that is no proof that this was its cause.

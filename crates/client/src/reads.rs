@@ -4,7 +4,7 @@ use tidewater_types::api::{AccountRead, Lookup, NonceRead};
 use tidewater_types::{Account, AccountId, Height, HeightRecord, Nonce, UsedNonces, VenueId};
 
 use crate::keepers::Kept;
-use crate::{Client, Error, Proved};
+use crate::{Client, Error, LogStart, Proved};
 
 /// Reads that may be of any height from a floor upwards. See [`Client::at_least`].
 #[derive(Clone, Copy)]
@@ -51,9 +51,15 @@ impl Client {
         self.ask(Height(0), |remote| async move { remote.keepers(id).await }).await
     }
 
-    /// One verified height of the log.
+    /// One verified height of the log, which is known to be final, however long that takes.
+    ///
+    /// Asking many at once gets past liars soonest. But on a narrow link their copies of a large
+    /// height slow each other so that none arrives, and then only one at a time will do.
     pub(crate) async fn record(&self, height: Height) -> Result<HeightRecord, Error> {
-        self.ask(Height(0), |remote| async move { remote.record(height).await }).await
+        match self.ask(Height(0), |remote| async move { remote.record(height).await }).await {
+            Err(Error::Unanswered { .. }) => self.log(LogStart::Height(height)).next().await,
+            answer => answer,
+        }
     }
 
     /// A verified read of a venue's whole leaf.

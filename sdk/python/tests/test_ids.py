@@ -371,3 +371,26 @@ async def test_a_program_that_has_been_idle_for_a_day_signs_no_expired_batch(
             with pytest.raises(EOFError) as sent:
                 await venue.settle(2, [PAYMENT])
     assert sent.value.args[0] >= woke_at_ms + 20_000
+
+
+async def test_history_is_read_over_a_link_that_can_carry_only_one_copy_in_time(
+    network: Network, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    asked, running = list[int](), list[int]()
+
+    async def ask(_path: str, _height: int, _verify: object, validator: int, _time_limit_s: float) -> str:
+        asked.append(validator)
+        if validator == asked[0]:
+            raise RefusedError(404, '{"code":"not_held"}')
+        running.append(validator)
+        await asyncio.sleep(0.05)
+        is_alone = running == [validator]
+        await asyncio.sleep(0.05)
+        running.remove(validator)
+        if not is_alone:
+            raise TimeoutError
+        return "its receipt"
+
+    async with Client(network.genesis, patience_s=20) as client:
+        monkeypatch.setattr(client, "_ask", ask)
+        assert await client.receipt_if_held(0, 0) is not None

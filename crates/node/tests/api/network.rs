@@ -61,6 +61,8 @@ pub enum Manner {
     Pruned,
     /// Takes this long over each lookup of a nonce, and each request for the log.
     Rummages(Duration),
+    /// Serves one height of the log over a link that all such responses share. Alone it takes 3 s.
+    Narrow,
     /// Answers a lookup for which it has no receipt as one does that is far behind the caller.
     Behind,
 }
@@ -307,6 +309,20 @@ async fn behave(
         (Manner::Rummages(time), path) if is_history(path) => {
             tokio::time::sleep(time).await;
             next.run(request).await
+        }
+        (Manner::Narrow, "/v1/log") => {
+            static LINK: tokio::sync::Mutex<()> = tokio::sync::Mutex::const_new(());
+            *request.uri_mut() = request.uri().to_string().replace("&limit=1", "").parse().unwrap();
+            let (head, body) = one_height(request, next).await;
+            let pieces = stream::iter(0..30).then(move |nth| {
+                let piece = body.slice(nth * body.len() / 30..(nth + 1) * body.len() / 30);
+                async move {
+                    let _turn = LINK.lock().await;
+                    tokio::time::sleep(Duration::from_millis(100)).await;
+                    Ok::<_, Infallible>(piece)
+                }
+            });
+            Response::from_parts(head, Body::from_stream(pieces))
         }
         (Manner::Behind, path) if path.contains("/nonces/") => {
             *request.uri_mut() = format!("{path}?min_height=1000000000").parse().unwrap();

@@ -393,6 +393,20 @@ async fn an_archives_receipt_is_not_thrown_away_because_the_rest_of_its_cycle_is
     assert_eq!(settled.unwrap().unwrap().iter().filter_map(Settled::receipt).count(), 2);
 }
 
+/// Any venue can make a height large, and copies of it that are fetched at once slow each other.
+#[tokio::test]
+async fn another_signings_batch_is_found_in_a_height_that_takes_seconds_to_fetch() {
+    let network = Network::start().await;
+    let paid = Machine::start(&network, "first").await.pay(1, payment(1)).await;
+    (0..VALIDATORS).for_each(|validator| network.set_manner(validator, Manner::Narrow));
+
+    let options = Options { read_timeout: Duration::from_secs(4), ..Options::default() };
+    let (client, path) = (network.client_with(options).await, network.folder().join("other"));
+    let venue = Venue::open(client, VenueId(0), venue_key(0), &path).unwrap();
+    let settled = timeout(PATIENCE, venue.settle(1, payment(1))).await.unwrap().unwrap();
+    assert_eq!(settled[0].receipt().unwrap().result, paid[0]);
+}
+
 #[tokio::test]
 async fn validators_that_have_yet_to_reach_a_height_are_not_taken_to_have_pruned_it() {
     let network = Network::start_with(|config| config.timers = [("api_read_ms", 500)].into()).await;
