@@ -124,7 +124,6 @@ A third person attacked the second's mends, the search of history, and the examp
 | Attack | Why it fails |
 | --- | --- |
 | A draft names an account twice, so that Python's mapping hides a debit from the cosigner | It is refused as it is read. |
-| A drafter sends two cosigners different numbers, or other signers | They are under the digest, so at most one such batch has every signature that takes a given id. |
 | A cycle's last batch is one `noop`, and passes for a withdrawal | It is left out of what `withdraw` lists, but it paid nothing. |
 | A liar proves that an old journal's batch expired, though another signing has paid it | It is signed again, superseded, and answered by the batch that took its nonces. |
 | Python's journal has a draft without the later signatures, and the command saves its receipt | `verify` takes a blank cosignature, since the receipt covers the digest. |
