@@ -35,6 +35,12 @@ fn a_vote_that_is_too_heavy_to_cite_is_waited_for() {
     assert!(tally.of(Count::Convictions) == 0 && tally.of(Count::Lies) > 0, "{tally:?}");
 }
 
+/// It once kept the target at 64, and not at 100.
+#[test]
+fn a_vote_that_is_too_heavy_to_cite_is_waited_for_in_a_larger_committee() {
+    assert!(keeps_the_target(Seesaw, 100, 6).of(Count::Lies) > 0);
+}
+
 #[test]
 fn a_height_that_one_honest_validator_has_is_not_sought_from_each_liar_in_turn() {
     assert!(keeps_the_target(Outrun, 31, 8).of(Count::HeightsFetched) > 0);
@@ -64,4 +70,10 @@ fn seeds_that_once_waited_too_long_keep_their_bound() {
     ] {
         assert_eq!(simulate(&Plan::draw(size, seed, rigour)).violation, None, "seed {seed}");
     }
+}
+
+/// An honest validator had become a suspect, and the traitor acknowledged none of its parcels.
+#[test]
+fn a_parcel_does_not_wait_for_suspicion_to_expire() {
+    assert_eq!(simulate(&Plan::draw(4, 310_352, Rigour::Full)).violation, None);
 }
