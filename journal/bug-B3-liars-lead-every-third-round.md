@@ -21,10 +21,26 @@ so an attacker could choose whom to corrupt years ahead.
 The first case now keeps a batch waiting for 3.6 s.
 
 What we weighed and left:
-- *A leader that holds three rounds in a row* gives the same bound of `3f` rounds as the cycle. But each leader that is merely down or silent would cost three rounds and not one. We did not build it.
 - *A draw at every height* changes who leads rounds that are already played, and gives a lying leader a thousand times as many tries.
 - *A draw from the timestamp* leaves a leader few choices, but they can be worked out in advance and steered to.
 - *The chain's id* adds nothing, since every digest covers it.
+
+## Other schedules that were tried
+These were prototypes, on one seed of the simulator with `--scaled` limits. Each figure is the longest cycle, in seconds. Both primaries lie in the first three columns.
+
+| After the scheduled rounds | `cordon`, chosen after the draw, at 31 | With three such turns | Picked at random, 12 seeds: mean, worst | Silent, and about to lead, at 64 |
+| --- | ---: | ---: | ---: | ---: |
+| One leader in each round | 56 | 14.1 | 4.5, 7.9 | 26 |
+| One leader for three rounds in a row | 68 | | | 118 |
+| The same, with backups | 36 † | | 4.8, 7.5 | |
+| **A leader in each round, with backups** | 56 | 14.1 | 4.5, 7.9 | **2.3** |
+| Leaders in every third round only, with backups | 36 † | 14.3 | | |
+| The same, with a short pause before that round | 18 † | 12.8 | | 2.9 |
+
+† The attack broke off before every liar had had its turn. In the one run that we traced, the liars had become suspects. A more careful liar would get all `f` turns, so these are no gain.
+
+[Backups were kept](bug-dark-leaders-cost-a-round-each.md). Three rounds in a row gain nothing, since a liar still costs three rounds. The short pause would save about a quarter of each turn. But step 3 of
+[the argument](../docs/protocol.md#why-it-is-live) needs every honest vertex to be public before the next round, so we left it.
 
 ## The test
 `the_pause_does_not_double_before_every_validator_has_had_its_turn_to_lead` and `the_rotation_is_drawn_from_the_first_anchor_and_again_every_1024_rounds` fail without their fixes.
@@ -36,4 +52,5 @@ In the simulator a cycle waited 56 to 78 s at 31 validators, and 166 s at 64. By
 
 Liars that are both primaries need corrupt nobody more. They know the order for two minutes, and choose when to strike. By arithmetic, at 150 the best place in one draw gives
 about four turns, or 20 s, and the best in an hour about seven, or 45 s. A lying leader whose anchor makes a draw can also try digests, and gets one more turn for each threefold of its work. A million tries give about 12 turns, which is 85 s. No liar does that yet.
-Only an order that nobody can foresee or grind, such as a threshold coin, would end both.
+No schedule that is known beforehand can end this: without chance, agreement takes `f + 1` rounds in the worst case (Fischer and Lynch, 1982), and a lying leader can use up a wait in each.
+It takes leaders whom nobody can foresee or grind, from a threshold coin or a verifiable random function. Either is new cryptography in the commit rule, and neither was built.

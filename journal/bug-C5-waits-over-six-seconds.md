@@ -19,11 +19,20 @@ Skipped rounds no longer lengthen the wait, a leader that has failed is not wait
 We also tried letting the wait grow to 1 s only, since a lying leader can use all of it. In the simulator `spoil` and `seesaw` then took at most 3.7 s at 64 to 150 validators, in runs of 9 to 12 s.
 But on 150 real processes and a busy machine `spoil` took 27 s, which is about as long as the pause of lockstep takes to grow. So that was undone.
 
+Lockstep does not make the growing wait needless. Without it, on two seeds at 64 validators, `spoil` took 6.6 and 7.1 s where it takes 3.3 and 6.7, and `seesaw` 6.5 and 5.4 s where it takes 3.1 and 3.3. Only `split` gained, by up to 0.5 s.
+[Other schedules of leaders](bug-B3-liars-lead-every-third-round.md#other-schedules-that-were-tried) did not help either.
+
 ## The test
-`heights_go_on` holds `spoil` and `seesaw` to 5 s.
+`heights_go_on` holds `spoil` to 5 s at 31 validators, and `seesaw` at 64 and 100.
 
 ## What is left
 **The first case is not mended.** On an idle machine its longest cycle [took 5.4 to 10.5 s](what-the-fixes-cost.md), and 5.3 to 8.2 s before. [The independent check](../docs/checks.md) saw 11.0 s under a mix of liars, with the CPUs full.
+
+At 31 validators, over 12 seeds, `smother` took at most 2.4 s. `split` took at most 3.5 s on eleven, and 7.4 s on seed 1.
+
+```sh
+tidewater-lab measure split smother --validators 31 --scaled --rate 300 --seconds 12 --fault-at-s 3 --seeds 0..12
+```
 
 Six seconds is not a bound. Once liars have left the scheduled slots undecided, the stall goes on for as long as every third leader of the rotation is a liar. A third of the validators, picked at random, lead three such turns about once in 27 times.
 A cycle then waited 14 s or more at 31 validators. `liars_that_happen_to_lead_three_turns_keep_no_cycle_waiting_for_long` is expected to fail.
