@@ -11,7 +11,7 @@ use tidewater_types::state::VenueState;
 use tidewater_types::state::layout::{ARITY, PAGE_ACCOUNTS};
 use tidewater_types::{Digest, Wire, wire_struct};
 
-use crate::profiles::Page;
+use crate::page::Page;
 use crate::{SHARD_ACCOUNTS, State};
 
 pub(crate) const PIECE_ACCOUNTS: usize = 1 << 16;
@@ -77,7 +77,7 @@ impl State {
         let account_pieces = snapshot.pages.len().div_ceil(PIECE_PAGES);
         let mut piece = Vec::new();
         if let Some(pages) = snapshot.pages.chunks(PIECE_PAGES).nth(index) {
-            pages.iter().for_each(|page| page.put(&mut piece));
+            pages.iter().for_each(|page| page.put(self.profiles.common(), &mut piece));
             let accounts = piece_accounts(index, snapshot.accounts);
             self.opening.balances(accounts.clone(), &mut snapshot.opening_balances);
             self.balances.thaw(accounts, &mut snapshot.balances);

@@ -1,4 +1,4 @@
-//! Background maintenance of the full segments: writing their indexes, pruning and compaction.
+//! Background maintenance of the full segments: writing their indexes, compaction and pruning.
 //!
 //! Every round waits for a sync of the log, and removing one large file can take a disk tens of
 //! milliseconds. So a node does this work on a thread of its own. The simulator and an import, which
@@ -32,13 +32,11 @@ pub(crate) struct Job {
 impl Job {
     pub(crate) fn run(self) -> io::Result<()> {
         self.shared.write_indexes()?;
-        self.retention.prune(&self.shared, self.open_segment)?;
-        compact(
-            &StoreReader(self.shared),
-            self.owner,
-            self.retention.compacted_above(),
-            self.released,
-        )
+        // What was never ordered goes first, or liars could have it push the heights out.
+        let (reader, room) = (StoreReader(self.shared), self.retention.compacted_above());
+        let compacted = compact(&reader, self.owner, room, self.released);
+        // Even if that failed, since it may have been for lack of space.
+        compacted.and(self.retention.prune(&reader.0, self.open_segment))
     }
 }
 

@@ -211,3 +211,14 @@ proptest! {
         }
     }
 }
+
+/// All the heights together are a small part of the limit, and the junk several times it.
+#[test]
+fn what_is_never_ordered_goes_before_any_height_does() {
+    for liars in [log_lapsing, log_twins] {
+        let disk = new_disk();
+        let mut store = start(&disk, LIMIT);
+        (1..=ROUNDS).for_each(|round| play_beside(liars, &mut store, round).unwrap());
+        (1..=ROUNDS).for_each(|round| assert_holds(&store.reader, round));
+    }
+}

@@ -85,6 +85,22 @@ impl Download {
             && (self.sources(connected) - self.lacking - self.failed).is_empty()
     }
 
+    /// Whether some peer lacks it and has never offered it. That peer may only have been slower to write it.
+    pub(super) fn was_asked_too_soon(&self) -> bool {
+        !(self.lacking - self.sponsors).is_empty()
+    }
+
+    /// Each peer is believed once, so that liars cannot keep a download alive by changing their word.
+    pub(super) fn add_sponsor(&mut self, peer: ValidatorId) {
+        if self.sponsors.insert(peer) {
+            self.lacking.remove(peer);
+        }
+    }
+
+    /// Asks for what is missing and not on its way.
+    ///
+    /// The more peers have been slow since the last good piece, the more are asked at once, as far as there is
+    /// room. Otherwise `f` liars in a row could each sit on the manifest, or on the last piece, for a second.
     pub(super) fn ask(&self, requests: &mut Requests, peers: &mut Peers, now: Duration) {
         let (height, under_way) = (self.height, Vec::from_iter(requests.under_way(now)));
         let wanted: Vec<_> = match &self.stage {
@@ -97,7 +113,9 @@ impl Download {
                 .collect(),
         };
         let untried = self.sources(peers.connected()) - self.lacking - self.failed;
-        for query in wanted.into_iter().filter(|query| !under_way.contains(query)) {
+        let due = wanted.iter().filter(|query| !under_way.contains(query));
+        let copies = 1 + self.failed.len() / wanted.len().max(1);
+        for &query in (0..copies).flat_map(|_| due.clone()) {
             if !requests.ask(query, peers, |peer, _| untried.contains(peer), now) {
                 break;
             }

@@ -20,7 +20,7 @@ use crate::peers::{Peer, Peers};
 use crate::{Message, Query, Request};
 
 const MAX_UNDER_WAY: usize = 16;
-/// Long answers take turns to be put together, as many as fit in this and always one.
+/// Long answers take turns to be put together, as many as fit in this, and one more that is needed now.
 const ASSEMBLY_BYTES: u64 = 256 << 20;
 /// Shuffles those turns.
 const TURN: Domain = Domain::new("tidewater/assembly-turn");
@@ -68,6 +68,9 @@ pub(super) struct Requests {
     /// Every survey has this id, and no other request has.
     survey_id: u64,
     next_id: u64,
+    /// Since when long answers have been short of room with no progress, and how long that may last.
+    crowded_since: Option<Duration>,
+    turn: Duration,
 }
 
 impl Requests {
@@ -89,6 +92,8 @@ impl Requests {
             sources,
             survey_id: first_id,
             next_id: first_id,
+            crowded_since: None,
+            turn: timeouts.turn_at_room,
         }
     }
 
@@ -179,7 +184,6 @@ impl Requests {
     /// Sends the requests for slices that are due. A peer has one timeout for a whole answer of
     /// the usual size, and only a full slice earns it another.
     pub(super) fn send(&mut self, outbox: &mut Outbox, now: Duration) {
-        self.share_out_room();
         for (peer, flight) in &mut self.flights {
             let source = &mut self.sources[peer.index()];
             let may_go_on = flight.total == 0 || flight.has_room;
@@ -249,14 +253,33 @@ impl Requests {
 
     /// Gives long answers room, in a shuffled order. In the order that they came, `f` liars with
     /// neighbouring ids could each take their time before any honest peer had a turn.
-    fn share_out_room(&mut self) {
+    ///
+    /// Liars can hold room for as long as their timeouts let them. So if some answer waits and there is no progress for
+    /// a whole turn, all are dropped and the next turn is twice as long, which a slow link needs.
+    pub(super) fn share_out_room(&mut self, next: Height, now: Duration) {
+        let is_later = |query| matches!(query, Query::Heights { from, .. } if from > next);
         let mut long: Vec<_> = self.flights.values_mut().filter(|one| one.total > 0).collect();
-        long.sort_by_cached_key(|flight| (!flight.has_room, TURN.hash_value(&flight.id)));
-        let mut taken = 0;
+        long.sort_by_cached_key(|one| {
+            (!one.has_room, is_later(one.query), TURN.hash_value(&one.id))
+        });
+        let (mut taken, mut is_needed_served, mut is_crowded) = (0, false, false);
         for flight in long {
-            flight.has_room |= taken == 0 || taken + flight.total <= ASSEMBLY_BYTES;
+            let is_owed = !is_later(flight.query) && !is_needed_served && taken <= ASSEMBLY_BYTES;
+            flight.has_room |= taken == 0 || is_owed || taken + flight.total <= ASSEMBLY_BYTES;
+            is_needed_served |= !is_later(flight.query);
+            is_crowded |= !flight.has_room;
             taken += flight.total;
         }
+        self.crowded_since = is_crowded.then(|| self.crowded_since.unwrap_or(now));
+        if self.crowded_since.take_if(|since| now >= *since + self.turn).is_some() {
+            self.flights.retain(|_, flight| flight.total == 0);
+            self.turn *= 2;
+        }
+    }
+
+    /// Notes that a height or a piece has come that was needed.
+    pub(super) fn note_progress(&mut self) {
+        (self.crowded_since, self.turn) = (None, self.timeouts.turn_at_room);
     }
 
     /// Leaves alone for a while a peer whose answer was false.

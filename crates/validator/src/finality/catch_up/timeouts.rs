@@ -18,6 +18,8 @@ pub(super) struct Timeouts {
     pub rest_after_lacking: Duration,
     /// How long it is not asked for anything after it was slow. After a false answer it is twice that.
     pub rest_after_failing: Duration,
+    /// How long answers of several slices may at first keep others from being put together, with nothing to show.
+    pub turn_at_room: Duration,
     /// How often peers are asked what checkpoints they offer, and how long they have to agree.
     pub between_surveys: Duration,
     /// If nobody has supplied a height this long after one peer said that it lacks it, that one is
@@ -35,6 +37,7 @@ impl Timeouts {
             longest: unit * 30,
             rest_after_lacking: unit / 4,
             rest_after_failing: unit * 5,
+            turn_at_room: unit * 5,
             between_surveys: unit,
             believed_after: unit * 10,
         }

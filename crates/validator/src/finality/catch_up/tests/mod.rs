@@ -2,6 +2,7 @@
 
 mod checkpoints;
 mod heights;
+mod pace;
 
 use tidewater_consensus::Load;
 use tidewater_types::Wire;
