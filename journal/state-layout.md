@@ -40,7 +40,7 @@ of 1,024 accounts is stored, and hashed, as its longest runs of equal profiles. 
 
 - a canonical root, because a page has only one such form, whatever transactions led to it;
 - almost no memory for a genesis range, because equal neighbouring pages are one allocation;
-- a snapshot for the price of copying 20,000 pointers, because pages are copied on write.
+- a snapshot for the price of copying 20,000 pointers, because pages are copied on write. ([Later](bug-D3-quota-memory.md) it came to keep only the encoding of a page that changes.)
 
 A table of interned profiles, with a 4-byte index beside each balance, would have spared a lookup. I
 rejected it on paper: 80 MB more in each validator, and indexes that depend on history and so cannot be

@@ -30,7 +30,7 @@ impl Listing {
         let opening = Opening::new(genesis);
         Self {
             balances: Balances::reserve(opening.capacity(), opening.accounts()),
-            profiles: Profiles::from_pages(Vec::new(), Default::default()),
+            profiles: Profiles::none(),
             supplies: vec![0; opening.assets],
             venues: vec![VenueState::default(); opening.venues],
             opening,

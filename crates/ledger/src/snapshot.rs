@@ -4,14 +4,12 @@
 //! follow from the state alone, so every validator makes the same ones.
 
 use std::ops::Range;
-use std::sync::Arc;
 
 use bytes::Bytes;
 use tidewater_types::state::VenueState;
 use tidewater_types::state::layout::{ARITY, PAGE_ACCOUNTS};
 use tidewater_types::{Digest, Wire, wire_struct};
 
-use crate::page::Page;
 use crate::{SHARD_ACCOUNTS, State};
 
 pub(crate) const PIECE_ACCOUNTS: usize = 1 << 16;
@@ -38,10 +36,9 @@ pub(crate) fn piece_accounts(piece: usize, count: u32) -> Range<usize> {
     piece * PIECE_ACCOUNTS..(count as usize).min((piece + 1) * PIECE_ACCOUNTS)
 }
 
-/// A snapshot in progress. The balances keep their own part of it.
+/// A snapshot in progress. The balances and the profiles keep their own parts of it.
 pub(crate) struct Snapshot {
     accounts: u32,
-    pages: Vec<Arc<Page>>,
     venues: Vec<VenueState>,
     next_piece: usize,
     balances: Vec<u64>,
@@ -58,10 +55,10 @@ impl State {
             .map(|at| (balances.node(PIECE_SHARD_LEVEL, at), profiles.node(PIECE_PAGE_LEVEL, at)))
             .collect();
         let venues = (0..self.opening.venues).map(|at| self.venues.tree().node(0, at)).collect();
-        self.balances.freeze();
+        self.balances.set_frozen(true);
+        self.profiles.set_frozen(true);
         self.snapshot = Some(Snapshot {
             accounts,
-            pages: self.profiles.pages().to_vec(),
             venues: self.venues.all().to_vec(),
             next_piece: 0,
             balances: Vec::new(),
@@ -70,14 +67,21 @@ impl State {
         Manifest { accounts, nodes, venues }.encode()
     }
 
+    /// Gives up any snapshot, which would otherwise go on remembering what every change overwrites.
+    pub fn abandon_snapshot(&mut self) {
+        self.snapshot = None;
+        self.balances.set_frozen(false);
+        self.profiles.set_frozen(false);
+    }
+
     /// The next piece of the state as it was at [`State::begin_snapshot`], with its number.
     pub fn next_piece(&mut self) -> Option<(u32, Bytes)> {
         let mut snapshot = self.snapshot.take()?;
         let index = snapshot.next_piece;
-        let account_pieces = snapshot.pages.len().div_ceil(PIECE_PAGES);
+        let account_pieces = (snapshot.accounts as usize).div_ceil(PIECE_ACCOUNTS);
         let mut piece = Vec::new();
-        if let Some(pages) = snapshot.pages.chunks(PIECE_PAGES).nth(index) {
-            pages.iter().for_each(|page| page.put(self.profiles.common(), &mut piece));
+        if index < account_pieces {
+            self.profiles.thaw(PIECE_PAGES, &mut piece);
             let accounts = piece_accounts(index, snapshot.accounts);
             self.opening.balances(accounts.clone(), &mut snapshot.opening_balances);
             self.balances.thaw(accounts, &mut snapshot.balances);

@@ -7,6 +7,7 @@ mod export;
 mod faults;
 mod liars;
 mod machines;
+mod memory;
 mod pests;
 mod reports;
 mod tidiness;

@@ -210,10 +210,10 @@ impl Balances {
         }
     }
 
-    /// From now on, remembers what each account held before its first write.
-    pub(crate) fn freeze(&mut self) {
+    /// From now on, remembers what each account held before its first write, or forgets all of that.
+    pub(crate) fn set_frozen(&mut self, frozen: bool) {
         for changes in &mut self.changes[..self.count.div_ceil(SHARD_ACCOUNTS)] {
-            changes.frozen = true;
+            changes.frozen = frozen;
             changes.overwritten.clear();
         }
     }

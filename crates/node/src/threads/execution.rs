@@ -1,7 +1,7 @@
 //! The thread that owns the state, and the one that writes its checkpoints.
 
 use std::io;
-use std::sync::mpsc::{Receiver, Sender};
+use std::sync::mpsc::{Receiver, Sender, SyncSender};
 use std::time::Instant;
 
 use tidewater_store::CheckpointWriter;
@@ -12,6 +12,8 @@ use crate::metrics::Metrics;
 
 /// Enough to keep the disk busy, without copying the state into the queue.
 const PIECES_IN_FLIGHT: usize = 2;
+/// Execution waits for the disk beyond this, which only a peer's checkpoint reaches. Peers can be quicker than the disk.
+pub(crate) const MOST_UNWRITTEN: usize = 16;
 
 /// Work for the execution thread. The validator bounds its jobs, and the API's permits its reads.
 pub(crate) enum Task {
@@ -25,7 +27,7 @@ pub(crate) enum Task {
 pub(crate) fn run(
     mut execution: Execution,
     tasks: &Receiver<Task>,
-    checkpoints: &Sender<CheckpointWrite>,
+    checkpoints: &SyncSender<CheckpointWrite>,
     ordering: &Inbox,
     metrics: &Metrics,
 ) {
