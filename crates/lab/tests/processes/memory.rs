@@ -1,4 +1,4 @@
-//! One real validator of 150, with the memory that operators are told to allow set as the limit of its process.
+//! One real validator of 150, with a limit set on the memory of its process.
 //!
 //! The test speaks for its peers. Fifty serve it the costliest ledger that sixty venues can make, and then a later
 //! checkpoint of that, so that it holds two. Meanwhile 49 liars leave their longest messages unfinished, and ask for
@@ -26,7 +26,7 @@ use tidewater_types::{
 };
 use tidewater_validator::{History, Lane, MAX_MESSAGE_BYTES, Message, Query, Request, serve};
 
-/// What `docs/operations.md` says to allow with a few liars. It limits the address space, which is more than is resident.
+/// Half of what `docs/operations.md` says to allow. It limits the address space, which is more than is resident.
 const LIMIT_BYTES: u64 = 4 << 30;
 const SIZE: u16 = 150;
 const VENUES: u16 = 60;
@@ -110,7 +110,8 @@ fn peaks_mb(accounts_of_a_venue: u32, open_quota: u64) -> Vec<u64> {
             peers.offered.store(nth, Relaxed);
             let is_written = |file: std::fs::DirEntry| {
                 let name = file.file_name().into_string().unwrap();
-                name.strip_prefix("checkpoint-").and_then(|at| at.parse().ok()) == Some(height.0)
+                name.starts_with(&format!("checkpoint-{:012}.", height.0))
+                    && !name.ends_with(".unfinished")
             };
             let files = || std::fs::read_dir(&config.data_dir).into_iter().flatten().flatten();
             node.runs_until(|| files().any(is_written));

@@ -36,29 +36,54 @@ impl Post {
     }
 }
 
-/// The seconds that a checkpoint of 20 million accounts takes, if at most 400. A peer has the
-/// checkpoint from `written_at_ms` on, and none before.
-fn seconds_for_a_checkpoint(
-    delay_ms: impl Fn(u16, Query) -> Option<u64>,
-    written_at_ms: impl Fn(u16) -> u64,
-) -> u64 {
-    const AT: Height = Height(5000);
+/// The checkpoint that the honest hold.
+const AT: Height = Height(5000);
+
+/// How a peer answers a question about checkpoints.
+#[derive(Clone, Copy, Debug)]
+enum Act {
+    Silence,
+    Lack,
+    /// As one that holds the checkpoint of this height, after so many milliseconds.
+    Serve(Height, u64),
+    /// The same, with a false manifest or piece.
+    Falsify(Height, u64),
+}
+
+const HONEST: Act = Act::Serve(AT, ROUND_TRIP_MS);
+
+/// The seconds that a checkpoint of 20 million accounts takes, if at most 400. `act` is given the peer, the question and the time.
+fn seconds_for_a_checkpoint(act: impl Fn(u16, Query, u64) -> Act) -> u64 {
     let (mut absentee, mut post) = (Absentee::among(SIZE, 9000), Post::default());
-    let manifest = (record(&absentee.chain, AT.0, &absentee.resume, &[]), Bytes::new()).encode();
     while absentee.catch_up.take_checkpoint(Height(0)).is_none() && post.now_ms < 400_000 {
         let now_ms = post.now_ms;
-        post.step(&mut absentee, |_, (peer, request)| match request.query {
-            _ if now_ms < written_at_ms(peer) => Some((ROUND_TRIP_MS, Bytes::new())),
-            Query::Heights { .. } => Some((ROUND_TRIP_MS, Bytes::new())),
-            Query::Newest => Some((ROUND_TRIP_MS, AT.encode())),
-            Query::Checkpoint(_) => Some((delay_ms(peer, request.query)?, manifest.clone())),
-            Query::Piece { .. } => Some((delay_ms(peer, request.query)?, "piece".into())),
+        post.step(&mut absentee, |absentee, (peer, Request { query, .. })| {
+            let (held, delay_ms, part) = match act(peer, query, now_ms) {
+                Act::Silence => return None,
+                Act::Lack => return Some((ROUND_TRIP_MS, Bytes::new())),
+                Act::Serve(held, delay_ms) => (held, delay_ms, Bytes::from("true")),
+                Act::Falsify(held, delay_ms) => (held, delay_ms, Bytes::from("false")),
+            };
+            let answer = match query {
+                Query::Newest => held.encode(),
+                Query::Checkpoint(least) if held >= least => {
+                    (record(&absentee.chain, held.0, &absentee.resume, &[]), part).encode()
+                }
+                Query::Piece { height, .. } if height == held => part,
+                _ => Bytes::new(),
+            };
+            Some((delay_ms, answer))
         });
         let Absentee { catch_up, tasks, now, .. } = &mut absentee;
         for task in tasks.drain(..) {
             match task {
-                Task::Restore { .. } => catch_up.manifest_checked(AT, Some(314), *now),
-                Task::Piece { index, .. } => catch_up.piece_checked(AT, index, true, *now),
+                Task::Restore { record, manifest, .. } => {
+                    let pieces = (manifest == "true").then_some(314);
+                    catch_up.manifest_checked(record.height(), pieces, *now)
+                }
+                Task::Piece { height, index, bytes } => {
+                    catch_up.piece_checked(height, index, bytes == "true", *now)
+                }
                 _ => {}
             }
         }
@@ -69,29 +94,55 @@ fn seconds_for_a_checkpoint(
 #[test]
 fn liars_that_sit_on_the_last_piece_cost_seconds_wherever_they_stand() {
     let seconds = Vec::from_iter((1..=101).step_by(4).map(|first| {
-        let delay_ms = |peer, query| {
-            let is_last = matches!(query, Query::Piece { index: 313, .. });
-            (!is_last || !(first..first + 49).contains(&peer)).then_some(ROUND_TRIP_MS)
-        };
-        seconds_for_a_checkpoint(delay_ms, |_| 0)
+        seconds_for_a_checkpoint(|peer, query, _| match query {
+            Query::Piece { index: 313, .. } if (first..first + 49).contains(&peer) => Act::Silence,
+            _ => HONEST,
+        })
     }));
-    println!("{seconds:?}");
     assert!(seconds.iter().all(|&seconds| seconds <= 15), "{seconds:?}");
 }
 
 /// The liars offer a checkpoint that one honest peer has finished, and then serve none of it.
 #[test]
 fn peers_that_finish_a_checkpoint_after_they_were_asked_for_it_are_asked_again() {
-    let delay_ms = |peer, _| (peer > 49).then_some(ROUND_TRIP_MS);
-    let seconds = seconds_for_a_checkpoint(delay_ms, |peer| if peer <= 50 { 0 } else { 60_000 });
-    println!("{seconds:?}");
+    let seconds = seconds_for_a_checkpoint(|peer, query, now_ms| match peer {
+        ..50 if query != Query::Newest => Act::Silence,
+        51.. if now_ms < 60_000 => Act::Lack,
+        _ => HONEST,
+    });
     assert!(seconds <= 60 + 30, "{seconds} s");
+}
+
+/// Every way of answering the survey, with every way of answering for the manifest, and for pieces. With no liars it takes 5 s.
+#[test]
+fn false_offers_cost_seconds() {
+    let (later, late) = (AT + 1000, LAST_MOMENT_MS);
+    let offers = [Height(1), AT, later, Height(u64::MAX)].map(|height| Act::Serve(height, 0));
+    let manifests = [
+        Act::Silence,
+        Act::Lack,
+        Act::Serve(later, 0),
+        Act::Falsify(AT, 0),
+        Act::Falsify(AT, late),
+    ];
+    let pieces = [Act::Silence, Act::Serve(AT, late), Act::Falsify(AT, 0), Act::Falsify(AT, late)];
+    for (offer, manifest) in offers.into_iter().flat_map(|it| manifests.map(|other| (it, other))) {
+        for piece in pieces {
+            let seconds = seconds_for_a_checkpoint(|peer, query, _| match query {
+                _ if peer > 49 => HONEST,
+                Query::Newest => offer,
+                Query::Checkpoint(_) => manifest,
+                _ => piece,
+            });
+            assert!(seconds <= 20, "{seconds} s: {offer:?}, {manifest:?}, {piece:?}");
+        }
+    }
 }
 
 /// The heights a second that an archive fetches, where the chain makes about nine. Each has 90 kB.
 /// `serve` gives a peer's delay and how many heights it sends, from how far ahead and how many are asked for.
 fn pace_of_an_archive(serve: impl Fn(u16, u64, u64) -> (u64, u64)) -> u64 {
-    const SECONDS: u64 = 300;
+    const SECONDS: u64 = 120;
     let (mut absentee, mut post) = (Absentee::among(SIZE, 1_000_000), Post::default());
     absentee.catch_up = CatchUp::new(&Config { archive: true, ..config(SIZE) });
     let (batches, mut reached) = ([batch(&absentee.chain, 0, 7_200)], 0);
@@ -114,65 +165,15 @@ fn pace_of_an_archive(serve: impl Fn(u16, u64, u64) -> (u64, u64)) -> u64 {
     reached * 1000 / post.now_ms
 }
 
+/// The liar serves distant heights at once, which fills the archive's memory, and the next one alone at the last moment.
 #[test]
-fn zz_archive() {
-    std::thread::scope(|s| {
-        for (liars, holders) in [(0, 1), (1, 1), (2, 1), (49, 1), (49, 100)] {
-            s.spawn(move || {
-                let mut out = vec![];
-                for strategy in 0..7 {
-                    if liars == 0 && strategy > 0 {
-                        break;
-                    }
-                    out.push(pace_of_an_archive(|peer, ahead, count| {
-                        if peer > liars {
-                            return (ROUND_TRIP_MS, if peer >= SIZE - holders { count } else { 0 });
-                        }
-                        match strategy {
-                            0 => (LAST_MOMENT_MS, 13),
-                            1 => (LAST_MOMENT_MS, 1),
-                            2 => {
-                                if ahead == 0 {
-                                    (LAST_MOMENT_MS, 13)
-                                } else {
-                                    (0, 13)
-                                }
-                            }
-                            3 => {
-                                if ahead == 0 {
-                                    (LAST_MOMENT_MS, 1)
-                                } else {
-                                    (0, count)
-                                }
-                            }
-                            4 => {
-                                if ahead < 200 {
-                                    (LAST_MOMENT_MS, if ahead == 0 { 1 } else { 0 })
-                                } else {
-                                    (0, count)
-                                }
-                            }
-                            5 => {
-                                if ahead == 0 {
-                                    (1450, count)
-                                } else {
-                                    (0, count)
-                                }
-                            }
-                            _ => {
-                                if ahead < 200 {
-                                    (100_000, 0)
-                                } else {
-                                    (0, count)
-                                }
-                            }
-                        }
-                    }));
-                }
-                println!("liars {liars} holders {holders}: {out:?}");
-            });
-        }
+fn an_archive_gains_on_the_chain_beside_a_liar_that_holds_everything() {
+    let pace = pace_of_an_archive(|peer, ahead, count| match peer {
+        1 if ahead == 0 => (LAST_MOMENT_MS, 1),
+        1 => (0, count),
+        _ => (ROUND_TRIP_MS, if peer == SIZE - 1 { count } else { 0 }),
     });
+    assert!(pace > 10, "{pace} heights a second");
 }
 
 /// The seconds that twelve heights of `mib` each take, if at most 600. The first `liars` begin each truly, and claim
@@ -210,8 +211,7 @@ fn seconds_for_long_heights(mib: u64, liars: u16) -> u64 {
 }
 
 #[test]
-fn zz_long() {
-    for (mib, liars) in [(3, 0), (3, 49), (12, 0), (12, 49)] {
-        println!("long {mib} {liars}: {}", seconds_for_long_heights(mib, liars));
-    }
+fn liars_that_hold_the_room_for_long_answers_lose_it() {
+    let seconds = seconds_for_long_heights(12, 49);
+    assert!(seconds <= 80, "{seconds} s, where it takes 40 with no liars");
 }
