@@ -1,25 +1,26 @@
-# D3: The default quota let nine venues take every validator past 2 GB
+# D3: Venues could take every validator past its memory, by meters or by profiles
 
-**State:** partly mended
-**Cost:** protocol: a genesis that names no `open_quota` gives each venue 100,000 numbers, and not 1,000,000
+**State:** mended
+**Cost:** protocol: a genesis that names no `open_quota` gives each venue 100,000 numbers, and not 1,000,000; a checkpoint's profiles are decoded twice, and those of single accounts are encoded again for each hash of their page
 
 ## How it showed
 Each of ten venues spent its quota on meters. A validator went from 236 MB to 2,364 MB in 39 s. Meters are never removed, so a restart does not help.
+And no quota covers the accounts of the genesis: a funder of its own for each of 20 million came to 3.5 GB.
 
 ## The cause
-A meter costs about 210 bytes, and an account with a profile of its own 175. Sixty default quotas came to 13 GB.
+- Each distinct profile was an allocation of its own, with a second for its encoding. Sixty default quotas came to 13 GB.
+- A validator that took a peer's checkpoint held all of that twice. It also kept its own unfinished snapshot, which went on copying whatever changed.
+- A peer's pieces waited for the disk in a queue with no limit.
 
 ## The fix
-The default quota is a tenth of what it was, so sixty come to 1.3 GB. [The guide](../docs/operations.md#sizes) gives the price of a larger one.
-The same ten venues now take a validator to 527 MB. The lab's workloads keep the old default, since their outcomes depend on it.
+- The default quota is a tenth of what it was. The lab's workloads keep the old one, since their outcomes depend on it.
+- A page keeps its profiles in one array, at 44 bytes each. One that many accounts have is kept once, and costs each of them 4 bytes. Mandates among the first 112 venues take no allocation.
+- A second copy is only ever held encoded, at about 20 bytes an account: a peer's checkpoint until it is installed, and the pages that change during a snapshot.
+- A snapshot is given up for a peer's checkpoint, and at most 16 pieces wait for the disk.
+
+The costliest ledger of 60 venues and 20 million accounts has a funder and mandates on every account, and 6 million meters. It now adds 2.0 GB, and 0.8 more during a checkpoint.
+[The guide](../docs/operations.md#memory) has both in its sum, and the runs under a limit.
 
 ## The test
-`sixty_venues_that_spend_the_default_quota_on_meters_fit_a_validator`, in `crates/executor/tests/memory.rs`, counts at the allocator.
-
-## What is left
-No quota covers the accounts of the genesis. If their keepers give each of 20 million a different funder, that takes 3.5 GB, and one venue of
-sixty can add 58 MB. `twenty_million_accounts_that_all_differ_fit_a_validator` shows it, and is expected to fail.
-
-Each distinct profile is an allocation of its own, with a second for its encoding. By arithmetic, dropping the second would leave about 1.5 GB, which is still
-too much, and make [a page 3 to 6 times as dear to hash](bug-D2-amendment-flood.md). The cure is to keep a page as its encoded bytes. That changes how
-every transfer reads a profile, and has not been tried.
+In `crates/executor/tests/memory.rs`, which counts at the allocator: `sixty_venues…`, `twenty_million_accounts…`, `no_amendment_outside_the_quota…` and `taking_in_a_checkpoint…`.
+Without the fix the last two gave 136 and 133 bytes an account, where they allow 50 and 25. `a_snapshot_is_given_up_for_a_peers_checkpoint` fails without it too. The queue's limit has no test.

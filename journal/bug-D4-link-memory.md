@@ -1,7 +1,7 @@
 # D4: Liars could take a validator past 800 MB through its links
 
 **State:** partly mended
-**Cost:** version 5 of the links; a message of over 218 KiB may wait for another lane's; an answer may be dropped when peers leave 32 MiB unread; the advice is 4 GB, and no longer 2
+**Cost:** version 5 of the links; a message of over 218 KiB may wait for another lane's; an answer may be dropped when peers leave 32 MiB unread; the advice is 8 GiB for everything, and no longer 2 GB
 
 ## How it showed
 49 liars took one real node of 150, with an empty ledger, from 178 MB to 807. They sent nine tenths of the longest message on three lanes, and asked for history that they never read.
@@ -18,6 +18,7 @@ Every limit was for one peer, and none was for all together. A link held 2 MiB o
 ## The test
 `all_four_lanes_together_hold_one_large_message…` and `peers_that_read_nothing_have_only_a_total…`, in `tidewater-transport`.
 The same 49 liars, each with the one long message that it may now leave unfinished and with four answers unread, took the node from 180 MB to 276.
+`memory::liars_on_every_link…`, in the lab's tests of processes, plays them against a real validator. Its twin at full size shows [a limit set on the process](../docs/operations.md#memory).
 
 ## What is left
 [The limits still add up](../docs/operations.md#memory) to about 1.6 GB, where the target is 800 MB. That is arithmetic: no liar of ours fills them all.

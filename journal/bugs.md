@@ -38,8 +38,8 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 | C5 | [Liars can make a cycle wait for longer than 6 s](bug-C5-waits-over-six-seconds.md) | **partly mended** | none beyond that of lockstep |
 | D1 | [One venue with no money made the executor keep 2.5 GB](bug-D1-executor-memory.md) | mended | after a stretch of over 65,536 versions in one buffer, the next allocates it again |
 | D2 | [One or two venues made everyone wait for seconds, by amendments that changed nothing](bug-D2-amendment-flood.md) | mended | protocol: amendments in random order weigh 1,046 and not 22, so 1,024 of them fill a parcel; sorted by account they weigh as before |
-| D3 | [The default quota let nine venues take every validator past 2 GB](bug-D3-quota-memory.md) | **partly mended** | protocol: a genesis that names no `open_quota` gives each venue 100,000 numbers, and not 1,000,000 |
-| D4 | [Liars could take a validator past 800 MB through its links](bug-D4-link-memory.md) | **partly mended** | version 5 of the links; a message of over 218 KiB may wait for another lane's; an answer may be dropped when peers leave 32 MiB unread; the advice is 4 GB, and no longer 2 |
+| D3 | [Venues could take every validator past its memory, by meters or by profiles](bug-D3-quota-memory.md) | mended | protocol: a genesis that names no `open_quota` gives each venue 100,000 numbers, and not 1,000,000; a checkpoint's profiles are decoded twice, and those of single accounts are encoded again for each hash of their page |
+| D4 | [Liars could take a validator past 800 MB through its links](bug-D4-link-memory.md) | **partly mended** | version 5 of the links; a message of over 218 KiB may wait for another lane's; an answer may be dropped when peers leave 32 MiB unread; the advice is 8 GiB for everything, and no longer 2 GB |
 | D5 | [Liars and a hostile venue filled memory with parcels that were already ordered](bug-D5-flooded-parcels.md) | mended | ordering waits while 64 MiB of parcels await certificates; above 32 MiB, a peer that asks for a certified parcel must take its height instead |
 | D6 | [Overload alone took validators past their bound on memory](bug-D6-overload-memory.md) | **partly mended** | the heap grows by small pages after the start, which an earlier trial put at 3% of the processor time, and 14% under `pests` |
 | D7 | [One venue denied all the others large receipts and the log](bug-D7-full-pool.md) | mended | a pool can be exceeded by 1/128 of it, and one more answer or height, for each venue and for its readers; that for bodies by 4 MiB for each, or 250 MB for sixty |
@@ -53,6 +53,8 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 | E4 | [Two fault tests reached their case only by luck](bug-E4-checkpoint-crash-by-luck.md) | mended | none |
 | E5 | [Two checks could fail by chance](bug-E5-tests-that-fail-by-chance.md) | mended | none |
 | H13 | [Beyond its capacity, a chain that is short of CPU commits less](bug-H13-overload-collapses.md) | **open** | none |
+| H17 | [Liars could stretch the fetching of a checkpoint, and of long heights](bug-H17-stretched-catching-up.md) | mended | with no liars, heights of 40 MiB took 440 s to fetch and not 244 (at the default limit of 16 MiB, no longer than before); one more long answer may be in memory |
+| H18 | [Liars' junk pushed committed history off the disk](bug-H18-junk-shortens-history.md) | mended | a full folder rewrites the segments that are mostly not heights, as an archive does, and so keeps more files |
 | H21 | [One liar keeps a reader of the log as far behind as its clock is slow](bug-H21-reader-with-a-slow-clock.md) | no bug | none |
 | P12 | [Damage to the last write, with a loss of power, passed for an old disk](bug-P12-damaged-last-write.md) | mended | speed: each proposal waits for a second `fdatasync`, which took 0.9 ms beside the log's 1.7 on a busy virtual disk |
 | P13 | [More than f lost disks stop the chain, and the override could contradict receipts](bug-P13-more-than-f-lost-disks.md) | **partly mended** | none beyond that of A4 |
@@ -83,6 +85,7 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 |  | [A test of memory counted another test's backtrace](bug-memory-test-counts-a-backtrace.md) | mended | none |
 |  | [One near liar kept a venue from hearing `too_many_runs`](bug-old-leaf-hides-a-full-one.md) | mended | `f + 1` reads every 8 s while a cycle is being dropped |
 |  | [One liar could keep a venue with a slow clock from settling](bug-old-proof-of-expiry.md) | mended | one read of `f + 1` validators before a batch is signed again |
+|  | [One liar that held all the history kept an archive behind for ever](bug-one-liar-keeps-an-archive-behind.md) | mended | an archive that is behind may fetch a slice twice |
 |  | [A caller that asked for more than its share of the API got nothing at all](bug-overasking-starves-the-asker.md) | **partly mended** | for as long as a caller asks for too much, its submissions may take their whole rate on top of what it costs to hear it |
 |  | [In a large committee, a pruned id had no answer in time](bug-pruned-id-in-a-large-committee.md) | mended | each `not_held` has a part sent to two more validators and not one, but to no more than `n` in all |
 |  | [A repeated id whose height was pruned had no answer until its batch expired](bug-pruned-id-waits-for-expiry.md) | mended | one read of a venue's leaf for each request that has waited 2 s |
