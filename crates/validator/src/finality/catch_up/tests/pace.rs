@@ -106,7 +106,7 @@ fn liars_that_sit_on_the_last_piece_cost_seconds_wherever_they_stand() {
 #[test]
 fn peers_that_finish_a_checkpoint_after_they_were_asked_for_it_are_asked_again() {
     let seconds = seconds_for_a_checkpoint(|peer, query, now_ms| match peer {
-        ..50 if query != Query::Newest => Act::Silence,
+        ..=49 if query != Query::Newest => Act::Silence,
         51.. if now_ms < 60_000 => Act::Lack,
         _ => HONEST,
     });
