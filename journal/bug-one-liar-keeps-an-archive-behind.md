@@ -11,7 +11,7 @@ The archive gained under one height a second, where the chain makes nine.
 [An archive prefers peers whose answers are full](bug-liars-keep-an-archive-behind.md), and the distant ones were. They also filled its memory, so that it asked only for the next height, and asked the liar.
 
 ## The fix
-One peer, the *lead*, is always asked for a whole slice from the first missing height on. It stays the lead only while it delivers 1.3 MB/s, and then the next in turn has the place.
+From 256 heights behind, one peer, the *lead*, is always asked for a whole slice from the first missing height on. It stays the lead only while it delivers 1.3 MB/s, and then the next in turn has the place.
 So an honest holder gets it within one round of the committee. Seven ways of lying, by 1, 2 and 49 liars, now leave 14 heights a second or more.
 
 ## The test
