@@ -32,6 +32,7 @@
 mod backoff;
 mod certificates;
 mod client;
+mod connection;
 mod cycle;
 mod delay;
 mod delivery;
@@ -53,6 +54,7 @@ pub mod routing;
 mod sender;
 mod statement;
 mod survey;
+mod throttle;
 mod tls;
 mod venue;
 

@@ -4,14 +4,16 @@ At 34ef07c that was not taken for the validator's fault. It ended the caller's `
 kept its place in the ranking.
 """
 
+import asyncio
 import os
 import socket
 import ssl
 import threading
 from collections.abc import Iterator
-from contextlib import contextmanager, suppress
+from contextlib import closing, contextmanager, suppress
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
+import httpx
 import pytest
 import trustme
 from network import Network
@@ -85,3 +87,36 @@ async def test_a_false_tls_record_is_the_validators_fault(
 @pytest.mark.parametrize("host", ["a:b", "a..b", "1.2.3.999", "[a]", "xn--a"])
 async def test_a_validator_whose_host_cannot_be_dialled_is_only_down(network: Network, host: str) -> None:
     await read_despite(network, f"https://{host}:7401", threading.Event())
+
+
+@pytest.mark.parametrize(
+    ("head", "junk"),
+    [
+        (b"", b"HTTP/1.1 100 Continue\r\n\r\n"),
+        (b"HTTP/1.1 200 OK\r\nTransfer-Encoding: chunked\r\n\r\n", b"1\r\nx\r\n"),
+    ],
+    ids=["interim responses", "tiny chunks"],
+)
+async def test_a_response_that_is_mostly_not_its_body_is_given_up_early(
+    network: Network, head: bytes, junk: bytes
+) -> None:
+    async def flood(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+        with closing(writer), suppress(OSError, EOFError):
+            await reader.readuntil(b"\r\n\r\n")
+            writer.write(head + junk * ((64 << 10) // len(junk)))
+            await reader.read()
+
+    async with await asyncio.start_server(flood, "127.0.0.1", 0) as server:
+        genesis = Genesis.load(network.genesis_file)
+        genesis.apis = (f"http://127.0.0.1:{server.sockets[0].getsockname()[1]}", *genesis.apis[1:])
+        validators = Validators(genesis, patience_s=60)
+
+        async def read() -> None:
+            async with validators.request(0, "/v1/headers/latest", {}, 20) as body:
+                await body.take(1 << 20)
+
+        try:
+            with pytest.raises(httpx.ProtocolError, match="not its body"):
+                await read()
+        finally:
+            await validators.close()
