@@ -28,12 +28,12 @@ Each is mended, and has a test that failed before.
 - **B2.** A caller that reads its responses gets at least one final answer for each request, however large, so sending the `pending` ones again always ends. A caller with no credential has 4 MiB, or about 150 receipts in JSON at 150 validators.
 - **B10, E2.** IPv6 in brackets, underscores and a final dot pass the ceremony. The operator's port refuses `.lan`, `.home.arpa` and `localhost.`, and says what to use.
 - **B11, B13, D1, B9, A8:** no way round was found. Nor was a race of a rebuilt index with pruning, compaction or the writing of indexes.
-- **HTTP/2 against the client.** The library bounds empty and tiny frames, and our time limits cover a stream that is never granted.
+- **HTTP/2 against the client.** The library bounds empty and tiny frames, and our time limits cover a stream that is never granted. Playing it later found [five holes](bug-liar-in-http2.md).
 
 A10, B12, D3, D10 and E1 were not attacked, and no proxy or IPv6 network was tried. All but D3 [were later](attacking-the-remaining-fixes.md).
 
 ## What was noticed and left
-- Three venues that each spend their whole rate on tiny frames fill one validator's API thread. A read there took 0.13 s, and was served. That is [open](bug-venues-fill-the-api-thread.md).
+- Three venues that each spend their whole rate on tiny frames fill one validator's API thread. A read there took 0.13 s, and was served. That has [since been mended](bug-venues-fill-the-api-thread.md).
 - An account's proof is charged to nobody while its height awaits a certificate, which is 3 s at most. By arithmetic that is up to 60 kB for each open request, and 75 kB for nonces.
 - A start that rebuilds an index left out blocks that the disk refused just then. That has [since been mended](bug-unread-heights-are-thrown-away.md).
 

@@ -25,7 +25,7 @@
 5. A venue's connection pays for the processor's time that it takes, and each piece of a body has a weight. Any connection gives way after 16 KiB.
 
 The first cases then gave 0.01 s; a median of 1 ms, with 8% of the thread by HTTP/1.1 and 20% by HTTP/2; and lookups of at most 54 ms. The machine was overloaded, and single reads under the floods still took up to 250 ms.
-The last two gave medians of 1 and 2 ms. A venue's rate is half of a core, so three that spend it all on frames still fill the thread, and a read of that validator then took 0.13 s.
+The last two gave medians of 1 and 2 ms. A venue's rate is half of a core, so three that spend it all on frames still filled the thread, which has [its own page](bug-venues-fill-the-api-thread.md).
 
 ## The test
 In `crates/api/src/server/tests.rs`: `a_venue_with_a_fast_clock_is_told_the_time_while_strangers_wait_in_line`, `one_address_cannot_keep_the_other_strangers_waiting_with_requests_that_get_no_turn`,

@@ -1,7 +1,7 @@
 # A caller that asked for more than its share of the API got nothing at all
 
-**State:** partly mended
-**Cost:** for as long as a caller asks for too much, its submissions may take their whole rate on top of what it costs to hear it
+**State:** mended
+**Cost:** for as long as a caller asks for too much, its submissions and reads may take their whole rate on top of what it costs to hear it, and the connections that have waited longest are read last
 
 ## How it showed
 `check run -schedule stall -validators 4 -hold 100s -rate 1500` never recovered. The checker has no key, so all of its venues are one stranger. It sends each batch in two requests, again and again, and does not
@@ -14,17 +14,22 @@ With a venue's token, and so 16 times the rate, the same run had a receipt 1.2 s
 A party had one debt, for which both its sockets and its jobs waited. Whenever that was paid, one job ran, and every socket was read. Each request so read was charged, even if it was refused.
 So the whole rate went on hearing new requests, and those that had been accepted waited until their callers gave up. This is receive livelock. A venue that offers enough meets it too.
 
-## The fix
-Jobs no longer wait for what their party owes for being heard. Its sockets and its new reads still wait for all that it owes.
+Once that was mended, two things remained. New reads still waited for the whole debt. And the party's sockets took turns, so each request of a long backlog was read just after its caller had given up.
 
-The same run then had a receipt 0.7 s after the stall, and a fresh read from every validator after 4.5 s, and kept every promise.
+## The fix
+1. Jobs no longer wait for what their party owes for being heard. The same run then had a receipt 0.7 s after the stall, but took over seven minutes to drain.
+2. Nor do reads. Each counts as a job, so those that come on new connections are still held to the rate.
+3. Of a party's sockets, the one that has waited least is read first.
+
+With only the first, `check run -schedule stall -validators 4 -hold 70s -rate 1500 -seed 9915` had not drained four minutes after the stall, and was ended.
+With all three it drained in about 70 s, in both of two runs, and kept every promise.
+
+Closing a connection whose bytes had waited 4 s drained it in 45 s. That was not kept: it also ends the requests in progress, so a caller whose one request costs over 4 s might never be answered.
 
 ## The test
-`a_caller_that_asks_for_more_than_its_share_still_has_submissions_answered`, in `crates/api/src/server/tests.rs`. Without the fix, a venue whose rate pays for 3,640 a second had none answered.
+In `crates/api/src/server/tests.rs`: `a_caller_that_asks_for_more_than_its_share_still_has_submissions_answered`, `…_still_has_reads_answered`,
+`reads_on_new_connections_are_served_no_faster_than_the_rate` and `a_fresh_connection_is_read_ahead_of_a_backlog_whose_callers_have_given_up`.
 
 ## What is left
-- **The backlog drains slowly.** That run took over seven minutes, where with a token it took under three. Most of its requests time out unanswered, probably in sockets that are not read.
-- **Such a caller's reads still starve.** A new connection's first requests are heard whatever its address owes, so letting reads pass the debt would let a stranger have 8,000 a second served.
-  `a_caller_that_asks_for_more_than_its_share_still_has_reads_answered` is expected to fail.
-
-Only the party that asks too much is harmed, and it recovers by asking for less. The Rust library [sends less](../crates/client/src/backoff.rs) when it is told to retry later.
+A request that its caller has abandoned must still be read, and is paid for. So a caller that floods gets fewer answers than one that keeps to its share: the checker had 30 to 550 a second while it drained.
+Only that caller is harmed. The Rust library [sends less](../crates/client/src/backoff.rs) when it is told to retry later.

@@ -60,7 +60,7 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 | R12 | [After a restart, a validator carried batches that had committed long ago](bug-R12-old-batches-after-a-restart.md) | mended | a start copies the used nonces once; a batch whose nonces the genesis has used is told `not_held` after 2 s, as one at a pruned height is |
 | S2 | [Anyone can hand out the addresses that a validator has left](bug-S2-old-addresses.md) | **partly mended** | format: a move has a `serial`, and a genesis with one has `signatures.serials` |
 | S4 | [A copy of a credential from the future works after a restart](bug-S4-credential-from-the-future.md) | **partly mended** | a small file in the data folder, and an unsynced write for each credential that is too new |
-| S5 | [A flood from hundreds of addresses can keep a venue's new connections out](bug-S5-floods-from-many-addresses.md) | **partly mended** | none |
+| S5 | [A flood from many addresses can keep a venue's new connections out](bug-S5-floods-from-many-addresses.md) | **partly mended** | while over 256 addresses hold strangers' connections, one from a new address waits in line, about 2 ms for each address ahead of it |
 |  | [A start took a failed call to the disk for an answer](bug-a-failed-call-passes-for-an-answer.md) | mended | availability: a validator whose `watermark` has a bad sector does not start until that file is removed, and any start ends with `disk_failed` if a read of the last segment fails and then works |
 |  | [Once a quorum's clocks had been fast, one clock could always take the time there again](bug-agreed-time-stays-ahead.md) | mended | availability: if most clocks are slow for so long that the chain's time moves with them, then putting them right is a leap, and the chain waits up to 30 s |
 |  | [An id that had ended seemed open, in other ways in each language](bug-an-ended-id-seems-open.md) | mended | none |
@@ -84,13 +84,14 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 |  | [Python drafted a trade that Rust refused as too large](bug-largest-trade-differs.md) | mended | a trade in Python may have 69 bytes less for each cosigner |
 |  | [A short leap of the clocks could escape its trial](bug-leap-without-trial.md) | mended | availability: after a quorum's clocks leap by less than 34 s, the chain waits up to 4 s longer |
 |  | [Liars could make the Rust client hold gigabytes](bug-liar-bloats-the-client.md) | mended | none |
+|  | [A validator that lied in HTTP itself could take a client's thread, sockets and memory](bug-liar-in-http2.md) | mended | the Rust client reads 16 kB a second of what answers nothing, and shows 500 plain characters of a refusal; the Python package takes 4 KiB of a response's headers |
 |  | [Liars that served one height at a time kept an archive behind for ever](bug-liars-keep-an-archive-behind.md) | mended | none |
 |  | [A power cut on Btrfs could pass for a restored backup](bug-lost-time-of-birth.md) | mended | a copy whose time of birth is over ten years from the original's passes for an image |
 |  | [A test of memory counted another test's backtrace](bug-memory-test-counts-a-backtrace.md) | mended | none |
 |  | [One near liar kept a venue from hearing `too_many_runs`](bug-old-leaf-hides-a-full-one.md) | mended | `f + 1` reads every 8 s while a cycle is being dropped |
 |  | [One liar could keep a venue with a slow clock from settling](bug-old-proof-of-expiry.md) | mended | one read of `f + 1` validators before a batch is signed again |
 |  | [One hostile counterparty could stop the example venue's whole day](bug-one-deal-stops-the-example.md) | mended | none |
-|  | [A caller that asked for more than its share of the API got nothing at all](bug-overasking-starves-the-asker.md) | **partly mended** | for as long as a caller asks for too much, its submissions may take their whole rate on top of what it costs to hear it |
+|  | [A caller that asked for more than its share of the API got nothing at all](bug-overasking-starves-the-asker.md) | mended | for as long as a caller asks for too much, its submissions and reads may take their whole rate on top of what it costs to hear it, and the connections that have waited longest are read last |
 |  | [In a large committee, a pruned id had no answer in time](bug-pruned-id-in-a-large-committee.md) | mended | each `not_held` has a part sent to two more validators and not one, but to no more than `n` in all |
 |  | [A repeated id whose height was pruned had no answer until its batch expired](bug-pruned-id-waits-for-expiry.md) | mended | one read of a venue's leaf for each request that has waited 2 s |
 |  | [After minutes of lockstep, the words that a round needed waited behind all the older ones](bug-recent-words-wait-their-turn.md) | mended | in a stall the older words are repeated half as fast |
@@ -104,5 +105,5 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 |  | [A start or a compaction threw away sound heights that it could not read just then](bug-unread-heights-are-thrown-away.md) | mended | availability: a validator does not start while its disk refuses over 16 blocks of a file that the start needs |
 |  | [A start that could read neither the watermark nor the end of its log cut off synced blocks](bug-unread-tail-is-cut-off.md) | mended | availability: such a start ends with `disk_failed`, or, if only a few sectors are bad, counts as a damaged disk |
 |  | [`used_before` ended an ordered cycle whose last batch was still unpaid](bug-used-before-leaves-a-batch-unpaid.md) | mended | none |
-|  | [Three venues together can fill the thread that serves a validator's API](bug-venues-fill-the-api-thread.md) | **open** | none |
+|  | [Three venues together could fill the thread that serves a validator's API](bug-venues-fill-the-api-thread.md) | mended | speed: all venues and readers together get 40% of that thread, where one could have half and several all of it; a thousand new connections a second, where many addresses could have 4,000; each task of a member reads the thread's clock twice when it runs |
 |  | [An empty cycle under a withdrawn id was called committed](bug-withdrawal-pays-an-empty-cycle.md) | mended | none |

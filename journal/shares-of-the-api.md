@@ -61,5 +61,5 @@ the machine's load moves it by as much, and other work lies between the commits.
 ## What is left
 - Strangers at one address are one party, and so are all behind a proxy.
 - Thousands of addresses can fill the 256 seats in which a connection says who it is. Venues that are connected are not
-  touched, but one that dials anew may have to try again. Remembering venues' addresses would mend that.
+  touched, but one that dials anew may have to try again. Venues' addresses are [now remembered](bug-S5-floods-from-many-addresses.md).
 - The weights are estimates, and were not fitted to measurements.

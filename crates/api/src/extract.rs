@@ -157,13 +157,13 @@ where
     F: Future<Output = Option<()>> + Send + 'static,
 {
     let (sender, mut receiver) = mpsc::channel(1);
-    let writing = timeout_at(limit, write(Chunks(sender.clone(), quota)));
-    tokio::spawn(async move {
+    let writing = timeout_at(limit, write(Chunks(sender.clone(), quota.clone())));
+    tokio::spawn(quota.timed(async move {
         tokio::select! {
             _ = writing => {}
             () = sender.closed() => {}
         }
-    });
+    }));
     let chunks = futures_util::stream::poll_fn(move |context| {
         receiver.poll_recv(context).map(|chunk| chunk.map(Ok::<_, Infallible>))
     });

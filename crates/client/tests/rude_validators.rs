@@ -127,11 +127,10 @@ async fn a_connection_that_allows_no_stream_is_closed_when_it_is_given_up() {
 async fn is_closed_after_a_submission(zeroed: &'static [u8]) -> bool {
     let (chain, batch, listener) = chain().await;
     let remote = remote(chain);
-    let (healthy, first) = tokio::join!(remote.health(), async {
-        let peer = Peer::accept(&listener, zeroed).await;
-        tokio::spawn(peer.agree())
-    });
-    healthy.unwrap();
+    let listener = Arc::new(listener);
+    let same = listener.clone();
+    let first = tokio::spawn(async move { Peer::accept(&same, zeroed).await.agree().await });
+    remote.health().await.unwrap();
     drop(remote.submit(vec![batch], Duration::ZERO, Duration::ZERO).await.unwrap());
     remote.health().await.unwrap();
     skip(Duration::from_secs(60)).await;

@@ -6,7 +6,9 @@ use tidewater_types::api::MAX_REQUEST_BYTES;
 use tokio::task::JoinSet;
 
 use super::*;
-use crate::limits::{MEMBERS, STRANGERS, weight_of_time};
+use crate::limits::{
+    ARRIVAL_WEIGHT, ARRIVALS, MEMBERS, STRANGERS, THREAD_FRACTION, weight_of_time,
+};
 
 fn members() -> Arc<Class> {
     Class::new(MEMBERS, [(VenueId(9), 3)].into())
@@ -95,7 +97,16 @@ async fn strangers_divide_one_rate_evenly_whatever_the_size_of_their_jobs() {
 async fn a_thousand_addresses_get_no_more_than_the_ceiling() {
     let parties = (0..1000).map(|number| (stranger(number), STRANGERS.weight_per_s));
     let done: f64 = race(&Class::new(STRANGERS, [].into()), parties).await.iter().sum();
-    assert!(done <= 22.0 * f64::from(CEILING), "{done}");
+    assert!(done <= 22.0 * f64::from(STRANGERS.ceiling), "{done}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn handshakes_from_ever_new_addresses_leave_most_of_the_thread_free() {
+    let (class, started) = (Class::new(ARRIVALS, [].into()), Instant::now());
+    for number in 0..10_000 {
+        class.quota(stranger(number)).work(0, || ((), ARRIVAL_WEIGHT)).await;
+    }
+    assert!(10_000 * ARRIVAL_WEIGHT < weight_of_time(started.elapsed() / 3));
 }
 
 #[tokio::test]
@@ -137,15 +148,54 @@ async fn parties_that_have_gone_are_forgotten() {
 
 /// Every connection is served by one thread. Each venue here is charged for a third of it, as for frames that ask nothing.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "known issue venues-fill-the-api-thread")]
 async fn three_venues_cannot_have_all_of_the_thread_that_serves_connections() {
     const STEP: Duration = Duration::from_millis(30);
     let (class, mut was_held_back) = (members(), false);
     let floods = [0, 1, 2].map(|number| class.quota(venue(number)));
     for _ in 0..1000 {
-        floods.iter().for_each(|flood| flood.spend(weight_of_time(STEP / 3)));
+        floods.iter().for_each(|flood| flood.spend_time(STEP / 3));
         was_held_back |= floods.iter().any(|flood| flood.in_debt_until().is_some());
         tokio::time::advance(STEP).await;
     }
-    assert!(was_held_back, "known issue venues-fill-the-api-thread");
+    assert!(was_held_back);
+}
+
+#[tokio::test(start_paused = true)]
+async fn busy_venues_divide_part_of_the_thread_and_one_that_needs_less_never_waits() {
+    const STEP: Duration = Duration::from_millis(1);
+    for floods in [1, 3, 30] {
+        let (class, mut steps) = (members(), vec![0.0; floods]);
+        let honest = class.quota(venue(0));
+        for millis in 0..20_000 {
+            for (number, steps) in (10..).zip(&mut steps) {
+                let flood = class.quota(venue(number));
+                if flood.in_debt_until().is_none() {
+                    flood.spend_time(STEP);
+                    *steps += f64::from(millis >= 10_000);
+                }
+            }
+            // An upload now and then, and reads in between.
+            if millis % 100 == 0 {
+                honest.spend_time(if millis % 5000 == 0 { 20 * STEP } else { STEP / 5 });
+            }
+            assert!(honest.in_debt_until().is_none(), "beside {floods}, at {millis} ms");
+            tokio::time::advance(STEP).await;
+        }
+        let due = 10_000.0 * THREAD_FRACTION / floods as f64;
+        assert!(steps.iter().all(|it| (0.95..1.02).contains(&(it / due))), "{steps:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_task_is_charged_for_its_time_on_the_thread_and_the_next_job_waits_for_that() {
+    let (quota, started) = (members().quota(venue(0)), Instant::now());
+    let spin = async {
+        let mut spun = Duration::ZERO;
+        while spun < 3 * THREAD_BURST {
+            spun += time_of(|| (0..100_000).map(std::hint::black_box).max()).1;
+        }
+    };
+    quota.clone().timed(spin).await;
+    quota.work(0, || ((), 0)).await;
+    assert!(started.elapsed() >= THREAD_BURST);
 }

@@ -1,31 +1,62 @@
 //! A limit on open connections, with fair eviction. A new connection is never refused: when the
 //! limit is reached, the party that has the most connections loses its oldest.
+//!
+//! Until its credential, only its address tells a venue's connection from a flood's. So the first few from an
+//! address at which a member has lately proved itself are not counted against it. Other addresses wait in
+//! line rather than evict each other in mid-handshake.
 
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, HashMap, HashSet, VecDeque};
 use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::Duration;
 
 use tokio::sync::Notify;
+use tokio::time::{Instant, sleep_until};
 
 use crate::party::Party;
+
+/// How many addresses are remembered for each member, and how many connections each is spared.
+const ADDRESSES_OF_A_MEMBER: usize = 4;
+const SPARED_CONNECTIONS: usize = 4;
+/// Long enough to finish a handshake across the world, and show a credential.
+const TENURE: Duration = Duration::from_millis(500);
 
 pub(super) struct ConnectionLimit {
     most: usize,
     most_of_one: usize,
     taken: Mutex<Taken>,
+    line: tokio::sync::Mutex<()>,
 }
 
 #[derive(Default)]
 struct Taken {
-    /// How to evict each, by order of arrival. No party's map is empty.
-    by_party: HashMap<Party, BTreeMap<u64, Arc<Notify>>>,
+    /// No party's slots are empty.
+    by_party: HashMap<Party, Slots>,
     count: usize,
     arrivals: u64,
+    /// Each member's addresses, the latest first, and all of them together.
+    addresses: HashMap<Party, VecDeque<Party>>,
+    familiar: HashSet<Party>,
+}
+
+/// One party's connections.
+struct Slots {
+    /// How to evict each, by order of arrival.
+    open: BTreeMap<u64, Arc<Notify>>,
+    spared: usize,
+    /// Since when it has had any, and that arrival's number. Replacing one does not make it younger.
+    since: (Instant, u64),
+}
+
+impl Slots {
+    fn counted(&self) -> isize {
+        self.open.len() as isize - self.spared as isize
+    }
 }
 
 impl Taken {
     fn vacate(&mut self, party: Party, number: u64) -> Option<Arc<Notify>> {
-        let slots = self.by_party.get_mut(&party)?;
+        let slots = &mut self.by_party.get_mut(&party)?.open;
         let evict = slots.remove(&number)?;
         if slots.is_empty() {
             self.by_party.remove(&party);
@@ -34,31 +65,78 @@ impl Taken {
         Some(evict)
     }
 
+    /// The party that has the most, and among equals the one that came first.
+    fn greediest(&self) -> Option<(&Party, &Slots)> {
+        self.by_party.iter().max_by_key(|(_, slots)| (slots.counted(), Reverse(slots.since.1)))
+    }
+
     fn evict_from_the_greediest(&mut self) -> Option<()> {
-        let claims = self.by_party.iter().filter_map(|(&party, slots)| {
-            Some((slots.len(), Reverse(*slots.first_key_value()?.0), party))
-        });
-        let (_, Reverse(oldest), party) = claims.max()?;
+        let (&party, slots) = self.greediest()?;
+        let oldest = *slots.open.first_key_value()?.0;
         self.vacate(party, oldest).map(|evict| evict.notify_one())
     }
 }
 
 impl ConnectionLimit {
     pub fn new(most: usize, most_of_one: usize) -> Arc<Self> {
-        Arc::new(Self { most, most_of_one, taken: Mutex::default() })
+        Arc::new(Self { most, most_of_one, taken: Mutex::default(), line: Default::default() })
     }
 
     /// Admits a connection, which must close when `evict` is notified.
     pub fn take(self: &Arc<Self>, party: Party, evict: Arc<Notify>) -> Slot {
         let mut taken = self.lock();
         (taken.arrivals, taken.count) = (taken.arrivals + 1, taken.count + 1);
-        let (number, own) = (taken.arrivals, taken.by_party.entry(party).or_default());
-        own.insert(number, evict);
-        if own.len() > self.most_of_one || taken.count > self.most {
+        let spared = if taken.familiar.contains(&party) { SPARED_CONNECTIONS } else { 0 };
+        let number = taken.arrivals;
+        let none = Slots { open: BTreeMap::new(), spared, since: (Instant::now(), number) };
+        let own = taken.by_party.entry(party).or_insert(none);
+        own.spared = spared;
+        own.open.insert(number, evict);
+        if own.open.len() > self.most_of_one || taken.count > self.most {
             taken.evict_from_the_greediest();
         }
         assert!(taken.count <= self.most);
         Slot { limit: self.clone(), party, number }
+    }
+
+    /// Waits in line until `party` can be admitted without cutting short another's only connection.
+    /// An address has one place in that line, for which it awaits `own_turn`.
+    pub async fn room_for(&self, party: Party, own_turn: impl Future) {
+        let is_exempt = |taken: &Taken| {
+            // One that has a connection already makes room by losing its own.
+            taken.familiar.contains(&party) || taken.by_party.contains_key(&party)
+        };
+        if is_exempt(&self.lock()) || (self.line.try_lock().is_ok() && self.full_until().is_none())
+        {
+            return;
+        }
+        let _turn = own_turn.await;
+        if is_exempt(&self.lock()) {
+            return;
+        }
+        let _first = self.line.lock().await;
+        while let Some(until) = self.full_until() {
+            sleep_until(until).await;
+        }
+    }
+
+    fn full_until(&self) -> Option<Instant> {
+        let taken = self.lock();
+        let (_, slots) = (taken.count >= self.most).then(|| taken.greediest())??;
+        let until = slots.since.0 + TENURE;
+        (slots.counted() <= 1 && until > Instant::now()).then_some(until)
+    }
+
+    /// Notes that `member` has proved itself at `address`.
+    pub fn vouch(&self, member: Party, address: Party) {
+        let mut taken = self.lock();
+        let own = taken.addresses.entry(member).or_default();
+        let known = own.iter().position(|&known| known == address).and_then(|at| own.remove(at));
+        own.push_front(address);
+        own.truncate(ADDRESSES_OF_A_MEMBER);
+        if known.is_none() {
+            taken.familiar = taken.addresses.values().flatten().copied().collect();
+        }
     }
 
     fn lock(&self) -> MutexGuard<'_, Taken> {

@@ -3,11 +3,15 @@
 //!
 //! It lies beneath TLS and HTTP, so it bounds a flood of anything that they would answer by
 //! themselves, and TCP's own windows hold the sender back.
+//!
+//! Of a party's sockets, the one that has waited least is read first. Were they to take turns, each request
+//! of a long backlog would be read just after its caller had given up.
 
 use std::io::{self, IoSlice};
 use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll, ready};
+use std::time::Duration;
 
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
@@ -18,6 +22,8 @@ use crate::quota::Quota;
 
 /// A connection gives way to the others after this many bytes, which may be 1,800 frames of HTTP/2.
 const TURN_BYTES: usize = 16 << 10;
+/// A socket lets the others go first for an eighth of the time that it has waited, up to this.
+const MAX_DEFERENCE: Duration = Duration::from_millis(500);
 
 pub(super) struct Metered {
     socket: TcpStream,
@@ -25,11 +31,19 @@ pub(super) struct Metered {
     pause: Pin<Box<Sleep>>,
     /// What has been read since it last gave way.
     turn_bytes: usize,
+    /// Since when it has had bytes that were not read.
+    unheard_since: Option<Instant>,
 }
 
 impl Metered {
     pub fn new(socket: TcpStream, session: Arc<Session>) -> Self {
-        Self { socket, session, pause: Box::pin(sleep_until(Instant::now())), turn_bytes: 0 }
+        Self {
+            socket,
+            session,
+            pause: Box::pin(sleep_until(Instant::now())),
+            turn_bytes: 0,
+            unheard_since: None,
+        }
     }
 }
 
@@ -47,9 +61,11 @@ impl AsyncRead for Metered {
         if let Some(until) = self.session.unheard_until() {
             // A quiet socket needs no timer, and a party may have a thousand.
             ready!(self.socket.poll_read_ready(context))?;
-            self.pause.as_mut().reset(until);
+            let waited = until - *self.unheard_since.get_or_insert_with(Instant::now);
+            self.pause.as_mut().reset(until + (waited / 8).min(MAX_DEFERENCE));
             ready!(self.pause.as_mut().poll(context));
         }
+        self.unheard_since = None;
         let before = buffer.filled().len();
         ready!(Pin::new(&mut self.socket).poll_read(context, buffer))?;
         let read = buffer.filled().len() - before;

@@ -4,9 +4,12 @@ use std::net::Ipv4Addr;
 use std::sync::atomic::AtomicUsize;
 
 use axum::http::header::AUTHORIZATION;
+use futures_util::FutureExt;
+use futures_util::future::join_all;
 use tidewater_types::VenueId;
 use tidewater_types::api::Identity;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::task::JoinSet;
 
 use super::*;
 use crate::admit::Caller;
@@ -272,18 +275,77 @@ async fn a_flood_of_connections_leaves_descriptors_for_the_peer_port_and_the_log
     assert!(most_open + 2 * MAX_VALIDATORS + 64 <= DESCRIPTORS, "{most_open} were open");
 }
 
-#[tokio::test]
-#[should_panic(expected = "known issue S5")]
-async fn a_venues_handshake_outlasts_a_flood_from_hundreds_of_addresses() {
-    let server = server();
-    let arrive = |address: Ipv4Addr| {
-        let session = Session::new(server.clone(), Party::at(address.into()));
-        session.spoke();
-        session
+/// So many connections from each of so many addresses. Each comes again as soon as it is evicted.
+async fn flood(server: &Arc<Server>, addresses: u32, each: usize) -> JoinSet<()> {
+    let mut flood = JoinSet::new();
+    for address in (0..addresses).cycle().take(addresses as usize * each) {
+        let server = server.clone();
+        flood.spawn(async move {
+            loop {
+                arrive(&server, Ipv4Addr::from_bits(address)).await.evicted().await;
+                sleep(Duration::from_millis(100)).await;
+            }
+        });
+    }
+    sleep(Duration::from_millis(1)).await;
+    flood
+}
+
+async fn arrive(server: &Arc<Server>, address: Ipv4Addr) -> Arc<Session> {
+    let session = Session::new(server.clone(), Party::at(address.into()));
+    session.spoke().await;
+    session
+}
+
+/// Whether a connection has a place within the 3 s of a dial, and keeps it for a handshake across the world.
+async fn gets_in(server: &Arc<Server>, address: Ipv4Addr) -> bool {
+    let Ok(session) = timeout(Duration::from_secs(3), arrive(server, address)).await else {
+        return false;
     };
-    let venue = arrive(REMOTE);
-    let _flood = Vec::from_iter((0..300).map(Ipv4Addr::from_bits).map(arrive));
-    assert!(futures_util::FutureExt::now_or_never(venue.evicted()).is_none(), "known issue S5");
+    timeout(Duration::from_millis(400), session.evicted()).await.is_err()
+}
+
+/// One with every place, whatever this process's limit on descriptors.
+fn roomy_server() -> Arc<Server> {
+    let (config, chain) = (NodeConfig::default(), chain("ours"));
+    Server::within(usize::MAX, &config, &chain, ValidatorId(0), &key(9)).unwrap()
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_venues_handshake_outlasts_a_flood_from_hundreds_of_addresses() {
+    for (addresses, each) in [(300, 1), (1000, 1), (300, 10)] {
+        let server = roomy_server();
+        let venue = arrive(&server, REMOTE).await;
+        let _flood = flood(&server, addresses, each).await;
+        assert!(venue.evicted().now_or_never().is_none());
+        drop(venue);
+        for _ in 0..5 {
+            assert!(gets_in(&server, REMOTE).await, "beside {each} from each of {addresses}");
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "known issue S5")]
+async fn a_venue_at_a_new_address_gets_in_beside_a_flood_from_thousands() {
+    let server = roomy_server();
+    let _flood = flood(&server, 3000, 1).await;
+    assert!(gets_in(&server, REMOTE).await, "known issue S5");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_venue_gets_in_from_where_it_has_called_before_beside_a_flood_from_thousands() {
+    let (server, header) = (roomy_server(), authorization());
+    let credential = header.strip_prefix("Authorization: ").unwrap().trim();
+    let headers = [(AUTHORIZATION, credential.parse().unwrap())].into_iter().collect();
+    arrive(&server, REMOTE).await.caller(&headers);
+
+    let _flood = flood(&server, 3000, 1).await;
+    assert_eq!(join_all([REMOTE; 4].map(|address| gets_in(&server, address))).await, [true; 4]);
+
+    // Whoever shares that address gains only those few places.
+    let neighbours = join_all([REMOTE; 300].map(|address| gets_in(&server, address))).await;
+    assert!(neighbours.into_iter().filter(|&got_in| got_in).count() < 8);
 }
 
 /// How many requests a second are answered within 8 s, once 16 connections have asked for 10 s as fast
@@ -293,7 +355,7 @@ async fn answered_in_a_flood<F: Future + Send + 'static>(
     serve: fn(Quota) -> F,
 ) -> usize {
     let (server, answered) = (server(), Arc::new(AtomicUsize::new(0)));
-    let mut connections = tokio::task::JoinSet::new();
+    let mut connections = JoinSet::new();
     for _ in 0..16 {
         let (session, answered) = (Session::new(server.clone(), party), answered.clone());
         connections.spawn(async move {
@@ -337,7 +399,6 @@ async fn a_caller_that_asks_for_more_than_its_share_still_has_submissions_answer
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "known issue overasking-starves-the-asker")]
 async fn a_caller_that_asks_for_more_than_its_share_still_has_reads_answered() {
     let read = |quota: Quota| async move {
         quota.admission().await;
@@ -345,8 +406,50 @@ async fn a_caller_that_asks_for_more_than_its_share_still_has_reads_answered() {
     };
     let share = STRANGERS.weight_per_s / (REQUEST_WEIGHT + READ_WEIGHT);
     let answered = answered_in_a_flood(Party::at(LOCAL.into()), read).await;
-    assert!(
-        answered >= share / 4,
-        "known issue overasking-starves-the-asker: {answered} of {share}"
-    );
+    assert!(answered >= share / 4, "{answered} of {share}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn reads_on_new_connections_are_served_no_faster_than_the_rate() {
+    let (stranger, started) =
+        (server().quota(Party::at(LOCAL.into())), tokio::time::Instant::now());
+    for _ in 0..10 * STRANGERS.weight_per_s / REQUEST_WEIGHT {
+        stranger.spend_on_hearing(REQUEST_WEIGHT);
+        stranger.admission().await;
+    }
+    assert!(started.elapsed() > Duration::from_secs(8));
+}
+
+#[tokio::test]
+async fn a_fresh_connection_is_read_ahead_of_a_backlog_whose_callers_have_given_up() {
+    const STALE: usize = 40;
+    const PIECES: usize = 8;
+    let (server, party) = (server(), Party::at(LOCAL.into()));
+    let (listener, mut sockets) = (TcpListener::bind((LOCAL, 0)).await.unwrap(), Vec::new());
+    for _ in 0..=STALE {
+        let mut ours = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
+        let theirs = listener.accept().await.unwrap().0;
+        ours.write_all(&[0; PIECES << 10]).await.unwrap();
+        while theirs.peek(&mut [0; PIECES << 10]).await.unwrap() < PIECES << 10 {}
+        let session = Session::new(server.clone(), party);
+        session.transferred(ARRIVAL_BYTES, Quota::spend_on_hearing);
+        sockets.push((ours, Metered::new(theirs, session)));
+    }
+    tokio::time::pause();
+    // Each piece holds a fifth of a second's work.
+    let read = |(_ours, mut socket): (TcpStream, Metered)| {
+        let quota = server.quota(party);
+        tokio::spawn(async move {
+            for _ in 0..PIECES {
+                socket.read_exact(&mut [0; 1 << 10]).await.unwrap();
+                quota.spend_on_hearing(STRANGERS.weight_per_s / 5);
+            }
+        })
+    };
+    let fresh = sockets.pop().unwrap();
+    let stale = Vec::from_iter(sockets.into_iter().map(read));
+    sleep(Duration::from_secs(10)).await;
+    timeout(Duration::from_secs(4), read(fresh)).await.expect("it waited its turn").unwrap();
+    let all = futures_util::future::try_join_all(stale);
+    timeout(Duration::from_secs(60), all).await.expect("the rate was wasted").unwrap();
 }
