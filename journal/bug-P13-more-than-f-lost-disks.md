@@ -13,6 +13,7 @@ Under the override the wiped validators counted each other's answers, which were
 ## The fix
 Under the override too, a validator [waits for peers that are slow to answer](bug-A4-late-proof-ignored.md), and signs only above the latest vertex of its own that they show it.
 So it cannot sign before it has caught up with them. Making it wait for each peer's own latest vertex as well was tried: no test needed it, and it let one liar block the override.
+The override [also stalled](bug-the-override-stalls.md), which is mended.
 
 ## The test
 `the_override_catches_up_with_the_only_disk_that_is_left` in `crates/validator/tests/validator/backups.rs`.
@@ -23,6 +24,6 @@ their disks, C was cut off a while ago, and D says that it has nothing later tha
 committed a payment with A and B. The honest three see the same in both runs. Going on contradicts the receipt in the second, and waiting stops the first.
 Only the operators and the venues, who hold the receipts, can tell which it is.
 
-The same holds for one lost disk while `f` others stay silent: the `2f` that answer [may be liars and those who saw nothing](bug-A2-lost-disk-forks.md).
+The same holds for [one lost disk while `f` others stay silent](bug-B6-lost-parcel-halts.md#what-is-left).
 
 `the_chain_goes_on_by_itself_after_more_than_f_disks_are_lost` is expected to fail.

@@ -22,7 +22,7 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 | B3 | [Liars that led every third round halted the chain](bug-B3-liars-lead-every-third-round.md) | **partly mended** | protocol: the ordering state holds a drawn seed. The graph may hold 294 rounds at 150 validators, and not 192. In a stall every vertex is echoed. |
 | B4 | [After one honest validator had been away for two minutes, liars kept the chain halted](bug-B4-halt-after-an-absence.md) | mended | availability: after a stall in which rounds went on, each round takes up to 2.9 s until a height is certified. In a stall every vertex is echoed. |
 | B5 | [With `min_round_ms = 0`, a stall of 30 s ended the chain for ever](bug-B5-a-timer-ends-the-chain.md) | mended | none |
-| B6 | [One liar and one failed disk stopped the heights for ever](bug-B6-lost-parcel-halts.md) | mended | protocol change; speed: a parcel waits for one more acknowledgement below ten validators, and at `n = 3f + 1` while `f` are absent |
+| B6 | [One liar and one failed disk stopped the heights for ever](bug-B6-lost-parcel-halts.md) | **partly mended** | protocol change; speed: a parcel waits for one more acknowledgement below ten validators, and at `n = 3f + 1` while `f` are absent |
 | B7 | [With more than `f` convicts and lost disks, a stall lasted until operators stepped in](bug-B7-stall-outlasts-its-cause.md) | mended | in a stall of over 10 s, liars can have their hidden first vertices made public, and 184 kB of twins for each second of it |
 | B8 | [A validator that came back could chase the chain for ever](bug-B8-catching-up.md) | mended | a validator that is catching up also checks and parks the broadcasts of up to 96 rounds, and signs nothing while it is 16 rounds behind; no format changes |
 | B9 | [An archive that fell behind the others' retention never caught up](bug-B9-archive-never-catches-up.md) | mended | none; other validators fetch as before |
@@ -56,7 +56,7 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 | H21 | [One liar keeps a reader of the log as far behind as its clock is slow](bug-H21-reader-with-a-slow-clock.md) | no bug | none |
 | P12 | [Damage to the last write, with a loss of power, passed for an old disk](bug-P12-damaged-last-write.md) | mended | speed: each proposal waits for a second `fdatasync`, which took 0.9 ms beside the log's 1.7 on a busy virtual disk |
 | P13 | [More than f lost disks stop the chain, and the override could contradict receipts](bug-P13-more-than-f-lost-disks.md) | **partly mended** | none beyond that of A4 |
-| R9 | [A validator that an old disk image led to sign twins serves no reads for minutes](bug-R9-convicted-serves-no-reads.md) | **open** | none |
+| R9 | [A validator that an old disk image led to sign twins served no reads for minutes](bug-R9-convicted-serves-no-reads.md) | mended | none |
 | R12 | [After a restart, a validator carried batches that had committed long ago](bug-R12-old-batches-after-a-restart.md) | mended | a start copies the used nonces once; a batch whose nonces the genesis has used is told `not_held` after 2 s, as one at a pruned height is |
 | S2 | [Anyone can hand out the addresses that a validator has left](bug-S2-old-addresses.md) | **partly mended** | format: a move has a `serial`, and a genesis with one has `signatures.serials` |
 | S4 | [A copy of a credential from the future works after a restart](bug-S4-credential-from-the-future.md) | **partly mended** | a small file in the data folder, and an unsynced write for each credential that is too new |
@@ -98,7 +98,8 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 |  | [Each start scrubbed from the oldest segment, so most of a large archive was never read](bug-scrubbing-starts-again.md) | mended | one more file in the data folder, of 8 bytes, which may be lost |
 |  | [`used_before` was said though an archive had the receipt, if it was slow or busy](bug-slow-archive-is-passed-over.md) | mended | a read of a pruned height takes up to 5 s longer if some validator is down, busy or silent |
 |  | [An honest holder of parcels that had once been down was never asked again](bug-slow-holders-in-one-order.md) | mended | none |
-|  | [A stall of weeks in which rounds go on ends the chain](bug-stall-uses-up-the-graph.md) | **open** | none |
+|  | [A stall of weeks in which rounds go on ended the chain](bug-stall-uses-up-the-graph.md) | mended | memory: a stall of a year adds about 115 rounds to the graph, and none adds more than 352 |
+|  | [The override for lost disks often did not restart the chain](bug-the-override-stalls.md) | mended | availability: a peer that falsely claims to be further on delays the override, by five minutes at each step that waits for it |
 |  | [The command ignored `--timeout` for an id of which its journal had only one receipt](bug-timeout-ignored-after-id-reused.md) | mended | none |
 |  | [Two machines that saved one receipt in one folder could spoil it](bug-two-machines-tear-a-receipt.md) | mended | a command that is killed while it writes can leave a small hidden file, which no later run replaces |
 |  | [A start or a compaction threw away sound heights that it could not read just then](bug-unread-heights-are-thrown-away.md) | mended | availability: a validator does not start while its disk refuses over 16 blocks of a file that the start needs |

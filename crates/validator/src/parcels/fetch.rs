@@ -23,6 +23,8 @@ use crate::{Effect, Message, Tuning};
 const GIVEN_UP_AFTER: u32 = 4;
 /// More peers are asked after this many times `parcel_within` at the latest.
 const LONGEST_WAIT: u32 = 3;
+/// Under the operators' override for lost disks, an ordered parcel is given up after this long.
+const LOST_AFTER: Duration = Duration::from_secs(30);
 /// The most parcels that one peer may be waiting for.
 const MAX_REQUESTED: usize = 512;
 
@@ -31,6 +33,8 @@ struct Want {
     due: Duration,
     /// How many were asked the last time.
     asked: usize,
+    /// When they were first asked, if a quorum has been linked ever since.
+    since: Option<Duration>,
 }
 
 pub(super) struct Fetcher {
@@ -42,13 +46,21 @@ pub(super) struct Fetcher {
     response: Vec<Duration>,
     /// Breaks ties differently on each validator, so that fetches are spread over the holders.
     me: ValidatorId,
+    quorum: usize,
 }
 
 impl Fetcher {
     pub(super) fn new(committee: Committee, me: ValidatorId, tuning: Tuning) -> Self {
         let outstanding = vec![BTreeMap::new(); committee.size()];
         let response = vec![tuning.parcel_within / 2; committee.size()];
-        Self { tuning, wanted: BTreeMap::new(), outstanding, response, me }
+        Self {
+            tuning,
+            wanted: BTreeMap::new(),
+            outstanding,
+            response,
+            me,
+            quorum: committee.quorum(),
+        }
     }
 
     pub(super) fn deadline(&self) -> Option<Duration> {
@@ -63,7 +75,7 @@ impl Fetcher {
     /// Fetches a parcel from `due` on, or sooner if it was wanted sooner. Once a peer has been
     /// asked, this hurries nothing.
     pub(super) fn want(&mut self, id: ParcelId, due: Duration) {
-        let want = self.wanted.entry(id).or_insert(Want { due, asked: 0 });
+        let want = self.wanted.entry(id).or_insert(Want { due, asked: 0, since: None });
         if want.asked == 0 {
             want.due = want.due.min(due);
         }
@@ -121,14 +133,21 @@ impl Fetcher {
         asked_at.is_some()
     }
 
-    pub(super) fn ask(&mut self, acks: &Acknowledgements, cx: &mut Context) {
+    /// Whether a parcel has been asked for in vain for so long that nobody in a quorum seems to hold it.
+    pub(super) fn is_lost(&self, id: &ParcelId, now: Duration) -> bool {
+        self.wanted.get(id).and_then(|want| want.since).is_some_and(|at| now >= at + LOST_AFTER)
+    }
+
+    /// Asks for each parcel that is due, of those who acknowledge it and of the `others`.
+    pub(super) fn ask(&mut self, acks: &Acknowledgements, others: ValidatorSet, cx: &mut Context) {
         if self.deadline().is_none_or(|due| cx.now < due) {
             return;
         }
         let sources = self.rank(cx.peers.connected(), cx.now);
         let mut requests: BTreeMap<ValidatorId, Vec<ParcelId>> = BTreeMap::new();
         for (id, want) in self.wanted.iter_mut().filter(|(_, want)| want.due <= cx.now) {
-            let holders = acks.of(id);
+            let holders = acks.of(id) | others;
+            want.since = want.since.or(Some(cx.now)).filter(|_| sources.len() + 1 >= self.quorum);
             let unasked = |peer: &&ValidatorId| {
                 holders.contains(**peer) && !self.outstanding[peer.index()].contains_key(id)
             };

@@ -9,12 +9,15 @@ use std::collections::BTreeSet;
 use tidewater_types::protocol::{MAX_LAYERS, MAX_VALIDATORS};
 use tidewater_types::{DecodeError, Digest, Protocol, Reader, Round, ValidatorSet, Wire};
 
-use super::intake::{MAX_UNCERTIFIED_ROUNDS, rounds_for_liars};
+use super::intake::{MAX_UNCERTIFIED_ROUNDS, ROUNDS_FOR_A_LONG_STALL, rounds_for_liars};
 use tidewater_consensus::{Citation, Graph, Slot};
 
 /// Every uncollected round that a graph can hold.
-const MAX_ROUNDS: u64 =
-    Protocol::MAX_COLLECTION_DEPTH + MAX_UNCERTIFIED_ROUNDS + rounds_for_liars(MAX_VALIDATORS) + 1;
+const MAX_ROUNDS: u64 = Protocol::MAX_COLLECTION_DEPTH
+    + MAX_UNCERTIFIED_ROUNDS
+    + ROUNDS_FOR_A_LONG_STALL
+    + rounds_for_liars(MAX_VALIDATORS)
+    + 1;
 
 /// The filled slots of a graph's latest rounds.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]

@@ -1,0 +1,269 @@
+//! The operators' override for lost disks must restart the chain, whatever is left on the disks.
+
+use tidewater_types::{AccountId, Header, Height, Posting, Round, Transaction};
+use tidewater_validator::{Message, Record, Tuning};
+
+use crate::lost_disk::payment;
+use crate::network::Network;
+
+/// A generator that is the same everywhere.
+struct Dice(u64);
+
+impl Dice {
+    fn below(&mut self, end: u64) -> u64 {
+        self.0 = self.0.wrapping_mul(6364136223846793005).wrapping_add(1442695040888963407);
+        (self.0 >> 33) % end
+    }
+}
+
+/// The heights go on, everywhere, within `seconds`.
+fn resumes(network: &mut Network, seconds: u64) -> bool {
+    let ids = 0..network.chain.committee().size() as u16;
+    let before = ids.clone().map(|id| network.status(id).ordered_height.0).max().unwrap();
+    (0..seconds).any(|_| {
+        network.run_ms(1000);
+        ids.clone().all(|id| network.height(id) > before + 20)
+    })
+}
+
+/// Under load, more than `f` validators lose the ends of their logs, or a part near the end, or all of them. Before
+/// that all are out of each other's reach for a moment, so that what was on its way is lost too.
+fn damaged(size: u16, dice: &mut Dice) -> Network {
+    let mut network = Network::of(size);
+    (network.keeps_logs, network.world) = (true, dice.below(2) == 0);
+    network.tuning.hear_all_within = Tuning::default().hear_all_within;
+    (0..size).for_each(|id| network.start(id));
+    let postings =
+        [(0, -1), (1, 1)].map(|(account, delta)| Posting { account: AccountId(account), delta });
+    for nonce in 0..20 + dice.below(150) {
+        let batch = network.batch(nonce, u64::MAX, &[Transaction::Settle(postings.into())]);
+        network.offer(dice.below(size.into()) as u16, &batch, 0);
+        if dice.below(100) == 0 {
+            network.without_parcels.insert(dice.below(size.into()) as u16);
+        }
+        network.run_ms(10 * (1 + dice.below(6)));
+    }
+    (0..size).for_each(|id| network.link(id, false));
+    network.without_parcels.clear();
+    network.run_ms(300);
+
+    let intact = dice.below(network.chain.committee().quorum() as u64) as u16;
+    let most_lost = u64::from(size) << dice.below(6);
+    let has_holes = dice.below(2) == 0;
+    let same = (dice.below(3) == 0).then(|| dice.below(most_lost));
+    network.trust_forgotten_peers = true;
+    for id in intact..size {
+        let lost = if dice.below(5) == 0 { u64::MAX } else { dice.below(most_lost) };
+        let lost = same.map_or(lost, |same| same + lost % 3);
+        let kept = if has_holes { dice.below(most_lost).min(lost) } else { 0 };
+        network.start_damaged(id, |log| {
+            let before_end = |records: u64| log.len().saturating_sub(records as usize);
+            log.drain(before_end(lost)..before_end(kept));
+        });
+    }
+    (0..intact).for_each(|id| network.link(id, true));
+    network
+}
+
+/// Also when some are started again meanwhile.
+fn resumes_and_keeps_every_height_that_is_left(size: u16, seed: u64) -> bool {
+    let mut dice = Dice(seed);
+    let mut network = damaged(size, &mut dice);
+    let furthest = (0..size).max_by_key(|id| network.height(*id)).unwrap();
+    let left = headers(&network, furthest);
+    for _ in 0..dice.below(4) {
+        network.run_ms(10 << dice.below(12));
+        network.start_damaged(dice.below(size.into()) as u16, |_| ());
+    }
+    resumes(&mut network, 900) && keeps(&network, &left)
+}
+
+fn headers(network: &Network, id: u16) -> Vec<Header> {
+    network.records(id).map(|record| *record.header()).collect()
+}
+
+/// Every validator's log begins with `heights`.
+fn keeps(network: &Network, heights: &[Header]) -> bool {
+    (0..network.chain.committee().size() as u16).all(|id| headers(network, id).starts_with(heights))
+}
+
+#[test]
+fn the_override_restarts_the_chain_whatever_the_logs_have_lost() {
+    let times = std::env::var("TIMES").map_or(1, |times| times.parse().unwrap());
+    for (size, seeds) in [(4, 32), (6, 2), (7, 2)] {
+        for seed in 0..seeds * times {
+            assert!(resumes_and_keeps_every_height_that_is_left(size, seed), "{size}, seed {seed}");
+        }
+    }
+}
+
+/// Four validators that have run for two seconds. Those that start from here on have the override.
+fn running() -> Network {
+    let mut network = Network::of(4);
+    network.keeps_logs = true;
+    (0..4).for_each(|id| network.start(id));
+    network.run_ms(2000);
+    network.tuning.hear_all_within = Tuning::default().hear_all_within;
+    network.trust_forgotten_peers = true;
+    network
+}
+
+fn slot_of(record: &Record) -> Option<(u64, u16)> {
+    let (Record::Accepted(hinted) | Record::Signed(hinted)) = record else { return None };
+    Some((hinted.vertex.round().0, hinted.vertex.author().0))
+}
+
+/// Each is left with just one vertex of the last round, which is by the author that `holds` names.
+fn resumes_with_the_last_round_scattered(holds: fn(u16) -> u16) {
+    let mut network = running();
+    let last = network.status(0).round.0;
+    for id in 0..4 {
+        let is_kept = |slot: (u64, u16)| slot.0 < last || slot == (last, holds(id));
+        network.start_damaged(id, |log| log.retain(|it| slot_of(it).is_none_or(is_kept)));
+    }
+    assert!(resumes(&mut network, 9));
+    assert!((0..4).all(|id| network.status(id).evidence.is_empty()), "nobody signed a twin");
+}
+
+#[test]
+fn vertices_that_only_their_authors_hold_are_sent_again() {
+    resumes_with_the_last_round_scattered(|id| id);
+}
+
+#[test]
+fn vertices_that_only_one_peer_holds_are_fetched_by_their_authors() {
+    resumes_with_the_last_round_scattered(|id| (id + 1) % 4);
+}
+
+#[test]
+fn rounds_whose_history_is_lost_everywhere_are_signed_again() {
+    for (rounds_ago, only_its_own) in [(2, false), (2, true), (24, false), (24, true)] {
+        let mut network = running();
+        network.run_ms(2000);
+        let (lost, before) = (network.status(0).round.0 - rounds_ago, headers(&network, 0));
+        for id in 0..4 {
+            let is_kept =
+                |(round, author)| round < lost || round > lost && (!only_its_own || author == id);
+            network.start_damaged(id, |log| log.retain(|it| slot_of(it).is_none_or(is_kept)));
+        }
+        assert!(resumes(&mut network, 280) && keeps(&network, &before), "{rounds_ago}");
+    }
+}
+
+/// That is what a validator has while it catches up.
+#[test]
+fn the_chain_goes_on_from_heights_with_no_graph() {
+    let mut network = running();
+    network.run_ms(5000);
+    let before = *network.records(0).next_back().unwrap().header();
+    (0..4).for_each(|id| network.start_damaged(id, |log| log.retain(|it| slot_of(it).is_none())));
+    assert!(resumes(&mut network, 120));
+    assert_eq!(*network.record(3, before.height).header(), before);
+    network.submit(0, &payment(&network, 1), 0);
+    network.run_ms(3000);
+    assert_eq!(network.batches_ordered(3), 1);
+}
+
+/// The only disk that is left serves its heights, and no vertex for a minute.
+#[test]
+fn vertices_that_are_slow_to_come_are_not_given_up() {
+    let mut network = running();
+    let before = headers(&network, 3);
+    network.unanswered.extend(0..3);
+    (0..3).for_each(|id| network.start_holding(id, &[]));
+    network.run_ms(60_000);
+    assert!((0..3).all(|id| network.status(id).proposals == 0));
+    network.unanswered.clear();
+    assert!(resumes(&mut network, 30) && keeps(&network, &before));
+    assert!((0..4).all(|id| network.status(id).evidence.is_empty()), "nobody signed a twin");
+}
+
+/// Validators 0 to 2 acknowledge a parcel and then lose their disks, before any has executed it. Validator 3 has their
+/// vertices. Returns how many batches the chain has once it has resumed.
+fn batches_after_losing_a_parcel(is_held_by_the_last: bool) -> usize {
+    let mut network = running();
+    network.without_parcels.insert(3);
+    network.stuck.extend(0..3);
+    let batch = payment(&network, 1);
+    network.submit(0, &batch, 0);
+    network.run_ms(1500);
+    if is_held_by_the_last {
+        let mut acks =
+            network.proposed.values().flatten().flat_map(|(_, (vertex, _))| vertex.acks());
+        let parcel = network.parcel(acks.next().unwrap().slot.round.0, 0, &[batch.bytes().clone()]);
+        network.say(0, 3, Message::FetchedParcel(parcel));
+    }
+    network.run_ms(50);
+    (0..3).for_each(|id| network.start_holding(id, &[]));
+    (network.without_parcels, network.stuck) = Default::default();
+    assert!(resumes(&mut network, 120));
+    network.batches_ordered(3)
+}
+
+#[test]
+fn a_parcel_that_no_acknowledger_still_holds_is_asked_of_the_others() {
+    assert_eq!(batches_after_losing_a_parcel(true), 1);
+}
+
+#[test]
+fn a_parcel_that_is_lost_everywhere_is_given_up() {
+    assert_eq!(batches_after_losing_a_parcel(false), 0);
+}
+
+/// Validator 3 has the only heights that are left, and no vertex to show the others. It serves nothing for a minute.
+#[test]
+fn heights_that_only_one_peer_holds_are_not_contradicted() {
+    let mut network = running();
+    let before = headers(&network, 3);
+    (0..4).for_each(|id| network.link(id, false));
+    network.run_ms(100);
+    network.starved.extend(0..3);
+    network.start_damaged(3, |log| log.retain(|it| slot_of(it).is_none()));
+    (0..3).for_each(|id| network.start_holding(id, &[]));
+    network.submit(0, &payment(&network, 1), 0);
+    network.run_ms(60_000);
+    network.starved.clear();
+    assert!(resumes(&mut network, 120) && keeps(&network, &before));
+}
+
+#[test]
+fn a_liar_that_claims_more_delays_the_override_by_five_minutes() {
+    let mut network = Network::of(4);
+    network.trust_forgotten_peers = true;
+    (0..3).for_each(|id| network.start_holding(id, &[]));
+    for second in 0..305 {
+        assert!(second > 300 || network.status(0).proposals == 0);
+        [false, true].into_iter().for_each(|up| network.link(3, up));
+        let claim =
+            Message::Progress { height: Height(1000 + second), round: Round(1000 + second) };
+        network.tell(3, 0..3, claim);
+        network.run_ms(1000);
+    }
+    assert!(network.height(0) > 20);
+}
+
+/// Validator 3 has had the override for `since_ms`, and is then sent no parcel and no height for a minute. The others
+/// execute for `executing_ms` of that. Giving the parcel up would make it diverge.
+fn waits_for_a_slow_parcel(since_ms: u64, executing_ms: u64) {
+    let mut network = running();
+    network.start_damaged(3, |_| ());
+    network.run_ms(since_ms);
+    network.starved.insert(3);
+    network.submit(0, &payment(&network, 1), 0);
+    network.run_ms(executing_ms);
+    network.stuck.extend(0..3);
+    network.run_ms(60_000);
+    (network.starved, network.stuck) = Default::default();
+    assert!(resumes(&mut network, 120));
+    assert_eq!(network.batches_ordered(3), 1);
+}
+
+#[test]
+fn a_parcel_is_not_given_up_if_a_peer_has_certified_its_height() {
+    waits_for_a_slow_parcel(100, 600);
+}
+
+#[test]
+fn an_override_that_was_left_on_gives_up_no_later_parcel() {
+    waits_for_a_slow_parcel(3000, 0);
+}
