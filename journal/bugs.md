@@ -22,7 +22,7 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 | B3 | [Liars that led every third round halted the chain](bug-B3-liars-lead-every-third-round.md) | **partly mended** | protocol: the ordering state holds a drawn seed. The graph may hold 294 rounds at 150 validators, and not 192. In a stall every vertex is echoed. |
 | B4 | [After one honest validator had been away for two minutes, liars kept the chain halted](bug-B4-halt-after-an-absence.md) | mended | availability: after a stall in which rounds went on, each round takes up to 2.9 s until a height is certified. In a stall every vertex is echoed. |
 | B5 | [With `min_round_ms = 0`, a stall of 30 s ended the chain for ever](bug-B5-a-timer-ends-the-chain.md) | mended | none |
-| B6 | [One liar and one failed disk stopped the heights for ever](bug-B6-lost-parcel-halts.md) | mended | protocol change; speed: a parcel waits for one more acknowledgement below ten validators, and at `n = 3f + 1` while `f` are absent |
+| B6 | [One liar and one failed disk stopped the heights for ever](bug-B6-lost-parcel-halts.md) | **partly mended** | protocol change; speed: a parcel waits for one more acknowledgement below ten validators, and at `n = 3f + 1` while `f` are absent |
 | B7 | [With more than `f` convicts and lost disks, a stall lasted until operators stepped in](bug-B7-stall-outlasts-its-cause.md) | mended | in a stall of over 10 s, liars can have their hidden first vertices made public, and 184 kB of twins for each second of it |
 | B8 | [A validator that came back could chase the chain for ever](bug-B8-catching-up.md) | mended | a validator that is catching up also checks and parks the broadcasts of up to 96 rounds, and signs nothing while it is 16 rounds behind; no format changes |
 | B9 | [An archive that fell behind the others' retention never caught up](bug-B9-archive-never-catches-up.md) | mended | none; other validators fetch as before |
@@ -38,8 +38,8 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 | C5 | [Liars can make a cycle wait for longer than 6 s](bug-C5-waits-over-six-seconds.md) | **partly mended** | none beyond that of lockstep |
 | D1 | [One venue with no money made the executor keep 2.5 GB](bug-D1-executor-memory.md) | mended | after a stretch of over 65,536 versions in one buffer, the next allocates it again |
 | D2 | [One or two venues made everyone wait for seconds, by amendments that changed nothing](bug-D2-amendment-flood.md) | mended | protocol: amendments in random order weigh 1,046 and not 22, so 1,024 of them fill a parcel; sorted by account they weigh as before |
-| D3 | [The default quota let nine venues take every validator past 2 GB](bug-D3-quota-memory.md) | **partly mended** | protocol: a genesis that names no `open_quota` gives each venue 100,000 numbers, and not 1,000,000 |
-| D4 | [Liars could take a validator past 800 MB through its links](bug-D4-link-memory.md) | **partly mended** | version 5 of the links; a message of over 218 KiB may wait for another lane's; an answer may be dropped when peers leave 32 MiB unread; the advice is 4 GB, and no longer 2 |
+| D3 | [Venues could take every validator past its memory, by meters or by profiles](bug-D3-quota-memory.md) | mended | protocol: a genesis that names no `open_quota` gives each venue 100,000 numbers, and not 1,000,000; a checkpoint's profiles are decoded twice, and those of single accounts are encoded again for each hash of their page |
+| D4 | [Liars could take a validator past 800 MB through its links](bug-D4-link-memory.md) | **partly mended** | version 5 of the links; a message of over 218 KiB may wait for another lane's; an answer may be dropped when peers leave 32 MiB unread; the advice is 8 GiB for everything, and no longer 2 GB |
 | D5 | [Liars and a hostile venue filled memory with parcels that were already ordered](bug-D5-flooded-parcels.md) | mended | ordering waits while 64 MiB of parcels await certificates; above 32 MiB, a peer that asks for a certified parcel must take its height instead |
 | D6 | [Overload alone took validators past their bound on memory](bug-D6-overload-memory.md) | **partly mended** | the heap grows by small pages after the start, which an earlier trial put at 3% of the processor time, and 14% under `pests` |
 | D7 | [One venue denied all the others large receipts and the log](bug-D7-full-pool.md) | mended | a pool can be exceeded by 1/128 of it, and one more answer or height, for each venue and for its readers; that for bodies by 4 MiB for each, or 250 MB for sixty |
@@ -53,14 +53,16 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 | E4 | [Two fault tests reached their case only by luck](bug-E4-checkpoint-crash-by-luck.md) | mended | none |
 | E5 | [Two checks could fail by chance](bug-E5-tests-that-fail-by-chance.md) | mended | none |
 | H13 | [Beyond its capacity, a chain that is short of CPU commits less](bug-H13-overload-collapses.md) | **open** | none |
+| H17 | [Liars could stretch the fetching of a checkpoint, and of long heights](bug-H17-stretched-catching-up.md) | mended | with no liars, heights of 40 MiB took 440 s to fetch and not 244 (at the default limit of 16 MiB, no longer than before); one more long answer may be in memory |
+| H18 | [Liars' junk pushed committed history off the disk](bug-H18-junk-shortens-history.md) | mended | a full folder rewrites the segments that are mostly not heights, as an archive does, and so keeps more files |
 | H21 | [One liar keeps a reader of the log as far behind as its clock is slow](bug-H21-reader-with-a-slow-clock.md) | no bug | none |
 | P12 | [Damage to the last write, with a loss of power, passed for an old disk](bug-P12-damaged-last-write.md) | mended | speed: each proposal waits for a second `fdatasync`, which took 0.9 ms beside the log's 1.7 on a busy virtual disk |
 | P13 | [More than f lost disks stop the chain, and the override could contradict receipts](bug-P13-more-than-f-lost-disks.md) | **partly mended** | none beyond that of A4 |
-| R9 | [A validator that an old disk image led to sign twins serves no reads for minutes](bug-R9-convicted-serves-no-reads.md) | **open** | none |
+| R9 | [A validator that an old disk image led to sign twins served no reads for minutes](bug-R9-convicted-serves-no-reads.md) | mended | none |
 | R12 | [After a restart, a validator carried batches that had committed long ago](bug-R12-old-batches-after-a-restart.md) | mended | a start copies the used nonces once; a batch whose nonces the genesis has used is told `not_held` after 2 s, as one at a pruned height is |
 | S2 | [Anyone can hand out the addresses that a validator has left](bug-S2-old-addresses.md) | **partly mended** | format: a move has a `serial`, and a genesis with one has `signatures.serials` |
 | S4 | [A copy of a credential from the future works after a restart](bug-S4-credential-from-the-future.md) | **partly mended** | a small file in the data folder, and an unsynced write for each credential that is too new |
-| S5 | [A flood from hundreds of addresses can keep a venue's new connections out](bug-S5-floods-from-many-addresses.md) | **partly mended** | none |
+| S5 | [A flood from many addresses can keep a venue's new connections out](bug-S5-floods-from-many-addresses.md) | **partly mended** | while over 256 addresses hold strangers' connections, one from a new address waits in line, about 2 ms for each address ahead of it |
 |  | [A start took a failed call to the disk for an answer](bug-a-failed-call-passes-for-an-answer.md) | mended | availability: a validator whose `watermark` has a bad sector does not start until that file is removed, and any start ends with `disk_failed` if a read of the last segment fails and then works |
 |  | [Once a quorum's clocks had been fast, one clock could always take the time there again](bug-agreed-time-stays-ahead.md) | mended | availability: if most clocks are slow for so long that the chain's time moves with them, then putting them right is a leap, and the chain waits up to 30 s |
 |  | [An id that had ended seemed open, in other ways in each language](bug-an-ended-id-seems-open.md) | mended | none |
@@ -71,24 +73,28 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 |  | [Liars that claimed every height stopped the heights for ever](bug-boasts-stop-the-parcels.md) | mended | none |
 |  | [A clock that was put right kept its validator silent for 30 s](bug-clock-put-right.md) | mended | none |
 |  | [A journal that had been closed stayed `journal_busy` while another thread started a child process](bug-closed-journal-stays-busy.md) | mended | none |
+|  | [Over a narrow link, copies of a large height kept each other from arriving](bug-copies-of-a-height-crowd-each-other.md) | mended | none; in Rust, a call that needs another signing's batch now waits for it as it does for a receipt, and no longer ends after `read_timeout` |
 |  | [A draft with a damaged account number passed `cosign review`, and said less than it had](bug-damaged-draft-passes-review.md) | mended | none |
+|  | [Leaders that went dark just before their turns stalled the chain for a round each](bug-dark-leaders-cost-a-round-each.md) | mended | protocol: a round of the rotation has `f + 1` slots, and not one |
 |  | [An honest validator took batches, and answered with an empty body](bug-empty-response-to-a-submission.md) | mended | a party can pass its share of open requests by one piece of each response to a submission |
 |  | [The example venues once withdrew from a deal in a test](bug-example-deals-on-a-starved-machine.md) | no bug | none |
 |  | [The example seller said that a deal had not settled, after it was paid](bug-example-seller-denies-a-payment.md) | mended | none |
 |  | [The Python package could not draft a trade on a machine whose clock was fast](bug-fast-clock-cannot-draft.md) | mended | none; `draft` no longer waits for a commit |
 |  | [Liars that hide large vertices could keep a busy validator from coming back](bug-hidden-vertices-outrun-a-return.md) | mended | a new message between validators and one byte in a fetch; a victim of hiding may fetch for longer before a peer relays to it |
 |  | [On a busy machine, a run of the lab took more disk than `--disk-mb`](bug-lab-outgrows-its-disk.md) | mended | a run whose history does not fit its disk makes more checkpoints |
-|  | [Python never finished reading a large height on a busy machine](bug-large-height-is-never-read.md) | mended | a Python client verifies one height at a time, and a validator that is silent holds up a search of history for 5 s and not 2 s |
+|  | [Python never finished reading a large height on a busy machine](bug-large-height-is-never-read.md) | mended | a Python client verifies one height at a time, and a validator that is silent holds up a search of history for 5 s and not 2 s; a reader of `log` now parses a batch's transactions itself, when it first looks at them |
 |  | [Python drafted a trade that Rust refused as too large](bug-largest-trade-differs.md) | mended | a trade in Python may have 69 bytes less for each cosigner |
 |  | [A short leap of the clocks could escape its trial](bug-leap-without-trial.md) | mended | availability: after a quorum's clocks leap by less than 34 s, the chain waits up to 4 s longer |
 |  | [Liars could make the Rust client hold gigabytes](bug-liar-bloats-the-client.md) | mended | none |
+|  | [A validator that lied in HTTP itself could take a client's thread, sockets and memory](bug-liar-in-http2.md) | mended | the Rust client reads 16 kB a second of what answers nothing, and shows 500 plain characters of a refusal; the Python package takes 4 KiB of a response's headers |
 |  | [Liars that served one height at a time kept an archive behind for ever](bug-liars-keep-an-archive-behind.md) | mended | none |
 |  | [A power cut on Btrfs could pass for a restored backup](bug-lost-time-of-birth.md) | mended | a copy whose time of birth is over ten years from the original's passes for an image |
 |  | [A test of memory counted another test's backtrace](bug-memory-test-counts-a-backtrace.md) | mended | none |
 |  | [One near liar kept a venue from hearing `too_many_runs`](bug-old-leaf-hides-a-full-one.md) | mended | `f + 1` reads every 8 s while a cycle is being dropped |
 |  | [One liar could keep a venue with a slow clock from settling](bug-old-proof-of-expiry.md) | mended | one read of `f + 1` validators before a batch is signed again |
 |  | [One hostile counterparty could stop the example venue's whole day](bug-one-deal-stops-the-example.md) | mended | none |
-|  | [A caller that asked for more than its share of the API got nothing at all](bug-overasking-starves-the-asker.md) | **partly mended** | for as long as a caller asks for too much, its submissions may take their whole rate on top of what it costs to hear it |
+|  | [One liar that held all the history kept an archive behind for ever](bug-one-liar-keeps-an-archive-behind.md) | mended | an archive that is behind may fetch a slice twice |
+|  | [A caller that asked for more than its share of the API got nothing at all](bug-overasking-starves-the-asker.md) | mended | for as long as a caller asks for too much, its submissions and reads may take their whole rate on top of what it costs to hear it, and the connections that have waited longest are read last |
 |  | [In a large committee, a pruned id had no answer in time](bug-pruned-id-in-a-large-committee.md) | mended | each `not_held` has a part sent to two more validators and not one, but to no more than `n` in all |
 |  | [A repeated id whose height was pruned had no answer until its batch expired](bug-pruned-id-waits-for-expiry.md) | mended | one read of a venue's leaf for each request that has waited 2 s |
 |  | [After minutes of lockstep, the words that a round needed waited behind all the older ones](bug-recent-words-wait-their-turn.md) | mended | in a stall the older words are repeated half as fast |
@@ -96,11 +102,13 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 |  | [Each start scrubbed from the oldest segment, so most of a large archive was never read](bug-scrubbing-starts-again.md) | mended | one more file in the data folder, of 8 bytes, which may be lost |
 |  | [`used_before` was said though an archive had the receipt, if it was slow or busy](bug-slow-archive-is-passed-over.md) | mended | a read of a pruned height takes up to 5 s longer if some validator is down, busy or silent |
 |  | [An honest holder of parcels that had once been down was never asked again](bug-slow-holders-in-one-order.md) | mended | none |
-|  | [A stall of weeks in which rounds go on ends the chain](bug-stall-uses-up-the-graph.md) | **open** | none |
+|  | [A stall of weeks in which rounds go on ended the chain](bug-stall-uses-up-the-graph.md) | mended | memory: a stall of a year adds about 115 rounds to the graph, and none adds more than 352 |
+|  | [While an honest validator was a suspect, a liar could keep parcels from being ordered](bug-suspects-leave-a-parcel-short.md) | mended | speed: at `n = 3f + 1`, `f` liars that are suspects can have themselves cited, by showing a parcel to just `f + 1` honest validators. That was not measured. Nothing changes at 150. |
+|  | [The override for lost disks often did not restart the chain](bug-the-override-stalls.md) | mended | availability: a peer that falsely claims to be further on delays the override, by five minutes at each step that waits for it |
 |  | [The command ignored `--timeout` for an id of which its journal had only one receipt](bug-timeout-ignored-after-id-reused.md) | mended | none |
 |  | [Two machines that saved one receipt in one folder could spoil it](bug-two-machines-tear-a-receipt.md) | mended | a command that is killed while it writes can leave a small hidden file, which no later run replaces |
 |  | [A start or a compaction threw away sound heights that it could not read just then](bug-unread-heights-are-thrown-away.md) | mended | availability: a validator does not start while its disk refuses over 16 blocks of a file that the start needs |
 |  | [A start that could read neither the watermark nor the end of its log cut off synced blocks](bug-unread-tail-is-cut-off.md) | mended | availability: such a start ends with `disk_failed`, or, if only a few sectors are bad, counts as a damaged disk |
 |  | [`used_before` ended an ordered cycle whose last batch was still unpaid](bug-used-before-leaves-a-batch-unpaid.md) | mended | none |
-|  | [Three venues together can fill the thread that serves a validator's API](bug-venues-fill-the-api-thread.md) | **open** | none |
+|  | [Three venues together could fill the thread that serves a validator's API](bug-venues-fill-the-api-thread.md) | mended | speed: all venues and readers together get 40% of that thread, where one could have half and several all of it; a thousand new connections a second, where many addresses could have 4,000; each task of a member reads the thread's clock twice when it runs |
 |  | [An empty cycle under a withdrawn id was called committed](bug-withdrawal-pays-an-empty-cycle.md) | mended | none |

@@ -1,0 +1,217 @@
+//! How much 49 liars of 150 can slow catching up, by true answers that come at the last moment.
+//!
+//! The liars are neighbours, so a validator that takes its peers in turn meets them all in a row.
+
+use super::*;
+
+const SIZE: u16 = 150;
+const STEP_MS: u64 = 50;
+const ROUND_TRIP_MS: u64 = 200;
+/// Just before another peer would be asked.
+const LAST_MOMENT_MS: u64 = 950;
+
+/// The answers that are on their way, each with when it is due.
+#[derive(Default)]
+struct Post {
+    now_ms: u64,
+    pending: Vec<(u64, Asked, Bytes)>,
+}
+
+impl Post {
+    /// Lets a step pass. `reply` gives the delay and the whole answer, or `None` for silence. Returns the
+    /// requests that have just been answered.
+    fn step(
+        &mut self,
+        absentee: &mut Absentee,
+        mut reply: impl FnMut(&Absentee, Asked) -> Option<(u64, Bytes)>,
+    ) -> Vec<Asked> {
+        self.now_ms += STEP_MS;
+        for asked in absentee.after_ms(STEP_MS) {
+            if let Some((delay_ms, answer)) = reply(absentee, asked) {
+                self.pending.push((self.now_ms + delay_ms, asked, answer));
+            }
+        }
+        let due = self.pending.extract_if(.., |(due_ms, ..)| *due_ms <= self.now_ms);
+        due.map(|(_, asked, answer)| (absentee.answer(asked, answer), asked).1).collect()
+    }
+}
+
+/// The checkpoint that the honest hold.
+const AT: Height = Height(5000);
+
+/// How a peer answers a question about checkpoints.
+#[derive(Clone, Copy, Debug)]
+enum Act {
+    Silence,
+    Lack,
+    /// As one that holds the checkpoint of this height, after so many milliseconds.
+    Serve(Height, u64),
+    /// The same, with a false manifest or piece.
+    Falsify(Height, u64),
+}
+
+const HONEST: Act = Act::Serve(AT, ROUND_TRIP_MS);
+
+/// The seconds that a checkpoint of 20 million accounts takes, if at most 400. `act` is given the peer, the question and the time.
+fn seconds_for_a_checkpoint(act: impl Fn(u16, Query, u64) -> Act) -> u64 {
+    let (mut absentee, mut post) = (Absentee::among(SIZE, 9000), Post::default());
+    while absentee.catch_up.take_checkpoint(Height(0)).is_none() && post.now_ms < 400_000 {
+        let now_ms = post.now_ms;
+        post.step(&mut absentee, |absentee, (peer, Request { query, .. })| {
+            let (held, delay_ms, part) = match act(peer, query, now_ms) {
+                Act::Silence => return None,
+                Act::Lack => return Some((ROUND_TRIP_MS, Bytes::new())),
+                Act::Serve(held, delay_ms) => (held, delay_ms, Bytes::from("true")),
+                Act::Falsify(held, delay_ms) => (held, delay_ms, Bytes::from("false")),
+            };
+            let answer = match query {
+                Query::Newest => held.encode(),
+                Query::Checkpoint(least) if held >= least => {
+                    (record(&absentee.chain, held.0, &absentee.resume, &[]), part).encode()
+                }
+                Query::Piece { height, .. } if height == held => part,
+                _ => Bytes::new(),
+            };
+            Some((delay_ms, answer))
+        });
+        let Absentee { catch_up, tasks, now, .. } = &mut absentee;
+        for task in tasks.drain(..) {
+            match task {
+                Task::Restore { record, manifest, .. } => {
+                    let pieces = (manifest == "true").then_some(314);
+                    catch_up.manifest_checked(record.height(), pieces, *now)
+                }
+                Task::Piece { height, index, bytes } => {
+                    catch_up.piece_checked(height, index, bytes == "true", *now)
+                }
+                _ => {}
+            }
+        }
+    }
+    post.now_ms / 1000
+}
+
+#[test]
+fn liars_that_sit_on_the_last_piece_cost_seconds_wherever_they_stand() {
+    let seconds = Vec::from_iter((1..=101).step_by(4).map(|first| {
+        seconds_for_a_checkpoint(|peer, query, _| match query {
+            Query::Piece { index: 313, .. } if (first..first + 49).contains(&peer) => Act::Silence,
+            _ => HONEST,
+        })
+    }));
+    assert!(seconds.iter().all(|&seconds| seconds <= 15), "{seconds:?}");
+}
+
+/// The liars offer a checkpoint that one honest peer has finished, and then serve none of it.
+#[test]
+fn peers_that_finish_a_checkpoint_after_they_were_asked_for_it_are_asked_again() {
+    let seconds = seconds_for_a_checkpoint(|peer, query, now_ms| match peer {
+        ..=49 if query != Query::Newest => Act::Silence,
+        51.. if now_ms < 60_000 => Act::Lack,
+        _ => HONEST,
+    });
+    assert!(seconds <= 60 + 30, "{seconds} s");
+}
+
+/// Every way of answering the survey, with every way of answering for the manifest, and for pieces. With no liars it takes 5 s.
+#[test]
+fn false_offers_cost_seconds() {
+    let (later, late) = (AT + 1000, LAST_MOMENT_MS);
+    let offers = [Height(1), AT, later, Height(u64::MAX)].map(|height| Act::Serve(height, 0));
+    let manifests = [
+        Act::Silence,
+        Act::Lack,
+        Act::Serve(later, 0),
+        Act::Falsify(AT, 0),
+        Act::Falsify(AT, late),
+    ];
+    let pieces = [Act::Silence, Act::Serve(AT, late), Act::Falsify(AT, 0), Act::Falsify(AT, late)];
+    for (offer, manifest) in offers.into_iter().flat_map(|it| manifests.map(|other| (it, other))) {
+        for piece in pieces {
+            let seconds = seconds_for_a_checkpoint(|peer, query, _| match query {
+                _ if peer > 49 => HONEST,
+                Query::Newest => offer,
+                Query::Checkpoint(_) => manifest,
+                _ => piece,
+            });
+            assert!(seconds <= 20, "{seconds} s: {offer:?}, {manifest:?}, {piece:?}");
+        }
+    }
+}
+
+/// The heights a second that an archive fetches, where the chain makes about nine. Each has 90 kB.
+/// `serve` gives a peer's delay and how many heights it sends, from how far ahead and how many are asked for.
+fn pace_of_an_archive(serve: impl Fn(u16, u64, u64) -> (u64, u64)) -> u64 {
+    const SECONDS: u64 = 120;
+    let (mut absentee, mut post) = (Absentee::among(SIZE, 1_000_000), Post::default());
+    absentee.catch_up = CatchUp::new(&Config { archive: true, ..config(SIZE) });
+    let (batches, mut reached) = ([batch(&absentee.chain, 0, 7_200)], 0);
+    let mut made = std::collections::BTreeMap::new();
+    while post.now_ms < SECONDS * 1000 && reached < 15 * SECONDS {
+        post.step(&mut absentee, |absentee, (peer, request)| {
+            let Query::Heights { from, count } = request.query else { panic!("{request:?}") };
+            let (delay_ms, served) = serve(peer, from.0 - reached - 1, count.into());
+            let encode = |at| record(&absentee.chain, at, &absentee.resume, &batches).encode();
+            let heights = (from.0..from.0 + served.min(count.into()).min(22))
+                .map(|at| made.entry(at).or_insert_with(|| encode(at)).clone());
+            Some((delay_ms, Vec::from_iter(heights).concat().into()))
+        });
+        while absentee.catch_up.take_height(Height(reached + 1)).is_some() {
+            reached += 1;
+            absentee.reach(reached);
+            made.remove(&reached);
+        }
+    }
+    reached * 1000 / post.now_ms
+}
+
+/// The liar serves distant heights at once, which fills the archive's memory, and the next one alone at the last moment.
+#[test]
+fn an_archive_gains_on_the_chain_beside_a_liar_that_holds_everything() {
+    let pace = pace_of_an_archive(|peer, ahead, count| match peer {
+        1 if ahead == 0 => (LAST_MOMENT_MS, 1),
+        1 => (0, count),
+        _ => (ROUND_TRIP_MS, if peer == SIZE - 1 { count } else { 0 }),
+    });
+    assert!(pace > 10, "{pace} heights a second");
+}
+
+/// The seconds that twelve heights of `mib` each take, if at most 600. The first `liars` begin each truly, and claim
+/// five times its length. They first let their timeouts grow, and then send each slice just in time.
+fn seconds_for_long_heights(mib: u64, liars: u16) -> u64 {
+    const HEIGHTS: u64 = 12;
+    let (mut absentee, mut post) = (Absentee::among(SIZE, 0), Post::default());
+    let load = Load { of_last_height: mib << 20, total: mib << 20 };
+    absentee.resume = resume(&absentee.chain, load);
+    absentee.at.stalled = true;
+    (1..=liars).for_each(|id| absentee.peers.get_mut(ValidatorId(id)).height = Height(100));
+    (0..3000).for_each(|_| _ = absentee.after_ms(100));
+    (1..SIZE).for_each(|id| absentee.peers.get_mut(ValidatorId(id)).height = Height(100));
+
+    let (mut made, mut reached) = (std::collections::BTreeMap::new(), 0);
+    let mut falsified = vec![0; (256 << 20) / 256usize.div_ceil(5 * mib as usize)];
+    while reached < HEIGHTS && post.now_ms < 600_000 {
+        post.step(&mut absentee, |absentee, (peer, request)| {
+            let Query::Heights { from, .. } = request.query else { panic!("{request:?}") };
+            let make = || {
+                let answer = absentee.heights(from.0..=from.0, 7 * mib as usize);
+                falsified[..1 << 16].copy_from_slice(&answer[..1 << 16]);
+                [Bytes::from(answer), Bytes::from(falsified.clone())]
+            };
+            let [answer, lie] = made.entry(from).or_insert_with(make).clone();
+            let liars_delay_ms = if request.offset == 0 { 0 } else { 20_000 };
+            Some(if peer > liars { (ROUND_TRIP_MS, answer) } else { (liars_delay_ms, lie) })
+        });
+        while absentee.catch_up.take_height(Height(reached + 1)).is_some() {
+            reached += 1;
+            absentee.reach(reached);
+        }
+    }
+    post.now_ms / 1000
+}
+
+#[test]
+fn liars_that_hold_the_room_for_long_answers_lose_it() {
+    let seconds = seconds_for_long_heights(12, 49);
+    assert!(seconds <= 80, "{seconds} s, where it takes 40 with no liars");
+}
