@@ -23,12 +23,17 @@ Once the heap is warm it grows by small pages. The ledger and what is touched at
 
 In the second row the new code got more of its cores, and committed 27,500 a second where the old committed 15,400.
 
+Two more causes went with [H13](bug-H13-overload-collapses.md): standbys' copies, and a rate limit that grew with the overload. When execution is the limit, four simulated validators now hold 63 MB and not 86, where 68 are allowed.
+
 ## The test
-`the_heap_grows_by_small_pages_once_it_is_warm`, in `tidewater-node`.
+`the_heap_grows_by_small_pages_once_it_is_warm`, in `tidewater-node`, and `costs::a_long_overload_keeps_to_the_bound_on_memory`, in the simulator.
 
 ## What is left
-A long overload still passes the bound, by about 50 MB at 40 validators. Memory levels off there, since callers are slowed and refused, but the budgets add up to more than the bound allows for them.
-Smaller ones would turn honest bursts away. `costs::a_long_overload_keeps_to_the_bound_on_memory` is expected to fail: it reaches about 84 MB, where the simulator allows 68.
+A long overload of ordering still passes the bound. The third row was run again on a busier machine: 384 MB without the fix of H13, and 343 to 356 in three runs with it.
+One run counted allocations. At about 280 MB resident only 130 were in use: parcels took 35 to 50, and the queue was filling to its 32 MiB of weight. The other 150 are the program, the balances,
+and what the allocator keeps, since it is told [never to give memory back](a-warm-heap.md). Smaller budgets could save some 40 MB, which is not enough, and would turn honest bursts away. Giving memory back was not tried.
+
+`costs::a_long_overload_of_ordering_keeps_to_the_bound_on_memory` is expected to fail: it reaches about 81 MB, where the simulator allows 68.
 
 At 150 validators with 2 million accounts and full CPUs, [the independent check](../docs/checks.md) saw 606 MB where 404 are allowed, and a wait of 55 s among 49 liars.
 `check run -full` with 20 million accounts has not been run again.

@@ -52,7 +52,7 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 | E3 | [The independent check passed runs that broke promises](bug-E3-the-check-could-not-fail.md) | mended | none |
 | E4 | [Two fault tests reached their case only by luck](bug-E4-checkpoint-crash-by-luck.md) | mended | none |
 | E5 | [Two checks could fail by chance](bug-E5-tests-that-fail-by-chance.md) | mended | none |
-| H13 | [Beyond its capacity, a chain that is short of CPU commits less](bug-H13-overload-collapses.md) | **open** | none |
+| H13 | [Beyond its capacity, a chain that is short of CPU commits less](bug-H13-overload-collapses.md) | **partly mended** | while 4 MiB are under way, liars can add 16 rounds to the wait of a batch that they sit on; at 200,000 tx/s among 13, `smother` took p99 from 2.1 to 3.2 s, and at 40,000 nothing changed |
 | H17 | [Liars could stretch the fetching of a checkpoint, and of long heights](bug-H17-stretched-catching-up.md) | mended | with no liars, heights of 40 MiB took 440 s to fetch and not 244 (at the default limit of 16 MiB, no longer than before); one more long answer may be in memory |
 | H18 | [Liars' junk pushed committed history off the disk](bug-H18-junk-shortens-history.md) | mended | a full folder rewrites the segments that are mostly not heights, as an archive does, and so keeps more files |
 | H21 | [One liar keeps a reader of the log as far behind as its clock is slow](bug-H21-reader-with-a-slow-clock.md) | no bug | none |

@@ -29,7 +29,7 @@ These are the bugs that its pages report, and that `34ef07c` might have had too.
 | R8 | Slow holders of a parcel are always asked in the same order | [Mended](bug-slow-holders-in-one-order.md) |
 | R9 | A validator on an old disk signs twins, and serves no reads while it is convicted | [Mended](bug-R9-convicted-serves-no-reads.md) |
 | R10 | After a ragged start, a far primary stays for ever | **Not yet examined.** It was seen once, and cost only speed: rounds of 157 ms, and not 110. |
-| R11 | In overload the rate collapses, since standbys' copies feed themselves and the API takes the processor | [**Open**](bug-H13-overload-collapses.md), and so is [memory in overload](bug-D6-overload-memory.md) |
+| R11 | In overload the rate collapses, since standbys' copies feed themselves and the API takes the processor | [**Partly mended**](bug-H13-overload-collapses.md), and so is [memory in overload](bug-D6-overload-memory.md) |
 | R12 | After a restart, a validator carries batches that committed long ago | [Mended](bug-R12-old-batches-after-a-restart.md) |
 | R13 | A closed journal stays `journal_busy` while a child process starts | [Mended](bug-closed-journal-stays-busy.md) |
 | R14 | The example seller denies a payment | [Mended](bug-example-seller-denies-a-payment.md) |
