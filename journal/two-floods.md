@@ -32,3 +32,4 @@ Four had their limit lifted, and can fill a quarter of what 49 can. To make up f
 | And four carry it with no limit | 752 | 1,745 | 1,845 |
 
 The median rose 1.3 times. Those four did not also sit on honest batches, which [can now cost 16 rounds more](bug-H13-overload-collapses.md) on so busy a chain.
+In another pair of runs, at 40,000 tx/s with that venue and four liars that `smother`, that rule took p99 from 1.7 to 2.1 s.
