@@ -18,6 +18,7 @@ Every limit was for one peer, and none was for all together. A link held 2 MiB o
 ## The test
 `all_four_lanes_together_hold_one_large_message…` and `peers_that_read_nothing_have_only_a_total…`, in `tidewater-transport`.
 The same 49 liars, each with the one long message that it may now leave unfinished and with four answers unread, took the node from 180 MB to 276.
+The first attack, unchanged and on a busy machine, now left it at 180 MB, and its unread answers alone at 190.
 `memory::liars_on_every_link…`, in the lab's tests of processes, plays them against a real validator. Its twin at full size shows [a limit set on the process](../docs/operations.md#memory).
 
 ## What is left

@@ -1,6 +1,6 @@
 # H17: Liars could stretch the fetching of a checkpoint, and of long heights
 
-**State:** mended
+**State:** partly mended
 **Cost:** with no liars, heights of 40 MiB took 440 s to fetch and not 244 (at the default limit of 16 MiB, no longer than before); one more long answer may be in memory
 
 ## How it showed
@@ -26,3 +26,9 @@ In scripts of one validator among 150, with 49 liars that are neighbours:
 
 ## The test
 `finality/catch_up/tests/pace.rs`, in `tidewater-validator`, has each row, and `false_offers_cost_seconds`.
+
+## What is left
+While no `f + 1` peers offer the same checkpoint, [liars get a turn](which-checkpoint-to-fetch.md) with one that only they hold, and can take up to 30 s for each piece. That needs the honest
+to be split three ways, or some to be down, and it ends as soon as `f + 1` agree, which the next checkpoint brings about. `liars_get_no_long_turn…` is expected to fail.
+
+No fix was built. A lone honest holder is as slow as a liar need be, so a deadline for such a turn would also end honest downloads.

@@ -53,7 +53,7 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 | E4 | [Two fault tests reached their case only by luck](bug-E4-checkpoint-crash-by-luck.md) | mended | none |
 | E5 | [Two checks could fail by chance](bug-E5-tests-that-fail-by-chance.md) | mended | none |
 | H13 | [Beyond its capacity, a chain that is short of CPU commits less](bug-H13-overload-collapses.md) | **open** | none |
-| H17 | [Liars could stretch the fetching of a checkpoint, and of long heights](bug-H17-stretched-catching-up.md) | mended | with no liars, heights of 40 MiB took 440 s to fetch and not 244 (at the default limit of 16 MiB, no longer than before); one more long answer may be in memory |
+| H17 | [Liars could stretch the fetching of a checkpoint, and of long heights](bug-H17-stretched-catching-up.md) | **partly mended** | with no liars, heights of 40 MiB took 440 s to fetch and not 244 (at the default limit of 16 MiB, no longer than before); one more long answer may be in memory |
 | H18 | [Liars' junk pushed committed history off the disk](bug-H18-junk-shortens-history.md) | mended | a full folder rewrites the segments that are mostly not heights, as an archive does, and so keeps more files |
 | H21 | [One liar keeps a reader of the log as far behind as its clock is slow](bug-H21-reader-with-a-slow-clock.md) | no bug | none |
 | P12 | [Damage to the last write, with a loss of power, passed for an old disk](bug-P12-damaged-last-write.md) | mended | speed: each proposal waits for a second `fdatasync`, which took 0.9 ms beside the log's 1.7 on a busy virtual disk |

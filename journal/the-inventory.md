@@ -43,7 +43,7 @@ A review of `34ef07c` listed every fault that the documents and this journal the
 | H14 | Liars and a hostile venue fill heights with parcels | The memory is [mended](bug-D5-flooded-parcels.md). What it adds to others' waits is not yet examined. |
 | H15 | An amendment costs up to 300 times its weight | [Mended](bug-D2-amendment-flood.md), to at most seven times |
 | H16 | Liars can have honest leaders struck, for good | No bug by itself: nothing promises who leads. The waits are H5. |
-| H17 | Liars can stretch the fetching of a checkpoint | [Mended](bug-H17-stretched-catching-up.md) |
+| H17 | Liars can stretch the fetching of a checkpoint | [**Open**](bug-H17-stretched-catching-up.md), and partly mended |
 | H18 | An archive keeps liars' junk for ever | [Mended](bug-D11-archive-keeps-junk.md), and so is that junk [shortened others' history](bug-H18-junk-shortens-history.md) |
 | H19 | With its journal lost and the log pruned, a key is dead | [Mended](bug-A1-paid-twice.md) |
 | H20 | Gaps run out, a journal only grows, and an idle program signs an expired batch | [Mended](bug-A1-paid-twice.md): a gap can be closed, a journal thrown away, and a batch is no longer dated by the last height that its program saw. [The third has a test](attacking-numbered-ids.md#a-third-check). |

@@ -113,6 +113,18 @@ fn peers_that_finish_a_checkpoint_after_they_were_asked_for_it_are_asked_again()
     assert!(seconds <= 60 + 30, "{seconds} s");
 }
 
+/// The honest are split three ways, so the liars' offer has the most sponsors. One of them serves it, at the usual pace of one peer.
+#[test]
+#[should_panic(expected = "known issue H17")]
+fn liars_get_no_long_turn_while_the_honest_offer_different_checkpoints() {
+    let seconds = seconds_for_a_checkpoint(|peer, query, _| match (peer, query) {
+        (2..=49, Query::Piece { .. }) => Act::Lack,
+        (..=49, _) => Act::Serve(AT + 1000, ROUND_TRIP_MS),
+        _ => Act::Serve(AT + u64::from(peer % 3), ROUND_TRIP_MS),
+    });
+    assert!(seconds <= 60, "known issue H17: {seconds} s");
+}
+
 /// Every way of answering the survey, with every way of answering for the manifest, and for pieces. With no liars it takes 5 s.
 #[test]
 fn false_offers_cost_seconds() {
