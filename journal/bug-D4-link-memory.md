@@ -27,3 +27,6 @@ The first attack, unchanged and on a busy machine, now left it at 180 MB, and it
 
 One pool for all peers does not close the gap. An honest peer must always have room for one longest message, and nobody can tell it from a liar, so a pool under 49 such messages lets the liars
 shut honest peers out. The sum is 49 times the longest message, times the places where one can wait. To shrink it, answers must become streams of small messages, which is a new protocol between validators.
+
+Halving the longest message, to the size of the heaviest parcel, was tried and not kept. The tests of fetching passed, but it saves only about 150 MB. No change to the links alone can reach the target:
+with all their rows at zero, the sum is still over 1 GB. The rest is the ledger, and what the protocol lets each peer have held: twins, words, parked vertices and parcels.

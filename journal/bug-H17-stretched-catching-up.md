@@ -29,6 +29,6 @@ In scripts of one validator among 150, with 49 liars that are neighbours:
 
 ## What is left
 While no `f + 1` peers offer the same checkpoint, [liars get a turn](which-checkpoint-to-fetch.md) with one that only they hold, and can take up to 30 s for each piece. That needs the honest
-to be split three ways, or some to be down, and it ends as soon as `f + 1` agree, which the next checkpoint brings about. `liars_get_no_long_turn…` is expected to fail.
+to be split three ways, or some to be down, and it ends as soon as `f + 1` agree, which the next checkpoint brings about. `liars_get_no_long_turn…` takes 396 s, and is expected to fail.
 
 No fix was built. A lone honest holder is as slow as a liar need be, so a deadline for such a turn would also end honest downloads.
