@@ -43,13 +43,14 @@ fn a_hostile_venue_is_checked_and_not_timed() {
 
 #[test]
 fn a_run_in_which_nobody_was_pestered_does_not_pass() {
+    // The pest is a process with a clock of its own. It must find the validator dead, though the kill be late.
     let scenario = r#"
         validators = 1
-        pests = [{ at_s = 2, kind = "pages" }]
+        pests = [{ at_s = 12, kind = "pages" }]
         faults = [{ at_s = 1.5, action = "kill", validators = [0] }]
     "#;
     let bench = Bench::generated("standard", 1).with("scenario.toml", scenario);
     let report = report(&bench.command(&[]).output().unwrap());
-    assert!(report["passed"] == false && report["pests"]["pages"]["requests"] == 0);
+    assert!(report["passed"] == false && report["pests"]["pages"]["requests"] == 0, "{report}");
     assert!(list(&report["warnings"]).contains(&"the `pages` pests sent nothing".into()));
 }
