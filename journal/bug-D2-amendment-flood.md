@@ -13,7 +13,10 @@ execution's backlog is in weight.
 
 ## The fix
 A batch weighs 1,024 more each time that its amendments turn to another page, up to a parcel's weight. Skipping amendments that change nothing
-would not do, since a venue can as well switch a restriction on and off. The first attack now gives a median of 0.39 s. A trial of the same rule gave 0.41 s for the second.
+would not do, since a venue can as well switch a restriction on and off. The first attack now gives a median of 0.39 s.
+
+The second was run again on a real validator, with 20 million accounts, rounds of 110 ms and two hostile venues for 60 s. The median went from 0.29 s to 0.41 s, and the longest wait was 0.85 s.
+Its genesis had to name the `open_quota` of 1,000,000, which [is no longer the default](bug-D3-quota-memory.md).
 
 ## The test
 `amendments_weigh_about_as_much_as_the_pages_that_they_have_hashed_again`, in `crates/validator/src/parcels/tests.rs`.

@@ -12,5 +12,8 @@ Such a batch is live at its carrier and dead at the peers. They charged it to th
 ## The fix
 An expiry has the same grace, `late_copy`. Meanwhile the batch counts against its venue, like any other load.
 
+The first case on real processes was run again, with 16 validators on `world`. The other venue's twelve cycles took 657 to 917 ms, where they had taken 1.3 to 6.2 s.
+Beside the same flood with batches that last a minute, they took 639 to 990 ms.
+
 ## The test
 `expiring::batches_that_expire_on_the_way_delay_other_venues_no_more_than_any_flood`, which is the case above. The simulator's own tests, with its liars that waste and replay, pass with the new rule.

@@ -22,7 +22,7 @@ Once that was mended, two things remained. New reads still waited for the whole 
 3. Of a party's sockets, the one that has waited least is read first.
 
 With only the first, `check run -schedule stall -validators 4 -hold 70s -rate 1500 -seed 9915` had not drained four minutes after the stall, and was ended.
-With all three it drained in about 70 s, in both of two runs, and kept every promise.
+With all three it drained in about 70 s, in both of two runs, and kept every promise. So did the first case, with its stall of 100 s and seed 9914.
 
 Closing a connection whose bytes had waited 4 s drained it in 45 s. That was not kept: it also ends the requests in progress, so a caller whose one request costs over 4 s might never be answered.
 

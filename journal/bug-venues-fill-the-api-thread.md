@@ -26,6 +26,8 @@ These are an honest venue's medians on one real validator, over 8 s. The machine
 | Three send reads as fast as they are heard | 11 | 145 | 10 | 159 |
 | Strangers begin handshakes from 200 addresses | 0.9 and 204 | 159 and 366 | 1.5 | 125 |
 
+The lab's `pests` at 4 validators, with seed 9921, then met all of its aims, and p99 rose 1.14 times.
+
 ## The test
 In `crates/api/src/quota/tests.rs`: `three_venues_cannot_have_all_of_the_thread_that_serves_connections`, `busy_venues_divide_part_of_the_thread_and_one_that_needs_less_never_waits`,
 `a_task_is_charged_for_its_time_on_the_thread_and_the_next_job_waits_for_that` and `handshakes_from_ever_new_addresses_leave_most_of_the_thread_free`. They use a paused clock, and send no frames.
@@ -33,3 +35,4 @@ In `crates/api/src/quota/tests.rs`: `three_venues_cannot_have_all_of_the_thread_
 ## What is left
 A payment's wait stayed within 1.25 times the usual. A read's did not: it still takes some milliseconds.
 Handshakes and strangers are outside the 40%, under their own rates. The handshakes above took 38% of the thread, and no run combined two attacks.
+Beside many hostile venues an honest one's part is small. If it follows the log at that validator and so needs more, its submissions there wait too.
