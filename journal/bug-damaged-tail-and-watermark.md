@@ -17,4 +17,4 @@ A loss of power cannot cause that, and so cannot make everybody forget. The wate
 
 ## The test
 `damage_to_both_the_last_write_and_the_watermark_is_forgetting`, in `crates/store/tests/store`. Without the fix a synced block is cut, and the validator believes the rest.
-RERUN
+In 12 more of those runs all four forgot, and the override then restarted the chain.
