@@ -1,7 +1,7 @@
 # Validators that had yet to reach a height were taken to have pruned it
 
 **State:** mended
-**Cost:** none; a lookup whose `min_height` is not reached is now refused as `not_ready`
+**Cost:** the refusal of a lookup has a new field
 
 ## How it showed
 
@@ -15,7 +15,7 @@ Rust's `draft` and `conclude` also took it so when it was the answer to a read o
 
 ## The fix
 
-A validator that is behind says `not_ready` to a lookup, so the client goes on asking. Rust turns `not_held` into `used_before` only if it is the answer to a question about history.
+A validator that is behind adds `"behind": true` to its refusal of a lookup, so the client goes on asking. A first fix said `not_ready`, and `.ci/api` rightly refused a 503 for a height that the caller chose. Rust turns `not_held` into `used_before` only if it is the answer to a question about history.
 
 ## The test
 

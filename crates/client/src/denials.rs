@@ -22,7 +22,7 @@ impl Denials {
     pub fn note(&mut self, id: ValidatorId, fault: &Fault) {
         let Fault::Refused(refusal) = fault else { return };
         match refusal.code {
-            Code::NotHeld => _ = self.lacking.insert(id),
+            Code::NotHeld if !refusal.behind => _ = self.lacking.insert(id),
             Code::CredentialRequired | Code::BadCredential => {
                 self.forbidding.insert(id);
                 self.reason = Some(refusal.clone());

@@ -353,6 +353,6 @@ def test_a_false_record_is_refused_before_much_of_it_is_read() -> None:
     read_certified(reader, genesis), reader.sized()
     least = wire.sized(bytes(36) + b"\1\5" + bytes(64))  # A batch of one `noop`.
     with pytest.raises(InvalidError, match="weighs more than a height can"):
-        Record.verify(genesis, reader.since(0) + wire.listed([least] * 30_000))
+        Record.verify(genesis, reader.since(0) + wire.listed([least] * 30_000), lazily=True)
     with pytest.raises(InvalidError, match="results are too long"):
-        Record.verify(genesis, true + bytes(8 * len(true)))
+        Record.verify(genesis, true + bytes(8 * len(true)), lazily=True)

@@ -56,12 +56,15 @@ pub struct ApiError {
     pub code: Code,
     /// What happened, and what to do about it.
     pub message: String,
+    /// Set when a lookup is `not_held` because its `min_height` is still to come, and not for a pruned height.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub behind: bool,
 }
 
 impl ApiError {
     /// A refusal.
     pub fn new(code: Code, message: impl ToString) -> Self {
-        Self { code, message: message.to_string() }
+        Self { code, message: message.to_string(), behind: false }
     }
 
     /// The refusal of a request whose batch at `index` can never commit.

@@ -41,7 +41,11 @@ class Record:
 
     @classmethod
     def verify(cls, genesis: Genesis, encoded: bytes, lazily: bool = False) -> Self:
-        """The header vouches for the transactions, so `lazily` leaves them unread until they are wanted."""
+        """`lazily` is for what a validator sends, and bounds the work that it can cause.
+
+        It leaves the transactions unread until they are wanted, since the header vouches for them.
+        And it gives up on a record that is larger than any height can be.
+        """
         reader = wire.Reader(encoded)
         header = read_certified(reader, genesis)
         require(wire.digest("resume", reader.sized()) == header.resume, "a record has a false resume point")
@@ -50,11 +54,11 @@ class Record:
         for _ in range(reader.unsigned()):
             batches.append(batch := Batch.from_terms(reader.sized()))
             weight += len(batch.encoded) + SIGNATURE_WEIGHT * (1 + len(batch.cosigners))
-            require(weight <= genesis.height_weight, "a record weighs more than a height can")
+            require(not lazily or weight <= genesis.height_weight, "a record weighs more than a height can")
         order = b"".join(batch.digest + b"".join(batch.signatures.values()) for batch in batches)
         require(wire.digest("order", order) == header.order, "a record's batches are not its header's")
 
-        require(len(encoded) <= MAX_GROWTH * reader.offset, "a record's results are too long")
+        require(not lazily or len(encoded) <= MAX_GROWTH * reader.offset, "a record's results are too long")
         results = reader.listed(lambda: read_result(reader), len(batches))
         reader.finish()
         require(_root([leaf for _, leaf in results]) == header.results, "a record has false results")
