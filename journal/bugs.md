@@ -70,7 +70,7 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 |  | [`tidewater nonce` seemed to say that a paid id was unused](bug-an-id-taken-for-a-nonce.md) | mended | none |
 |  | [Python called a trade `id_reused`, and then gave another trade's receipt for it](bug-another-trade-passes-for-ours.md) | mended | none |
 |  | [`used_before` was said while an archive's receipt was on its way](bug-archive-answers-too-late.md) | mended | `used_before` takes up to 5 s longer in Rust if some validator is silent |
-|  | [Validators that had yet to reach a height were taken to have pruned it](bug-behind-is-taken-for-pruned.md) | mended | none; a lookup whose `min_height` is not reached is now refused as `not_ready` |
+|  | [Validators that had yet to reach a height were taken to have pruned it](bug-behind-is-taken-for-pruned.md) | mended | the refusal of a lookup has a new field |
 |  | [Liars that claimed every height stopped the heights for ever](bug-boasts-stop-the-parcels.md) | mended | none |
 |  | [A clock that was put right kept its validator silent for 30 s](bug-clock-put-right.md) | mended | none |
 |  | [A journal that had been closed stayed `journal_busy` while another thread started a child process](bug-closed-journal-stays-busy.md) | mended | none |
