@@ -19,4 +19,4 @@ A validator that is behind adds `"behind": true` to its refusal of a lookup, so 
 
 ## The test
 
-`validators_that_have_yet_to_reach_a_height_are_not_taken_to_have_pruned_it` in `crates/node/tests/api/paying_once.rs`. It fails without the fix.
+`validators_that_have_yet_to_reach_a_height_are_not_taken_to_have_pruned_it` in `crates/node/tests/api/paying_once.rs`. Python's is `test_validators_that_are_behind…` in `test_ids.py`. Both fail without the fix.

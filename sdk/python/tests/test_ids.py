@@ -251,6 +251,25 @@ async def test_all_of_150_validators_are_asked_for_a_pruned_receipt_within_the_u
     assert sorted(asked) == list(range(150))
 
 
+async def test_validators_that_are_behind_are_not_taken_to_have_pruned_a_receipt(
+    network: Network, tmp_path: Path
+) -> None:
+    async with Client(network.genesis) as client:
+        with Venue(client, network.keys[0], tmp_path / "journal") as venue:
+            [receipt] = await venue.settle(1, [PAYMENT])
+    refused = set[str]()
+
+    def doctor(request: Request) -> bytes | tuple[int, bytes]:
+        if "/nonces/" in request.path and request.api not in refused:
+            refused.add(request.api)
+            return 404, b'{"code":"not_held","message":"not yet","behind":true}'
+        return request.forward()
+
+    with intercepted(network, doctor) as genesis:
+        async with Client(Genesis.load(genesis)) as client:
+            assert await client.receipt_if_held(0, nonces_of(1).start) == receipt
+
+
 async def test_a_draft_that_finds_its_id_taken_does_not_leave_it_unfinished(
     network: Network, tmp_path: Path
 ) -> None:
