@@ -28,7 +28,7 @@ Lockstep does not make the growing wait needless. Without it, on two seeds at 64
 ## What is left
 **The first case is not mended.** On an idle machine its longest cycle [took 5.4 to 10.5 s](what-the-fixes-cost.md), and 5.3 to 8.2 s before. [The independent check](../docs/checks.md) saw 11.0 s under a mix of liars, with the CPUs full.
 
-At 31 validators, over 12 seeds, `smother` took at most 2.4 s. `split` took at most 3.5 s on eleven, and 7.4 s on seed 1.
+At 31 validators we ran 12 seeds twice, before and after other fixes had shifted them. `smother` took at most 2.4 s. `split` took at most 3.5 s in 23 runs, and 7.4 s in one, which was not traced.
 
 ```sh
 tidewater-lab measure split smother --validators 31 --scaled --rate 300 --seconds 12 --fault-at-s 3 --seeds 0..12
@@ -37,3 +37,6 @@ tidewater-lab measure split smother --validators 31 --scaled --rate 300 --second
 Six seconds is not a bound. Once liars have left the scheduled slots undecided, the stall goes on for as long as every third leader of the rotation is a liar. A third of the validators, picked at random, lead three such turns about once in 27 times.
 A cycle then waited 14 s or more at 31 validators. `liars_that_happen_to_lead_three_turns_keep_no_cycle_waiting_for_long` is expected to fail.
 The pause cannot stay short meanwhile, since a validator cannot tell a lying leader from an honest one whose votes the liars delay.
+
+Two seeds of a sweep at `84c5047` passed the simulator's bound in these ways. With 31 validators, seed 310155 and `--rigour stalls`, the liars of `cordon` led three turns by chance. With 30, seed 311386 and `--rigour cargo`,
+the whole leader set of three signed twins, and a batch waited over 2.1 s on a quick network.

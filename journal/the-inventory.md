@@ -31,11 +31,11 @@ A review of `34ef07c` listed every fault that the documents and this journal the
 | H2 | So does `pests` with several threads | [Mended](bug-D6-overload-memory.md) |
 | H3 | 800 MB under 49 liars is not shown | [**Open**](bug-D4-link-memory.md), and partly mended: it was false |
 | H4 | Liars can perhaps halt the chain | They could. [Two](bug-B4-halt-after-an-absence.md) [ways](bug-B6-lost-parcel-halts.md) are mended, but for silent liars beside a lost disk, and so is [one that a fix had caused](attacking-lockstep.md). A stall of minutes is [**open**](bug-B3-liars-lead-every-third-round.md). |
-| H5 | Some liars make a cycle wait for over 5 s | [**Open**](bug-C5-waits-over-six-seconds.md), and partly mended. In the simulator `seesaw` now gives under 4 s at 100 validators, and `unseat` 2.6 s at 31. `split` and `smother` are not yet examined. |
+| H5 | Some liars make a cycle wait for over 5 s | [**Open**](bug-C5-waits-over-six-seconds.md), and partly mended. In the simulator `seesaw` now gives under 4 s at 100 validators, and `unseat` 2.6 s at 31. `split` and `smother` took 2.6 and 2.1 s on one seed at 100. At 31, in 24 runs of each, `smother` kept under 2.5 s and `split` once took 7.4 s. |
 | H6 | With more than `f` convicts and lost disks, a stall is permanent | [Mended](bug-B7-stall-outlasts-its-cause.md) |
 | H7 | Rounds slow down exponentially while nothing is certified | [Mended](bug-B4-halt-after-an-absence.md): the pause is even for a whole rotation, and doubles only then |
-| H8 | Seed 181 at 17 validators waited too long | It passes, but a seed is no longer the same run, and its cause was never found. [Newer seeds](bug-C4-slow-seeds.md) are mended. |
-| H9 | So did eight more seeds | [One cause is mended](bug-slow-holders-in-one-order.md). Seven pass, one at 96% of its bound. The one at 150 validators is not yet examined. |
+| H8 | Seed 181 at 17 validators waited too long | It passes, and so do the next 39, one at 98% of its bound. Its cause was never found: it failed on a draft that was not kept, and a seed is no longer the same run. [Newer seeds](bug-C4-slow-seeds.md) are mended. |
+| H9 | So did eight more seeds | [One cause is mended](bug-slow-holders-in-one-order.md). All eight pass, one at 96% of its bound. But they are no longer the same runs. |
 | H10 | Catching up can go on for ever at 150 | [Mended](bug-B8-catching-up.md). It is [mended too](bug-hidden-vertices-outrun-a-return.md) for a busy validator from which liars hide large vertices. |
 | H11 | No reads after a restart in a stall, or when short of CPU | In a stall it is no bug: the validator cannot know the present. Short of CPU it is [mended](bug-B8-catching-up.md), if it can keep up at all. |
 | H12 | `besieged` at 150 filled one machine, and did not finish | Not yet examined |
