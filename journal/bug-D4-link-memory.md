@@ -18,6 +18,7 @@ Every limit was for one peer, and none was for all together. A link held 2 MiB o
 ## The test
 `all_four_lanes_together_hold_one_large_message…` and `peers_that_read_nothing_have_only_a_total…`, in `tidewater-transport`.
 The same 49 liars, each with the one long message that it may now leave unfinished and with four answers unread, took the node from 180 MB to 276.
+The first attack, unchanged and on a busy machine, now left it at 180 MB, and its unread answers alone at 190.
 `memory::liars_on_every_link…`, in the lab's tests of processes, plays them against a real validator. Its twin at full size shows [a limit set on the process](../docs/operations.md#memory).
 
 ## What is left
@@ -26,3 +27,6 @@ The same 49 liars, each with the one long message that it may now leave unfinish
 
 One pool for all peers does not close the gap. An honest peer must always have room for one longest message, and nobody can tell it from a liar, so a pool under 49 such messages lets the liars
 shut honest peers out. The sum is 49 times the longest message, times the places where one can wait. To shrink it, answers must become streams of small messages, which is a new protocol between validators.
+
+Halving the longest message, to the size of the heaviest parcel, was tried and not kept. The tests of fetching passed, but it saves only about 150 MB. No change to the links alone can reach the target:
+with all their rows at zero, the sum is still over 1 GB. The rest is the ledger, and what the protocol lets each peer have held: twins, words, parked vertices and parcels.
