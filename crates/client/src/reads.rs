@@ -1,10 +1,14 @@
 //! Verified reads of the state: as it is now, or as it was at some height above a floor.
 
+use std::mem::take;
+use std::sync::Mutex;
+use std::time::Duration;
+
 use tidewater_types::api::{AccountRead, Lookup, NonceRead};
 use tidewater_types::{Account, AccountId, Height, HeightRecord, Nonce, UsedNonces, VenueId};
 
 use crate::keepers::Kept;
-use crate::{Client, Error, LogStart, Proved};
+use crate::{Client, Error, Fault, LogStart, Proved, Remote};
 
 /// Reads that may be of any height from a floor upwards. See [`Client::at_least`].
 #[derive(Clone, Copy)]
@@ -56,8 +60,20 @@ impl Client {
     /// Asking many at once gets past liars soonest. But on a narrow link their copies of a large
     /// height slow each other so that none arrives, and then only one at a time will do.
     pub(crate) async fn record(&self, height: Height) -> Result<HeightRecord, Error> {
-        match self.ask(Height(0), |remote| async move { remote.record(height).await }).await {
+        let senders = &Mutex::new(Vec::new());
+        let fetch = |remote: Remote| async move {
+            let mut heights = remote.span(height, 1, Duration::from_secs(1)).await?;
+            senders.lock().expect("no panic under the lock").push(remote);
+            heights.next().await?.ok_or(Fault::TimedOut)
+        };
+        match self.ask(Height(0), fetch).await {
             Err(Error::Unanswered { .. }) => self.log(LogStart::Height(height)).next().await,
+            // One that had begun to send it may be an archive. Only one is tried, since liars can stall.
+            Err(Error::NotHeld) => {
+                let senders = take(&mut *senders.lock().expect("no panic under the lock"));
+                let drawn = senders.into_iter().min_by_key(|_| rand::random::<u64>());
+                fetch(drawn.ok_or(Error::NotHeld)?).await.map_err(|_| Error::NotHeld)
+            }
             answer => answer,
         }
     }

@@ -6,6 +6,7 @@ import time
 from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
 from pathlib import Path
+from types import SimpleNamespace
 from urllib.parse import parse_qs
 
 import pytest
@@ -37,7 +38,7 @@ from tidewater import (
 from tidewater.batch import CYCLE_NONCES
 from tidewater.cycle import Cycle, Piece
 from tidewater.log import Record
-from tidewater.validators import BusyError, RefusedError
+from tidewater.validators import BusyError, RefusedError, Validators
 
 pytestmark = pytest.mark.anyio
 PAYMENT = Settle({0: -1, 1: 1})
@@ -394,3 +395,30 @@ async def test_history_is_read_over_a_link_that_can_carry_only_one_copy_in_time(
     async with Client(network.genesis, patience_s=20) as client:
         monkeypatch.setattr(client, "_ask", ask)
         assert await client.receipt_if_held(0, 0) is not None
+
+
+@pytest.mark.parametrize("first", ["stalls", "has pruned"])
+async def test_some_honest_validator_gets_a_narrow_link_to_itself_though_the_nearest(
+    network: Network, monkeypatch: pytest.MonkeyPatch, first: str
+) -> None:
+    """Of seven validators the nearest lies, or else only the two farthest are archives."""
+    apis, running = [*network.genesis.apis, *network.genesis.apis[:3]], list[int]()
+    monkeypatch.setattr(network.genesis, "apis", apis)
+    monkeypatch.setattr(network.genesis, "max_faulty", 2)
+    monkeypatch.setattr("tidewater.validators.pause_s", lambda _faults: 0)
+
+    async def ask(validator: int, _time_limit_s: float) -> str:
+        if first == "has pruned" and validator < 5:
+            raise RefusedError(404, '{"code":"not_held"}')
+        running.append(validator)
+        await asyncio.sleep(0.02)
+        is_alone = running == [validator]
+        await asyncio.sleep(0.02)
+        running.remove(validator)
+        if validator == 0 or not is_alone:
+            raise TimeoutError
+        return "its height"
+
+    validators = Validators(network.genesis, patience_s=20)
+    monkeypatch.setattr(validators, "order", lambda: SimpleNamespace(validators=list(range(7))))
+    assert await validators.held_answer("a height", ask) is not None

@@ -63,6 +63,8 @@ pub enum Manner {
     Rummages(Duration),
     /// Serves one height of the log over a link that all such responses share. Alone it takes 3 s.
     Narrow,
+    /// Serves a request for the log only if no other follows it within a second. It counts them here.
+    Crowded(usize),
     /// Answers a lookup for which it has no receipt as one does that is far behind the caller.
     Behind,
 }
@@ -323,6 +325,18 @@ async fn behave(
                 }
             });
             Response::from_parts(head, Body::from_stream(pieces))
+        }
+        (Manner::Crowded(earlier), "/v1/log") => {
+            *shared.lock().unwrap() = Manner::Crowded(earlier + 1);
+            let (head, body) = next.run(request).await.into_parts();
+            let when_alone = async move {
+                tokio::time::sleep(Duration::from_secs(1)).await;
+                if *shared.lock().unwrap() != Manner::Crowded(earlier + 1) {
+                    std::future::pending::<()>().await;
+                }
+                to_bytes(body, usize::MAX).await
+            };
+            Response::from_parts(head, Body::from_stream(stream::once(when_alone)))
         }
         (Manner::Behind, path) if path.contains("/nonces/") => {
             *request.uri_mut() = format!("{path}?min_height=1000000000").parse().unwrap();

@@ -408,6 +408,15 @@ async fn another_signings_batch_is_found_in_a_height_that_takes_seconds_to_fetch
 }
 
 #[tokio::test]
+async fn an_archives_height_is_fetched_alone_if_its_copies_have_crowded_each_other() {
+    let network = Network::start().await;
+    let paid = Machine::start(&network, "first").await.pay(1, payment(1)).await;
+    network.set_manner(0, Manner::Crowded(0));
+    (1..VALIDATORS).for_each(|validator| network.set_manner(validator, Manner::Pruned));
+    assert_eq!(Machine::start(&network, "other").await.pay(1, payment(1)).await, paid);
+}
+
+#[tokio::test]
 async fn validators_that_have_yet_to_reach_a_height_are_not_taken_to_have_pruned_it() {
     let network = Network::start_with(|config| config.timers = [("api_read_ms", 500)].into()).await;
     let machine = Machine::start(&network, "first").await;
