@@ -30,7 +30,7 @@ A review of `34ef07c` listed every fault that the documents and this journal the
 | H1 | A pause at 150 validators passes the bound on memory | [Mended](bug-B8-catching-up.md). One run at 150 has since passed, with 585 MB. |
 | H2 | So does `pests` with several threads | [Mended](bug-D6-overload-memory.md) |
 | H3 | 800 MB under 49 liars is not shown | [**Open**](bug-D4-link-memory.md), and partly mended: it was false |
-| H4 | Liars can perhaps halt the chain | They could. [Two](bug-B4-halt-after-an-absence.md) [ways](bug-B6-lost-parcel-halts.md) are mended, and so is [one that a fix had caused](attacking-lockstep.md). A stall of minutes is [**open**](bug-B3-liars-lead-every-third-round.md). |
+| H4 | Liars can perhaps halt the chain | They could. [Two](bug-B4-halt-after-an-absence.md) [ways](bug-B6-lost-parcel-halts.md) are mended, but for silent liars beside a lost disk, and so is [one that a fix had caused](attacking-lockstep.md). A stall of minutes is [**open**](bug-B3-liars-lead-every-third-round.md). |
 | H5 | Some liars make a cycle wait for over 5 s | [**Open**](bug-C5-waits-over-six-seconds.md), and partly mended. In the simulator `seesaw` now gives under 4 s at 100 validators, and `unseat` 2.6 s at 31. `split` and `smother` are not yet examined. |
 | H6 | With more than `f` convicts and lost disks, a stall is permanent | [Mended](bug-B7-stall-outlasts-its-cause.md) |
 | H7 | Rounds slow down exponentially while nothing is certified | [Mended](bug-B4-halt-after-an-absence.md): the pause is even for a whole rotation, and doubles only then |
@@ -43,8 +43,8 @@ A review of `34ef07c` listed every fault that the documents and this journal the
 | H14 | Liars and a hostile venue fill heights with parcels | The memory is [mended](bug-D5-flooded-parcels.md). What it adds to others' waits is not yet examined. |
 | H15 | An amendment costs up to 300 times its weight | [Mended](bug-D2-amendment-flood.md), to at most seven times |
 | H16 | Liars can have honest leaders struck, for good | No bug by itself: nothing promises who leads. The waits are H5. |
-| H17 | Liars can stretch the fetching of a checkpoint | Not yet examined. A stalled chain [no longer waits](bug-B8-catching-up.md) behind one. |
-| H18 | An archive keeps liars' junk for ever | [Mended](bug-D11-archive-keeps-junk.md). That junk can shorten others' history is not yet examined. |
+| H17 | Liars can stretch the fetching of a checkpoint | [Mended](bug-H17-stretched-catching-up.md) |
+| H18 | An archive keeps liars' junk for ever | [Mended](bug-D11-archive-keeps-junk.md), and so is that junk [shortened others' history](bug-H18-junk-shortens-history.md) |
 | H19 | With its journal lost and the log pruned, a key is dead | [Mended](bug-A1-paid-twice.md) |
 | H20 | Gaps run out, a journal only grows, and an idle program signs an expired batch | [Mended](bug-A1-paid-twice.md): a gap can be closed, a journal thrown away, and a batch is no longer dated by the last height that its program saw. [The third has a test](attacking-numbered-ids.md#a-third-check). |
 | H21 | One liar keeps a reader with a slow clock a minute behind | [No bug](bug-H21-reader-with-a-slow-clock.md): the lag is at most its clock's error and 3 s |
