@@ -17,6 +17,7 @@ import trustme
 from network import PROGRAM
 
 from tidewater import Client, Genesis, Key, NotAdmittedError, Settle, UnansweredError, Venue, link
+from tidewater.credential import Identity
 
 LEDGER = 'venues = 1\nassets = ["USD"]\naccounts = [{ count = 2, asset = 0, venue = 0, balance = 100 }]\n'
 AUTHORITY = trustme.CA()
@@ -90,6 +91,19 @@ def test_a_venue_settles_and_its_read_key_reads_and_a_stranger_is_told_what_it_l
 @pytest.mark.parametrize("ahead_s", [-3600, 3600])
 def test_a_wrong_clock_is_no_bar(chain: Path, monkeypatch: pytest.MonkeyPatch, ahead_s: int) -> None:
     monkeypatch.setattr(link, "_now_ms", lambda: int(1000 * (time.time() + ahead_s)))
+    asyncio.run(balance(Genesis.load(chain / "genesis.toml"), Key.load(chain / "reader.key")))
+
+
+def test_credentials_that_are_stale_twice_running_do_not_mean_a_bad_key(
+    chain: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    """A validator whose clock has been set back takes only one time, for which requests race."""
+    credential, losses = Identity.credential, iter(range(20))
+
+    def late(identity: Identity, validator: int, signed_at_ms: int) -> str:
+        return credential(identity, validator, signed_at_ms if next(losses, None) is None else 1)
+
+    monkeypatch.setattr(Identity, "credential", late)
     asyncio.run(balance(Genesis.load(chain / "genesis.toml"), Key.load(chain / "reader.key")))
 
 
