@@ -90,7 +90,7 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 |  | [Liars that served one height at a time kept an archive behind for ever](bug-liars-keep-an-archive-behind.md) | mended | none |
 |  | [A power cut on Btrfs could pass for a restored backup](bug-lost-time-of-birth.md) | mended | a copy whose time of birth is over ten years from the original's passes for an image |
 |  | [A test of memory counted another test's backtrace](bug-memory-test-counts-a-backtrace.md) | mended | none |
-|  | [Over a narrow link, one liar or a second archive kept a height from a venue at every try](bug-no-honest-validator-has-the-link.md) | mended | `used_before` takes up to 6 s longer if a validator begins to send the height and stalls, or in Python if two are silent |
+|  | [Over a narrow link, one liar or a second archive kept a height from a venue at every try](bug-no-honest-validator-has-the-link.md) | mended | `used_before` takes up to 6 s longer if one validator gives the receipt and others stall over its height |
 |  | [One near liar kept a venue from hearing `too_many_runs`](bug-old-leaf-hides-a-full-one.md) | mended | `f + 1` reads every 8 s while a cycle is being dropped |
 |  | [One liar could keep a venue with a slow clock from settling](bug-old-proof-of-expiry.md) | mended | one read of `f + 1` validators before a batch is signed again |
 |  | [One hostile counterparty could stop the example venue's whole day](bug-one-deal-stops-the-example.md) | mended | none |

@@ -38,7 +38,7 @@ from tidewater import (
 from tidewater.batch import CYCLE_NONCES
 from tidewater.cycle import Cycle, Piece
 from tidewater.log import Record
-from tidewater.validators import BusyError, RefusedError, Validators
+from tidewater.validators import BusyError, RefusedError
 
 pytestmark = pytest.mark.anyio
 PAYMENT = Settle({0: -1, 1: 1})
@@ -402,12 +402,12 @@ async def test_some_honest_validator_gets_a_narrow_link_to_itself_though_the_nea
     network: Network, monkeypatch: pytest.MonkeyPatch, first: str
 ) -> None:
     """Of seven validators the nearest lies, or else only the two farthest are archives."""
-    apis, running = [*network.genesis.apis, *network.genesis.apis[:3]], list[int]()
-    monkeypatch.setattr(network.genesis, "apis", apis)
-    monkeypatch.setattr(network.genesis, "max_faulty", 2)
+    genesis, running = network.genesis, list[int]()
+    genesis.apis, genesis.validators = genesis.apis[:1] * 7, genesis.validators[:1] * 7
+    genesis.max_faulty, genesis.quorum = 2, 5
     monkeypatch.setattr("tidewater.validators.pause_s", lambda _faults: 0)
 
-    async def ask(validator: int, _time_limit_s: float) -> str:
+    async def page(_height: int, _limit: int, validator: int, _time_limit_s: float) -> list[str]:
         if first == "has pruned" and validator < 5:
             raise RefusedError(404, '{"code":"not_held"}')
         running.append(validator)
@@ -417,8 +417,9 @@ async def test_some_honest_validator_gets_a_narrow_link_to_itself_though_the_nea
         running.remove(validator)
         if validator == 0 or not is_alone:
             raise TimeoutError
-        return "its height"
+        return ["its height"]
 
-    validators = Validators(network.genesis, patience_s=20)
-    monkeypatch.setattr(validators, "order", lambda: SimpleNamespace(validators=list(range(7))))
-    assert await validators.held_answer("a height", ask) is not None
+    async with Client(genesis, patience_s=20) as client:
+        monkeypatch.setattr(client, "_page", page)
+        monkeypatch.setattr(client._validators, "order", lambda: SimpleNamespace(validators=list(range(7))))
+        assert await client.record_if_held(1) is not None

@@ -212,7 +212,8 @@ class Client:
 
     async def record_if_held(self, height: int) -> Record | None:
         """A height that has been reached, such as a receipt's, or None if it has been pruned likewise."""
-        page = await self._validators.held_answer(f"height {height}", partial(self._page, height, 1))
+        ask = partial(self._page, height, 1)
+        page = await self._validators.held_answer(f"height {height}", ask, may_be_large=True)
         return page[0] if page else None
 
     async def log(self, *, after: int = 0, until: int | None = None) -> AsyncIterator[Record]:
