@@ -131,3 +131,34 @@ A third person attacked the second's mends, the search of history, and the examp
 
 **Seen and left.** An archive that needs over 5 s after `n − f` have said `not_held` is passed over, and the id must be repeated.
 The example venue skips half hours with no trades, so a quiet venue that copies it makes several gaps a day, and must close them sooner than in 11 years.
+
+## A fourth check
+
+A fourth person attacked the third's mends, the refusal of drafts while the chain's time is stuck, the clients' new transports, and exports.
+**Again no id was paid twice, and no "never" or receipt was false.** But a venue could be stuck, and was told one false thing.
+
+| Kind | Fault |
+| --- | --- |
+| Stuck, and a final answer too soon | [Over a narrow link, one liar or a second archive kept a height from a venue at every try](bug-no-honest-validator-has-the-link.md) |
+| A false error | [Python said that its key was refused, when the validators' clocks had only been set back](bug-stale-credential-taken-for-a-bad-key.md) |
+
+**Played,** on real validators. "The machines" are the six of `check/attacks/test_many_machines.py`, with its wrong clocks and lost journals, and with new seeds. The scripts were not kept.
+
+| Attack | Result |
+| --- | --- |
+| The machines, six runs on four validators that are killed, paused and cut off. In five the validators' clocks also leap by up to an hour, are set back, or are fast at a start. In four every venue's link breaks, stalls and dribbles, and a fifth of what the nearest validator sends is flipped, cut or replayed. | Each id was paid once, and the log bore out all 6,074 final answers. One of those runs had first shown the second fault above. |
+| The machines, twice, through four chains of one validator, each exported from the last. 40 cycles were left half paid at an export, ordered and not. | No batch was paid twice, and each cycle was finished or withdrawn. Of 4,558 answers none was false, and each `used_before` was of an id that an earlier chain had used. |
+| The chain's time is stuck an hour ahead, and a cosigner holds a whole draft | It did not commit in the 8 s that it was sent for. The drafter withdrew, both were told "never", and cycles went on. |
+| Two cycles of 2^20 transactions over TLS, each paid in one language and repeated in the other with no journal; 390 cycles at once; 3,000 batches in one call | The same receipts, and the right balance. |
+
+**Only reasoned**
+
+| Attack | Why it fails |
+| --- | --- |
+| A liar shifts the border between a batch and its signatures, now that Python reads no transactions | The digest covers the terms, which say how many signatures follow. |
+| A venue makes a true height that Python's bounds refuse | Python counts less weight than the chain does, and the bound on results is Rust's. |
+| An overdue draft spoils the parcels that carry other venues' cycles | A carrier gives it up before its peers refuse it. Where they differ, a standby carries the cycle, as it does past a liar. |
+| An honest validator's many short replies use up the client's allowance for what is not a body | That slows or ends one response. The answers so far are kept, and only the rest is asked for again. |
+
+**Seen and left.** Beside a hostile venue that fills a height, each liar can still make Python parse false results four times as long as that height's batches. That was not run.
+On a narrow link, Rust gives each near liar that stalls up to 14 s before it reaches an honest validator. While a validator's clock is behind a busy venue's credentials, nearly each of Python's requests is sent twice or more.
