@@ -18,7 +18,7 @@ so an attacker could choose whom to corrupt years ahead.
   With the shuffles no number was proved, and the longest stretch that was found was 198 rounds at 150.
 - **Its order is drawn** from the digest of the first anchor, and again every 1,024 rounds. Liars that are chosen before a draw lead `k` turns in a row at one place in `3ᵏ`.
 
-The first case now keeps a batch waiting for 3.6 s.
+The liars of the first case, who were chosen before the draw, now keep a batch waiting for 3.6 s.
 
 What we weighed and left:
 - *A draw at every height* changes who leads rounds that are already played, and gives a lying leader a thousand times as many tries.
@@ -48,7 +48,7 @@ These were prototypes, on one seed of the simulator with `--scaled` limits. Each
 
 ## What is left
 An attacker that can corrupt validators of its choice within two minutes of a draw still stalls the chain, for three rounds of 2.9 s for each liar. It then resumes.
-In the simulator a cycle waited 56 to 78 s at 31 validators, and 166 s at 64. By arithmetic it is about seven minutes at 150. `liars_that_are_chosen_after_the_draw_keep_no_cycle_waiting_for_long` is expected to fail.
+In the simulator a cycle waited 56 to 78 s at 31 validators, 166 s at 64, and 276 s at 100. By arithmetic it is about seven minutes at 150. `liars_that_are_chosen_after_the_draw_keep_no_cycle_waiting_for_long` is expected to fail.
 
 Liars that are both primaries need corrupt nobody more. They know the order for two minutes, and choose when to strike. By arithmetic, at 150 the best place in one draw gives
 about four turns, or 20 s, and the best in an hour about seven, or 45 s. A lying leader whose anchor makes a draw can also try digests, and gets one more turn for each threefold of its work. A million tries give about 12 turns, which is 85 s. No liar does that yet.
