@@ -6,6 +6,7 @@ import time
 from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
 from pathlib import Path
+from types import SimpleNamespace
 from urllib.parse import parse_qs
 
 import pytest
@@ -413,3 +414,31 @@ async def test_history_is_read_over_a_link_that_can_carry_only_one_copy_in_time(
     async with Client(network.genesis, patience_s=20) as client:
         monkeypatch.setattr(client, "_ask", ask)
         assert await client.receipt_if_held(0, 0) is not None
+
+
+@pytest.mark.parametrize("first", ["stalls", "has pruned"])
+async def test_some_honest_validator_gets_a_narrow_link_to_itself_though_the_nearest(
+    network: Network, monkeypatch: pytest.MonkeyPatch, first: str
+) -> None:
+    """Of seven validators the nearest lies, or else only the two farthest are archives."""
+    genesis, running = network.genesis, list[int]()
+    genesis.apis, genesis.validators = genesis.apis[:1] * 7, genesis.validators[:1] * 7
+    genesis.max_faulty, genesis.quorum = 2, 5
+    monkeypatch.setattr("tidewater.validators.pause_s", lambda _faults: 0)
+
+    async def page(_height: int, _limit: int, validator: int, _time_limit_s: float) -> list[str]:
+        if first == "has pruned" and validator < 5:
+            raise RefusedError(404, '{"code":"not_held"}')
+        running.append(validator)
+        await asyncio.sleep(0.02)
+        is_alone = running == [validator]
+        await asyncio.sleep(0.02)
+        running.remove(validator)
+        if validator == 0 or not is_alone:
+            raise TimeoutError
+        return ["its height"]
+
+    async with Client(genesis, patience_s=20) as client:
+        monkeypatch.setattr(client, "_page", page)
+        monkeypatch.setattr(client._validators, "order", lambda: SimpleNamespace(validators=list(range(7))))
+        assert await client.record_if_held(1) is not None
