@@ -110,6 +110,7 @@ fn messages() -> Vec<Message> {
         WORLD.messages().pop().unwrap().1,
         Message::Fetch(fetch()),
         Message::Fetch(Fetch { wanted: Vec::new(), held: Holdings::default(), subscribes: true }),
+        Message::StopRelays,
         Message::Fetched(WORLD.vertices[..2].to_vec()),
         Message::Parcel(liars_parcel()),
         Message::FetchParcels(first.acks().to_vec()),

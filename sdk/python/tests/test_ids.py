@@ -333,6 +333,7 @@ async def test_a_height_that_takes_long_to_verify_still_gives_its_receipt_and_it
     interpreter, verify, is_over = threading.Lock(), Record.verify, threading.Event()
 
     def slowly(genesis: Genesis, encoded: bytes, **how: bool) -> Record:
+        assert how == {"lazily": True}, "or nothing bounds what a false record costs"
         with interpreter:
             is_over.wait(7)
             return verify(genesis, encoded, **how)

@@ -13,6 +13,8 @@ use tokio::task::JoinSet;
 
 use super::*;
 use crate::admit::Caller;
+use crate::limits::THREAD_BURST;
+use crate::quota::time_of;
 use crate::fixture::{chain, key};
 
 const LOCAL: Ipv4Addr = Ipv4Addr::LOCALHOST;
@@ -231,6 +233,29 @@ async fn a_venue_pays_for_the_time_that_its_connection_takes_with_frames_that_as
         }
     }
     panic!("thirty million frames cost it nothing");
+}
+
+/// That much time is well within one venue's own rate. The paused clock repays nothing.
+#[tokio::test(start_paused = true)]
+async fn a_connections_time_also_counts_against_the_thread_that_all_venues_share() {
+    let (server, header) = (server(), authorization());
+    let session = Session::new(server.clone(), Party::at(REMOTE.into()));
+    let credential = header.strip_prefix("Authorization: ").unwrap().trim();
+    let headers = [(AUTHORIZATION, credential.parse().unwrap())].into_iter().collect();
+    let (venue, mut spun) = (session.caller(&headers).quota, Duration::ZERO);
+    while spun <= THREAD_BURST {
+        spun += session.timed(|| time_of(|| (0..100_000).map(std::hint::black_box).max()).1);
+    }
+    assert!(venue.in_debt_until().is_some());
+}
+
+#[tokio::test]
+async fn a_credential_that_is_too_new_is_noted_in_the_data_folder() {
+    let folder = tempfile::tempdir().unwrap();
+    let config = NodeConfig { data_dir: folder.path().into(), ..NodeConfig::default() };
+    let server = Server::new(&config, &chain("ours"), ValidatorId(0), &key(9)).unwrap();
+    ask(&mut call(&server, LOCAL).await, &authorization_ahead(3_600_000)).await;
+    assert!(folder.path().join("early-credentials").metadata().unwrap().len() > 0);
 }
 
 #[tokio::test]

@@ -82,9 +82,12 @@ fn a_decoy_is_delivered_to_those_who_were_never_shown_it() {
 /// Each front offers a megabyte of twins. Its own few vertices may be cited, but none of those.
 #[test]
 fn trees_of_twins_are_never_cited() {
+    // A run has one strike. An honest vertex rests on a share of each liar at most, and whoever lacks that asks three peers.
+    const MOST_SHARES: u64 = LIARS * (SIZE as u64 - LIARS) * 3;
     for behaviour in [BareQuorumTrees, SmuggleTwins, Leapfrog] {
         let tally = stays_within_bounds(behaviour, 12);
         assert!(tally.of(Count::Convictions) > 0, "`{behaviour}` showed no twin");
+        assert!(shares_fetched(&tally) <= MOST_SHARES, "`{behaviour}` cost too much: {tally:?}");
         assert_eq!(tally.of(Count::CargoTwins), 0, "`{behaviour}` was cited: {tally:?}");
     }
 }
