@@ -46,7 +46,7 @@ pub(crate) struct Pusher {
 
 impl Pusher {
     /// Takes the history that `asker` was sent beneath the vertices that it asked about. `of_own` says
-    /// whether our latest vertex was one of those.
+    /// whether our latest vertex was one of those, and has all of that in its history.
     pub(super) fn served(
         &mut self,
         (asker, of_own): (ValidatorId, bool),

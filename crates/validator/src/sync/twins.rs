@@ -5,6 +5,11 @@
 //! memory for that, called its **stock**, and once that is used up its twins are not accepted. A
 //! separate rate limit bounds how many of their signatures it can have checked. Both are refunded when
 //! a twin becomes backed, and an honest peer sends only twins that will.
+//!
+//! No fixed stock is enough for all that liars can have made public. So every stock stays half of its usual size above
+//! what `f + 1` peers are charged for, since one of those is honest.
+//!
+//! Invariant: of any `f + 1` peers, one has room. A public vertex has so many honest holders, so it can be fetched.
 
 use std::collections::BTreeMap;
 
@@ -23,18 +28,19 @@ pub fn cost_of_twin(twin: &Vertex) -> usize {
     BYTES_FOR_A_CHECK + twin.footprint_bytes()
 }
 
-/// The most weight of unbacked twins that is held from one peer: 1.8 MB at 150 validators.
+/// The usual limit on the weight of unbacked twins that is held from one peer: 1.8 MB at 150 validators.
 ///
 /// Before a proof has spread, each honest validator can innocently cite a share of each liar's twins,
 /// and the liars can have a little more made public. The `n - 2f` honest peers that are sure to hold
 /// all that must be able to send it before any is backed here. That takes about two and a half times
-/// `f` shares from each, which is rounded up to `3f`. With less, a validator could be stuck for good.
+/// `f` shares from each, which is rounded up to `3f`.
 pub fn twin_stock(committee: Committee, tuning: &Tuning) -> usize {
     tuning.twins.burst.max(3 * committee.max_faulty() * share(committee))
 }
 
 pub(crate) struct TwinStocks {
     committee: Committee,
+    usual: usize,
     limit: usize,
     /// Each unbacked twin, with its sender and its weight.
     charged: BTreeMap<Citation, (ValidatorId, usize)>,
@@ -42,8 +48,9 @@ pub(crate) struct TwinStocks {
 }
 
 impl TwinStocks {
-    pub(crate) fn new(committee: Committee, limit: usize) -> Self {
-        Self { committee, limit, charged: BTreeMap::new(), used: vec![0; committee.size()] }
+    pub(crate) fn new(committee: Committee, usual: usize) -> Self {
+        let (charged, used) = (BTreeMap::new(), vec![0; committee.size()]);
+        Self { committee, usual, limit: usual, charged, used }
     }
 
     pub(crate) fn has_room(&self, peer: ValidatorId) -> bool {
@@ -75,6 +82,7 @@ impl TwinStocks {
             let weight = weight(self.committee, vertex);
             self.used[peer.index()] += weight;
             self.charged.insert(vertex.citation(), (peer, weight));
+            self.set_limit();
         }
         Ok(())
     }
@@ -84,6 +92,7 @@ impl TwinStocks {
         if let Some((peer, weight)) = self.charged.remove(&twin.citation()) {
             self.used[peer.index()] -= weight;
             cx.peers.get_mut(peer).twins.refund(cost_of_twin(twin), cx.now);
+            self.set_limit();
         }
     }
 
@@ -93,5 +102,12 @@ impl TwinStocks {
         for (peer, weight) in std::mem::replace(&mut self.charged, kept).into_values() {
             self.used[peer.index()] -= weight;
         }
+        self.set_limit();
+    }
+
+    fn set_limit(&mut self) {
+        let rank = self.used.len() - self.committee.one_honest();
+        let of_an_honest_peer = *self.used.clone().select_nth_unstable(rank).1;
+        self.limit = self.usual.max(of_an_honest_peer + self.usual / 2);
     }
 }
