@@ -1,7 +1,7 @@
 # Attacking lockstep and catching up
 
 Someone with no part in [lockstep](bug-B4-halt-after-an-absence.md) or in [the new catching up](bug-B8-catching-up.md) tried for 35 minutes to halt the heights with `f` liars. They read the code against
-[the argument](../docs/protocol.md#why-it-is-live) first, and then wrote liars for what looked weak. **They succeeded,** so someone new should try again.
+[the argument](../docs/protocol.md#why-it-is-live) first, and then wrote liars for what looked weak. **They succeeded,** and so did [the next](#a-second-attempt). So someone new should try again.
 
 ## What broke
 | Hole | Shown at | Caused by |
@@ -40,7 +40,7 @@ Three statements were false, and are corrected.
 - **Catching up is still a race if liars hide large vertices from the one that is behind.** Those keep coming, so its gap is not fixed, and it gains one answer of 1.5 MB in a round trip. That is about five rounds at 150.
   It was imitated at 31 with smaller answers. With five rounds in one the validator was current after 8.6 s, and with three, among near liars, not within 23 s. The simulator has no congestion window, and nothing was run at 150.
   It has since been shown, and [mended](bug-hidden-vertices-outrun-a-return.md).
-- Whether the stocks of twins suffice after half an hour of being stuck.
+- Whether the stocks of twins suffice after half an hour of being stuck. [They now grow](bug-public-twins-outweigh-the-stocks.md) when they must.
 - Nothing was run on real processes.
 
 ## The fault tests that changed
@@ -59,3 +59,31 @@ Three statements were false, and are corrected.
 | `cordon` at 100 validators | It was ignored, and is gone. Nothing in CI plays a stall of a whole rotation above 31 validators, and a unit test pins the pause at each size. |
 
 Each of the three restored tests was seen to fail with its rule switched off.
+
+## A second attempt
+Someone else tried for about 30 minutes, after the rotation had gained its backups. **They succeeded too,** both times through the stocks of twins, which are older than lockstep. They found no fork.
+
+| Hole | Shown at |
+| --- | --- |
+| [Honest validators spread liars' twins](bug-honest-validators-spread-liars-twins.md) | 106 validators with default settings, and 31 with a smaller stock |
+| [Public twins outweigh the stocks](bug-public-twins-outweigh-the-stocks.md) | 16 validators, with a smaller stock and a deep graph |
+
+Both are mended, and nobody else has attacked those fixes. The liars were scripts beside real validators in memory. The simulator has no liar for either.
+
+**What held when it was run,** once each.
+
+| Attack | Validators | Result |
+| --- | --- | --- |
+| The second attack with the usual stock, and 1,024 uncollected rounds, before its fix | 31 | The heights went on |
+| After four hours of being stuck, ten trees of 6 MB of twins are made public, and the one that was away needs them all. Before the fix. | 31 | The heights went on |
+| `cordon+silent` in the simulator, seed 41 | 64 | No halt, but a cycle [waited 7.4 s](bug-C5-waits-over-six-seconds.md) |
+| `cordon+equivocate+crash`, `withhold+withhold-parcels`, `outlast+seesaw+spoil` and `estrange+outrun+dribble`, the same | 64 | No wait was over 1.9 s |
+
+**By reading only.**
+- *The rotation's backups.* Validators at one height have one schedule, and each decides all later slots afresh under it, so being at different heights changes no verdict. Step 5 needs only the first leaders. A backup's slot is looked at only
+  after skips, so an ordinary round costs one sort of the committee more.
+- *`StopRelays` and subscriptions* change only what is sent unasked. Fetching does not depend on them.
+- *The ceiling of the graph* falls only if an honest peer has certified more, and that peer can serve it.
+- *Overdue drafts.* A validator refuses a parcel only while the chain's time is ahead of its own clock, or would be if it had kept running. No liar or venue can bring that about among right clocks.
+- *Citing a suspect for its acknowledgement.* At `n = 3f + 1` liars can have themselves cited that way, with a parcel that only `f + 1` honest validators hold. That costs time, and the limit on history still holds.
+- *Room for long answers.* Liars that answer first get it again after every turn. But turns double and their timeouts do not, so an honest peer's turn comes, perhaps after minutes.

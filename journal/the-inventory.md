@@ -30,7 +30,7 @@ A review of `34ef07c` listed every fault that the documents and this journal the
 | H1 | A pause at 150 validators passes the bound on memory | [Mended](bug-B8-catching-up.md). One run at 150 has since passed, with 585 MB. |
 | H2 | So does `pests` with several threads | [Mended](bug-D6-overload-memory.md) |
 | H3 | 800 MB under 49 liars is not shown | [**Open**](bug-D4-link-memory.md), and partly mended: it was false |
-| H4 | Liars can perhaps halt the chain | They could. [Two](bug-B4-halt-after-an-absence.md) [ways](bug-B6-lost-parcel-halts.md) are mended, but for silent liars beside a lost disk, and so is [one that a fix had caused](attacking-lockstep.md). A stall of minutes is [**open**](bug-B3-liars-lead-every-third-round.md). |
+| H4 | Liars can perhaps halt the chain | They could. [Two](bug-B4-halt-after-an-absence.md) [ways](bug-B6-lost-parcel-halts.md) are mended, but for silent liars beside a lost disk, and so are [three that independent checks found](attacking-lockstep.md). A stall of minutes is [**open**](bug-B3-liars-lead-every-third-round.md). |
 | H5 | Some liars make a cycle wait for over 5 s | [**Open**](bug-C5-waits-over-six-seconds.md), and partly mended. In the simulator `seesaw` now gives under 4 s at 100 validators, and `unseat` 2.6 s at 31. `split` and `smother` took 2.6 and 2.1 s on one seed at 100. At 31, in 24 runs of each, `smother` kept under 2.5 s and `split` once took 7.4 s. |
 | H6 | With more than `f` convicts and lost disks, a stall is permanent | [Mended](bug-B7-stall-outlasts-its-cause.md) |
 | H7 | Rounds slow down exponentially while nothing is certified | [Mended](bug-B4-halt-after-an-absence.md): the pause is even for a whole rotation, and doubles only then |
