@@ -38,6 +38,7 @@ Neither can halt anything: relays only save time, and what is fetched, from whom
 | No relays, which costs a far victim a round trip in every round | 3.9 | 4.0 | 3.9 | 4.1 |
 
 The first case, at 20 times the price with seed 0, now takes 3.9 s. At 30 times, where the busiest validator needs three quarters of a core, two seeds took 5.3 and 5.8 s.
+Among 100 validators, with 33 such liars, it took 7.4 to 7.8 s in three runs, at the usual price and at six times. It then kept up, but in the one run that was traced it still fetched in over half the rounds.
 
 ## The test
 `returning::one_from_which_liars_hide_large_vertices_is_current_once_its_gap_is_collected`, in the simulator, which was an expected failure.
