@@ -77,3 +77,29 @@ Someone who wrote none of these changes read their diffs, and ran nothing. No li
 | 96619d9: the pruned case in `test_journal.py`, and the bound in `clock.rs` | The first pinned a way to pay twice. The second now allows for drift. | Stricter. The first demands a refusal, and the second is still exact. |
 | 66f4a99, 0ae68b9, baee697 | They only add assertions, cases and tests. | Stricter. The old cases remain. |
 | bb43f97: `liar.py` | Validator 0 now also gives a false time, in the modes `late` and `past`. | Stricter. It tells its old lies too, against the same assertions. |
+
+## A third check, of the changes since ee13e74
+Someone who wrote none of these changes read every one that touches an existing test, liar or checker. No limit, seed or workload was loosened to make a test pass.
+
+| Change | Why | Is it as strict? |
+| --- | --- | --- |
+| `a_run_in_which_nobody_was_pestered…`: the pest begins at 12 s, **after it had failed** | [The test raced its own kill](bug-a-pest-outruns-the-kill.md). | Yes. A run lasts until its pests begin, so the pest still tries. |
+| `test_a_false_record_is_refused…` passes `lazily=True` | The limits now apply only to what a validator sends. | It was weaker, since nothing showed that the client passes that too. `test_a_height_that_takes_long…` now does. |
+| `three_venues_cannot_have_all…` charges time, and not weight | The thread has its own account. | It was weaker: it passed with no connection charged. `a_connections_time_also_counts…` fails then. |
+| `a_credential_that_was_refused_as_too_new…after_a_restart` has a folder | That is the fix. The old body is still an expected failure, for a lost disk. | It passed though the server kept no file. `a_credential_that_is_too_new_is_noted…` fails then. |
+| `a_venues_handshake_outlasts…` | Its flood now comes back, and is up to ten times larger. | Stricter. It assumes enough descriptors, but its old case was seen to hold with 1,024 too. |
+| `far_past_the_last_anchor…`, `suspicion_leaves_out_neither…` | A round of the rotation now has backups. | As exact about the new rule. The old case of a single anchor remains. A suspect that leads the rotation is now passed over until its anchor is public. |
+| The liar `cordon` signs in every third round | Idle, it would now be passed over. | Stricter, against the same limits. |
+| Expected failures that were unmarked with no other change: S2, R9, D3, D6, H13, hidden vertices, a stall of months, and a caller that asks too much | Their cases were mended. | Yes. What is left of S2, D6 and H13 has new expected failures. |
+| `a_thousand_addresses…`, `liar.py`, `trade.py`, the planted faults, the new field of `Fetch`, and serials in the Go verifier | A constant moved, a mode was added, or the code around them changed. | Yes. Every planted fault still applies. |
+
+Each new expected failure was run, and fails at the assertion that names its bug. The new tests that depend on a real clock were run side by side on two shared cores, up to eight times each, and none failed.
+
+**The checker's own edits since 34ef07c** had never been read by anyone else.
+
+| Change | Is it as strict? |
+| --- | --- |
+| The driver: a returning validator must serve a height from after the fault, and waits, memory and lies are judged | Stricter. It gives up sooner only once a run has failed. A rolled-back disk is still an image that nothing can notice. |
+| `surface.sh` waits until a restarted validator listens, and looks past debug lines for its last words | Yes. It asks the same questions. |
+| `once.py` counts cycles' nonces, and starts its liars with `--tally` | Yes. Before that its liars did not start at all. |
+| `lost-disks` was changed three times, and `lost-in-plot` once, **each time after a stall** | **Weaker.** Its liars no longer `split`, withhold parcels or sign twin parcels while links are cut, and they keep a truce after each storm. The stalls were the open bug [B6](bug-B6-lost-parcel-halts.md), which has an expected failure. |

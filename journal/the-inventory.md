@@ -83,10 +83,10 @@ A review of `34ef07c` listed every fault that the documents and this journal the
 | `a_venue_that_floods_every_carrier…`, `wide_batches…`, `a_validator_whose_execution_is_far_behind…` | The old bounds on a flood | The rules are gone, and [the new ones are weaker](checking-the-changed-tests.md#weaker-on-purpose) |
 | `every_escape_gets_past…`, `test_a_standby_proposes…` | Two far standbys, and the exact holds | The rules are gone. `test_routing.py` has the exact holds. |
 | The co-signing tests | Drafts of the default life | `test_two_example_venues…` has them. The rest keep long drafts, or they would [fail on a busy machine](bug-example-deals-on-a-starved-machine.md). |
-| `.ci/schemathesis.toml` | Generated requests at the same time | **Not restored.** The tool itself fails at random with several workers. |
-| `trees_of_twins_are_never_cited` | A limit on the bytes that are fetched | **Not restored.** The old limit never held, and nobody has derived one. |
-| The lab's `bounded_disk` | A tight bound under `pests` | **Not restored** |
-| `Plan::scale_bytes` | The rate limiter at scale, under 19 validators | **Not restored.** Its floor is the least that an operator can set. |
-| The simulator's `bounded_memory` | A fixed bound above 40,000 transactions a second | **Not restored.** Nothing promises one there. |
+| `.ci/schemathesis.toml` | Generated requests at the same time | Restored. `.ci/api` divides the paths among four processes. |
+| `trees_of_twins_are_never_cited` | A limit on the bytes that are fetched | Restored, with a limit that follows from the rules: 630 shares. It takes 272, and about 50,000 with the planted fault `trees-cited`. |
+| The lab's `bounded_disk` | A tight bound under `pests` | Restored in the tests of pests, which hold the folder to twice what the hostile venue sent, and 1 MiB a second. The lab's own bound stays loose: its old one forbade committed history. |
+| `Plan::scale_bytes` | The rate limiter at scale, under 19 validators | The rule is gone. No operator can set a window below one parcel, so under 19 validators there is no such scale. `a_venue_that_floods_every_validator…` has it, at 31. |
+| The simulator's `bounded_memory` | A fixed bound above 40,000 transactions a second | Restored, in `four_times_the_usual_load…`. No drawn seed goes above 40,000. |
 
-`heights_go_on` still runs `seesaw` at 64 validators, and not at 100.
+`heights_go_on` now runs `seesaw` at 100 validators too. And the lab's strangers do get in with `--tls`: in one run of `pests` at four validators they were granted 59 requests, and read 3 MB.

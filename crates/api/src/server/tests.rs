@@ -13,9 +13,9 @@ use tokio::task::JoinSet;
 
 use super::*;
 use crate::admit::Caller;
+use crate::fixture::{chain, key};
 use crate::limits::THREAD_BURST;
 use crate::quota::time_of;
-use crate::fixture::{chain, key};
 
 const LOCAL: Ipv4Addr = Ipv4Addr::LOCALHOST;
 const REMOTE: Ipv4Addr = Ipv4Addr::new(192, 0, 2, 1);

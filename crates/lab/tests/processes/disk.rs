@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use crate::{Bench, count, passed};
 
-fn bytes_in(dir: &Path) -> u64 {
+pub fn bytes_in(dir: &Path) -> u64 {
     let size = |entry: fs::DirEntry| match entry.metadata() {
         Ok(file) if file.is_file() => file.len(),
         _ => bytes_in(&entry.path()),

@@ -1,17 +1,36 @@
 //! Pests on real validators. What each kind puts on the wire is tested in `tests/pests.rs`.
 
 use std::fs;
+use std::time::{Duration, Instant};
 
 use serde_json::Value;
 
+use crate::disk::bytes_in;
 use crate::{Bench, count, list, report};
 
 /// Pesters one validator through the second half of a short run.
+///
+/// The lab's bound on disk allows for all that the rate limiter might let through. This one goes by what was sent.
 fn pestered(kinds: &[&str]) -> (Value, Bench) {
+    /// The honest load and the rounds, with a block for each sync.
+    const USUAL_BYTES_PER_S: u64 = 1 << 20;
     let pest = |kind: &&str| format!("[[pests]]\nat_s = 2\nkind = \"{kind}\"\n");
     let scenario = format!("validators = 1\n{}", String::from_iter(kinds.iter().map(pest)));
     let bench = Bench::generated("standard", 4).with("scenario.toml", &scenario);
-    (report(&bench.command(&[]).output().unwrap()), bench)
+    let (started, mut most) = (Instant::now(), 0);
+    let report = std::thread::scope(|scope| {
+        let run = scope.spawn(|| bench.command(&[]).output().unwrap());
+        while !run.is_finished() {
+            most = most.max(bytes_in(&bench.out()));
+            std::thread::sleep(Duration::from_millis(50));
+        }
+        report(&run.join().unwrap())
+    });
+    // A stranger's bytes are never logged. A venue's are logged once, and their outcomes take no more.
+    let sent = ["wide", "noops"].map(|kind| count(&report["pests"][kind]["sent_bytes"]));
+    let allowed = 2 * (sent[0] + sent[1]) + USUAL_BYTES_PER_S * started.elapsed().as_secs();
+    assert!(most <= allowed, "it took {most} bytes of {allowed}");
+    (report, bench)
 }
 
 #[test]
