@@ -61,7 +61,7 @@ Three statements were false, and are corrected.
 Each of the three restored tests was seen to fail with its rule switched off.
 
 ## A second attempt
-Someone else tried for about 30 minutes, after the rotation had gained its backups. **They succeeded too,** both times through the stocks of twins, which are older than lockstep. They found no fork.
+Someone else tried for 35 minutes, after the rotation had gained its backups. **They succeeded too,** both times through the stocks of twins, which are older than lockstep. They found no fork.
 
 | Hole | Shown at |
 | --- | --- |
@@ -78,6 +78,9 @@ Both are mended, and nobody else has attacked those fixes. The liars were script
 | After four hours of being stuck, ten trees of 6 MB of twins are made public, and the one that was away needs them all. Before the fix. | 31 | The heights went on |
 | `cordon+silent` in the simulator, seed 41 | 64 | No halt, but a cycle [waited 7.4 s](bug-C5-waits-over-six-seconds.md) |
 | `cordon+equivocate+crash`, `withhold+withhold-parcels`, `outlast+seesaw+spoil` and `estrange+outrun+dribble`, the same | 64 | No wait was over 1.9 s |
+| 422 seeds of the rigour `cargo` from 880000, with both fixes | 4 to 16 | No violation |
+| `no_view_of_a_hostile_graph_forks`, 10,000 seeds | 4 to 10 | No fork. But **only 3 of its 1.3 million heights had an anchor of the rotation.** |
+| The same, 3,000 seeds, with the code changed so that the rotation began two rounds after each height | 4 to 10 | No fork in 386,000 heights, of which 39,000 were backups' |
 
 **By reading only.**
 - *The rotation's backups.* Validators at one height have one schedule, and each decides all later slots afresh under it, so being at different heights changes no verdict. Step 5 needs only the first leaders. A backup's slot is looked at only
