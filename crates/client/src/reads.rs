@@ -8,6 +8,7 @@ use tidewater_types::api::{AccountRead, Lookup, NonceRead};
 use tidewater_types::{Account, AccountId, Height, HeightRecord, Nonce, UsedNonces, VenueId};
 
 use crate::keepers::Kept;
+use crate::remote::MAX_DOUBLINGS;
 use crate::{Client, Error, Fault, LogStart, Proved, Remote};
 
 /// Reads that may be of any height from a floor upwards. See [`Client::at_least`].
@@ -61,18 +62,18 @@ impl Client {
     /// height slow each other so that none arrives, and then only one at a time will do.
     pub(crate) async fn record(&self, height: Height) -> Result<HeightRecord, Error> {
         let senders = &Mutex::new(Vec::new());
-        let fetch = |remote: Remote| async move {
+        let fetch = |remote: Remote, doublings| async move {
             let mut heights = remote.span(height, 1, Duration::from_secs(1)).await?;
             senders.lock().expect("no panic under the lock").push(remote);
-            heights.next().await?.ok_or(Fault::TimedOut)
+            heights.next_patiently(doublings).await?.ok_or(Fault::TimedOut)
         };
-        match self.ask(Height(0), fetch).await {
+        match self.ask(Height(0), |remote| fetch(remote, 0)).await {
             Err(Error::Unanswered { .. }) => self.log(LogStart::Height(height)).next().await,
             // One that had begun to send it may be an archive. Only one is tried, since liars can stall.
             Err(Error::NotHeld) => {
                 let senders = take(&mut *senders.lock().expect("no panic under the lock"));
                 let drawn = senders.into_iter().min_by_key(|_| rand::random::<u64>());
-                fetch(drawn.ok_or(Error::NotHeld)?).await.map_err(|_| Error::NotHeld)
+                fetch(drawn.ok_or(Error::NotHeld)?, MAX_DOUBLINGS).await.map_err(|_| Error::NotHeld)
             }
             answer => answer,
         }

@@ -6,6 +6,7 @@ import time
 from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
 from pathlib import Path
+from statistics import median
 from types import SimpleNamespace
 from urllib.parse import parse_qs
 
@@ -442,3 +443,52 @@ async def test_some_honest_validator_gets_a_narrow_link_to_itself_though_the_nea
         monkeypatch.setattr(client, "_page", page)
         monkeypatch.setattr(client._validators, "order", lambda: SimpleNamespace(validators=list(range(7))))
         assert await client.record_if_held(1) is not None
+
+
+async def test_a_read_gets_past_49_near_liars_that_stall_within_the_usual_patience(
+    network: Network, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    """They pass their health checks, so they are the nearest again at each try."""
+    genesis, waits_s = network.genesis, list[float]()
+    genesis.apis, genesis.validators = genesis.apis[:1] * 150, genesis.validators[:1] * 150
+    monkeypatch.setattr("tidewater.validators.pause_s", lambda _faults: 0)
+
+    async def ask(_path: str, _height: int, _verify: object, validator: int, time_limit_s: float) -> str:
+        if validator < 49:
+            waits_s[-1] += time_limit_s
+            raise TimeoutError
+        return "the account"
+
+    async with Client(genesis) as client:
+        monkeypatch.setattr(client, "_ask", ask)
+        order = SimpleNamespace(validators=list(range(150)), usable=150)
+        monkeypatch.setattr(client._validators, "order", lambda: order)
+        for _ in range(20):
+            waits_s.append(0)
+            await client.account(0, at_least=0)
+    assert median(waits_s) < 30
+
+
+@pytest.mark.parametrize("archives", [1, 4])
+@pytest.mark.parametrize("wanted_for", ["a receipt", "a statement"])
+async def test_a_height_that_takes_14_seconds_is_read_within_the_usual_patience(
+    network: Network, monkeypatch: pytest.MonkeyPatch, archives: int, wanted_for: str
+) -> None:
+    """A full one takes that long at 10 Mbit/s."""
+    record, waits_s = SimpleNamespace(header=SimpleNamespace(height=1)), list[float]()
+
+    async def page(_height: int, _limit: int, validator: int, time_limit_s: float) -> list[object]:
+        if validator >= archives:
+            raise RefusedError(404, '{"code":"not_held"}')
+        waits_s.append(min(time_limit_s, 14))
+        assert sum(waits_s) < 60
+        if time_limit_s < 14:
+            raise TimeoutError
+        return [record]
+
+    async with Client(network.genesis) as client:
+        monkeypatch.setattr(client, "_page", page)
+        if wanted_for == "a receipt":
+            assert await client.record_if_held(1) is not None
+        else:
+            assert len([one async for one in client.log(until=1)]) == 1

@@ -4,11 +4,14 @@ mod rotation;
 
 use std::time::Duration;
 
+use rand::seq::SliceRandom;
 use tidewater_types::{Header, Height, HeightRecord, Position, ValidatorId, ValidatorSet};
 use tokio::time::{Instant, sleep};
 
 use self::rotation::Rotation;
 use crate::denials::Denials;
+use crate::remote::MAX_DOUBLINGS;
+use crate::routing::Order;
 use crate::sender::now;
 use crate::{Client, Error, Fault, Heights};
 
@@ -58,11 +61,23 @@ impl Log {
     /// Nothing is lost if the future is dropped.
     pub async fn next(&mut self) -> Result<HeightRecord, Error> {
         let (mut tried, mut denials) = (ValidatorSet::default(), Denials::default());
+        // How often this height was begun and ran out of time. It may be large, and the link narrow.
+        let mut overruns = 0;
         loop {
-            let untried = || self.rotation.choose(&self.client.order().validators, tried);
+            let untried = || {
+                let Order { mut validators, usable, .. } = self.client.order();
+                // All but the first are drawn by lot, or every near liar would be waited for.
+                if !tried.is_empty() {
+                    validators[..usable].shuffle(&mut rand::rng());
+                }
+                self.rotation.choose(&validators, tried)
+            };
             let current = self.source.as_ref().map(|(id, _)| *id);
             let Some(id) = current.or_else(untried) else {
-                denials.check(self.client.chain().committee())?;
+                // One that ran out of time may be the only archive.
+                if overruns == 0 || overruns > MAX_DOUBLINGS {
+                    denials.check(self.client.chain().committee())?;
+                }
                 tried = ValidatorSet::default();
                 sleep(PAUSE).await;
                 continue;
@@ -71,7 +86,7 @@ impl Log {
                 tried.insert(id);
             }
             let asked_at = *self.asked_at.get_or_insert_with(Instant::now);
-            let answer = self.next_from(id).await;
+            let answer = self.next_from(id, overruns).await;
             self.asked_at = None;
             match answer {
                 Ok(Some(record)) => {
@@ -82,6 +97,8 @@ impl Log {
                 }
                 Ok(None) => self.rotation.ended(id, asked_at.elapsed()),
                 Err(fault) => {
+                    let had_begun = self.source.is_some();
+                    overruns += u32::from(had_begun && matches!(fault, Fault::TimedOut));
                     self.rotation.failed(id);
                     denials.note(id, &fault);
                     self.client.ranking().failed(id, &fault, Instant::now());
@@ -91,11 +108,15 @@ impl Log {
         }
     }
 
-    async fn next_from(&mut self, id: ValidatorId) -> Result<Option<HeightRecord>, Fault> {
+    async fn next_from(
+        &mut self,
+        id: ValidatorId,
+        overruns: u32,
+    ) -> Result<Option<HeightRecord>, Fault> {
         let (_, heights) = match &mut self.source {
             Some(source) => source,
             none => none.insert((id, self.client.validator(id).log(self.next, FOLLOW_FOR).await?)),
         };
-        heights.next().await
+        heights.next_patiently(overruns).await
     }
 }

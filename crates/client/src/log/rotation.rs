@@ -5,7 +5,7 @@
 //! up, and one that has wasted a turn is not asked again until all the others have.
 //!
 //! A liar therefore either serves at [`CATCH_UP_PACE`] times the chain's pace, or costs one turn and one
-//! timeout before every honest validator has had a turn: at most 49 × (3 + 14) s in the first cycle.
+//! timeout, of 35 s at most, before every honest validator has had a turn.
 
 use std::time::Duration;
 

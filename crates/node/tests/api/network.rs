@@ -65,6 +65,8 @@ pub enum Manner {
     Narrow,
     /// Serves a request for the log only if no other follows it within a second. It counts them here.
     Crowded(usize),
+    /// Serves one height of the log, which takes eight seconds to arrive.
+    Heavy,
     /// Answers a lookup for which it has no receipt as one does that is far behind the caller.
     Behind,
 }
@@ -337,6 +339,13 @@ async fn behave(
                 to_bytes(body, usize::MAX).await
             };
             Response::from_parts(head, Body::from_stream(stream::once(when_alone)))
+        }
+        (Manner::Heavy, "/v1/log") => {
+            *request.uri_mut() = request.uri().to_string().replace("&limit=1", "").parse().unwrap();
+            let (head, body) = one_height(request, next).await;
+            let late = tokio::time::sleep(Duration::from_secs(8));
+            let late = stream::once(late).map(move |()| Ok::<_, Infallible>(body.clone()));
+            Response::from_parts(head, Body::from_stream(late))
         }
         (Manner::Behind, path) if path.contains("/nonces/") => {
             *request.uri_mut() = format!("{path}?min_height=1000000000").parse().unwrap();

@@ -416,6 +416,36 @@ async fn an_archives_height_is_fetched_alone_if_its_copies_have_crowded_each_oth
     assert_eq!(Machine::start(&network, "other").await.pay(1, payment(1)).await, paid);
 }
 
+/// A full height takes that long at 17 Mbit/s.
+#[tokio::test]
+async fn a_height_that_takes_eight_seconds_is_read_even_from_the_only_archive() {
+    let network = Network::start().await;
+    let paid = Machine::start(&network, "first").await.pay(1, payment(1)).await;
+    network.set_manner(0, Manner::Heavy);
+    (1..VALIDATORS).for_each(|validator| network.set_manner(validator, Manner::Pruned));
+    let other = Machine::start(&network, "other").await;
+    let mut log = network.client().await.log(LogStart::Height(Height(1)));
+    let (told, read) = tokio::join!(other.settle(1, payment(1)), timeout(PATIENCE, log.next()));
+    let told = told.map(|all| all[0].receipt().unwrap().result.clone()).map_err(|it| it.code());
+    let read = read.unwrap().map(|record| record.height()).map_err(|it| it.code());
+    assert_eq!((told, read), (Ok(paid[0].clone()), Ok(Height(1))));
+}
+
+/// Among 150 there could be 49 in the way, at every try.
+#[tokio::test]
+async fn a_reader_that_tries_again_need_not_wait_for_each_near_liar_in_turn() {
+    let network = Network::start().await;
+    network.set_manner(0, Manner::Pruned);
+    network.set_manner(1, Manner::Rummages(HOUR));
+    let delays = [0, 30, 150, 150].map(Duration::from_millis).into();
+    let client = network.client_with(Options { delays, ..Options::default() }).await;
+    eventually(async || {
+        let mut log = client.log(LogStart::Height(Height(1)));
+        matches!(timeout(Duration::from_secs(3), log.next()).await, Ok(Ok(_)))
+    })
+    .await;
+}
+
 #[tokio::test]
 async fn validators_that_have_yet_to_reach_a_height_are_not_taken_to_have_pruned_it() {
     let network = Network::start_with(|config| config.timers = [("api_read_ms", 500)].into()).await;

@@ -224,7 +224,10 @@ class Client:
             limit = PAGE_HEIGHTS if until is None else min(PAGE_HEIGHTS, until - after)
             page = partial(self._page, after + 1, limit)
             task = f"the log from height {after + 1}"
-            for record in await self._validators.first_answer(task, page, first_rank=next(ranks)):
+            records = await self._validators.first_answer(
+                task, page, first_rank=next(ranks), may_be_large=True
+            )
+            for record in records:
                 self._saw(record.header)
                 after = record.header.height
                 yield record

@@ -75,16 +75,16 @@ class IdInUseError(TidewaterError):
 
 
 class UsedBeforeError(TidewaterError):
-    """The id was used at a height that is no longer held. That means NEITHER PAID NOR UNPAID.
+    """The id was used at a height that n - f say they lack. That means NEITHER PAID NOR UNPAID.
 
     For a cycle, `answers` has each batch's, and None where that is unknown.
     """
 
     def __init__(self, number: int, answers: Sequence["Answer | None"] = ()) -> None:
         super().__init__(
-            f"used_before: the id {number} was used at a height that the validators no longer hold, or on an"
-            " earlier chain, so this may have been paid or not. Your books, an old journal or an archive"
-            " can tell"
+            f"used_before: the id {number} was used on an earlier chain, or at a height that most validators"
+            " say they no longer hold and no other sent in time. So this may have been paid or not. Your"
+            " books or an old journal can tell, or repeat this while an archive validator is up"
         )
         self.answers = answers
 
