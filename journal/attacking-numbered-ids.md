@@ -162,3 +162,30 @@ A fourth person attacked the third's mends, the refusal of drafts while the chai
 
 **Seen and left.** Beside a hostile venue that fills a height, each liar can still make Python parse false results four times as long as that height's batches. That was not run.
 On a narrow link, Rust gives each near liar that stalls up to 14 s before it reaches an honest validator. While a validator's clock is behind a busy venue's credentials, nearly each of Python's requests is sent twice or more.
+
+## A fifth check
+
+A fifth person attacked the fourth's mends, and read what `used_before` says. **No way was found to pay an id twice, or to get a false receipt or "never".** But a venue could be stuck in two ways, and one message said more than was known.
+
+| Kind | Fault |
+| --- | --- |
+| Stuck | [Near liars that stalled kept Python from reading or drafting](bug-near-liars-stall-every-read.md), on a good link |
+| Stuck, and a false message | [A height that took over 7 s was never read](bug-a-height-had-seven-seconds.md), and `used_before` said that nobody held it |
+
+**Played.** The scripts were not kept, and nobody else has attacked these two mends.
+
+| Attack | Result |
+| --- | --- |
+| Python behind 150 addresses of four real validators, of which the 49 nearest stall | The first fault. Cycles were paid in 1 s throughout. The command was not run so. |
+| The command and Python on four real validators, over connections on which one height takes 12 s | The second fault. |
+| After the mends, with made-up answers in real time: 101 have pruned a height, and 49 stall or refuse at the last moment | Python called it pruned in 46 and 56 s, within its patience of 60 s. |
+
+**Only reasoned**
+
+| Attack | Why it fails |
+| --- | --- |
+| Liars say or omit `behind` | They are at most `f` of the `n − f`. An honest validator's refusal is short enough for Python to see the field, and has none if it is false. |
+| Liars name a time for a credential, or withhold one | It changes only the credentials for them, and `NotAdmittedError` needs `n − f`. |
+| A message advises a new id | Still only that of a `mandate` that has committed and failed. |
+
+**Not tried.** Liars in consensus against overdue drafts, and false results beside a hostile venue.

@@ -16,7 +16,7 @@ To get past liars, a read asks more and more validators while it has no answer. 
 
 When asking many has failed, Rust asks one at a time, as a reader of the log does. Python begins each round of the committee with one validator again.
 
-One copy must still arrive within a validator's time limit: 7 s in Rust, and 5 s or more in Python.
+One copy must still arrive within a validator's time limit, which [now grows](bug-a-height-had-seven-seconds.md).
 
 ## The test
 

@@ -1,7 +1,7 @@
 # Over a narrow link, one liar or a second archive kept a height from a venue at every try
 
 **State:** mended
-**Cost:** `used_before` takes up to 6 s longer if one validator gives the receipt and others stall over its height
+**Cost:** `used_before` takes up to 6 s longer (now 24 s) if one validator gives the receipt and others stall over its height
 
 ## How it showed
 
