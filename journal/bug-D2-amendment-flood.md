@@ -23,4 +23,4 @@ Its genesis had to name the `open_quota` of 1,000,000, which [is no longer the d
 
 ## What is left
 The weight is that of an ordinary page. One whose profiles all differ costs about four times as much, and one full of meters seven times. Two
-venues with such pages kept execution 60% busy. A higher weight would not fit a full batch into a parcel.
+venues with such pages kept execution 60% busy. A page with [many meters on each account](attacking-the-fixes-against-exhaustion.md#what-honest-users-pay) costs more still, within the quota. A higher weight would not fit a full batch into a parcel.

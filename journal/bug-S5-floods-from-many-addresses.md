@@ -31,7 +31,7 @@ and `a_venue_gets_in_from_where_it_has_called_before_beside_a_flood_from_thousan
 
 ## What is left
 Beyond about 1,500 addresses the line is longer than a dial's 3 s. That keeps out a venue at an address that the validator has not seen since it started. Hostile venues can do it with fewer,
-since their remembered addresses skip the line: by arithmetic eight venues with 64 addresses, or one beside 256 others. So can a flood from the venue's own address.
+since their remembered addresses skip the line: by arithmetic, one venue beside 256 other addresses. [Eight could do it alone](bug-remembered-addresses-fill-every-place.md), and no longer can. So can a flood from the venue's own address.
 
 A flood can do all that a new venue does before its credential, so more places would only raise the number. Connections that have shown a credential are not touched, and a firewall that lets only venues reach
 `api_listen` prevents it. `a_venue_at_a_new_address_gets_in_beside_a_flood_from_thousands` is expected to fail.

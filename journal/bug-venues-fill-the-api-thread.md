@@ -1,7 +1,7 @@
 # Three venues together could fill the thread that serves a validator's API
 
 **State:** mended
-**Cost:** speed: all venues and readers together get 40% of that thread, where one could have half and several all of it; a thousand new connections a second, where many addresses could have 4,000; each task of a member reads the thread's clock twice when it runs
+**Cost:** speed: all venues and readers together get 40% of that thread, where one could have half and several all of it, so one validator answers about 8,000 small requests a second and not 20,000; a thousand new connections a second, where many addresses could have 4,000; each task of a member reads the thread's clock twice when it runs
 
 ## How it showed
 In [an attack on the API](attacking-the-fixes-for-the-api-and-the-store.md#what-was-noticed-and-left), three venues sent one validator HTTP/2 frames that ask nothing. Another venue's read was served, but took 0.13 s where it takes 1 ms.
@@ -34,5 +34,5 @@ In `crates/api/src/quota/tests.rs`: `three_venues_cannot_have_all_of_the_thread_
 
 ## What is left
 A payment's wait stayed within 1.25 times the usual. A read's did not: it still takes some milliseconds.
-Handshakes and strangers are outside the 40%, under their own rates. The handshakes above took 38% of the thread, and no run combined two attacks.
+Handshakes and strangers are outside the 40%, under their own rates. The handshakes above took 38% of the thread, and [both attacks together](attacking-the-fixes-against-exhaustion.md) 84%.
 Beside many hostile venues an honest one's part is small. If it follows the log at that validator and so needs more, its submissions there wait too.

@@ -138,7 +138,11 @@ impl Page {
         let from = self.rest.partition_point(|run| usize::from(run.start) < offset);
         let to = self.rest.partition_point(|run| usize::from(run.start) <= offset + 1);
         let slots = self.rest[from..to].iter().map(|run| run.slot);
-        self.vacant.extend(slots.filter(|&slot| common.get(slot).is_none()));
+        for slot in slots.filter(|&slot| common.get(slot).is_none()) {
+            // It may stay vacant for ever, and must not keep an old list of meters.
+            self.own[usize::from(slot)].metering = None;
+            self.vacant.push(slot);
+        }
         let [before, after] = [before, after]
             .map(|run| run.map(|(start, profile)| self.new_run(start, profile, common)));
         self.rest.splice(from..to, before.into_iter().chain(after));
@@ -181,6 +185,7 @@ impl Page {
 mod tests {
     use rand::{Rng, SeedableRng};
     use rand_chacha::ChaCha8Rng;
+    use tidewater_types::state::Meter;
     use tidewater_types::{AccountId, AssetId, VenueId};
 
     use super::*;
@@ -220,6 +225,18 @@ mod tests {
                 }
             }
         }
+    }
+
+    /// Its neighbour becomes common meanwhile, so one more slot is vacated than is filled.
+    #[test]
+    fn a_vacant_slot_keeps_no_list_of_meters() {
+        let meter = |venue| Meter { venue: VenueId(venue), meter: AccountId(venue.into()) };
+        let (mut common, capped) = (Common::default(), funded(0).with_meter(meter(1)));
+        let mut page = Page::uniform(3, funded(0));
+        page.set(1, capped.clone(), &mut common);
+        page.set(1, capped.with_meter(meter(2)), &mut common);
+        assert_eq!(page.vacant.len(), 1);
+        assert_eq!(capped.metering.as_ref().map(std::sync::Arc::strong_count), Some(1));
     }
 
     #[test]

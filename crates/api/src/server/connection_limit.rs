@@ -2,8 +2,8 @@
 //! limit is reached, the party that has the most connections loses its oldest.
 //!
 //! Until its credential, only its address tells a venue's connection from a flood's. So the first few from an
-//! address at which a member has lately proved itself are not counted against it. Other addresses wait in
-//! line rather than evict each other in mid-handshake.
+//! address at which a member has lately proved itself are not counted against it, while such connections have
+//! no more than half of the places. Other addresses wait in line rather than evict each other in mid-handshake.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, HashMap, HashSet, VecDeque};
@@ -65,9 +65,13 @@ impl Taken {
         Some(evict)
     }
 
-    /// The party that has the most, and among equals the one that came first.
+    /// The party that has the most, and among equals the one that came first. If over half of the connections
+    /// are spared it is one of theirs, or a few members could keep every new address out.
     fn greediest(&self) -> Option<(&Party, &Slots)> {
-        self.by_party.iter().max_by_key(|(_, slots)| (slots.counted(), Reverse(slots.since.1)))
+        let spared: usize = self.by_party.values().map(|it| it.spared.min(it.open.len())).sum();
+        let parties =
+            self.by_party.iter().filter(|(_, it)| 2 * spared <= self.count || it.spared > 0);
+        parties.max_by_key(|(_, slots)| (slots.counted(), Reverse(slots.since.1)))
     }
 
     fn evict_from_the_greediest(&mut self) -> Option<()> {
@@ -124,7 +128,7 @@ impl ConnectionLimit {
         let taken = self.lock();
         let (_, slots) = (taken.count >= self.most).then(|| taken.greediest())??;
         let until = slots.since.0 + TENURE;
-        (slots.counted() <= 1 && until > Instant::now()).then_some(until)
+        (slots.spared == 0 && slots.open.len() == 1 && until > Instant::now()).then_some(until)
     }
 
     /// Notes that `member` has proved itself at `address`.
@@ -182,6 +186,25 @@ mod tests {
         assert_eq!(evicted(&limit, &[0, 1, 1, 1, 1, 1, 2]), [1, 2, 3]);
         assert_eq!(evicted(&limit, &[0, 1, 2, 3, 4]), [0]);
         assert_eq!(limit.lock().count, 0);
+    }
+
+    /// Eight venues fill every place from the addresses that are remembered for them and their readers.
+    #[tokio::test(start_paused = true)]
+    async fn remembered_addresses_leave_room_for_a_new_one() {
+        let limit = ConnectionLimit::new(256, usize::MAX);
+        let address = |number: u16| Party::at([10, 0, 0, number as u8].into());
+        let arrive = |number| {
+            let evict = Arc::new(Notify::new());
+            (limit.take(address(number), evict.clone()), evict)
+        };
+        (0..65).for_each(|number| limit.vouch(Party::Venue(VenueId(number / 4)), address(number)));
+        let flood = || Vec::from_iter((0..256).map(|nth| arrive(nth / 4)));
+        let _first = flood();
+        assert!(limit.room_for(address(200), async {}).now_or_never().is_some());
+        let (new, known) = (arrive(200), arrive(64));
+        let _again = [flood(), flood()];
+        assert!(new.1.notified().now_or_never().is_none(), "the new address was evicted");
+        assert!(known.1.notified().now_or_never().is_none(), "the known address was evicted");
     }
 
     #[test]

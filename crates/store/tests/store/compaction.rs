@@ -71,6 +71,19 @@ fn lapsed_parcels_and_twins_do_not_take_the_folder_past_its_size() {
     }
 }
 
+/// A rewritten segment is on the disk beside the old one, before anything has been pruned.
+#[test]
+fn compacting_needs_no_more_of_the_disk_than_the_folders_size() {
+    for liars in [log_lapsing, log_twins] {
+        for limit in [LIMIT_BYTES, 3 * LIMIT_BYTES] {
+            let disk = new_disk();
+            disk.fill(limit - disk.used_bytes());
+            let mut store = start(&disk, Retention::Bytes(limit));
+            (1..=ROUNDS).for_each(|round| play_beside(liars, &mut store, round).unwrap());
+        }
+    }
+}
+
 #[test]
 fn an_archive_keeps_every_height_and_not_the_parcels_that_lapsed() {
     let (disk, segment_bytes) = (new_disk(), Retention::Archive.segment_bytes());
