@@ -49,7 +49,8 @@ Validators took, carried and acknowledged such a draft for as long as the time s
 | Only time drafts by the monotonic clock | Tried. A validator that had just caught up counted from then, and took an old draft. So did all of them, if its life was over a minute. |
 | **Both of those** | Taken, in `crates/validator/src/parcels/overdue.rs`. |
 
-- A validator acknowledges no parcel with a co-signed batch if the chain's time is over 2 s ahead of its clock, and has not moved for 40 rounds. Rounds are the same for one that has just caught up.
+- A validator acknowledges no parcel with a co-signed batch if the chain's time is over 2 s ahead of its clock, and has not moved for 40 rounds, or for a minute. Rounds are the same for one that has just caught up.
+  But none pass in a stall, and with rounds alone [a draft of 70 s committed after 90](attacking-the-last-fixes-for-clocks-and-disks.md).
   After a start or a checkpoint it must first see that time move by 2 s.
 - It carries each height's time on by the monotonic clock, for a minute. That is the **running time**. It acknowledges no parcel with a co-signed batch that is 2 s behind it.
 
@@ -89,5 +90,8 @@ Each has a test that is expected to fail.
 - A batch that validators acknowledged in time can commit later: after a stall, at a time from before it, or while the time stands still, until its parcel lapses.
   Two runs are alike until the last vote is cast, and in one that vote is then delayed. Some validator may have committed, so the others must too.
   The test is `a_draft_that_was_acknowledged_in_time_does_not_commit_after_a_stall`.
+
+The third and the fourth have a fix that has not been tried, since it changes two formats. A draft would say when it was signed, and the ordering state when the time last stood still.
+A draft from before that could then be refused for good, and new ones at once be taken.
 
 A signer ends a draft in all these cases by withdrawing it, unless it has committed first.

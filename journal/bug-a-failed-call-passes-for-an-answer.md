@@ -22,12 +22,13 @@ Each of those calls gave "nothing there" and "cannot say" as the same value. And
 Those errors end the start with `disk_failed`, before anything is cut. A refused block is a bad sector only if it is refused once more after the rest has been read.
 The replay searches a segment itself for a height that its index does not give. A start writes again the blocks that nothing shows to have been synced, and then syncs them.
 
-As first written, the fix had two bugs of its own.
+As first written, the fix had three bugs of its own.
 - With no watermark it wrote again blocks that had been sent, and a loss of power could then tear them. It now does so only if a watermark shows that they were never sent.
 - It took the first block of a segment that had been cut to nothing for one that the disk refused, and so never started. A block beyond the end of a file is now plain damage.
+- On a full disk that copies on writing it skipped the blocks that it could not write again, and still returned what was in them. A loss of power then took a height that it may have served. It now cuts them off.
 
 ## The test
-`crates/store/tests/store/calls.rs`. Five tests fail without the fix, and the last two with it as first written.
+`crates/store/tests/store/calls.rs`. Five tests fail without the fix, and the next three with it as first written.
 
 ## What is left
-On a full disk that copies on writing, the blocks cannot be written again, and the start goes on so that it can prune. That matters only after a failed sync, and with a loss of power still to come.
+A full disk that will not even let a file be cut short stops the start until some space is freed by hand.

@@ -205,6 +205,7 @@ fn aligned(buffer: &mut Vec<u8>, count: usize) -> &mut [u8] {
 
 /// Reads a stream. A block that the disk cannot read is damaged like any other.
 pub(crate) struct BlockReader {
+    name: Name,
     file: Box<dyn File>,
     checksum: Checksum,
     blocks: u64,
@@ -216,7 +217,13 @@ impl BlockReader {
     pub(crate) fn open(disk: &dyn Disk, name: Name) -> io::Result<Self> {
         let file = disk.open(&name.to_string())?;
         let blocks = file.size()? / PAGE_BYTES as u64;
-        Ok(Self { file, checksum: Checksum::of_file(name), blocks, refused: Mutex::default() })
+        Ok(Self {
+            name,
+            file,
+            checksum: Checksum::of_file(name),
+            blocks,
+            refused: Mutex::default(),
+        })
     }
 
     /// How many whole blocks the file had when it was opened.
@@ -248,7 +255,7 @@ impl BlockReader {
         if are_few && refused.iter().all(is_bad) {
             return Ok(());
         }
-        Err(io::Error::other("it refused to read"))
+        Err(io::Error::other(format!("it refused to read `{}`", self.name)))
     }
 
     /// Shows `visit` each block of a range, or `None` for one that is damaged.

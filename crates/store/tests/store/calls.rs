@@ -37,6 +37,8 @@ struct Fault {
     at: u64,
     then: Then,
     calls: u64,
+    /// While this is set, writing over a block of the log fails, as on a full disk that copies on writing.
+    full: Option<io::ErrorKind>,
     first: Option<(&'static str, String)>,
     /// What has been written to each file since its last sync.
     unsynced: BTreeMap<String, Vec<Range<u64>>>,
@@ -50,7 +52,7 @@ struct Failing(SimulatedDisk, Arc<Mutex<Fault>>);
 impl Failing {
     fn new(disk: &SimulatedDisk, at: u64, then: Then) -> Self {
         let (unsynced, dropped) = Default::default();
-        let fault = Fault { at, then, calls: 0, first: None, unsynced, dropped };
+        let fault = Fault { at, then, calls: 0, full: None, first: None, unsynced, dropped };
         Self(disk.clone(), Arc::new(Mutex::new(fault)))
     }
 
@@ -137,6 +139,12 @@ impl File for FailingFile {
     }
 
     fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        if let Some(kind) = self.disk.1.lock().full
+            && self.name.starts_with("log")
+            && offset < self.file.size()?
+        {
+            return Err(kind.into());
+        }
         let result = self.disk.call("write", &self.name);
         let bytes = if result.is_ok() { bytes } else { &bytes[..bytes.len() / 2] };
         let (fault, range) = (&mut *self.disk.1.lock(), offset..offset + bytes.len() as u64);
@@ -344,4 +352,45 @@ fn a_segment_with_no_whole_block_does_not_stop_a_start() {
     let disk = disk_with(2, TIGHT);
     disk.open(&newest(&disk, "log")).unwrap().truncate(100).unwrap();
     assert_eq!(last_signed(&start(&disk, TIGHT)), None);
+}
+
+/// A sync has failed for lack of space, so its blocks are only in the system's cache. They cannot be written again.
+#[test]
+fn a_start_on_a_full_disk_returns_nothing_that_a_power_cut_would_take() {
+    for kind in [io::ErrorKind::StorageFull, io::ErrorKind::QuotaExceeded] {
+        let options = options(Retention::Archive);
+        with_each_fault(
+            || disk_with(2, options.retention),
+            |disk, seed| {
+                let mut synced = 2;
+                if let Ok(mut store) = disk.open_store(&options) {
+                    let _stopped = play_round(&mut store, 3, &mut synced);
+                }
+                disk.repair();
+                disk.1.lock().full = Some(kind);
+                let store = disk.open_store(&options).map_err(|error| error.to_string())?;
+                check_start(&store, synced)?;
+                let returned = replayed(&store).min(last_signed(&store).unwrap());
+                drop(store);
+                disk.cut_power(seed);
+                check_start(&start(&disk.0, options.retention), returned)
+            },
+        );
+    }
+}
+
+/// Nothing tells such a sector from an outage, so the start stops. What the operator then does must be safe.
+#[test]
+fn a_bad_sector_that_stops_a_start_is_named_and_its_file_can_be_removed() {
+    for is_watermark in [false, true] {
+        let disk = disk_with(2, TIGHT);
+        drop(start(&disk, TIGHT));
+        let name = if is_watermark { "watermark".into() } else { newest(&disk, "log") };
+        disk.spoil_sector(&name, 0).unwrap();
+        let error = open(Arc::new(disk.clone()), &options(TIGHT)).err().unwrap().to_string();
+        assert!(error.contains(&name), "{error}");
+        disk.remove(&name).unwrap();
+        let store = start(&disk, TIGHT);
+        assert_eq!((last_signed(&store), replayed(&store)), (is_watermark.then_some(2), 2));
+    }
 }

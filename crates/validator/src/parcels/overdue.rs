@@ -76,7 +76,9 @@ impl Overdue {
         }
         // Rounds from before a stop can still move the time a little.
         let has_moved = self.of_chain.since(self.first_seen) > MAX_ACK_LEAD_MS;
-        let still_for = if has_moved { top.since(self.moved_in) } else { u64::MAX };
+        // No rounds pass in a stall, and the running time covers only its first minute.
+        let is_counted = has_moved && !self.carried.is_empty();
+        let still_for = if is_counted { top.since(self.moved_in) } else { u64::MAX };
         self.stuck_for = if self.of_chain.since(wall) > MAX_ACK_LEAD_MS { still_for } else { 0 };
     }
 

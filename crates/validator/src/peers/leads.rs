@@ -2,7 +2,8 @@
 //!
 //! It may have the only disk that is left, so no `f + 1` need agree with it, and it is waited for even if its link goes.
 //!
-//! Invariant: a claim that brings no progress is waited for only once, so a liar can delay the override and not block it.
+//! Invariant: a claim that brings no progress is waited for only once, and once more after each peer's first offer of a checkpoint.
+//! So a liar can delay the override and not block it.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -22,6 +23,10 @@ pub(crate) struct Leads<T> {
 }
 
 impl<T: Ord + Copy> Leads<T> {
+    pub(crate) fn wait_afresh(&mut self, now: Duration) {
+        self.claims.values_mut().for_each(|(_, since)| *since = now);
+    }
+
     /// Whether some peer's `claim` is above `ours`, and is still waited for.
     pub(crate) fn is_awaited(
         &mut self,
@@ -33,7 +38,7 @@ impl<T: Ord + Copy> Leads<T> {
         if ours > self.ours {
             self.ours = ours;
             self.claims.retain(|_, (claimed, _)| *claimed > ours);
-            self.claims.values_mut().for_each(|(_, since)| *since = now);
+            self.wait_afresh(now);
         }
         let claims = peers.connected().iter().map(|id| (id, claim(peers.get(id))));
         for (id, claimed) in claims.filter(|(_, claimed)| *claimed > self.ours) {

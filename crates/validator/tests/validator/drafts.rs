@@ -5,6 +5,7 @@ use tidewater_validator::Message;
 
 use crate::liars::Liars;
 use crate::network::{Network, cosigner_key, venue_key};
+use crate::overriding::Dice;
 
 const AHEAD_MS: u64 = 100_000;
 
@@ -54,6 +55,17 @@ fn a_draft_commits_while_the_time_stands_still_only_within_its_life() {
         network.run_ms(2000);
         assert_eq!(committed(&network), commits + 1, "held for {held_ms} ms");
     }
+}
+
+/// No rounds pass in a stall, so they cannot show that the time stands still.
+#[test]
+fn a_draft_of_over_a_minute_does_not_commit_after_a_stall_in_which_the_clocks_were_put_right() {
+    let (mut network, draft) = stuck(70_000);
+    network.run_ms(500);
+    network.freeze_ms(90_000);
+    network.submit(0, &draft, 0);
+    network.run_ms(2000);
+    assert_eq!(committed(&network), 0);
 }
 
 #[test]
@@ -145,4 +157,48 @@ fn a_draft_that_was_acknowledged_in_time_does_not_commit_after_a_stall() {
         committed(&network) > in_time
     });
     assert_eq!(late.count(), 0, "known issue A7");
+}
+
+/// At most `f` clocks leap either way. The chain stalls, and some or all start again. Each draft and each plain batch is
+/// then given to one validator whose clock is right, once.
+#[test]
+fn no_good_trade_is_refused_while_at_most_f_clocks_are_wrong() {
+    const TRUE_MS: u64 = 1 << 40;
+    let times = std::env::var("TIMES").map_or(1, |times| times.parse().unwrap());
+    for (size, seed) in
+        [1, 4, 7].into_iter().flat_map(|size| (0..times).map(move |seed| (size, seed)))
+    {
+        let (mut network, mut dice) = (Network::of(size), Dice(seed));
+        let wrong = network.chain.committee().max_faulty() as u16;
+        (network.keeps_logs, network.world) = (true, size > 1 && dice.below(2) == 0);
+        network.tuning.waits.min_round *= (size > 1 && seed % 4 > 0).into();
+        network.fast.extend((0..size).map(|id| (id, TRUE_MS + dice.below(500))));
+        (0..size).for_each(|id| network.start(id));
+        network.run_ms(2000);
+        for turn in 0..5 {
+            for id in size - wrong..size {
+                let by = 1 << (9 + dice.below(20));
+                network.fast.insert(id, TRUE_MS + by * dice.below(3) - by);
+            }
+            network.run_ms(10 << dice.below(8));
+            network.freeze_ms(10 << dice.below(16));
+            let restarted = dice.below(3);
+            for id in (0..size).filter(|_| dice.below(2) < restarted) {
+                network.start_damaged(id, |_| ());
+            }
+            let until = TRUE_MS + network.now_ms() + 10_000;
+            let carrier = dice.below((size - wrong).into()) as u16;
+            network.submit(carrier, &draft(&network, 2 * turn, until), 0);
+            network.submit(
+                carrier,
+                &network.batch(2 * turn + 1, until, &[Transaction::Noop {}]),
+                0,
+            );
+            let is_done = (0..100).any(|_| {
+                network.run_ms(100);
+                committed(&network) as u64 == 2 * turn + 2
+            });
+            assert!(is_done, "{size} validators, seed {seed}, turn {turn}");
+        }
+    }
 }

@@ -1,16 +1,20 @@
 //! The operators' override for lost disks must restart the chain, whatever is left on the disks.
 
-use tidewater_types::{AccountId, Header, Height, Posting, Round, Transaction};
-use tidewater_validator::{Message, Record, Tuning};
+use std::collections::BTreeSet;
+use std::ops::Range;
+use std::time::Duration;
+
+use tidewater_types::{AccountId, Header, Height, Posting, Round, Transaction, Wire};
+use tidewater_validator::{Message, Query, Record, Request, Tuning};
 
 use crate::lost_disk::payment;
 use crate::network::Network;
 
 /// A generator that is the same everywhere.
-struct Dice(u64);
+pub struct Dice(pub u64);
 
 impl Dice {
-    fn below(&mut self, end: u64) -> u64 {
+    pub fn below(&mut self, end: u64) -> u64 {
         self.0 = self.0.wrapping_mul(6364136223846793005).wrapping_add(1442695040888963407);
         (self.0 >> 33) % end
     }
@@ -266,4 +270,96 @@ fn a_parcel_is_not_given_up_if_a_peer_has_certified_its_height() {
 #[test]
 fn an_override_that_was_left_on_gives_up_no_later_parcel() {
     waits_for_a_slow_parcel(3000, 0);
+}
+
+/// Validator 0 has the only disk that is left, and has pruned its first heights. Returns its last.
+fn pruned(size: u16, wiped: Range<u16>, configure: impl Fn(&mut Network)) -> (Network, Header) {
+    let mut network = Network::of(size);
+    network.pruning = true;
+    (0..wiped.end).for_each(|id| network.start(id));
+    while network.checkpoint(0).is_none() {
+        network.run_ms(1000);
+    }
+    network.link(0, false);
+    network.run_ms(300);
+    network.tuning.hear_all_within = Tuning::default().hear_all_within;
+    network.trust_forgotten_peers = true;
+    configure(&mut network);
+    wiped.for_each(|id| network.start_holding(id, &[]));
+    let last = *network.records(0).next_back().unwrap().header();
+    (network, last)
+}
+
+/// Runs for a second in which the `liars` claim more than there is, and each offers a checkpoint of its own. They
+/// answer other requests with nonsense, or not at all.
+fn run_beside_false_offers(network: &mut Network, liars: Range<u16>, are_silent: bool) {
+    for liar in liars.clone() {
+        let claim = Message::Progress { height: Height(99_999), round: Round(0) };
+        network.tell(liar, 0..liars.start, claim);
+    }
+    network.run_ms_with(1000, |network| {
+        for (from, liar, Request { id, query, .. }) in network.history_requests() {
+            if query == Query::Newest || !are_silent {
+                let bytes = Height(90_000 + u64::from(liar)).encode();
+                network.say(liar, from, Message::Reply { id, total: bytes.len() as u64, bytes });
+            }
+        }
+    });
+}
+
+/// Whether all the wiped come to the height `last`, and none signs before it has.
+fn reach(network: &mut Network, last: Header, liars: Range<u16>, are_silent: bool) -> bool {
+    for _ in 0..2000 {
+        run_beside_false_offers(network, liars.clone(), are_silent);
+        let behind =
+            Vec::from_iter((1..liars.start).filter(|id| network.height(*id) < last.height.0));
+        if behind.is_empty() || behind.iter().any(|id| network.status(*id).proposals > 0) {
+            return behind.is_empty();
+        }
+    }
+    false
+}
+
+#[test]
+fn archives_do_not_contradict_heights_that_the_only_disk_has_pruned() {
+    let (mut network, last) = pruned(4, 1..4, |network| network.archive = true);
+    assert!(reach(&mut network, last, 4..4, true) && resumes(&mut network, 30));
+    assert_eq!(*network.record(3, last.height).header(), last);
+}
+
+#[test]
+fn a_false_offer_of_a_checkpoint_does_not_hide_the_only_true_one() {
+    for are_silent in [true, false] {
+        let (mut network, last) = pruned(7, 1..6, |_| ());
+        assert!(reach(&mut network, last, 6..7, are_silent));
+    }
+}
+
+/// Long timeouts stand in for many liars.
+#[test]
+fn liars_that_take_turns_with_false_offers_do_not_use_up_the_wait_for_the_only_disk() {
+    let slow = |network: &mut Network| network.tuning.answer_within = Duration::from_secs(20);
+    let (mut network, last) = pruned(10, 1..7, slow);
+    assert!(reach(&mut network, last, 7..10, true));
+}
+
+#[test]
+fn a_liar_with_a_false_offer_does_not_block_the_override() {
+    for are_silent in [true, false] {
+        let mut network = Network::of(4);
+        network.trust_forgotten_peers = true;
+        (0..3).for_each(|id| network.start_holding(id, &[]));
+        // It says once that it has pruned the first height.
+        network.tell(3, 0..3, Message::Progress { height: Height(99_999), round: Round(0) });
+        let mut told = BTreeSet::new();
+        while told.len() < 3 {
+            network.run_ms(10);
+            for (from, _, Request { id, .. }) in network.history_requests() {
+                network.say(3, from, Message::Reply { id, total: 0, bytes: Default::default() });
+                told.insert(from);
+            }
+        }
+        (0..350).for_each(|_| run_beside_false_offers(&mut network, 3..4, are_silent));
+        assert!(network.height(0) > 20);
+    }
 }
