@@ -14,6 +14,8 @@ use super::{Peer, Peers};
 
 /// A claim is waited for until we have made no progress for this long.
 const PATIENCE: Duration = Duration::from_secs(300);
+/// Or for this many times `answer_within`, if that is longer. It takes about 11 to turn from pruned heights to a checkpoint.
+const LEAST_ANSWERS: u32 = 15;
 
 /// How far we have come, and each higher claim with the time from which it is waited for.
 #[derive(Default)]
@@ -45,6 +47,7 @@ impl<T: Ord + Copy> Leads<T> {
             let (highest, _) = self.claims.entry(id).or_insert((claimed, now));
             *highest = claimed.max(*highest);
         }
-        self.claims.values().any(|(_, since)| now < *since + PATIENCE)
+        let patience = PATIENCE.max(peers.tuning.answer_within * LEAST_ANSWERS);
+        self.claims.values().any(|(_, since)| now < *since + patience)
     }
 }

@@ -328,6 +328,13 @@ fn archives_do_not_contradict_heights_that_the_only_disk_has_pruned() {
 }
 
 #[test]
+fn long_timeouts_do_not_use_up_the_wait_for_the_only_disk() {
+    let slow = |network: &mut Network| network.tuning.answer_within = Duration::from_secs(40);
+    let (mut network, last) = pruned(4, 1..4, slow);
+    assert!(reach(&mut network, last, 4..4, true));
+}
+
+#[test]
 fn a_false_offer_of_a_checkpoint_does_not_hide_the_only_true_one() {
     for are_silent in [true, false] {
         let (mut network, last) = pruned(7, 1..6, |_| ());
