@@ -2,7 +2,7 @@
 
 An independent check tried to get round the fixes for [the API's thread](bug-venues-fill-the-api-thread.md), [floods of connections](bug-S5-floods-from-many-addresses.md), [liars in HTTP](bug-liar-in-http2.md),
 [profiles](bug-D3-quota-memory.md) and [compaction](bug-H18-junk-shortens-history.md), and measured what they cost honest users. "Before" is the program from before these fixes.
-Each figure is from one run, on 32 cores at a load of 70 to 270, so differences under a third mean little.
+Most figures are from one run, on 32 cores at a load of 70 to 270, so differences under a third mean little.
 
 ## What broke
 - [Eight venues could keep every new address out](bug-remembered-addresses-fill-every-place.md). The fix for S5 caused it.
@@ -17,7 +17,7 @@ Each figure is from one run, on 32 cores at a load of 70 to 270, so differences 
 | The same on four validators | 217 | 213 | 4% |
 | The same on one, at 200,000 tx/s | 225 | 203 | 8% |
 | `single-signed` at 20,000 tx/s | 246 | 244 | 13% |
-| 60 venues follow the log at 200,000 tx/s: a payment by one of them, ms | 176 | 204 | 18% |
+| 60 venues follow the log at 200,000 tx/s: a payment by one of them, ms, in three runs | 175 to 176 | 177 to 204 | 15% to 18% |
 | `audit` of 4.4 million transactions, s | 1.9 | 1.9 | |
 | One venue, 64 reads at a time: a second | 3,980 | 4,150 | 16% |
 | One venue, 250 requests of one payment at a time: responses a second | 800 | 810 | 15% |
