@@ -86,7 +86,7 @@ A review of `34ef07c` listed every fault that the documents and this journal the
 | `.ci/schemathesis.toml` | Generated requests at the same time | Restored. `.ci/api` divides the paths among four processes. |
 | `trees_of_twins_are_never_cited` | A limit on the bytes that are fetched | Restored, with a limit that follows from the rules: 630 shares. It takes 272, and about 50,000 with the planted fault `trees-cited`. |
 | The lab's `bounded_disk` | A tight bound under `pests` | Restored in the tests of pests, which hold the folder to twice what the hostile venue sent, and 1 MiB a second. The lab's own bound stays loose: its old one forbade committed history. |
-| `Plan::scale_bytes` | The rate limiter at scale, under 19 validators | The rule is gone. No operator can set a window below one parcel, so under 19 validators there is no such scale. `a_venue_that_floods_every_validator…` has it, at 31. |
+| `Plan::scale_bytes` | The rate limiter at scale, under 19 validators | **Not restored,** since no operator can set so small a window: it would be under one parcel. `a_venue_that_floods_every_validator…` has it, at 31. |
 | The simulator's `bounded_memory` | A fixed bound above 40,000 transactions a second | Restored, in `four_times_the_usual_load…`. No drawn seed goes above 40,000. |
 
 `heights_go_on` now runs `seesaw` at 100 validators too. And the lab's strangers do get in with `--tls`: in one run of `pests` at four validators they were granted 59 requests, and read 3 MB.
