@@ -3,7 +3,7 @@
 [The index of bugs](bugs.md) has each fix's own cost. This page has their sum, against `34ef07c`.
 
 All 150 validators ran on one otherwise idle machine of 32 cores, with 20 million accounts, 40,000 transactions a second and the delays of `world`. The old and the new code took turns,
-three times each, and these are all the runs, in their order. Times are in ms. Only [one fix](bug-unread-tail-is-cut-off.md), to a start, came after `fcec25e`.
+three times each, and these are all the runs, in their order. Times are in ms.
 
 ```sh
 tidewater-lab generate NAME w --seed SEED --seconds S && tidewater-lab run w --out o
@@ -20,6 +20,11 @@ tidewater-lab generate NAME w --seed SEED --seconds S && tidewater-lab run w --o
 | | p99 | 1,676, 916, 852 | 901, 855, 837 | |
 | `crash` again | Cycle p50 | 879, 874, 874 | 881, 881, 883 | `fcec25e` |
 | | p99 | 1,413, 1,361, 1,322 | **1,664, 1,389, 1,424** | |
+| `standard`, a third time | Cycle p50 | 717, 685, 694 | 688, 709, 701 | `c82a018` |
+| | p99 | 1,494, 833, 830 | 824, 862, 839 | |
+| | CPU, µs a transaction | 3.5, 3.3, 3.3 | 3.4, 3.4, 3.6 | |
+| `crash`, a third time | Cycle p50 | 873, 872, 878 | 880, 876, 878 | `c82a018` |
+| | p99 | 1,222, 1,364, 1,301 | **1,637, 1,211, 1,052** | |
 | `pause`, seed 7103, 60 s | Cycle p99 | 5,675, 5,568, 3,724 | 4,961, 3,473, 4,340 | `82e11b6` |
 | | Slowest to be current, s | 54, never, 67 | 25, 10, 24 | |
 | | Peak MB, while timed | 766, 1,018, 780 | 546, 500, 560 | |
@@ -28,7 +33,7 @@ tidewater-lab generate NAME w --seed SEED --seconds S && tidewater-lab run w --o
 | | Longest cycle | 8,183, 6,171, 5,349 | 6,700, **10,492**, 5,365 | |
 
 - **With all well, no cost shows.**
-- **`crash` may be slower at its tail.** The median of its p99 rose from 1,157 to 1,356, and then from 1,361 to 1,424. The ranges overlap, but it was slower in five pairs of six.
+- **`crash` may be slower at its tail.** The median of its p99 went from 1,157 to 1,356, from 1,361 to 1,424, and from 1,301 to 1,211. It was slower in six pairs of nine, and three runs passed 1,600, which the old code never did.
 - **`pause` no longer passes the bound on memory,** and everyone comes back. Two runs of three still miss the target of 15 s for that.
 - **`spoil` is no better.** [That bug is open](bug-C5-waits-over-six-seconds.md).
 
