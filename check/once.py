@@ -10,6 +10,7 @@ import asyncio
 import json
 import os
 import random
+import select
 import shutil
 import signal
 import subprocess
@@ -44,13 +45,22 @@ class Validators:
         described = json.loads((folder / "localnet.json").read_text())["validators"]
         self.commands = [one["command"] for one in described]
         self.pids = [one["pid"] for one in described]
-        self.started = []
+        self.started, self.dying = [], []
 
     def signal(self, victims, number):
         for v in victims:
+            if number == signal.SIGKILL:
+                self.dying.append(os.pidfd_open(self.pids[v]))
             os.kill(self.pids[v], number)
 
+    def bury(self):
+        """A killed process holds its folder's lock until its last thread has gone, which a sync can delay."""
+        while self.dying:
+            assert select.select(self.dying[-1:], [], [], PATIENCE_S)[0], "a killed validator did not end"
+            os.close(self.dying.pop())
+
     def start(self, victims):
+        self.bury()
         for v in victims:
             with open(self.folder / f"again-{v}.log", "a") as log:
                 self.started.append(subprocess.Popen(self.commands[v], stderr=log))
@@ -64,6 +74,7 @@ class Validators:
         if harm == "pause":
             return self.signal(victims, signal.SIGCONT)
         if harm == "wipe":
+            self.bury()
             for v in victims:
                 shutil.rmtree(data := Path(self.commands[v][-1]).with_name("data"))
                 data.mkdir()

@@ -19,7 +19,7 @@ and the model that check that rule have four validators.
 `crates/validator/tests/validator/unheld_parcel.rs`, and `at_every_size_a_ready_parcel_has_two_honest_holders_and_the_honest_suffice`.
 
 ## What is left
-At any size, `f` liars that fall silent while one disk is lost stop the chain until its operators act. That is what stalled [the checker's `lost-disks`](../docs/checks.md#after-the-last-fix) with seed 9901.
+At any size, `f` liars that fall silent while one disk is lost stop the chain until its operators act. That is what stalled [the checker's `lost-disks`](checks-of-the-first-fixes.md#after-the-last-fix) with seed 9901.
 
 The rest are no quorum without the validator that has forgotten, so it must sign in the round that they are in. It may have done so before, and shown only those who are now silent.
 **So no rule can end the stall without the risk that an honest validator signs twins.**

@@ -35,5 +35,7 @@ and what the allocator keeps, since it is told [never to give memory back](a-war
 
 `costs::a_long_overload_of_ordering_keeps_to_the_bound_on_memory` is expected to fail: it reaches about 81 MB, where the simulator allows 68.
 
-At 150 validators with 2 million accounts and full CPUs, [the independent check](../docs/checks.md) saw 606 MB where 404 are allowed, and a wait of 55 s among 49 liars.
-`check run -full` with 20 million accounts has not been run again.
+At 150 validators with 2 million accounts and full CPUs, [the independent check](checks-of-the-first-fixes.md#at-150-validators) saw 606 MB where 404 are allowed, and a wait of 55 s among 49 liars.
+On an idle machine at `97d446f` that run held 302 MB, and `check run -full` 617 of its 800.
+
+`pests` at 4 with seven threads [still passed its bound](runs-of-the-check.md) in one run of nine, at `96ec005`: 177 MB where 166 are allowed. The others held 138 to 153. The cause was not looked for.

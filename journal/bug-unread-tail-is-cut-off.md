@@ -4,7 +4,7 @@
 **Cost:** availability: such a start ends with `disk_failed`, or, if only a few sectors are bad, counts as a damaged disk
 
 ## How it showed
-[The independent check](../docs/checks.md#after-the-last-fix) made `pread` fail on both, for one start. With that at all four validators, ten payments that had receipts were undone.
+[The independent check](checks-of-the-first-fixes.md#after-the-last-fix) made `pread` fail on both, for one start. With that at all four validators, ten payments that had receipts were undone.
 
 ## The cause
 A block that the disk refused counted as torn, unless a later block or the watermark showed that it had been synced. With the watermark unread too, nothing did.

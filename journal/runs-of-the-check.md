@@ -1,0 +1,41 @@
+# The independent check's runs, from `cb647f6` to `97d446f`
+
+[The results](../docs/checks.md) are in the documents, with the runs at 150 validators. No run is left out. These shared a machine of 32 cores with other work, at load averages of up to 280.
+Those at `cb647f6` had the programs of the dev profile, and the rest release programs. At 4 to 31 validators, 63 records were judged, with 7.1 million transactions.
+
+## `check/all.sh`
+
+The nth run of [the script](../check/all.sh) has the first seed plus n.
+
+| Commit | First seed | Runs | Failed |
+| --- | --- | --- | --- |
+| `cb647f6` | 11100 | 22, all at once | **No verdict.** They got 4 cores between them, and were ended after 150 s. |
+| `cb647f6` | 11200 | 24: not `rest.py` or `lost-among-twins` | `lost-disks-4` stalled. `cordon` told no lie, since it needs both primaries in round 48, so `outrun` took its place. |
+| `ef0bdb5` | 11400 | 27 | `lost-disks-4` stalled. `stall` never met `quota_exceeded`, so it now has a lower quota. |
+| `96ec005` | 11700 | All 28, twelve at a time, in 8.5 minutes | `pests` passed its bound on memory. |
+| `97d446f` | 11900 | 11: `every-fault`, `power`, `full-disk`, `wipes`, `halts`, `lost-disks-7`, `lost-in-plot-10`, `once`, `trade`, `surface`, `operators` | `lost-disks-7` stalled, and was ended before it was judged. |
+
+Every stall came in the storm in which the liars flood. Their own validators had stopped signing, and one more had lost its disk: that is [B6](bug-B6-lost-parcel-halts.md).
+Such a run never reaches its twins, so `lost-among-twins` was added. In `halts`, four of the nine plots told no lie where that was looked at, probably because earlier ones had silenced the liars.
+Every run of `operators` shows the open bugs [A3](bug-A3-old-backup-forks.md) and [A7](bug-A7-clock-jump.md), and says so.
+
+## Other runs
+
+| Run | Commit | Result |
+| --- | --- | --- |
+| `-schedule away-among-liars -hold 10m -validators 31 -rate 400 -delays world -liars-lead -retention-mb 1`, seed 11301 | `ef0bdb5` | Passed. The longest wait was 1.7 s. |
+| `-schedule stall -validators 4 -hold 70s -rate 1500`, seed 11801 | `96ec005` | Passed. [Before](checks-of-the-first-fixes.md#after-the-last-fix), its backlog never drained. |
+| `pests` with the seed that had failed, 11726, three times each | `ef0bdb5`, `96ec005` | 138 to 153 MB. So the failure is a matter of timing, and no change is shown to have caused it. |
+| The cases of `.ci/differential`, seeds 11601 to 11603, with the generator of `cb647f6` | `ef0bdb5` | **11603 failed.** Python's new limit on a record's results refused one that Rust and Go accept. |
+| The same, seeds 11603 to 11611 | `96ec005` | Passed |
+| `scripts/check_docs.py`; the demo from a fresh clone | `ef0bdb5`; `9f9e8df` | Passed |
+| Rehearsals at 10 validators of `combined`, `pause` and the silent leaders | `9f9e8df` | No promise was broken. `combined` never met `quota_exceeded`. |
+| Each part of `rest.py` as it was written, seeds 11001 to 11006 | `cb647f6`; `ef0bdb5` for `unread` | Three failed, and were changed: see below. |
+| `flood` with a window of 64 MiB, to see that it can fail | `cb647f6` | Failed, as it should. |
+
+- `receipts` looked for the wrong words in what `verify` prints.
+- `history` expected a replay to stop at a false state root that true ones follow. It now forges an outcome, and roots that stay false. The documents' note 2 has the first case.
+- `unread` refused so few blocks that two disks of four counted as damaged, and the chain waited, as documented. It now refuses more than 16.
+
+`combined` ran as `go run . run -dir DIR -seed SEED -rate RATE` with [the flags that it had before](checks-of-the-first-fixes.md#at-150-validators).
+The silent leaders are the lab's `standard` for 110 s, with `silent-anchor` from 12 s on at the 49 validators that `-liars-lead` would pick.
