@@ -31,10 +31,17 @@ tidewater-lab generate NAME w --seed SEED --seconds S && tidewater-lab run w --o
 | | Within 800 MB to the end | Yes, no, no | Yes, yes, yes | |
 | `spoil`, seed 7106, 60 s | Cycle p99 | 7,711, 4,743, 4,861 | 5,996, 4,590, 5,052 | `6efc28a` |
 | | Longest cycle | 8,183, 6,171, 5,349 | 6,700, **10,492**, 5,365 | |
+| `pause` again | Cycle p99 | 5,519, 7,858, 2,510 | 2,550, 2,644, 3,025 | `ef2fae6` |
+| | Slowest to be current, s | 25, 64, never | 13.8, 13.7, 15.03 | |
+| | Peak MB, while timed | 774, 902, 869 | 501, 501, 509 | |
+| | Within 800 MB to the end | No, no, no | Yes, yes, yes | |
+| `spoil` again | Cycle p50 | 2,947, 2,542, 2,562 | 2,869, 2,769, 2,685 | `ef2fae6` |
+| | p99 | 6,738, 4,701, 6,013 | 5,322, 4,993, 5,553 | |
+| | Longest cycle | 7,369, 5,056, 7,755 | 7,011, **10,655**, 6,737 | |
 
 - **With all well, no cost shows.**
 - **`crash` may be slower at its tail.** The median of its p99 went from 1,157 to 1,356, from 1,361 to 1,424, and from 1,301 to 1,211. It was slower in six pairs of nine, and three runs passed 1,600, which the old code never did.
-- **`pause` no longer passes the bound on memory,** and everyone comes back. Two runs of three still miss the target of 15 s for that.
-- **`spoil` is no better.** [That bug is open](bug-C5-waits-over-six-seconds.md).
+- **`pause` no longer passes the bound on memory,** and everyone comes back. On the later code one run of three missed the target of 15 s for that, by 25 ms.
+- **`spoil` is no better, and its two longest cycles are the new code's.** [That bug is open](bug-C5-waits-over-six-seconds.md).
 
 No run left a line unanswered, or broke a promise of safety.

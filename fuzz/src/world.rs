@@ -35,14 +35,22 @@ pub struct World {
     pub nonces: NonceRead,
 }
 
-/// The key of a validator, and of the venue with the same number.
+/// The key of a validator.
 pub fn key(id: u16) -> SecretKey {
     SecretKey::from_seed([id as u8; 32])
 }
 
+fn venue_key(id: u16) -> SecretKey {
+    key(100 + id)
+}
+
 fn chain() -> Chain {
-    let address = || "127.0.0.1:1".to_owned();
-    let entry = |id| ValidatorEntry { key: key(id).public(), address: address(), api: address() };
+    let address = |port: u16| format!("127.0.0.1:{port}");
+    let entry = |id| ValidatorEntry {
+        key: key(id).public(),
+        address: address(1 + id),
+        api: address(11 + id),
+    };
     let accounts = |count, balance, funder| AccountRange {
         count,
         asset: AssetId(0),
@@ -56,7 +64,7 @@ fn chain() -> Chain {
         test: true,
         open_quota: 4,
         assets: vec!["USD".into()],
-        venues: vec![key(0).public(), key(1).public()],
+        venues: vec![venue_key(0).public(), venue_key(1).public()],
         protocol: Protocol { collection_depth: 4, ..Protocol::default() },
         validators: (0..4).map(entry).collect(),
         accounts: vec![accounts(1, 1000, None), accounts(3, 10, Some(AccountId(0)))],
@@ -91,11 +99,11 @@ fn batches(chain: &Chain) -> [Batch; 2] {
         let terms = BatchTerms { chain: chain.id(), venue: VENUE, first_nonce, valid_until, after };
         let part = Part { cycle: Digest([7; 32]), spare: 5, numbers: vec![9] };
         let part = (!cosigners.is_empty()).then_some(part);
-        Batch::of_cycle(chain, &key(VENUE.0), terms, part, cosigners, transactions).unwrap()
+        Batch::of_cycle(chain, &venue_key(VENUE.0), terms, part, cosigners, transactions).unwrap()
     };
     let named = pay(1).with_reference(Reference::new("T-1").unwrap());
     let draft = sign(20, Some(Nonce(6)), &[VenueId(1)][..], &[named]);
-    let cosigned = draft.cosigned(chain, VenueId(1), &key(1)).unwrap();
+    let cosigned = draft.cosigned(chain, VenueId(1), &venue_key(1)).unwrap();
     [sign(0, None, &[], &every_kind.map(Into::into)), cosigned]
 }
 
