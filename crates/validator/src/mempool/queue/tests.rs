@@ -180,6 +180,25 @@ fn a_standby_rests_only_after_a_needless_copy_on_a_crowded_chain_and_not_for_lon
     assert_eq!([0, 1].map(|hold_ms| round_of_the_next(4 * MB, &[(2, 0)], hold_ms)), [2, 2]);
 }
 
+/// Venue 1 has had less carried, so its batch goes first whenever a rest ends. That uses up the uplink, and liars copy it.
+#[test]
+fn one_venues_needless_copies_do_not_keep_a_standby_from_anothers_batch() {
+    let (mut queue, honest) = (queue(), batch(0, 0));
+    queue.limiter.charge(slot(1, 1), VenueId(0), 4 * MB);
+    assert!(submit(&mut queue, &honest, 200));
+    let goes = |&round: &u64| {
+        let (at_ms, hostile) = (round * 110, sized(1, round * 1024, 1024));
+        queue.enter(Round(round), ms(at_ms));
+        assert!(submit_at(&mut queue, &hostile, 20, at_ms - 20));
+        let capacity = Capacity { bytes: hostile.bytes().len(), ..AMPLE };
+        queue.pack(slot(round, 0), Round(0), capacity, |_| Elsewhere::Unseen, ms(at_ms));
+        queue.seen_elsewhere(&hostile);
+        queue.remove(&hostile);
+        queue.has_carried(&honest)
+    };
+    assert_eq!((1..1000).find(goes), Some(32));
+}
+
 #[test]
 fn a_backlogged_line_takes_no_standby_and_does_not_carry_what_a_standby_has() {
     let mut queue = queue();

@@ -136,6 +136,19 @@ fn a_later_manifest_is_taken_only_when_more_sponsors_than_could_lie_have_moved_o
     }
 }
 
+/// One of the two sponsors lies, and so does peer 5.
+#[test]
+fn a_liars_false_height_does_not_count_as_a_sponsor_that_has_moved_on() {
+    let mut absentee = Absentee::offered([1000, 1000, 0, 0, 0, 0]);
+    absentee.catch_up.pruned.peers.remove(ValidatorId(5));
+    absentee.peers.get_mut(ValidatorId(5)).height = Height(9000);
+    absentee.at.stalled = true;
+    let [manifest, heights @ (5, _)] = absentee.fetches_after_ms(1000)[..] else { panic!() };
+    absentee.answer(heights, "false");
+    absentee.send_manifest(manifest, 2000);
+    assert!(absentee.is_downloading(1000));
+}
+
 #[test]
 fn a_checkpoint_is_restored_only_if_that_is_quicker_than_replaying() {
     // A height costs a thousand transactions, and a checkpoint of no accounts 256 heights.
