@@ -5,13 +5,15 @@
 //! another carrier turns out to have carried the batch too. The standby then **rests**: it carries no more copies
 //! while the chain is [crowded](super::rate_limiter::RateLimiter::is_crowded).
 //!
-//! Invariant: a rest lasts at most [`REST_ROUNDS`], and between two rests the standby carries a parcel. So liars
-//! that make copies needless can delay a standby, and never stop it.
+//! Invariant: rests hold back no batch for more than [`LONGEST_HELD_ROUNDS`]. So those who make copies needless can
+//! delay a batch, and never keep it out.
 
 use tidewater_types::Round;
 
 /// It takes a round or two to see that a copy was needless, so standbys then copy about a tenth of the time.
 const REST_ROUNDS: u64 = 16;
+/// Only one parcel need go between two rests, and another venue can fill it every time.
+const LONGEST_HELD_ROUNDS: u64 = 2 * REST_ROUNDS;
 
 #[derive(Default)]
 pub(super) struct Backoff {
@@ -36,7 +38,8 @@ impl Backoff {
         self.round
     }
 
-    pub(super) fn is_resting(&self) -> bool {
-        self.round < self.rests_until
+    /// Whether a rest holds back a batch that `came` in that round.
+    pub(super) fn holds_back(&self, came: Round) -> bool {
+        self.round < self.rests_until.min(came + LONGEST_HELD_ROUNDS)
     }
 }

@@ -7,6 +7,7 @@ use std::time::Duration;
 use tidewater_consensus::{Layer, Vertex};
 use tidewater_types::protocol::MAX_LAYERS;
 use tidewater_types::{Protocol, Round, ValidatorSet, Wire};
+use tidewater_validator::thresholds::twin_stock;
 use tidewater_validator::{Fetch, Hinted, Holdings, Message, Words};
 
 use crate::network::{Network, plain};
@@ -203,4 +204,64 @@ fn public_chains_of_twins_that_outweigh_every_stock_are_fetched_all_the_same() {
     network.run_ms(1000);
     assert!(network.proposals(last + 1)[0].previous_round().len() > 11, "the chains are cited");
     assert!(goes_on_with(away, &mut network));
+}
+
+/// One honest validator is away, so the liars choose who sees their chains delivered: validator 0 alone, which cites them. To
+/// the victim they are twins that nothing backs. It fetches them from validator 0, and the liars fill each stock as it grows.
+///
+/// Returns the bytes of twins that the victim holds after so many seconds, and what the chains and the liars' usual stocks come to.
+fn held_after_a_ratchet(mut network: Network, seconds: u64) -> (usize, usize) {
+    let committee = network.chain.committee();
+    let (faulty, size) = (committee.max_faulty() as u16, committee.size() as u16);
+    let (holders, victim, away) = (0..faulty + 1, faulty + 1, 2 * faulty);
+    let (liars, acks) = (away + 1..size, network.invented_acks());
+    network.tuning.waits.min_round = Duration::ZERO;
+    (0..=away).for_each(|id| network.start(id));
+    while network.status(0).round.0 < network.chain.protocol().collection_depth {
+        network.run_ms(50);
+    }
+    network.link(away, false);
+    network.run_ms(500);
+    let (last, mut heads) = (network.status(0).proposed_round.0, Vec::new());
+    let mut allowed = liars.len() * twin_stock(committee, &network.tuning);
+    for liar in liars.clone() {
+        let mut below = None;
+        for round in 1..=last {
+            let mut parents = network.proposals(round - 1);
+            network.publish(&[network.vertex(round, liar, 1, &parents)], victim..victim + 1);
+            parents.extend(below);
+            let vertex = network.loaded_vertex(round, liar, 0, &parents, acks.clone());
+            network.tell(liar, holders.clone(), Message::Proposal(plain(&vertex)));
+            allowed += vertex.footprint_bytes();
+            below = Some(vertex);
+        }
+        heads.extend(below.as_ref().map(Vertex::citation));
+    }
+    for liar in liars.clone() {
+        let echoes = Words { echoes: heads.clone(), vouches: Vec::new() };
+        network.tell(liar, holders.clone(), Message::Words(echoes));
+        network.say(liar, 0, Message::Words(Words { echoes: Vec::new(), vouches: heads.clone() }));
+    }
+    network.run_ms(1000);
+    let (parents, mut salts) = (network.proposals(last - 1), 2..);
+    for _ in 0..seconds * 4 {
+        for (liar, salt) in liars.clone().flat_map(|liar| [liar; 8]).zip(&mut salts) {
+            let junk = network.loaded_vertex(last, liar, salt, &parents, acks.clone());
+            network.say(liar, victim, Message::Relay(plain(&junk)));
+        }
+        network.run_ms(10);
+        network.freeze_ms(240);
+        network.overhear();
+    }
+    (network.status(victim).twin_bytes, allowed)
+}
+
+#[test]
+#[should_panic(expected = "known issue liars-grow-the-stocks")]
+fn liars_get_no_larger_stocks_for_what_one_honest_peer_is_charged() {
+    let protocol = Protocol { collection_depth: 64, ..Protocol::default() };
+    let mut network = Network::with_protocol(16, protocol);
+    network.tuning.twins.burst = 64 << 10;
+    let (held, allowed) = held_after_a_ratchet(network, 15);
+    assert!(held <= 2 * allowed, "known issue liars-grow-the-stocks: {held} bytes, of {allowed}");
 }

@@ -65,10 +65,11 @@ impl Download {
         (self.sources(connected) - self.lacking).len() < committee.one_honest()
     }
 
-    /// Whether all its sponsors, or `f + 1` peers and so an honest one, now lack it or have failed to
-    /// serve it.
+    /// Whether all its sponsors, or `f + 1` of them and so an honest one, now lack it or have failed.
+    /// Other peers do not count, or liars could stand in for a few honest sponsors.
     pub(super) fn is_superseded(&self, committee: Committee) -> bool {
-        (self.lacking | self.failed).len() >= self.sponsors.len().min(committee.one_honest())
+        let gone = (self.lacking | self.failed) & self.sponsors;
+        gone.len() >= self.sponsors.len().min(committee.one_honest())
     }
 
     /// Whether there is nobody left to ask. With no links at all, the pieces so far are kept.
