@@ -68,7 +68,7 @@ Someone else tried for 35 minutes, after the rotation had gained its backups. **
 | [Honest validators spread liars' twins](bug-honest-validators-spread-liars-twins.md) | 106 validators with default settings, and 31 with a smaller stock |
 | [Public twins outweigh the stocks](bug-public-twins-outweigh-the-stocks.md) | 16 validators, with a smaller stock and a deep graph |
 
-Both are mended, and nobody else has attacked those fixes. The liars were scripts beside real validators in memory. The simulator has no liar for either.
+Both are mended, and [a third attempt](#a-third-attempt) was aimed at those fixes. The liars were scripts beside real validators in memory. The simulator has no liar for either.
 
 **What held when it was run,** once each.
 
@@ -90,3 +90,29 @@ Both are mended, and nobody else has attacked those fixes. The liars were script
 - *Overdue drafts.* A validator refuses a parcel only while the chain's time is ahead of its own clock, or would be if it had kept running. No liar or venue can bring that about among right clocks.
 - *Citing a suspect for its acknowledgement.* At `n = 3f + 1` liars can have themselves cited that way, with a parcel that only `f + 1` honest validators hold. That costs time, and the limit on history still holds.
 - *Room for long answers.* Liars that answer first get it again after every turn. But turns double and their timeouts do not, so an honest peer's turn comes, perhaps after minutes.
+
+## A third attempt
+A third person tried for about 25 minutes, which is short of the hour that was wanted, and aimed only at the latest fixes. **They did not halt the heights.** They found three faults, and each came from one of those fixes.
+
+| Fault | Shown at | State |
+| --- | --- | --- |
+| [Liars grow their stocks of twins](bug-liars-grow-the-stocks.md) | 16 validators, and 64 with default settings | **Open** |
+| [Rests keep a batch out](bug-rests-keep-a-batch-out.md) | One standby's queue | Mended |
+| [Liars stand in for a checkpoint's sponsors](bug-liars-stand-in-for-sponsors.md) | One validator among seven | Mended |
+
+Nobody else has attacked the two fixes.
+
+**What held when it was run,** once each, with scripts beside real validators in memory. One honest validator is away, the liars have hidden chains delivered, and they flood one victim with twins. Then the one is back.
+
+| The victim | Validators | Most twins held | The liars' usual stocks | The heights |
+| --- | --- | ---: | ---: | --- |
+| Has all its links | 64 | 22 MB | 22 MB | Went on |
+| Is linked to one honest peer until then | 64 | 68 MB | 22 MB | Went on |
+| Has all its links, a small stock, and 256 uncollected rounds | 16 | 2.1 MB | 0.4 MB | Went on |
+| The same, linked to one honest peer until then | 16 | 5.4 MB | 0.4 MB | Went on |
+
+**By reading only.**
+- *Honest validators still pass on a liar's twins in two ways.* One that is a height ahead counts nothing below its own collection round against a share, and serves it to a peer that has yet to collect it.
+  That peer's next height frees the stock, but not the budgets of the two, so it may slow their fetching. And an answer about whole rounds has the newest vertices of authors that are not yet convicted, which works once in a conviction.
+- *A false or late answer* marks only the peer that gave it, and a download is hopeless only when the honest have failed it too.
+- *Subscriptions.* Liars can take `f` turns in a row, which is 20 s in each minute at 150. Fetching goes on without them, and earlier subscriptions stay.

@@ -1,7 +1,7 @@
 # H13: Beyond its capacity, a chain that is short of CPU commits less
 
 **State:** partly mended
-**Cost:** while 4 MiB are under way, liars can add 16 rounds to the wait of a batch that they sit on; at 200,000 tx/s among 13, `smother` took p99 from 2.1 to 3.2 s, and at 40,000 nothing changed
+**Cost:** while 4 MiB are under way, liars can add 16 rounds to the wait of a batch that they sit on, or 32 with a hostile venue; at 200,000 tx/s among 13, `smother` took p99 from 2.1 to 3.2 s, and at 40,000 nothing changed
 
 ## How it showed
 On seven real processes, four times the capacity [lowered the rate by 30 to 45%](one-rate-limiter.md#the-result), and cycles waited 100 s. The simulator shows it with seven validators whose ordering
@@ -25,7 +25,7 @@ A wait of 100 s is not a cause of its own. If four times the capacity is offered
 
 ## The fix
 1. A standby that finds that another carrier also carried a batch which it copied **rests** for 16 rounds. It then copies nothing while 4 MiB are under way, which is about four times the usual at 40,000 tx/s.
-   Liars cannot bring that about without a venue. When a rest ends all that is due may go, so they can delay a batch and not stop it.
+   Liars cannot bring that about without a venue. When a rest ends all that is due may go, and [no rest holds back a batch for over 32 rounds](bug-rests-keep-a-batch-out.md), so they can delay a batch and not stop it.
 2. What was lately certified also fades with time. Nothing changes while a height takes under 110 ms.
 
 | Offered, tx/s, as above | 35,000 | 40,000 | 50,000 | 70,000 | 120,000 | 240,000 |

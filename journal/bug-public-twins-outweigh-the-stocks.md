@@ -23,4 +23,4 @@ So rounds no longer depend on our having counted the worst attack.
 `stocks::public_chains_of_twins_that_outweigh_every_stock_are_fetched_all_the_same` is the first case. Without the fix the heights do not go on.
 
 ## What is left
-Memory now gives way where liveness did. An honest peer is charged for more than half a stock only in such attacks, and for how much is not measured. It grows with the uncollected rounds, and with how long validators have been stuck.
+Memory now gives way where liveness did. An honest peer is charged for more than half a stock only in such attacks, but [liars can multiply that by `f`](bug-liars-grow-the-stocks.md). It grows with the uncollected rounds, and with how long validators have been stuck.
