@@ -111,6 +111,9 @@ Nobody else has attacked the two fixes.
 | Has all its links, a small stock, and 256 uncollected rounds | 16 | 2.1 MB | 0.4 MB | Went on |
 | The same, linked to one honest peer until then | 16 | 5.4 MB | 0.4 MB | Went on |
 
+In seven more runs the liars vouched to only one holder or to `f`, showed twins to all the other honest validators, and fell silent, with and without the flood. The heights went on within 19 s of the return in the three at 64, and within 21 s in the four at 16.
+Nothing was run at 150, or on real processes.
+
 **By reading only.**
 - *Honest validators still pass on a liar's twins in two ways.* One that is a height ahead counts nothing below its own collection round against a share, and serves it to a peer that has yet to collect it.
   That peer's next height frees the stock, but not the budgets of the two, so it may slow their fetching. And an answer about whole rounds has the newest vertices of authors that are not yet convicted, which works once in a conviction.

@@ -11,7 +11,7 @@ In a script with 64 validators and default settings, of which 21 lied. One hones
 3. The victim fetches them from that peer, and is never shown that they are backed. So the peer stays charged for all of them.
 4. Each liar fills its own stock with junk as the limit rises.
 
-The victim ends with `f + 1` times the weight of all the chains, and then it stops growing. BIG256
+The victim ends with `f + 1` times the weight of all the chains, and then it stops growing. With a `collection_depth` of 256 that was 479 MB, where 43 are counted, after 200 s.
 
 ## The cause
 [Every stock stays above what `f + 1` peers are charged for](bug-public-twins-outweigh-the-stocks.md), and `f` of those can be liars. So whatever one honest peer is charged for, each liar may have held too.
