@@ -437,9 +437,10 @@ async fn a_reader_that_tries_again_need_not_wait_for_each_near_liar_in_turn() {
     let network = Network::start().await;
     network.set_manner(0, Manner::Pruned);
     network.set_manner(1, Manner::Rummages(HOUR));
-    let delays = [0, 30, 150, 150].map(Duration::from_millis).into();
-    let client = network.client_with(Options { delays, ..Options::default() }).await;
     eventually(async || {
+        // A new one each time. On a busy machine one may rank the liar first, and no try lasts long enough to change that.
+        let delays = [0, 30, 150, 150].map(Duration::from_millis).into();
+        let client = network.client_with(Options { delays, ..Options::default() }).await;
         let mut log = client.log(LogStart::Height(Height(1)));
         matches!(timeout(Duration::from_secs(3), log.next()).await, Ok(Ok(_)))
     })
