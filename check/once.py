@@ -189,6 +189,10 @@ def main(programs, folder, seed):
         print(sum(len(desk.cycles) for desk in desks), "cycles of", sum(c[0] for d in desks for c in d.cycles), "payments")
         print(Counter((run["by"], run["code"], run.get("run")) for run in runs), flush=True)
         broken = asyncio.run(judge(Genesis.load(folder / "net/genesis.toml"), desks))
+        lies = [json.loads(file.read_text())["lies"] for file in folder.glob("net/tally-*.json")]
+        print(lies, "lies")
+        if len(lies) < FAULTY or not any(lies):
+            broken.append("a liar never started, or none told a lie")
         print("\n".join(broken) or "every cycle was paid exactly once, and no receipt moved")
         return bool(broken)
     finally:

@@ -26,5 +26,5 @@ Catching up meant a read above the last *receipt*. A validator that stands for e
 
 ## What is left
 The wait is the chain's, so a single unlucky venue may wait longer. One plot among several may still tell no lie, which the report shows and does not fail.
-The Python scripts do not count their liars' lies.
+Of the Python scripts, only `once.py` counts its liars' lies.
 Liars are chosen before the chain starts, so they are sure to lead only until its first leaders are replaced.
