@@ -79,7 +79,7 @@ Someone who wrote none of these changes read their diffs, and ran nothing. No li
 | bb43f97: `liar.py` | Validator 0 now also gives a false time, in the modes `late` and `past`. | Stricter. It tells its old lies too, against the same assertions. |
 
 ## A third check, of the changes since ee13e74
-Someone who wrote none of these changes read every one that touches an existing test, liar or checker. No limit, seed or workload was loosened to make a test pass.
+Someone who wrote none of these changes read every one that touches an existing test, liar or checker. No limit, seed or workload was loosened to make one of these pass.
 
 | Change | Why | Is it as strict? |
 | --- | --- | --- |
@@ -94,6 +94,7 @@ Someone who wrote none of these changes read every one that touches an existing 
 | `a_thousand_addresses…`, `liar.py`, `trade.py`, the planted faults, the new field of `Fetch`, and serials in the Go verifier | A constant moved, a mode was added, or the code around them changed. | Yes. Every planted fault still applies. |
 
 Each new expected failure was run, and fails at the assertion that names its bug. The new tests that depend on a real clock were run side by side on two shared cores, up to eight times each, and none failed.
+By reading, `a_reader_that_tries_again…` could fail if a busy machine ranked its liar first. Each try now has a new client.
 
 **The checker's own edits since 34ef07c** had never been read by anyone else.
 
@@ -101,5 +102,9 @@ Each new expected failure was run, and fails at the assertion that names its bug
 | --- | --- |
 | The driver: a returning validator must serve a height from after the fault, and waits, memory and lies are judged | Stricter. It gives up sooner only once a run has failed. A rolled-back disk is still an image that nothing can notice. |
 | `surface.sh` waits until a restarted validator listens, and looks past debug lines for its last words | Yes. It asks the same questions. |
-| `once.py` counts cycles' nonces, and starts its liars with `--tally` | Yes. Before that its liars did not start at all. |
-| `lost-disks` was changed three times, and `lost-in-plot` once, **each time after a stall** | **Weaker.** Its liars no longer `split`, withhold parcels or sign twin parcels while links are cut, and they keep a truce after each storm. The stalls were the open bug [B6](bug-B6-lost-parcel-halts.md), which has an expected failure. |
+| `once.py` counts cycles' nonces, and starts its liars with `--tally` | Yes. Before that its liars did not start at all, and it passed. It now fails unless they start and lie. |
+| `once.py` waits until a killed validator has gone, `away` also has a short cut, and there are two more schedules | Yes. The first was a race for the folder's lock. The words of the frozen promises are unchanged. |
+| `lost-disks` was changed three times, and `lost-in-plot` once, **each time after a stall** | **It was weaker.** Its liars no longer `split`, withheld parcels or signed twin parcels while links were cut. The schedule `lost-and-cut` has those again. |
+
+`lost-and-cut` was run at four validators with each of those plots, on programs of `764158b`, with seeds 4721 to 4723 and `-hold 20s -storms 1 -gust-every 300ms -rate 500 -liars-lead`.
+**Each run stalled, and broke no promise of safety.** The liar's own validator had fallen silent beside the lost disk, which is the open bug [B6](bug-B6-lost-parcel-halts.md). A first try of each stalled too, and was ended before its verdict.
