@@ -102,7 +102,7 @@ By reading, `a_reader_that_tries_again…` could fail if a busy machine ranked i
 | --- | --- |
 | The driver: a returning validator must serve a height from after the fault, and waits, memory and lies are judged | Stricter. It gives up sooner only once a run has failed. A rolled-back disk is still an image that nothing can notice. |
 | `surface.sh` waits until a restarted validator listens, and looks past debug lines for its last words | Yes. It asks the same questions. |
-| `once.py` counts cycles' nonces, and starts its liars with `--tally` | Yes. Before that its liars did not start at all, and it passed. It now fails unless they start and lie. |
+| `once.py` counts cycles' nonces, and starts its liars with `--tally` | Yes. Before that its liars did not start at all. It now fails unless they start and lie. |
 | `once.py` waits until a killed validator has gone, `away` also has a short cut, and there are two more schedules | Yes. The first was a race for the folder's lock. The words of the frozen promises are unchanged. |
 | `lost-disks` was changed three times, and `lost-in-plot` once, **each time after a stall** | **It was weaker.** Its liars no longer `split`, withheld parcels or signed twin parcels while links were cut. The schedule `lost-and-cut` has those again. |
 
