@@ -24,5 +24,5 @@ By reading only: `f` liars cannot have drafts refused where clocks are right, si
 | Remainder | Verdict |
 | --- | --- |
 | A quorum's fast clocks, and one slow clock after a stop | The arguments hold. Honest validators see the same in two runs that need opposite answers. |
-| A draft of over a minute, and validators that have just caught up | The arguments hold only for today's formats. [A fix is left to try](bug-A7-clock-jump.md#what-is-left). |
+| A draft of over a minute, and validators that have just caught up | The arguments held only while a draft had no date. [It now has one](bug-A7-clock-jump.md#a-draft-that-was-signed-before-the-time-stuck), which this check did not see. |
 | A draft that was acknowledged in time | The argument holds. |

@@ -1,7 +1,7 @@
 # A7: A clock that was fast for a second left the chain's time a year ahead
 
 **State:** partly mended
-**Cost:** protocol and links change; availability: the chain waits up to 30 s after a quorum's clocks leap, and beside `f` dead for as long as the others' clocks differ at a start; a signer whose clock is over 2 s slow must reach a quorum of a moving chain to sign a draft; no draft commits while the time stands still, nor for up to a minute after
+**Cost:** protocol and links change; availability: the chain waits up to 30 s after a quorum's clocks leap, and beside `f` dead for as long as the others' clocks differ at a start; a signer whose clock is over 2 s slow must reach a quorum of a moving chain to sign a draft; no draft commits while the time stands still, nor afterwards if it is from before; the ordering state grows by up to 22 bytes; a draft of over a minute must have a date
 
 ## How it showed
 Two clocks of four were a year fast for two seconds. One of the two stands for a liar. When all were right again the chain's time was still a year ahead, and stood still.
@@ -47,15 +47,25 @@ Validators took, carried and acknowledged such a draft for as long as the time s
 | Refuse every batch that is past its time by the monotonic clock | New batches are dated from the stuck time too, so nothing would commit. |
 | Only refuse drafts while the time stands still | The holder waits until the clocks reach it. |
 | Only time drafts by the monotonic clock | Tried. A validator that had just caught up counted from then, and took an old draft. So did all of them, if its life was over a minute. |
-| **Both of those** | Taken, in `crates/validator/src/parcels/overdue.rs`. |
+| Both of those | Tried. When the time moved again a draft of 70 s committed after 102, and so did one of 10 s at validators that had just caught up. |
+| Limit a draft's life to a minute | People need longer. With a longer limit, new drafts are refused for as long. |
+| Have the ledger drop old drafts | Every checker would need the rule, and a stall leaves no trace in the heights. |
+| **Both, with a date in the draft and the last standstill in the ordering state** | Taken, in `crates/validator/src/parcels/overdue.rs` and `crates/consensus/src/commit/standstill.rs`. |
+
+A trade takes its whole id, so it has no use for its part's digest of a cycle. [Its date goes there](../docs/formats.md#a-draft), and a batch's format is as it was. The drafter chooses the date, so
+each cosigner checks that it is no later than the certified time in the draft. An earlier one only ends the draft sooner. A batch with no date counts as made a minute before it expires.
 
 - A validator acknowledges no parcel with a co-signed batch if the chain's time is over 2 s ahead of its clock, and has not moved for 40 rounds, or for a minute. Rounds are the same for one that has just caught up.
   But none pass in a stall, and with rounds alone [a draft of 70 s committed after 90](attacking-the-last-fixes-for-clocks-and-disks.md).
   After a start or a checkpoint it must first see that time move by 2 s.
-- It carries each height's time on by the monotonic clock, for a minute. That is the **running time**. It acknowledges no parcel with a co-signed batch that is 2 s behind it.
+- The ordering state records a **standstill** when 40 heights have had a median over 2 s behind the chain's time, before that has moved by 2 s. A stall and `f` liars can make only two such heights, since
+  every vertex from two rounds after an anchor is made after it. A validator acknowledges no parcel with a co-signed batch that is dated at or before the last standstill.
+- A stall has no heights to record it. So a validator also carries each height's time on by the monotonic clock, less a thousandth for drift. The furthest of those since a batch's date is its **running time**.
+  It acknowledges no parcel with a co-signed batch that is 2 s behind that.
 
 A carrier gives such a batch up a little sooner. Every ordered parcel has an honest acknowledgement, so liars cannot carry it either, and it does not matter whom the signer heard.
 Where clocks are right, no parcel is refused. A refused draft gets no final answer until the time passes it, or a signer withdraws.
+A new draft with a date is taken as soon as the time moves, and one without within a minute. After time was lost in a stall, a carrier that has since started may carry a draft that its peers refuse, and its parcel then lapses.
 
 ### What a wrong clock costs
 A wrong clock cannot be made free. A chain stopped yesterday. Validator 1's clock says today, validator 2 says today, validator 0 says yesterday, and validator 3 is silent. Validator 1 cannot tell these apart:
@@ -73,6 +83,7 @@ If validator 2 says yesterday as well, validator 1 signs that, as it must if its
 
 ## The test
 `clocks.rs` and `drafts.rs` in `crates/validator/tests/validator`, and `check/attacks/test_stuck_time.py` for the command and the Python package. That and `sdk/python/tests/test_liars.py` have `test_a_liar_and_a_laggard_cannot_show_a_stuck_time_moving`.
+The cosigner's check of the date is in `crates/node/tests/api/cosigning.rs` and `sdk/python/tests/test_cosigning.py`.
 
 ## What is left
 Each has a test that is expected to fail.
@@ -82,16 +93,12 @@ Each has a test that is expected to fail.
   The test is `the_time_comes_back_after_a_quorum_has_started_with_fast_clocks`.
 - After a stop, one slow clock holds the chain up beside `f` dead, and holds its time back beside `f` liars, as shown above. The tests are `a_stopped_chain_starts_again_beside_f_dead_and_one_slow_clock`
   and `a_liar_and_one_slow_clock_cannot_hold_the_time_back_after_a_stop`.
-- When a stuck time moves again, a draft that lives for over a minute can commit. A batch does not say when it was signed, so the same bytes could be a new draft.
-  To enforce a longer life is to refuse new drafts for as long. The test is `a_draft_of_over_a_minute_does_not_commit_when_the_time_moves_again`.
-  By reading, it can also commit earlier if liars and a clock that is still fast keep the time creeping.
-- So can a shorter draft, at validators that started or caught up within its life of that moment. It takes two of those beside `f` liars, at least. A height does not say how long the time stood still.
-  The test is `a_draft_does_not_commit_at_validators_that_catch_up_just_as_the_time_moves_again`.
+- If the chain orders fewer than 40 heights while its time is stuck ahead, only the monotonic clocks know of it. Validators that start again before an old draft reaches them can then take it late.
+  If it orders none, no rule can mend that without refusing good drafts after every start: their disks and clocks are just as after a short stop with right clocks.
+  A count below 40 would narrow the rest, but liars and one slow clock could then end good drafts while the time moves.
+  The test is `a_draft_does_not_commit_after_a_stop_that_lasted_until_the_clocks_reached_the_time`.
 - A batch that validators acknowledged in time can commit later: after a stall, at a time from before it, or while the time stands still, until its parcel lapses.
   Two runs are alike until the last vote is cast, and in one that vote is then delayed. Some validator may have committed, so the others must too.
   The test is `a_draft_that_was_acknowledged_in_time_does_not_commit_after_a_stall`.
-
-The third and the fourth have a fix that has not been tried, since it changes two formats. A draft would say when it was signed, and the ordering state when the time last stood still.
-A draft from before that could then be refused for good, and new ones at once be taken.
 
 A signer ends a draft in all these cases by withdrawing it, unless it has committed first.

@@ -32,7 +32,7 @@ from tidewater import (
     Venue,
     nonces_of,
 )
-from tidewater.batch import CYCLE_NONCES
+from tidewater.batch import CYCLE_NONCES, dating
 
 from workspace import Workspace
 
@@ -93,6 +93,8 @@ async def offer(
 ) -> Draft:
     """A draft by a venue that has no journal, and takes any id of its own and any digest."""
     read = await client.latest_nonces(rogue.number)
+    if life_s > 60:  # Nobody signs so long a draft unless it has a date.
+        digest = dating(read.header.timestamp_ms)
     terms = {"valid_for_s": life_s, "chain_time_ms": read.header.timestamp_ms}
     part = Part(digest, CYCLE_NONCES - len(trade), tuple(numbers.values()))
     batch = rogue.draft(trade, list(numbers), first_nonce=nonces_of(under).start, part=part, **terms)

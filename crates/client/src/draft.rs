@@ -58,6 +58,12 @@ pub enum DraftError {
     /// It has no certified time, so nothing shows how long it can be held.
     #[error("it does not prove the chain's time, so nothing shows how long it could be kept")]
     Undated,
+    /// Its [`Batch::date`] is after the certified time that it has.
+    #[error(
+        "its batch is not dated at or before the time that it proves, so validators could let it \
+         live too long; ask for a new draft"
+    )]
+    Postdated,
     /// The certified time that it has is not proved.
     #[error("what it says of the chain's time is false: {0}")]
     FalseTime(ProofError),
@@ -105,7 +111,11 @@ impl Consent {
             return Err(DraftError::Waits(nonce));
         }
         let (life, longest) = (draft.life(chain)?.ok_or(DraftError::Undated)?, self.longest);
-        if life > longest { Err(DraftError::TooLong { life, longest }) } else { Ok(()) }
+        if life > longest {
+            return Err(DraftError::TooLong { life, longest });
+        }
+        let proved = draft.nonces.as_ref().map(|read| read.certified.header.timestamp);
+        if Some(draft.batch.date()) > proved { Err(DraftError::Postdated) } else { Ok(()) }
     }
 }
 

@@ -34,7 +34,7 @@ from tidewater import (
     Venue,
     nonces_of,
 )
-from tidewater.batch import CYCLE_NONCES
+from tidewater.batch import CYCLE_NONCES, dating
 from tidewater.transactions import encode_transaction
 
 pytestmark = pytest.mark.anyio
@@ -77,9 +77,11 @@ async def test_a_drafter_cannot_take_one_unit_more_or_be_paid_twice(network: Net
         until_ms: int = soon_ms,
         cosigner: int = 1,
         names: int | None = SALE,
+        postdated_ms: int | None = 0,
     ) -> Draft:
         terms: dict[str, Any] = {"first_nonce": nonce, "valid_until_ms": until_ms, "cosigners": [cosigner]}
-        part = None if names is None else Part(bytes(32), CYCLE_NONCES - 1, (names,))
+        cycle = bytes(32) if postdated_ms is None else dating(read.header.timestamp_ms + postdated_ms)
+        part = None if names is None else Part(cycle, CYCLE_NONCES - 1, (names,))
         return Draft(Batch.sign(network.genesis, network.keys[0], [trade(amount)], part=part, **terms), read)
 
     async with Client(network.genesis) as client:
@@ -96,6 +98,8 @@ async def test_a_drafter_cannot_take_one_unit_more_or_be_paid_twice(network: Net
                 (5, forged(), "does not use up the id 5"),
                 (5, forged(names=None), "does not use up the id 5"),
                 (5, forged(names=5, until_ms=2**63), "kept as an option"),
+                (5, forged(names=5, postdated_ms=1), "not dated at or before"),
+                (5, forged(names=5, postdated_ms=None), "not dated at or before"),
                 (5, forged(names=5, cosigner=2), "does not ask"),
                 (5, Draft(forged(names=5).batch.with_signature(0, bytes(64))), "badly signed"),
             ]:

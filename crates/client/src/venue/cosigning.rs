@@ -63,7 +63,7 @@ impl Venue {
         }
         let is_empty = transactions.is_empty();
         let mut trade = Cycle { cosigners: venues, ..Cycle::new(transactions) };
-        let (cuts, digest) = trade.cut_for_id()?;
+        let (cuts, _) = trade.cut_for_id()?;
         if is_empty || cuts.len() != 1 {
             return Err(Error::BadCycle(
                 "a draft is one batch: 1 to 1,024 transactions in 256 KiB",
@@ -96,7 +96,7 @@ impl Venue {
             self.client().check_time_moves(time).await?;
             let sender = &self.0.sender;
             let terms = sender.terms(*Nonce::all_of(id).start(), later_by(time, valid_for));
-            let part = Some(Part { numbers, ..trade.part(digest, &cuts[0]) });
+            let part = Some(Part { numbers, ..trade.part(Part::dating(time), &cuts[0]) });
             let batch = sender.sign_batch(terms, part, &trade.cosigners, &trade.transactions)?;
             self.record_signed(id, vec![batch.clone()]).await?;
             Draft::dated(batch, read)

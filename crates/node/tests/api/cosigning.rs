@@ -48,7 +48,8 @@ async fn forger(network: &Network) -> impl Fn(BatchTerms, i64, u64) -> Draft {
     let read = network.client().await.lookup(VenueId(0), Nonce(u64::MAX)).await.unwrap();
     let Lookup::Unused(read) = read else { panic!("nobody has used the last nonce") };
     move |terms, amount, id| {
-        let part = Some(Part { cycle: Digest([0; 32]), spare: 0, numbers: vec![id] });
+        let cycle = Part::dating(read.certified.header.timestamp);
+        let part = Some(Part { cycle, spare: 0, numbers: vec![id] });
         let (chain, key) = (&network.chain, venue_key(0));
         let batch = Batch::of_cycle(chain, &key, terms, part, &[VenueId(1)], &trade(amount));
         Draft::dated(batch.unwrap(), read.clone())
@@ -202,6 +203,19 @@ async fn a_cosigner_gives_no_more_of_an_option_than_it_consents_to() {
     std::sync::Arc::make_mut(&mut read.certified).header.timestamp = terms.valid_until;
     let postdated = Draft::dated(forged(terms, 1, 1).batch().clone(), read);
     assert!(matches!(refusal(postdated).await, DraftError::FalseTime(_)));
+
+    // Validators count a life from the batch's own date, which the drafter chooses.
+    let proved = seller.client().lookup(VenueId(0), Nonce(0)).await.unwrap();
+    let Lookup::Unused(proved) = proved else { panic!("nothing has been sent") };
+    let time = proved.certified.header.timestamp;
+    for cycle in [Part::dating(time + 1), Digest([0; 32])] {
+        let part = Some(Part { cycle, spare: 0, numbers: vec![1] });
+        let (chain, key) = (&network.chain, venue_key(0));
+        let terms = BatchTerms { valid_until: time + 60_001, ..terms };
+        let batch = Batch::of_cycle(chain, &key, terms, part, &[VenueId(1)], &trade(1)).unwrap();
+        let refusal = seller.cosign(1, &Draft::dated(batch, proved.clone()), LENIENT).await;
+        assert!(matches!(refusal, Err(Error::BadDraft(DraftError::Postdated))), "{refusal:?}");
+    }
 
     seller.cosign(1, &forged(short, 1, 1), Consent::DEFAULT).await.unwrap();
     let with_after = Consent { after: true, ..Consent::DEFAULT };

@@ -5,20 +5,22 @@
 //! acknowledged if it is **overdue**:
 //!
 //! - Every one is, while the chain's time is ahead of this validator's clock and stands still.
-//! - So is one whose `valid_until` is behind the **running time**: the furthest that any certified height's time has
-//!   been carried on by the monotonic clock. Otherwise its holder could wait until the time moves again.
-//!
-//! Invariant: the running time never falls, and is at most [`CARRIED_FOR`] ahead of the chain's.
+//! - So is one that is [dated](Batch::date) at or before the time at which the ordering state says that the chain last
+//!   stood still. Otherwise its holder could wait until the time moves again.
+//! - So is one whose `valid_until` is behind its **running time**: the furthest that the time of any certified height
+//!   since its date has been carried on by the monotonic clock. That covers a stall, of which no height can tell.
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use tidewater_consensus::Orderer;
 use tidewater_types::protocol::MAX_ACK_LEAD_MS;
 use tidewater_types::{Batch, Height, Round, Timestamp};
 
-/// A batch does not say when it was signed. So this is both the longest life that is enforced once the chain's time
-/// moves again, and how long new drafts are then refused.
-const CARRIED_FOR: Duration = Duration::from_secs(60);
+/// No rounds pass in a stall, so a time that has not moved for this long stands still whatever they say.
+const LONGEST_STILL: Duration = Duration::from_secs(60);
+/// Only a time that creeps leaves more than a few. The oldest are kept, since they have got furthest.
+const MOST_CARRIED: usize = 4096;
 
 /// How far past its time a batch is still taken, and for how many rounds the chain's time may stand still. Those are
 /// rounds and not seconds, so that a validator that has only just caught up counts the same as the others.
@@ -39,51 +41,47 @@ pub(crate) struct Overdue {
     moved_in: Round,
     /// The time at the start or at the last checkpoint taken. It may have stood there for any number of rounds.
     first_seen: Timestamp,
-    /// Times that are still being carried on, and when each came. The first has got furthest.
+    stood_still_at: Option<Timestamp>,
+    /// Times that have got further than any later one, and when each came.
     carried: VecDeque<(Timestamp, Duration)>,
-    running: Timestamp,
+    now: Duration,
     /// For how many rounds the time has stood still, if it is ahead of this validator's clock.
     stuck_for: u64,
 }
 
 impl Overdue {
-    /// Takes a certified height, whose anchor is of `round`.
-    pub(crate) fn certified(
-        &mut self,
-        height: Height,
-        time: Timestamp,
-        round: Round,
-        now: Duration,
-    ) {
+    /// Takes a certified height's time, and the ordering state after it.
+    pub(crate) fn certified(&mut self, time: Timestamp, after: &Orderer, now: Duration) {
+        self.stood_still_at = after.stood_still_at();
+        self.reach(after.height(), time, after.round(), now);
+    }
+
+    fn reach(&mut self, height: Height, time: Timestamp, round: Round, now: Duration) {
         if std::mem::replace(&mut self.height, height) + 1 != height {
             self.first_seen = time;
         }
         if time > self.of_chain {
             (self.of_chain, self.moved_in) = (time, round);
             while self.carried.pop_back_if(|earlier| carry(earlier, now) <= time).is_some() {}
+            self.carried.truncate(MOST_CARRIED - 1);
             self.carried.push_back((time, now));
         }
     }
 
     /// Takes the highest round that has a quorum, and this validator's clocks.
     pub(crate) fn step(&mut self, top: Round, wall: Timestamp, now: Duration) {
-        while let Some(first) = self.carried.front() {
-            self.running = self.running.max(carry(first, now));
-            if now < first.1 + CARRIED_FOR {
-                break;
-            }
-            self.carried.pop_front();
-        }
+        self.now = now;
         // Rounds from before a stop can still move the time a little.
         let has_moved = self.of_chain.since(self.first_seen) > MAX_ACK_LEAD_MS;
-        // No rounds pass in a stall, and the running time covers only its first minute.
-        let is_counted = has_moved && !self.carried.is_empty();
+        let is_recent = self.carried.back().is_some_and(|(_, came)| now < *came + LONGEST_STILL);
+        let is_counted = has_moved && is_recent;
         let still_for = if is_counted { top.since(self.moved_in) } else { u64::MAX };
         self.stuck_for = if self.of_chain.since(wall) > MAX_ACK_LEAD_MS { still_for } else { 0 };
     }
 
     pub(crate) fn is_too_late_to_carry(&self, batch: &Batch) -> bool {
-        batch.signature_count() > 1 && self.is_past(batch.terms().valid_until, TO_CARRY)
+        batch.signature_count() > 1
+            && self.is_past(batch.date(), batch.terms().valid_until, TO_CARRY)
     }
 
     /// Whether a vertex with this `stamp` could help an overdue batch to commit. It cannot if the chain's time is
@@ -91,17 +89,27 @@ impl Overdue {
     pub(crate) fn is_too_late_to_acknowledge(&self, batch: &Batch, stamp: Timestamp) -> bool {
         let until = batch.terms().valid_until;
         batch.signature_count() > 1
-            && self.is_past(until, TO_ACKNOWLEDGE)
+            && self.is_past(batch.date(), until, TO_ACKNOWLEDGE)
             && until >= self.of_chain.max(stamp - MAX_ACK_LEAD_MS)
     }
 
-    fn is_past(&self, time: Timestamp, grace: Grace) -> bool {
-        self.running.since(time) > grace.ms || self.stuck_for > grace.rounds
+    fn is_past(&self, date: Timestamp, until: Timestamp, grace: Grace) -> bool {
+        self.stuck_for > grace.rounds
+            || Some(date) <= self.stood_still_at
+            || self.running(date).since(until) > grace.ms
+    }
+
+    fn running(&self, date: Timestamp) -> Timestamp {
+        let furthest = self.carried.get(self.carried.partition_point(|(time, _)| *time < date));
+        furthest.map(|furthest| carry(furthest, self.now)).unwrap_or_default()
     }
 }
 
+/// It loses a thousandth. Otherwise drift would add up, and a draft with an old date would be overdue at some validators
+/// only, which would then refuse the others' parcels.
 fn carry(&(time, since): &(Timestamp, Duration), now: Duration) -> Timestamp {
-    time + (now - since).min(CARRIED_FOR).as_millis() as u64
+    let ms = now.saturating_sub(since).as_millis() as u64;
+    time + (ms - ms / 1000)
 }
 
 #[cfg(test)]
@@ -114,10 +122,10 @@ mod tests {
     fn a_start_behind_the_chains_time_ends_every_draft_until_that_time_moves() {
         let is_past = |height, of_chain, wall| {
             let mut overdue = Overdue::default();
-            overdue.certified(Height(7), STUCK, Round(9), Duration::ZERO);
-            overdue.certified(Height(height), of_chain, Round(height + 2), Duration::ZERO);
+            overdue.reach(Height(7), STUCK, Round(9), Duration::ZERO);
+            overdue.reach(Height(height), of_chain, Round(height + 2), Duration::ZERO);
             overdue.step(Round(height + 5), wall, Duration::ZERO);
-            overdue.is_past(STUCK + 20_000, TO_ACKNOWLEDGE)
+            overdue.is_past(STUCK, STUCK + 20_000, TO_ACKNOWLEDGE)
         };
         assert!(is_past(8, STUCK, STUCK - 5000) && is_past(8, STUCK + 1000, STUCK - 5000));
         assert!(is_past(500, STUCK + 3000, STUCK - 5000), "a checkpoint shows no movement");
@@ -128,13 +136,24 @@ mod tests {
     #[test]
     fn liars_that_move_the_time_a_little_do_not_hold_the_running_time_back() {
         let mut overdue = Overdue::default();
-        for second in 0..200 {
+        for second in 0..5000 {
             let now = Duration::from_secs(second);
-            overdue.certified(Height(second + 1), STUCK + second, Round(second), now);
+            overdue.reach(Height(second + 1), STUCK + second, Round(second), now);
             overdue.step(Round(second), Timestamp(0), now);
-            let expected = (1000 * second).min(60_000 + second.saturating_sub(60));
-            assert_eq!(overdue.running, STUCK + expected);
-            assert!(overdue.carried.len() <= 60);
+            assert_eq!(overdue.running(STUCK), STUCK + 999 * second);
+            assert_eq!(overdue.running(STUCK + second), STUCK + second);
+            assert!(overdue.carried.len() <= MOST_CARRIED);
+        }
+    }
+
+    #[test]
+    fn a_monotonic_clock_that_gains_makes_no_old_date_overdue() {
+        let mut overdue = Overdue::default();
+        for minute in 0..10_000 {
+            let (time, now) = (STUCK + 60_000 * minute, Duration::from_millis(60_030 * minute));
+            overdue.reach(Height(minute + 1), time, Round(minute), now);
+            overdue.step(Round(minute), time, now);
+            assert_eq!(overdue.running(Timestamp(0)), time);
         }
     }
 }

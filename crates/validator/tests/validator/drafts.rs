@@ -1,6 +1,6 @@
 //! A draft is an option for whoever holds it, so it must end in time even if the chain's time stands still.
 
-use tidewater_types::{Batch, BatchTerms, Transaction, VenueId};
+use tidewater_types::{Batch, BatchTerms, Part, Timestamp, Transaction, VenueId};
 use tidewater_validator::Message;
 
 use crate::liars::Liars;
@@ -12,6 +12,7 @@ const AHEAD_MS: u64 = 100_000;
 /// A chain that has run with fast clocks, which have just been put right, and a draft of `life_ms` from just before.
 fn stuck(life_ms: u64) -> (Network, Batch) {
     let mut network = Network::of(4);
+    network.keeps_logs = true;
     network.fast.extend((0..3).map(|id| (id, AHEAD_MS)));
     (0..3).for_each(|id| network.start(id));
     network.run_ms(3000);
@@ -20,10 +21,27 @@ fn stuck(life_ms: u64) -> (Network, Batch) {
     (network, draft)
 }
 
+/// The same with a draft that says when it was made. No cosigner signs any other that lives for over a minute.
+fn stuck_with_a_date(life_ms: u64) -> (Network, Batch) {
+    let (network, _) = stuck(life_ms);
+    let draft = dated(&network, 0, time_ms(&network) + life_ms);
+    (network, draft)
+}
+
 fn draft(network: &Network, nonce: u64, valid_until: u64) -> Batch {
+    signed(network, nonce, valid_until, None)
+}
+
+fn dated(network: &Network, nonce: u64, valid_until: u64) -> Batch {
+    let cycle = Part::dating(Timestamp(time_ms(network)));
+    signed(network, nonce << 20, valid_until, Some(Part { cycle, spare: 0, numbers: vec![nonce] }))
+}
+
+fn signed(network: &Network, nonce: u64, valid_until: u64, part: Option<Part>) -> Batch {
     let terms: BatchTerms = *network.batch(nonce, valid_until, &[Transaction::Noop {}]).terms();
     let (chain, cosigner) = (&network.chain, VenueId(1));
-    let draft = Batch::draft(chain, &venue_key(), terms, &[cosigner], &[Transaction::Noop {}]);
+    let draft =
+        Batch::of_cycle(chain, &venue_key(), terms, part, &[cosigner], &[Transaction::Noop {}]);
     draft.unwrap().cosigned(chain, cosigner, &cosigner_key()).unwrap()
 }
 
@@ -123,22 +141,71 @@ fn drafts_commit_beside_f_dead_and_one_slow_clock() {
     assert_eq!(committed(&network), 3);
 }
 
-/// A batch does not say when it was signed. To refuse this one is to refuse new ones for as long.
 #[test]
-#[should_panic(expected = "known issue A7")]
 fn a_draft_of_over_a_minute_does_not_commit_when_the_time_moves_again() {
-    let (mut network, draft) = stuck(70_000);
+    let (mut network, draft) = stuck_with_a_date(70_000);
     network.run_ms(AHEAD_MS + 2000);
     network.submit(0, &draft, 0);
     network.run_ms(2000);
-    assert_eq!(committed(&network), 0, "known issue A7");
+    assert_eq!(committed(&network), 0);
 }
 
-/// They have not seen how long the time stood still, and no height says.
+/// In a stall only the monotonic clocks can tell, and after a start only the ordering state.
+#[test]
+fn when_the_time_moves_again_no_liar_gets_an_old_draft_through_and_a_new_one_commits_at_once() {
+    for stalls in [false, true] {
+        let ((mut network, old), mut liar) = (stuck_with_a_date(70_000), Liars::new(3..4));
+        if stalls {
+            network.freeze_ms(AHEAD_MS);
+        } else {
+            liar.run_ms(&mut network, AHEAD_MS, 0..3, &[]);
+            (0..3).for_each(|id| network.start_damaged(id, |_| ()));
+        }
+        network.submit(0, &old, 0);
+        liar.run_ms(&mut network, 3000, 0..3, &[]);
+        carry_as_liar(&mut network, &mut liar, &old);
+        assert_eq!(committed(&network), 0, "stalls: {stalls}");
+        let new = dated(&network, 1, time_ms(&network) + 10_000);
+        carry_as_liar(&mut network, &mut liar, &new);
+        assert_eq!(committed(&network), 1, "stalls: {stalls}");
+    }
+}
+
+#[test]
+fn a_long_draft_outlasts_stalls_starts_and_f_wrong_clocks() {
+    let mut network = Network::of(4);
+    network.keeps_logs = true;
+    network.fast.extend((0..4).map(|id| (id, AHEAD_MS)));
+    (0..4).for_each(|id| network.start(id));
+    network.run_ms(3000);
+    let draft = dated(&network, 0, time_ms(&network) + 300_000);
+    for wrong_ms in [0, 2 * AHEAD_MS, 0] {
+        network.fast.insert(3, wrong_ms);
+        network.run_ms(8000);
+        network.freeze_ms(80_000);
+        network.start_damaged(2, |_| ());
+    }
+    network.submit(0, &draft, 0);
+    network.run_ms(10_000);
+    assert_eq!(committed(&network), 1);
+}
+
+/// They have not seen how long the time stood still, but the ordering state says that it did.
+#[test]
+fn a_draft_does_not_commit_at_validators_that_catch_up_just_as_the_time_moves_again() {
+    assert_eq!(committed_by_those_that_have_just_caught_up(AHEAD_MS + 1000), 0);
+}
+
+/// Their disks and clocks are just as after a stop of a second, when the draft must commit.
 #[test]
 #[should_panic(expected = "known issue A7")]
-fn a_draft_does_not_commit_at_validators_that_catch_up_just_as_the_time_moves_again() {
-    assert_eq!(committed_by_those_that_have_just_caught_up(AHEAD_MS + 1000), 0, "known issue A7");
+fn a_draft_does_not_commit_after_a_stop_that_lasted_until_the_clocks_reached_the_time() {
+    let (mut network, draft) = stuck_with_a_date(10_000);
+    network.freeze_ms(AHEAD_MS + 1000);
+    (0..3).for_each(|id| network.start_damaged(id, |_| ()));
+    network.submit(0, &draft, 0);
+    network.run_ms(5000);
+    assert_eq!(committed(&network), 0, "known issue A7");
 }
 
 /// Whether there will be a stall is not known when the votes are cast.

@@ -73,6 +73,11 @@ class Draft:
             f"a draft could be kept as an option for {life_s} s;"
             f" you allow {longest_s} s, so ask for a shorter one",
         )
+        require(
+            self.nonces is not None and self.batch.date_ms <= self.nonces.header.timestamp_ms,
+            "a draft's batch is not dated at or before the time that it proves,"
+            " so validators could let it live too long; ask for a new draft",
+        )
 
     def accounts(self, genesis: Genesis) -> dict[int, Account]:
         """The accounts that it proves to exist. One that is left out may be anyone's.

@@ -16,7 +16,7 @@ from pathlib import Path
 from typing import NamedTuple, Self, TypeVar
 
 from . import wire
-from .batch import BLANK, CYCLE_NONCES, Batch, Part, nonces_of
+from .batch import BLANK, CYCLE_NONCES, Batch, Part, dating, nonces_of
 from .client import Client
 from .cycle import Cycle, Taker, parse_id
 from .delivery import Answer, Expired, Superseded
@@ -166,7 +166,6 @@ class Venue:
         numbers = {one: parse_id(cosigners[one]) for one in sorted(cosigners)}
         trade = await self._on_thread(lambda: Cycle.of(given, cosigners=len(numbers)))
         require(len(given) > 0 and len(trade.cuts) == 1, "a trade must be one batch, and not an empty one")
-        part = Part(trade.digest, CYCLE_NONCES - len(given), tuple(numbers.values()))
         content, read = wire.listed(trade.cuts[0]), await self._client.latest_nonces(self.number)
         if read.first_used(nonces_of(number)) is None:
             await self._client.require_moving_time(read.header.timestamp_ms)
@@ -190,7 +189,7 @@ class Venue:
                 first_nonce=nonces_of(number).start,
                 valid_for_s=valid_for_s,
                 chain_time_ms=now_ms,
-                part=part,
+                part=Part(dating(now_ms), CYCLE_NONCES - len(given), tuple(numbers.values())),
             )
             self._write_signed(number, [batch])
             return batch

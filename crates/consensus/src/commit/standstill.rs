@@ -1,0 +1,87 @@
+//! When the chain's time last stood still because the clocks were behind it.
+//!
+//! Ordering does not depend on this. It is kept with the ordering state, so that a validator that has only just
+//! started or caught up refuses the same drafts as one that saw it happen.
+
+use tidewater_types::protocol::MAX_ACK_LEAD_MS;
+use tidewater_types::{DecodeError, Reader, Timestamp, Wire};
+
+/// So many heights must find the clocks behind. A stall and `f` liars can make two: every vertex from two rounds after
+/// an anchor is made after it, and so after the stamp that gave it its time.
+const HEIGHTS: u8 = 40;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(super) struct Standstill {
+    /// How many heights have had a median over 2 s behind the chain's time, and that time at the first of them. The
+    /// count ends when the time has moved by 2 s, so liars cannot end it by making the time creep.
+    behind: u8,
+    since: Timestamp,
+    /// The last time at which the count was full.
+    pub(super) at: Option<Timestamp>,
+}
+
+impl Standstill {
+    /// Takes a height's time, and the median of the clocks that it was made from.
+    pub(super) fn advance(&mut self, time: Timestamp, median: Timestamp) {
+        if time.since(self.since) > MAX_ACK_LEAD_MS {
+            *self = Self { at: self.at, ..Self::default() };
+        }
+        if time.since(median) > MAX_ACK_LEAD_MS {
+            self.since = if self.behind == 0 { time } else { self.since };
+            self.behind = self.behind.saturating_add(1);
+            if self.behind >= HEIGHTS {
+                self.at = Some(time);
+            }
+        }
+    }
+}
+
+/// It comes last in the ordering state, and takes no bytes while there is nothing to say.
+impl Wire for Standstill {
+    const MIN_BYTES: usize = 0;
+
+    fn put(&self, out: &mut Vec<u8>) {
+        if *self != Self::default() {
+            (self.behind, (self.since, self.at)).put(out);
+        }
+    }
+
+    fn take(reader: &mut Reader<'_>) -> Result<Self, DecodeError> {
+        if reader.is_empty() {
+            return Ok(Self::default());
+        }
+        let (behind, (since, at)) = reader.take()?;
+        let read = Some(Self { behind, since, at }).filter(|read| *read != Self::default());
+        read.ok_or(DecodeError::Invalid("standstill"))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const START: Timestamp = Timestamp(1_000_000);
+
+    #[test]
+    fn stalls_leave_no_trace_however_many_there_are() {
+        let mut standstill = Standstill::default();
+        for time in (0..200).map(|stall| START + 2001 * stall) {
+            standstill.advance(time, time);
+            assert!(standstill.encode().is_empty());
+            (0..2).for_each(|_| standstill.advance(time, time - 2001));
+        }
+    }
+
+    #[test]
+    fn a_time_that_creeps_stands_still_and_that_is_never_forgotten() {
+        let mut standstill = Standstill::default();
+        for time in (1..=300).map(|ms| START + ms) {
+            standstill.advance(time, time);
+            standstill.advance(time, START - 2001);
+            standstill = Standstill::decode(&standstill.encode()).unwrap();
+        }
+        standstill.advance(START + 9000, START + 9000);
+        assert_eq!(standstill, Standstill { at: Some(START + 300), ..Standstill::default() });
+        assert!(Standstill::decode(&vec![0; 3].into()).is_err(), "it has one encoding");
+    }
+}
