@@ -111,6 +111,8 @@ fn messages() -> Vec<Message> {
         Message::Fetch(fetch()),
         Message::Fetch(Fetch { wanted: Vec::new(), held: Holdings::default(), subscribes: true }),
         Message::StopRelays,
+        Message::AskTwins(vec![first.citation(), twin.citation()]),
+        Message::Endorsed(vec![twin.citation()]),
         Message::Fetched(WORLD.vertices[..2].to_vec()),
         Message::Parcel(liars_parcel()),
         Message::FetchParcels(first.acks().to_vec()),

@@ -94,6 +94,8 @@ impl World<'_> {
             | Message::Parcel(_)
             | Message::Relay(_)
             | Message::StopRelays
+            | Message::AskTwins(_)
+            | Message::Endorsed(_)
             | Message::Words(_)
             | Message::Proofs(_) => {}
             // These answer no request that is followed here.

@@ -116,6 +116,8 @@ pub(crate) struct SlowPath {
     to_vouch: BTreeSet<Citation>,
     /// Those that are delivered, and not yet accepted here.
     missing: BTreeSet<Citation>,
+    /// Those that `f + 1` have vouched for, and that are not yet accepted here.
+    vouched: BTreeSet<Citation>,
     /// Our own words that are synced, and so may be repeated.
     said: Words,
     quiet_until: Duration,
@@ -129,7 +131,7 @@ pub(crate) struct SlowPath {
 
 impl SlowPath {
     pub(crate) fn new(me: ValidatorId, gap: Duration) -> Self {
-        let (echoes, vouches, to_echo, to_vouch, missing, said) = Default::default();
+        let (echoes, vouches, to_echo, to_vouch, missing, vouched, said) = Default::default();
         let (quiet_until, echoes_heard, looked_at, deadline) = Default::default();
         Self {
             me,
@@ -139,6 +141,7 @@ impl SlowPath {
             to_echo,
             to_vouch,
             missing,
+            vouched,
             said,
             quiet_until,
             echoes_heard,
@@ -185,6 +188,8 @@ impl SlowPath {
     pub(crate) fn deliver(&mut self, graph: &Graph, visibility: &mut Visibility) {
         let held = self.missing.extract_if(.., |citation| graph.get(*citation).is_some());
         held.for_each(|citation| visibility.delivered(graph, citation));
+        let held = self.vouched.extract_if(.., |citation| graph.get(*citation).is_some());
+        held.for_each(|citation| visibility.vouched(graph, citation));
     }
 
     /// Logs whatever we should now say. It is sent by [`Self::synced`].
@@ -257,7 +262,7 @@ impl SlowPath {
         let first = Citation::before(round + 1);
         self.echoes.keep_from(first);
         self.vouches.keep_from(first);
-        for set in [&mut self.to_echo, &mut self.to_vouch, &mut self.missing] {
+        for set in [&mut self.to_echo, &mut self.to_vouch, &mut self.missing, &mut self.vouched] {
             *set = set.split_off(&first);
         }
         for said in [&mut self.said.echoes, &mut self.said.vouches] {
@@ -304,6 +309,9 @@ impl SlowPath {
         let committee = graph.committee();
         if vouches >= committee.one_honest() && !self.vouches.has_spoken(self.me, citation.slot) {
             self.to_vouch.insert(citation);
+        }
+        if vouches == committee.one_honest() {
+            self.vouched.insert(citation);
         }
         if vouches == committee.quorum() {
             self.missing.insert(citation);

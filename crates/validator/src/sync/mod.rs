@@ -16,5 +16,5 @@ pub(crate) use intake::{HORIZON_ROUNDS, Intake, Via, is_in_reach};
 pub(crate) use parking::{Parked, Parking};
 pub(crate) use push::Pusher;
 pub(crate) use serve::Server;
-pub(crate) use twins::TwinStocks;
+pub(crate) use twins::{TWIN_QUESTIONS_PER_S, TwinStocks};
 pub use twins::{cost_of_twin, twin_stock};

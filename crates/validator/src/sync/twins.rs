@@ -6,19 +6,26 @@
 //! separate rate limit bounds how many of their signatures it can have checked. Both are refunded when
 //! a twin becomes backed, and an honest peer sends only twins that will.
 //!
-//! No fixed stock is enough for all that liars can have made public. So every stock stays half of its usual size above
-//! what `f + 1` peers are charged for, since one of those is honest.
+//! No fixed stock is enough for all that liars can have made public, and nothing shows that a twin is public until
+//! all that rests on it is in. So everyone is asked about the twins in a full stock, and one that `f + 1`
+//! [endorse](Visibility::endorses) is refunded too. One of those is honest, so liars alone free nothing.
 //!
-//! Invariant: of any `f + 1` peers, one has room. A public vertex has so many honest holders, so it can be fetched.
+//! Invariant: no stock grows, and an honest peer's does not stay full. What is public there is endorsed by `f + 1`
+//! honest validators, and the rest of its history is at most a share of each liar.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use tidewater_consensus::{Citation, Graph, Hint, Obstacle, Valid, Vertex};
-use tidewater_types::{Committee, Round, ValidatorId};
+use tidewater_types::{Committee, MAX_VALIDATORS, Round, ValidatorId, ValidatorSet, Wire};
 
-use crate::Tuning;
-use crate::bounded::{share, weight};
+use crate::bounded::{Visibility, share, weight};
 use crate::context::Context;
+use crate::{Effect, Message, Tuning};
+
+/// How often everyone is asked about twins, while a stock is full. Peers answer four times as many questions.
+const ASK_EVERY: Duration = Duration::from_millis(500);
+pub(crate) const TWIN_QUESTIONS_PER_S: usize = 8;
 
 /// What a twin costs the rate limit for its signature, beside its memory.
 pub(super) const BYTES_FOR_A_CHECK: usize = 1024;
@@ -28,7 +35,7 @@ pub fn cost_of_twin(twin: &Vertex) -> usize {
     BYTES_FOR_A_CHECK + twin.footprint_bytes()
 }
 
-/// The usual limit on the weight of unbacked twins that is held from one peer: 1.8 MB at 150 validators.
+/// The limit on the weight of unbacked twins that is held from one peer: 1.8 MB at 150 validators.
 ///
 /// Before a proof has spread, each honest validator can innocently cite a share of each liar's twins,
 /// and the liars can have a little more made public. The `n - 2f` honest peers that are sure to hold
@@ -38,19 +45,26 @@ pub fn twin_stock(committee: Committee, tuning: &Tuning) -> usize {
     tuning.twins.burst.max(3 * committee.max_faulty() * share(committee))
 }
 
+/// A twin that counts against the peer that sent it.
+struct Charge {
+    sender: ValidatorId,
+    weight: usize,
+    asked_at: Option<Duration>,
+    endorsed_by: ValidatorSet,
+}
+
 pub(crate) struct TwinStocks {
     committee: Committee,
-    usual: usize,
     limit: usize,
-    /// Each unbacked twin, with its sender and its weight.
-    charged: BTreeMap<Citation, (ValidatorId, usize)>,
+    charged: BTreeMap<Citation, Charge>,
     used: Vec<usize>,
+    ask_at: Duration,
 }
 
 impl TwinStocks {
-    pub(crate) fn new(committee: Committee, usual: usize) -> Self {
+    pub(crate) fn new(committee: Committee, limit: usize) -> Self {
         let (charged, used) = (BTreeMap::new(), vec![0; committee.size()]);
-        Self { committee, usual, limit: usual, charged, used }
+        Self { committee, limit, charged, used, ask_at: Duration::ZERO }
     }
 
     pub(crate) fn has_room(&self, peer: ValidatorId) -> bool {
@@ -81,33 +95,71 @@ impl TwinStocks {
         if is_twin {
             let weight = weight(self.committee, vertex);
             self.used[peer.index()] += weight;
-            self.charged.insert(vertex.citation(), (peer, weight));
-            self.set_limit();
+            let charge =
+                Charge { sender: peer, weight, asked_at: None, endorsed_by: ValidatorSet::EMPTY };
+            self.charged.insert(vertex.citation(), charge);
         }
         Ok(())
     }
 
-    /// Refunds a twin that has become backed.
+    /// Asks everyone about some twins of the full stocks. Those that were asked about longest ago go first, so the
+    /// liars' own, which nobody endorses, cannot keep the others from their turn.
+    pub(crate) fn ask(&mut self, graph: &Graph, visibility: &Visibility, cx: &mut Context) {
+        if cx.now < self.ask_at || self.committee.members().all(|peer| self.has_room(peer)) {
+            return;
+        }
+        self.ask_at = cx.now + ASK_EVERY;
+        let full = self.charged.iter().filter(|(_, charge)| !self.has_room(charge.sender));
+        let mut due = Vec::from_iter(full.map(|(twin, charge)| (charge.asked_at, *twin)));
+        if due.len() > MAX_VALIDATORS {
+            due.select_nth_unstable(MAX_VALIDATORS);
+            due.truncate(MAX_VALIDATORS);
+        }
+        let mut twins = Vec::new();
+        for (_, twin) in due {
+            self.charged.entry(twin).and_modify(|charge| charge.asked_at = Some(cx.now));
+            // We may be one of its `f + 1` honest holders.
+            match graph.get(twin).filter(|_| visibility.endorses(graph, twin)) {
+                Some(twin) => self.refund(twin, cx),
+                None => twins.push(twin),
+            }
+        }
+        let question = Message::AskTwins(twins).encode();
+        for peer in cx.peers.connected().iter() {
+            cx.outbox.push(Effect::Send(peer, question.clone()));
+        }
+    }
+
+    /// Takes a peer's answer.
+    pub(crate) fn hear_endorsed(
+        &mut self,
+        graph: &Graph,
+        from: ValidatorId,
+        twins: &[Citation],
+        cx: &mut Context,
+    ) {
+        for twin in twins {
+            let Some(Charge { endorsed_by, .. }) = self.charged.get_mut(twin) else { continue };
+            endorsed_by.insert(from);
+            if endorsed_by.len() >= self.committee.one_honest() {
+                self.refund(graph.get(*twin).expect("a charged twin is held"), cx);
+            }
+        }
+    }
+
+    /// Refunds a twin that has become backed, or that an honest validator endorses.
     pub(crate) fn refund(&mut self, twin: &Vertex, cx: &mut Context) {
-        if let Some((peer, weight)) = self.charged.remove(&twin.citation()) {
-            self.used[peer.index()] -= weight;
-            cx.peers.get_mut(peer).twins.refund(cost_of_twin(twin), cx.now);
-            self.set_limit();
+        if let Some(Charge { sender, weight, .. }) = self.charged.remove(&twin.citation()) {
+            self.used[sender.index()] -= weight;
+            cx.peers.get_mut(sender).twins.refund(cost_of_twin(twin), cx.now);
         }
     }
 
     /// Frees the stock of the twins at or below `round`.
     pub(crate) fn collect(&mut self, round: Round) {
         let kept = self.charged.split_off(&Citation::before(round + 1));
-        for (peer, weight) in std::mem::replace(&mut self.charged, kept).into_values() {
-            self.used[peer.index()] -= weight;
+        for charge in std::mem::replace(&mut self.charged, kept).into_values() {
+            self.used[charge.sender.index()] -= charge.weight;
         }
-        self.set_limit();
-    }
-
-    fn set_limit(&mut self) {
-        let rank = self.used.len() - self.committee.one_honest();
-        let of_an_honest_peer = *self.used.clone().select_nth_unstable(rank).1;
-        self.limit = self.usual.max(of_an_honest_peer + self.usual / 2);
     }
 }

@@ -257,11 +257,10 @@ fn held_after_a_ratchet(mut network: Network, seconds: u64) -> (usize, usize) {
 }
 
 #[test]
-#[should_panic(expected = "known issue liars-grow-the-stocks")]
 fn liars_get_no_larger_stocks_for_what_one_honest_peer_is_charged() {
     let protocol = Protocol { collection_depth: 64, ..Protocol::default() };
     let mut network = Network::with_protocol(16, protocol);
     network.tuning.twins.burst = 64 << 10;
     let (held, allowed) = held_after_a_ratchet(network, 15);
-    assert!(held <= 2 * allowed, "known issue liars-grow-the-stocks: {held} bytes, of {allowed}");
+    assert!(held <= 2 * allowed, "{held} bytes, of {allowed}");
 }
