@@ -40,7 +40,7 @@ Three statements were false, and are corrected.
 - **Catching up is still a race if liars hide large vertices from the one that is behind.** Those keep coming, so its gap is not fixed, and it gains one answer of 1.5 MB in a round trip. That is about five rounds at 150.
   It was imitated at 31 with smaller answers. With five rounds in one the validator was current after 8.6 s, and with three, among near liars, not within 23 s. The simulator has no congestion window, and nothing was run at 150.
   It has since been shown, and [mended](bug-hidden-vertices-outrun-a-return.md).
-- Whether the stocks of twins suffice after half an hour of being stuck. [They now grow](bug-public-twins-outweigh-the-stocks.md) when they must.
+- Whether the stocks of twins suffice after half an hour of being stuck. [A full one is now freed](bug-liars-grow-the-stocks.md#the-fix) of what is public.
 - Nothing was run on real processes.
 
 ## The fault tests that changed
@@ -96,7 +96,7 @@ A third person tried for about 25 minutes, which is short of the hour that was w
 
 | Fault | Shown at | State |
 | --- | --- | --- |
-| [Liars grow their stocks of twins](bug-liars-grow-the-stocks.md) | 16 validators, and 64 with default settings | **Open** |
+| [Liars grow their stocks of twins](bug-liars-grow-the-stocks.md) | 16 validators, and 64 with default settings | Mended later |
 | [Rests keep a batch out](bug-rests-keep-a-batch-out.md) | One standby's queue | Mended |
 | [Liars stand in for a checkpoint's sponsors](bug-liars-stand-in-for-sponsors.md) | One validator among seven | Mended |
 

@@ -16,8 +16,8 @@ A parent of our latest vertex that two peers lack is sent to everyone. The code 
 So step 5 of bounded history was false: an honest validator did pass on twins that it had neither cited nor echoed.
 
 ## The fix
-An answer is spread only if all of it is in the history of our own vertices. [The stocks now also give way](bug-public-twins-outweigh-the-stocks.md), which alone would turn this halt into wasted memory.
+An answer is spread only if all of it is in the history of our own vertices.
 
 ## The test
 `stocks::twins_that_liars_ask_for_beside_an_honest_vertex_are_not_sent_to_everyone`, at 31 validators with a stock of 175 kB. Without the fix one validator holds 3.3 MB of twins, where the liars sent it 0.2.
-With both fixes the first case, at 106, goes on.
+The first case, at 106, went on with this fix and [stocks that grew](bug-public-twins-outweigh-the-stocks.md).

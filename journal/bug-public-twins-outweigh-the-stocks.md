@@ -1,7 +1,7 @@
 # Twins that liars had made public could outweigh every stock, and stop the rounds for good
 
 **State:** mended
-**Cost:** memory: once an honest peer is charged for over half a stock of twins, each liar may have as much more held
+**Cost:** two more kinds of message, and time: what outweighs the stocks comes a stock at a time
 
 ## How it showed
 In a script with 16 validators, of which five lied, a `collection_depth` of 256 and a stock of 75 kB. One honest validator was cut off for two seconds. No height came in the hour after it was back.
@@ -16,11 +16,8 @@ That stock is scaled down. By arithmetic, a chain is as many stocks at 150 valid
 A stock had a fixed size, counted for 32 uncollected rounds. But an author's own chain counts against no share, and what a stuck validator echoes grows with time. So no fixed size is enough.
 
 ## The fix
-Every stock stays half of its usual size above what `f + 1` peers are charged for. One of those is honest, so liars alone raise nothing. A public vertex has `f + 1` honest holders, and one of any `f + 1` peers now has room.
-So rounds no longer depend on our having counted the worst attack.
+The first fix let every stock grow past what `f + 1` peers were charged for. [Liars could use that](bug-liars-grow-the-stocks.md), so it has been replaced.
+Now a twin in a full stock is refunded once `f + 1` validators endorse it, and a public vertex has so many honest holders. So rounds do not depend on our having counted how much liars can make public.
 
 ## The test
 `stocks::public_chains_of_twins_that_outweigh_every_stock_are_fetched_all_the_same` is the first case. Without the fix the heights do not go on.
-
-## What is left
-Memory now gives way where liveness did. An honest peer is charged for more than half a stock only in such attacks, but [liars can multiply that by `f`](bug-liars-grow-the-stocks.md). It grows with the uncollected rounds, and with how long validators have been stuck.
