@@ -431,6 +431,35 @@ async fn a_height_that_takes_eight_seconds_is_read_even_from_the_only_archive() 
     assert_eq!((told, read), (Ok(paid[0].clone()), Ok(Height(1))));
 }
 
+#[tokio::test]
+async fn a_liar_that_stalls_only_once_cannot_keep_a_reader_of_a_pruned_height_waiting() {
+    let network = Network::start().await;
+    Machine::start(&network, "first").await.pay(1, payment(1)).await;
+    network.set_manner(0, Manner::Heavy);
+    (1..VALIDATORS).for_each(|validator| network.set_manner(validator, Manner::Pruned));
+    let mut log = network.client().await.log(LogStart::Height(Height(1)));
+    let relents = async {
+        tokio::time::sleep(Duration::from_secs(3)).await;
+        network.set_manner(0, Manner::Pruned);
+    };
+    let (read, ()) = tokio::join!(timeout(PATIENCE, log.next()), relents);
+    // On a busy machine the height may have come just before the timer was looked at.
+    assert!(matches!(read, Ok(Err(Error::NotHeld) | Ok(_))), "it never ended");
+}
+
+/// As does one that selects between the log and a timer.
+#[tokio::test]
+async fn a_reader_that_keeps_dropping_its_wait_still_leaves_a_silent_liar() {
+    let network = Network::start().await;
+    network.set_manner(0, Manner::Rummages(HOUR));
+    let delays = [0, 150, 150, 150].map(Duration::from_millis).into();
+    let client = network.client_with(Options { delays, ..Options::default() }).await;
+    Machine::start(&network, "first").await.pay(1, payment(1)).await;
+    let mut log = client.log(LogStart::Height(Height(1)));
+    let read = async { while timeout(Duration::from_secs(3), log.next()).await.is_err() {} };
+    timeout(PATIENCE, read).await.expect("the log never got past the liar");
+}
+
 /// Among 150 there could be 49 in the way, at every try.
 #[tokio::test]
 async fn a_reader_that_tries_again_need_not_wait_for_each_near_liar_in_turn() {

@@ -12,7 +12,7 @@ use tidewater_store::{
     Disk, File, Options, Retention, Scrubber, SimulatedDisk, Store, StoreError, open,
 };
 use tidewater_types::{Height, ValidatorId};
-use tidewater_validator::{History, Log};
+use tidewater_validator::{History, Log, Record};
 
 use crate::compaction::log_lapsing;
 use crate::faults::{BORN, newest, scratch};
@@ -376,6 +376,34 @@ fn a_start_on_a_full_disk_returns_nothing_that_a_power_cut_would_take() {
                 check_start(&start(&disk.0, options.retention), returned)
             },
         );
+    }
+}
+
+/// Among 150, a vertex that acknowledges over 100 parcels takes two blocks, and so does the entry that begins a segment.
+/// Here that entry is all that a start wrote before it failed. It was synced, and the next must neither cut nor tear it.
+#[test]
+fn a_start_keeps_a_large_last_vertex_that_the_watermark_does_not_cover() {
+    let prepare = || {
+        let disk = new_disk();
+        let mut store = start(&disk, TIGHT);
+        let parcels = Vec::from_iter((0..150).map(|by| parcel(&SCRIPT.chain, 1, by, &[])));
+        store.log.append(Record::Signed(vertex(&SCRIPT.chain, 1, ME.0, &parcels))).unwrap();
+        store.log.sync().unwrap();
+        let mut noted = [0; 24];
+        disk.open("watermark").unwrap().read_at(0, &mut noted).unwrap();
+        drop(store);
+        drop(start(&disk, TIGHT));
+        let watermark = disk.open("watermark").unwrap();
+        watermark.write_at(0, &noted).and_then(|()| watermark.sync()).unwrap();
+        disk
+    };
+    for full in [Some(io::ErrorKind::StorageFull), None] {
+        with_each_fault(prepare, |disk, seed| {
+            disk.1.lock().full = full;
+            drop(disk.open_store(&options(TIGHT)));
+            disk.cut_power(seed);
+            ensure(last_signed(&start(&disk.0, TIGHT)) == Some(1), || "it has forgotten".into())
+        });
     }
 }
 

@@ -83,7 +83,7 @@ pub fn parcel(chain: &Chain, round: u64, carrier: u16, batches: &[Batch]) -> Par
     Parcel::sign(chain, &key(carrier), slot, batches.iter().map(Batch::bytes))
 }
 
-fn vertex(chain: &Chain, round: u64, author: u16, parcels: &[Parcel]) -> Hinted {
+pub fn vertex(chain: &Chain, round: u64, author: u16, parcels: &[Parcel]) -> Hinted {
     let slot = Slot { round: Round(round), author: ValidatorId(author) };
     let acks = parcels.iter().map(|parcel| parcel.id().unwrap()).collect();
     let vertex = Vertex::sign(chain, &key(author), Draft { slot, acks, ..Draft::default() });
