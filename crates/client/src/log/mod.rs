@@ -2,15 +2,16 @@
 
 mod rotation;
 
+use std::mem::take;
 use std::time::Duration;
 
 use rand::seq::SliceRandom;
 use tidewater_types::{Header, Height, HeightRecord, Position, ValidatorId, ValidatorSet};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout_at};
 
 use self::rotation::Rotation;
 use crate::denials::Denials;
-use crate::remote::MAX_DOUBLINGS;
+use crate::remote::{GRACE, MAX_DOUBLINGS};
 use crate::routing::Order;
 use crate::sender::now;
 use crate::{Client, Error, Fault, Heights};
@@ -47,12 +48,14 @@ pub struct Log {
     /// When the present wait began. It outlives a future that is dropped, or a caller with a short
     /// timeout would never leave a slow validator.
     asked_at: Option<Instant>,
+    /// How often the time for the next height has doubled. It may be large, and the link narrow.
+    doublings: u32,
 }
 
 impl Log {
     pub(crate) fn new(client: Client, next: LogStart) -> Self {
         let rotation = Rotation::new(client.chain().committee());
-        Self { client, next, source: None, rotation, asked_at: None }
+        Self { client, next, source: None, rotation, asked_at: None, doublings: 0 }
     }
 
     /// The next height, however long that takes. It fails only if the height has been pruned, or
@@ -61,8 +64,8 @@ impl Log {
     /// Nothing is lost if the future is dropped.
     pub async fn next(&mut self) -> Result<HeightRecord, Error> {
         let (mut tried, mut denials) = (ValidatorSet::default(), Denials::default());
-        // How often this height was begun and ran out of time. It may be large, and the link narrow.
-        let mut overruns = 0;
+        // Whether one of the `tried` ran out of less than the longest time. It may be the only archive.
+        let mut was_hurried = false;
         loop {
             let untried = || {
                 let Order { mut validators, usable, .. } = self.client.order();
@@ -74,8 +77,7 @@ impl Log {
             };
             let current = self.source.as_ref().map(|(id, _)| *id);
             let Some(id) = current.or_else(untried) else {
-                // One that ran out of time may be the only archive.
-                if overruns == 0 || overruns > MAX_DOUBLINGS {
+                if !take(&mut was_hurried) {
                     denials.check(self.client.chain().committee())?;
                 }
                 tried = ValidatorSet::default();
@@ -86,19 +88,23 @@ impl Log {
                 tried.insert(id);
             }
             let asked_at = *self.asked_at.get_or_insert_with(Instant::now);
-            let answer = self.next_from(id, overruns).await;
+            // The timers for the response and for the height start again if the future is dropped.
+            let deadline = asked_at + (FOLLOW_FOR + GRACE) * (1 + (1 << self.doublings));
+            let answer = timeout_at(deadline, self.next_from(id)).await;
             self.asked_at = None;
-            match answer {
+            match answer.unwrap_or(Err(Fault::TimedOut)) {
                 Ok(Some(record)) => {
                     self.rotation.served(id, asked_at.elapsed(), record.header().timestamp, now());
                     self.source.take_if(|_| self.rotation.is_over(id));
-                    self.next = LogStart::Height(record.height() + 1);
+                    (self.next, self.doublings) = (LogStart::Height(record.height() + 1), 0);
                     return Ok(record);
                 }
                 Ok(None) => self.rotation.ended(id, asked_at.elapsed()),
                 Err(fault) => {
-                    let had_begun = self.source.is_some();
-                    overruns += u32::from(had_begun && matches!(fault, Fault::TimedOut));
+                    let overran = self.source.is_some() && matches!(fault, Fault::TimedOut);
+                    if overran && self.doublings < MAX_DOUBLINGS {
+                        (self.doublings, was_hurried) = (self.doublings + 1, true);
+                    }
                     self.rotation.failed(id);
                     denials.note(id, &fault);
                     self.client.ranking().failed(id, &fault, Instant::now());
@@ -108,15 +114,11 @@ impl Log {
         }
     }
 
-    async fn next_from(
-        &mut self,
-        id: ValidatorId,
-        overruns: u32,
-    ) -> Result<Option<HeightRecord>, Fault> {
+    async fn next_from(&mut self, id: ValidatorId) -> Result<Option<HeightRecord>, Fault> {
         let (_, heights) = match &mut self.source {
             Some(source) => source,
             none => none.insert((id, self.client.validator(id).log(self.next, FOLLOW_FOR).await?)),
         };
-        heights.next_patiently(overruns).await
+        heights.next_patiently(self.doublings).await
     }
 }

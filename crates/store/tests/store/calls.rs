@@ -386,7 +386,8 @@ fn a_start_keeps_a_large_last_vertex_that_the_watermark_does_not_cover() {
     let prepare = || {
         let disk = new_disk();
         let mut store = start(&disk, TIGHT);
-        let parcels = Vec::from_iter((0..150).map(|by| parcel(&SCRIPT.chain, 1, by, &[])));
+        let batches = &SCRIPT.scene(1).height.batches[..1];
+        let parcels = Vec::from_iter((0..150).map(|by| parcel(&SCRIPT.chain, 1, by, batches)));
         store.log.append(Record::Signed(vertex(&SCRIPT.chain, 1, ME.0, &parcels))).unwrap();
         store.log.sync().unwrap();
         let mut noted = [0; 24];
