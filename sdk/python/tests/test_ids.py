@@ -493,3 +493,27 @@ async def test_a_height_that_takes_14_seconds_is_read_within_the_usual_patience(
             assert await client.record_if_held(1) is not None
         else:
             assert len([one async for one in client.log(until=1)]) == 1
+
+
+async def test_a_reader_that_keeps_cancelling_its_wait_still_leaves_a_silent_liar(
+    network: Network, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    asked, is_held = list[int](), asyncio.Event()
+
+    async def page(_height: int, _limit: int, validator: int, _time_limit_s: float) -> None:
+        asked.append(validator)
+        is_held.set()
+        await asyncio.Event().wait()
+
+    async def read() -> None:
+        await anext(client.log(until=1))
+
+    async with Client(network.genesis) as client:
+        monkeypatch.setattr(client, "_page", page)
+        for _ in range(2):
+            reading = asyncio.create_task(read())
+            await is_held.wait()
+            is_held.clear()
+            reading.cancel()
+            await asyncio.wait([reading])
+    assert asked[0] != asked[1]

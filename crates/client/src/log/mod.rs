@@ -45,17 +45,27 @@ pub struct Log {
     next: LogStart,
     source: Option<(ValidatorId, Heights)>,
     rotation: Rotation,
-    /// When the present wait began. It outlives a future that is dropped, or a caller with a short
-    /// timeout would never leave a slow validator.
-    asked_at: Option<Instant>,
-    /// How often the time for the next height has doubled. It may be large, and the link narrow.
+    search: Search,
+}
+
+/// The search for the next height. It outlives a future that is dropped, or a caller with a short timeout would
+/// never leave a slow validator, nor learn that the height is pruned.
+#[derive(Default)]
+struct Search {
+    /// Who is being waited for, and since when.
+    awaited: Option<(ValidatorId, Instant)>,
+    tried: ValidatorSet,
+    denials: Denials,
+    /// How often the time for the height has doubled. It may be large, and the link narrow.
     doublings: u32,
+    /// Whether one of the `tried` ran out of less than the longest time. It may be the only archive.
+    was_hurried: bool,
 }
 
 impl Log {
     pub(crate) fn new(client: Client, next: LogStart) -> Self {
         let rotation = Rotation::new(client.chain().committee());
-        Self { client, next, source: None, rotation, asked_at: None, doublings: 0 }
+        Self { client, next, source: None, rotation, search: Search::default() }
     }
 
     /// The next height, however long that takes. It fails only if the height has been pruned, or
@@ -63,47 +73,40 @@ impl Log {
     ///
     /// Nothing is lost if the future is dropped.
     pub async fn next(&mut self) -> Result<HeightRecord, Error> {
-        let (mut tried, mut denials) = (ValidatorSet::default(), Denials::default());
-        // Whether one of the `tried` ran out of less than the longest time. It may be the only archive.
-        let mut was_hurried = false;
+        let found = self.find().await;
+        self.search = Search::default();
+        found
+    }
+
+    async fn find(&mut self) -> Result<HeightRecord, Error> {
         loop {
-            let untried = || {
-                let Order { mut validators, usable, .. } = self.client.order();
-                // All but the first are drawn by lot, or every near liar would be waited for.
-                if !tried.is_empty() {
-                    validators[..usable].shuffle(&mut rand::rng());
+            let awaited = self.search.awaited.or_else(|| Some((self.choose()?, Instant::now())));
+            self.search.awaited = awaited;
+            let Some((id, asked_at)) = awaited else {
+                if !take(&mut self.search.was_hurried) {
+                    self.search.denials.check(self.client.chain().committee())?;
                 }
-                self.rotation.choose(&validators, tried)
-            };
-            let current = self.source.as_ref().map(|(id, _)| *id);
-            let Some(id) = current.or_else(untried) else {
-                if !take(&mut was_hurried) {
-                    denials.check(self.client.chain().committee())?;
-                }
-                tried = ValidatorSet::default();
+                self.search.tried = ValidatorSet::default();
                 sleep(PAUSE).await;
                 continue;
             };
-            if current.is_none() {
-                tried.insert(id);
-            }
-            let asked_at = *self.asked_at.get_or_insert_with(Instant::now);
             // The timers for the response and for the height start again if the future is dropped.
-            let deadline = asked_at + (FOLLOW_FOR + GRACE) * (1 + (1 << self.doublings));
+            let deadline = asked_at + (FOLLOW_FOR + GRACE) * (1 + (1 << self.search.doublings));
             let answer = timeout_at(deadline, self.next_from(id)).await;
-            self.asked_at = None;
+            self.search.awaited = None;
             match answer.unwrap_or(Err(Fault::TimedOut)) {
                 Ok(Some(record)) => {
                     self.rotation.served(id, asked_at.elapsed(), record.header().timestamp, now());
                     self.source.take_if(|_| self.rotation.is_over(id));
-                    (self.next, self.doublings) = (LogStart::Height(record.height() + 1), 0);
+                    self.next = LogStart::Height(record.height() + 1);
                     return Ok(record);
                 }
                 Ok(None) => self.rotation.ended(id, asked_at.elapsed()),
                 Err(fault) => {
+                    let Search { denials, doublings, was_hurried, .. } = &mut self.search;
                     let overran = self.source.is_some() && matches!(fault, Fault::TimedOut);
-                    if overran && self.doublings < MAX_DOUBLINGS {
-                        (self.doublings, was_hurried) = (self.doublings + 1, true);
+                    if overran && *doublings < MAX_DOUBLINGS {
+                        (*doublings, *was_hurried) = (*doublings + 1, true);
                     }
                     self.rotation.failed(id);
                     denials.note(id, &fault);
@@ -114,11 +117,25 @@ impl Log {
         }
     }
 
+    /// The one whose response is still open, or else one that has not been tried.
+    fn choose(&mut self) -> Option<ValidatorId> {
+        if let Some((id, _)) = &self.source {
+            return Some(*id);
+        }
+        let Order { mut validators, usable, .. } = self.client.order();
+        let tried = &mut self.search.tried;
+        // All but the first are drawn by lot, or every near liar would be waited for.
+        if !tried.is_empty() {
+            validators[..usable].shuffle(&mut rand::rng());
+        }
+        self.rotation.choose(&validators, *tried).inspect(|id| _ = tried.insert(*id))
+    }
+
     async fn next_from(&mut self, id: ValidatorId) -> Result<Option<HeightRecord>, Fault> {
         let (_, heights) = match &mut self.source {
             Some(source) => source,
             none => none.insert((id, self.client.validator(id).log(self.next, FOLLOW_FOR).await?)),
         };
-        heights.next_patiently(self.doublings).await
+        heights.next_patiently(self.search.doublings).await
     }
 }

@@ -67,6 +67,8 @@ pub enum Manner {
     Crowded(usize),
     /// Serves one height of the log, which takes eight seconds to arrive.
     Heavy,
+    /// Begins a response to each request for the log, and sends none of its body.
+    Stalls,
     /// Answers a lookup for which it has no receipt as one does that is far behind the caller.
     Behind,
 }
@@ -346,6 +348,9 @@ async fn behave(
             let late = tokio::time::sleep(Duration::from_secs(8));
             let late = stream::once(late).map(move |()| Ok::<_, Infallible>(body.clone()));
             Response::from_parts(head, Body::from_stream(late))
+        }
+        (Manner::Stalls, "/v1/log") => {
+            Body::from_stream(stream::pending::<Result<Bytes, Infallible>>()).into_response()
         }
         (Manner::Behind, path) if path.contains("/nonces/") => {
             *request.uri_mut() = format!("{path}?min_height=1000000000").parse().unwrap();

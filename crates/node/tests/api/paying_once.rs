@@ -460,6 +460,23 @@ async fn a_reader_that_keeps_dropping_its_wait_still_leaves_a_silent_liar() {
     timeout(PATIENCE, read).await.expect("the log never got past the liar");
 }
 
+/// The liar has 7, 14 and 28 s.
+#[tokio::test]
+async fn a_reader_that_keeps_dropping_its_wait_is_still_told_that_a_height_is_pruned() {
+    let network = Network::start().await;
+    network.set_manner(0, Manner::Stalls);
+    (1..VALIDATORS).for_each(|validator| network.set_manner(validator, Manner::Pruned));
+    let mut log = network.client().await.log(LogStart::Height(Height(1)));
+    let read = async {
+        loop {
+            if let Ok(read) = timeout(Duration::from_secs(3), log.next()).await {
+                return read;
+            }
+        }
+    };
+    assert!(matches!(timeout(3 * PATIENCE, read).await, Ok(Err(Error::NotHeld))), "it never ended");
+}
+
 /// Among 150 there could be 49 in the way, at every try.
 #[tokio::test]
 async fn a_reader_that_tries_again_need_not_wait_for_each_near_liar_in_turn() {

@@ -59,6 +59,7 @@ class Client:
         self._validators = Validators(genesis, patience_s)
         self._certificates = Certificates(genesis)
         self._verifying = asyncio.Lock()
+        self._pages_cancelled = 0
         if key:
             self.adopt(key)
 
@@ -219,14 +220,19 @@ class Client:
     async def log(self, *, after: int = 0, until: int | None = None) -> AsyncIterator[Record]:
         """Every height above `after`, in order, up to and including `until` or else for ever."""
         # Each page comes from another validator, so that one which trickles cannot hold the cursor back.
-        ranks = count()
+        ranks = count(self._pages_cancelled)
         while until is None or after < until:
             limit = PAGE_HEIGHTS if until is None else min(PAGE_HEIGHTS, until - after)
             page = partial(self._page, after + 1, limit)
             task = f"the log from height {after + 1}"
-            records = await self._validators.first_answer(
-                task, page, first_rank=next(ranks), may_be_large=True
-            )
+            try:
+                records = await self._validators.first_answer(
+                    task, page, first_rank=next(ranks), may_be_large=True
+                )
+            except asyncio.CancelledError:
+                # Or a caller with a short timeout would begin with the same silent validator every time.
+                self._pages_cancelled += 1
+                raise
             for record in records:
                 self._saw(record.header)
                 after = record.header.height
