@@ -460,7 +460,7 @@ async fn a_reader_that_keeps_dropping_its_wait_still_leaves_a_silent_liar() {
     timeout(PATIENCE, read).await.expect("the log never got past the liar");
 }
 
-/// The liar has 7, 14 and 28 s.
+/// The liar has 14, 21 and 35 s.
 #[tokio::test]
 async fn a_reader_that_keeps_dropping_its_wait_is_still_told_that_a_height_is_pruned() {
     let network = Network::start().await;
