@@ -20,4 +20,4 @@ An answer is spread only if all of it is in the history of our own vertices.
 
 ## The test
 `stocks::twins_that_liars_ask_for_beside_an_honest_vertex_are_not_sent_to_everyone`, at 31 validators with a stock of 175 kB. Without the fix one validator holds 3.3 MB of twins, where the liars sent it 0.2.
-The first case, at 106, went on with this fix and [stocks that grew](bug-public-twins-outweigh-the-stocks.md).
+With this fix the first case, at 106, goes on.
