@@ -30,6 +30,8 @@ pub(super) struct Download {
     lacking: ValidatorSet,
     /// The peers that were late or false since the last good piece.
     failed: ValidatorSet,
+    /// The peers whose link has gone during a request since then.
+    interrupted: ValidatorSet,
 }
 
 enum Stage {
@@ -45,8 +47,15 @@ enum Stage {
 
 impl Download {
     pub(super) fn new(Offer { height, sponsors }: Offer) -> Self {
-        let (lacking, failed) = Default::default();
-        Self { height, sponsors, stage: Stage::AwaitingManifest, lacking, failed }
+        let (lacking, failed, interrupted) = Default::default();
+        Self { height, sponsors, stage: Stage::AwaitingManifest, lacking, failed, interrupted }
+    }
+
+    /// The download of the later checkpoint that `from` has sent in its place. What the other peers have failed still
+    /// counts, or two liars could supersede each other's false manifests for ever.
+    pub(super) fn successor(&self, height: Height, from: ValidatorId) -> Self {
+        let sponsors = [from].into_iter().collect();
+        Self { failed: self.failed - sponsors, ..Self::new(Offer { height, sponsors }) }
     }
 
     pub(super) fn awaits_manifest(&self) -> bool {
@@ -131,6 +140,13 @@ impl Download {
         self.failed.insert(peer);
     }
 
+    /// The first may be the fault of our own network. If none counted, two liars could drop their links in turn for ever.
+    pub(super) fn note_interruption(&mut self, peer: ValidatorId) {
+        if !self.interrupted.insert(peer) {
+            self.note_failure(peer);
+        }
+    }
+
     /// Execution has been given the manifest that `from` sent with this verified record.
     pub(super) fn receive_manifest(&mut self, from: ValidatorId, record: Arc<HeightRecord>) {
         assert!(self.awaits_manifest() && record.height() == self.height);
@@ -171,7 +187,7 @@ impl Download {
         let source = being_checked.remove(&index)?;
         if good {
             missing.remove(&index);
-            self.failed = ValidatorSet::default();
+            (self.failed, self.interrupted) = Default::default();
         }
         (!good).then_some(source)
     }

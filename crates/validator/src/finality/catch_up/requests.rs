@@ -167,9 +167,13 @@ impl Requests {
         (id == self.survey_id).then(|| Height::decode(bytes).unwrap_or_default())
     }
 
-    /// Gives up on the slow and the disconnected, and says who was slow with what.
-    pub(super) fn expire(&mut self, peers: &Peers, now: Duration) -> Vec<(ValidatorId, Query)> {
-        self.flights.retain(|peer, _| peers.connected().contains(*peer));
+    /// Gives up on the disconnected, and says who they are.
+    pub(super) fn drop_unlinked(&mut self, connected: ValidatorSet) -> ValidatorSet {
+        self.flights.extract_if(.., |id, _| !connected.contains(*id)).map(|(id, _)| id).collect()
+    }
+
+    /// Gives up on the slow, and says who was slow with what.
+    pub(super) fn expire(&mut self, now: Duration) -> Vec<(ValidatorId, Query)> {
         let is_late = |_: &_, flight: &mut Flight| flight.timeout.is_some_and(|due| now >= due);
         let give_up = |(peer, flight): (ValidatorId, Flight)| {
             let source = &mut self.sources[peer.index()];

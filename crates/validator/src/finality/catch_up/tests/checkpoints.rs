@@ -294,3 +294,59 @@ fn a_checkpoint_of_the_very_next_height_is_taken_and_one_that_is_passed_is_not()
     absentee.after_ms(10);
     assert!(!absentee.is_downloading(1));
 }
+
+/// Peers 5 and 6 lie, and get the first turn. Each request to one of them goes to `play`. Peer 1 has the only true checkpoint.
+fn the_only_honest_sponsor_gets_a_turn(mut play: impl FnMut(&mut Absentee, Asked)) -> bool {
+    let mut absentee = Absentee::offered([1000, 0, 0, 0, 2000, 2000]);
+    (0..36_000).any(|_| {
+        for asked in absentee.fetches_after_ms(100) {
+            match asked {
+                (1, Request { query: Query::Checkpoint(Height(1000)), .. }) => return true,
+                (5 | 6, _) => play(&mut absentee, asked),
+                _ => absentee.answer(asked, Bytes::new()),
+            }
+        }
+        false
+    })
+}
+
+/// Each has moved on to a later height, whose manifest proves false. By then the other has offered that height too.
+#[test]
+fn two_liars_cannot_keep_their_turn_by_superseding_each_other() {
+    assert!(the_only_honest_sponsor_gets_a_turn(|absentee, asked| {
+        let Query::Checkpoint(Height(height)) = asked.1.query else { panic!("{asked:?}") };
+        absentee.send_manifest(asked, height + 1);
+        absentee.catch_up.manifest_checked(Height(height + 1), None, absentee.now);
+        absentee.offer([1000, 0, 0, 0, height + 1, height + 1]);
+    }));
+}
+
+/// Whichever is asked drops its link. The other is linked meanwhile.
+#[test]
+fn two_liars_cannot_keep_their_turn_by_dropping_their_links() {
+    for sends_manifest in [false, true] {
+        assert!(the_only_honest_sponsor_gets_a_turn(|absentee, asked| {
+            if sends_manifest && asked.1.query == Query::Checkpoint(Height(2000)) {
+                absentee.send_manifest(asked, 2000);
+                return absentee.catch_up.manifest_checked(Height(2000), Some(1), absentee.now);
+            }
+            absentee.peers.disconnect(ValidatorId(asked.0));
+            absentee.peers.connect(ValidatorId(5 + 6 - asked.0));
+        }));
+    }
+}
+
+#[test]
+fn a_download_outlives_any_number_of_lost_links_while_pieces_come_between_them() {
+    let mut absentee = Absentee::offered([1000; 6]);
+    let mut asked = absentee.begin_pieces(100);
+    for _ in 0..3 {
+        absentee.send_piece(asked[0], true);
+        absentee.after_ms(100);
+        (1..7).for_each(|id| absentee.peers.disconnect(ValidatorId(id)));
+        absentee.after_ms(1000);
+        (1..7).for_each(|id| absentee.peers.connect(ValidatorId(id)));
+        asked = absentee.fetches_after_ms(1000);
+    }
+    assert!(!absentee.tasks.iter().any(|task| matches!(task, Task::Abandon)));
+}
