@@ -45,10 +45,13 @@ Commits come in bursts, so a figure of 15 s can be a tenth out. These are one ru
 
 ## The test
 `costs::an_overloaded_chain_commits_no_less_than_it_does_below_its_capacity`, in the simulator, which was an expected failure.
+Its narrowest margin is 31,823 against 30,000. Its runs, and those of the expected failure below, committed exactly the same when repeated on a busy machine.
 Beside the code: `a_standby_rests_only_after_a_needless_copy…` and `slow_heights_do_not_raise_the_limit`.
 
 ## What is left
 In a larger committee copies still take up to half the work. Those 22 commit 69,000 when 70,000 are offered, so the rate still falls by over a quarter. Nothing stops copies below 4 MiB, and all that is due goes when a rest ends.
 Holding back more would let liars starve a venue. `costs::a_larger_committee_at_its_capacity_carries_few_copies` is expected to fail.
+
+Seven also commit less as an overload goes on. Offered 120,000, two seeds committed 80,000 and 60,000 after 30 s, and [47,000 and 40,000 after 150 s](bug-rests-keep-a-batch-out.md#the-test). Copies stayed few, and the cause was not sought.
 
 Nothing was run at 150. Where rounds alone fill the processors, as in [the check's runs there](../docs/checks.md#at-150-validators), this fix may change little.

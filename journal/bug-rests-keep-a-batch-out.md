@@ -18,3 +18,6 @@ No rest holds back a batch that came 32 rounds ago or more.
 
 ## The test
 `one_venues_needless_copies_do_not_keep_a_standby_from_anothers_batch`, beside the queue. The simulator's overloads of 30 s, at 7 and 13 validators, commit exactly what they did before. Real processes were not run again.
+
+Rounds are slow in an overload, so few batches wait for 32 of them in 30 s. An independent check therefore ran the seven for 150 s, offered 120,000 tx/s, with two seeds. In the last 15 s they committed 47,000 and 40,000 with this fix,
+and 35,000 and 49,000 without. Copies for each were 0.15 and 0.18, against 0.15 and 0.15.

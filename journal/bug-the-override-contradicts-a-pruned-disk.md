@@ -19,7 +19,7 @@ They wait for a peer's heights for five minutes without progress, and here only 
 ## The fix
 1. Under the override an archive takes a checkpoint if the next height seems pruned.
 2. A false answer to any request counts against a download, and in a stall so does a late one. That holds without the override too.
-3. The five minutes begin again after each peer's first turn.
+3. The five minutes begin again after each peer's first turn, and [now its second](bug-liars-use-up-the-wait-for-the-only-disk.md).
 4. The wait is at least 15 times that timer.
 
 ## The test

@@ -2,7 +2,7 @@
 //!
 //! It may have the only disk that is left, so no `f + 1` need agree with it, and it is waited for even if its link goes.
 //!
-//! Invariant: a claim that brings no progress is waited for only once, and once more after each peer's first offer of a checkpoint.
+//! Invariant: a claim that brings no progress is waited for only once, and once more after each of a peer's first two turns with a checkpoint.
 //! So a liar can delay the override and not block it.
 
 use std::collections::BTreeMap;

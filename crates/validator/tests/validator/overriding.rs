@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 use std::time::Duration;
 
+use bytes::Bytes;
 use tidewater_types::{AccountId, Header, Height, Posting, Round, Transaction, Wire};
 use tidewater_validator::{Message, Query, Record, Request, Tuning};
 
@@ -347,6 +348,45 @@ fn a_false_offer_of_a_checkpoint_does_not_hide_the_only_true_one() {
 fn liars_that_take_turns_with_false_offers_do_not_use_up_the_wait_for_the_only_disk() {
     let slow = |network: &mut Network| network.tuning.answer_within = Duration::from_secs(20);
     let (mut network, last) = pruned(10, 1..7, slow);
+    assert!(reach(&mut network, last, 7..10, true));
+}
+
+/// Before the heights seem pruned, all the liars offer a true checkpoint that is too early to be worth taking.
+#[test]
+fn an_offer_that_is_declined_does_not_use_up_the_wait_for_the_only_disk() {
+    let slow = |network: &mut Network| network.tuning.answer_within = Duration::from_secs(20);
+    let (mut network, last) = pruned(10, 1..7, slow);
+    let early = (network.record(0, Height(1)).clone(), Bytes::new()).encode();
+    let mut declined = BTreeSet::new();
+    for liar in 7..10 {
+        network.tell(liar, 0..7, Message::Progress { height: Height(99_999), round: Round(0) });
+    }
+    network.run_ms_with(30_000, |network| {
+        for (from, liar, Request { id, query, .. }) in network.history_requests() {
+            let bytes = match query {
+                Query::Newest => Height(1).encode(),
+                Query::Checkpoint(_) if declined.insert(from) => early.clone(),
+                _ if liar == 7 => Bytes::new(),
+                _ => continue,
+            };
+            network.say(liar, from, Message::Reply { id, total: bytes.len() as u64, bytes });
+        }
+    });
+    assert_eq!(declined.len(), 6);
+    assert!(reach(&mut network, last, 7..10, true));
+}
+
+/// A bad answer stands in for a late one.
+#[test]
+fn the_only_disk_is_still_waited_for_after_it_has_failed_its_first_turn() {
+    let slow = |network: &mut Network| network.tuning.answer_within = Duration::from_secs(20);
+    let (mut network, last) = pruned(10, 1..7, slow);
+    (network.forging, network.manifests_served) = (true, 0);
+    while network.manifests_served < 6 {
+        run_beside_false_offers(&mut network, 7..10, true);
+        assert!((1..7).all(|id| network.status(id).proposals == 0));
+    }
+    network.forging = false;
     assert!(reach(&mut network, last, 7..10, true));
 }
 
