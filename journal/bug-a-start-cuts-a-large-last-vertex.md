@@ -19,3 +19,4 @@ refused and then read ends the start. Damage to the first write counts as having
 
 ## The test
 `a_start_keeps_a_large_last_vertex_that_the_watermark_does_not_cover`, in `crates/store/tests/store/calls.rs`. It fails without the fix.
+The test after it fails each call in turn while such vertices fill segments. A start, on a full disk or not, then returned nothing that a power cut took.

@@ -408,6 +408,33 @@ fn a_start_keeps_a_large_last_vertex_that_the_watermark_does_not_cover() {
     }
 }
 
+/// Each call fails in turn while such vertices fill segments. What the next start returns may be sent.
+#[test]
+fn no_power_cut_takes_a_large_vertex_that_a_start_has_returned() {
+    let batches = &SCRIPT.scene(1).height.batches[..1];
+    let parcels = Vec::from_iter((0..150).map(|by| parcel(&SCRIPT.chain, 1, by, batches)));
+    let vertices = Vec::from_iter((1..=20).map(|at| vertex(&SCRIPT.chain, at, ME.0, &parcels)));
+    for full in [Some(io::ErrorKind::StorageFull), None] {
+        with_each_fault(new_disk, |disk, seed| {
+            let mut synced = 0;
+            if let Ok(Store { mut log, .. }) = disk.open_store(&options(TIGHT)) {
+                let _stopped = vertices.iter().try_for_each(|own| {
+                    log.append(Record::Signed(own.clone()))?;
+                    log.sync().map(|()| synced += 1)
+                });
+            }
+            disk.repair();
+            disk.1.lock().full = full;
+            let returned = last_signed(&disk.open_store(&options(TIGHT)).unwrap());
+            disk.cut_power(seed);
+            let kept = last_signed(&start(&disk.0, TIGHT));
+            ensure(Some(synced) <= returned && returned == kept, || {
+                format!("synced {synced}, returned {returned:?}, kept {kept:?}")
+            })
+        });
+    }
+}
+
 /// Nothing tells such a sector from an outage, so the start stops. What the operator then does must be safe.
 #[test]
 fn a_bad_sector_that_stops_a_start_is_named_and_its_file_can_be_removed() {
