@@ -425,10 +425,11 @@ fn no_power_cut_takes_a_large_vertex_that_a_start_has_returned() {
             }
             disk.repair();
             disk.1.lock().full = full;
-            let returned = last_signed(&disk.open_store(&options(TIGHT)).unwrap());
+            let held = |store: Store| (last_signed(&store), store.recovered.vertices.len());
+            let returned = held(disk.open_store(&options(TIGHT)).unwrap());
             disk.cut_power(seed);
-            let kept = last_signed(&start(&disk.0, TIGHT));
-            ensure(Some(synced) <= returned && returned == kept, || {
+            let kept = held(start(&disk.0, TIGHT));
+            ensure(Some(synced) <= returned.0 && returned == kept, || {
                 format!("synced {synced}, returned {returned:?}, kept {kept:?}")
             })
         });
