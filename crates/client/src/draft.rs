@@ -9,8 +9,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use tidewater_types::api::{AccountRead, NonceRead};
 use tidewater_types::{
-    Account, AccountId, Batch, BatchError, Chain, Claim, DecodeError, Nonce, ProofError, Reader,
-    Signature, VenueId, Wire, wire,
+    Account, AccountId, Batch, BatchError, Chain, Claim, DecodeError, Instruction, Nonce,
+    ProofError, Reader, Signature, VenueId, Wire, wire,
 };
 
 /// How a draft's file begins. The digit is the format's version.
@@ -204,7 +204,7 @@ impl Draft {
     /// The proofs may be of any age, so rely only on what never changes: an account's asset and
     /// keeper, and whether it is a meter. One that is left out may be anyone's.
     pub fn accounts(&self, chain: &Chain) -> Result<BTreeMap<AccountId, Account>, DraftError> {
-        let (mut accounts, mut named) = (BTreeMap::new(), self.named());
+        let (mut accounts, mut named) = (BTreeMap::new(), named(self.batch.instructions()));
         for &(id, ref read) in &self.accounts {
             // One read proves a whole leaf, so a damaged number would pass for a neighbour's.
             if !named.remove(&id) {
@@ -220,15 +220,6 @@ impl Draft {
         Ok(accounts)
     }
 
-    /// The accounts in its transactions.
-    pub(crate) fn named(&self) -> BTreeSet<AccountId> {
-        let mut named = BTreeSet::new();
-        for transaction in self.batch.transactions() {
-            transaction.as_ref().for_each_account(|account| _ = named.insert(account));
-        }
-        named
-    }
-
     /// Takes the cosignatures that `other` has, which must be a draft of the very same batch.
     pub(crate) fn merge(&mut self, other: &Self, chain: &Chain) -> Result<(), DraftError> {
         if other.batch.digest() != self.batch.digest() {
@@ -242,6 +233,15 @@ impl Draft {
         }
         Ok(())
     }
+}
+
+/// The accounts in a trade.
+pub(crate) fn named(trade: impl IntoIterator<Item = Instruction>) -> BTreeSet<AccountId> {
+    let mut named = BTreeSet::new();
+    for one in trade {
+        one.transaction.as_ref().for_each_account(|account| _ = named.insert(account));
+    }
+    named
 }
 
 impl Wire for Draft {

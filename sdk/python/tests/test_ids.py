@@ -14,6 +14,7 @@ import pytest
 from network import OPENING_BALANCE, Network, Request, intercepted, join_frames, split_frames
 
 from tidewater import (
+    AccountRead,
     Answer,
     Batch,
     Client,
@@ -493,3 +494,25 @@ async def test_a_height_that_takes_14_seconds_is_read_within_the_usual_patience(
             assert await client.record_if_held(1) is not None
         else:
             assert len([one async for one in client.log(until=1)]) == 1
+
+
+async def test_a_drafts_life_starts_after_its_accounts_have_been_read(
+    network: Network, tmp_path: Path
+) -> None:
+    """Near liars can make a net's reads outlast any life. Nor may they hide an account by an old read."""
+    floors, read_at = list[int](), list[int]()
+
+    class Slowed(Client):
+        async def account(self, account: int, *, at_least: int | None = None) -> AccountRead:
+            floors.append(self.height)
+            read = await super().account(account)  # This waits for a commit.
+            read_at.append(read.header.timestamp_ms)
+            return read
+
+    async with Client(network.genesis) as client:
+        await client.latest()
+    async with Slowed(network.genesis) as slowed:
+        with Venue(slowed, network.keys[0], tmp_path / "journal") as venue:
+            draft = await venue.draft(1, [PAYMENT], {1: 1})
+    assert (sorted(draft.accounts(network.genesis)), draft.life_s, min(floors) > 0) == ([0, 1], 10, True)
+    assert draft.batch.valid_until_ms >= max(read_at) + 10_000

@@ -348,6 +348,25 @@ def test_no_byte_can_be_changed_or_cut_off(verify: Callable[[bytes], object], ve
                 verify(false)
 
 
+def test_false_results_are_refused_before_any_draw_is_read(monkeypatch: pytest.MonkeyPatch) -> None:
+    """A liar can send millions, and they take a hundred times as long to read as to hash."""
+    reader = wire.Reader(unhex(HEADERS["height_record"]))
+    read_certified(reader, genesis)
+    certified = reader.since(0)
+    reader.sized(), reader.listed(reader.sized)
+    monkeypatch.setattr("tidewater.receipt.Draw", lambda *_: pytest.fail("a false draw was read"))
+    for outcomes, why in (
+        ([b"\3" + wire.listed([b"\1\x81\1\1"] * 100)], "false results|not in its header"),
+        ([b"\3\1" + b"\x80" * 400], "an integer is too long"),
+        ([b"\4\1"] * 200, "too many outcomes|not in its header"),
+    ):
+        result = bytes(37) + wire.listed(outcomes)
+        with pytest.raises(InvalidError, match=why):
+            Record.verify(genesis, reader.since(0) + wire.listed([result]), lazily=True)
+        with pytest.raises(InvalidError, match=why):
+            Receipt.verify(genesis, certified + result + bytes(2))
+
+
 def test_a_false_record_is_refused_before_much_of_it_is_read() -> None:
     reader = wire.Reader(true := unhex(HEADERS["height_record"]))
     read_certified(reader, genesis), reader.sized()

@@ -10,14 +10,15 @@
 
 use std::time::Duration;
 
+use bytes::Bytes;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use tidewater_types::api::{Answer, Lookup, NonceRead};
-use tidewater_types::{Batch, Height, Instruction, Nonce, Part, Signers, VenueId, Wire};
+use tidewater_types::{AccountId, Batch, Height, Instruction, Nonce, Part, Signers, VenueId, Wire};
 use tokio::time::sleep;
 
 use super::Venue;
 use super::takers::{NO_CYCLE, WIDELY_ONE_IN, has, is_touched, settled};
-use crate::draft::MAX_DESCRIBED;
+use crate::draft::{MAX_DESCRIBED, named};
 use crate::id::check_id;
 use crate::journal::{Recorded, Taker};
 use crate::sender::{later_by, now};
@@ -69,6 +70,9 @@ impl Venue {
                 "a draft is one batch: 1 to 1,024 transactions in 256 KiB",
             ));
         }
+        check_id(id)?;
+        // This comes before the draft's life starts, since a near liar can make it take longer than that.
+        let accounts = self.describe_accounts(&trade.transactions).await?;
         let _turn = self.turn(id).await;
         let (recorded, read) = (self.recall(id).await?, self.latest_leaf().await?);
         let earlier = recorded.draft().filter(|batch| has(batch, &trade.transactions));
@@ -81,7 +85,7 @@ impl Venue {
                 && batch.numbers() == cosigners
                 && time.max(now()) <= batch.terms().valid_until
         };
-        let mut draft = if is_touched(&read, id) {
+        let draft = if is_touched(&read, id) {
             let taker = self.end(id, &trade.transactions, &recorded).await?;
             if taker.is_withdrawal() {
                 return Err(Error::Superseded(id));
@@ -101,8 +105,7 @@ impl Venue {
             self.record_signed(id, vec![batch.clone()]).await?;
             Draft::dated(batch, read)
         };
-        self.describe_accounts(&mut draft).await?;
-        Ok(draft)
+        Ok(Draft { accounts, ..draft })
     }
 
     /// Signs another venue's draft, and gives it back with that signature. This asks nobody, unless
@@ -329,12 +332,16 @@ impl Venue {
         if taker.is_trade(trade) || is_never { Ok(()) } else { Err(Error::IdReused(id)) }
     }
 
-    async fn describe_accounts(&self, draft: &mut Draft) -> Result<(), Error> {
+    async fn describe_accounts(
+        &self,
+        trade: &[Instruction],
+    ) -> Result<Vec<(AccountId, Bytes)>, Error> {
+        // No later read goes back behind this one, so no liar can show an account as not yet opened.
+        self.latest_leaf().await?;
         let read = |id| async move {
             self.client().account_read(id).await.map(|read| (id, read.encode()))
         };
-        let reads = stream::iter(draft.named()).take(MAX_DESCRIBED).map(read);
-        draft.accounts = reads.buffered(READS_AT_ONCE).try_collect().await?;
-        Ok(())
+        let reads = stream::iter(named(trade.to_vec())).take(MAX_DESCRIBED).map(read);
+        reads.buffered(READS_AT_ONCE).try_collect().await
     }
 }

@@ -61,6 +61,8 @@ pub enum Manner {
     Pruned,
     /// Takes this long over each lookup of a nonce, and each request for the log.
     Rummages(Duration),
+    /// Takes this long over each read of an account.
+    Dawdles(Duration),
     /// Serves one height of the log over a link that all such responses share. Alone it takes 3 s.
     Narrow,
     /// Serves a request for the log only if no other follows it within a second. It counts them here.
@@ -311,6 +313,10 @@ async fn behave(
             (StatusCode::NOT_FOUND, Json(ApiError::new(Code::NotHeld, "pruned"))).into_response()
         }
         (Manner::Rummages(time), path) if is_history(path) => {
+            tokio::time::sleep(time).await;
+            next.run(request).await
+        }
+        (Manner::Dawdles(time), path) if path.starts_with("/v1/accounts/") => {
             tokio::time::sleep(time).await;
             next.run(request).await
         }

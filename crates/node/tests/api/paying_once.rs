@@ -447,6 +447,22 @@ async fn a_reader_that_tries_again_need_not_wait_for_each_near_liar_in_turn() {
     .await;
 }
 
+/// Near liars can make each read as slow as this, and a net takes many.
+#[tokio::test]
+async fn a_drafts_life_starts_after_its_accounts_have_been_read() {
+    let (network, life) = (Network::start().await, Draft::USUAL_LIFE);
+    let venue = Machine::start(&network, "only").await.venue;
+    let before = venue.client().latest_header().await.unwrap().header.timestamp;
+    let slow = Manner::Dawdles(Duration::from_secs(3));
+    (0..VALIDATORS).for_each(|validator| network.set_manner(validator, slow));
+    let net = (0..20).map(|pair| pay(2 * pair, 2 * pair + 1, 1).into()).collect();
+    let draft = venue.draft(1, net, &[(VenueId(1), 1)], life).await.unwrap();
+    assert_eq!(draft.accounts(&network.chain).unwrap().len(), 20);
+    assert_eq!(draft.life(&network.chain).unwrap(), Some(life));
+    let gained = Duration::from_millis(draft.batch().terms().valid_until.since(before));
+    assert!(gained > life + Duration::from_secs(3), "the reads took 15 s of its life");
+}
+
 #[tokio::test]
 async fn validators_that_have_yet_to_reach_a_height_are_not_taken_to_have_pruned_it() {
     let network = Network::start_with(|config| config.timers = [("api_read_ms", 500)].into()).await;

@@ -1,6 +1,7 @@
 """Whole heights of the log. A record proves that it is complete, so nothing can be left off a statement."""
 
 from collections.abc import Iterator
+from copy import copy
 from dataclasses import dataclass
 from typing import Literal, Self
 
@@ -59,9 +60,9 @@ class Record:
         require(wire.digest("order", order) == header.order, "a record's batches are not its header's")
 
         require(not lazily or len(encoded) <= MAX_GROWTH * reader.offset, "a record's results are too long")
-        results = reader.listed(lambda: read_result(reader), len(batches))
+        _check_results(copy(reader), header, len(batches))
+        results = reader.listed(lambda: read_result(reader))
         reader.finish()
-        require(_root([leaf for _, leaf in results]) == header.results, "a record has false results")
 
         if not lazily:
             _ = [batch.transactions for batch in batches]  # Reading them checks them.
@@ -74,6 +75,17 @@ class Record:
                 position, nonce = result.first_position + i, batch.nonces[i]
                 for account, delta, cause in _changes(transaction, outcome):
                     yield Movement(account, delta, cause, position, batch.venue, nonce, transaction.ref)
+
+
+def _check_results(reader: wire.Reader, header: Header, batches: int) -> None:
+    """It reads no more outcomes than the true ones, and no draws, so false results are cheap to refute."""
+    require((count := reader.unsigned()) <= batches, "a list is too long")
+    leaves, outcomes = list[bytes](), 0
+    for _ in range(count):
+        result, leaf = read_result(reader, skim=True)
+        leaves.append(leaf)
+        require((outcomes := outcomes + len(result.outcomes)) <= header.transactions, "too many outcomes")
+    require(_root(leaves) == header.results, "a record has false results")
 
 
 def _batch_of(result: Result, later_batches: Iterator[Batch]) -> Batch:

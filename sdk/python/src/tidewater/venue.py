@@ -166,6 +166,8 @@ class Venue:
         numbers = {one: parse_id(cosigners[one]) for one in sorted(cosigners)}
         trade = await self._on_thread(lambda: Cycle.of(given, cosigners=len(numbers)))
         require(len(given) > 0 and len(trade.cuts) == 1, "a trade must be one batch, and not an empty one")
+        # This comes before the draft's life starts, since a near liar can make it take longer than that.
+        reads = await self._account_reads(given)
         content, read = wire.listed(trade.cuts[0]), await self._client.latest_nonces(self.number)
         if read.first_used(nonces_of(number)) is None:
             await self._client.require_moving_time(read.header.timestamp_ms)
@@ -195,14 +197,14 @@ class Venue:
             return batch
 
         if isinstance(found := await self._on_thread(sign), Batch):
-            return await self._described(Draft(found, read))
+            return Draft(found, read, reads)
         old = (await self._on_thread(lambda: self._known(number))).draft
         async with self._forgetting(number, [old] if old and old.content == content else []):
             taker = found if isinstance(found, Taker) else await self._payer.taker(found, [])
         if isinstance(answer := await self._judge(number, content, taker), Superseded):
             raise NonceTakenError([answer])
         read = await self._client.nonces(taker.batch.venue, at_least=0)
-        return await self._described(Draft(taker.batch, read))
+        return Draft(taker.batch, read, reads)
 
     async def cosign(
         self,
@@ -402,14 +404,16 @@ class Venue:
             names, f"a draft does not use up the id {number} of venue {self.number}; ask for one that does"
         )
 
-    async def _described(self, draft: Draft) -> Draft:
-        named = sorted({account for one in draft.batch.transactions for account in _accounts_of(one)})
+    async def _account_reads(self, trade: Sequence[Transaction]) -> tuple[tuple[int, bytes], ...]:
+        # No later read goes back behind this one, so no liar can show an account as not yet opened.
+        await self._client.latest_nonces(self.number)
+        named = sorted({account for one in trade for account in _accounts_of(one)})
         named, reads = named[:MAX_DESCRIBED], []
         # Any height proves an account's asset and keeper, and the present is unknown to a fast clock.
         read_account = partial(self._client.account, at_least=0)
         for start in range(0, len(named), READS_AT_ONCE):
             reads += await asyncio.gather(*map(read_account, named[start : start + READS_AT_ONCE]))
-        return replace(draft, reads=tuple(zip(named, (read.encoded for read in reads), strict=True)))
+        return tuple(zip(named, (read.encoded for read in reads), strict=True))
 
     def _seen(self, answer: A) -> A:
         """No later read is from before an answer, though that came from the journal."""

@@ -9,6 +9,8 @@ from .errors import InvalidError, require
 
 T = TypeVar("T")
 
+_LAST_BYTES = bytes(range(0x80))  # Each of these ends an integer.
+
 
 def digest(name: str, data: bytes) -> bytes:
     return blake3(data, key=f"tidewater/{name}".encode().ljust(32, b"\0")).digest()
@@ -89,6 +91,13 @@ class Reader:
                 require(value < 1 << bits, "an integer is too large")
                 return value
         raise InvalidError("an integer is too long")
+
+    def skip_unsigned(self, count: int, most_bytes: int) -> None:
+        """Passes many integers in few steps, and checks none."""
+        end = self.offset + most_bytes
+        while count:
+            require(self.offset + count <= end, "an integer is too long")
+            count = len(self.take(count).translate(None, _LAST_BYTES))
 
     def signed(self) -> int:
         value = self.unsigned()
