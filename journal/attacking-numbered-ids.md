@@ -172,7 +172,7 @@ A fifth person attacked the fourth's mends, and read what `used_before` says. **
 | Stuck | [Near liars that stalled kept Python from reading or drafting](bug-near-liars-stall-every-read.md), on a good link |
 | Stuck, and a false message | [A height that took over 7 s was never read](bug-a-height-had-seven-seconds.md), and `used_before` said that nobody held it |
 
-**Played.** The scripts were not kept, and nobody else has attacked these two mends.
+**Played.** The scripts were not kept.
 
 | Attack | Result |
 | --- | --- |
@@ -189,3 +189,32 @@ A fifth person attacked the fourth's mends, and read what `used_before` says. **
 | A message advises a new id | Still only that of a `mandate` that has committed and failed. |
 
 **Not tried.** Liars in consensus against overdue drafts, and false results beside a hostile venue.
+
+## A sixth check
+
+A sixth person attacked the fifth's mends, and played the false results that the fourth had left. **No way was found to pay an id twice, or to get a false receipt or "never".** But a venue could be stuck in two ways.
+
+| Kind | Fault |
+| --- | --- |
+| Stuck | [One near liar had every draft of a net expire as it was made](bug-a-net-expires-as-it-is-drafted.md), in both languages |
+| Stuck | [Liars' false draws kept Python from a receipt](bug-false-draws-hold-up-python.md), beside a hostile venue |
+
+**Played,** on four real validators, alone or behind 150 addresses of which the 49 nearest lie. The scripts were not kept, and nobody else has attacked these two mends.
+
+| Attack | Result |
+| --- | --- |
+| Python follows the log while the 49 stall, twice for 240 s | No error, and 4,563 and 6,400 heights. |
+| The 49 answer each read of an account with two million false meters, while Python drafts a net of 32 accounts and settles a cycle | Both succeeded, and the draft had its whole life. But they took 49 and 69 s, most of it in parsing, which blocks the event loop. |
+| One near liar of four stalls every search of history. The command repeats a cycle of 250 batches with no journal. | The receipts, in 12 s. |
+| The same, but it withdraws that id | It looks up each batch in turn, and needed 132 s. So it was `unanswered` unless given a longer `--timeout`, which its message now advises. |
+
+**Only reasoned**
+
+| Attack | Why it fails |
+| --- | --- |
+| A counterparty gives `conclude` another draft, after the journal was lost | One without our signature is only watched, and the answer is still the batch that took our id. One with it must name that id. |
+| A withdrawal satisfies the `after` of an ordered batch | What is left of an ordered cycle is one hole, which one batch takes wholly or not at all. |
+| Liars and one validator that lags date a withdrawal in the past | The proof that it has expired raises the height of every later read. |
+
+**Seen and left.** In Python's `log` each liar that stalls doubles the time for the next, so five in a row use up the patience. By arithmetic that is one in a hundred of the pages that begin with one of 49 liars.
+The reader must then go on from its cursor. **Not tried:** the command and the Rust library among 150, and liars in consensus.

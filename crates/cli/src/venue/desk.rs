@@ -113,7 +113,8 @@ impl Open {
         &self,
         work: impl Future<Output = Result<T, Error>>,
     ) -> Result<T, Failure> {
-        let message = "the cycle has no answer yet and may commit; run the same command again";
+        let message = "the cycle has no answer yet and may commit; run the same command again, \
+                       with a longer --timeout if this recurs";
         let in_time = timeout_at(self.deadline, work).await;
         Ok(in_time.map_err(|_| Failure::new("unanswered", message))??)
     }
