@@ -516,3 +516,27 @@ async def test_a_drafts_life_starts_after_its_accounts_have_been_read(
             draft = await venue.draft(1, [PAYMENT], {1: 1})
     assert (sorted(draft.accounts(network.genesis)), draft.life_s, min(floors) > 0) == ([0, 1], 10, True)
     assert draft.batch.valid_until_ms >= max(read_at) + 10_000
+
+
+async def test_a_reader_that_keeps_cancelling_its_wait_still_leaves_a_silent_liar(
+    network: Network, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    asked, is_held = list[int](), asyncio.Event()
+
+    async def page(_height: int, _limit: int, validator: int, _time_limit_s: float) -> None:
+        asked.append(validator)
+        is_held.set()
+        await asyncio.Event().wait()
+
+    async def read() -> None:
+        await anext(client.log(until=1))
+
+    async with Client(network.genesis) as client:
+        monkeypatch.setattr(client, "_page", page)
+        for _ in range(2):
+            reading = asyncio.create_task(read())
+            await is_held.wait()
+            is_held.clear()
+            reading.cancel()
+            await asyncio.wait([reading])
+    assert asked[0] != asked[1]
