@@ -60,7 +60,7 @@ class Record:
         require(wire.digest("order", order) == header.order, "a record's batches are not its header's")
 
         require(not lazily or len(encoded) <= MAX_GROWTH * reader.offset, "a record's results are too long")
-        _check_results(copy(reader), header, len(batches))
+        _check_results(copy(reader), header, len(batches), lazily)
         results = reader.listed(lambda: read_result(reader))
         reader.finish()
 
@@ -77,14 +77,15 @@ class Record:
                     yield Movement(account, delta, cause, position, batch.venue, nonce, transaction.ref)
 
 
-def _check_results(reader: wire.Reader, header: Header, batches: int) -> None:
-    """It reads no more outcomes than the true ones, and no draws, so false results are cheap to refute."""
+def _check_results(reader: wire.Reader, header: Header, batches: int, lazily: bool) -> None:
+    """False ones are cheap to refute: it reads no draws, and `lazily` no more outcomes than are true."""
     require((count := reader.unsigned()) <= batches, "a list is too long")
     leaves, outcomes = list[bytes](), 0
     for _ in range(count):
         result, leaf = read_result(reader, skim=True)
         leaves.append(leaf)
-        require((outcomes := outcomes + len(result.outcomes)) <= header.transactions, "too many outcomes")
+        outcomes += len(result.outcomes)
+        require(not lazily or outcomes <= header.transactions, "a record has too many outcomes")
     require(_root(leaves) == header.results, "a record has false results")
 
 
