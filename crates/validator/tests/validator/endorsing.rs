@@ -2,8 +2,8 @@
 
 use std::ops::Range;
 
-use tidewater_consensus::{Citation, Vertex};
-use tidewater_types::MAX_VALIDATORS;
+use tidewater_consensus::{Citation, Slot, Vertex};
+use tidewater_types::{MAX_VALIDATORS, Round, ValidatorId};
 use tidewater_validator::thresholds::twin_stock;
 use tidewater_validator::{Message, Words};
 
@@ -143,4 +143,23 @@ fn a_peer_that_keeps_asking_is_answered_only_so_often() {
     let answers = heard.iter().filter(|(.., it)| matches!(it, Message::Endorsed(_))).count();
     assert!((8..=16).contains(&answers), "{answers}");
     assert_eq!(endorsed(&mut network, [&vertex]), [true]);
+}
+
+#[test]
+fn questions_and_answers_about_slots_that_cannot_exist_change_nothing() {
+    let mut network = stalled();
+    flood(&mut network, 2, 6..7, 0..0, |_| true);
+    let (held, digest) = (network.status(0).twin_bytes, Default::default());
+    let slots = [0, 1, u64::MAX].into_iter().flat_map(|round| {
+        [6, 7, 255].map(|author| Slot { round: Round(round), author: ValidatorId(author) })
+    });
+    let wild = Vec::from_iter(slots.map(|slot| Citation { slot, digest }));
+    for peer in 1..7 {
+        network.say(peer, 0, Message::AskTwins(wild.clone()));
+        network.say(peer, 0, Message::Endorsed(wild.clone()));
+    }
+    network.run_ms(100);
+    assert!(!network.overhear().iter().any(|(.., it)| matches!(it, Message::Endorsed(_))));
+    let status = network.status(0);
+    assert_eq!((status.twin_bytes, status.peers[1].accused), (held, false));
 }

@@ -130,8 +130,28 @@ impl Scene {
         self.network.overhear();
     }
 
+    /// The one that is cut off is a round behind. It is linked to validator 0 for a moment, and asks for whole rounds. The first
+    /// liar has shown validator 0 a vertex of that round, and shows the asker another before the answer comes.
+    fn slip_in_a_twin(&mut self) {
+        let (liar, asker, round, parents) =
+            (self.liars.start, self.honest.end, self.round, self.parents.clone());
+        let acks = self.network.invented_acks();
+        let [first, twin] = [0, 1]
+            .map(|salt| self.network.loaded_vertex(round, liar, salt, &parents, acks.clone()));
+        self.abstain(1);
+        self.network.publish(&[twin], 0..1);
+        self.network.run_ms(100);
+        self.network.freeze_ms(1000);
+        self.network.set_link(asker, 0, true);
+        self.network.set_link(asker, liar, true);
+        self.network.run_ms(20);
+        self.network.say(liar, asker, Message::Relay(plain(&first)));
+        self.network.run_ms(100);
+        self.network.link(asker, false);
+    }
+
     /// The other liars show each honest validator twins of its own, and fall silent. The one that was cut off is back.
-    fn goes_on_after_a_split(mut self) -> bool {
+    fn goes_on_after_a_split(&mut self) -> bool {
         for to in self.honest.clone() {
             for liar in self.liars.start + 1..self.liars.end {
                 let twin = self.twin(self.round, liar, None);
@@ -169,6 +189,29 @@ fn twins_that_liars_ask_for_beside_an_honest_vertex_are_not_sent_to_everyone() {
     let (held, shown) = (scene.network.status(0).twin_bytes, 2 * 9 * 5 * 2500);
     assert!(held <= shown, "{held} bytes of twins, of which liars sent {shown}");
     assert!(scene.goes_on_after_a_split());
+}
+
+/// The asker convicts the liar at once, but its proof is slow to arrive. Nobody cites what validator 0 was shown.
+#[test]
+fn a_liar_whose_proof_is_delayed_cannot_fill_an_honest_stock_through_whole_rounds() {
+    let protocol = Protocol { collection_depth: 96, ..Protocol::default() };
+    let mut network = Network::with_protocol(16, protocol);
+    network.tuning.twins.burst = 64 << 10;
+    let mut scene = Scene::on(network);
+    let asker = scene.honest.end;
+    scene.network.muffled.insert(asker);
+    for _ in 0..64 {
+        scene.slip_in_a_twin();
+    }
+    scene.network.muffled.clear();
+    for liar in scene.liars.start + 1..scene.liars.end {
+        let first = scene.twin(scene.round, liar, None);
+        scene.network.set_link(asker, liar, true);
+        scene.network.say(liar, asker, Message::Proposal(first));
+    }
+    assert!(scene.goes_on_after_a_split());
+    // Those heights may all be from before the split.
+    assert!(goes_on_with(asker, &mut scene.network));
 }
 
 /// A vertex's own chain counts against no share. Each liar shows one of every uncollected round to `f + 1` honest validators,
