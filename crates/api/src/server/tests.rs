@@ -183,6 +183,50 @@ async fn a_flood_of_http2_streams_is_cut_off_long_before_all_of_it_is_parsed() {
     assert!(frames.len() < 13 * 256, "{} bytes came back", frames.len());
 }
 
+/// How many requests with so many `headers` are taken, of 256 on each of 32 connections that grant no `window`
+/// to speak of. Each is refused, so none counts as open.
+async fn unread_refusals(headers: usize, window: u8) -> usize {
+    let (server, taken) = (roomy_server(), Arc::new(AtomicUsize::new(0)));
+    let refuse = {
+        let taken = taken.clone();
+        async move || {
+            taken.fetch_add(1, Relaxed);
+            Refusal::new(Code::RetryLater, "no")
+        }
+    };
+    let mut frames = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n\0\0\x06\x04\0\0\0\0\0\0\x04\0\0\0".to_vec();
+    frames.push(window);
+    // `GET /`, and `accept` again and again.
+    let head = [&b"\x82\x86\x84"[..], &vec![0x93; headers]].concat();
+    for stream in (1..2 * MAX_REQUESTS_PER_CONNECTION).step_by(2) {
+        let length = (head.len() as u32).to_be_bytes();
+        frames.extend([&length[1..], &[1, 5], &stream.to_be_bytes(), &head].concat());
+    }
+    let mut pipes = Vec::new();
+    for _ in 0..32 {
+        let (mut ours, theirs) = tokio::io::duplex(1 << 20);
+        let session = Session::new(server.clone(), Party::Venue(VenueId(0)));
+        let router = Router::new().fallback(refuse.clone());
+        tokio::spawn(async move { converse(theirs, &session, router).await });
+        ours.write_all(&frames).await.unwrap();
+        pipes.push(ours);
+        // The paused clock moves only once the server has nothing left to do.
+        sleep(Duration::from_secs(1)).await;
+    }
+    taken.load(Relaxed)
+}
+
+#[tokio::test(start_paused = true)]
+async fn refusals_that_nobody_reads_stop_at_their_callers_share_of_the_memory() {
+    // With a window of one byte a response has left its task, and waits in the connection.
+    for window in [0, 1] {
+        let taken = unread_refusals(0, window).await;
+        assert!((2048..4200).contains(&taken), "{taken}");
+    }
+    let with_many_headers = unread_refusals(400, 0).await;
+    assert!((32..256).contains(&with_many_headers), "{with_many_headers}");
+}
+
 #[tokio::test(start_paused = true)]
 async fn one_address_cannot_keep_the_other_strangers_waiting_with_requests_that_get_no_turn() {
     let server = server();
