@@ -65,6 +65,18 @@ fn a_member_is_served_though_others_have_filled_every_pool() {
     }
 }
 
+/// Each venue and its readers ask for a height of the usual `height_weight`, in binary, and read none of it.
+#[test]
+#[should_panic(expected = "known issue unread-heights-outweigh-the-pool")]
+fn large_heights_that_nobody_reads_stay_within_the_memory_that_is_counted_for_the_api() {
+    let class = members();
+    let parties = (0..60).flat_map(|number| [venue(number), Party::Reader(VenueId(number))]);
+    let unread =
+        parties.filter_map(|party| class.quota(party).hold(Pool::ResponseBytes, 12 << 20).ok());
+    let unread = Vec::from_iter(unread);
+    assert!(unread.len() * 12 <= 256, "known issue unread-heights-outweigh-the-pool");
+}
+
 #[test]
 fn a_venue_can_send_the_largest_request_though_others_leave_bodies_unfinished() {
     const CHUNK_BYTES: usize = 16 << 10;
