@@ -2,15 +2,16 @@
 
 mod rotation;
 
+use std::mem::take;
 use std::time::Duration;
 
 use rand::seq::SliceRandom;
 use tidewater_types::{Header, Height, HeightRecord, Position, ValidatorId, ValidatorSet};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout_at};
 
 use self::rotation::Rotation;
 use crate::denials::Denials;
-use crate::remote::MAX_DOUBLINGS;
+use crate::remote::{GRACE, MAX_DOUBLINGS};
 use crate::routing::Order;
 use crate::sender::now;
 use crate::{Client, Error, Fault, Heights};
@@ -44,15 +45,27 @@ pub struct Log {
     next: LogStart,
     source: Option<(ValidatorId, Heights)>,
     rotation: Rotation,
-    /// When the present wait began. It outlives a future that is dropped, or a caller with a short
-    /// timeout would never leave a slow validator.
-    asked_at: Option<Instant>,
+    search: Search,
+}
+
+/// The search for the next height. It outlives a future that is dropped, or a caller with a short timeout would
+/// never leave a slow validator, nor learn that the height is pruned.
+#[derive(Default)]
+struct Search {
+    /// Who is being waited for, and since when.
+    awaited: Option<(ValidatorId, Instant)>,
+    tried: ValidatorSet,
+    denials: Denials,
+    /// How often the time for the height has doubled. It may be large, and the link narrow.
+    doublings: u32,
+    /// Whether one of the `tried` ran out of less than the longest time. It may be the only archive.
+    was_hurried: bool,
 }
 
 impl Log {
     pub(crate) fn new(client: Client, next: LogStart) -> Self {
         let rotation = Rotation::new(client.chain().committee());
-        Self { client, next, source: None, rotation, asked_at: None }
+        Self { client, next, source: None, rotation, search: Search::default() }
     }
 
     /// The next height, however long that takes. It fails only if the height has been pruned, or
@@ -60,35 +73,28 @@ impl Log {
     ///
     /// Nothing is lost if the future is dropped.
     pub async fn next(&mut self) -> Result<HeightRecord, Error> {
-        let (mut tried, mut denials) = (ValidatorSet::default(), Denials::default());
-        // How often this height was begun and ran out of time. It may be large, and the link narrow.
-        let mut overruns = 0;
+        let found = self.find().await;
+        self.search = Search::default();
+        found
+    }
+
+    async fn find(&mut self) -> Result<HeightRecord, Error> {
         loop {
-            let untried = || {
-                let Order { mut validators, usable, .. } = self.client.order();
-                // All but the first are drawn by lot, or every near liar would be waited for.
-                if !tried.is_empty() {
-                    validators[..usable].shuffle(&mut rand::rng());
+            let awaited = self.search.awaited.or_else(|| Some((self.choose()?, Instant::now())));
+            self.search.awaited = awaited;
+            let Some((id, asked_at)) = awaited else {
+                if !take(&mut self.search.was_hurried) {
+                    self.search.denials.check(self.client.chain().committee())?;
                 }
-                self.rotation.choose(&validators, tried)
-            };
-            let current = self.source.as_ref().map(|(id, _)| *id);
-            let Some(id) = current.or_else(untried) else {
-                // One that ran out of time may be the only archive.
-                if overruns == 0 || overruns > MAX_DOUBLINGS {
-                    denials.check(self.client.chain().committee())?;
-                }
-                tried = ValidatorSet::default();
+                self.search.tried = ValidatorSet::default();
                 sleep(PAUSE).await;
                 continue;
             };
-            if current.is_none() {
-                tried.insert(id);
-            }
-            let asked_at = *self.asked_at.get_or_insert_with(Instant::now);
-            let answer = self.next_from(id, overruns).await;
-            self.asked_at = None;
-            match answer {
+            // The timers for the response and for the height start again if the future is dropped.
+            let deadline = asked_at + (FOLLOW_FOR + GRACE) * (1 + (1 << self.search.doublings));
+            let answer = timeout_at(deadline, self.next_from(id)).await;
+            self.search.awaited = None;
+            match answer.unwrap_or(Err(Fault::TimedOut)) {
                 Ok(Some(record)) => {
                     self.rotation.served(id, asked_at.elapsed(), record.header().timestamp, now());
                     self.source.take_if(|_| self.rotation.is_over(id));
@@ -97,8 +103,11 @@ impl Log {
                 }
                 Ok(None) => self.rotation.ended(id, asked_at.elapsed()),
                 Err(fault) => {
-                    let had_begun = self.source.is_some();
-                    overruns += u32::from(had_begun && matches!(fault, Fault::TimedOut));
+                    let Search { denials, doublings, was_hurried, .. } = &mut self.search;
+                    let overran = self.source.is_some() && matches!(fault, Fault::TimedOut);
+                    if overran && *doublings < MAX_DOUBLINGS {
+                        (*doublings, *was_hurried) = (*doublings + 1, true);
+                    }
                     self.rotation.failed(id);
                     denials.note(id, &fault);
                     self.client.ranking().failed(id, &fault, Instant::now());
@@ -108,15 +117,25 @@ impl Log {
         }
     }
 
-    async fn next_from(
-        &mut self,
-        id: ValidatorId,
-        overruns: u32,
-    ) -> Result<Option<HeightRecord>, Fault> {
+    /// The one whose response is still open, or else one that has not been tried.
+    fn choose(&mut self) -> Option<ValidatorId> {
+        if let Some((id, _)) = &self.source {
+            return Some(*id);
+        }
+        let Order { mut validators, usable, .. } = self.client.order();
+        let tried = &mut self.search.tried;
+        // All but the first are drawn by lot, or every near liar would be waited for.
+        if !tried.is_empty() {
+            validators[..usable].shuffle(&mut rand::rng());
+        }
+        self.rotation.choose(&validators, *tried).inspect(|id| _ = tried.insert(*id))
+    }
+
+    async fn next_from(&mut self, id: ValidatorId) -> Result<Option<HeightRecord>, Fault> {
         let (_, heights) = match &mut self.source {
             Some(source) => source,
             none => none.insert((id, self.client.validator(id).log(self.next, FOLLOW_FOR).await?)),
         };
-        heights.next_patiently(overruns).await
+        heights.next_patiently(self.search.doublings).await
     }
 }
