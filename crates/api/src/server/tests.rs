@@ -185,8 +185,8 @@ async fn a_flood_of_http2_streams_is_cut_off_long_before_all_of_it_is_parsed() {
 
 /// How many requests with so many `headers` are taken, of 256 on each of 32 connections that grant no `window`
 /// to speak of. Each is refused, so none counts as open.
-async fn unread_refusals(headers: usize, window: u8) -> usize {
-    let (server, taken) = (roomy_server(), Arc::new(AtomicUsize::new(0)));
+async fn unread_refusals(server: Arc<Server>, headers: usize, window: u8) -> usize {
+    let taken = Arc::new(AtomicUsize::new(0));
     let refuse = {
         let taken = taken.clone();
         async move || {
@@ -220,11 +220,18 @@ async fn unread_refusals(headers: usize, window: u8) -> usize {
 async fn refusals_that_nobody_reads_stop_at_their_callers_share_of_the_memory() {
     // With a window of one byte a response has left its task, and waits in the connection.
     for window in [0, 1] {
-        let taken = unread_refusals(0, window).await;
+        let taken = unread_refusals(roomy_server(), 0, window).await;
         assert!((2048..4200).contains(&taken), "{taken}");
     }
-    let with_many_headers = unread_refusals(400, 0).await;
+    let with_many_headers = unread_refusals(roomy_server(), 400, 0).await;
     assert!((32..256).contains(&with_many_headers), "{with_many_headers}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_venue_can_fill_one_connection_though_others_have_all_the_memory_for_streams() {
+    let (server, pool) = (roomy_server(), Pool::StreamBytes);
+    let _all = server.quota(Party::Venue(VenueId(1))).hold(pool, MEMBERS.size_of(pool));
+    assert!(unread_refusals(server, 7, 0).await >= MAX_REQUESTS_PER_CONNECTION as usize + 31);
 }
 
 #[tokio::test(start_paused = true)]
