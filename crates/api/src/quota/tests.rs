@@ -65,16 +65,16 @@ fn a_member_is_served_though_others_have_filled_every_pool() {
     }
 }
 
-/// Each venue and its readers ask for a height of the usual `height_weight`, in binary, and read none of it.
+/// Each venue and its readers ask for a height that is 20 MB in JSON, and read none of it.
 #[test]
 #[should_panic(expected = "known issue unread-heights-outweigh-the-pool")]
 fn large_heights_that_nobody_reads_stay_within_the_memory_that_is_counted_for_the_api() {
     let class = members();
     let parties = (0..60).flat_map(|number| [venue(number), Party::Reader(VenueId(number))]);
     let unread =
-        parties.filter_map(|party| class.quota(party).hold(Pool::ResponseBytes, 12 << 20).ok());
+        parties.filter_map(|party| class.quota(party).hold(Pool::ResponseBytes, 20_000_000).ok());
     let unread = Vec::from_iter(unread);
-    assert!(unread.len() * 12 <= 256, "known issue unread-heights-outweigh-the-pool");
+    assert!(unread.len() * 20 <= 410, "known issue unread-heights-outweigh-the-pool");
 }
 
 #[test]
@@ -130,6 +130,36 @@ async fn a_job_waits_behind_two_at_most_of_a_party_that_has_queued_a_hundred() {
     };
     [0; 100].into_iter().chain([1]).map(job).collect::<JoinSet<_>>().join_all().await;
     assert!(order.lock().unwrap()[..3].contains(&1));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_venues_job_goes_ahead_of_those_of_thirty_that_keep_the_workers_busy() {
+    let (class, mut jobs) = (members(), JoinSet::new());
+    let (begin, mut begun) = tokio::sync::mpsc::unbounded_channel();
+    for number in 10..40 {
+        class.quota(venue(number)).work(usize::MAX, || ((), 1 << 20)).await;
+    }
+    class.quota(venue(0)).work(usize::MAX, || ((), 64 << 10)).await;
+    for number in (10..40).chain([0]) {
+        let (quota, begin) = (class.quota(venue(number)), begin.clone());
+        let (finish, finished) = std::sync::mpsc::channel::<()>();
+        // It lasts until `finish` is dropped.
+        let job = move || (begin.send((number, finish)).map(|()| finished.recv()).is_ok(), 0);
+        jobs.spawn(async move { quota.work(usize::MAX, job).await });
+        tokio::time::sleep(Duration::from_millis(1)).await;
+    }
+    let mut running = Vec::new();
+    for _ in 0..MEMBERS.workers {
+        running.push(begun.recv().await.unwrap());
+    }
+    running.pop();
+    assert_eq!(begun.recv().await.unwrap().0, 0);
+
+    // Callers that hang up in line take no worker with them.
+    jobs.shutdown().await;
+    drop((running, begun));
+    let places = (0..MEMBERS.workers).map(|_| class.for_workers.place(venue(0)));
+    futures_util::future::join_all(places).await;
 }
 
 #[tokio::test]

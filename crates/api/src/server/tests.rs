@@ -322,6 +322,54 @@ async fn a_connection_that_always_has_more_to_read_lets_the_others_run() {
     assert!(at_once <= 16 << 10, "{at_once}");
 }
 
+/// The wait is in the thread's own time, which a busy machine does not stretch.
+#[tokio::test]
+#[should_panic(expected = "known issue reads-wait-beside-hostile-venues")]
+async fn a_read_takes_little_longer_beside_three_venues_that_send_frames_which_ask_nothing() {
+    fn thread_time() -> Duration {
+        rustix::time::clock_gettime(rustix::time::ClockId::ThreadCPUTime).try_into().unwrap()
+    }
+    let (server, served_at) = (server(), Arc::new(std::sync::Mutex::new(Duration::ZERO)));
+    let router = Router::new().fallback({
+        let served_at = served_at.clone();
+        async move || {
+            *served_at.lock().unwrap() = thread_time();
+            "served."
+        }
+    });
+    let (listener, mut sockets) = (TcpListener::bind((LOCAL, 0)).await.unwrap(), Vec::new());
+    for venue in [1, 2, 3].repeat(4).into_iter().chain([0]) {
+        sockets.push(TcpStream::connect(listener.local_addr().unwrap()).await.unwrap());
+        let (theirs, router) = (listener.accept().await.unwrap().0, router.clone());
+        let session = Session::new(server.clone(), Party::Venue(VenueId(venue)));
+        tokio::spawn(async move { greet(theirs, LOCAL.into(), &session, router).await });
+    }
+    let mut honest = sockets.pop().unwrap();
+    for socket in &mut sockets {
+        socket.write_all(b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n\0\0\0\x04\0\0\0\0\0").await.unwrap();
+    }
+    let mut median_wait = async |frames: &[u8]| {
+        let mut waits = Vec::new();
+        for _ in 0..9 {
+            for socket in &mut sockets {
+                socket.write_all(frames).await.unwrap();
+            }
+            let asked_at = thread_time();
+            ask(&mut honest, "").await;
+            waits.push(*served_at.lock().unwrap() - asked_at);
+        }
+        waits.sort();
+        waits[4]
+    };
+    let usual = median_wait(&[]).await;
+    let beside = median_wait(&b"\0\0\0\x77\0\0\0\0\0".repeat(1800)).await;
+
+    assert!(
+        2 * beside <= 3 * usual,
+        "known issue reads-wait-beside-hostile-venues: {beside:?} for {usual:?}"
+    );
+}
+
 #[tokio::test]
 async fn a_flood_of_connections_leaves_descriptors_for_the_peer_port_and_the_log() {
     const DESCRIPTORS: usize = 700;
