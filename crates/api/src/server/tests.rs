@@ -346,6 +346,7 @@ async fn a_read_takes_little_longer_beside_three_venues_that_send_frames_which_a
     }
     let mut honest = sockets.pop().unwrap();
     for socket in &mut sockets {
+        socket.set_nodelay(true).unwrap();
         socket.write_all(b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n\0\0\0\x04\0\0\0\0\0").await.unwrap();
     }
     let mut median_wait = async |frames: &[u8]| {
