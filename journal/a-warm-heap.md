@@ -25,4 +25,4 @@ apart, and no other allocator was tried.
 
 ## The price
 `standard` went from 339 MB a validator to 430, and a start has 150 MB more to touch. Memory stays
-at its peak. We took that over a slower chain under attack.
+at its peak. We took that over a slower chain under attack. A heap that is much larger than what was touched [now gives memory back](bug-the-heap-keeps-every-peak.md).

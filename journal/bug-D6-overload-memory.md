@@ -31,11 +31,11 @@ Two more causes went with [H13](bug-H13-overload-collapses.md): standbys' copies
 ## What is left
 A long overload of ordering still passes the bound. The third row was run again on a busier machine: 384 MB without the fix of H13, and 343 to 356 in three runs with it.
 One run counted allocations. At about 280 MB resident only 130 were in use: parcels took 35 to 50, and the queue was filling to its 32 MiB of weight. The other 150 are the program, the balances,
-and what the allocator keeps, since it is told [never to give memory back](a-warm-heap.md). Smaller budgets could save some 40 MB, which is not enough, and would turn honest bursts away. Giving memory back was not tried.
+and what the allocator keeps, since it was told [never to give memory back](a-warm-heap.md). Smaller budgets could save some 40 MB, which is not enough, and would turn honest bursts away.
 
 `costs::a_long_overload_of_ordering_keeps_to_the_bound_on_memory` is expected to fail: it reaches about 81 MB, where the simulator allows 68.
 
 At 150 validators with 2 million accounts and full CPUs, [the independent check](checks-of-the-first-fixes.md#at-150-validators) saw 606 MB where 404 are allowed, and a wait of 55 s among 49 liars.
 On an idle machine at `97d446f` that run held 302 MB, and `check run -full` 617 of its 800.
 
-`pests` at 4 with seven threads [still passed its bound](runs-of-the-check.md) in one run of nine, at `96ec005`: 177 MB where 166 are allowed. The others held 138 to 153. The cause was not looked for.
+`pests` at 4 with seven threads [still passed its bound](runs-of-the-check.md) in one run of nine, at `96ec005`: 177 MB where 166 are allowed. The others held 138 to 153. That has [since been mended](bug-the-heap-keeps-every-peak.md): a large heap now gives memory back. The figures above are from before that.

@@ -33,6 +33,6 @@ In `crates/api/src/quota/tests.rs`: `three_venues_cannot_have_all_of_the_thread_
 `a_task_is_charged_for_its_time_on_the_thread_and_the_next_job_waits_for_that` and `handshakes_from_ever_new_addresses_leave_most_of_the_thread_free`. They use a paused clock, and send no frames.
 
 ## What is left
-A payment's wait stayed within 1.25 times the usual. A read's did not: it still takes some milliseconds.
+A payment's wait stayed within 1.25 times the usual. A read's did not: it still takes some milliseconds, which is [an open bug](bug-reads-wait-beside-hostile-venues.md).
 Handshakes and strangers are outside the 40%, under their own rates. The handshakes above took 38% of the thread, and [both attacks together](attacking-the-fixes-against-exhaustion.md) 84%.
 Beside many hostile venues an honest one's part is small. If it follows the log at that validator and so needs more, its submissions there wait too.
