@@ -45,3 +45,17 @@ The default quota holds that to about 3 ms of each root for a venue.
 - A liar that sends body frames of 512 bytes on a cancelled stream had 1 GB/s read, which took 92% of the Rust client's thread. A timer on that thread was no later for it. With frames of 72 bytes the connection was closed.
 - The 40% is of real time. A thread that gets less than that of a core is never held back, and can be filled as before.
 - No proxy was tried, and nor were `index` and `history export`, which read the log as `audit` does.
+
+## A second attack
+Someone who wrote none of the above went for what no limit counted, on real validators in the dev profile, at a load of 60 to 180. Nobody has yet attacked the four fixes that came of it.
+
+| Attack | Result |
+| --- | --- |
+| HTTP/2 streams that are refused and never read, or have hundreds of headers | [A gigabyte](bug-unread-refusals-fill-memory.md). Mended. |
+| Many parties ask for a large height, within their rates | [Others' cycles waited](bug-venues-crowd-the-workers.md). Mended. |
+| They leave it unread | [2.5 GB](bug-unread-heights-outweigh-the-pool.md). Open. |
+| Silent dials from 6,000 addresses | [Open connections waited for seconds](bug-silent-dials-stall-open-connections.md). Mended. |
+| `pests` on one core | [Past the bound on memory](bug-the-heap-keeps-every-peak.md). Mended. |
+
+No validator died, and no read on an open connection failed. These were **only read**, and no way round was found: the order in which an overasking party is served, the eviction of remembered addresses,
+vacant slots, compaction, an archive's lead, and the Rust client's count of bytes beneath TLS.

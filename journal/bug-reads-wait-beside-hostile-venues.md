@@ -11,6 +11,7 @@ The aim is that no attack makes an honest venue's median wait over 1.5 times its
 | [Three venues](bug-venues-fill-the-api-thread.md) that send frames which ask nothing, or reads | 2 and 10 |
 | [Twelve, and a flood of handshakes](attacking-the-fixes-against-exhaustion.md) | 37 |
 | Eight that send [requests of 400 headers](bug-unread-refusals-fill-memory.md) | 31 |
+| A stranger's [silent dials](bug-silent-dials-stall-open-connections.md) | 11 |
 
 Every read was served. Payments take a hundred times as long, and so feel it less: the worst medians were 1.5 times the usual, there and [beside large jobs](bug-venues-crowd-the-workers.md).
 

@@ -400,6 +400,24 @@ async fn a_flood_of_connections_leaves_descriptors_for_the_peer_port_and_the_log
     assert!(most_open + 2 * MAX_VALIDATORS + 64 <= DESCRIPTORS, "{most_open} were open");
 }
 
+#[tokio::test]
+async fn a_flood_of_dials_is_accepted_no_faster_than_its_tasks_run() {
+    let socket = tokio::net::TcpSocket::new_v4().unwrap();
+    socket.bind((LOCAL, 0).into()).unwrap();
+    let listener = socket.listen(1024).unwrap();
+    let knock = |_| std::net::TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+    let (idle, server) = (Vec::from_iter((0..100).map(knock)), roomy_server());
+    let mut serving = Box::pin(server.clone().serve(listener, Interface::Public, Router::new()));
+    // Each open socket has a session, which holds the server.
+    let open = || Arc::strong_count(&server) - 2;
+    while open() < idle.len() {
+        let before = open();
+        serving.as_mut().now_or_never();
+        assert!(open() - before <= 20, "{} in one turn", open() - before);
+        tokio::task::yield_now().await;
+    }
+}
+
 /// So many connections from each of so many addresses. Each comes again as soon as it is evicted.
 async fn flood(server: &Arc<Server>, addresses: u32, each: usize) -> JoinSet<()> {
     let mut flood = JoinSet::new();
