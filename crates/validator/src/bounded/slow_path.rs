@@ -2,7 +2,7 @@
 //!
 //! - A validator **echoes** a recent vertex that it holds and that [could be honest](could_be_honest),
 //!   if `f + 1` others have echoed that vertex, or with fewer echoes if its own next proposal is [held
-//!   up](Holdup).
+//!   up](Holdup). It echoes one of any age if a parcel [waits for its author](SlowPath::await_acks_of).
 //! - It **vouches** for a vertex (Bracha's READY) that a quorum has echoed, or `f + 1` have vouched for.
 //! - A vertex that a quorum has vouched for is **delivered**, and so becomes public.
 //!
@@ -15,6 +15,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeBounds;
 use std::time::Duration;
 
+use tidewater_consensus::dag::Place;
 use tidewater_consensus::{Citation, Graph, Slot};
 use tidewater_types::{MAX_VALIDATORS, Round, ValidatorId, ValidatorSet, wire_struct};
 
@@ -114,6 +115,8 @@ pub(crate) struct SlowPath {
     /// The vertices that others have given us cause to echo, and to vouch for.
     to_echo: BTreeSet<Citation>,
     to_vouch: BTreeSet<Citation>,
+    /// The authors whose acknowledgements a parcel waits for, until their vertices have next been looked at.
+    awaited: ValidatorSet,
     /// Those that are delivered, and not yet accepted here.
     missing: BTreeSet<Citation>,
     /// Our own words that are synced, and so may be repeated.
@@ -138,6 +141,7 @@ impl SlowPath {
             vouches,
             to_echo,
             to_vouch,
+            awaited: ValidatorSet::EMPTY,
             missing,
             said,
             quiet_until,
@@ -181,6 +185,12 @@ impl SlowPath {
         self.count(graph, from, words, |round| is_in_reach(graph, round));
     }
 
+    /// Has these authors' vertices made public, since a parcel cannot be ordered until one of them is cited. The limit on
+    /// history may forbid that for as long as liars like, while no round is held up.
+    pub(crate) fn await_acks_of(&mut self, authors: ValidatorSet) {
+        self.awaited = authors;
+    }
+
     /// Makes public whatever is both delivered and accepted.
     pub(crate) fn deliver(&mut self, graph: &Graph, visibility: &mut Visibility) {
         let held = self.missing.extract_if(.., |citation| graph.get(*citation).is_some());
@@ -203,7 +213,7 @@ impl SlowPath {
         let seen = (visibility.version(), self.echoes_heard, holdup);
         let may_echo =
             self.looked_at != Some(seen) && (holdup != Holdup::None || !self.to_echo.is_empty());
-        let has_news = may_echo || !self.to_vouch.is_empty();
+        let has_news = may_echo || !self.to_vouch.is_empty() || !self.awaited.is_empty();
         self.deadline = Some(self.quiet_until).filter(|until| has_news && cx.now < *until);
         if !has_news || self.deadline.is_some() {
             return;
@@ -232,6 +242,10 @@ impl SlowPath {
             });
         let mut words = Words { echoes: echoes.collect(), vouches: Vec::new() };
         self.hear(graph, self.me, &words);
+        let awaited =
+            Words { echoes: self.take_awaited(graph, visibility, convicted), ..Words::default() };
+        self.hear(graph, self.me, &awaited);
+        words.echoes.extend(awaited.echoes);
         for citation in std::mem::take(&mut self.to_vouch) {
             if self.count_vouch(graph, self.me, citation) {
                 words.vouches.push(citation);
@@ -263,6 +277,26 @@ impl SlowPath {
         for said in [&mut self.said.echoes, &mut self.said.vouches] {
             said.retain(|citation| *citation >= first);
         }
+    }
+
+    /// The awaited authors' vertices that may be echoed. Those may be many rounds late, so age does not count, and for
+    /// that reason none is excused for a twin.
+    fn take_awaited(
+        &mut self,
+        graph: &Graph,
+        visibility: &Visibility,
+        convicted: ValidatorSet,
+    ) -> Vec<Citation> {
+        let authors = std::mem::take(&mut self.awaited) - convicted;
+        let private = graph.rows().flat_map(|(round, row)| {
+            let private = (graph.authors(round) & authors) - visibility.public().at(round).firsts;
+            private.iter().map(|author| row.node(Place::First(author)).vertex().citation())
+        });
+        private
+            .filter(|citation| !self.echoes.has_spoken(self.me, citation.slot))
+            .filter(|citation| could_be_honest(graph, visibility, citation.slot, convicted))
+            .filter(|citation| has_few_twins(graph, visibility, *citation, 0))
+            .collect()
     }
 
     fn remember(&mut self, words: Words) {
