@@ -113,6 +113,8 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 |  | [One venue could keep standbys from ever carrying another's batch](bug-rests-keep-a-batch-out.md) | mended | on a crowded chain a standby may copy a batch that it has held for 32 rounds, even while it rests |
 |  | [Keys, receipts and cursors could be lost with the power, and a file that could not be looked at was replaced](bug-saved-files-not-synced.md) | mended | two syncs for each receipt that is saved, and up to three for each cursor |
 |  | [Each start scrubbed from the oldest segment, so most of a large archive was never read](bug-scrubbing-starts-again.md) | mended | one more file in the data folder, of 8 bytes, which may be lost |
+|  | [Liars kept a validator that had come back from ever serving reads](bug-shunned-serves-no-reads.md) | mended | none |
+|  | [Liars kept a batch from ever being ordered, by keeping f honest validators from being cited](bug-shunning-keeps-a-batch-out.md) | mended | speed: at `n = 3f + 1` with `f` absent, echoes while a parcel has waited six rounds for one of them. Liars can bring that about. |
 |  | [`used_before` was said though an archive had the receipt, if it was slow or busy](bug-slow-archive-is-passed-over.md) | mended | a read of a pruned height takes up to 5 s longer if some validator is down, busy or silent |
 |  | [An honest holder of parcels that had once been down was never asked again](bug-slow-holders-in-one-order.md) | mended | none |
 |  | [Python said that its key was refused, when the validators' clocks had only been set back](bug-stale-credential-taken-for-a-bad-key.md) | mended | none |

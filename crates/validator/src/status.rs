@@ -24,7 +24,7 @@ pub struct Status {
     pub certified_timestamp: Timestamp,
     /// The height that `f + 1` peers say they have reached.
     pub network_height: Height,
-    /// Whether it serves reads: it has reached a height that orders a vertex signed since it started.
+    /// Whether it serves reads: it has reached a height that is known to have been decided since it started.
     pub serves_reads: bool,
     /// The weight of the batches that it has taken from venues and not yet seen ordered. That is
     /// somewhat more than their bytes.

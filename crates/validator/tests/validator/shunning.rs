@@ -9,7 +9,7 @@ use tidewater_consensus::{Draft, Vertex};
 use tidewater_types::{Timestamp, Transaction};
 use tidewater_validator::Message;
 
-use crate::network::Network;
+use crate::network::{Network, plain};
 
 const SIZE: u16 = 64;
 const LIARS: Range<u16> = 0..21;
@@ -92,6 +92,27 @@ fn one_that_comes_back_and_is_never_cited_serves_reads() {
     let status = scene.network.status(victim);
     assert!(status.proposals > 60 && status.certified_height.0 > 90, "{status:?}");
     assert!(scene.network.read_height(victim).is_some());
+}
+
+/// It may have served reads up to round 60. It starts again, and signs its way through the old rounds, which cite nothing of its own.
+/// Validator 0 lies that it has signed nothing, and validator 1 says where it is.
+#[test]
+fn one_that_is_never_cited_serves_no_read_that_goes_back() {
+    let mut earlier = Network::of(4);
+    (0..3).for_each(|id| earlier.start(id));
+    earlier.run_ms(8000);
+    let mut network = Network::of(4);
+    network.start(3);
+    for (from, mine) in [(0, None), (1, Some(plain(&earlier.proposed[&60][&1].0)))] {
+        let answer = Message::Answer { challenge: [4; 8], forgotten: false, mine, yours: None };
+        network.say(from, 3, answer);
+    }
+    for round in 1..=64 {
+        assert!(!network.status(3).serves_reads, "before round {round}");
+        network.publish(&earlier.proposals(round), 3..4);
+        network.run_ms(100);
+    }
+    assert!(network.status(3).serves_reads, "the anchor of round 62 cites what 1 signed later");
 }
 
 /// With `f` victims a parcel is one acknowledgement short. The liars need them in a round in which they hide a vertex, so
