@@ -5,8 +5,12 @@
 //! batches must not wait until that is paid off. A liar gains only what any carrier in credit has,
 //! and one small parcel opened in vain for each round. A parcel is small (`light` below) if it fits the narrowest
 //! window, which is where the window of a carrier whose parcels go unread ends up.
+//!
+//! But liars can make any batch look like waste to some of us, and so keep an honest carrier in debt. So a parcel that has
+//! been left unread for long is read in the end, whatever else it holds, if one of its batches has still not been ordered.
 
 use tidewater_consensus::Orderer;
+use tidewater_types::Batch;
 
 use super::{Parcel, Parcels, widest_window};
 use crate::context::Context;
@@ -37,6 +41,28 @@ impl Parcels {
                     weights[carrier.index()] += self.admit(parcel, cx);
                 }
             }
+        }
+    }
+
+    /// Reads those parcels, at a narrowest window's weight in a round. They have waited for over a third of their lives,
+    /// by when a batch that liars have sat on is usually ordered. So liars seldom get their copies read this way.
+    pub(super) fn check_stale(&mut self, weights: &[usize], mut capacity: usize, cx: &mut Context) {
+        let rounds = 3 * self.config.chain.protocol().collection_depth / 8;
+        let (limit, top) = (2 * widest_window(&self.config), self.clock.round);
+        for carrier in self.inbox.carriers().iter().filter(|id| weights[id.index()] < limit) {
+            if capacity == 0 {
+                self.deadline = Some(cx.now);
+                return;
+            }
+            let Some(parcel) = self.inbox.take_stale(carrier, rounds, top) else { continue };
+            let is_needed = |batch: &Batch| {
+                !self.spent.is_dead(batch) && !self.store.holders(batch).any(|held| held.ordered)
+            };
+            let is_useful = !self.store.has_checked_slot(parcel.slot())
+                && parcel.clone().open().is_some_and(|it| it.batches.iter().any(is_needed));
+            let weight = if is_useful { self.admit(parcel, cx) } else { parcel.bytes() };
+            self.inbox.rest(carrier, top + weight.div_ceil(NARROWEST).max(1) as u64);
+            capacity = capacity.saturating_sub(weight);
         }
     }
 }

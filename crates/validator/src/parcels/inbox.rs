@@ -18,9 +18,12 @@ const MAX_WAITING: usize = 32;
 pub const CHECKED_TOGETHER: usize = 256;
 
 pub(super) struct Inbox {
-    waiting: Vec<VecDeque<Parcel>>,
+    /// Each with the graph's round when it came.
+    waiting: Vec<VecDeque<(Parcel, Round)>>,
     /// The highest round of each carrier's that [`Inbox::glance`] has returned.
     glanced: Vec<Round>,
+    /// Until which round [`Inbox::take_stale`] gives nothing more of each carrier's.
+    rests_until: Vec<Round>,
     /// The carriers that have any.
     carriers: ValidatorSet,
     /// The carrier that was last taken.
@@ -31,7 +34,8 @@ impl Inbox {
     pub(super) fn new(committee: Committee, me: ValidatorId) -> Self {
         let waiting = vec![VecDeque::new(); committee.size()];
         let glanced = vec![Round(0); committee.size()];
-        Self { waiting, glanced, carriers: ValidatorSet::default(), turn: me }
+        let rests_until = glanced.clone();
+        Self { waiting, glanced, rests_until, carriers: ValidatorSet::default(), turn: me }
     }
 
     pub(super) fn is_empty(&self) -> bool {
@@ -39,7 +43,7 @@ impl Inbox {
     }
 
     pub(super) fn bytes(&self) -> usize {
-        self.waiting.iter().flatten().map(Parcel::bytes).sum()
+        self.waiting.iter().flatten().map(|(parcel, _)| parcel.bytes()).sum()
     }
 
     /// Those who have a parcel waiting.
@@ -52,25 +56,44 @@ impl Inbox {
     pub(super) fn glance(&mut self, carrier: ValidatorId, bytes: usize) -> Option<Parcel> {
         let glanced = &mut self.glanced[carrier.index()];
         let is_new = |parcel: &&Parcel| parcel.slot().round > *glanced && parcel.bytes() <= bytes;
-        let parcel = self.waiting[carrier.index()].iter().find(is_new)?;
+        let parcel = self.waiting[carrier.index()].iter().map(|(parcel, _)| parcel).find(is_new)?;
         *glanced = parcel.slot().round;
         Some(parcel.clone())
     }
 
+    /// Takes a carrier's oldest parcel, if that has waited for so many `rounds` and the carrier does not [rest](Self::rest).
+    pub(super) fn take_stale(
+        &mut self,
+        carrier: ValidatorId,
+        rounds: u64,
+        top: Round,
+    ) -> Option<Parcel> {
+        let rests_until = self.rests_until[carrier.index()];
+        let is_due = |(_, came_in): &mut (Parcel, Round)| top >= rests_until.max(*came_in + rounds);
+        self.waiting[carrier.index()].pop_front_if(is_due).map(|(parcel, _)| parcel)
+    }
+
+    pub(super) fn rest(&mut self, carrier: ValidatorId, until: Round) {
+        self.rests_until[carrier.index()] = until;
+    }
+
     /// The first parcel of `slot` that waits.
     pub(super) fn in_slot(&self, slot: Slot) -> Option<&Parcel> {
-        self.waiting[slot.author.index()].iter().find(|parcel| parcel.slot() == slot)
+        self.waiting[slot.author.index()]
+            .iter()
+            .map(|(parcel, _)| parcel)
+            .find(|parcel| parcel.slot() == slot)
     }
 
     /// Takes a parcel from its carrier, and returns how many of its oldest had to make way.
-    pub(super) fn add(&mut self, parcel: Parcel, most_bytes: usize) -> u64 {
+    pub(super) fn add(&mut self, parcel: Parcel, top: Round, most_bytes: usize) -> u64 {
         let carrier = parcel.slot().author;
         let waiting = &mut self.waiting[carrier.index()];
-        waiting.push_back(parcel);
+        waiting.push_back((parcel, top));
         self.carriers.insert(carrier);
         let before = waiting.len();
         while waiting.len() > MAX_WAITING
-            || waiting.iter().map(Parcel::bytes).sum::<usize>() > most_bytes
+            || waiting.iter().map(|(parcel, _)| parcel.bytes()).sum::<usize>() > most_bytes
         {
             waiting.pop_front();
         }
@@ -89,10 +112,10 @@ impl Inbox {
             self.carriers.iter().partition(|id| *id <= self.turn);
         for carrier in after.into_iter().chain(before) {
             let waiting = &mut self.waiting[carrier.index()];
-            waiting.retain(|parcel| {
+            waiting.retain(|(parcel, _)| {
                 orderer.is_open(parcel.slot()) && !store.has_checked_slot(parcel.slot())
             });
-            let parcel = waiting.pop_front_if(|_| may(carrier));
+            let parcel = waiting.pop_front_if(|_| may(carrier)).map(|(parcel, _)| parcel);
             if waiting.is_empty() {
                 self.carriers.remove(carrier);
             }
