@@ -23,6 +23,7 @@ from tidewater import (
     IdReusedError,
     InvalidError,
     JournalError,
+    NonceRead,
     NonceTakenError,
     Noop,
     Ok,
@@ -373,3 +374,22 @@ def test_the_example_venue_follows_no_link_that_a_seller_leaves_in_the_tray(tmp_
     hand_over = runpy.run_path(str(EXAMPLES / "deals.py"))["hand_over"]
     hand_over("a draft", tmp_path / "0-1.draft")  # Text has an `encode` too.
     assert (key.read_text(), (tmp_path / "0-1.draft").read_text()) == ("secret", "a draft")
+
+
+async def test_a_draft_that_is_given_again_proves_its_own_date(network: Network) -> None:
+    """As after a crash, when the first to answer are liars and a validator that lags."""
+
+    class Misled(Client):
+        async def latest_nonces(self, venue: int) -> NonceRead:
+            return old
+
+    async with Client(network.genesis) as client, Misled(network.genesis) as misled:
+        old = await client.nonces(0)
+        while (await client.latest()).timestamp_ms <= old.header.timestamp_ms:
+            pass
+        with open_venue(client, network, 0) as buyer:
+            first = await buyer.draft(PURCHASE, [trade()], {1: SALE}, valid_for_s=500)
+        with open_venue(misled, network, 0) as buyer, open_venue(client, network, 1) as seller:
+            again = await buyer.draft(PURCHASE, [trade()], {1: SALE}, valid_for_s=500)
+            assert again.batch == first.batch
+            await seller.cosign(SALE, again, longest_s=1000)

@@ -45,7 +45,7 @@ from tidewater import (
     Transaction,
     wire,
 )
-from tidewater.batch import cut
+from tidewater.batch import cut, dating
 from tidewater.cycle import Cycle
 from tidewater.delivery import Replies, answer_from_nonces, answer_from_receipt
 from tidewater.header import Certificates, read_certified
@@ -172,6 +172,19 @@ def test_a_batch_is_signed_to_the_same_bytes(case: Any) -> None:
         batch = batch.with_signature(cosigner, unhex(signature))
     batch.check(genesis)
     assert (batch.encoded.hex(), batch.digest.hex()) == (case["bytes"], case["digest"])
+
+
+def test_a_date_has_the_bytes_that_the_format_gives() -> None:
+    def date(cycle: str | None, until_ms: int) -> int:
+        part = Part(unhex(cycle), 0, (0,)) if cycle else None
+        terms: dict[str, Any] = {"first_nonce": 0, "valid_until_ms": until_ms, "cosigners": [0]}
+        return Batch.sign(genesis, key, [Noop()], part=part, **terms).date_ms
+
+    dated = "ff" * 24 + "0102030405060708"
+    assert dating(0x0807_0605_0403_0201).hex() == dated
+    assert date(dated, 5) == 0x0807_0605_0403_0201
+    assert date("ff" * 23 + "fe0102030405060708", 60_007) == 7
+    assert [date(None, 60_007), date(None, 5)] == [7, 0]
 
 
 @cases(BATCHES["invalid"])

@@ -70,7 +70,7 @@ impl Venue {
             ));
         }
         let _turn = self.turn(id).await;
-        let (recorded, read) = (self.recall(id).await?, self.latest_leaf().await?);
+        let (recorded, mut read) = (self.recall(id).await?, self.latest_leaf().await?);
         let earlier = recorded.draft().filter(|batch| has(batch, &trade.transactions));
         // A draft's life starts at a certified time. By this machine's clock, if that were an hour
         // fast, the last cosigner could keep it for an hour.
@@ -91,6 +91,11 @@ impl Venue {
         } else if earlier.is_none() && !recorded.signed.is_empty() {
             return Err(Error::IdInUse(id));
         } else if let Some(batch) = earlier.filter(still_serves) {
+            // No cosigner signs a draft that proves only a time before its date.
+            if time < batch.date() {
+                self.client().latest_header().await?;
+                read = self.latest_leaf().await?;
+            }
             Draft::dated(batch.clone(), read)
         } else {
             self.client().check_time_moves(time).await?;

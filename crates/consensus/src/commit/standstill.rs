@@ -2,13 +2,12 @@
 //!
 //! Ordering does not depend on this. It is kept with the ordering state, so that a validator that has only just
 //! started or caught up refuses the same drafts as one that saw it happen.
+//!
+//! Invariant: where clocks are right there is none. A stall and `f` liars can make only two heights find the clocks behind:
+//! every vertex from two rounds after an anchor is made after it, and so after the stamp that gave it its time.
 
-use tidewater_types::protocol::MAX_ACK_LEAD_MS;
+use tidewater_types::protocol::{MAX_ACK_LEAD_MS, STANDSTILL_HEIGHTS};
 use tidewater_types::{DecodeError, Reader, Timestamp, Wire};
-
-/// So many heights must find the clocks behind. A stall and `f` liars can make two: every vertex from two rounds after
-/// an anchor is made after it, and so after the stamp that gave it its time.
-const HEIGHTS: u8 = 40;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(super) struct Standstill {
@@ -29,7 +28,7 @@ impl Standstill {
         if time.since(median) > MAX_ACK_LEAD_MS {
             self.since = if self.behind == 0 { time } else { self.since };
             self.behind = self.behind.saturating_add(1);
-            if self.behind >= HEIGHTS {
+            if self.behind >= STANDSTILL_HEIGHTS {
                 self.at = Some(time);
             }
         }
@@ -70,6 +69,24 @@ mod tests {
             assert!(standstill.encode().is_empty());
             (0..2).for_each(|_| standstill.advance(time, time - 2001));
         }
+    }
+
+    /// Headers depend on these bytes, and no clock is behind in the transcript. A change needs a new version of the protocol.
+    #[test]
+    fn the_rule_and_its_bytes_are_pinned() {
+        let mut standstill = Standstill::default();
+        let mut after = |heights, time: Timestamp, behind_ms| {
+            (0..heights).for_each(|_| standstill.advance(time, time - behind_ms));
+            standstill.encode()
+        };
+        assert!(after(50, START, 2000).is_empty());
+        assert_eq!(after(39, START, 2001), [39, 0xc0, 0x84, 0x3d, 0][..]);
+        assert_eq!(after(1, START + 2000, 2001), [40, 0xc0, 0x84, 0x3d, 1, 0x90, 0x94, 0x3d][..]);
+        assert_eq!(after(1, START + 2001, 0), [0, 0, 1, 0x90, 0x94, 0x3d][..]);
+        assert_eq!(
+            after(300, START + 2001, 2001),
+            [255, 0x91, 0x94, 0x3d, 1, 0x91, 0x94, 0x3d][..]
+        );
     }
 
     #[test]

@@ -346,3 +346,28 @@ async fn a_mandate_is_granted_with_its_cap_or_not_at_all() {
     assert_eq!(refused.unwrap_err().code(), "quota_exceeded");
     assert_eq!(bank.client().account(AccountId(11)).await.unwrap().value.unwrap().mandates, []);
 }
+
+/// As after a crash, when the first to answer are liars and a validator that lags.
+#[tokio::test]
+async fn a_draft_that_is_given_again_proves_its_own_date() {
+    let network = Network::start().await;
+    let old = network.client().await.lookup(VenueId(0), Nonce(0)).await.unwrap();
+    let Lookup::Unused(old) = old else { panic!("nothing has been sent") };
+    let (buyer, then) = (open(&network, 0).await, old.certified.header.timestamp);
+    eventually(async || buyer.client().latest_header().await.unwrap().header.timestamp > then)
+        .await;
+    let first = buyer.draft(BUY, trade(7), &SELLER, LONG).await.unwrap();
+    drop(buyer);
+
+    let (buyer, stale) =
+        (open(&network, 0).await, Manner::Stale(Some(old.encode().to_vec().leak())));
+    (0..VALIDATORS).for_each(|id| network.set_manner(id, stale));
+    // It has verified a height only once it has taken the old read.
+    let recover = async {
+        eventually(async || buyer.client().verified_height() > Height(0)).await;
+        (0..VALIDATORS).for_each(|id| network.set_manner(id, Manner::Honest));
+    };
+    let (again, ()) = tokio::join!(buyer.draft(BUY, trade(7), &SELLER, LONG), recover);
+    assert_eq!(again.as_ref().unwrap().batch(), first.batch());
+    open(&network, 1).await.cosign(SELL, &again.unwrap(), LENIENT).await.unwrap();
+}

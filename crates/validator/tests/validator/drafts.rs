@@ -1,6 +1,7 @@
 //! A draft is an option for whoever holds it, so it must end in time even if the chain's time stands still.
 
-use tidewater_types::{Batch, BatchTerms, Part, Timestamp, Transaction, VenueId};
+use tidewater_consensus::Orderer;
+use tidewater_types::{Batch, BatchTerms, Part, Protocol, Timestamp, Transaction, VenueId};
 use tidewater_validator::Message;
 
 use crate::liars::Liars;
@@ -33,7 +34,11 @@ fn draft(network: &Network, nonce: u64, valid_until: u64) -> Batch {
 }
 
 fn dated(network: &Network, nonce: u64, valid_until: u64) -> Batch {
-    let cycle = Part::dating(Timestamp(time_ms(network)));
+    dated_at(network, nonce, time_ms(network), valid_until)
+}
+
+fn dated_at(network: &Network, nonce: u64, date: u64, valid_until: u64) -> Batch {
+    let cycle = Part::dating(Timestamp(date));
     signed(network, nonce << 20, valid_until, Some(Part { cycle, spare: 0, numbers: vec![nonce] }))
 }
 
@@ -268,4 +273,101 @@ fn no_good_trade_is_refused_while_at_most_f_clocks_are_wrong() {
             assert!(is_done, "{size} validators, seed {seed}, turn {turn}");
         }
     }
+}
+
+#[test]
+fn a_checkpoint_brings_the_standstill_with_it() {
+    let protocol = Protocol { checkpoint_heights: 64, ..Protocol::default() };
+    let mut network = Network::with_protocol(4, protocol);
+    network.pruning = true;
+    network.fast.extend((0..3).map(|id| (id, 20_000)));
+    (0..3).for_each(|id| network.start(id));
+    network.run_ms(3000);
+    let old = dated(&network, 0, time_ms(&network) + 70_000);
+    network.fast.clear();
+    network.run_ms(40_000);
+    network.start(3);
+    network.run_ms(5000);
+    assert!(network.checkpoint_asked_for);
+
+    // Its peers would refuse the whole parcel.
+    network.submit(3, &old, 0);
+    network.submit(3, &dated(&network, 1, time_ms(&network) + 10_000), 0);
+    network.run_ms(2000);
+    assert_eq!((committed(&network), network.status(0).parcels_refused), (1, 0));
+}
+
+/// Two venues choose any dates and lives. The liars stamp the start of time, and the chain stalls and starts again.
+#[test]
+fn where_clocks_are_right_nobody_can_have_a_parcel_refused() {
+    const TRUE_MS: u64 = 1 << 40;
+    let times = std::env::var("TIMES").map_or(1, |times| times.parse().unwrap());
+    for (size, seed) in [4, 7].into_iter().flat_map(|size| (0..times).map(move |seed| (size, seed)))
+    {
+        let (mut network, mut dice) = (Network::of(size), Dice(seed));
+        let honest = size - network.chain.committee().max_faulty() as u16;
+        let (mut liars, mut nonces) = (Liars::new(honest..size), 0..);
+        (network.keeps_logs, network.world) = (true, dice.below(2) == 0);
+        network.fast.extend((0..honest).map(|id| (id, TRUE_MS + dice.below(100))));
+        (0..honest).for_each(|id| network.start(id));
+        liars.run_ms(&mut network, 2000, 0..honest, &[]);
+        for _ in 0..60 {
+            let now = TRUE_MS + network.now_ms();
+            for nonce in nonces.by_ref().take(3) {
+                let date = [0, now - dice.below(100_000), u64::MAX][dice.below(3) as usize];
+                let draft = dated_at(&network, nonce, date, now + dice.below(5000) - 1000);
+                network.submit(dice.below(honest.into()) as u16, &draft, 0);
+            }
+            liars.run_ms(&mut network, 10 << dice.below(7), 0..honest, &[]);
+            assert!((0..honest).all(|id| network.status(id).parcels_refused == 0), "seed {seed}");
+            match dice.below(8) {
+                0 => network.start_damaged(dice.below(honest.into()) as u16, |_| ()),
+                1 | 2 => network.freeze_ms(1000 << dice.below(8)),
+                _ => {}
+            }
+        }
+        let last = network.records(0).next_back().unwrap();
+        assert_eq!(Orderer::resume(&network.chain, &last.resume).unwrap().stood_still_at(), None);
+        assert!(committed(&network) > 0, "{size} validators, seed {seed}");
+    }
+}
+
+/// Fast clocks are put right in a stall that lasts until they have reached the chain's time. Then these start again.
+fn after_time_was_lost_in_a_stall(started: &[u16]) -> (Network, Batch, Liars) {
+    let ((mut network, old), mut liar) = (stuck_with_a_date(10_000), Liars::new(3..4));
+    network.freeze_ms(AHEAD_MS);
+    liar.run_ms(&mut network, 3000, 0..3, &[]);
+    started.iter().for_each(|&id| network.start_damaged(id, |_| ()));
+    liar.run_ms(&mut network, 2000, 0..3, &[]);
+    (network, old, liar)
+}
+
+#[test]
+#[should_panic(expected = "known issue A7")]
+fn a_liar_and_two_that_started_again_do_not_take_an_old_draft_after_time_was_lost_in_a_stall() {
+    let late = |started| {
+        let (mut network, old, mut liar) = after_time_was_lost_in_a_stall(started);
+        carry_as_liar(&mut network, &mut liar, &old);
+        committed(&network)
+    };
+    assert_eq!(late(&[2]), 0);
+    assert_eq!(late(&[1, 2]), 0, "known issue A7");
+}
+
+/// Only its peers know that a draft with so old a date is overdue.
+#[test]
+fn a_standby_takes_over_from_a_carrier_whose_parcels_old_dates_spoil() {
+    let (mut network, _, mut liar) = after_time_was_lost_in_a_stall(&[2]);
+    liar.run_ms(&mut network, 120_000, 0..3, &[]);
+    for turn in 0..40 {
+        let until = time_ms(&network) + 30_000;
+        network.submit(2, &dated_at(&network, 1 + turn, 0, until), 0);
+        if turn < 20 {
+            let plain = network.batch(turn, until, &[Transaction::Noop {}]);
+            network.submit(2, &plain, 0);
+            network.submit(0, &plain, 130);
+        }
+        liar.run_ms(&mut network, 100, 0..3, &[]);
+    }
+    assert_eq!(committed(&network), 20);
 }

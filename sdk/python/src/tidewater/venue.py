@@ -195,6 +195,8 @@ class Venue:
             return batch
 
         if isinstance(found := await self._on_thread(sign), Batch):
+            if read.header.timestamp_ms < found.date_ms:  # No cosigner would sign it with so old a read.
+                read = await self._client.nonces(self.number)
             return await self._described(Draft(found, read))
         old = (await self._on_thread(lambda: self._known(number))).draft
         async with self._forgetting(number, [old] if old and old.content == content else []):
