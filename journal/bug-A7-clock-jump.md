@@ -1,7 +1,7 @@
 # A7: A clock that was fast for a second left the chain's time a year ahead
 
 **State:** partly mended
-**Cost:** protocol and links change; availability: the chain waits up to 30 s after a quorum's clocks leap, and beside `f` dead for as long as the others' clocks differ at a start; a signer whose clock is over 2 s slow must reach a quorum of a moving chain to sign a draft; no draft commits while the time stands still, nor afterwards if it is from before; the ordering state grows by up to 22 bytes; a draft of over a minute must have a date
+**Cost:** protocol and links change; availability: the chain waits up to 30 s after a quorum's clocks leap, and beside `f` dead for as long as the others' clocks differ at a start; a signer whose clock is over 2 s slow must reach a quorum of a moving chain to sign a draft; no draft commits while the time stands still, nor afterwards if it is from before; the ordering state grows by up to 22 bytes; a draft of over a minute must have a date; after time was lost in a stall, venues can make the parcels of a carrier that has since started lapse
 
 ## How it showed
 Two clocks of four were a year fast for two seconds. One of the two stands for a liar. When all were right again the chain's time was still a year ahead, and stood still.
@@ -65,7 +65,10 @@ each cosigner checks that it is no later than the certified time in the draft. A
 
 A carrier gives such a batch up a little sooner. Every ordered parcel has an honest acknowledgement, so liars cannot carry it either, and it does not matter whom the signer heard.
 Where clocks are right, no parcel is refused. A refused draft gets no final answer until the time passes it, or a signer withdraws.
-A new draft with a date is taken as soon as the time moves, and one without within a minute. After time was lost in a stall, a carrier that has since started may carry a draft that its peers refuse, and its parcel then lapses.
+A new draft with a date is taken as soon as the time moves, and one without within a minute.
+
+After time was lost with no standstill, a carrier that has since started may carry a draft that its peers refuse, and its parcel then lapses. Two venues can bring that about at will with old dates,
+for a thousand times as long as was lost. Standbys then carry the other batches. The carrier cannot tell such a draft from a good long one, and its peers cannot take it without letting overdue ones through.
 
 ### What a wrong clock costs
 A wrong clock cannot be made free. A chain stopped yesterday. Validator 1's clock says today, validator 2 says today, validator 0 says yesterday, and validator 3 is silent. Validator 1 cannot tell these apart:
@@ -76,8 +79,8 @@ A wrong clock cannot be made free. A chain stopped yesterday. Validator 1's cloc
 | Validator 0 is right, 2 lies, 3 is delayed, and its own clock is fast. | not sign today. That is this bug. |
 | Validator 0's clock is slow, and 3 is dead. | sign something, or the chain waits. |
 
-Safety comes first, so it waits. The promise of progress has no condition on clocks, so this stays a known issue. It takes a stopped chain: a validator that starts also takes the time of the heights that it fetches, so one wrong
-clock does not hold up its return to a running chain.
+Safety comes first, so it waits. The promise of progress has no condition on clocks, so this stays a known issue. Without liars it takes a stopped chain: a validator that starts also takes the time of the heights that it fetches, so one wrong
+clock does not hold up its return to a running chain. [With liars it does not](bug-a-slow-clock-stops-a-running-chain.md).
 
 If validator 2 says yesterday as well, validator 1 signs that, as it must if its own clock is the only wrong one and 3 is dead. But 0 may be a liar and 2 slow, and then the chain's time is a day behind until that clock is put right.
 
@@ -94,9 +97,12 @@ Each has a test that is expected to fail.
 - After a stop, one slow clock holds the chain up beside `f` dead, and holds its time back beside `f` liars, as shown above. The tests are `a_stopped_chain_starts_again_beside_f_dead_and_one_slow_clock`
   and `a_liar_and_one_slow_clock_cannot_hold_the_time_back_after_a_stop`.
 - If the chain orders fewer than 40 heights while its time is stuck ahead, only the monotonic clocks know of it. Validators that start again before an old draft reaches them can then take it late.
-  If it orders none, no rule can mend that without refusing good drafts after every start: their disks and clocks are just as after a short stop with right clocks.
+  Beside `f` liars, two of them can be enough.
+  If it orders none, no validator can mend that without refusing good drafts after its machine starts: its disk and clocks are just as after a short stop with right clocks.
   A count below 40 would narrow the rest, but liars and one slow clock could then end good drafts while the time moves.
-  The test is `a_draft_does_not_commit_after_a_stop_that_lasted_until_the_clocks_reached_the_time`.
+  Three fixes have not been tried. Validators could refuse every draft from before their start, but old dates would then spoil parcels even where clocks are right. They could keep the running time on disk,
+  which lasts only until the machine starts again. Or signers could refuse a time that is ahead of their own clocks, which shuts out slow machines, and helps none that shares the validators' error.
+  The tests are `a_draft_does_not_commit_after_a_stop_that_lasted_until_the_clocks_reached_the_time` and `a_liar_and_two_that_started_again_do_not_take_an_old_draft_after_time_was_lost_in_a_stall`.
 - A batch that validators acknowledged in time can commit later: after a stall, at a time from before it, or while the time stands still, until its parcel lapses.
   Two runs are alike until the last vote is cast, and in one that vote is then delayed. Some validator may have committed, so the others must too.
   The test is `a_draft_that_was_acknowledged_in_time_does_not_commit_after_a_stall`.

@@ -108,3 +108,15 @@ By reading, `a_reader_that_tries_again…` could fail if a busy machine ranked i
 
 `lost-and-cut` was run at four validators with each of those plots, on programs of `764158b`, with seeds 4721 to 4723 and `-hold 20s -storms 1 -gust-every 300ms -rate 500 -liars-lead`.
 **Each run stalled, and broke no promise of safety.** The liar's own validator had fallen silent beside the lost disk, which is the open bug [B6](bug-B6-lost-parcel-halts.md). A first try of each stalled too, and was ended before its verdict.
+
+## The tests that changed with a draft's date
+Someone who did not write d7a3182 read each change, and ran the tests with [parts of the fix taken out](attacking-dates-and-standstills.md).
+
+| Change | Is it as strict? |
+| --- | --- |
+| `a_draft_of_over_a_minute_does_not_commit_when_the_time_moves_again` is unmarked, and its draft has a date | Yes, with the same times and demand. Its old draft, of 70 s with no date, would still commit late. But `Venue` and the command no longer sign one, and both languages test that. |
+| `a_draft_does_not_commit_at_validators_that_catch_up…` is unmarked | Yes. Its body is the same, and it fails without the standstill. |
+| The unit tests in `overdue.rs` | As exact about the new rule, and over 5,000 heights where there were 200. The bound on what is kept rose from 60 entries to 4,096, with the rule. |
+| The forgers in `cosigning.rs` and `test_cosigning.py` put a date where they had zeros | Yes. Each refusal still names its reason. Zeros are also a withdrawal's digest, and the drafts of `check/attacks` still have them. |
+| `offer` in `check/attacks/desk.py` dates a draft of over 60 s | Yes. Only `test_stuck_time.py` has those. Without a date they would be refused for that, and hide the check of a stuck time. |
+| `stuck` keeps its validators' logs | Yes. Only a start from a log reads them. |
