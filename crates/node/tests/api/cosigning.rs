@@ -356,18 +356,23 @@ async fn a_draft_that_is_given_again_proves_its_own_date() {
     let (buyer, then) = (open(&network, 0).await, old.certified.header.timestamp);
     eventually(async || buyer.client().latest_header().await.unwrap().header.timestamp > then)
         .await;
-    let first = buyer.draft(BUY, trade(7), &SELLER, LONG).await.unwrap();
+    // It names no account, since a read of one would show a later height.
+    let trade = || vec![Transaction::Noop {}.into()];
+    let first = buyer.draft(BUY, trade(), &SELLER, LONG).await.unwrap();
     drop(buyer);
 
     let (buyer, stale) =
         (open(&network, 0).await, Manner::Stale(Some(old.encode().to_vec().leak())));
     (0..VALIDATORS).for_each(|id| network.set_manner(id, stale));
-    // It has verified a height only once it has taken the old read.
     let recover = async {
-        eventually(async || buyer.client().verified_height() > Height(0)).await;
+        eventually(async || buyer.client().verified_height() > old.certified.header.height).await;
         (0..VALIDATORS).for_each(|id| network.set_manner(id, Manner::Honest));
+        std::future::pending().await
     };
-    let (again, ()) = tokio::join!(buyer.draft(BUY, trade(7), &SELLER, LONG), recover);
+    let again = tokio::select! {
+        again = buyer.draft(BUY, trade(), &SELLER, LONG) => again,
+        never = recover => never,
+    };
     assert_eq!(again.as_ref().unwrap().batch(), first.batch());
     open(&network, 1).await.cosign(SELL, &again.unwrap(), LENIENT).await.unwrap();
 }
