@@ -45,7 +45,7 @@ from tidewater import (
     Transaction,
     wire,
 )
-from tidewater.batch import cut
+from tidewater.batch import cut, dating
 from tidewater.cycle import Cycle
 from tidewater.delivery import Replies, answer_from_nonces, answer_from_receipt
 from tidewater.header import Certificates, read_certified
@@ -172,6 +172,19 @@ def test_a_batch_is_signed_to_the_same_bytes(case: Any) -> None:
         batch = batch.with_signature(cosigner, unhex(signature))
     batch.check(genesis)
     assert (batch.encoded.hex(), batch.digest.hex()) == (case["bytes"], case["digest"])
+
+
+def test_a_date_has_the_bytes_that_the_format_gives() -> None:
+    def date(cycle: str | None, until_ms: int) -> int:
+        part = Part(unhex(cycle), 0, (0,)) if cycle else None
+        terms: dict[str, Any] = {"first_nonce": 0, "valid_until_ms": until_ms, "cosigners": [0]}
+        return Batch.sign(genesis, key, [Noop()], part=part, **terms).date_ms
+
+    dated = "ff" * 24 + "0102030405060708"
+    assert dating(0x0807_0605_0403_0201).hex() == dated
+    assert date(dated, 5) == 0x0807_0605_0403_0201
+    assert date("ff" * 23 + "fe0102030405060708", 60_007) == 7
+    assert [date(None, 60_007), date(None, 5)] == [7, 0]
 
 
 @cases(BATCHES["invalid"])
@@ -346,6 +359,25 @@ def test_no_byte_can_be_changed_or_cut_off(verify: Callable[[bytes], object], ve
         for false in true[:i], true[:i] + bytes([byte ^ 1 << i % 8]) + true[i + 1 :]:
             with pytest.raises(InvalidError):
                 verify(false)
+
+
+def test_false_results_are_refused_before_any_draw_is_read(monkeypatch: pytest.MonkeyPatch) -> None:
+    """A liar can send millions, and they take a hundred times as long to read as to hash."""
+    reader = wire.Reader(unhex(HEADERS["height_record"]))
+    read_certified(reader, genesis)
+    certified = reader.since(0)
+    reader.sized(), reader.listed(reader.sized)
+    monkeypatch.setattr("tidewater.receipt.Draw", lambda *_: pytest.fail("a false draw was read"))
+    for outcomes, why in (
+        ([b"\3" + wire.listed([b"\1\x81\1\1"] * 100)], "false results|not in its header"),
+        ([b"\3\1" + b"\x80" * 400], "an integer is too long"),
+        ([b"\4\1"] * 200, "too many outcomes|not in its header"),
+    ):
+        result = bytes(37) + wire.listed(outcomes)
+        with pytest.raises(InvalidError, match=why):
+            Record.verify(genesis, reader.since(0) + wire.listed([result]), lazily=True)
+        with pytest.raises(InvalidError, match=why):
+            Receipt.verify(genesis, certified + result + bytes(2))
 
 
 def test_a_false_record_is_refused_before_much_of_it_is_read() -> None:
