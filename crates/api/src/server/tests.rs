@@ -183,6 +183,57 @@ async fn a_flood_of_http2_streams_is_cut_off_long_before_all_of_it_is_parsed() {
     assert!(frames.len() < 13 * 256, "{} bytes came back", frames.len());
 }
 
+/// How many requests with so many `headers` are taken, of 256 on each of 32 connections that grant no `window`
+/// to speak of. Each is refused, so none counts as open.
+async fn unread_refusals(server: Arc<Server>, headers: usize, window: u8) -> usize {
+    let taken = Arc::new(AtomicUsize::new(0));
+    let refuse = {
+        let taken = taken.clone();
+        async move || {
+            taken.fetch_add(1, Relaxed);
+            Refusal::new(Code::RetryLater, "no")
+        }
+    };
+    let mut frames = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n\0\0\x06\x04\0\0\0\0\0\0\x04\0\0\0".to_vec();
+    frames.push(window);
+    // `GET /`, and `accept` again and again.
+    let head = [&b"\x82\x86\x84"[..], &vec![0x93; headers]].concat();
+    for stream in (1..2 * MAX_REQUESTS_PER_CONNECTION).step_by(2) {
+        let length = (head.len() as u32).to_be_bytes();
+        frames.extend([&length[1..], &[1, 5], &stream.to_be_bytes(), &head].concat());
+    }
+    let mut pipes = Vec::new();
+    for _ in 0..32 {
+        let (mut ours, theirs) = tokio::io::duplex(1 << 20);
+        let session = Session::new(server.clone(), Party::Venue(VenueId(0)));
+        let router = Router::new().fallback(refuse.clone());
+        tokio::spawn(async move { converse(theirs, &session, router).await });
+        ours.write_all(&frames).await.unwrap();
+        pipes.push(ours);
+        // The paused clock moves only once the server has nothing left to do.
+        sleep(Duration::from_secs(1)).await;
+    }
+    taken.load(Relaxed)
+}
+
+#[tokio::test(start_paused = true)]
+async fn refusals_that_nobody_reads_stop_at_their_callers_share_of_the_memory() {
+    // With a window of one byte a response has left its task, and waits in the connection.
+    for window in [0, 1] {
+        let taken = unread_refusals(roomy_server(), 0, window).await;
+        assert!((2048..4200).contains(&taken), "{taken}");
+    }
+    let with_many_headers = unread_refusals(roomy_server(), 400, 0).await;
+    assert!((32..256).contains(&with_many_headers), "{with_many_headers}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_venue_can_fill_one_connection_though_others_have_all_the_memory_for_streams() {
+    let (server, pool) = (roomy_server(), Pool::StreamBytes);
+    let _all = server.quota(Party::Venue(VenueId(1))).hold(pool, MEMBERS.size_of(pool));
+    assert!(unread_refusals(server, 7, 0).await >= MAX_REQUESTS_PER_CONNECTION as usize + 31);
+}
+
 #[tokio::test(start_paused = true)]
 async fn one_address_cannot_keep_the_other_strangers_waiting_with_requests_that_get_no_turn() {
     let server = server();
@@ -271,6 +322,55 @@ async fn a_connection_that_always_has_more_to_read_lets_the_others_run() {
     assert!(at_once <= 16 << 10, "{at_once}");
 }
 
+/// The wait is in the thread's own time, which a busy machine does not stretch.
+#[tokio::test]
+#[should_panic(expected = "known issue reads-wait-beside-hostile-venues")]
+async fn a_read_takes_little_longer_beside_three_venues_that_send_frames_which_ask_nothing() {
+    fn thread_time() -> Duration {
+        rustix::time::clock_gettime(rustix::time::ClockId::ThreadCPUTime).try_into().unwrap()
+    }
+    let (server, served_at) = (server(), Arc::new(std::sync::Mutex::new(Duration::ZERO)));
+    let router = Router::new().fallback({
+        let served_at = served_at.clone();
+        async move || {
+            *served_at.lock().unwrap() = thread_time();
+            "served."
+        }
+    });
+    let (listener, mut sockets) = (TcpListener::bind((LOCAL, 0)).await.unwrap(), Vec::new());
+    for venue in [1, 2, 3].repeat(4).into_iter().chain([0]) {
+        sockets.push(TcpStream::connect(listener.local_addr().unwrap()).await.unwrap());
+        let (theirs, router) = (listener.accept().await.unwrap().0, router.clone());
+        let session = Session::new(server.clone(), Party::Venue(VenueId(venue)));
+        tokio::spawn(async move { greet(theirs, LOCAL.into(), &session, router).await });
+    }
+    let mut honest = sockets.pop().unwrap();
+    for socket in &mut sockets {
+        socket.set_nodelay(true).unwrap();
+        socket.write_all(b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n\0\0\0\x04\0\0\0\0\0").await.unwrap();
+    }
+    let mut median_wait = async |frames: &[u8]| {
+        let mut waits = Vec::new();
+        for _ in 0..9 {
+            for socket in &mut sockets {
+                socket.write_all(frames).await.unwrap();
+            }
+            let asked_at = thread_time();
+            ask(&mut honest, "").await;
+            waits.push(*served_at.lock().unwrap() - asked_at);
+        }
+        waits.sort();
+        waits[4]
+    };
+    let usual = median_wait(&[]).await;
+    let beside = median_wait(&b"\0\0\0\x77\0\0\0\0\0".repeat(1800)).await;
+
+    assert!(
+        2 * beside <= 3 * usual,
+        "known issue reads-wait-beside-hostile-venues: {beside:?} for {usual:?}"
+    );
+}
+
 #[tokio::test]
 async fn a_flood_of_connections_leaves_descriptors_for_the_peer_port_and_the_log() {
     const DESCRIPTORS: usize = 700;
@@ -298,6 +398,24 @@ async fn a_flood_of_connections_leaves_descriptors_for_the_peer_port_and_the_log
         _ = async { ask(&mut TcpStream::connect(address).await.unwrap(), "").await } => {}
     }
     assert!(most_open + 2 * MAX_VALIDATORS + 64 <= DESCRIPTORS, "{most_open} were open");
+}
+
+#[tokio::test]
+async fn a_flood_of_dials_is_accepted_no_faster_than_its_tasks_run() {
+    let socket = tokio::net::TcpSocket::new_v4().unwrap();
+    socket.bind((LOCAL, 0).into()).unwrap();
+    let listener = socket.listen(1024).unwrap();
+    let knock = |_| std::net::TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+    let (idle, server) = (Vec::from_iter((0..100).map(knock)), roomy_server());
+    let mut serving = Box::pin(server.clone().serve(listener, Interface::Public, Router::new()));
+    // Each open socket has a session, which holds the server.
+    let open = || Arc::strong_count(&server) - 2;
+    while open() < idle.len() {
+        let before = open();
+        serving.as_mut().now_or_never();
+        assert!(open() - before <= 20, "{} in one turn", open() - before);
+        tokio::task::yield_now().await;
+    }
 }
 
 /// So many connections from each of so many addresses. Each comes again as soon as it is evicted.
