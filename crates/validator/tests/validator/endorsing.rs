@@ -163,3 +163,20 @@ fn questions_and_answers_about_slots_that_cannot_exist_change_nothing() {
     let status = network.status(0);
     assert_eq!((status.twin_bytes, status.peers[1].accused), (held, false));
 }
+
+/// The log does not say who sent a twin, so those that it brings back count against nobody.
+#[test]
+#[should_panic(expected = "known issue restarts-forget-the-stocks")]
+fn a_restart_gives_liars_no_new_stocks() {
+    let mut network = Network::of(7);
+    (network.tuning.twins.burst, network.keeps_logs) = (256 << 10, true);
+    network.start_holding(0, &[]);
+    let held = flood(&mut network, 2, LIARS, 0..0, |_| true);
+    assert_eq!(flood(&mut network, 1, LIARS, 0..0, |_| true), [0; 2]);
+    network.start_damaged(0, |_| ());
+    let more = flood(&mut network, 2, LIARS, 0..0, |_| true);
+    assert!(
+        more == [0; 2],
+        "known issue restarts-forget-the-stocks: {more:?} more, after {held:?}"
+    );
+}
