@@ -17,7 +17,7 @@ That stock is scaled down. By arithmetic, 49 liars fill one at 150 validators in
 
 ## The cause
 An answer about whole rounds has the newest vertices whose parents are all public, unless their author is convicted. That was thought to be two of each liar, since the asker convicts at the first twin.
-But it is the *sender* that must know, and nothing bounds how long a proof takes to reach it.
+But it is the *sender* that must know, and nothing bounds how long a proof takes to reach it. The same script also halted the stocks that grew, since only one peer is charged.
 
 ## The fix
 An author's newest vertices are left out while any older one of its own is held and not public. So of those that were sent, at most two are not public, whatever is delayed.

@@ -43,4 +43,4 @@ The victim never accepted more than 600 of those twins, where it had accepted up
 ## What is left
 - **What is public must still be held,** once. A hidden chain of each of 49 liars is 14 MB for every 32 uncollected rounds, and [stuck](../docs/protocol.md#bounded-history) validators let more through as a stall goes on.
 - **It comes at no more than 512 twins a second,** once the stocks are full. If a question goes unanswered while 49 liars keep their stocks full of small twins, it is two minutes until it is asked again. [One validator among 150](attacking-endorsements.md) waited 110 s.
-- **A new way to make honest validators pass on junk would be a halt again,** as [the last one](bug-honest-validators-spread-liars-twins.md) was. Stocks that grew would have made it a waste of memory. [One more](bug-a-delayed-proof-fills-an-honest-stock.md) has since been found.
+- **A new way to make honest validators pass on junk would be a halt again,** as [the last one](bug-honest-validators-spread-liars-twins.md) was. Stocks that grew would have made it a waste of memory, if `f + 1` peers passed it on. [One more](bug-a-delayed-proof-fills-an-honest-stock.md) has since been found.

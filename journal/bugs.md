@@ -63,6 +63,7 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 | S2 | [Anyone can hand out the addresses that a validator has left](bug-S2-old-addresses.md) | **partly mended** | format: a move has a `serial`, and a genesis with one has `signatures.serials` |
 | S4 | [A copy of a credential from the future works after a restart](bug-S4-credential-from-the-future.md) | **partly mended** | a small file in the data folder, and an unsynced write for each credential that is too new |
 | S5 | [A flood from many addresses can keep a venue's new connections out](bug-S5-floods-from-many-addresses.md) | **partly mended** | while over 256 addresses hold strangers' connections, one from a new address waits in line, about 2 ms for each address ahead of it |
+|  | [While its proof was delayed, a liar could fill an honest peer's stock, and stop the rounds for good](bug-a-delayed-proof-fills-an-honest-stock.md) | mended | none |
 |  | [A good draft that was given again was refused as postdated](bug-a-draft-given-again-is-postdated.md) | mended | none |
 |  | [A start took a failed call to the disk for an answer](bug-a-failed-call-passes-for-an-answer.md) | mended | availability: a validator whose `watermark` has a bad sector does not start until that file is removed, and any start ends with `disk_failed` if a read of the last segment fails and then works |
 |  | [A height that took over 7 s to arrive was never read](bug-a-height-had-seven-seconds.md) | mended | a liar that begins a height and stalls can hold a reader for up to 28 s and not 7 s, and can put off `used_before` by 24 s |
@@ -117,6 +118,7 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 |  | [Hostile venues make an honest venue's reads take many times as long](bug-reads-wait-beside-hostile-venues.md) | **open** | none |
 |  | [After minutes of lockstep, the words that a round needed waited behind all the older ones](bug-recent-words-wait-their-turn.md) | mended | in a stall the older words are repeated half as fast |
 |  | [Eight venues could keep every new address out, with connections that did nothing](bug-remembered-addresses-fill-every-place.md) | mended | once remembered addresses hold over half of the strangers' places, they lose connections among themselves |
+|  | [A restart in a stall gives the liars new stocks of twins](bug-restarts-forget-the-stocks.md) | **open** | none |
 |  | [One venue could keep standbys from ever carrying another's batch](bug-rests-keep-a-batch-out.md) | mended | on a crowded chain a standby may copy a batch that it has held for 32 rounds, even while it rests |
 |  | [Keys, receipts and cursors could be lost with the power, and a file that could not be looked at was replaced](bug-saved-files-not-synced.md) | mended | two syncs for each receipt that is saved, and up to three for each cursor |
 |  | [Each start scrubbed from the oldest segment, so most of a large archive was never read](bug-scrubbing-starts-again.md) | mended | one more file in the data folder, of 8 bytes, which may be lost |
