@@ -13,7 +13,7 @@ with stamps at most 2 s after its time, and only the slow validator's stamps wer
 
 ## The fix
 A slow clock gives way to the agreed time, as a fast one does: a validator stamps as much of that time as `f + 1` peers say that their clocks have reached. So no stamp is ahead of every honest clock,
-and none is further ahead of the agreed time than before. It does not tell its peers of the later stamp, or they could keep a fast time going by repeating each other.
+and none is further ahead of the agreed time than before. [Nor does it lead the chain's time](bug-a-right-clock-stamps-a-leap-on-trial.md). It does not tell its peers of the later stamp, or they could keep a fast time going by repeating each other.
 
 ## The test
 `a_liar_and_a_clock_that_is_set_back_do_not_stop_a_running_chain` and `fast_clocks_that_are_put_right_one_by_one_do_not_keep_the_time_ahead`, in `crates/validator/tests/validator/clocks.rs`.

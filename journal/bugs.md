@@ -68,6 +68,7 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 |  | [A height that took over 7 s to arrive was never read](bug-a-height-had-seven-seconds.md) | mended | a liar that begins a height and stalls can hold a reader for up to 28 s and not 7 s, and can put off `used_before` by 24 s |
 |  | [One near liar had every draft of a net expire before it was handed over](bug-a-net-expires-as-it-is-drafted.md) | mended | `draft` takes one more round trip to `f + 1` validators, and says that an id is in use only after it has read the accounts |
 |  | [A test of the lab failed when its kill came half a second late](bug-a-pest-outruns-the-kill.md) | no bug | none |
+|  | [A validator with a right clock stamped a leap that was on trial](bug-a-right-clock-stamps-a-leap-on-trial.md) | mended | none |
 |  | [A liar and one slow clock stopped a running chain](bug-a-slow-clock-stops-a-running-chain.md) | **partly mended** | when fast clocks are put right, the chain's time runs on ahead until at most `f` are left, liars included, where it used to stop at about half |
 |  | [A start on a full disk could cut off the last vertex that it had signed](bug-a-start-cuts-a-large-last-vertex.md) | mended | none |
 |  | [Once a quorum's clocks had been fast, one clock could always take the time there again](bug-agreed-time-stays-ahead.md) | mended | availability: if most clocks are slow for so long that the chain's time moves with them, then putting them right is a leap, and the chain waits up to 30 s |
