@@ -1,7 +1,7 @@
 # Hostile callers took a validator past its bound on memory, with under half of it in use
 
 **State:** mended
-**Cost:** speed: a heap of over 48 MiB, and 2 more for each validator, gives back what is freed and must touch it again; under `pests` at 4 that took no more processor time than runs differ by, and at 150 it was not measured
+**Cost:** speed: a heap of over 48 MiB, and 2 more for each validator, gives back what is freed and must touch it again; under `pests` and `standard` at 4 that took no more processor time than runs differ by, and at 150 it was not measured
 
 ## How it showed
 `pests` at 4 validators, with seven threads of execution, [once took 177 MB](runs-of-the-check.md) where 166 are allowed. With the whole run on one core it failed again, at 167.
@@ -16,7 +16,7 @@ Once a second a validator looks at the size of its heap. While that is large, wh
 
 | `pests` at 4, seed 11726, in the dev profile: the largest validator, MB | Before | After |
 | --- | --- | --- |
-| On a busy machine | 134, 153 | 134 |
+| On a busy machine | 134, 153 | 133, 134, and 141 by TLS |
 | All on one core | 146, 150, **167** | 124, 130, 131 |
 | Three runs at once on two cores | 140, 144, 149 | 118, 126, 126 |
 
