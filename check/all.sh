@@ -73,6 +73,7 @@ run pests bash -c '"$0" generate pests $1 --validators 4 --accounts 20000 --rate
   "$0" run $1 --out $1/out --node-set execution_threads=7' "$programs/tidewater-lab" @DIR @SEED
 run exec bash -c '"$0" generate standard $1 --accounts 200000 --seconds 10 --seed $2 && "$0" exec $1 --threads 4' "$programs/tidewater-lab" @DIR @SEED
 judged lost-among-twins -validators 4 -schedule lost-among-twins -hold 30s -storms 1 -gust-every 300ms -rate 800 -liars-lead
+run drafts "$python" rest.py "$programs" @DIR @SEED drafts
 wait
 rm -r "$programs"
 ! grep -qv '  passed' "$dir/verdicts"

@@ -27,12 +27,13 @@ import time
 import tomllib
 import zlib
 from collections import Counter
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager, suppress
 from decimal import Decimal
 from pathlib import Path
 from xml.etree import ElementTree
 
-from tidewater import Client, Genesis, IdInUseError, IdReusedError, JournalError, Key, Settle, Venue, wire
+from tidewater import Client, Draft, Genesis, IdInUseError, IdReusedError, JournalError, Key, Settle, Venue, wire
 from tidewater.log import Record
 from tidewater.signatures import is_valid, signed_message
 
@@ -598,15 +599,24 @@ def history():
         hold("P57 a validator that differs stops", chain.nodes[0].returncode == 3 and named and int(named[1]) in heights, words)
 
 
+def shim(chain):
+    """Lets set_clocks reach the validators."""
+    subprocess.run(["cc", "-shared", "-fPIC", "-o", "shim.so", HERE / "drive/shim/shim.c"], check=True)
+    for v in range(chain.size):
+        Path(f"shim-{v}").write_bytes(bytes(280))
+        chain.environments[v] = os.environ | {"LD_PRELOAD": os.path.abspath("shim.so"), "CHECK_SHIM": f"shim-{v}"}
+    return chain
+
+
+def set_clocks(ms, *validators):
+    for v in validators:
+        with open(f"shim-{v}", "r+b") as file:
+            file.write(struct.pack("q", ms))
+
+
 def clocks():
     """P21, P27 and P46, with the clocks that first broke them, and then with a quorum's fast at a start."""
-    subprocess.run(["cc", "-shared", "-fPIC", "-o", "shim.so", HERE / "drive/shim/shim.c"], check=True)
-    chain, hour = Chain(), 3_600_000
-
-    def set_clocks(ms, *validators):
-        for v in validators:
-            with open(f"shim-{v}", "r+b") as file:
-                file.write(struct.pack("q", ms))
+    chain, hour = shim(Chain()), 3_600_000
 
     def lead_s():
         return chain.status(2)["certified_timestamp"] / 1000 - time.time()
@@ -623,9 +633,6 @@ def clocks():
         time.sleep(25)
         return run("cosign", "settle", f"signed-{number}", *north, "--timeout", 10).returncode == 0
 
-    for v in range(4):
-        Path(f"shim-{v}").write_bytes(bytes(280))
-        chain.environments[v] = os.environ | {"LD_PRELOAD": os.path.abspath("shim.so"), "CHECK_SHIM": f"shim-{v}"}
     with chain:
         chain.kill(0)
         set_clocks(hour, 0)
@@ -650,6 +657,111 @@ def clocks():
         time.sleep(5)
         hold("P21 three clocks that were fast at a start leave the time right", lead_s() < 1, lead_s(), known="A7")
         hold("P27 no draft settles late while the time stands still", not settles_late(2))
+
+
+def drafts():
+    """P26, P27 and P32: drafts of 10 s are kept for up to 45, while clocks go wrong and validators start again.
+
+    A holder posts its batch to every validator. It is late if that is 2 s after its life, as counted here from its signing.
+    """
+    chain, everyone, life_s = shim(Chain(7, test=True, config=EMULATION, checkpoint_heights=32)), range(7), 10
+    trades, holders, phase, done = [], [], ["right clocks"], threading.Event()
+    side = lambda venue, number: ["--key", f"w{venue}/venue.key", "--journal", f"journal-{venue}-{number}", "--id", number]
+
+    def post(batch):
+        for v in everyone:
+            with suppress(OSError, http.client.HTTPException):
+                link = http.client.HTTPConnection("127.0.0.1", 7401 + 3 * v, timeout=2)
+                link.request("POST", "/v1/batches", wire.listed([wire.sized(batch)]), {"Content-Type": "application/octet-stream"})
+                counts[f"P27 posts answered with {link.getresponse().status}"] += 1
+
+    def holder(number, kept_s):
+        draft, signed, began = f"draft-{number}", f"signed-{number}", phase[0]
+        answer = ask("cosign", "draft", "trade", "--cosigner", f"1:{number}", "--out", draft, *side(0, number))
+        if not code(answer):
+            digest = must("cosign", "review", draft, "--venue", 1)["digest"]
+            answer = ask("cosign", "sign", draft, "--agree", digest, "--out", signed, *side(1, number))
+        if code(answer):
+            return counts.update([f"P27 drafts refused with {code(answer)}"])
+        batch, at = Draft.verify(chain.genesis, Path(signed).read_bytes()).batch, time.monotonic()
+        done.wait(kept_s)
+        trades.append(dict(number=number, digest=batch.digest.hex(), signed_in=began, sent_in=phase[0], kept_s=time.monotonic() - at))
+        for _ in range(8):
+            post(batch.encoded)
+            done.wait(2)
+
+    def begin(number):
+        holders.append(pool.submit(holder, number, rng.choice([0, rng.uniform(8, 16), rng.uniform(12, 45)])))
+
+    def moves():
+        """Waits for the time to move by 12 s, which is long enough for new drafts to commit."""
+        def now_ms():
+            return json.loads(chain.get(0, "/v1/status") or "{}").get("certified_timestamp") or 0
+
+        start = until(now_ms)
+        hold("P31 the time moves again", until(lambda: now_ms() > start + 3000), phase)
+        start = until(now_ms)
+        phase[0] = "after " + phase[0]
+        until(lambda: now_ms() > start + 12_000)
+
+    def stands(name, ms):
+        phase[0] = name
+        set_clocks(ms, *everyone)
+
+    Path("trade").write_text(json.dumps(pay(6, 0, 1)))
+    with chain, ThreadPoolExecutor(200) as pool:
+        chain.repeat(begin, 0.3)
+        phase[0] = "two wrong clocks"
+        for _ in range(10):
+            for v in (wrong := rng.sample(everyone, 2)):
+                set_clocks(rng.choice([-1, 1]) * rng.choice([3000, 30_000, 3_600_000, 31_536_000_000]), v)
+            chain.kill(wrong[0])
+            chain.start(wrong[0])
+            time.sleep(3)
+            set_clocks(0, *wrong)
+        moves()
+        stands("all 6 s back", -6000)
+        moves()
+        stands("all 30 s back", -36_000)
+        moves()
+        stands("all 30 s back, a restart and a lost disk", -66_000)
+        height = chain.status(0)["certified_height"]
+        until(lambda: chain.status(0)["certified_height"] > height + 80)  # With under 40, it is the open bug A7.
+        chain.kill(*everyone)
+        shutil.rmtree("v6/data")
+        os.mkdir("v6/data")
+        chain.start(*everyone)
+        moves()
+        stands("all 66 s on", 0)
+        time.sleep(35)  # The chain waits for 30 s before it believes them.
+        moves()
+        chain.rest()
+        time.sleep(5)
+        done.set()
+        for one in holders:
+            one.result()
+        for trade in trades:
+            for venue in (0, 1):
+                ask("cosign", "withdraw", *side(venue, trade["number"]))
+        records = [Record.verify(chain.genesis, frame, lazily=True) for frame in chain.log()]
+        logged = Counter(batch.digest.hex() for record in records for batch, _ in record.committed)
+        for trade in trades:
+            trade["commits"] = logged[trade["digest"]]
+            answers = [ask("cosign", "settle", *side(venue, trade["number"])).get("answer") for venue in (0, 1)]
+            hold("P26 both signers are told what the log has", answers == ["committed" if trade["commits"] else "superseded"] * 2, (answers, trade))
+            if trade["kept_s"] > life_s + 2:
+                hold(f"P27 a late draft never commits: signed in {trade['signed_in']}", not trade["commits"], trade)
+        Path("record.jsonl").write_text("".join(json.dumps(trade) + "\n" for trade in trades))
+        paid = [trade for trade in trades if trade["commits"]]
+        hold("P26 each trade is paid once", int((read := must("account", 0))["account"]["balance"]) == 10**6 + len(paid), (len(paid), read))
+        for name in {trade["signed_in"] for trade in trades}:
+            prompt = [trade["commits"] for trade in trades if trade["signed_in"] == name and trade["kept_s"] < 1]
+            print(f"{name}: {sum(prompt)} of {len(prompt)} drafts that were sent at once committed")
+            if name.startswith(("after", "two")):
+                hold("P32 new drafts commit while the time moves", 2 * sum(prompt) > len(prompt), name)
+        print(f"{len(paid)} of {len(trades)} committed. The longest kept of those: {max(trade['kept_s'] for trade in paid):.1f} s")
+        chain.healthy(*everyone)
+        hold("P8 the log passes the audit", not code(answer := ask("audit", "--validator", 0)), answer)
 
 
 def backups():
