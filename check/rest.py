@@ -690,6 +690,9 @@ def drafts():
             post(batch.encoded)
             done.wait(2)
 
+    def end(trade):
+        return [ask("cosign", "withdraw", *side(venue, trade["number"])).get("answer") for venue in (0, 1)]
+
     def begin(number):
         holders.append(pool.submit(holder, number, rng.choice([0, rng.uniform(8, 16), rng.uniform(12, 45)])))
 
@@ -740,15 +743,13 @@ def drafts():
         done.set()
         for one in holders:
             one.result()
-        for trade in trades:
-            for venue in (0, 1):
-                ask("cosign", "withdraw", *side(venue, trade["number"]))
+        with ThreadPoolExecutor(32) as clerks:
+            answers = list(clerks.map(end, trades))
         records = [Record.verify(chain.genesis, frame, lazily=True) for frame in chain.log()]
         logged = Counter(batch.digest.hex() for record in records for batch, _ in record.committed)
-        for trade in trades:
+        for trade, told in zip(trades, answers):
             trade["commits"] = logged[trade["digest"]]
-            answers = [ask("cosign", "settle", *side(venue, trade["number"])).get("answer") for venue in (0, 1)]
-            hold("P26 both signers are told what the log has", answers == ["committed" if trade["commits"] else "superseded"] * 2, (answers, trade))
+            hold("P26 both signers are told what the log has", told == ["committed" if trade["commits"] else "superseded"] * 2, (told, trade))
             if trade["kept_s"] > life_s + 2:
                 hold(f"P27 a late draft never commits: signed in {trade['signed_in']}", not trade["commits"], trade)
         Path("record.jsonl").write_text("".join(json.dumps(trade) + "\n" for trade in trades))
