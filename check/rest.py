@@ -728,8 +728,9 @@ def drafts():
         stands("all 30 s back", -36_000)
         moves()
         stands("all 30 s back, a restart and a lost disk", -66_000)
-        height = chain.status(0)["certified_height"]
-        until(lambda: chain.status(0)["certified_height"] > height + 80)  # With under 40, it is the open bug A7.
+        # So late that no monotonic clock can tell how old a draft is. With under 40 heights, it would be the open bug A7.
+        height, late = chain.status(0)["certified_height"], time.time() + 26
+        until(lambda: chain.status(0)["certified_height"] > height + 60 and time.time() > late)
         chain.kill(*everyone)
         shutil.rmtree("v6/data")
         os.mkdir("v6/data")
