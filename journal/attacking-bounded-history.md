@@ -129,9 +129,15 @@ tidewater-lab measure NAME --validators 100 --scaled --rate 200 --seconds 9 --fa
 
 The worst is `brim-twins`, which can strike once for each conviction. `trickle` spends the same convictions slowly, and so has the worst median.
 
+### Babble's long round
+An independent check traced it at `dfe03fc`, with `--fault-at-s 3 --trace`. It comes once, when all 33 liars convict themselves together.
+One honest validator had the proofs before it signed, and so could not cite the honest vertices that had just cited liars. A quorum needed it. It echoed those vertices, the others joined in when they
+were 340 ms late, and then came the vouches and its own vertex: three trips across the world. That is [rule 3](../docs/protocol.md) at work.
+
+On seeds 0 to 3 the longest round took 565 to 971 ms, and the longest cycle 1.9 s. With the same validators only dark, the longest round took 278 to 456.
+
 ## Left open
 - No liar here was run at 150 validators, or on real processes.
 - The cargo is fetched many times over. Under `bare-quorum-twins` it is about 2.6 MB, which 33 validators lack, and 1,675 MB were sent. The argument for the bound assumes
   that answers seldom overlap.
-- `babble` makes one round last a second at 100 validators. We have not looked into why.
 - The simulator prices a message by its bytes, so it does not show what `babble` costs in lookups.

@@ -65,6 +65,13 @@ We weighed these without building the rivals. With the last, no row but the curs
 of crash safety, and why readers need no transaction. The rows do not depend on where commits fall, so the test is exact: books
 that were killed 40 times, in a PostgreSQL that was crashed as well, must equal row for row books that were never interrupted.
 
+### Bringing 20 million balances forward
+An independent check ran `scripts/measure_index.sh 1140 run '--books run/all.db'` once, at `dfe03fc`: 45.6 million transactions at 40,000 a second, on a machine whose cores were all busy.
+After 16.5 minutes the indexer wrote 19.8 million balances, and entered no height for about 7 s. It was 6.5 s behind, and had caught up by its next report, 10 s later. No other report was over 0.7 s behind.
+
+`books statement --to now` went on answering, with `"current": false`. The balances came to each asset's supply, and 2,000 drawn at random each equalled the opening balance and the entries since.
+The indexer held 400 MB. PostgreSQL was not tried at that size.
+
 ## What we got wrong
 - The query that the documents first suggested, `period IN (SELECT ...)`, is a look-up a period in SQLite, but PostgreSQL read the whole
   table for it: 0.96 s.
@@ -73,6 +80,5 @@ that were killed 40 times, in a PostgreSQL that was crashed as well, must equal 
   waits for a lock that lasts as long as the old session. This came from reasoning, not from a failure.
 
 ## What is left
-- Bringing 20 million balances forward stops the indexer for a while, every 16 minutes at full load. No run has been long enough to show it at that size.
 - Books cannot begin in mid-chain or shed old periods, though `brought_forward` is all that either would need.
 - A reference is looked for in every period.

@@ -65,6 +65,9 @@ The last row was a wrong guess of ours: that copies were what kept the machine f
 Three of six full runs of `standard` had a stall of 706 to 740 ms, which set their p99. We first put that down to the
 host's other tenants, and then it came on a quiet one. Those runs had no logs. The next step is to catch it with them.
 
+It has not been caught. [Nine later runs](what-the-fixes-cost.md) of the mended code had a p99 of 824 to 913 ms, where each run with a stall had over 1,300. Of nine runs of `34ef07c` between them, three had
+such a p99, and each was the first run of its series. That points to a cold machine, and does not prove it. On 158 machines the worst p99 was 781.
+
 Where the two leaders are matters more than any of this. In a rough model of `world`, a leader in São Paulo costs
 120 ms, one in Stockholm 50, and one in Mumbai 20. At 150 the first two are in Virginia and Mumbai. A leader's
 score includes the votes that it is owed, so the review at round 64 is likely to keep one that is badly placed.

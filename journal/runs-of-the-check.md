@@ -1,4 +1,4 @@
-# The independent check's runs, from `cb647f6` to `97d446f`
+# The independent check's runs, since `cb647f6`
 
 [The results](../docs/checks.md) are in the documents, with the runs at 150 validators. No run is left out. These shared a machine of 32 cores with other work, at load averages of up to 280.
 Those at `cb647f6` had the programs of the dev profile, and the rest release programs. At 4 to 31 validators, 63 records were judged, with 7.1 million transactions.
