@@ -1,10 +1,11 @@
 //! A venue's commands, against real validator processes.
 
-use std::fs;
 use std::io::{Read, Write};
-use std::net::TcpStream;
+use std::net::{Shutdown, SocketAddr, TcpListener, TcpStream};
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
+use std::time::{Duration, Instant};
+use std::{fs, thread};
 
 use serde_json::{Value, json};
 use tempfile::TempDir;
@@ -179,11 +180,54 @@ async fn the_timeout_holds_for_an_id_of_which_the_journal_has_only_some_receipts
     let mut waiting = submit.stdout(Stdio::null()).spawn().unwrap();
     for _ in 0..600 {
         if waiting.try_wait().unwrap().is_none() {
-            tokio::time::sleep(std::time::Duration::from_millis(100)).await;
+            tokio::time::sleep(Duration::from_millis(100)).await;
         }
     }
     waiting.kill().unwrap();
     assert_eq!(waiting.wait().unwrap().code(), Some(1), "it waited for ever");
+}
+
+/// Near liars can make each lookup as slow as this link does, and every run begins with the first.
+#[tokio::test]
+async fn a_withdrawal_that_is_still_fetching_receipts_outlasts_its_timeout() {
+    let desk = Desk::open().await;
+    desk.write("cycle.jsonl", &"{\"noop\": {}}\n".repeat(60 * 1024));
+    desk.submit("1");
+    let mut genesis = fs::read_to_string(desk.path("genesis.toml")).unwrap();
+    for validator in &desk.network.testnet.chain().genesis().validators {
+        let slow = delayed(validator.api.trim_start_matches("http://"), Duration::from_millis(250));
+        genesis = genesis.replace(&format!("{:?}", validator.api), &format!("\"http://{slow}\""));
+    }
+    desk.write("slow.toml", &genesis);
+
+    let (started, flags) = (Instant::now(), "--genesis slow.toml --id 1 --timeout 12 --json");
+    let (_, text) = desk.run(&format!("withdraw --key venues/venue-0.key --journal new {flags}"));
+    let report: Value = text.lines().next().unwrap().parse().unwrap();
+    assert_eq!(report["paid"].as_array().map(Vec::len), Some(60), "{}", report["error"]);
+    assert!(started.elapsed() > Duration::from_secs(12));
+}
+
+/// An address that passes requests on to `api` after a `delay`.
+fn delayed(api: &str, delay: Duration) -> SocketAddr {
+    let (api, listener) = (api.to_owned(), TcpListener::bind("127.0.0.1:0").unwrap());
+    let address = listener.local_addr().unwrap();
+    let pass = |mut from: TcpStream, mut to: TcpStream, delay| {
+        let mut bytes = vec![0; 1 << 16];
+        while let Ok(length @ 1..) = from.read(&mut bytes) {
+            thread::sleep(delay);
+            _ = to.write_all(&bytes[..length]);
+        }
+        _ = to.shutdown(Shutdown::Both);
+    };
+    thread::spawn(move || {
+        for near in listener.incoming().flatten() {
+            let far = TcpStream::connect(&api).unwrap();
+            let (from, to) = (far.try_clone().unwrap(), near.try_clone().unwrap());
+            thread::spawn(move || pass(from, to, Duration::ZERO));
+            thread::spawn(move || pass(near, far, delay));
+        }
+    });
+    address
 }
 
 #[tokio::test]

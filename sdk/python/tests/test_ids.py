@@ -540,3 +540,34 @@ async def test_a_reader_that_keeps_cancelling_its_wait_still_leaves_a_silent_lia
             reading.cancel()
             await asyncio.wait([reading])
     assert asked[0] != asked[1]
+
+
+async def test_the_log_is_read_from_the_only_archive_among_150_beside_49_liars_that_stall(
+    network: Network, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    """The nearest has pruned it. Liars that are waited for at the same time cost one wait."""
+    genesis, waits_s, waiting = network.genesis, list[float](), set[int]()
+    genesis.apis, genesis.validators = genesis.apis[:1] * 150, genesis.validators[:1] * 150
+    monkeypatch.setattr("tidewater.validators.pause_s", lambda _faults: 0)
+
+    async def page(height: int, _limit: int, validator: int, time_limit_s: float) -> list[object]:
+        if validator == 149:
+            return [SimpleNamespace(header=SimpleNamespace(height=height))]
+        if not 1 <= validator <= 49:
+            raise RefusedError(404, '{"code":"not_held"}')
+        waits_s[-1] += 0 if waiting else time_limit_s
+        waiting.add(validator)
+        try:
+            await asyncio.sleep(0.01)
+        finally:
+            waiting.remove(validator)
+        raise TimeoutError
+
+    async with Client(genesis) as client:
+        monkeypatch.setattr(client, "_page", page)
+        order = SimpleNamespace(validators=list(range(150)), usable=150)
+        monkeypatch.setattr(client._validators, "order", lambda: order)
+        for _ in range(10):
+            waits_s.append(0)
+            assert len([one async for one in client.log(until=1)]) == 1
+    assert max(waits_s) < 60

@@ -2,9 +2,11 @@
 
 import asyncio
 import json
+import sys
 from collections.abc import Callable
 from dataclasses import replace
 from functools import partial
+from itertools import count
 from pathlib import Path
 from typing import Any
 
@@ -365,6 +367,34 @@ def test_false_results_are_refused_before_any_draw_is_read(monkeypatch: pytest.M
             Record.verify(genesis, reader.since(0) + wire.listed([result]), lazily=True)
         with pytest.raises(InvalidError, match=why):
             Receipt.verify(genesis, certified + result + bytes(2))
+
+
+def steps_to_refuse(verify: Callable[[bytes], object], false: bytes) -> int:
+    """How many functions are called, which unlike a time is the same on a busy machine."""
+    steps = count()
+    sys.setprofile(lambda *_: next(steps))
+    try:
+        with pytest.raises(InvalidError):
+            verify(false)
+    finally:
+        sys.setprofile(None)
+    return next(steps)
+
+
+def test_false_draws_take_few_steps_to_refuse_though_one_integer_has_most_of_their_bytes() -> None:
+    reader = wire.Reader(unhex(HEADERS["height_record"]))
+    read_certified(reader, genesis)
+    draws = wire.unsigned(10_000) + b"\1" * 29_999 + b"\x80" * 170_000 + b"\1"
+    false = reader.since(0) + bytes(37) + b"\1\3" + draws + bytes(2)
+    assert steps_to_refuse(partial(Receipt.verify, genesis), false) < 10_000
+
+
+def test_false_meters_take_few_steps_to_refuse() -> None:
+    reader = wire.Reader(unhex(RECEIPTS["account_reads"][0]["bytes"]))
+    read_certified(reader, genesis)
+    reader.unsigned(), reader.take(3 * 32 + 1 + 16 * 8), reader.take(32 * reader.unsigned())
+    false = reader.since(0) + b"\1\1\0\0\0\0\0\1\0" + wire.listed([b"\1\1"] * 100_000) + bytes(2000)
+    assert steps_to_refuse(partial(verify_account_read, 6), false) < 10_000
 
 
 def test_a_false_record_is_refused_before_much_of_it_is_read() -> None:

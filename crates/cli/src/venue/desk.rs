@@ -1,6 +1,7 @@
 //! What every command that signs for a venue has: its key, its journal, and an id for the job.
 
 use std::path::PathBuf;
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -31,7 +32,8 @@ pub struct Desk {
     /// command is run, that is settled at most once for it.
     #[arg(long, allow_hyphen_values = true)]
     id: String,
-    /// Stops waiting after this many seconds.
+    /// Stops waiting after this many seconds. They start again with each receipt, height or
+    /// account that has to be fetched, since a large cycle needs many.
     #[arg(long, value_name = "SECONDS", default_value_t = 120)]
     timeout: u64,
 }
@@ -51,6 +53,7 @@ pub struct Open {
     /// The id of the job.
     pub id: u64,
     deadline: Instant,
+    timeout: Duration,
 }
 
 impl Desk {
@@ -82,7 +85,8 @@ impl Signer<'_> {
 
     async fn open(&self, client: Client) -> Result<Open, Failure> {
         // A longer wait than this would overflow the clock.
-        let deadline = Instant::now() + Duration::from_secs(self.desk.timeout.min(u32::MAX.into()));
+        let timeout = Duration::from_secs(self.desk.timeout.min(u32::MAX.into()));
+        let deadline = Instant::now() + timeout;
         loop {
             match Venue::open(client.clone(), self.venue, self.key.clone(), &self.desk.journal) {
                 Err(Error::Journal { source: JournalError::Busy, .. })
@@ -90,7 +94,7 @@ impl Signer<'_> {
                 {
                     sleep(BUSY_PAUSE).await;
                 }
-                opened => return Ok(Open { venue: opened?, id: self.id, deadline }),
+                opened => return Ok(Open { venue: opened?, id: self.id, deadline, timeout }),
             }
         }
     }
@@ -115,7 +119,15 @@ impl Open {
     ) -> Result<T, Failure> {
         let message = "the cycle has no answer yet and may commit; run the same command again, \
                        with a longer --timeout if this recurs";
-        let in_time = timeout_at(self.deadline, work).await;
-        Ok(in_time.map_err(|_| Failure::new("unanswered", message))??)
+        let (mut work, mut deadline) = (pin!(work), self.deadline);
+        loop {
+            if let Ok(done) = timeout_at(deadline, &mut work).await {
+                return Ok(done?);
+            }
+            match self.venue.fetched_at().map(|at| Instant::from_std(at) + self.timeout) {
+                Some(later) if later > deadline => deadline = later,
+                _ => return Err(Failure::new("unanswered", message)),
+            }
+        }
     }
 }

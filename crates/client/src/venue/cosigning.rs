@@ -342,6 +342,6 @@ impl Venue {
             self.client().account_read(id).await.map(|read| (id, read.encode()))
         };
         let reads = stream::iter(named(trade.to_vec())).take(MAX_DESCRIBED).map(read);
-        reads.buffered(READS_AT_ONCE).try_collect().await
+        reads.buffered(READS_AT_ONCE).inspect_ok(|_| self.note_fetched()).try_collect().await
     }
 }

@@ -71,6 +71,7 @@ impl Venue {
         for receipt in receipts {
             if !known.contains_key(&receipt.result.batch) {
                 let record = self.client().record(receipt.certified.header.height).await?;
+                self.note_fetched();
                 let of_id = |batch: &&Batch| {
                     batch.signers().contains(self.id())
                         && (batch.digest() == receipt.result.batch

@@ -112,6 +112,7 @@ impl Venue {
             let Lookup::Committed(receipt) = lookup else {
                 unreachable!("no read goes back behind a verified height")
             };
+            self.note_fetched();
             let reached = *spent_of(&receipt, self.id()).end();
             receipts.push(receipt);
             if reached >= last {

@@ -223,12 +223,8 @@ class Client:
         ranks = count(self._pages_cancelled)
         while until is None or after < until:
             limit = PAGE_HEIGHTS if until is None else min(PAGE_HEIGHTS, until - after)
-            page = partial(self._page, after + 1, limit)
-            task = f"the log from height {after + 1}"
             try:
-                records = await self._validators.first_answer(
-                    task, page, first_rank=next(ranks), may_be_large=True
-                )
+                records = await self._find_page(after + 1, limit, next(ranks))
             except asyncio.CancelledError:
                 # Or a caller with a short timeout would begin with the same silent validator every time.
                 self._pages_cancelled += 1
@@ -237,6 +233,22 @@ class Client:
                 self._saw(record.header)
                 after = record.header.height
                 yield record
+
+    async def _find_page(self, first_height: int, limit: int, first_rank: int) -> list[Record]:
+        page, task = partial(self._page, first_height, limit), f"the log from height {first_height}"
+
+        async def ask(validator: int, time_limit_s: float) -> list[Record]:
+            try:
+                return await page(validator, time_limit_s)
+            except RefusedError as refusal:
+                if not refusal.says_pruned:
+                    raise
+            # Perhaps only one archive has it. Asked in turn, a few liars would use up the patience first.
+            if records := await self._validators.held_answer(task, page, may_be_large=True):
+                return records
+            raise UnansweredError(f"most validators say that they lack {task}, and no other sent it in time")
+
+        return await self._validators.first_answer(task, ask, first_rank=first_rank, may_be_large=True)
 
     async def statement(
         self, venue: int, *, after: int = 0, until: int | None = None

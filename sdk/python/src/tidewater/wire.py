@@ -9,7 +9,7 @@ from .errors import InvalidError, require
 
 T = TypeVar("T")
 
-_LAST_BYTES = bytes(range(0x80))  # Each of these ends an integer.
+_ENDS = b"\1" * 0x80 + b"\0" * 0x80  # Whether each byte ends an integer.
 
 
 def digest(name: str, data: bytes) -> bytes:
@@ -93,11 +93,11 @@ class Reader:
         raise InvalidError("an integer is too long")
 
     def skip_unsigned(self, count: int, most_bytes: int) -> None:
-        """Passes many integers in few steps, and checks none."""
-        end = self.offset + most_bytes
-        while count:
-            require(self.offset + count <= end, "an integer is too long")
-            count = len(self.take(count).translate(None, _LAST_BYTES))
+        """Passes many integers in the same few steps whatever their bytes, and checks none."""
+        if count:
+            ends = self._data[self.offset : self.offset + most_bytes].translate(_ENDS)
+            require(count <= ends.count(1), "an integer is too long")
+            self.offset += ends.replace(b"\1", b"\0", count - 1).index(1) + 1
 
     def signed(self) -> int:
         value = self.unsigned()
