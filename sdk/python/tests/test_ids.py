@@ -5,6 +5,7 @@ import threading
 import time
 from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
+from functools import partial
 from pathlib import Path
 from statistics import median
 from types import SimpleNamespace
@@ -565,9 +566,30 @@ async def test_the_log_is_read_from_the_only_archive_among_150_beside_49_liars_t
 
     async with Client(genesis) as client:
         monkeypatch.setattr(client, "_page", page)
-        order = SimpleNamespace(validators=list(range(150)), usable=150)
-        monkeypatch.setattr(client._validators, "order", lambda: order)
+        order = partial(SimpleNamespace, usable=150)
+        monkeypatch.setattr(client._validators, "order", lambda: order(validators=list(range(150))))
         for _ in range(10):
             waits_s.append(0)
             assert len([one async for one in client.log(until=1)]) == 1
     assert max(waits_s) < 60
+
+
+async def test_a_near_liar_does_not_get_every_search_for_a_pruned_page(
+    network: Network, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    """It would serve one height each time. By lot it loses half of them, and so one of 40 at least."""
+    served_by = set[int]()
+
+    async def page(height: int, _limit: int, validator: int, _time_limit_s: float) -> list[object]:
+        if validator in (0, 2):
+            raise RefusedError(404, '{"code":"not_held"}')
+        served_by.add(validator)
+        return [SimpleNamespace(header=SimpleNamespace(height=height))]
+
+    async with Client(network.genesis) as client:
+        monkeypatch.setattr(client, "_page", page)
+        order = partial(SimpleNamespace, usable=4)
+        monkeypatch.setattr(client._validators, "order", lambda: order(validators=[1, 0, 2, 3]))
+        for _ in range(40):
+            await client._find_page(1, 1, first_rank=1)
+    assert served_by == {1, 3}

@@ -244,7 +244,8 @@ class Client:
                 if not refusal.says_pruned:
                     raise
             # Perhaps only one archive has it. Asked in turn, a few liars would use up the patience first.
-            if records := await self._validators.held_answer(task, page, may_be_large=True):
+            # And asked by distance, a near liar could answer every search with one height.
+            if records := await self._validators.held_answer(task, page, may_be_large=True, by_lot=True):
                 return records
             raise UnansweredError(f"most validators say that they lack {task}, and no other sent it in time")
 
