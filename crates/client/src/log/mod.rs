@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use rand::seq::SliceRandom;
 use tidewater_types::{Header, Height, HeightRecord, Position, ValidatorId, ValidatorSet};
+use tokio::task::JoinHandle;
 use tokio::time::{Instant, sleep, timeout_at};
 
 use self::rotation::Rotation;
@@ -54,6 +55,8 @@ pub struct Log {
 struct Search {
     /// Who is being waited for, and since when.
     awaited: Option<(ValidatorId, Instant)>,
+    /// The request to it, until its response begins. A caller may not wait for even one round trip.
+    request: Option<JoinHandle<Result<Heights, Fault>>>,
     tried: ValidatorSet,
     denials: Denials,
     /// How often the time for the height has doubled. It may be large, and the link narrow.
@@ -90,10 +93,10 @@ impl Log {
                 sleep(PAUSE).await;
                 continue;
             };
-            // The timers for the response and for the height start again if the future is dropped.
+            // The timer for the height starts again if the future is dropped.
             let deadline = asked_at + (FOLLOW_FOR + GRACE) * (1 + (1 << self.search.doublings));
             let answer = timeout_at(deadline, self.next_from(id)).await;
-            self.search.awaited = None;
+            (self.search.awaited, self.search.request) = (None, None);
             match answer.unwrap_or(Err(Fault::TimedOut)) {
                 Ok(Some(record)) => {
                     self.rotation.served(id, asked_at.elapsed(), record.header().timestamp, now());
@@ -134,7 +137,12 @@ impl Log {
     async fn next_from(&mut self, id: ValidatorId) -> Result<Option<HeightRecord>, Fault> {
         let (_, heights) = match &mut self.source {
             Some(source) => source,
-            none => none.insert((id, self.client.validator(id).log(self.next, FOLLOW_FOR).await?)),
+            none => {
+                let (remote, start) = (self.client.validator(id), self.next);
+                let request = || tokio::spawn(async move { remote.log(start, FOLLOW_FOR).await });
+                let begun = self.search.request.get_or_insert_with(request).await;
+                none.insert((id, begun.unwrap_or(Err(Fault::TimedOut))?))
+            }
         };
         heights.next_patiently(self.search.doublings).await
     }

@@ -460,6 +460,17 @@ async fn a_reader_that_keeps_dropping_its_wait_still_leaves_a_silent_liar() {
     timeout(PATIENCE, read).await.expect("the log never got past the liar");
 }
 
+/// As one does that has `Log::next` in a `select!` beside something busy.
+#[tokio::test]
+async fn a_reader_that_drops_its_wait_within_each_round_trip_still_gets_the_log() {
+    let network = Network::start().await;
+    let delays = [100; 4].map(Duration::from_millis).into();
+    let client = network.client_with(Options { delays, ..Options::default() }).await;
+    let mut log = client.log(LogStart::Height(Height(1)));
+    let read = async { while timeout(Duration::from_millis(20), log.next()).await.is_err() {} };
+    timeout(PATIENCE, read).await.expect("each request was dropped before its response");
+}
+
 /// The liar has 14, 21 and 35 s.
 #[tokio::test]
 async fn a_reader_that_keeps_dropping_its_wait_is_still_told_that_a_height_is_pruned() {
