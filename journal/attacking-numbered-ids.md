@@ -218,3 +218,31 @@ A sixth person attacked the fifth's mends, and played the false results that the
 
 **Seen and left.** In Python's `log` each liar that stalls doubles the time for the next, so five in a row use up the patience. By arithmetic that is one in a hundred of the pages that begin with one of 49 liars.
 The reader must then go on from its cursor. **Not tried:** the command and the Rust library among 150, and liars in consensus.
+
+## A seventh check
+
+A seventh person attacked the sixth's mends and [those of the log's readers](bug-one-liar-holds-a-reader-for-ever.md), and judged the three delays that the sixth had left.
+**No way was found to pay an id twice, or to get a false answer.** But a venue could be stuck in four ways.
+
+| Kind | Fault |
+| --- | --- |
+| Stuck | [False meters used up Python's patience, and false draws got round their fix](bug-false-meters-hold-up-python.md) |
+| Stuck | [The command's withdrawal of a large cycle timed out at every try](bug-a-large-id-meets-the-timeout.md) |
+| Stuck | [Python's log did not find the only archive](bug-python-misses-the-only-archive.md), beside liars |
+| Stuck | [A Rust reader that dropped its wait within each round trip never got the log](bug-a-busy-reader-never-gets-the-log.md) |
+
+**Played,** on four real validators, alone or behind 150 addresses of which the 49 nearest lie. The scripts were not kept, and nobody else has attacked these four mends.
+
+| Attack | Result |
+| --- | --- |
+| Python drafts a net of 32 accounts while the 49 stall every search of history, or send false meters. Another venue signs it, both conclude, and it is drafted again. | Each of four drafts had 9.8 s left and all its proofs, and committed. |
+| The command drafts a net of 200 accounts beside a near liar of four that stalls, or sends false meters | 15 and 6 s, and the draft's life began after that. |
+| That liar sends the command false draws, or stalls its `statement`, also with one archive | True answers in 1 and 8 s. |
+| Python cancels `log` every second for 150 s, while the 49 stall | It got past them in about a minute, and then kept up, with no gap or repeat. |
+| After the mend, six Rust readers drop their waits at random for 150 s, and two also stay away for long. The near liar changes among nine manners. | No gap, repeat or error. The four that did not stay away kept up, and waited 14 s at most. |
+
+**No broken promise.** Five liars in a row still use up the patience of Python's `log`, by arithmetic in one page of a hundred that begin with a liar. The package says that a call then raises `UnansweredError`,
+and no wait is promised. The next try draws its validators afresh, so a reader that goes on from its cursor is not stuck. Twelve of twelve tries succeeded.
+
+**Seen and left.** By reading, a Python caller that cancels any other read within 2 s meets the same near liar at each try. Nothing promises otherwise: `patience_s` is the way to bound a call.
+**Not tried:** the command and the Rust library among 150, and liars in consensus.

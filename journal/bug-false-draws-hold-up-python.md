@@ -20,6 +20,7 @@ Python made an object of every draw before it compared the results with the head
 Results are first skimmed, which passes over their draws in a few steps and stops at more outcomes than the header has transactions. Only results that match the header are then read.
 
 The repeat above now takes 2 to 5 s, and the `withdraw` 1.5 s. By arithmetic a liar can still cost about 2 s for a full height. That was not run.
+A later check [got round the skimming](bug-false-meters-hold-up-python.md), which is mended too.
 
 ## The test
 
