@@ -14,8 +14,9 @@ The nth run of [the script](../check/all.sh) has the first seed plus n.
 | `ef0bdb5` | 11400 | 27 | `lost-disks-4` stalled. `stall` never met `quota_exceeded`, so it now has a lower quota. |
 | `96ec005` | 11700 | All 28, twelve at a time, in 8.5 minutes | `pests` passed its bound on memory. |
 | `97d446f` | 11900 | 11: `every-fault`, `power`, `full-disk`, `wipes`, `halts`, `lost-disks-7`, `lost-in-plot-10`, `once`, `trade`, `surface`, `operators` | `lost-disks-7` stalled, and was ended before it was judged. |
-| `da41b2d` | 13100 | All 29, ten at a time, in 12 minutes. `drafts` is new. | `pests` [passed its bound on memory](bug-D6-overload-memory.md#what-is-left). |
+| `da41b2d` | 13100 | All 29, ten at a time, in 12 minutes. `drafts` is new. | `pests` passed its bound on memory, with 170 MB. That is [since mended](bug-the-heap-keeps-every-peak.md). |
 | `eea1be7` | 13200 | 9: `every-fault`, `power`, `wipes`, `halts`, `lost-among-twins`, `once`, `trade`, `defences`, `drafts` | None |
+| `17ffe3b` | 13300 | 5: `pests`, `clocks`, `trade`, `operators`, `drafts` | None |
 
 Every stall came in the storm in which the liars flood. Their own validators had stopped signing, and one more had lost its disk: that is [B6](bug-B6-lost-parcel-halts.md).
 Such a run never reaches its twins, so `lost-among-twins` was added. In `halts`, four of the nine plots told no lie where that was looked at, probably because earlier ones had silenced the liars.
@@ -39,6 +40,7 @@ Every run of `operators` shows the open bugs [A3](bug-A3-old-backup-forks.md) an
 | `drafts` as it is now, seeds 13002 with those validators, and 13003 with true ones | `da41b2d` | The first failed, as it should: 43 late drafts committed. The second passed. |
 | `pests`, seed 13126: twice with seven threads, and once with one | `da41b2d` | 153, 136 and 128 MB |
 | The same with seven, three times each with and without giving memory back | `eea1be7` | 92 to 101 MB, and 124 to 137 |
+| The same, three times, with the mended heap | `17ffe3b` | 126 to 136 MB |
 | `standard` at 40 on two busy cores for 200 s, giving memory back | `eea1be7` | 208 MB. It caught up with its load, so it was no long overload. |
 
 - `receipts` looked for the wrong words in what `verify` prints.
@@ -46,8 +48,8 @@ Every run of `operators` shows the open bugs [A3](bug-A3-old-backup-forks.md) an
 - `unread` refused so few blocks that two disks of four counted as damaged, and the chain waited, as documented. It now refuses more than 16.
 
 `clocks` and `trade` had not tried P27 together: the first has co-signed batches that nobody keeps, and the second has right clocks. In `drafts`, holders keep drafts of 10 s for up to 45, at seven validators.
-Two clocks at a time are wrong, then all are set back three times, once with a restart and a lost disk, and then all leap on. In three runs 998 drafts were sent over 2 s late, and none committed.
-The longest that one was kept and did commit was 10.5 s, which is within the validators' 2 s of grace. It has no liars.
+Two clocks at a time are wrong, then all are set back three times, once with a restart and a lost disk, and then all leap on. In four runs 1,305 drafts were sent over 2 s late, and none committed.
+The longest that one was kept and did commit was 10.6 s, which is within the validators' 2 s of grace. It has no liars.
 
 `combined` ran as `go run . run -dir DIR -seed SEED -rate RATE` with [the flags that it had before](checks-of-the-first-fixes.md#at-150-validators).
 The silent leaders are the lab's `standard` for 110 s, with `silent-anchor` from 12 s on at the 49 validators that `-liars-lead` would pick.

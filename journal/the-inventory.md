@@ -50,7 +50,7 @@ A review of `34ef07c` listed every fault that the documents and this journal the
 | H21 | One liar keeps a reader with a slow clock a minute behind | [No bug](bug-H21-reader-with-a-slow-clock.md): the lag is at most its clock's error and 3 s |
 | H22 | Books of every venue pause every 16 minutes at full load | No bug. [At that size](books-that-only-grow.md#bringing-20-million-balances-forward) SQLite's paused for about 7 s and caught up, and meanwhile answers said that they were not current. |
 | H23 | Each start scrubs from the oldest segment | [Mended](bug-scrubbing-starts-again.md) |
-| H24 | A test failed once, another hung once, and `babble` and `standard` have short stalls | The first is [mended](bug-E5-tests-that-fail-by-chance.md), by its likeliest cause. The second went with the journal's recovery, which [no longer exists](bug-A1-paid-twice.md). `babble`'s is no bug, but [one use of the slow path](attacking-bounded-history.md#babbles-long-round). `standard`'s [has not been seen in today's code](one-machine.md#left), and its cause was never found. |
+| H24 | A test failed once, another hung once, and `babble` and `standard` have short stalls | The first is [mended](bug-E5-tests-that-fail-by-chance.md), by its likeliest cause. The second's inferred cause was a journal's recovery, which [no longer exists](bug-A1-paid-twice.md). `babble`'s is no bug, but [one use of the slow path](attacking-bounded-history.md#babbles-long-round). `standard`'s [has not been seen in today's code](one-machine.md#left), and its cause was never found. |
 | H25 | Five harmful mutants pass every test | No bug in the code. [Four now fail a test](tests-that-notice.md#cargo-mutants), and the fifth's rule is gone. Blind mutation has not been run again. |
 
 ## Security
