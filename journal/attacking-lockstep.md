@@ -1,7 +1,7 @@
 # Attacking lockstep and catching up
 
 Someone with no part in [lockstep](bug-B4-halt-after-an-absence.md) or in [the new catching up](bug-B8-catching-up.md) tried for 35 minutes to halt the heights with `f` liars. They read the code against
-[the argument](../docs/protocol.md#why-it-is-live) first, and then wrote liars for what looked weak. **They succeeded,** and so did [the next](#a-second-attempt). So someone new should try again.
+[the argument](../docs/protocol.md#why-it-is-live) first, and then wrote liars for what looked weak. **They succeeded,** and so did [the next](#a-second-attempt). [The fourth](#a-fourth-attempt) did not, but could keep batches from being ordered.
 
 ## What broke
 | Hole | Shown at | Caused by |
@@ -119,3 +119,35 @@ Nothing was run at 150, or on real processes.
   That peer's next height frees the stock, but not the budgets of the two, so it may slow their fetching. And an answer about whole rounds has the newest vertices of authors that are not yet convicted, which works once in a conviction.
 - *A false or late answer* marks only the peer that gave it, and a download is hopeless only when the honest have failed it too.
 - *Subscriptions.* Liars can take `f` turns in a row, which is 20 s in each minute at 150. Fetching goes on without them, and earlier subscriptions stay.
+
+## A fourth attempt
+A fourth person had an hour, in which they also mended what they found. **They did not halt the heights.** But they kept batches from being ordered while the heights went on, and a returning validator from serving reads.
+
+| Hole | Shown at | What was false |
+| --- | --- | --- |
+| [Liars keep a batch from ever being ordered](bug-shunning-keeps-a-batch-out.md) | 64 validators. It takes `n = 3f + 1`. | Step 7: that those who acknowledge a parcel can be cited |
+| [Liars keep one that has come back from ever serving reads](bug-shunned-serves-no-reads.md) | 64 | That an honest validator is cited in the end |
+| [Liars and a hostile venue keep an honest carrier in debt](bug-liars-indebt-a-carrier.md) | 16 and 64 | Step 7: that every honest validator acknowledges an honest carrier's parcel |
+
+All three are mended, and **nobody else has attacked those fixes.** The liars were scripts beside real validators in memory, and the simulator has none that does these things. Nothing was run at 150, or on real processes.
+
+**What held when it was run,** once each.
+
+| Attack | Validators | Result |
+| --- | --- | --- |
+| The simulator before those fixes and the endorsements: 55 seeds from 991000, and from 990000 24 of the rigour `cargo` and 38 of `stalls` | 64 to 67 | No violation |
+| The simulator after them: 1,369, 489 and 993 seeds of the same three, from 992000 | 4 to 13 | No violation. Seed 992464 of `stalls`, at 8 validators, took 99.7% of a bound. |
+| The first and the third hole together, after both fixes | 64 | The batch was ordered after 16 rounds. With the victims 200 ms further away it took 23, or **47 and one lapse** if they were also the carrier's creditors. |
+| The hostile venue keeps the debtor's window full of waste that the liars do not acknowledge | 16, 64 | No batch waited over 2.1 s |
+| Chains of twins, 64 rounds long, are delivered to one honest validator alone. The other holders then start again, in one run after the victims had been cut off from them. | 64 | The heights went on 6 s after the absent validator was back |
+
+**By reading only.**
+- *Steps 2 to 6* were held against the pacemaker, the slow path, the commit rule and the certifier, with restarts and differing collection rounds. No gap was found.
+- *Ordered parcels.* A holder sheds one only once it has the certified height, and serves that instead.
+- *Checkpoints.* A state has one manifest and one set of pieces, so liars cannot make an honest piece look false. A verdict that comes after its download was given up costs one more download.
+- *Links.* What liars have queued takes nothing from an honest link's own room.
+- *Endorsements.* The one gap seen was [the delayed proof](bug-a-delayed-proof-fills-an-honest-stock.md), which [another attack](attacking-endorsements.md) showed and mended meanwhile.
+
+**What was left.**
+- Liars can still keep honest validators from being cited, for as long as no parcel depends on them. By reading, they could use that to clear the honest out of the backups' seats.
+- One that has gone uncited is brought in from its oldest vertex, a share in a round. If its vertices are full, that may be no faster than it signs them. This was not run.
