@@ -27,4 +27,4 @@ The 110 s are a wait and not a halt: liars can put new twins ahead only as their
 - *Twins that were sent and dropped* are left out of a peer's answers until one is whole. The asker's next request is about what it has parked, which fits one answer, so they are sent again.
 
 ## A weak check
-`goes_on_with` in the tests of `stocks` asks for four more heights. After a long stall those can all come from rounds before the attack, and the halt above first passed it. Its test therefore asks twice.
+`goes_on_with` in the tests of `stocks` asked for four more heights. After a long stall those can all come from rounds before the attack, and the halt above first passed it. It now asks twice, in every test that uses it.

@@ -165,14 +165,17 @@ impl Scene {
 }
 
 /// Links the validator that was `away`, and gives the heights some minutes to go on.
+/// It asks twice, since the first heights may all come from rounds before the attack.
 fn goes_on_with(away: u16, network: &mut Network) -> bool {
-    let stalled_at = network.height(0);
     network.link(away, true);
-    (0..300).any(|_| {
-        network.run_ms(50);
-        network.freeze_ms(1000);
-        network.overhear();
-        network.height(0) > stalled_at + 3
+    (0..2).all(|_| {
+        let stalled_at = network.height(0);
+        (0..300).any(|_| {
+            network.run_ms(50);
+            network.freeze_ms(1000);
+            network.overhear();
+            network.height(0) > stalled_at + 3
+        })
     })
 }
 
@@ -210,8 +213,6 @@ fn a_liar_whose_proof_is_delayed_cannot_fill_an_honest_stock_through_whole_round
         scene.network.say(liar, asker, Message::Proposal(first));
     }
     assert!(scene.goes_on_after_a_split());
-    // Those heights may all be from before the split.
-    assert!(goes_on_with(asker, &mut scene.network));
 }
 
 /// A vertex's own chain counts against no share. Each liar shows one of every uncollected round to `f + 1` honest validators,
