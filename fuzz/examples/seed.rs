@@ -118,6 +118,8 @@ fn messages() -> Vec<Message> {
         Message::FetchParcels(first.acks().to_vec()),
         Message::FetchedParcel(WORLD.parcels[0].clone()),
         Message::Progress { height, round },
+        Message::AskCertificate,
+        Message::Certificate(WORLD.records[0].certified.clone()),
         Message::Challenge(SALT),
         Message::Answer { challenge: SALT, forgotten: false, mine: Some(hinted), yours: None },
         request(Query::Heights { from: height, count: 2 }),

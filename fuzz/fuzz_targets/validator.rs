@@ -49,6 +49,7 @@ fn start() -> Validator {
         },
         shares: [].into(),
         trust_forgotten_peers: false,
+        wait_for_height: None,
         lift_history_bound: false,
         archive: false,
     };

@@ -59,6 +59,8 @@ pub struct NodeConfig {
     /// The override for when more than `f` validators have lost their disks at once. Read
     /// `docs/operations.md` before setting it.
     pub trust_forgotten_peers: bool,
+    /// Under that override, the height to wait for. Unless set, the highest that any peer shows to be certified.
+    pub wait_for_height: Option<u64>,
     /// Check signatures by quicker code that has had no review, so that many validators fit one
     /// machine. It is allowed on a test chain only.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
@@ -158,6 +160,7 @@ impl Default for NodeConfig {
             queue_mb: 32,
             venue_window_mb: 8,
             trust_forgotten_peers: false,
+            wait_for_height: None,
             fast_signatures: false,
             lift_history_bound: false,
             timers: Timers::default(),

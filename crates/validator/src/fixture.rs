@@ -34,6 +34,7 @@ pub(crate) fn config(size: u16) -> Config {
         archive: false,
         shares: [].into(),
         trust_forgotten_peers: false,
+        wait_for_height: None,
         lift_history_bound: false,
     }
 }

@@ -100,6 +100,7 @@ impl World<'_> {
             | Message::Proofs(_) => {}
             // These answer no request that is followed here.
             Message::AskTime | Message::Time { .. } => {}
+            Message::AskCertificate | Message::Certificate(_) => {}
             _ => self.refusals.answered((to, from)),
         }
     }

@@ -2,7 +2,7 @@
 
 use tidewater_consensus::Load;
 use tidewater_ledger::State;
-use tidewater_types::{Position, Wire};
+use tidewater_types::{Header, Position, Wire};
 
 use super::*;
 use crate::fixture::{batch, config, header, record, resume};

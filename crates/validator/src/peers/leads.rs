@@ -2,8 +2,7 @@
 //!
 //! It may have the only disk that is left, so no `f + 1` need agree with it, and it is waited for even if its link goes.
 //!
-//! Invariant: a claim that brings no progress is waited for only once, and once more after each of a peer's first two turns with a checkpoint.
-//! So a liar can delay the override and not block it.
+//! Invariant: a claim that brings no progress is waited for only once. So a liar's word can delay the override and not block it.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -25,10 +24,6 @@ pub(crate) struct Leads<T> {
 }
 
 impl<T: Ord + Copy> Leads<T> {
-    pub(crate) fn wait_afresh(&mut self, now: Duration) {
-        self.claims.values_mut().for_each(|(_, since)| *since = now);
-    }
-
     /// Whether some peer's `claim` is above `ours`, and is still waited for.
     pub(crate) fn is_awaited(
         &mut self,
@@ -40,7 +35,7 @@ impl<T: Ord + Copy> Leads<T> {
         if ours > self.ours {
             self.ours = ours;
             self.claims.retain(|_, (claimed, _)| *claimed > ours);
-            self.wait_afresh(now);
+            self.claims.values_mut().for_each(|(_, since)| *since = now);
         }
         let claims = peers.connected().iter().map(|id| (id, claim(peers.get(id))));
         for (id, claimed) in claims.filter(|(_, claimed)| *claimed > self.ours) {

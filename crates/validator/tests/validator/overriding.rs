@@ -2,10 +2,13 @@
 
 use std::collections::BTreeSet;
 use std::ops::Range;
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use tidewater_types::{AccountId, Header, Height, Posting, Round, Transaction, Wire};
+use tidewater_types::{
+    AccountId, CertifiedHeader, Header, Height, Posting, Round, Transaction, Wire,
+};
 use tidewater_validator::{Message, Query, Record, Request, Tuning};
 
 use crate::lost_disk::payment;
@@ -388,6 +391,132 @@ fn the_only_disk_is_still_waited_for_after_it_has_failed_its_first_turn() {
     }
     network.forging = false;
     assert!(reach(&mut network, last, 7..10, true));
+}
+
+#[test]
+fn the_only_disk_is_waited_for_however_many_turns_it_fails() {
+    let slow = |network: &mut Network| network.tuning.answer_within = Duration::from_secs(20);
+    let (mut network, last) = pruned(10, 1..7, slow);
+    (network.forging, network.manifests_served) = (true, 0);
+    while network.manifests_served < 3 * 6 {
+        run_beside_false_offers(&mut network, 7..10, true);
+        assert!((1..7).all(|id| network.status(id).proposals == 0));
+    }
+    network.forging = false;
+    assert!(reach(&mut network, last, 7..10, true));
+}
+
+/// Validator 3 has the only heights that are left. The others are wiped, and nothing that it serves reaches them.
+fn beside_a_disk_that_serves_nothing(configure: impl Fn(&mut Network)) -> (Network, Vec<Header>) {
+    let mut network = running();
+    (0..4).for_each(|id| network.link(id, false));
+    network.run_ms(100);
+    network.starved.extend(0..3);
+    network.start_damaged(3, |log| log.retain(|it| slot_of(it).is_none()));
+    configure(&mut network);
+    (0..3).for_each(|id| network.start_holding(id, &[]));
+    let before = headers(&network, 3);
+    (network, before)
+}
+
+fn signs_nothing_for_ms(network: &mut Network, ms: u64) -> bool {
+    network.run_ms(ms);
+    (0..3).all(|id| network.status(id).proposals == 0)
+}
+
+fn resumes_with_the_only_disk(network: &mut Network, before: &[Header]) -> bool {
+    network.starved.clear();
+    network.link(3, true);
+    resumes(network, 120) && keeps(network, before)
+}
+
+/// Nobody lies.
+#[test]
+fn the_only_disk_is_waited_for_however_long_it_is_slow_or_away() {
+    for is_linked in [true, false] {
+        let (mut network, before) = beside_a_disk_that_serves_nothing(|_| ());
+        network.run_ms(100);
+        network.link(3, is_linked);
+        assert!(signs_nothing_for_ms(&mut network, 700_000));
+        assert!(resumes_with_the_only_disk(&mut network, &before));
+    }
+}
+
+/// They start again one at a time while the only disk is away.
+#[test]
+fn a_certificate_is_passed_on_to_those_that_have_not_seen_it() {
+    let (mut network, before) = beside_a_disk_that_serves_nothing(|_| ());
+    network.run_ms(100);
+    for id in 0..3 {
+        network.link(3, false);
+        network.start_holding(id, &[]);
+        network.link(3, false);
+        assert!(signs_nothing_for_ms(&mut network, 10_000));
+    }
+    assert!(resumes_with_the_only_disk(&mut network, &before));
+}
+
+#[test]
+fn a_height_that_the_operators_name_is_waited_for_though_nobody_shows_it() {
+    let name = |network: &mut Network| network.wait_for_height = Some(Height(network.height(3)));
+    let (mut network, before) = beside_a_disk_that_serves_nothing(name);
+    network.link(3, false);
+    assert!(signs_nothing_for_ms(&mut network, 400_000));
+    assert!(resumes_with_the_only_disk(&mut network, &before));
+}
+
+/// Three wiped validators, and the certificate of a height that none of them holds.
+fn wiped_and_a_certificate(wait_for_height: Option<Height>) -> (Network, Arc<CertifiedHeader>) {
+    let certified = running().records(0).next_back().unwrap().certified.clone();
+    let mut network = Network::of(4);
+    (network.trust_forgotten_peers, network.wait_for_height) = (true, wait_for_height);
+    (0..3).for_each(|id| network.start_holding(id, &[]));
+    (network, certified)
+}
+
+#[test]
+fn a_liar_that_shows_a_height_and_holds_it_back_is_waited_for_until_the_operators_give_it_up() {
+    for wait_for_height in [None, Some(Height(0))] {
+        let (mut network, certified) = wiped_and_a_certificate(wait_for_height);
+        network.tell(3, 0..3, Message::Certificate(certified));
+        assert_eq!(resumes_among(&mut network, 400), wait_for_height.is_some());
+    }
+}
+
+fn resumes_among(network: &mut Network, seconds: u64) -> bool {
+    (0..seconds).any(|_| {
+        network.run_ms(1000);
+        network.height(0) > 20
+    })
+}
+
+#[test]
+fn a_false_certificate_is_not_waited_for() {
+    let (mut network, mut certified) = wiped_and_a_certificate(None);
+    Arc::make_mut(&mut certified).header.height = Height(99_999);
+    network.tell(3, 0..3, Message::Certificate(certified));
+    assert!(resumes_among(&mut network, 10));
+}
+
+/// The only disk links after the others' first vertices, and before their first height.
+#[test]
+fn those_that_have_begun_to_sign_stop_when_they_are_shown_a_certificate() {
+    let (mut network, certified) = wiped_and_a_certificate(None);
+    while (0..3).any(|id| network.status(id).round < Round(2)) {
+        network.run_ms(10);
+    }
+    network.tell(3, 0..3, Message::Certificate(certified));
+    network.run_ms(60_000);
+    assert_eq!(network.height(0), 0);
+}
+
+/// To the wiped this is a chain that never certified a height, beside one dead validator.
+#[test]
+#[should_panic(expected = "known issue P13")]
+fn the_override_waits_for_a_disk_of_which_nobody_has_heard() {
+    let (mut network, _) = beside_a_disk_that_serves_nothing(|_| ());
+    network.link(3, false);
+    assert!(signs_nothing_for_ms(&mut network, 10_000), "known issue P13");
 }
 
 #[test]

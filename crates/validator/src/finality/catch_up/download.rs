@@ -62,6 +62,14 @@ impl Download {
         matches!(self.stage, Stage::AwaitingManifest)
     }
 
+    /// Its verified record, while a manifest for that stands.
+    pub(super) fn record(&self) -> Option<&Arc<HeightRecord>> {
+        match &self.stage {
+            Stage::AwaitingManifest => None,
+            Stage::CheckingManifest(record, _) | Stage::Pieces { record, .. } => Some(record),
+        }
+    }
+
     /// Its record, once every piece is in.
     pub(super) fn complete(&self) -> Option<&Arc<HeightRecord>> {
         let Stage::Pieces { record, missing, .. } = &self.stage else { return None };

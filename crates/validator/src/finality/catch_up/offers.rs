@@ -8,9 +8,6 @@ use std::collections::BTreeMap;
 
 use tidewater_types::{Committee, Height, ValidatorId, ValidatorSet};
 
-/// The operators' override waits for so many turns of each peer. An honest one can fail a turn by a single late answer.
-const EARLY_TURNS: u8 = 2;
-
 /// A checkpoint, and the peers that say they hold it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) struct Offer {
@@ -23,14 +20,11 @@ pub(super) struct Offers {
     newest: BTreeMap<ValidatorId, Height>,
     /// The sponsors of downloads that came to nothing.
     tried: ValidatorSet,
-    /// How often each has been added to those. None can get ahead of a peer that keeps offering.
-    turns: Vec<u8>,
 }
 
 impl Offers {
     pub(super) fn new(committee: Committee) -> Self {
-        let turns = vec![0; committee.size()];
-        Self { committee, newest: BTreeMap::new(), tried: ValidatorSet::default(), turns }
+        Self { committee, newest: BTreeMap::new(), tried: ValidatorSet::default() }
     }
 
     /// Takes what a peer says. Height 0 stands for none.
@@ -72,15 +66,7 @@ impl Offers {
 
     /// Sends the sponsors of a download that came to nothing to the back of the queue.
     pub(super) fn let_down_by(&mut self, sponsors: ValidatorSet) {
-        for id in self.untried(sponsors).iter() {
-            self.turns[id.index()] = EARLY_TURNS.min(self.turns[id.index()] + 1);
-        }
         self.tried |= sponsors;
-    }
-
-    /// Whether a download from these `sponsors` is one of the first turns of any.
-    pub(super) fn is_early(&self, sponsors: ValidatorSet) -> bool {
-        self.untried(sponsors).iter().any(|id| self.turns[id.index()] < EARLY_TURNS)
     }
 
     /// The offers of `peers`, oldest first.
