@@ -115,11 +115,17 @@ impl Download {
         }
     }
 
-    /// Asks for what is missing and not on its way.
+    /// Asks peers `among` these for what is missing and not on its way.
     ///
     /// The more peers have been slow since the last good piece, the more are asked at once, as far as there is
     /// room. Otherwise `f` liars in a row could each sit on the manifest, or on the last piece, for a second.
-    pub(super) fn ask(&self, requests: &mut Requests, peers: &mut Peers, now: Duration) {
+    pub(super) fn ask(
+        &self,
+        among: ValidatorSet,
+        requests: &mut Requests,
+        peers: &mut Peers,
+        now: Duration,
+    ) {
         let (height, under_way) = (self.height, Vec::from_iter(requests.under_way(now)));
         let wanted: Vec<_> = match &self.stage {
             Stage::AwaitingManifest => vec![Query::Checkpoint(height)],
@@ -130,7 +136,7 @@ impl Download {
                 .map(|&index| Query::Piece { height, index })
                 .collect(),
         };
-        let untried = self.sources(peers.connected()) - self.lacking - self.failed;
+        let untried = self.sources(peers.connected() & among) - self.lacking - self.failed;
         let due = wanted.iter().filter(|query| !under_way.contains(query));
         let copies = 1 + self.failed.len() / wanted.len().max(1);
         for &query in (0..copies).flat_map(|_| due.clone()) {

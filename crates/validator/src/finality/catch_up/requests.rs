@@ -65,6 +65,8 @@ pub(super) struct Requests {
     timeouts: Timeouts,
     flights: BTreeMap<ValidatorId, Flight>,
     sources: Vec<Source>,
+    /// The peers that have been asked nothing since they said that they lack some heights.
+    pub(super) just_lacked: ValidatorSet,
     /// Every survey has this id, and no other request has.
     survey_id: u64,
     next_id: u64,
@@ -90,6 +92,7 @@ impl Requests {
             timeouts,
             flights: BTreeMap::new(),
             sources,
+            just_lacked: ValidatorSet::default(),
             survey_id: first_id,
             next_id: first_id,
             crowded_since: None,
@@ -150,6 +153,7 @@ impl Requests {
         let flight =
             Flight { id, query, asked_at: now, received, total: 0, has_room: false, timeout: None };
         self.flights.insert(peer, flight);
+        self.just_lacked.remove(peer);
         Some(peer)
     }
 
@@ -234,7 +238,8 @@ impl Requests {
             let source = &mut self.sources[from.index()];
             match query {
                 Query::Heights { .. } => {
-                    source.lacks_heights_until = now + self.timeouts.rest_after_lacking
+                    source.lacks_heights_until = now + self.timeouts.rest_after_lacking;
+                    self.just_lacked.insert(from);
                 }
                 _ => source.resting_until = now + self.timeouts.rest_after_lacking,
             }
