@@ -13,7 +13,7 @@ Under the override the wiped validators counted each other's answers, which were
 ## The fix
 Under the override too, a validator [waits for peers that are slow to answer](bug-A4-late-proof-ignored.md), and signs only above the latest vertex of its own that they show it.
 So it cannot sign before it has caught up with them. Making it wait for each peer's own latest vertex as well was tried: no test needed it, and it let one liar block the override.
-The override [also stalled](bug-the-override-stalls.md), which is mended.
+The override [also stalled](bug-the-override-stalls.md), which is mended. And it now [never signs below a certificate that it has seen](bug-time-ends-the-wait-for-the-only-disk.md), unless its operator says so.
 
 ## The test
 `the_override_catches_up_with_the_only_disk_that_is_left` in `crates/validator/tests/validator/backups.rs`.
@@ -26,4 +26,6 @@ Only the operators and the venues, who hold the receipts, can tell which it is.
 
 The same holds for [one lost disk while `f` others stay silent](bug-B6-lost-parcel-halts.md#what-is-left).
 
-`the_chain_goes_on_by_itself_after_more_than_f_disks_are_lost` is expected to fail.
+A disk that is away from before the override is set looks like one that is lost too. The operators can name its height in `wait_for_height`.
+
+`the_chain_goes_on_by_itself_after_more_than_f_disks_are_lost` and `the_override_waits_for_a_disk_of_which_nobody_has_heard` are expected to fail.

@@ -1,7 +1,7 @@
 # Liars could still use up the override's wait for the only disk
 
 **State:** mended
-**Cost:** availability: each liar can delay the override by two turns with a checkpoint, and not one
+**Cost:** none, since a later fix has replaced this one
 
 ## How it showed
 An independent check attacked [the fix for a pruned disk](bug-the-override-contradicts-a-pruned-disk.md), with ten validators in memory. One had its disk, six were wiped and had the override, and three lied.
@@ -19,6 +19,5 @@ A turn counts only when it sends its sponsors to the back of the queue, so no li
 ## The test
 `an_offer_that_is_declined…` and `the_only_disk_is_still_waited_for…`, in `crates/validator/tests/validator/overriding.rs`. Each fails without the fix. Neither was run on real processes.
 
-## What is left
-By reading: beside many liars, an only disk that fails both its turns may get no third in time. Nothing tells it from a liar, so some limit must stay, and [the override can contradict a receipt](bug-P13-more-than-f-lost-disks.md#what-is-left).
-Three turns were tried. One liar then delayed the override for longer than the 350 s that `a_liar_with_a_false_offer_does_not_block_the_override` allows.
+## What came of it
+An only disk that failed both its turns was still contradicted. [A certificate has replaced the counting of turns](bug-time-ends-the-wait-for-the-only-disk.md), and these tests still hold.

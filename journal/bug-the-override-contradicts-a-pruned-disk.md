@@ -1,7 +1,7 @@
 # The override could contradict the only disk that was left, if that had pruned
 
 **State:** mended
-**Cost:** availability: each liar can delay the override once more, by offering a checkpoint; an archive under the override may skip heights, and fetch them later
+**Cost:** availability: an archive under the override may skip heights, and fetch them later
 
 ## How it showed
 [An independent check](attacking-the-last-fixes-for-clocks-and-disks.md) left one honest validator with its disk, linked all the time, and with its first heights pruned. The others were wiped and had
@@ -19,7 +19,7 @@ They wait for a peer's heights for five minutes without progress, and here only 
 ## The fix
 1. Under the override an archive takes a checkpoint if the next height seems pruned.
 2. A false answer to any request counts against a download, and in a stall so does a late one. That holds without the override too.
-3. The five minutes begin again after each peer's first turn, and [now its second](bug-liars-use-up-the-wait-for-the-only-disk.md).
+3. The five minutes began again after each peer's first turn. Now [a certified height is waited for without limit](bug-time-ends-the-wait-for-the-only-disk.md).
 4. The wait is at least 15 times that timer.
 
 ## The test
