@@ -27,7 +27,5 @@ A bare claim is still waited for for five minutes. The counting of turns is gone
 ## The test
 In `crates/validator/tests/validator/overriding.rs`, the two `the_only_disk_is_waited_for_however…` and `a_certificate_is_passed_on…` fail without the fix. The four after them cover the setting, a false certificate, and one that comes late.
 
-REAL
-
 ## What is left
 A certificate is kept only in memory. If no validator that is up has seen it, only `wait_for_height` [protects its height](bug-P13-more-than-f-lost-disks.md#what-is-left).
