@@ -136,8 +136,9 @@ All three are mended, and **nobody else has attacked those fixes.** The liars we
 | Attack | Validators | Result |
 | --- | --- | --- |
 | The simulator before those fixes and the endorsements: 55 seeds from 991000, and from 990000 24 of the rigour `cargo` and 38 of `stalls` | 64 to 67 | No violation |
-| The simulator after them: 1,369, 489 and 993 seeds of the same three, from 992000 | 4 to 13 | No violation. Seed 992464 of `stalls`, at 8 validators, took 99.7% of a bound. |
+| The simulator after them: 1,369, 489 and 993 seeds of the same three, from 992000 | 4 to 13 | No violation. Seed 992464 of `stalls`, at 8 validators, took 99.7% of a bound, as it did before them. |
 | The first and the third hole together, after both fixes | 64 | The batch was ordered after 16 rounds. With the victims 200 ms further away it took 23, or **47 and one lapse** if they were also the carrier's creditors. |
+| The victims have gone uncited for 38 rounds, with their vertices filled by liars' parcels, and `collection_depth` is 128 | 64 | A batch was then ordered after 10 rounds, or 25 with the victims 200 ms further away |
 | The hostile venue keeps the debtor's window full of waste that the liars do not acknowledge | 16, 64 | No batch waited over 2.1 s |
 | Chains of twins, 64 rounds long, are delivered to one honest validator alone. The other holders then start again, in one run after the victims had been cut off from them. | 64 | The heights went on 6 s after the absent validator was back |
 
@@ -150,4 +151,4 @@ All three are mended, and **nobody else has attacked those fixes.** The liars we
 
 **What was left.**
 - Liars can still keep honest validators from being cited, for as long as no parcel depends on them. By reading, they could use that to clear the honest out of the backups' seats.
-- One that has gone uncited is brought in from its oldest vertex, a share in a round. If its vertices are full, that may be no faster than it signs them. This was not run.
+- While no parcel depends on it, one that has gone uncited is brought in from its oldest vertex, a share in a round. If its vertices are full, that may be no faster than it signs them. This was not run.
