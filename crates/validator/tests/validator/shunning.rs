@@ -105,6 +105,7 @@ fn one_that_is_never_cited_serves_no_read_that_goes_back() {
     network.start(3);
     for (from, mine) in [(0, None), (1, Some(plain(&earlier.proposed[&60][&1].0)))] {
         let answer = Message::Answer { challenge: [4; 8], forgotten: false, mine, yours: None };
+        network.say(from, 3, Message::Challenge([from as u8 + 1; 8]));
         network.say(from, 3, answer);
     }
     for round in 1..=64 {
@@ -113,6 +114,29 @@ fn one_that_is_never_cited_serves_no_read_that_goes_back() {
         network.run_ms(100);
     }
     assert!(network.status(3).serves_reads, "the anchor of round 62 cites what 1 signed later");
+}
+
+/// The same, but validator 1 has just been started on an old image, and truly knows of nothing that it has signed.
+/// It may hear better from validator 2 a moment later, so the chain need not fork.
+#[test]
+fn nor_does_it_when_a_peer_answers_from_an_old_image() {
+    let mut earlier = Network::of(4);
+    (0..3).for_each(|id| earlier.start(id));
+    earlier.run_ms(8000);
+    let mut network = Network::of(4);
+    network.start(3);
+    for (from, salt) in [(0, [1; 8]), (1, [9; 8])] {
+        let (challenge, mine, yours) = ([4; 8], None, None);
+        network.say(from, 3, Message::Challenge(salt));
+        network.say(from, 3, Message::Answer { challenge, forgotten: false, mine, yours });
+    }
+    for round in 1..=60 {
+        network.publish(&earlier.proposals(round), 3..4);
+        network.run_ms(100);
+        assert!(!network.status(3).serves_reads, "after round {round}");
+    }
+    let status = network.status(3);
+    assert!(status.proposals > 50 && status.ordered_height.0 > 40, "{status:?}");
 }
 
 /// With `f` victims a parcel is one acknowledgement short. The liars need them in a round in which they hide a vertex, so
