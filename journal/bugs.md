@@ -77,6 +77,7 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 |  | [Once a quorum's clocks had been fast, one clock could always take the time there again](bug-agreed-time-stays-ahead.md) | mended | availability: if most clocks are slow for so long that the chain's time moves with them, then putting them right is a leap, and the chain waits up to 30 s |
 |  | [An id that had ended seemed open, in other ways in each language](bug-an-ended-id-seems-open.md) | mended | none |
 |  | [`tidewater nonce` seemed to say that a paid id was unused](bug-an-id-taken-for-a-nonce.md) | mended | none |
+|  | [A peer on an old image, beside f liars, made a returning validator serve old reads](bug-an-old-peer-opens-reads.md) | mended | none |
 |  | [Python called a trade `id_reused`, and then gave another trade's receipt for it](bug-another-trade-passes-for-ours.md) | mended | none |
 |  | [`used_before` was said while an archive's receipt was on its way](bug-archive-answers-too-late.md) | mended | `used_before` takes up to 5 s longer in Rust if some validator is silent |
 |  | [Validators that had yet to reach a height were taken to have pruned it](bug-behind-is-taken-for-pruned.md) | mended | the refusal of a lookup has a new field |

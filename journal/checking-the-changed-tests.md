@@ -120,3 +120,8 @@ Someone who did not write d7a3182 read each change, and ran the tests with [part
 | The forgers in `cosigning.rs` and `test_cosigning.py` put a date where they had zeros | Yes. Each refusal still names its reason. Zeros are also a withdrawal's digest, and the drafts of `check/attacks` still have them. |
 | `offer` in `check/attacks/desk.py` dates a draft of over 60 s | Yes. Only `test_stuck_time.py` has those. Without a date they would be refused for that, and hide the check of a stuck time. |
 | `stuck` keeps its validators' logs | Yes. Only a start from a log reads them. |
+
+## `goes_on_with`, in the tests of the stocks
+Someone who did not write d2e424b read it, and ran the tests. **It is stricter.** Every caller asserts that it holds, and its first pass has the old times and demand.
+It reads the height after linking and not before, which can only ask for more. The one test that called it twice has the same two passes, without a second linking.
+With the fix of ca4bc56 taken out, `a_liar_whose_proof_is_delayed…` still fails.
