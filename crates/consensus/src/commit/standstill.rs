@@ -3,7 +3,10 @@
 //! Ordering does not depend on this. It is kept with the ordering state, so that a validator that has only just
 //! started or caught up refuses the same drafts as one that saw it happen.
 //!
-//! Invariant: where clocks are right there is none. A stall and `f` liars can make only two heights find the clocks behind:
+//! A stall has no heights that could find the clocks behind. So `f + 1` validators that
+//! [report lost time](crate::Vertex::reports_lost_time) make a standstill too.
+//!
+//! Invariant: where clocks are right the count is never full. A stall and `f` liars can make only two heights find the clocks behind:
 //! every vertex from two rounds after an anchor is made after it, and so after the stamp that gave it its time.
 
 use tidewater_types::protocol::{MAX_ACK_LEAD_MS, STANDSTILL_HEIGHTS};
@@ -15,7 +18,7 @@ pub(super) struct Standstill {
     /// count ends when the time has moved by 2 s, so liars cannot end it by making the time creep.
     behind: u8,
     since: Timestamp,
-    /// The last time at which the count was full.
+    /// The last time at which the count was full, or lost time was reported.
     pub(super) at: Option<Timestamp>,
 }
 

@@ -8,7 +8,8 @@
 //! - So is one that is [dated](Batch::date) at or before the time at which the ordering state says that the chain last
 //!   stood still. Otherwise its holder could wait until the time moves again.
 //! - So is one whose `valid_until` is behind its **running time**: the furthest that the time of any certified height
-//!   since its date has been carried on by the monotonic clock. That covers a stall, of which no height can tell.
+//!   since its date has been carried on by the monotonic clock. That covers a stall, of which no height can tell, until
+//!   it has been [reported](super::lost_time).
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -16,6 +17,8 @@ use std::time::Duration;
 use tidewater_consensus::Orderer;
 use tidewater_types::protocol::MAX_ACK_LEAD_MS;
 use tidewater_types::{Batch, Height, Round, Timestamp};
+
+use super::lost_time::LostTime;
 
 /// No rounds pass in a stall, so a time that has not moved for this long stands still whatever they say.
 const LONGEST_STILL: Duration = Duration::from_secs(60);
@@ -47,6 +50,7 @@ pub(crate) struct Overdue {
     now: Duration,
     /// For how many rounds the time has stood still, if it is ahead of this validator's clock.
     stuck_for: u64,
+    pub(crate) lost_time: LostTime,
 }
 
 impl Overdue {
@@ -54,17 +58,26 @@ impl Overdue {
     pub(crate) fn certified(&mut self, time: Timestamp, after: &Orderer, now: Duration) {
         self.stood_still_at = after.stood_still_at();
         self.reach(after.height(), time, after.round(), now);
+        // Those dates are refused anyway, and what was lost since them needs no more reports.
+        while self.carried.len() > 1 && Some(self.carried[0].0) <= self.stood_still_at {
+            self.carried.pop_front();
+        }
     }
 
     fn reach(&mut self, height: Height, time: Timestamp, round: Round, now: Duration) {
         if std::mem::replace(&mut self.height, height) + 1 != height {
             self.first_seen = time;
+            if height > Height(0) {
+                self.lost_time.came_back();
+            }
         }
+        self.lost_time.certified(round);
         if time > self.of_chain {
             (self.of_chain, self.moved_in) = (time, round);
             while self.carried.pop_back_if(|earlier| carry(earlier, now) <= time).is_some() {}
             self.carried.truncate(MOST_CARRIED - 1);
             self.carried.push_back((time, now));
+            self.lost_time.moved(carry(&self.carried[0], now).since(time) > TO_CARRY.ms);
         }
     }
 
@@ -77,6 +90,11 @@ impl Overdue {
         let is_counted = has_moved && is_recent;
         let still_for = if is_counted { top.since(self.moved_in) } else { u64::MAX };
         self.stuck_for = if self.of_chain.since(wall) > MAX_ACK_LEAD_MS { still_for } else { 0 };
+    }
+
+    /// Whether our vertex with this `stamp` reports lost time. Heights that are merely late leave the stamp where it was.
+    pub(crate) fn reports_lost_time(&self, stamp: Timestamp) -> bool {
+        self.lost_time.is_reported(self.running(Timestamp(0)).since(stamp) > TO_CARRY.ms)
     }
 
     pub(crate) fn is_too_late_to_carry(&self, batch: &Batch) -> bool {

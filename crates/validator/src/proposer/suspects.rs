@@ -56,7 +56,7 @@ impl Suspects {
             self.acks.add(vertex, collected);
             let latest = &mut self.accusations[vertex.author().index()];
             if vertex.round() > latest.0 {
-                *latest = (vertex.round(), vertex.draft().accusations);
+                *latest = (vertex.round(), vertex.accused());
             }
         }
         let mut accusers = vec![0; self.committee.size()];

@@ -1,7 +1,9 @@
 //! A draft is an option for whoever holds it, so it must end in time even if the chain's time stands still.
 
 use tidewater_consensus::Orderer;
-use tidewater_types::{Batch, BatchTerms, Part, Protocol, Timestamp, Transaction, VenueId};
+use tidewater_types::{
+    Batch, BatchTerms, Part, Protocol, Timestamp, Transaction, ValidatorId, VenueId,
+};
 use tidewater_validator::Message;
 
 use crate::liars::Liars;
@@ -343,7 +345,6 @@ fn after_time_was_lost_in_a_stall(started: &[u16]) -> (Network, Batch, Liars) {
 }
 
 #[test]
-#[should_panic(expected = "known issue A7")]
 fn a_liar_and_two_that_started_again_do_not_take_an_old_draft_after_time_was_lost_in_a_stall() {
     let late = |started| {
         let (mut network, old, mut liar) = after_time_was_lost_in_a_stall(started);
@@ -351,7 +352,8 @@ fn a_liar_and_two_that_started_again_do_not_take_an_old_draft_after_time_was_los
         committed(&network)
     };
     assert_eq!(late(&[2]), 0);
-    assert_eq!(late(&[1, 2]), 0, "known issue A7");
+    assert_eq!(late(&[1, 2]), 0);
+    assert_eq!(late(&[0, 1, 2]), 0);
 }
 
 /// Only its peers know that a draft with so old a date is overdue.
@@ -370,4 +372,67 @@ fn a_standby_takes_over_from_a_carrier_whose_parcels_old_dates_spoil() {
         liar.run_ms(&mut network, 100, 0..3, &[]);
     }
     assert_eq!(committed(&network), 20);
+}
+
+/// These start again just as the stall ends, so only the others know that time was lost.
+fn started_as_the_stall_ends(started: &[u16]) -> (Network, Batch, Liars) {
+    let ((mut network, old), mut liar) = (stuck_with_a_date(10_000), Liars::new(3..4));
+    liar.run_ms(&mut network, 500, 0..3, &[]);
+    network.freeze_ms(AHEAD_MS);
+    started.iter().for_each(|&id| network.start_damaged(id, |_| ()));
+    (network, old, liar)
+}
+
+#[test]
+fn one_validator_that_ran_through_the_stall_keeps_an_old_draft_out_however_soon_it_comes() {
+    for wait_ms in (0..3000).step_by(300) {
+        let (mut network, old, mut liar) = started_as_the_stall_ends(&[1, 2]);
+        liar.run_ms(&mut network, wait_ms, 0..3, &[]);
+        network.submit(1, &old, 0);
+        carry_as_liar(&mut network, &mut liar, &old);
+        liar.run_ms(&mut network, 3000, 0..3, &[]);
+        assert_eq!(committed(&network), 0, "after {wait_ms} ms");
+        let new = dated(&network, 1, time_ms(&network) + 10_000);
+        carry_as_liar(&mut network, &mut liar, &new);
+        assert_eq!(committed(&network), 1, "after {wait_ms} ms");
+    }
+}
+
+#[test]
+fn after_time_was_lost_old_dates_spoil_no_parcel_of_a_carrier_that_started_again() {
+    for (during, after) in [(&[][..], &[2][..]), (&[2], &[]), (&[1, 2], &[]), (&[1, 2], &[2])] {
+        let (mut network, _, mut liar) = started_as_the_stall_ends(during);
+        liar.run_ms(&mut network, 5000, 0..3, &[]);
+        after.iter().for_each(|&id| network.start_damaged(id, |_| ()));
+        for turn in 0..20 {
+            let until = time_ms(&network) + 30_000;
+            network.submit(2, &dated_at(&network, 1 + turn, 0, until), 0);
+            network.submit(2, &network.batch(turn, until, &[Transaction::Noop {}]), 0);
+            liar.run_ms(&mut network, 100, 0..3, &[]);
+        }
+        liar.run_ms(&mut network, 1000, 0..3, &[]);
+        let refused = network.status(0).parcels_refused;
+        assert_eq!((committed(&network), refused), (20, 0), "{during:?}, then {after:?}");
+    }
+}
+
+/// Clocks are right. A validator that has started cannot deny the liar's report, but it seconds only one.
+#[test]
+fn a_liar_that_reports_lost_time_ends_drafts_only_once_for_each_start() {
+    let (mut network, mut liar) = (Network::of(4), Liars::new(3..4));
+    network.keeps_logs = true;
+    liar.accusations.insert(ValidatorId(3));
+    (0..3).for_each(|id| network.start(id));
+    liar.run_ms(&mut network, 3000, 0..3, &[]);
+    for (nonce, starts, total) in [(0, false, 1), (1, true, 1), (2, false, 2)] {
+        let draft = dated(&network, nonce, time_ms(&network) + 60_000);
+        if starts {
+            network.start_damaged(2, |_| ());
+        }
+        liar.run_ms(&mut network, 5000, 0..3, &[]);
+        network.submit(0, &draft, 0);
+        liar.run_ms(&mut network, 2000, 0..3, &[]);
+        assert_eq!(committed(&network), total, "draft {nonce}");
+    }
+    assert!((0..3).all(|id| !network.suspects(0, id)));
 }
