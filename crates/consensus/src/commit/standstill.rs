@@ -1,7 +1,7 @@
 //! When the chain's time last stood still because the clocks were behind it.
 //!
-//! Ordering does not depend on this. It is kept with the ordering state, so that a validator that has only just
-//! started or caught up refuses the same drafts as one that saw it happen.
+//! The order of parcels does not depend on this, but a height leaves out the drafts from before it. So a validator
+//! that has only just started or caught up ends the same drafts as one that saw it happen.
 //!
 //! A stall has no heights that could find the clocks behind. So `f + 1` validators that
 //! [report lost time](crate::Vertex::reports_lost_time) make a standstill too.

@@ -5,11 +5,12 @@
 //! acknowledged if it is **overdue**:
 //!
 //! - Every one is, while the chain's time is ahead of this validator's clock and stands still.
-//! - So is one that is [dated](Batch::date) at or before the time at which the ordering state says that the chain last
-//!   stood still. Otherwise its holder could wait until the time moves again.
 //! - So is one whose `valid_until` is behind its **running time**: the furthest that the time of any certified height
 //!   since its date has been carried on by the monotonic clock. That covers a stall, of which no height can tell, until
 //!   it has been [reported](super::lost_time).
+//!
+//! Its holder could wait until the time moves again. So one that is [dated](Batch::date) at or before the ordering
+//! state's last standstill is **ended**. It is not carried, and a height leaves it out, so no parcel is refused for it.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -50,7 +51,7 @@ pub(crate) struct Overdue {
     now: Duration,
     /// For how many rounds the time has stood still, if it is ahead of this validator's clock.
     stuck_for: u64,
-    pub(crate) lost_time: LostTime,
+    pub(super) lost_time: LostTime,
 }
 
 impl Overdue {
@@ -68,10 +69,10 @@ impl Overdue {
         if std::mem::replace(&mut self.height, height) + 1 != height {
             self.first_seen = time;
             if height > Height(0) {
-                self.lost_time.came_back();
+                self.lost_time.was_away();
             }
         }
-        self.lost_time.certified(round);
+        self.lost_time.certified(round, self.stood_still_at == Some(time));
         if time > self.of_chain {
             (self.of_chain, self.moved_in) = (time, round);
             while self.carried.pop_back_if(|earlier| carry(earlier, now) <= time).is_some() {}
@@ -98,8 +99,9 @@ impl Overdue {
     }
 
     pub(crate) fn is_too_late_to_carry(&self, batch: &Batch) -> bool {
-        batch.signature_count() > 1
-            && self.is_past(batch.date(), batch.terms().valid_until, TO_CARRY)
+        is_ended(batch, self.stood_still_at)
+            || batch.signature_count() > 1
+                && self.is_past(batch.date(), batch.terms().valid_until, TO_CARRY)
     }
 
     /// Whether a vertex with this `stamp` could help an overdue batch to commit. It cannot if the chain's time is
@@ -112,15 +114,20 @@ impl Overdue {
     }
 
     fn is_past(&self, date: Timestamp, until: Timestamp, grace: Grace) -> bool {
-        self.stuck_for > grace.rounds
-            || Some(date) <= self.stood_still_at
-            || self.running(date).since(until) > grace.ms
+        // The height of its date may have been certified only after a stall, and then only earlier ones tell.
+        let date = if self.lost_time.may_yet_be_recorded() { Timestamp(0) } else { date };
+        self.stuck_for > grace.rounds || self.running(date).since(until) > grace.ms
     }
 
     fn running(&self, date: Timestamp) -> Timestamp {
         let furthest = self.carried.get(self.carried.partition_point(|(time, _)| *time < date));
         furthest.map(|furthest| carry(furthest, self.now)).unwrap_or_default()
     }
+}
+
+/// Whether a standstill has ended the batch. Headers depend on this, since a height leaves such a batch out.
+pub(super) fn is_ended(batch: &Batch, stood_still_at: Option<Timestamp>) -> bool {
+    batch.signature_count() > 1 && Some(batch.date()) <= stood_still_at
 }
 
 /// It loses a thousandth. Otherwise drift would add up, and a draft with an old date would be overdue at some validators

@@ -2,7 +2,7 @@
 
 use tidewater_consensus::Orderer;
 use tidewater_types::{
-    Batch, BatchTerms, Part, Protocol, Timestamp, Transaction, ValidatorId, VenueId,
+    Batch, BatchTerms, Part, Protocol, Timestamp, Transaction, ValidatorId, ValidatorSet, VenueId,
 };
 use tidewater_validator::Message;
 
@@ -203,16 +203,15 @@ fn a_draft_does_not_commit_at_validators_that_catch_up_just_as_the_time_moves_ag
     assert_eq!(committed_by_those_that_have_just_caught_up(AHEAD_MS + 1000), 0);
 }
 
-/// Their disks and clocks are just as after a stop of a second, when the draft must commit.
+/// Their disks and clocks are just as after a stop of a second.
 #[test]
-#[should_panic(expected = "known issue A7")]
 fn a_draft_does_not_commit_after_a_stop_that_lasted_until_the_clocks_reached_the_time() {
     let (mut network, draft) = stuck_with_a_date(10_000);
     network.freeze_ms(AHEAD_MS + 1000);
     (0..3).for_each(|id| network.start_damaged(id, |_| ()));
     network.submit(0, &draft, 0);
     network.run_ms(5000);
-    assert_eq!(committed(&network), 0, "known issue A7");
+    assert_eq!(committed(&network), 0);
 }
 
 /// Whether there will be a stall is not known when the votes are cast.
@@ -233,8 +232,23 @@ fn a_draft_that_was_acknowledged_in_time_does_not_commit_after_a_stall() {
     assert_eq!(late.count(), 0, "known issue A7");
 }
 
+/// The time of validator 0's last standstill. Each must come within 24 heights of more than `f` validators' `starts`, which
+/// are heights and ids. A draft from before those could be overdue, as in the test of a stop above.
+fn standstill_after(network: &Network, starts: &[(u64, u16)]) -> Option<Timestamp> {
+    let mut last = None;
+    for record in network.records(0) {
+        let at = Orderer::resume(&network.chain, &record.resume).unwrap().stood_still_at();
+        let recent =
+            starts.iter().filter(|(from, _)| (*from..from + 24).contains(&record.height().0));
+        let started: ValidatorSet = recent.map(|(_, id)| ValidatorId(*id)).collect();
+        assert!(at == last || started.len() > network.chain.committee().max_faulty(), "{at:?}");
+        last = at;
+    }
+    last
+}
+
 /// At most `f` clocks leap either way. The chain stalls, and some or all start again. Each draft and each plain batch is
-/// then given to one validator whose clock is right, once.
+/// then given to one validator whose clock is right, once. Only if more than `f` starts have ended the draft is a new one made.
 #[test]
 fn no_good_trade_is_refused_while_at_most_f_clocks_are_wrong() {
     const TRUE_MS: u64 = 1 << 40;
@@ -249,6 +263,7 @@ fn no_good_trade_is_refused_while_at_most_f_clocks_are_wrong() {
         network.fast.extend((0..size).map(|id| (id, TRUE_MS + dice.below(500))));
         (0..size).for_each(|id| network.start(id));
         network.run_ms(2000);
+        let mut starts = Vec::new();
         for turn in 0..5 {
             for id in size - wrong..size {
                 let by = 1 << (9 + dice.below(20));
@@ -258,11 +273,13 @@ fn no_good_trade_is_refused_while_at_most_f_clocks_are_wrong() {
             network.freeze_ms(10 << dice.below(16));
             let restarted = dice.below(3);
             for id in (0..size).filter(|_| dice.below(2) < restarted) {
+                starts.push((network.height(0), id));
                 network.start_damaged(id, |_| ());
             }
             let until = TRUE_MS + network.now_ms() + 10_000;
             let carrier = dice.below((size - wrong).into()) as u16;
-            network.submit(carrier, &draft(&network, 2 * turn, until), 0);
+            let mut trade = draft(&network, 2 * turn, until);
+            network.submit(carrier, &trade, 0);
             network.submit(
                 carrier,
                 &network.batch(2 * turn + 1, until, &[Transaction::Noop {}]),
@@ -270,6 +287,18 @@ fn no_good_trade_is_refused_while_at_most_f_clocks_are_wrong() {
             );
             let is_done = (0..100).any(|_| {
                 network.run_ms(100);
+                let ended = standstill_after(&network, &starts);
+                let is_left = network
+                    .records(0)
+                    .flat_map(|it| &it.batches)
+                    .all(|it| it.digest() != trade.digest());
+                if is_left
+                    && ended >= Some(trade.date())
+                    && ended < Some(Timestamp(time_ms(&network)))
+                {
+                    trade = dated(&network, 1 + turn, until);
+                    network.submit(carrier, &trade, 0);
+                }
                 committed(&network) as u64 == 2 * turn + 2
             });
             assert!(is_done, "{size} validators, seed {seed}, turn {turn}");
@@ -313,6 +342,7 @@ fn where_clocks_are_right_nobody_can_have_a_parcel_refused() {
         network.fast.extend((0..honest).map(|id| (id, TRUE_MS + dice.below(100))));
         (0..honest).for_each(|id| network.start(id));
         liars.run_ms(&mut network, 2000, 0..honest, &[]);
+        let mut starts = Vec::new();
         for _ in 0..60 {
             let now = TRUE_MS + network.now_ms();
             for nonce in nonces.by_ref().take(3) {
@@ -323,13 +353,16 @@ fn where_clocks_are_right_nobody_can_have_a_parcel_refused() {
             liars.run_ms(&mut network, 10 << dice.below(7), 0..honest, &[]);
             assert!((0..honest).all(|id| network.status(id).parcels_refused == 0), "seed {seed}");
             match dice.below(8) {
-                0 => network.start_damaged(dice.below(honest.into()) as u16, |_| ()),
+                0 => {
+                    let id = dice.below(honest.into()) as u16;
+                    starts.push((network.height(0), id));
+                    network.start_damaged(id, |_| ());
+                }
                 1 | 2 => network.freeze_ms(1000 << dice.below(8)),
                 _ => {}
             }
         }
-        let last = network.records(0).next_back().unwrap();
-        assert_eq!(Orderer::resume(&network.chain, &last.resume).unwrap().stood_still_at(), None);
+        standstill_after(&network, &starts);
         assert!(committed(&network) > 0, "{size} validators, seed {seed}");
     }
 }
@@ -384,9 +417,10 @@ fn started_as_the_stall_ends(started: &[u16]) -> (Network, Batch, Liars) {
 }
 
 #[test]
-fn one_validator_that_ran_through_the_stall_keeps_an_old_draft_out_however_soon_it_comes() {
-    for wait_ms in (0..3000).step_by(300) {
-        let (mut network, old, mut liar) = started_as_the_stall_ends(&[1, 2]);
+fn validators_that_started_in_the_stall_keep_an_old_draft_out_however_soon_it_comes() {
+    for wait_ms in (0..3000).step_by(150) {
+        let started = &[0, 1, 2][wait_ms as usize / 150 % 2..];
+        let (mut network, old, mut liar) = started_as_the_stall_ends(started);
         liar.run_ms(&mut network, wait_ms, 0..3, &[]);
         network.submit(1, &old, 0);
         carry_as_liar(&mut network, &mut liar, &old);
@@ -416,7 +450,7 @@ fn after_time_was_lost_old_dates_spoil_no_parcel_of_a_carrier_that_started_again
     }
 }
 
-/// Clocks are right. A validator that has started cannot deny the liar's report, but it seconds only one.
+/// Clocks are right. A validator that has started reports too, but only for a moment.
 #[test]
 fn a_liar_that_reports_lost_time_ends_drafts_only_once_for_each_start() {
     let (mut network, mut liar) = (Network::of(4), Liars::new(3..4));
@@ -435,4 +469,16 @@ fn a_liar_that_reports_lost_time_ends_drafts_only_once_for_each_start() {
         assert_eq!(committed(&network), total, "draft {nonce}");
     }
     assert!((0..3).all(|id| !network.suspects(0, id)));
+}
+
+/// The liar alone had that height's certificate before the stall, so nobody has carried its time on.
+#[test]
+fn a_draft_whose_date_is_certified_only_after_the_stall_does_not_commit() {
+    let ((mut network, _), mut liar) = (stuck(0), Liars::new(3..4));
+    let date = time_ms(&network) + 1;
+    network.freeze_ms(AHEAD_MS);
+    let old = dated_at(&network, 0, date, date + 10_000);
+    network.submit(0, &old, 0);
+    liar.run_ms(&mut network, 3000, 0..3, &[]);
+    assert_eq!(committed(&network), 0);
 }
