@@ -65,3 +65,24 @@ impl LostTime {
         self.behind_for < HEIGHTS_TO_BE_RECORDED
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn one_that_skips_many_rounds_reports_until_a_later_height_records_it_or_enough_have_passed() {
+        for (is_recorded, heights) in [(true, 1), (false, HEIGHTS_TO_REPORT)] {
+            let mut lost = LostTime::default();
+            [1, 33].into_iter().for_each(|round| lost.signs(Round(round)));
+            assert!(!lost.is_reported(true));
+            lost.signs(Round(66));
+            (0..66).for_each(|round| lost.certified(Round(round), true));
+            for height in 0..heights {
+                assert!(lost.is_reported(false));
+                lost.certified(Round(66 + height), is_recorded);
+            }
+            assert!(!lost.is_reported(false));
+        }
+    }
+}
