@@ -728,7 +728,7 @@ def drafts():
         stands("all 30 s back", -36_000)
         moves()
         stands("all 30 s back, a restart and a lost disk", -66_000)
-        # So late that no monotonic clock can tell how old a draft is. With under 40 heights, it would be the open bug A7.
+        # So late that no monotonic clock can tell how old a draft is.
         height, late = chain.status(0)["certified_height"], time.time() + 26
         until(lambda: chain.status(0)["certified_height"] > height + 60 and time.time() > late)
         chain.kill(*everyone)

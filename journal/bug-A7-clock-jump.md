@@ -1,7 +1,7 @@
 # A7: A clock that was fast for a second left the chain's time a year ahead
 
 **State:** partly mended
-**Cost:** protocol and links change; availability: the chain waits up to 30 s after a quorum's clocks leap, and beside `f` dead for as long as the others' clocks differ at a start; a signer whose clock is over 2 s slow must reach a quorum of a moving chain to sign a draft; no draft commits while the time stands still, nor afterwards if it is from before; the ordering state grows by up to 22 bytes; a draft of over a minute must have a date; after time was lost in a stall, venues can make the parcels of a carrier that has since started lapse
+**Cost:** protocol and links change; availability: the chain waits up to 30 s after a quorum's clocks leap, and beside `f` dead for as long as the others' clocks differ at a start; a signer whose clock is over 2 s slow must reach a quorum of a moving chain to sign a draft; no draft commits while the time stands still, nor afterwards if it is from before; the ordering state grows by up to 22 bytes; a draft of over a minute must have a date
 
 ## How it showed
 Two clocks of four were a year fast for two seconds. One of the two stands for a liar. When all were right again the chain's time was still a year ahead, and stood still.
@@ -49,7 +49,7 @@ Validators took, carried and acknowledged such a draft for as long as the time s
 | Only time drafts by the monotonic clock | Tried. A validator that had just caught up counted from then, and took an old draft. So did all of them, if its life was over a minute. |
 | Both of those | Tried. When the time moved again a draft of 70 s committed after 102, and so did one of 10 s at validators that had just caught up. |
 | Limit a draft's life to a minute | People need longer. With a longer limit, new drafts are refused for as long. |
-| Have the ledger drop old drafts | Every checker would need the rule, and a stall leaves no trace in the heights. |
+| Have the ledger drop old drafts | Every checker would need the rule. |
 | **Both, with a date in the draft and the last standstill in the ordering state** | Taken, in `crates/validator/src/parcels/overdue.rs` and `crates/consensus/src/commit/standstill.rs`. |
 
 A trade takes its whole id, so it has no use for its part's digest of a cycle. [Its date goes there](../docs/formats.md#a-draft), and a batch's format is as it was. The drafter chooses the date, so
@@ -59,7 +59,7 @@ each cosigner checks that it is no later than the certified time in the draft. A
   But none pass in a stall, and with rounds alone [a draft of 70 s committed after 90](attacking-the-last-fixes-for-clocks-and-disks.md).
   After a start or a checkpoint it must first see that time move by 2 s.
 - The ordering state records a **standstill** when 40 heights have had a median over 2 s behind the chain's time, before that has moved by 2 s. A stall and `f` liars can make only two such heights, since
-  every vertex from two rounds after an anchor is made after it. A validator acknowledges no parcel with a co-signed batch that is dated at or before the last standstill.
+  every vertex from two rounds after an anchor is made after it. A height leaves out every co-signed batch that is dated at or before the last standstill.
 - A stall has no heights to record it. So a validator also carries each height's time on by the monotonic clock, less a thousandth for drift. The furthest of those since a batch's date is its **running time**.
   It acknowledges no parcel with a co-signed batch that is 2 s behind that.
 
@@ -67,8 +67,7 @@ A carrier gives such a batch up a little sooner. Every ordered parcel has an hon
 Where clocks are right, no parcel is refused. A refused draft gets no final answer until the time passes it, or a signer withdraws.
 A new draft with a date is taken as soon as the time moves, and one without within a minute.
 
-After time was lost with no standstill, a carrier that has since started may carry a draft that its peers refuse, and its parcel then lapses. Two venues can bring that about at will with old dates,
-for a thousand times as long as was lost. Standbys then carry the other batches. The carrier cannot tell such a draft from a good long one, and its peers cannot take it without letting overdue ones through.
+A start forgets the running time, so [validators report lost time](bug-a-start-forgets-lost-time.md), and that makes a standstill too.
 
 ### What a wrong clock costs
 A wrong clock cannot be made free. A chain stopped yesterday. Validator 1's clock says today, validator 2 says today, validator 0 says yesterday, and validator 3 is silent. Validator 1 cannot tell these apart:
@@ -96,15 +95,11 @@ Each has a test that is expected to fail.
   The test is `the_time_comes_back_after_a_quorum_has_started_with_fast_clocks`.
 - After a stop, one slow clock holds the chain up beside `f` dead, and holds its time back beside `f` liars, as shown above. The tests are `a_stopped_chain_starts_again_beside_f_dead_and_one_slow_clock`
   and `a_liar_and_one_slow_clock_cannot_hold_the_time_back_after_a_stop`.
-- If the chain orders fewer than 40 heights while its time is stuck ahead, only the monotonic clocks know of it. Validators that start again before an old draft reaches them can then take it late.
-  Beside `f` liars, two of them can be enough.
-  If it orders none, no validator can mend that without refusing good drafts after its machine starts: its disk and clocks are just as after a short stop with right clocks.
-  A count below 40 would narrow the rest, but liars and one slow clock could then end good drafts while the time moves.
-  Three fixes have not been tried. Validators could refuse every draft from before their start, but old dates would then spoil parcels even where clocks are right. They could keep the running time on disk,
-  which lasts only until the machine starts again. Or signers could refuse a time that is ahead of their own clocks, which shuts out slow machines, and helps none that shares the validators' error.
-  The tests are `a_draft_does_not_commit_after_a_stop_that_lasted_until_the_clocks_reached_the_time` and `a_liar_and_two_that_started_again_do_not_take_an_old_draft_after_time_was_lost_in_a_stall`.
 - A batch that validators acknowledged in time can commit later: after a stall, at a time from before it, or while the time stands still, until its parcel lapses.
   Two runs are alike until the last vote is cast, and in one that vote is then delayed. Some validator may have committed, so the others must too.
   The test is `a_draft_that_was_acknowledged_in_time_does_not_commit_after_a_stall`.
+
+By reading only, and with no test: at seven or more, two validators with right clocks may be cut off for fewer than 32 rounds, from before the time goes ahead until the clocks have reached it. They see an ordinary stall, and
+beside `f` liars can acknowledge an old draft before the loss is recorded. Ending every draft at every stall would close that, but liars can make stalls. Asking a quorum to acknowledge each parcel with a draft has not been tried.
 
 A signer ends a draft in all these cases by withdrawing it, unless it has committed first.
