@@ -5,10 +5,12 @@
 //! acknowledged if it is **overdue**:
 //!
 //! - Every one is, while the chain's time is ahead of this validator's clock and stands still.
-//! - So is one that is [dated](Batch::date) at or before the time at which the ordering state says that the chain last
-//!   stood still. Otherwise its holder could wait until the time moves again.
 //! - So is one whose `valid_until` is behind its **running time**: the furthest that the time of any certified height
-//!   since its date has been carried on by the monotonic clock. That covers a stall, of which no height can tell.
+//!   since its date has been carried on by the monotonic clock. That covers a stall, of which no height can tell, until
+//!   it has been [reported](super::lost_time).
+//!
+//! Its holder could wait until the time moves again. So one that is [dated](Batch::date) at or before the ordering
+//! state's last standstill is **ended**. It is not carried, and a height leaves it out, so no parcel is refused for it.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -16,6 +18,8 @@ use std::time::Duration;
 use tidewater_consensus::Orderer;
 use tidewater_types::protocol::MAX_ACK_LEAD_MS;
 use tidewater_types::{Batch, Height, Round, Timestamp};
+
+use super::lost_time::LostTime;
 
 /// No rounds pass in a stall, so a time that has not moved for this long stands still whatever they say.
 const LONGEST_STILL: Duration = Duration::from_secs(60);
@@ -47,6 +51,7 @@ pub(crate) struct Overdue {
     now: Duration,
     /// For how many rounds the time has stood still, if it is ahead of this validator's clock.
     stuck_for: u64,
+    pub(super) lost_time: LostTime,
 }
 
 impl Overdue {
@@ -54,17 +59,26 @@ impl Overdue {
     pub(crate) fn certified(&mut self, time: Timestamp, after: &Orderer, now: Duration) {
         self.stood_still_at = after.stood_still_at();
         self.reach(after.height(), time, after.round(), now);
+        // Those dates are refused anyway, and what was lost since them needs no more reports.
+        while self.carried.len() > 1 && Some(self.carried[0].0) <= self.stood_still_at {
+            self.carried.pop_front();
+        }
     }
 
     fn reach(&mut self, height: Height, time: Timestamp, round: Round, now: Duration) {
         if std::mem::replace(&mut self.height, height) + 1 != height {
             self.first_seen = time;
+            if height > Height(0) {
+                self.lost_time.was_away();
+            }
         }
+        self.lost_time.certified(round, self.stood_still_at == Some(time));
         if time > self.of_chain {
             (self.of_chain, self.moved_in) = (time, round);
             while self.carried.pop_back_if(|earlier| carry(earlier, now) <= time).is_some() {}
             self.carried.truncate(MOST_CARRIED - 1);
             self.carried.push_back((time, now));
+            self.lost_time.moved(carry(&self.carried[0], now).since(time) > TO_CARRY.ms);
         }
     }
 
@@ -79,9 +93,15 @@ impl Overdue {
         self.stuck_for = if self.of_chain.since(wall) > MAX_ACK_LEAD_MS { still_for } else { 0 };
     }
 
+    /// Whether our vertex with this `stamp` reports lost time. Heights that are merely late leave the stamp where it was.
+    pub(crate) fn reports_lost_time(&self, stamp: Timestamp) -> bool {
+        self.lost_time.is_reported(self.running(Timestamp(0)).since(stamp) > TO_CARRY.ms)
+    }
+
     pub(crate) fn is_too_late_to_carry(&self, batch: &Batch) -> bool {
-        batch.signature_count() > 1
-            && self.is_past(batch.date(), batch.terms().valid_until, TO_CARRY)
+        is_ended(batch, self.stood_still_at)
+            || batch.signature_count() > 1
+                && self.is_past(batch.date(), batch.terms().valid_until, TO_CARRY)
     }
 
     /// Whether a vertex with this `stamp` could help an overdue batch to commit. It cannot if the chain's time is
@@ -94,15 +114,20 @@ impl Overdue {
     }
 
     fn is_past(&self, date: Timestamp, until: Timestamp, grace: Grace) -> bool {
-        self.stuck_for > grace.rounds
-            || Some(date) <= self.stood_still_at
-            || self.running(date).since(until) > grace.ms
+        // The height of its date may have been certified only after a stall, and then only earlier ones tell.
+        let date = if self.lost_time.may_yet_be_recorded() { Timestamp(0) } else { date };
+        self.stuck_for > grace.rounds || self.running(date).since(until) > grace.ms
     }
 
     fn running(&self, date: Timestamp) -> Timestamp {
         let furthest = self.carried.get(self.carried.partition_point(|(time, _)| *time < date));
         furthest.map(|furthest| carry(furthest, self.now)).unwrap_or_default()
     }
+}
+
+/// Whether a standstill has ended the batch. Headers depend on this, since a height leaves such a batch out.
+pub(super) fn is_ended(batch: &Batch, stood_still_at: Option<Timestamp>) -> bool {
+    batch.signature_count() > 1 && Some(batch.date()) <= stood_still_at
 }
 
 /// It loses a thousandth. Otherwise drift would add up, and a draft with an old date would be overdue at some validators
