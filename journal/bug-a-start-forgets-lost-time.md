@@ -35,4 +35,4 @@ In `crates/validator/tests/validator/drafts.rs`: `a_draft_does_not_commit_after_
 `a_liar_that_reports_lost_time_ends_drafts_only_once_for_each_start` shows the cost.
 
 Two tests asked for the opposite of the first of those, and were replaced: `no_good_trade_is_refused_while_at_most_f_clocks_are_wrong` and `where_clocks_are_right_nobody_can_have_a_parcel_refused`.
-Their seeds, faults and limits are as they were. They now allow a standstill within 24 heights of more than `f` starts, and no other. A draft that it has ended must be followed by a new one that commits within the old limit.
+Their seeds, faults and limits are as they were. They now allow a standstill within 32 heights of more than `f` starts, and no other: 16 to report, and the rest to begin signing, certify and count. A draft that it has ended must be followed by a new one that commits within the old limit.

@@ -232,14 +232,14 @@ fn a_draft_that_was_acknowledged_in_time_does_not_commit_after_a_stall() {
     assert_eq!(late.count(), 0, "known issue A7");
 }
 
-/// The time of validator 0's last standstill. Each must come within 24 heights of more than `f` validators' `starts`, which
+/// The time of validator 0's last standstill. Each must come within 32 heights of more than `f` validators' `starts`, which
 /// are heights and ids. A draft from before those could be overdue, as in the test of a stop above.
 fn standstill_after(network: &Network, starts: &[(u64, u16)]) -> Option<Timestamp> {
     let mut last = None;
     for record in network.records(0) {
         let at = Orderer::resume(&network.chain, &record.resume).unwrap().stood_still_at();
         let recent =
-            starts.iter().filter(|(from, _)| (*from..from + 24).contains(&record.height().0));
+            starts.iter().filter(|(from, _)| (*from..from + 32).contains(&record.height().0));
         let started: ValidatorSet = recent.map(|(_, id)| ValidatorId(*id)).collect();
         assert!(at == last || started.len() > network.chain.committee().max_faulty(), "{at:?}");
         last = at;
