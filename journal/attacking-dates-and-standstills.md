@@ -5,7 +5,7 @@ An independent check of d7a3182, which gave [a draft a date](bug-A7-clock-jump.m
 ## What broke
 | Attack | What happened | Now |
 | --- | --- | --- |
-| A liar and one slow clock, on a running chain | No batch was ordered. That is older than this commit. | [Partly mended](bug-a-slow-clock-stops-a-running-chain.md) |
+| A liar and one slow clock, on a running chain | No batch was ordered. That is older than this commit. | [Mended](bug-a-slow-clock-stops-a-running-chain.md) |
 | `draft` is repeated beside validators that lag | The cosigner refused a good draft. | [Mended](bug-a-draft-given-again-is-postdated.md) |
 | Change the count of 40, or the bytes of a standstill or a date | By reading, no vector would notice, though headers depend on the first two. | The count is in `protocol.rs`, and tests pin all the bytes. |
 | Time is lost in a stall, one carrier starts again, and two venues give it drafts with old dates | Its parcels lapsed: 2 of 20 plain batches committed in 20 s. With a standby all did within 3 s. | [Mended](bug-a-start-forgets-lost-time.md) |

@@ -78,8 +78,8 @@ A wrong clock cannot be made free. A chain stopped yesterday. Validator 1's cloc
 | Validator 0 is right, 2 lies, 3 is delayed, and its own clock is fast. | not sign today. That is this bug. |
 | Validator 0's clock is slow, and 3 is dead. | sign something, or the chain waits. |
 
-Safety comes first, so it waits. The promise of progress has no condition on clocks, so this stays a known issue. Without liars it takes a stopped chain: a validator that starts also takes the time of the heights that it fetches, so one wrong
-clock does not hold up its return to a running chain. [With liars it does not](bug-a-slow-clock-stops-a-running-chain.md).
+Safety comes first, so it waits. The promise of progress has no condition on clocks, so this stays a known issue. It takes a stopped chain: a validator that starts also takes the time of the heights that it fetches, so one wrong
+clock does not hold up its return to a running chain. [Nor can liars use it to stop one](bug-a-slow-clock-stops-a-running-chain.md).
 
 If validator 2 says yesterday as well, validator 1 signs that, as it must if its own clock is the only wrong one and 3 is dead. But 0 may be a liar and 2 slow, and then the chain's time is a day behind until that clock is put right.
 
