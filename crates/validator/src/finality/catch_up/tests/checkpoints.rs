@@ -350,3 +350,20 @@ fn a_download_outlives_any_number_of_lost_links_while_pieces_come_between_them()
     }
     assert!(!absentee.tasks.iter().any(|task| matches!(task, Task::Abandon)));
 }
+
+/// Nobody lies. Among many, a peer's budget takes longer to allow another request than that peer rests from heights.
+#[test]
+fn the_only_disk_is_asked_for_its_checkpoint_in_a_committee_of_any_size() {
+    for size in [7, 31, 64, 150] {
+        let mut absentee = Absentee::among(size, 0);
+        (absentee.at.stalled, absentee.at.is_chain_stalled) = (true, true);
+        absentee.peers.get_mut(ValidatorId(1)).height = Height(1000);
+        let is_asked = (0..36_000).any(|_| {
+            absentee.offer([1000, 0, 0, 0, 0, 0]);
+            let asked = absentee.fetches_after_ms(100);
+            asked.iter().for_each(|one| absentee.answer(*one, Bytes::new()));
+            asked.iter().any(|(_, request)| request.query == Query::Checkpoint(Height(1000)))
+        });
+        assert!(is_asked, "{size}");
+    }
+}
