@@ -482,3 +482,19 @@ fn a_draft_whose_date_is_certified_only_after_the_stall_does_not_commit() {
     liar.run_ms(&mut network, 3000, 0..3, &[]);
     assert_eq!(committed(&network), 0);
 }
+
+/// Its peers' reports could yet come. None does, so the draft commits, although it needs that acknowledgement.
+#[test]
+fn a_validator_that_has_started_acknowledges_a_draft_only_once_it_has_stopped_reporting() {
+    let mut network = Network::of(4);
+    network.keeps_logs = true;
+    (0..3).for_each(|id| network.start(id));
+    network.run_ms(3000);
+    network.start_damaged(2, |_| ());
+    network.submit(0, &dated(&network, 0, time_ms(&network) + 10_000), 0);
+    network.run_ms(3000);
+    let signed = network.proposed.values().filter_map(|round| round.get(&2));
+    let reports: Vec<_> = signed.filter(|(vertex, _)| vertex.reports_lost_time()).collect();
+    assert!(!reports.is_empty() && reports.iter().all(|(vertex, _)| vertex.acks().is_empty()));
+    assert_eq!(committed(&network), 1);
+}
