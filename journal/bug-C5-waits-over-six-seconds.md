@@ -40,3 +40,4 @@ The pause cannot stay short meanwhile, since a validator cannot tell a lying lea
 
 Two seeds of a sweep at `84c5047` passed the simulator's bound in these ways. With 31 validators, seed 310155 and `--rigour stalls`, the liars of `cordon` led three turns by chance. With 30, seed 311386 and `--rigour cargo`,
 the whole leader set of three signed twins, and a batch waited over 2.1 s on a quick network.
+[Later sweeps](ten-thousand-seeds.md) found more of both kinds, and four changes to the growing wait did not end them. A lying leader that only stays quiet can use up 3 s of that wait, so fewer than three turns can pass 6 s.

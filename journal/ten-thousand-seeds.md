@@ -1,0 +1,60 @@
+# Ten thousand seeds, after the fixes
+
+## The question
+Does [the simulator](../docs/simulator.md) pass 10,000 fresh seeds at 4 to 31 validators, at every rigour? **Not quite.** No seed broke a promise of safety, and none halted.
+Four of 10,696 waited for longer than their bound, and those are [still open](bug-C5-waits-over-six-seconds.md).
+
+## The sweeps
+Fixes were still landing, so the sweep moved on twice. Its seeds ran from 500000, in blocks of 28, and each block had one rigour and one range of sizes. Large committees
+cost more, so they got fewer. Nothing later than `8cac768` was swept.
+
+| Commit | Sizes | Seeds | Failed |
+| --- | --- | ---: | --- |
+| `dfe03fc` | 4 to 31 | 3,052 | 500163, 503195 |
+| `dfe03fc` | 4 to 17, and 4 to 10 | 168, and 196 | |
+| `da41b2d` | 4 to 31 | 1,680 | |
+| `da41b2d` | 4 to 17 | 1,652 | |
+| `8cac768` | 4 to 31 | 1,960 | 508238 |
+| `8cac768` | 4 to 17 | 1,988 | 508209 |
+
+Of those, 4,004 were `full`, 2,688 `stalls`, 2,660 `cargo` and 1,344 `modest`. In 51 more a wait took over two thirds of its bound.
+
+Two smaller sweeps came before it.
+
+| Commit | Seeds | Failed `bounded_wait` |
+| --- | ---: | --- |
+| `84c5047` | 1,904 | 310352, which was [a bug of its own](bug-suspects-leave-a-parcel-short.md) and is mended. 310155 and 311386, which are [C5](bug-C5-waits-over-six-seconds.md). |
+| `ef2fae6` | 1,232 | 410134, 430132 and 430204, below. |
+
+## The seeds that failed
+The simulator stops at the bound. So each was played again at `8cac768` with the bound on waits lifted, and then kept every other promise. In 410134 and 500163 the seed's own faults
+begin during the stall, so the waits below are of runs without those. In all of them every primary was a liar.
+
+| Validators, seed, rigour | Bound | Wait | Where the time went |
+| --- | ---: | ---: | --- |
+| 22, 410134, `stalls` | 6 s | 8.1 s | `cordon`. Two liars of the rotation sent nothing in their rounds, and used up grown waits of 2.4 and 3.1 s. |
+| 28, 430132, `stalls` | 6 s | 8.6 s | `cordon`. One such wait of 3.4 s, and then a second stall, which ran into lockstep. |
+| 31, 500163, `stalls` | 6 s | 9.3 s | `cordon`. One such wait of 2.4 s. Liars led five of the rotation's first six rounds, and six rounds of lockstep followed. |
+| 16, 430204, `stalls` | 6 s | 10.5 s | `cordon`. A grown wait of 2.7 s, by reading for the votes of liars that had gone quiet. Liars led five of the rotation's first eight rounds, and six rounds of lockstep followed. |
+| 13, 508209, `stalls` | 6 s | 6.2 s | `cordon`. Liars led two turns of the rotation, and five rounds of lockstep followed. |
+| 11, 503195, `cargo` | 2.04 s | 2.10 s | Both primaries signed twins, on a chain with no backups. All eight scheduled rounds were skipped before the rotation began. |
+| 14, 508238, `cargo` | 5.2 s | 7.5 s | Storms had made five honest validators suspects, and that outlasted them. A random scheme's liars became the primaries, left seven slots undecided, and used up grown waits of 2.4 and 2.7 s. |
+
+## What we tried
+These were prototypes, and none was kept. Each figure is the longest wait, in seconds, at `dfe03fc` or `da41b2d`.
+
+| The wait that grows while a height is overdue | 410134 | 430132 | 500163 | 430204 | 508209 | 508238 |
+| --- | ---: | ---: | ---: | ---: | ---: | ---: |
+| As it is | 8.1 | 8.6 | 9.3 | 12.0 | 6.2 | 7.5 |
+| Grows by four waits at most, and not eight | 6.1 | 7.0 | 8.6 | 11.0 | 6.2 | 5.9 |
+| Grows by no more than the stall has lasted | 5.6 | 7.7 | 7.7 | 11.4 | 6.2 | 6.3 |
+| Is not spent merely to avoid citing what rests on a suspect | 8.1 | 8.6 | 9.3 | 10.4 | 6.2 | 7.5 |
+| Does not grow at all | 3.4 | 4.7 | 6.5 | 7.9 | 6.2 | 3.7 |
+
+Only the last brings more than one seed within its bound, and [`spoil` and `seesaw` need the growth](bug-C5-waits-over-six-seconds.md#the-fix). Even then three fail, since the liars lead by chance.
+Ending that takes [leaders whom nobody can foresee](bug-B3-liars-lead-every-third-round.md#what-is-left), or turns that cost less than three rounds.
+
+## One slow recovery
+Seed 504419, at 31 validators with `--rigour stalls`, passed at `da41b2d`, but took 32 s to recover. Before the first height, ten validators had their clocks set back an hour for 1.7 s, just after they had started.
+Once those were right again, the five honest ones signed nothing for 30 s, and the liars did not stand in for them. That is the length of [the trial of a leap](bug-A7-clock-jump.md), though no quorum's clocks had leapt.
+We did not try to shorten it.
