@@ -131,9 +131,9 @@ pub(super) fn binary(body: impl Into<Body>) -> Response {
 pub(super) struct Chunks(mpsc::Sender<Bytes>, Quota);
 
 impl Chunks {
-    /// Sends a chunk, or returns `None` if the reader has gone, or has left too much unread.
-    pub async fn send(&self, chunk: Vec<u8>) -> Option<()> {
-        self.0.send(self.1.hold_response(chunk.into()).ok()?).await.ok()
+    /// Sends a chunk that has been charged for, or returns `None` if the reader has gone.
+    pub async fn send(&self, chunk: Bytes) -> Option<()> {
+        self.0.send(chunk).await.ok()
     }
 
     /// Sends a chunk that the reader is owed, however much it holds. One that is beyond its share counts

@@ -17,6 +17,7 @@ mod openapi;
 mod operator;
 mod page;
 mod party;
+mod pieces;
 mod quota;
 mod reads;
 mod recent;

@@ -1,23 +1,26 @@
 //! The handlers that stream the committed log and serve old headers. A response never skips a
 //! height: it ends instead.
 
-use std::convert::Infallible;
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
 use axum::body::Body;
 use axum::response::Response;
 use bytes::Bytes;
-use serde::{Deserialize, Serialize, Serializer};
-use tidewater_types::api::{BatchJson, MAX_WAIT_MS, put_frame};
-use tidewater_types::{Batch, BatchResult, CertifiedHeader, Height, HeightRecord, Position};
+use futures_util::StreamExt;
+use futures_util::stream::iter;
+use serde::Deserialize;
+use tidewater_types::api::MAX_WAIT_MS;
+use tidewater_types::{Height, Position};
 use tokio::time::{Instant, timeout_at};
 use utoipa::IntoParams;
 
-use super::extract::{Format, Path, Query, millis, stream, to_json, weighed, written_json};
+use super::extract::{Format, Path, Query, millis, stream, written_json};
 use super::history::weight_of_height;
 use super::limits::Pool;
 use super::openapi::{Refusals, schema};
+use super::pieces::{Piece, weight_of_frame};
 use super::{Api, Refusal};
 use crate::Certified;
 
@@ -43,30 +46,6 @@ pub(super) struct Options {
     /// In binary, follow the log for this long. In JSON, wait this long for the first height.
     #[param(maximum = 30_000, required = false)]
     wait_ms: u64,
-}
-
-/// A height in JSON. Its batches are decoded one at a time, as they are written.
-struct RecordJson<'a>(&'a HeightRecord);
-
-impl Serialize for RecordJson<'_> {
-    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        fn spell_out<S: Serializer>(batches: &[Batch], serializer: S) -> Result<S::Ok, S::Error> {
-            serializer.collect_seq(batches.iter().map(BatchJson::from))
-        }
-
-        #[derive(Serialize)]
-        struct Fields<'a> {
-            certified: &'a CertifiedHeader,
-            #[serde(with = "hex")]
-            resume: &'a [u8],
-            #[serde(serialize_with = "spell_out")]
-            batches: &'a [Batch],
-            results: &'a [BatchResult],
-        }
-
-        let HeightRecord { certified, resume, batches, results } = self.0;
-        Fields { certified, resume, batches, results }.serialize(serializer)
-    }
 }
 
 /// Read the header of a height
@@ -122,26 +101,14 @@ pub(super) async fn log(
     Ok(stream(quota, started + STREAM_TIME + transfer, |chunks| async move {
         let _place = place;
         while started.elapsed() < STREAM_TIME {
-            chunks.send(cursor.next(deadline, Format::Binary).await?).await?;
+            let first = cursor.next(deadline, Format::Binary).await?.ok()?;
+            let mut pieces = pin!(first.and_the_rest(cursor.api.clone()));
+            while let Some(piece) = pieces.next().await {
+                chunks.send(piece.ok()?).await?;
+            }
         }
         Some(())
     }))
-}
-
-/// Writes a height, and says what that weighed.
-fn write(record: &HeightRecord, format: Format) -> (Vec<u8>, usize) {
-    if format == Format::Json {
-        return weighed(to_json(&RecordJson(record)));
-    }
-    // Buffers of a few sizes are used again, where each new size would take megabytes of heap.
-    let bytes = record.batches.iter().map(|batch| batch.bytes().len()).sum::<usize>();
-    let mut chunk = Vec::with_capacity((bytes + (8 << 10)).next_power_of_two());
-    put_frame(record, &mut chunk);
-    (chunk, weight_of_frame(record))
-}
-
-fn weight_of_frame(record: &HeightRecord) -> usize {
-    weight_of_height(record) / 16
 }
 
 struct Cursor {
@@ -169,41 +136,42 @@ impl Cursor {
 
     /// Heights in JSON. It waits for the first only, and ends early if no more will fit.
     async fn page(&mut self, mut deadline: Instant) -> Result<Response, Refusal> {
-        let (mut pieces, mut bytes) = (vec![Bytes::from(r#"{"heights":["#)], 0);
-        for count in 0..PAGE_HEIGHTS {
-            let Some(height) = self.next(deadline, Format::Json).await else { break };
-            bytes += height.len();
-            match self.api.quota.hold(Pool::ResponseBytes, height.capacity()) {
-                Err(refusal) if count == 0 => return Err(refusal),
-                Err(_) => break,
-                Ok(held) => {
-                    pieces.extend((count > 0).then_some(Bytes::from(",")));
-                    pieces.push(held.until_sent(height.into()));
-                }
-            }
-            if bytes >= PAGE_BYTES {
-                break;
-            }
+        let (mut heights, mut bytes) = (Vec::new(), 0);
+        while heights.len() < PAGE_HEIGHTS && bytes < PAGE_BYTES {
+            let first = match self.next(deadline, Format::Json).await {
+                Some(Ok(first)) => first,
+                Some(Err(refusal)) if heights.is_empty() => return Err(refusal),
+                _ => break,
+            };
+            bytes += first.bytes.len();
+            heights.push(first);
             deadline = Instant::now();
         }
-        let pieces = pieces.into_iter().chain([Bytes::from("]}")]).map(Ok::<_, Infallible>);
-        Ok(written_json(Body::from_stream(futures_util::stream::iter(pieces))))
+        let (api, text) = (self.api.clone(), |text: &'static str| iter([Ok(Bytes::from(text))]));
+        let heights = iter(heights).enumerate().flat_map(move |(nth, first)| {
+            text(",").take(nth.min(1)).chain(first.and_the_rest(api.clone()))
+        });
+        Ok(written_json(Body::from_stream(
+            text(r#"{"heights":["#).chain(heights).chain(text("]}")),
+        )))
     }
 
-    async fn next(&mut self, deadline: Instant, format: Format) -> Option<Vec<u8>> {
+    /// The first piece of the next height, which is usually all of it.
+    async fn next(&mut self, deadline: Instant, format: Format) -> Option<Result<Piece, Refusal>> {
         self.left = self.left.checked_sub(1)?;
-        let from = self.from;
+        let (from, quota) = (self.from, self.api.quota.clone());
         let estimate = if format == Format::Json { weight_of_height } else { weight_of_frame };
         let job = move |certified: Arc<Certified>| {
             let is_wanted = from < Some(certified.record.header().next_position());
-            let (bytes, weight) = is_wanted.then(|| write(&certified.record, format)).unzip();
-            (bytes, weight.unwrap_or_default())
+            let (piece, weight) =
+                is_wanted.then(|| Piece::first(&certified.record, format, &quota)).unzip();
+            (piece, weight.unwrap_or_default())
         };
         loop {
             if self.next > self.api.last_height() {
                 timeout_at(deadline, self.api.node.recent().reached(self.next)).await.ok()?;
             }
-            let written = self.api.with_height(self.next, estimate, job).await?;
+            let written = self.api.with_height(self.next, estimate, job.clone()).await?;
             self.next = self.next + 1;
             if written.is_some() {
                 return written;

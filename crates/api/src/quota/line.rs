@@ -1,6 +1,7 @@
 //! The line for the workers. Whoever has lately had least from them goes first.
 //!
 //! One job can take a good part of a second. In order of arrival, a venue's would wait for one of every other party's.
+//! But many parties that have each had little would keep out one that has had more, so some places do go by arrival.
 
 use std::collections::HashMap;
 use std::sync::{Arc, Mutex, MutexGuard};
@@ -12,11 +13,15 @@ use crate::party::Party;
 
 /// Past work counts for half as much after this long.
 const HALF_LIFE_S: f64 = 20.0;
+/// One place in so many goes to whoever has waited longest.
+const BY_ARRIVAL: usize = 4;
 
 pub(super) struct Line(Mutex<State>);
 
 struct State {
     free: usize,
+    /// How many places have been passed on.
+    passed: usize,
     waiting: Vec<(Party, oneshot::Sender<Place>)>,
     /// The weight of each member's jobs, as it counted at `faded_at`.
     had: HashMap<Party, f64>,
@@ -29,7 +34,7 @@ pub(super) struct Place(Arc<Line>);
 impl Line {
     pub fn new(free: usize) -> Arc<Self> {
         let (waiting, had, faded_at) = (Vec::new(), HashMap::new(), Instant::now());
-        Arc::new(Self(Mutex::new(State { free, waiting, had, faded_at })))
+        Arc::new(Self(Mutex::new(State { free, passed: 0, waiting, had, faded_at })))
     }
 
     pub async fn place(self: &Arc<Self>, party: Party) -> Place {
@@ -71,6 +76,8 @@ impl Drop for Place {
             state.free += 1;
             return;
         };
+        state.passed += 1;
+        let next = if state.passed.is_multiple_of(BY_ARRIVAL) { 0 } else { next };
         let (_, give) = state.waiting.remove(next);
         drop(state);
         // If it has just gone, the place is dropped again.

@@ -2,6 +2,7 @@
 
 use std::net::Ipv4Addr;
 
+use futures_util::FutureExt;
 use tidewater_types::api::MAX_REQUEST_BYTES;
 use tokio::task::JoinSet;
 
@@ -63,18 +64,6 @@ fn a_member_is_served_though_others_have_filled_every_pool() {
         let _large = class.quota(venue(0)).hold(pool, size / 2).unwrap();
         assert!(class.quota(venue(0)).hold(pool, 1).is_err());
     }
-}
-
-/// Each venue and its readers ask for a height that is 20 MB in JSON, and read none of it.
-#[test]
-#[should_panic(expected = "known issue unread-heights-outweigh-the-pool")]
-fn large_heights_that_nobody_reads_stay_within_the_memory_that_is_counted_for_the_api() {
-    let class = members();
-    let parties = (0..60).flat_map(|number| [venue(number), Party::Reader(VenueId(number))]);
-    let unread =
-        parties.filter_map(|party| class.quota(party).hold(Pool::ResponseBytes, 20_000_000).ok());
-    let unread = Vec::from_iter(unread);
-    assert!(unread.len() * 20 <= 410, "known issue unread-heights-outweigh-the-pool");
 }
 
 #[test]
@@ -160,6 +149,35 @@ async fn a_venues_job_goes_ahead_of_those_of_thirty_that_keep_the_workers_busy()
     drop((running, begun));
     let places = (0..MEMBERS.workers).map(|_| class.for_workers.place(venue(0)));
     futures_util::future::join_all(places).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_large_venue_is_not_starved_by_thirty_that_have_each_had_less_from_the_workers() {
+    let line = Line::new(1);
+    line.note(venue(0), 100 << 20);
+    let ask = |number| {
+        let line = line.clone();
+        let mut place = Box::pin(async move { line.place(venue(number)).await });
+        assert!(place.as_mut().now_or_never().is_none());
+        (number, place)
+    };
+    let mut running = line.place(venue(1)).await;
+    let mut waiting = Vec::from_iter((10..40).chain([0]).map(ask));
+    for _ in 0..4 * waiting.len() {
+        drop(running);
+        let (at, place) = waiting
+            .iter_mut()
+            .enumerate()
+            .find_map(|(at, it)| Some((at, it.1.as_mut().now_or_never()?)))
+            .unwrap();
+        let number = waiting[at].0;
+        if number == 0 {
+            return;
+        }
+        line.note(venue(number), 1 << 20);
+        (running, waiting[at]) = (place, ask(number));
+    }
+    panic!("it has had no worker");
 }
 
 #[tokio::test]

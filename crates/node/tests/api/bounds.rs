@@ -153,6 +153,51 @@ async fn responses_that_nobody_reads_are_bounded() {
 }
 
 #[tokio::test]
+async fn a_large_height_comes_in_pieces_that_add_up_to_it() {
+    let mut network = Network::start().await;
+    let postings =
+        (0..16_384).map(|account| Posting { account: AccountId(account), delta: i64::MAX });
+    let batch = network.sign(network.terms(0), &[Transaction::Settle(postings.collect())]);
+    network.submit(0, std::slice::from_ref(&batch), WAIT).await;
+    // Which batches share a height is up to chance, so this one is made up.
+    let handle = network.handle(0);
+    network.stop(0);
+    let mut record = HeightRecord::clone(&handle.recent().latest().unwrap().record);
+    std::sync::Arc::make_mut(&mut record.certified).header.height = record.height() + 1;
+    record.batches = vec![batch; 100];
+    handle.recent().push(tidewater_api::Certified::new(record.clone().into(), Vec::new()));
+
+    let api = TowerToHyperService::new(tidewater_api::router(handle));
+    let read = async |accept| {
+        let request = Request::get(format!("/v1/log?from_height={}&limit=1", record.height()));
+        let response = api.call(request.header("Accept", accept).body(Body::empty()).unwrap());
+        let (mut pieces, mut all) =
+            (response.await.unwrap().into_body().into_data_stream(), Vec::new());
+        while let Some(piece) = pieces.next().await {
+            let piece = piece.unwrap();
+            assert!(piece.len() <= 16 << 20, "{}", piece.len());
+            all.extend_from_slice(&piece);
+        }
+        all
+    };
+    let mut frame = Vec::new();
+    api::put_frame(&record, &mut frame);
+    assert!(frame.len() > 16 << 20 && read(BINARY).await == frame);
+
+    #[derive(serde::Deserialize)]
+    struct Page {
+        heights: [Batches; 1],
+    }
+    #[derive(serde::Deserialize)]
+    struct Batches {
+        batches: Vec<api::BatchJson>,
+    }
+    let Page { heights: [height] } =
+        serde_json::from_slice(&read("application/json").await).unwrap();
+    assert!(height.batches.into_iter().map(|it| Batch::try_from(it).unwrap()).eq(record.batches));
+}
+
+#[tokio::test]
 async fn the_nearest_validator_cannot_hold_the_log_back_by_trickling_it() {
     let network = Network::start().await;
     network.set_manner(0, Manner::Trickles);
