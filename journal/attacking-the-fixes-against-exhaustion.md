@@ -47,15 +47,27 @@ The default quota holds that to about 3 ms of each root for a venue.
 - No proxy was tried, and nor were `index` and `history export`, which read the log as `audit` does.
 
 ## A second attack
-Someone who wrote none of the above went for what no limit counted, on real validators in the dev profile, at a load of 60 to 180. Nobody has yet attacked the four fixes that came of it.
+Someone who wrote none of the above went for what no limit counted, on real validators in the dev profile, at a load of 60 to 180.
 
 | Attack | Result |
 | --- | --- |
 | HTTP/2 streams that are refused and never read, or have hundreds of headers | [A gigabyte](bug-unread-refusals-fill-memory.md). Mended. |
 | Many parties ask for a large height, within their rates | [Others' cycles waited](bug-venues-crowd-the-workers.md). Mended. |
-| They leave it unread | [2.5 GB](bug-unread-heights-outweigh-the-pool.md). Open. |
+| They leave it unread | [2.5 GB](bug-unread-heights-outweigh-the-pool.md). Mended since. |
 | Silent dials from 6,000 addresses | [Open connections waited for seconds](bug-silent-dials-stall-open-connections.md). Mended. |
 | `pests` on one core | [Past the bound on memory](bug-the-heap-keeps-every-peak.md). Mended. |
 
 No validator died, and no read on an open connection failed. These were **only read**, and no way round was found: the order in which an overasking party is served, the eviction of remembered addresses,
 vacant slots, compaction, an archive's lead, and the Rust client's count of bytes beneath TLS.
+
+## A third attack
+Someone else attacked the four fixes of the second, on four real validators in the dev profile, at a load of about 100. Nobody has attacked the two fixes that came of this.
+
+| Fix | Tried | Result |
+| --- | --- | --- |
+| Heavy users go last | An honest venue reads much, and then pays beside sixty hostile ones | [It waited 22 s](bug-small-users-starve-a-large-venue.md). Mended. |
+| Streams are counted | Sixty venues open 256 on each of 480 connections and grant no window: refusals, `HEAD`s, or waits for the log | At most 56 MB more. None of an honest venue's 256 reads at once was reset, but it had only its assured 32 open requests, and the rest got 429. Its 30,000 payments took 0.3 to 0.4 s. |
+| The heap gives back | Sixty venues take 600 MB and let go of it, three times | No payment took over 219 ms, for a usual 201. Twice the memory was still resident 5 s later, and was then used again. Not tried at 150. |
+| Silent dials | Only read | Nothing found |
+
+The heap's tests passed 120 times, and the API's unit tests 18 times, with three runs at once on two busy cores.

@@ -14,6 +14,7 @@ The aim is that no attack makes an honest venue's median wait over 1.5 times its
 | A stranger's [silent dials](bug-silent-dials-stall-open-connections.md) | 11 |
 
 Every read was served. Payments take a hundred times as long, and so feel it less: the worst medians were 1.5 times the usual, there and [beside large jobs](bug-venues-crowd-the-workers.md).
+But a venue that had just read much with its own key waited [five times as long](bug-small-users-starve-a-large-venue.md) for a large cycle.
 
 ## The cause
 One thread serves every connection, in the order in which they become ready. Hostile venues are held to 40% of it, but each may take 50 ms at once, and whatever is ready first goes first.
