@@ -6,7 +6,7 @@ Four of 10,696 waited for longer than their bound, and those are [still open](bu
 
 ## The sweeps
 Fixes were still landing, so the sweep moved on twice. Its seeds ran from 500000, in blocks of 28, and each block had one rigour and one range of sizes. Large committees
-cost more, so they got fewer. Nothing later than `8cac768` was swept.
+cost more, so they got fewer.
 
 | Commit | Sizes | Seeds | Failed |
 | --- | --- | ---: | --- |
@@ -19,12 +19,13 @@ cost more, so they got fewer. Nothing later than `8cac768` was swept.
 
 Of those, 4,004 were `full`, 2,688 `stalls`, 2,660 `cargo` and 1,344 `modest`. In 51 more a wait took over two thirds of its bound.
 
-Two smaller sweeps came before it.
+Two smaller sweeps came before it, and one after.
 
 | Commit | Seeds | Failed `bounded_wait` |
 | --- | ---: | --- |
 | `84c5047` | 1,904 | 310352, which was [a bug of its own](bug-suspects-leave-a-parcel-short.md) and is mended. 310155 and 311386, which are [C5](bug-C5-waits-over-six-seconds.md). |
 | `ef2fae6` | 1,232 | 410134, 430132 and 430204, below. |
+| `fbbe932` | 354, at 4 to 17 | 630054, [below](#one-seed-of-another-kind). |
 
 ## The seeds that failed
 The simulator stops at the bound. So each was played again at `8cac768` with the bound on waits lifted, and then kept every other promise. In 410134 and 500163 the seed's own faults
@@ -53,6 +54,10 @@ These were prototypes, and none was kept. Each figure is the longest wait, in se
 
 Only the last brings more than one seed within its bound, and [`spoil` and `seesaw` need the growth](bug-C5-waits-over-six-seconds.md#the-fix). Even then three fail, since the liars lead by chance.
 Ending that takes [leaders whom nobody can foresee](bug-B3-liars-lead-every-third-round.md#what-is-left), or turns that cost less than three rounds.
+
+## One seed of another kind
+In seed 630054, at 16 validators with `--rigour cargo`, the leader was honest and heights went on. But beside the liars of `smuggle-twins`, seven honest validators were suspects 6 s after the last fault, and two
+rounds took 0.7 s each. A batch waited beyond its bound of 2.1 s. At `8cac768`, with the bound lifted, the longest wait was 2.4 s. Why they were accused was not traced.
 
 ## One slow recovery
 Seed 504419, at 31 validators with `--rigour stalls`, passed at `da41b2d`, but took 32 s to recover. Before the first height, ten validators had their clocks set back an hour for 1.7 s, just after they had started.
