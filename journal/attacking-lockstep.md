@@ -129,7 +129,7 @@ A fourth person had an hour, in which they also mended what they found. **They d
 | [Liars keep one that has come back from ever serving reads](bug-shunned-serves-no-reads.md) | 64 | That an honest validator is cited in the end |
 | [Liars and a hostile venue keep an honest carrier in debt](bug-liars-indebt-a-carrier.md) | 16 and 64 | Step 7: that every honest validator acknowledges an honest carrier's parcel |
 
-All three are mended, and **nobody else has attacked those fixes.** The liars were scripts beside real validators in memory, and the simulator has none that does these things. Nothing was run at 150, or on real processes.
+All three are mended, and [someone else has attacked those fixes](attacking-the-fixes-for-shunning.md). The liars were scripts beside real validators in memory, and the simulator has none that does these things. Nothing was run at 150, or on real processes.
 
 **What held when it was run,** once each.
 
