@@ -54,8 +54,8 @@ fn start() -> Validator {
         archive: false,
     };
     let (memory, vertices, parcels) = (Memory::NeverSigned, Vec::new(), Vec::new());
-    let (nonces, said) = Default::default();
-    let recovered = Recovered { memory, height: None, nonces, vertices, said, parcels };
+    let (nonces, said, charges) = Default::default();
+    let recovered = Recovered { memory, height: None, nonces, vertices, said, charges, parcels };
     let mut validator = Validator::new(config, recovered, at(0));
     (1..4).for_each(|peer| validator.connected(ValidatorId(peer)));
     validator

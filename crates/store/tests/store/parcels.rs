@@ -3,9 +3,10 @@
 
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
+use tidewater_consensus::Citation;
 use tidewater_store::{Disk, Retention, SimulatedDisk, Store};
-use tidewater_types::Height;
-use tidewater_validator::{History, Log, Record};
+use tidewater_types::{Height, Round, ValidatorId};
+use tidewater_validator::{History, Log, Memory, Record, TwinCharge};
 
 use crate::faults::{newest, scratch};
 use crate::script::*;
@@ -157,4 +158,19 @@ fn far_past_a_gap_only_what_the_last_logged_height_has_not_collected_is_loaded()
     let older_mib = older.iter().map(|parcel| parcel.bytes()).sum::<usize>() >> 20;
     assert!((120..=136).contains(&older_mib), "{older_mib} of {} MiB", disk.used_bytes() >> 20);
     assert!(disk.used_bytes() > 180 << 20);
+}
+
+#[test]
+fn charges_for_twins_come_back_in_order_until_their_round_is_collected() {
+    let disk = new_disk();
+    let mut store = start(&disk, NOTHING);
+    play(&mut store, 1..=20);
+    let peer = Some(ValidatorId(2));
+    let charges = [(1, peer), (20, peer), (20, None)]
+        .map(|(round, sender)| TwinCharge { twin: Citation::before(Round(round)), sender });
+    charges.iter().for_each(|charge| store.log.append(Record::Charge(*charge)).unwrap());
+    store.log.sync().unwrap();
+    let recovered = after_power_cut(&disk, 0, NOTHING).recovered;
+    assert_eq!(recovered.charges, charges[1..]);
+    assert!(matches!(recovered.memory, Memory::LastSigned(_)));
 }

@@ -17,4 +17,4 @@ pub(crate) use parking::{Parked, Parking};
 pub(crate) use push::Pusher;
 pub(crate) use serve::Server;
 pub(crate) use twins::{TWIN_QUESTIONS_PER_S, TwinStocks};
-pub use twins::{cost_of_twin, twin_stock};
+pub use twins::{TwinCharge, cost_of_twin, twin_stock};

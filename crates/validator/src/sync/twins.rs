@@ -10,6 +10,8 @@
 //! all that rests on it is in. So everyone is asked about the twins in a full stock, and one that `f + 1`
 //! [endorse](Visibility::endorses) is refunded too. One of those is honest, so liars alone free nothing.
 //!
+//! Every charge and refund is logged, so a restart leaves the stocks as they were.
+//!
 //! Invariant: no stock grows, and an honest peer's does not stay full. What is public there is endorsed by `f + 1`
 //! honest validators, and the rest of its history is at most a share of each liar.
 
@@ -17,11 +19,13 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use tidewater_consensus::{Citation, Graph, Hint, Obstacle, Valid, Vertex};
-use tidewater_types::{Committee, MAX_VALIDATORS, Round, ValidatorId, ValidatorSet, Wire};
+use tidewater_types::{
+    Committee, MAX_VALIDATORS, Round, ValidatorId, ValidatorSet, Wire, wire_struct,
+};
 
 use crate::bounded::{Visibility, share, weight};
 use crate::context::Context;
-use crate::{Effect, Message, Tuning};
+use crate::{Effect, Message, Record, Tuning};
 
 /// How often everyone is asked about twins, while a stock is full. Peers answer four times as many questions.
 const ASK_EVERY: Duration = Duration::from_millis(500);
@@ -44,6 +48,16 @@ pub fn cost_of_twin(twin: &Vertex) -> usize {
 pub fn twin_stock(committee: Committee, tuning: &Tuning) -> usize {
     tuning.twins.burst.max(3 * committee.max_faulty() * share(committee))
 }
+
+/// Whom a twin counts against from now on, as the log keeps it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct TwinCharge {
+    /// The twin.
+    pub twin: Citation,
+    /// The peer that sent it, or `None` for a refund.
+    pub sender: Option<ValidatorId>,
+}
+wire_struct!(TwinCharge { twin, sender });
 
 /// A twin that counts against the peer that sent it.
 struct Charge {
@@ -93,13 +107,40 @@ impl TwinStocks {
         }
         graph.accept(valid, hints)?;
         if is_twin {
-            let weight = weight(self.committee, vertex);
-            self.used[peer.index()] += weight;
-            let charge =
-                Charge { sender: peer, weight, asked_at: None, endorsed_by: ValidatorSet::EMPTY };
-            self.charged.insert(vertex.citation(), charge);
+            self.charge(vertex, peer);
         }
         Ok(())
+    }
+
+    /// Logs the charge for a vertex that has just been accepted, if it has one.
+    pub(crate) fn log(&self, twin: Citation, cx: &mut Context) {
+        if let Some(Charge { sender, .. }) = self.charged.get(&twin) {
+            let charge = TwinCharge { twin, sender: Some(*sender) };
+            cx.outbox.push(Effect::Append(Record::Charge(charge)));
+        }
+    }
+
+    /// Repeats a logged change. The log may have lost the twin, which then costs nothing.
+    pub(crate) fn recall(&mut self, graph: &Graph, TwinCharge { twin, sender }: TwinCharge) {
+        self.release(twin);
+        let sender = sender.filter(|sender| self.committee.contains(*sender));
+        if let Some((twin, sender)) = graph.get(twin).zip(sender) {
+            self.charge(twin, sender);
+        }
+    }
+
+    fn charge(&mut self, twin: &Vertex, sender: ValidatorId) {
+        let weight = weight(self.committee, twin);
+        self.used[sender.index()] += weight;
+        let charge = Charge { sender, weight, asked_at: None, endorsed_by: ValidatorSet::EMPTY };
+        self.charged.insert(twin.citation(), charge);
+    }
+
+    /// Returns whom the twin counted against.
+    fn release(&mut self, twin: Citation) -> Option<ValidatorId> {
+        let Charge { sender, weight, .. } = self.charged.remove(&twin)?;
+        self.used[sender.index()] -= weight;
+        Some(sender)
     }
 
     /// Asks everyone about some twins of the full stocks. Those that were asked about longest ago go first, so the
@@ -149,8 +190,9 @@ impl TwinStocks {
 
     /// Refunds a twin that has become backed, or that an honest validator endorses.
     pub(crate) fn refund(&mut self, twin: &Vertex, cx: &mut Context) {
-        if let Some(Charge { sender, weight, .. }) = self.charged.remove(&twin.citation()) {
-            self.used[sender.index()] -= weight;
+        if let Some(sender) = self.release(twin.citation()) {
+            let refund = TwinCharge { twin: twin.citation(), sender: None };
+            cx.outbox.push(Effect::Append(Record::Charge(refund)));
             cx.peers.get_mut(sender).twins.refund(cost_of_twin(twin), cx.now);
         }
     }

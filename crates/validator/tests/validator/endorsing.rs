@@ -5,7 +5,7 @@ use std::ops::Range;
 use tidewater_consensus::{Citation, Slot, Vertex};
 use tidewater_types::{MAX_VALIDATORS, Round, ValidatorId};
 use tidewater_validator::thresholds::twin_stock;
-use tidewater_validator::{Message, Words};
+use tidewater_validator::{Message, Record, Words};
 
 use crate::network::{Network, plain};
 
@@ -164,19 +164,52 @@ fn questions_and_answers_about_slots_that_cannot_exist_change_nothing() {
     assert_eq!((status.twin_bytes, status.peers[1].accused), (held, false));
 }
 
-/// The log does not say who sent a twin, so those that it brings back count against nobody.
-#[test]
-#[should_panic(expected = "known issue restarts-forget-the-stocks")]
-fn a_restart_gives_liars_no_new_stocks() {
+/// The same, with a log to start again from.
+fn stalled_with_a_log() -> Network {
     let mut network = Network::of(7);
     (network.tuning.twins.burst, network.keeps_logs) = (256 << 10, true);
     network.start_holding(0, &[]);
+    network
+}
+
+#[test]
+fn a_restart_gives_liars_no_new_stocks() {
+    let mut network = stalled_with_a_log();
     let held = flood(&mut network, 2, LIARS, 0..0, |_| true);
     assert_eq!(flood(&mut network, 1, LIARS, 0..0, |_| true), [0; 2]);
     network.start_damaged(0, |_| ());
     let more = flood(&mut network, 2, LIARS, 0..0, |_| true);
-    assert!(
-        more == [0; 2],
-        "known issue restarts-forget-the-stocks: {more:?} more, after {held:?}"
-    );
+    assert!(more == [0; 2], "{more:?} more, after {held:?}");
+}
+
+/// Liars may have been among those who endorsed, and need not do so again.
+#[test]
+fn a_restart_takes_back_no_refund() {
+    let mut network = stalled_with_a_log();
+    let held = flood(&mut network, 2, 1..2, 0..0, |_| true);
+    let more = flood(&mut network, 3, 1..2, 4..7, |_| true);
+    assert!(more[0] > held[0]);
+    let charged = network.status(0).twin_bytes;
+    network.start_damaged(0, |_| ());
+    assert_eq!(network.status(0).twin_bytes, charged);
+}
+
+/// The stock is then over twice full.
+#[test]
+fn refunds_that_the_log_has_lost_are_asked_for_again() {
+    let mut network = stalled_with_a_log();
+    flood(&mut network, 5, 1..2, 4..7, |_| true);
+    let is_refund = |it: &Record| matches!(it, Record::Charge(it) if it.sender.is_none());
+    network.start_damaged(0, |log| log.retain(|record| !is_refund(record)));
+    let stock = twin_stock(network.chain.committee(), &network.tuning);
+    assert!(network.status(0).twin_bytes > 2 * stock);
+    assert!(flood(&mut network, 8, 1..2, 4..7, |_| true)[0] > 0);
+}
+
+#[test]
+fn a_twin_that_the_log_has_lost_costs_nothing() {
+    let mut network = stalled_with_a_log();
+    flood(&mut network, 2, 1..2, 0..0, |_| true);
+    network.start_damaged(0, |log| log.retain(|record| !matches!(record, Record::Accepted(_))));
+    assert_eq!(network.status(0).twin_bytes, 0);
 }
