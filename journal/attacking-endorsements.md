@@ -7,7 +7,7 @@ Someone with no part in [the endorsing of twins](bug-liars-grow-the-stocks.md) r
 | Fault | Shown at | State |
 | --- | --- | --- |
 | [A delayed proof lets a liar fill an honest peer's stock](bug-a-delayed-proof-fills-an-honest-stock.md) | 16 validators, with a small stock | Mended |
-| [A restart gives the liars new stocks](bug-restarts-forget-the-stocks.md) | One validator among seven | Open |
+| [A restart gives the liars new stocks](bug-restarts-forget-the-stocks.md) | One validator among seven | Mended later |
 
 ## What held when it was run
 Once each.

@@ -15,6 +15,7 @@ use std::time::Duration;
 use tidewater_consensus::{Acknowledgements, ParcelId, Slot};
 use tidewater_types::{Committee, Round, ValidatorId, ValidatorSet, Wire};
 
+use super::inbox::Inbox;
 use super::store::ParcelStore;
 use crate::context::Context;
 use crate::{Effect, Message, Tuning};
@@ -35,6 +36,8 @@ struct Want {
     asked: usize,
     /// When they were first asked, if a quorum has been linked ever since.
     since: Option<Duration>,
+    /// Whether a parcel of its slot has been found in the inbox.
+    was_found: bool,
 }
 
 pub(super) struct Fetcher {
@@ -75,7 +78,8 @@ impl Fetcher {
     /// Fetches a parcel from `due` on, or sooner if it was wanted sooner. Once a peer has been
     /// asked, this hurries nothing.
     pub(super) fn want(&mut self, id: ParcelId, due: Duration) {
-        let want = self.wanted.entry(id).or_insert(Want { due, asked: 0, since: None });
+        let want =
+            self.wanted.entry(id).or_insert(Want { due, asked: 0, since: None, was_found: false });
         if want.asked == 0 {
             want.due = want.due.min(due);
         }
@@ -136,6 +140,17 @@ impl Fetcher {
     /// Whether a parcel has been asked for in vain for so long that nobody in a quorum seems to hold it.
     pub(super) fn is_lost(&self, id: &ParcelId, now: Duration) -> bool {
         self.wanted.get(id).and_then(|want| want.since).is_some_and(|at| now >= at + LOST_AFTER)
+    }
+
+    /// The parcels that are due to be asked for, and whose slots have a parcel in the `inbox`. Each is returned once,
+    /// since a liar may have put another there, and telling them apart takes a hash of it.
+    pub(super) fn look_in(&mut self, inbox: &Inbox, now: Duration) -> Vec<ParcelId> {
+        let mut found = Vec::new();
+        for (id, want) in self.wanted.iter_mut().filter(|(_, it)| it.due <= now && !it.was_found) {
+            want.was_found = inbox.in_slot(id.slot).is_some();
+            found.extend(want.was_found.then_some(*id));
+        }
+        found
     }
 
     /// Asks for each parcel that is due, of those who acknowledge it and of the `others`.

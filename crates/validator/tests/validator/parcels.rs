@@ -4,6 +4,7 @@
 //! order any.
 
 use std::ops::Range;
+use std::time::Duration;
 
 use bytes::Bytes;
 use tidewater_types::{
@@ -374,7 +375,11 @@ fn a_link_that_keeps_dropping_does_not_have_parcels_sent_each_time() {
 
 /// Carrier 9 is deep in debt with validator 8, and with no other.
 fn in_debt() -> (Network, Liars) {
-    let (mut network, mut liars) = (Network::of(13), Liars::new(9..13));
+    indebt(Network::of(13))
+}
+
+fn indebt(mut network: Network) -> (Network, Liars) {
+    let mut liars = Liars::new(9..13);
     network.tuning.waste.total_per_s /= 100;
     HONEST.for_each(|id| network.start(id));
     liars.run_ms(&mut network, 1500, HONEST, &[]);
@@ -406,6 +411,27 @@ fn a_parcel_that_was_left_unread_is_not_fetched_when_it_is_ordered() {
     liars.run_ms(&mut network, 580, HONEST, &[]);
     assert!(!network.acknowledgers(&good).contains(&8));
     assert_eq!((network.batches_ordered(8), network.status(8).heights_fetched), (2, 0));
+}
+
+/// Validator 8 leaves unread a parcel that the others order, or else a twin of it. Returns how many parcels it fetches.
+/// It gives them no time to come, as if each of its steps were slow.
+fn fetched_beside_an_unread(is_twin: bool) -> u64 {
+    let mut network = Network::of(13);
+    network.tuning.parcel_within = Duration::from_millis(1);
+    let (mut network, mut liars) = indebt(network);
+    let dead = network.batch(1, 0, &[Transaction::Noop {}]).bytes().clone();
+    let parcel = |nonce| network.parcel(liars.round, 9, &[noop(&network, nonce), dead.clone()]);
+    let (good, shown) = (parcel(0), parcel(if is_twin { 2 } else { 0 }));
+    carry(&mut network, &good, 0..8);
+    carry(&mut network, &shown, 8..9);
+    liars.run_ms(&mut network, 1000, HONEST, &[]);
+    assert_eq!((network.batches_ordered(8), network.status(8).heights_fetched), (2, 0));
+    network.status(8).parcels_fetched
+}
+
+#[test]
+fn a_parcel_that_waits_in_the_inbox_is_not_fetched_and_one_whose_twin_does_is() {
+    assert_eq!([false, true].map(fetched_beside_an_unread), [0, 1]);
 }
 
 /// Five near validators run through the whole collection depth while a message goes to 6 and back.
