@@ -49,9 +49,10 @@ Its narrowest margin is 31,823 against 30,000. Its runs, and those of the expect
 Beside the code: `a_standby_rests_only_after_a_needless_copy…` and `slow_heights_do_not_raise_the_limit`.
 
 ## What is left
-In a larger committee copies still take up to half the work. Those 22 commit 69,000 when 70,000 are offered, so the rate still falls by over a quarter. Nothing stops copies below 4 MiB, and all that is due goes when a rest ends.
+Near its capacity, a larger committee still spends up to half its work on copies. Thirteen at 70 times the price, offered 50,000, carry 0.7 to 1.1 for each that commits, and commit about 40,000 in most spans of 10 s. Nothing stops copies below 4 MiB, and all that is due goes when a rest ends.
 Holding back more would let liars starve a venue. `costs::a_larger_committee_at_its_capacity_carries_few_copies` is expected to fail.
 
-Seven also commit less as an overload goes on. Offered 120,000, two seeds committed 80,000 and 60,000 after 30 s, and [47,000 and 40,000 after 150 s](bug-rests-keep-a-batch-out.md#the-test). Copies stayed few, and the cause was not sought.
+The rate also fell as an overload went on, and at 22 validators by over a quarter within 30 s. That had [another cause, which is mended](bug-a-busy-validator-fetches-what-it-has.md), and the tables above are from before that.
+Those 22 now commit 67,000 of 70,000, 114,000 of 150,000 and 136,000 of 300,000, in the last 10 s of one run each.
 
 Nothing was run at 150. Where rounds alone fill the processors, as in [the check's runs there](../docs/checks.md#at-150-validators), this fix may change little.
