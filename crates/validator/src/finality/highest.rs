@@ -27,7 +27,7 @@ impl Highest {
         Self { config: config.clone(), known, ask_at: now, warn_at: now }
     }
 
-    fn height(&self) -> Height {
+    pub(super) fn height(&self) -> Height {
         self.known.as_ref().map(|it| it.header.height).unwrap_or_default()
     }
 
@@ -43,7 +43,7 @@ impl Highest {
     }
 
     pub(super) fn hear(&mut self, from: ValidatorId, it: Arc<CertifiedHeader>, cx: &mut Context) {
-        if self.config.trust_forgotten_peers && it.header.height > self.height() {
+        if it.header.height > self.height() {
             match it.verify(&self.config.chain) {
                 Ok(()) => self.note_verified(&it),
                 Err(_) => cx.nonsense(from, "showed a false certificate"),

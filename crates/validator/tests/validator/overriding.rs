@@ -442,6 +442,20 @@ fn the_only_disk_is_waited_for_however_long_it_is_slow_or_away() {
     }
 }
 
+/// Asked only once in each stall, it would serve three heights a second.
+#[test]
+fn the_heights_of_the_only_disk_are_taken_without_pauses() {
+    let mut network = running();
+    network.run_ms(20_000);
+    (0..4).for_each(|id| network.link(id, false));
+    network.run_ms(100);
+    network.start_damaged(3, |log| log.retain(|it| slot_of(it).is_none()));
+    let last = network.height(3);
+    (0..3).for_each(|id| network.start_holding(id, &[]));
+    network.run_ms(5000);
+    assert!(last > 200 && (0..3).all(|id| network.height(id) >= last));
+}
+
 /// They start again one at a time while the only disk is away.
 #[test]
 fn a_certificate_is_passed_on_to_those_that_have_not_seen_it() {

@@ -44,6 +44,7 @@ impl Absentee {
             at: Standpoint {
                 tip: None,
                 ordered: Height(0),
+                awaited: Height(0),
                 stalled: false,
                 is_chain_stalled: false,
                 is_held_up: false,

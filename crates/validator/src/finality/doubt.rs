@@ -1,0 +1,71 @@
+//! At a start: one peer claims to be far ahead of `f + 1` others. If it is right, those may be on old images of their disks.
+//!
+//! It usually proves that by a later vertex of ours. But one that was catching up holds heights and no such vertex, so it is
+//! asked for its certificate, and we take its heights before we sign.
+//!
+//! Invariant: a liar's claim delays a start no longer than its silence would. A true certificate does so only while heights come.
+
+use std::time::Duration;
+
+use tidewater_types::{Height, ValidatorSet};
+
+use crate::Message;
+use crate::context::Context;
+use crate::sync::HORIZON_ROUNDS;
+
+/// It takes about 11 times `answer_within` to turn from pruned heights to a checkpoint.
+const PATIENCE_IN_ANSWERS: u32 = 30;
+
+/// Why a validator that has the answers to its challenge should not sign yet.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Doubt {
+    None,
+    /// The peer has not been heard in full.
+    Claimed,
+    Proved,
+}
+
+#[derive(Default)]
+pub(super) struct Doubts {
+    asked: ValidatorSet,
+    /// The height that was proved, ours, and since when we have had that.
+    awaited: Option<(Height, Height, Duration)>,
+}
+
+impl Doubts {
+    pub(super) fn awaited(&self) -> Height {
+        self.awaited.map(|(height, ..)| height).unwrap_or_default()
+    }
+
+    pub(super) fn weigh(
+        &mut self,
+        (ours, shown): (Height, Height),
+        answer_within: Duration,
+        cx: &mut Context,
+    ) -> Doubt {
+        let near =
+            cx.peers.vouched(|peer| peer.height).unwrap_or_default().max(ours) + HORIZON_ROUNDS;
+        if shown > near {
+            self.awaited.get_or_insert((shown, ours, cx.now)).0 = shown;
+        }
+        if let Some((awaited, reached, since)) = &mut self.awaited {
+            if ours > *reached {
+                (*reached, *since) = (ours, cx.now);
+            }
+            if ours < *awaited && cx.now < *since + answer_within * PATIENCE_IN_ANSWERS {
+                return Doubt::Proved;
+            }
+        }
+        let ahead: ValidatorSet =
+            cx.peers.connected().iter().filter(|id| cx.peers.get(*id).certified > near).collect();
+        for peer in (ahead - self.asked).iter() {
+            cx.outbox.send(peer, &Message::AskCertificate);
+        }
+        self.asked |= ahead;
+        if ahead.is_empty() { Doubt::None } else { Doubt::Claimed }
+    }
+
+    pub(super) fn has_asked(&self) -> ValidatorSet {
+        self.asked
+    }
+}
