@@ -95,6 +95,7 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 |  | [The Python package could not draft a trade on a machine whose clock was fast](bug-fast-clock-cannot-draft.md) | mended | none; `draft` no longer waits for a commit |
 |  | [Liars that hide large vertices could keep a busy validator from coming back](bug-hidden-vertices-outrun-a-return.md) | mended | a new message between validators and one byte in a fetch; a victim of hiding may fetch for longer before a peer relays to it |
 |  | [Liars had honest validators spread their twins, and so stopped the rounds for good](bug-honest-validators-spread-liars-twins.md) | mended | none |
+|  | [Old images forked beside a peer that held later heights, and none of their vertices](bug-images-contradict-a-peer-without-vertices.md) | mended | availability: a false claim delays a start as silence does, by 2 s; a true certificate whose heights are held back delays it by 30 s, if it is over 16 heights above what `f + 1` peers claim |
 |  | [On a busy machine, a run of the lab took more disk than `--disk-mb`](bug-lab-outgrows-its-disk.md) | mended | a run whose history does not fit its disk makes more checkpoints |
 |  | [Python never finished reading a large height on a busy machine](bug-large-height-is-never-read.md) | mended | a Python client verifies one height at a time, and a validator that is silent holds up a search of history for 5 s and not 2 s; a reader of `log` now parses a batch's transactions itself, when it first looks at them |
 |  | [Python drafted a trade that Rust refused as too large](bug-largest-trade-differs.md) | mended | a trade in Python may have 69 bytes less for each cosigner |
@@ -137,6 +138,7 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 |  | [A stall of weeks in which rounds go on ended the chain](bug-stall-uses-up-the-graph.md) | mended | memory: a stall of a year adds about 115 rounds to the graph, and none adds more than 352 |
 |  | [While an honest validator was a suspect, a liar could keep parcels from being ordered](bug-suspects-leave-a-parcel-short.md) | mended | speed: at `n = 3f + 1`, `f` liars that are suspects can have themselves cited, by showing a parcel to just `f + 1` honest validators. That was not measured. Nothing changes at 150. |
 |  | [Hostile callers took a validator past its bound on memory, with under half of it in use](bug-the-heap-keeps-every-peak.md) | mended | speed: a heap of over 48 MiB, and 2 more for each validator, gives back what is freed and must touch it again; under `pests` and `standard` at 4 that took no more processor time than runs differ by, and at 150 it was not measured |
+|  | [The override took three heights a second from the only disk](bug-the-only-disk-is-read-slowly.md) | mended | none |
 |  | [The override could contradict the only disk that was left, if that had pruned](bug-the-override-contradicts-a-pruned-disk.md) | mended | availability: an archive under the override may skip heights, and fetch them later |
 |  | [The override for lost disks often did not restart the chain](bug-the-override-stalls.md) | mended | availability: a peer that falsely claims to be further on delays the override, by five minutes at each step that waits for it |
 |  | [Time alone ended the override's wait for the only disk](bug-time-ends-the-wait-for-the-only-disk.md) | mended | availability: a liar that shows a true certificate and holds its height back stops the override until the operators set `wait_for_height`; two new messages; a validator whose override was left on signs nothing until it has each height that it is shown |
