@@ -15,7 +15,7 @@ The store believed any intact folder, and a validator believed the first quorum 
   what it signed, and then [does not count against safety](bug-A2-lost-disk-forks.md).
 - An independent check restored a backup over the files in place, as `cp -a backup/. data` does, which leaves them their times of birth. So the watermark is made anew at each
   start and after every 32 syncs. That also ended a bug of the first fix: a folder that was moved to a file system without times of birth kept its old note, and forgot at every start.
-- An image of a whole disk keeps that time. So a start [waits for every peer that is up](bug-A4-late-proof-ignored.md), and any one that has seen a later vertex stops it. So does [one that shows a much later certificate](bug-images-contradict-a-peer-without-vertices.md).
+- An image of a whole disk keeps that time. So a start [waits for every peer that is up](bug-A4-late-proof-ignored.md), and any one that has seen a later vertex stops it. So does [one that serves later heights](bug-images-contradict-a-peer-without-vertices.md).
 - The guide now says to empty a restored folder whatever `/health` says.
 
 Set-up does not note a time of birth. Folders are often set up in one place and copied to where they run, and a chain of those could never begin.
@@ -38,6 +38,3 @@ the receipt. Waiting longer only asks D to be away for longer, and waiting for e
 an image does not roll back, such as a counter in hardware.
 
 `two_old_images_do_not_fork_while_the_only_current_disk_is_out_of_reach` is the second run, and is expected to fail.
-
-A peer in reach does not stop them either if it holds none of their later vertices and leads by 16 heights or fewer. `old_images_do_not_contradict_a_peer_that_leads_by_a_few_heights` is expected to fail.
-That may be mendable: asking for a certificate at any lead has not been tried. One validator often leads by a height or two after a loss of power, so liars could then delay many starts by 30 s.

@@ -1,7 +1,7 @@
 # Old images forked beside a peer that held later heights, and none of their vertices
 
 **State:** mended
-**Cost:** availability: a false claim delays a start as silence does, by 2 s; a true certificate whose heights are held back delays it by 30 s, if it is over 16 heights above what `f + 1` peers claim
+**Cost:** availability: a start waits up to 2 s for heights that any peer claims; a true certificate whose heights are held back delays it by 30 s, if it is over 16 heights above what `f + 1` peers claim
 
 ## How it showed
 An independent check, with four validators in memory. Three went back to images from before the chain began. The fourth was linked throughout, and had every height and no vertex, as one has that was catching up.
@@ -11,11 +11,11 @@ Nobody lied. The three certified other heights, and then stopped with `diverged`
 Only a later vertex of its own told a validator that [its disk was old](bug-A4-late-proof-ignored.md). One peer's claim to more heights was followed up only after a stall, and the three were quicker than that.
 
 ## The fix
-A starting validator asks for the certificate of any peer that claims over 16 heights more than it and `f + 1` peers have. That peer counts as not yet heard.
-If the certificate holds, the validator takes those heights before it signs. It gives up after 30 times `answer_within` with no progress, since it may be needed for the chain to get there.
+A starting validator asks for the certificate of any peer that claims more heights than it has, and fetches them at once. Until it has them that peer counts as not yet heard, so it is waited for like a silent one.
+If the certificate is over 16 heights above what `f + 1` peers claim, the wait goes on until 30 times `answer_within` has brought no progress. It must end, since the chain may need this validator to get there.
 
 ## The test
-`old_images_do_not_contradict_a_peer_that_holds_heights…` in `crates/validator/tests/validator/backups.rs` fails without the fix. The test after it shows the cost. Neither was run on real processes.
+The two `old_images_do_not_contradict_a_peer…` in `crates/validator/tests/validator/backups.rs` fail without the fix. The test after them shows the cost. None was run on real processes.
 
 ## What is left
-A lead of 16 heights or fewer, and a peer that links too late or serves nothing for 30 s, are [part of A3](bug-A3-old-backup-forks.md#what-is-left).
+A peer that does not serve its heights in that time is [as good as out of reach](bug-A3-old-backup-forks.md#what-is-left). By reading, `f` liars that claim its height too make that time the 2 s, whatever its lead.

@@ -27,5 +27,8 @@ A bare claim is still waited for for five minutes. The counting of turns is gone
 ## The test
 In `crates/validator/tests/validator/overriding.rs`, the two `the_only_disk_is_waited_for_however…` and `a_certificate_is_passed_on…` fail without the fix. The four after them cover the setting, a false certificate, and one that comes late.
 
+On four real processes, the only disk was killed when the wiped had 8 or fewer of its 170 or more heights, and came back after 330 s. With the old program they had certified another height 7, and then stopped with `diverged`.
+With the new one they had signed nothing. They took its heights, the chain went on, and the last receipt held. In a third run `wait_for_height = 0` restarted the chain without that disk.
+
 ## What is left
 A certificate is kept only in memory. If no validator that is up has seen it, only `wait_for_height` [protects its height](bug-P13-more-than-f-lost-disks.md#what-is-left).

@@ -96,7 +96,7 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 |  | [The Python package could not draft a trade on a machine whose clock was fast](bug-fast-clock-cannot-draft.md) | mended | none; `draft` no longer waits for a commit |
 |  | [Liars that hide large vertices could keep a busy validator from coming back](bug-hidden-vertices-outrun-a-return.md) | mended | a new message between validators and one byte in a fetch; a victim of hiding may fetch for longer before a peer relays to it |
 |  | [Liars had honest validators spread their twins, and so stopped the rounds for good](bug-honest-validators-spread-liars-twins.md) | mended | none |
-|  | [Old images forked beside a peer that held later heights, and none of their vertices](bug-images-contradict-a-peer-without-vertices.md) | mended | availability: a false claim delays a start as silence does, by 2 s; a true certificate whose heights are held back delays it by 30 s, if it is over 16 heights above what `f + 1` peers claim |
+|  | [Old images forked beside a peer that held later heights, and none of their vertices](bug-images-contradict-a-peer-without-vertices.md) | mended | availability: a start waits up to 2 s for heights that any peer claims; a true certificate whose heights are held back delays it by 30 s, if it is over 16 heights above what `f + 1` peers claim |
 |  | [On a busy machine, a run of the lab took more disk than `--disk-mb`](bug-lab-outgrows-its-disk.md) | mended | a run whose history does not fit its disk makes more checkpoints |
 |  | [Python never finished reading a large height on a busy machine](bug-large-height-is-never-read.md) | mended | a Python client verifies one height at a time, and a validator that is silent holds up a search of history for 5 s and not 2 s; a reader of `log` now parses a batch's transactions itself, when it first looks at them |
 |  | [Python drafted a trade that Rust refused as too large](bug-largest-trade-differs.md) | mended | a trade in Python may have 69 bytes less for each cosigner |

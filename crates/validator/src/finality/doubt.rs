@@ -1,4 +1,4 @@
-//! At a start: one peer claims to be far ahead of `f + 1` others. If it is right, those may be on old images of their disks.
+//! At a start: a peer claims to be ahead. If it is right, we and others may be on old images of our disks.
 //!
 //! It usually proves that by a later vertex of ours. But one that was catching up holds heights and no such vertex, so it is
 //! asked for its certificate, and we take its heights before we sign.
@@ -30,6 +30,8 @@ pub(super) struct Doubts {
     asked: ValidatorSet,
     /// The height that was proved, ours, and since when we have had that.
     awaited: Option<(Height, Height, Duration)>,
+    /// Whether that height was far above what `f + 1` peers claimed.
+    is_far: bool,
 }
 
 impl Doubts {
@@ -43,26 +45,31 @@ impl Doubts {
         answer_within: Duration,
         cx: &mut Context,
     ) -> Doubt {
-        let near =
-            cx.peers.vouched(|peer| peer.height).unwrap_or_default().max(ours) + HORIZON_ROUNDS;
-        if shown > near {
+        let is_ahead = |id: &_| cx.peers.get(*id).certified > ours;
+        let ahead: ValidatorSet = cx.peers.connected().iter().filter(is_ahead).collect();
+        for peer in (ahead - self.asked).iter() {
+            cx.outbox.send(peer, &Message::AskCertificate);
+        }
+        self.asked |= ahead;
+
+        // Liars can often show a little more than anyone serves, so only a long lead earns a long wait.
+        let vouched = cx.peers.vouched(|peer| peer.height).unwrap_or_default();
+        self.is_far |= shown > vouched.max(ours) + HORIZON_ROUNDS;
+        if shown > ours {
             self.awaited.get_or_insert((shown, ours, cx.now)).0 = shown;
         }
         if let Some((awaited, reached, since)) = &mut self.awaited {
             if ours > *reached {
                 (*reached, *since) = (ours, cx.now);
             }
-            if ours < *awaited && cx.now < *since + answer_within * PATIENCE_IN_ANSWERS {
+            if self.is_far
+                && ours < *awaited
+                && cx.now < *since + answer_within * PATIENCE_IN_ANSWERS
+            {
                 return Doubt::Proved;
             }
         }
-        let ahead: ValidatorSet =
-            cx.peers.connected().iter().filter(|id| cx.peers.get(*id).certified > near).collect();
-        for peer in (ahead - self.asked).iter() {
-            cx.outbox.send(peer, &Message::AskCertificate);
-        }
-        self.asked |= ahead;
-        if ahead.is_empty() { Doubt::None } else { Doubt::Claimed }
+        if ahead.is_empty() && shown <= ours { Doubt::None } else { Doubt::Claimed }
     }
 
     pub(super) fn has_asked(&self) -> ValidatorSet {
