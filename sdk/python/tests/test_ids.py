@@ -593,3 +593,18 @@ async def test_a_near_liar_does_not_get_every_search_for_a_pruned_page(
         for _ in range(40):
             await client._find_page(1, 1, first_rank=1)
     assert served_by == {1, 3}
+
+
+async def test_the_log_is_read_though_the_only_archive_drops_a_connection_or_two(network: Network) -> None:
+    drops = [ConnectionResetError(), ConnectionResetError()]
+
+    def doctor(request: Request) -> bytes | tuple[int, bytes]:
+        if request.api != network.genesis.apis[0]:
+            return 404, b'{"code":"not_held"}'
+        if drops:
+            raise drops.pop()
+        return request.forward()
+
+    with intercepted(network, doctor) as file:
+        async with Client(Genesis.load(file)) as client:
+            assert [record.header.height async for record in client.log(until=1)] == [1]

@@ -33,6 +33,7 @@ T = TypeVar("T")
 PAGE_HEIGHTS = 256
 PAGE_BYTES = 4 << 20
 PAGE_WAIT_MS = 500
+SEARCH_AGAIN_S = 1
 READS_AT_ONCE = 16
 LATEST = "headers/latest"
 CLOCK_SLACK_MS = 2000  # How far the chain's time may be ahead of this machine's clock with no second look.
@@ -245,9 +246,11 @@ class Client:
                     raise
             # Perhaps only one archive has it. Asked in turn, a few liars would use up the patience first.
             # And asked by distance, a near liar could answer every search with one height.
-            if records := await self._validators.held_answer(task, page, may_be_large=True, by_lot=True):
-                return records
-            raise UnansweredError(f"most validators say that they lack {task}, and no other sent it in time")
+            search = partial(self._validators.held_answer, task, page, may_be_large=True, by_lot=True)
+            # The archive may only have dropped a connection, so this goes on while the patience lasts.
+            while not (records := await search()):
+                await asyncio.sleep(SEARCH_AGAIN_S)
+            return records
 
         return await self._validators.first_answer(task, ask, first_rank=first_rank, may_be_large=True)
 
