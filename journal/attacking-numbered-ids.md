@@ -231,7 +231,7 @@ A seventh person attacked the sixth's mends and [those of the log's readers](bug
 | Stuck | [Python's log did not find the only archive](bug-python-misses-the-only-archive.md), beside liars |
 | Stuck | [A Rust reader that dropped its wait within each round trip never got the log](bug-a-busy-reader-never-gets-the-log.md) |
 
-**Played,** on four real validators, alone or behind 150 addresses of which the 49 nearest lie. The scripts were not kept, and nobody else has attacked these four mends.
+**Played,** on four real validators, alone or behind 150 addresses of which the 49 nearest lie. The scripts were not kept.
 
 | Attack | Result |
 | --- | --- |
@@ -245,4 +245,31 @@ A seventh person attacked the sixth's mends and [those of the log's readers](bug
 and no wait is promised. The next try draws its validators afresh, so a reader that goes on from its cursor is not stuck. Twelve of twelve tries succeeded.
 
 **Seen and left.** By reading, a Python caller that cancels any other read within 2 s meets the same near liar at each try. Nothing promises otherwise: `patience_s` is the way to bound a call.
+**Not tried:** the command and the Rust library among 150, and liars in consensus.
+
+## An eighth check
+
+An eighth person attacked the seventh's four mends. **No way was found to pay an id twice, to get a false answer, or to be stuck at every try within the stated limits.**
+One mend had made a lesser fault, with no liar: [one dropped connection to the only archive ended Python's `log` at once](bug-one-dropped-connection-ends-the-log.md). A second try got past it. Nobody else has attacked its mend.
+
+**Played,** on four real validators, alone or behind 150 addresses, unless it says otherwise. The scripts were not kept.
+
+| Attack | Result |
+| --- | --- |
+| The seventh's setting for the only archive, 140 times, with each request traced | One failed: five liars in a row had 2, 4, 8, 16 and the last 30 s. With made-up answers and a simulated clock, 61 of 5,000 failed, all in that way. |
+| The command withdraws a cycle of 12 batches with `--timeout 4`. After 1.6 s every link goes dark, or spoils its answers. | `unanswered` after 5.6 and 5.5 s. With `--timeout 0` it ends within a second. |
+| A Rust client drops 1,500 readers of the log in mid-request, three times: beside honest validators, and beside two kinds that stall | 9 s later it had no more tasks than before. It still read the log. |
+| One Rust reader drops its wait every millisecond for 25 s | 1,363 heights, with no gap or repeat, and at most four more tasks. |
+| Python passes over 200,000 random lists of meters, and as many strings of junk, with no validator | It stopped at the right byte, or refused. |
+| The six new tests of those mends, 4 to 12 times each, on 32 cores at a load of 130 to 190 | None failed. |
+
+**Only reasoned**
+
+| Attack | Why it fails |
+| --- | --- |
+| Liars keep restarting `--timeout` | Only a verified fetch restarts it: a receipt and a height for each batch of the id, and each account that a draft describes. No loop fetches for ever. |
+| A liar claims a huge count of meters or draws, to have Python scan the same bytes many times | A scan either ends in a refusal, or passes a fixed share of what it scanned. |
+
+**Seen and left.** With made-up answers, Python's `log` never read a height that only an archive had and that took 25 s, until `patience_s` was 90. That is [the known limit](bug-a-height-had-seven-seconds.md) of about 7 Mbit/s.
+The example venue keeps no cursor when it reconciles, so after five liars in a row it reads its statement from the start. Its payments are made by then.
 **Not tried:** the command and the Rust library among 150, and liars in consensus.

@@ -17,7 +17,7 @@ Rust gave a validator the same 7 s at every try. Python's limit grew too slowly 
 ## The fix
 
 The time for a height doubles whenever it has run out: in Rust up to 28 s, and in Python's `log` for as long as the patience lasts.
-A validator that is drawn to send a receipt's height alone has 24 s in Rust, and a third of the patience in Python, which is 20 s unless it is set.
+A validator that is drawn to send a receipt's height alone has 24 s in Rust, and a third of the patience in Python, which is 20 s unless it is set. Python's `log` now gives the same for a height that others have pruned.
 Rust does not call a height of the log pruned until one that was sending it has had the longest time.
 
 The message of `used_before` now says only what is known: most validators say that they lack the height, and no other sent it in time.

@@ -15,9 +15,10 @@ By arithmetic it did so for nine pages in ten. With no liar one page took 7 to 3
 ## The fix
 
 Once a validator says that a page is pruned, `log` searches as it does for a receipt, asking four times as many each time. It draws them by lot, or a near liar could answer every search with one height.
-If `n − f` have pruned the page and no other sends it, the error now says so, without waiting out the patience.
+At first it gave up after one search, which was [a new bug](bug-one-dropped-connection-ends-the-log.md).
 
-33 of 34 tries then succeeded, in 2 to 35 s. The other was not traced. Four or five liars in a row can still come before the first refusal, and the reader must then go on from its cursor.
+33 of 34 tries then succeeded, in 2 to 35 s. The other was not traced. In a repeat 139 of 140 succeeded, and the other met five liars in a row before any refusal.
+That can still happen, and the reader must then go on from its cursor.
 
 ## The test
 
