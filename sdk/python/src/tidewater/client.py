@@ -246,11 +246,10 @@ class Client:
                     raise
             # Perhaps only one archive has it. Asked in turn, a few liars would use up the patience first.
             # And asked by distance, a near liar could answer every search with one height.
-            search = partial(self._validators.held_answer, task, page, may_be_large=True, by_lot=True)
-            # The archive may only have dropped a connection, so this goes on while the patience lasts.
-            while not (records := await search()):
-                await asyncio.sleep(SEARCH_AGAIN_S)
-            return records
+            while True:
+                if records := await self._validators.held_answer(task, page, may_be_large=True, by_lot=True):
+                    return records
+                await asyncio.sleep(SEARCH_AGAIN_S)  # The archive may only have dropped a connection.
 
         return await self._validators.first_answer(task, ask, first_rank=first_rank, may_be_large=True)
 
