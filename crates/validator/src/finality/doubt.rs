@@ -3,11 +3,11 @@
 //! It usually proves that by a later vertex of ours. But one that was catching up holds heights and no such vertex, so it is
 //! asked for its certificate, and we take its heights before we sign.
 //!
-//! Invariant: a liar's claim delays a start no longer than its silence would. A true certificate does so only while heights come.
+//! Invariant: a liar's claim delays a start no longer than its silence would. A true certificate does so only while heights come, and each peer shows one.
 
 use std::time::Duration;
 
-use tidewater_types::{Height, ValidatorSet};
+use tidewater_types::{Height, ValidatorId, ValidatorSet};
 
 use crate::Message;
 use crate::context::Context;
@@ -28,10 +28,11 @@ pub(crate) enum Doubt {
 #[derive(Default)]
 pub(super) struct Doubts {
     asked: ValidatorSet,
+    heard: ValidatorSet,
     /// The height that was proved, ours, and since when we have had that.
     awaited: Option<(Height, Height, Duration)>,
-    /// Whether that height was far above what `f + 1` peers claimed.
-    is_far: bool,
+    /// The last proved height that was far above ours.
+    far: Height,
 }
 
 impl Doubts {
@@ -53,26 +54,30 @@ impl Doubts {
         self.asked |= ahead;
 
         // Liars can often show a little more than anyone serves, so only a long lead earns a long wait.
-        let vouched = cx.peers.vouched(|peer| peer.height).unwrap_or_default();
-        self.is_far |= shown > vouched.max(ours) + HORIZON_ROUNDS;
+        // What other peers claim has no say in that, since liars can echo a lone peer.
+        if shown > ours + HORIZON_ROUNDS {
+            self.far = shown;
+        }
         if shown > ours {
             self.awaited.get_or_insert((shown, ours, cx.now)).0 = shown;
         }
-        if let Some((awaited, reached, since)) = &mut self.awaited {
+        if let Some((_, reached, since)) = &mut self.awaited {
             if ours > *reached {
                 (*reached, *since) = (ours, cx.now);
             }
-            if self.is_far
-                && ours < *awaited
-                && cx.now < *since + answer_within * PATIENCE_IN_ANSWERS
-            {
+            if ours < self.far && cx.now < *since + answer_within * PATIENCE_IN_ANSWERS {
                 return Doubt::Proved;
             }
         }
         if ahead.is_empty() && shown <= ours { Doubt::None } else { Doubt::Claimed }
     }
 
-    pub(super) fn has_asked(&self) -> ValidatorSet {
-        self.asked
+    /// Each peer that was asked is heard once. A liar could otherwise show each new height before we have it.
+    pub(super) fn takes_answer(&mut self, from: ValidatorId) -> bool {
+        let is_due = (self.asked - self.heard).contains(from);
+        if is_due {
+            self.heard.insert(from);
+        }
+        is_due
     }
 }

@@ -12,7 +12,7 @@ use tidewater_types::{
 use tidewater_validator::{Message, Query, Record, Request, Tuning};
 
 use crate::lost_disk::payment;
-use crate::network::Network;
+use crate::network::{Network, plain};
 
 /// A generator that is the same everywhere.
 pub struct Dice(pub u64);
@@ -156,6 +156,39 @@ fn rounds_whose_history_is_lost_everywhere_are_signed_again() {
         }
         assert!(resumes(&mut network, 280) && keeps(&network, &before), "{rounds_ago}");
     }
+}
+
+/// Validator 3 is a liar, and alone holds the last 24 rounds but the very last. It claims more, and shows one round every 290 s.
+#[test]
+#[should_panic(expected = "known issue dripped-rounds")]
+fn a_liar_that_shows_lost_rounds_one_by_one_delays_the_override_by_five_minutes() {
+    let resumes_beside_it = |shows_rounds: bool| {
+        let mut network = running();
+        network.run_ms(2000);
+        let last = network.status(0).round.0;
+        let lost = Vec::from_iter((last - 24..last).map(|round| network.proposals(round)));
+        let is_kept = |(round, _)| round < last - 24 || round >= last;
+        network.muffled.insert(3);
+        for id in 0..4 {
+            network.start_damaged(id, |log| log.retain(|it| slot_of(it).is_none_or(is_kept)));
+        }
+        let before = network.height(0);
+        for round in &lost[..4] {
+            network.tell(3, 0..3, Message::Progress { height: Height(0), round: Round(99_999) });
+            if (0..290).any(|_| {
+                network.run_ms(1000);
+                network.height(0) > before + 20
+            }) {
+                return true;
+            }
+            for vertex in round.iter().filter(|_| shows_rounds) {
+                network.tell(3, 0..3, Message::Relay(plain(vertex)));
+            }
+        }
+        false
+    };
+    assert!(resumes_beside_it(false));
+    assert!(resumes_beside_it(true), "known issue dripped-rounds");
 }
 
 /// That is what a validator has while it catches up.
