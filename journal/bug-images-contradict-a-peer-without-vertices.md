@@ -15,7 +15,7 @@ A starting validator asks for the certificate of any peer that claims more heigh
 If the certificate is over 16 heights above its own, the wait goes on until 30 times `answer_within` has brought no progress. It must end, since the chain may need this validator to get there.
 
 ## The test
-The two `old_images_do_not_contradict_a_peer…` in `crates/validator/tests/validator/backups.rs` fail without the fix. The test after them shows the cost. These cases were not run on real processes, though [ordinary restarts were](attack-on-starts.md).
+The two `old_images_do_not_contradict_a_peer…` in `crates/validator/tests/validator/backups.rs` fail without the fix. The test after them shows the cost. These cases were not run on real processes, though [ordinary restarts were](attacking-starts.md).
 
 ## What is left
 A peer that does not serve its heights in that time is [as good as out of reach](bug-A3-old-backup-forks.md#what-is-left).
