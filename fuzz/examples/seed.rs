@@ -12,7 +12,8 @@ use tidewater_store::{SimulatedDisk, initialise, open};
 use tidewater_types::api::*;
 use tidewater_types::*;
 use tidewater_validator::{
-    CheckpointWrite, Fetch, Hinted, Holdings, Log, Message, Parcel, Query, Record, Request, Words,
+    CheckpointWrite, Fetch, Hinted, Holdings, Log, Message, Parcel, Query, Record, Request,
+    TwinCharge, Words,
 };
 
 fn main() {
@@ -150,7 +151,10 @@ fn data_folder(with_checkpoint: bool) -> Bytes {
     initialise(&disk, &WORLD.chain, ValidatorId(0)).unwrap();
     let start = || open(Arc::new(disk.clone()), &folder::options()).unwrap();
     let (mut store, collected) = (start(), Round(0));
+    let twin = WORLD.vertices[0].vertex.citation();
     let first = [
+        Record::Charge(TwinCharge { twin, sender: Some(ValidatorId(1)) }),
+        Record::Said(Words { echoes: vec![twin], vouches: Vec::new() }),
         Record::Parcel(WORLD.parcels[0].clone()),
         Record::Accepted(WORLD.vertices[0].clone()),
         Record::Signed(WORLD.vertices[1].clone()),

@@ -1,6 +1,11 @@
 //! Reading a request's parts, and writing a response in the form that it asked for.
 
 use std::convert::Infallible;
+use std::io;
+use std::pin::pin;
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use axum::body::Body;
@@ -9,6 +14,7 @@ use axum::http::header::{ACCEPT, CONTENT_TYPE};
 use axum::http::request::Parts;
 use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
+use futures_util::{Stream, StreamExt};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tidewater_types::Wire;
@@ -128,36 +134,51 @@ pub(super) fn binary(body: impl Into<Body>) -> Response {
 }
 
 /// The writing end of a streamed response. It holds one chunk, so a slow reader slows its writer.
-pub(super) struct Chunks(mpsc::Sender<Bytes>, Quota);
+pub(super) struct Chunks {
+    sender: mpsc::Sender<Bytes>,
+    quota: Quota,
+    is_inside_a_frame: Arc<AtomicBool>,
+}
 
 impl Chunks {
-    /// Sends a chunk that has been charged for, or returns `None` if the reader has gone.
-    pub async fn send(&self, chunk: Bytes) -> Option<()> {
-        self.0.send(chunk).await.ok()
+    /// Sends the pieces of a frame, which have been charged for. Returns `None` if one fails, or the reader has gone.
+    pub async fn send_frame(&self, pieces: impl Stream<Item = io::Result<Bytes>>) -> Option<()> {
+        let mut pieces = pin!(pieces);
+        while let Some(piece) = pieces.next().await {
+            self.sender.send(piece.ok()?).await.ok()?;
+            self.is_inside_a_frame.store(true, Relaxed);
+        }
+        self.is_inside_a_frame.store(false, Relaxed);
+        Some(())
     }
 
     /// Sends a chunk that the reader is owed, however much it holds. One that is beyond its share counts
     /// against its next requests, and must have gone before this returns.
     pub async fn send_owed(&self, chunk: Vec<u8>) -> Option<()> {
         let chunk = Bytes::from(chunk);
-        if let Ok(held) = self.1.hold_response(chunk.clone()) {
-            return self.0.send(held).await.ok();
+        if let Ok(held) = self.quota.hold_response(chunk.clone()) {
+            return self.sender.send(held).await.ok();
         }
-        let held = self.1.overdraw(Pool::Requests, chunk.len().div_ceil(SMALL_RESPONSE_BYTES));
+        let held = self.quota.overdraw(Pool::Requests, chunk.len().div_ceil(SMALL_RESPONSE_BYTES));
         let (going, gone) = oneshot::channel::<()>();
-        self.0.send(guarded(chunk, (held, going))).await.ok()?;
+        self.sender.send(guarded(chunk, (held, going))).await.ok()?;
         _ = gone.await;
         Some(())
     }
 }
 
 /// A binary response that `write` fills, until it returns, the reader goes, or `limit` passes.
+///
+/// If that is inside a frame the response fails, since a reader takes one that ends there for a lie.
 pub(super) fn stream<F>(quota: Quota, limit: Instant, write: impl FnOnce(Chunks) -> F) -> Response
 where
     F: Future<Output = Option<()>> + Send + 'static,
 {
     let (sender, mut receiver) = mpsc::channel(1);
-    let writing = timeout_at(limit, write(Chunks(sender.clone(), quota.clone())));
+    let chunks =
+        Chunks { sender: sender.clone(), quota: quota.clone(), is_inside_a_frame: Arc::default() };
+    let is_inside_a_frame = chunks.is_inside_a_frame.clone();
+    let writing = timeout_at(limit, write(chunks));
     tokio::spawn(quota.timed(async move {
         tokio::select! {
             _ = writing => {}
@@ -165,7 +186,12 @@ where
         }
     }));
     let chunks = futures_util::stream::poll_fn(move |context| {
-        receiver.poll_recv(context).map(|chunk| chunk.map(Ok::<_, Infallible>))
+        receiver.poll_recv(context).map(|chunk| match chunk {
+            None if is_inside_a_frame.swap(false, Relaxed) => {
+                Some(Err(io::Error::from(io::ErrorKind::UnexpectedEof)))
+            }
+            chunk => chunk.map(Ok),
+        })
     });
     binary(Body::from_stream(chunks))
 }
@@ -179,6 +205,22 @@ mod tests {
     use crate::limits::MEMBERS;
     use crate::party::Party;
     use crate::quota::Class;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_stream_whose_time_runs_out_fails_only_inside_a_frame() {
+        let quota = Class::new(MEMBERS, [].into()).quota(Party::Venue(VenueId(0)));
+        for (pieces, fails) in [(1, false), (2, true)] {
+            let limit = Instant::now() + Duration::from_secs(1);
+            let unread = stream(quota.clone(), limit, move |chunks| async move {
+                loop {
+                    let frame = (0..pieces).map(|_| Ok(Bytes::from("piece")));
+                    chunks.send_frame(futures_util::stream::iter(frame)).await?;
+                }
+            });
+            tokio::time::sleep(Duration::from_secs(2)).await;
+            assert_eq!(axum::body::to_bytes(unread.into_body(), 100).await.is_err(), fails);
+        }
+    }
 
     #[tokio::test]
     async fn large_answers_that_wait_to_be_written_stop_at_their_callers_share_of_the_memory() {

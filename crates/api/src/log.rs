@@ -1,7 +1,6 @@
 //! The handlers that stream the committed log and serve old headers. A response never skips a
 //! height: it ends instead.
 
-use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -102,10 +101,7 @@ pub(super) async fn log(
         let _place = place;
         while started.elapsed() < STREAM_TIME {
             let first = cursor.next(deadline, Format::Binary).await?.ok()?;
-            let mut pieces = pin!(first.and_the_rest(cursor.api.clone()));
-            while let Some(piece) = pieces.next().await {
-                chunks.send(piece.ok()?).await?;
-            }
+            chunks.send_frame(first.and_the_rest(cursor.api.clone())).await?;
         }
         Some(())
     }))

@@ -9,7 +9,7 @@ use futures_util::stream::FuturesUnordered;
 use hyper::service::Service;
 use hyper_util::service::TowerToHyperService;
 use tidewater_client::{Fault, LogStart, Options};
-use tidewater_node::wall_clock;
+use tidewater_node::{Handle, wall_clock};
 use tidewater_types::api::{Answer, BINARY, MAX_JSON_BATCHES, Progress, Reply, ReplyDecoder};
 use tidewater_types::*;
 
@@ -152,9 +152,8 @@ async fn responses_that_nobody_reads_are_bounded() {
     assert_eq!(get("/v1/log?from_position=0&limit=1").await.status(), 200);
 }
 
-#[tokio::test]
-async fn a_large_height_comes_in_pieces_that_add_up_to_it() {
-    let mut network = Network::start().await;
+/// A stopped validator whose last height is too large for one piece, and is only in its memory.
+async fn with_a_large_height(network: &mut Network) -> (Handle, HeightRecord) {
     let postings =
         (0..16_384).map(|account| Posting { account: AccountId(account), delta: i64::MAX });
     let batch = network.sign(network.terms(0), &[Transaction::Settle(postings.collect())]);
@@ -166,7 +165,13 @@ async fn a_large_height_comes_in_pieces_that_add_up_to_it() {
     std::sync::Arc::make_mut(&mut record.certified).header.height = record.height() + 1;
     record.batches = vec![batch; 100];
     handle.recent().push(tidewater_api::Certified::new(record.clone().into(), Vec::new()));
+    (handle, record)
+}
 
+#[tokio::test]
+async fn a_large_height_comes_in_pieces_that_add_up_to_it() {
+    let mut network = Network::start().await;
+    let (handle, record) = with_a_large_height(&mut network).await;
     let api = TowerToHyperService::new(tidewater_api::router(handle));
     let read = async |accept| {
         let request = Request::get(format!("/v1/log?from_height={}&limit=1", record.height()));
@@ -195,6 +200,28 @@ async fn a_large_height_comes_in_pieces_that_add_up_to_it() {
     let Page { heights: [height] } =
         serde_json::from_slice(&read("application/json").await).unwrap();
     assert!(height.batches.into_iter().map(|it| Batch::try_from(it).unwrap()).eq(record.batches));
+}
+
+/// A response that ends well inside a frame is a lie, and its reader would shun the validator.
+#[tokio::test]
+async fn a_response_fails_if_its_height_is_gone_between_two_pieces() {
+    let mut network = Network::start().await;
+    let (handle, mut record) = with_a_large_height(&mut network).await;
+    let api = TowerToHyperService::new(tidewater_api::router(handle.clone()));
+    for accept in ["application/json", BINARY] {
+        let request = Request::get(format!("/v1/log?from_height={}&limit=1", record.height()));
+        let response = api.call(request.header("Accept", accept).body(Body::empty()).unwrap());
+        let mut pieces = response.await.unwrap().into_body().into_data_stream();
+        let mut first = pieces.next().await.unwrap().unwrap();
+        while first.len() < 1 << 20 {
+            first = pieces.next().await.unwrap().unwrap();
+        }
+        // The next height takes its place.
+        std::sync::Arc::make_mut(&mut record.certified).header.height = record.height() + 1;
+        handle.recent().push(tidewater_api::Certified::new(record.clone().into(), Vec::new()));
+        drop(first);
+        assert!(matches!(pieces.next().await, Some(Err(_))), "{accept}");
+    }
 }
 
 #[tokio::test]

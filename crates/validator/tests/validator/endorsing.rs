@@ -206,6 +206,24 @@ fn refunds_that_the_log_has_lost_are_asked_for_again() {
     assert!(flood(&mut network, 8, 1..2, 4..7, |_| true)[0] > 0);
 }
 
+/// The power goes after each entry in turn of a stretch that has charges, twins and refunds.
+#[test]
+fn no_cut_of_power_leaves_a_stock_full_for_good() {
+    for kept in 0..6 {
+        let mut network = stalled_with_a_log();
+        flood(&mut network, 3, 1..2, 4..7, |_| true);
+        let is_refund = |it: &Record| matches!(it, Record::Charge(it) if it.sender.is_none());
+        network.start_damaged(0, |log| {
+            log.truncate(log.iter().position(is_refund).unwrap() - 4 + kept);
+        });
+        flood(&mut network, 1, 1..2, 0..0, |_| true);
+        network.start_damaged(0, |_| ());
+        let stock = twin_stock(network.chain.committee(), &network.tuning);
+        assert!((stock..stock + 1000).contains(&network.status(0).twin_bytes), "{kept}");
+        assert!(flood(&mut network, 2, 1..2, 4..7, |_| true)[0] > 0, "{kept}");
+    }
+}
+
 #[test]
 fn a_twin_that_the_log_has_lost_costs_nothing() {
     let mut network = stalled_with_a_log();

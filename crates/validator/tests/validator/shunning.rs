@@ -139,6 +139,31 @@ fn nor_does_it_when_a_peer_answers_from_an_old_image() {
     assert!(status.proposals > 50 && status.ordered_height.0 > 40, "{status:?}");
 }
 
+/// Both honest peers start again after they have answered, and the liar names a new salt in every round.
+#[test]
+fn restarts_of_peers_do_not_keep_its_reads_shut() {
+    let mut earlier = Network::of(4);
+    (0..3).for_each(|id| earlier.start(id));
+    earlier.run_ms(8000);
+    let mut network = Network::of(4);
+    network.start(3);
+    for from in 0..3 {
+        let (challenge, mine, yours) = ([4; 8], None, None);
+        network.say(from, 3, Message::Challenge([9; 8]));
+        network.say(from, 3, Message::Answer { challenge, forgotten: false, mine, yours });
+    }
+    for round in 1..=60 {
+        network.say(0, 3, Message::Challenge([100 + round as u8; 8]));
+        if round == 50 {
+            assert!(!network.status(3).serves_reads);
+            (1..3).for_each(|from| network.say(from, 3, Message::Challenge([from as u8 + 1; 8])));
+        }
+        network.publish(&earlier.proposals(round), 3..4);
+        network.run_ms(100);
+    }
+    assert!(network.status(3).serves_reads);
+}
+
 /// With `f` victims a parcel is one acknowledgement short. The liars need them in a round in which they hide a vertex, so
 /// they do that only after each parcel has lapsed and before the next is acknowledged. Returns the rounds that the batch waits.
 fn rounds_to_order_a_batch(victims_lag_ms: u64) -> Option<u64> {

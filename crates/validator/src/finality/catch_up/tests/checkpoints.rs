@@ -351,19 +351,49 @@ fn a_download_outlives_any_number_of_lost_links_while_pieces_come_between_them()
     assert!(!absentee.tasks.iter().any(|task| matches!(task, Task::Abandon)));
 }
 
+/// In a stall, with peer `n + 1` offering `newest[n]`. Each other request goes to `play`, until peer 1 is asked for its checkpoint.
+fn peer_1_gets_a_turn_in_a_stall(
+    size: u16,
+    newest: [u64; 6],
+    mut play: impl FnMut(&mut Absentee, Asked),
+) -> bool {
+    let mut absentee = Absentee::among(size, 0);
+    (absentee.at.stalled, absentee.at.is_chain_stalled) = (true, true);
+    (1..)
+        .zip(newest)
+        .for_each(|(id, at)| absentee.peers.get_mut(ValidatorId(id)).height = Height(at));
+    (0..36_000).any(|_| {
+        absentee.offer(newest);
+        for asked in absentee.fetches_after_ms(100) {
+            match asked {
+                (1, Request { query: Query::Checkpoint(Height(1000)), .. }) => return true,
+                _ => play(&mut absentee, asked),
+            }
+        }
+        false
+    })
+}
+
 /// Nobody lies. Among many, a peer's budget takes longer to allow another request than that peer rests from heights.
 #[test]
 fn the_only_disk_is_asked_for_its_checkpoint_in_a_committee_of_any_size() {
     for size in [7, 31, 64, 150] {
-        let mut absentee = Absentee::among(size, 0);
-        (absentee.at.stalled, absentee.at.is_chain_stalled) = (true, true);
-        absentee.peers.get_mut(ValidatorId(1)).height = Height(1000);
-        let is_asked = (0..36_000).any(|_| {
-            absentee.offer([1000, 0, 0, 0, 0, 0]);
-            let asked = absentee.fetches_after_ms(100);
-            asked.iter().for_each(|one| absentee.answer(*one, Bytes::new()));
-            asked.iter().any(|(_, request)| request.query == Query::Checkpoint(Height(1000)))
-        });
-        assert!(is_asked, "{size}");
+        let lack = |absentee: &mut Absentee, asked| absentee.answer(asked, Bytes::new());
+        assert!(peer_1_gets_a_turn_in_a_stall(size, [1000, 0, 0, 0, 0, 0], lack), "{size}");
     }
+}
+
+/// Each says that it lacks the heights, and is gone before it can be asked for its checkpoint. The other is linked meanwhile.
+#[test]
+fn two_liars_cannot_keep_their_turn_by_leaving_between_requests() {
+    assert!(peer_1_gets_a_turn_in_a_stall(7, [1000, 0, 0, 0, 2000, 2000], |absentee, asked| {
+        absentee.answer(asked, Bytes::new());
+        if asked.0 >= 5 {
+            let other = ValidatorId(5 + 6 - asked.0);
+            absentee.peers.disconnect(ValidatorId(asked.0));
+            absentee.now += Duration::from_millis(300);
+            absentee.peers.connect(other);
+            absentee.peers.get_mut(other).height = Height(2000);
+        }
+    }));
 }
