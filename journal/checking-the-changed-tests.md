@@ -125,3 +125,17 @@ Someone who did not write d7a3182 read each change, and ran the tests with [part
 Someone who did not write d2e424b read it, and ran the tests. **It is stricter.** Every caller asserts that it holds, and its first pass has the old times and demand.
 It reads the height after linking and not before, which can only ask for more. The one test that called it twice has the same two passes, without a second linking.
 With the fix of ca4bc56 taken out, `a_liar_whose_proof_is_delayed…` still fails.
+
+## The other changes since dfe03fc
+Someone who wrote none of them read each, but for those about clocks and drafts. The first three were also run with a fault planted.
+
+| Change | Is it as strict? |
+| --- | --- |
+| `one_that_is_never_cited_serves_no_read_that_goes_back` has its peers send challenges | Yes, with the same rounds and demands. The liar's salt is its true one, so it still counts. With the rounds of answers ignored it fails before round 36. |
+| `large_heights_that_nobody_reads…` is unmarked, and writes a real height | Stricter. It allows 304 MiB for 410 MB, tries both formats, and demands that all 120 be served. With whole heights it fails, at 2.5 GB. While it was an expected failure, its height went from 12 MiB to 20 MB and its limit from 256 to 410. |
+| `a_restart_gives_liars_no_new_stocks` is unmarked | Yes. Its body is the same. With no charge repeated at a start it fails, at 468 more twins from each liar. |
+| `liars_get_no_larger_stocks…` and `old_images_do_not_contradict_a_peer_that_leads…` are unmarked | Yes. Their bodies are the same. |
+| `two_liars_cannot_keep_their_turn_by_leaving_between_requests` was removed in 96027f7 | **That was weaker,** and no reason was recorded. It is back as it was, and passes. |
+| `no_power_cut_takes_a_large_vertex…` also counts vertices | Stricter. |
+| `a_start_keeps_a_large_last_vertex…` puts a batch in each of its parcels | Yes. It has as many, and the same demands. |
+| `in_debt`, `unread_refusals`, the tests of the inbox and of acknowledging, and Python's test of the only archive | Yes. Only arguments and helpers changed. |
