@@ -57,9 +57,9 @@ Ending that takes [leaders whom nobody can foresee](bug-B3-liars-lead-every-thir
 
 ## One seed of another kind
 In seed 630054, at 16 validators with `--rigour cargo`, the leader was honest and heights went on. But beside the liars of `smuggle-twins`, seven honest validators were suspects 6 s after the last fault, and two
-rounds took 0.7 s each. A batch waited beyond its bound of 2.1 s. At `8cac768`, with the bound lifted, the longest wait was 2.4 s. Why they were accused was not traced.
+rounds took 0.7 s each. A batch waited beyond its bound of 2.1 s. At `8cac768`, with the bound lifted, the longest wait was 2.4 s. [The accusations were left over from a storm](bug-accusations-outlast-a-storm.md).
 
 ## One slow recovery
 Seed 504419, at 31 validators with `--rigour stalls`, passed at `da41b2d`, but took 32 s to recover. Before the first height, ten validators had their clocks set back an hour for 1.7 s, just after they had started.
 Once those were right again, the five honest ones signed nothing for 30 s, and the liars did not stand in for them. That is the length of [the trial of a leap](bug-A7-clock-jump.md), though no quorum's clocks had leapt.
-We did not try to shorten it.
+[They could not tell that](bug-a-clock-put-right-is-on-trial.md).
