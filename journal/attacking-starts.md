@@ -15,7 +15,7 @@ An independent check of [the wait for a peer's heights](bug-images-contradict-a-
 | 4 | before these fixes | 22 | 0.5 s at most |
 | 7 | after them | 41 | under 1 s for 28, 2 to 3 s for 12, and 5.4 s for one while links were cut |
 
-When all seven were killed beside two liars, six waited the whole 2 s, though every peer had answered. That is the cost of a false claim.
+When all seven were killed beside two liars, six waited the whole 2 s, though every peer had answered. The same seed before these fixes also took 2.5 s to resume there.
 
 **The override's steps** in [the operators' guide](../docs/operations.md#a-stalled-chain), on four processes. Its own script passed. Three wiped validators with `wait_for_height` signed nothing for the 15 s that the only disk was away, and logged why.
 They went on within about a second of its return, with the last payment kept, and each restarted without the override. With `wait_for_height = 0` they went on without that disk in 2 s.
