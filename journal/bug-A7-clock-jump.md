@@ -98,8 +98,9 @@ Each has a test that is expected to fail.
 - A batch that validators acknowledged in time can commit later: after a stall, at a time from before it, or while the time stands still, until its parcel lapses.
   Two runs are alike until the last vote is cast, and in one that vote is then delayed. Some validator may have committed, so the others must too.
   The test is `a_draft_that_was_acknowledged_in_time_does_not_commit_after_a_stall`.
-
-By reading only, and with no test: at seven or more, two validators with right clocks may be cut off for fewer than 32 rounds, from before the time goes ahead until the clocks have reached it. They see an ordinary stall, and
-beside `f` liars can acknowledge an old draft before the loss is recorded. Ending every draft at every stall would close that, but liars can make stalls. Asking a quorum to acknowledge each parcel with a draft has not been tried.
+- At seven or more, two validators with right clocks may be cut off for fewer than 32 rounds, from before the time goes ahead until the clocks have reached it. They see an ordinary stall, and
+  beside `f` liars acknowledge an old draft before the loss is recorded. One of 10 s committed after 100. The test is `two_that_were_cut_off_for_a_few_rounds_do_not_help_liars_to_an_old_draft`.
+  By reading, a longer cut does the same if the others are then cut off for 16 heights. Holding drafts back after every stall would let liars keep them out, since liars can make stalls.
+  **One fix has not been tried:** a quorum could have to acknowledge each parcel with a draft. Ordering does not see what a parcel holds, so its id would have to say.
 
 A signer ends a draft in all these cases by withdrawing it, unless it has committed first.

@@ -1,7 +1,7 @@
 # A start forgot time that was lost in a stall, so an old draft committed late
 
 **State:** mended
-**Cost:** protocol change; availability: every open draft ends if more than `f` validators start or catch up together, or one does beside `f` liars, and so does one that is made in about the next second; after a start a validator acknowledges no parcel with a draft for up to 16 heights
+**Cost:** protocol change; availability: every open draft ends if more than `f` validators start or take a checkpoint together, or one does beside `f` liars, and so does one that is made in about the next second; after a start a validator acknowledges no parcel with a draft for up to 16 heights
 
 ## How it showed
 A quorum's clocks were 100 s fast, and were put right in a stall that lasted until they reached the chain's time. [An independent check](attacking-dates-and-standstills.md) then found two things:
@@ -22,17 +22,16 @@ A quorum's clocks were 100 s fast, and were put right in a stall that lasted unt
 | **Report it also after every start, and end drafts by agreement** | Taken, in `crates/validator/src/parcels/lost_time.rs`. |
 
 - A vertex **reports lost time** by accusing its own author. `f + 1` reports in the last four rounds of an anchor's history make a standstill at that height's time.
-- A validator reports if its running time has been over 1 s ahead of six heights in a row, and is that far ahead of its stamp. It also reports after a start, a checkpoint or 32 skipped rounds,
-  until a standstill is recorded or 16 heights have passed. Meanwhile it leaves parcels with drafts to be acknowledged later.
+- A validator reports if its running time has been over 1 s ahead of six heights in a row, and is [over 2 s](bug-a-fast-clock-ends-drafts.md) ahead of its stamp. It also reports after a start or a checkpoint,
+  until a standstill is recorded or 16 heights have passed. Meanwhile it leaves parcels with drafts to be acknowledged later. After 32 skipped rounds it [does only that](bug-liars-end-drafts-by-skipped-rounds.md).
 - A height leaves out the co-signed batches that are dated at or before the last standstill. So no parcel is refused for one, and the batches beside it commit. The ledger and its checkers never see it.
 - Until a loss is recorded, or 64 heights have passed, the running time counts from heights before a draft's date too. That date's own height may have been certified only after the stall.
 
-Good drafts must end too: after a stop of a second with right clocks, the validators' disks and clocks are just as they are here. Nothing is paid for a draft that has ended, and it gets its final answer when it expires or a signer withdraws.
+Good drafts end too, which is [an open bug](bug-starts-end-good-drafts.md). Nothing is paid for a draft that has ended, and it gets its final answer when it expires or a signer withdraws.
 
 ## The test
 In `crates/validator/tests/validator/drafts.rs`: `a_draft_does_not_commit_after_a_stop_that_lasted_until_the_clocks_reached_the_time`, `a_liar_and_two_that_started_again_do_not_take_an_old_draft_after_time_was_lost_in_a_stall`,
 `after_time_was_lost_old_dates_spoil_no_parcel_of_a_carrier_that_started_again` and `a_draft_whose_date_is_certified_only_after_the_stall_does_not_commit`.
 `a_liar_that_reports_lost_time_ends_drafts_only_once_for_each_start` shows the cost.
 
-Two tests asked for the opposite of the first of those, and were replaced: `no_good_trade_is_refused_while_at_most_f_clocks_are_wrong` and `where_clocks_are_right_nobody_can_have_a_parcel_refused`.
-Their seeds, faults and limits are as they were. They now allow a standstill within 32 heights of more than `f` starts, and no other: 16 to report, and the rest to begin signing, certify and count. A draft that it has ended must be followed by a new one that commits within the old limit.
+Two older tests fail with this fix. They are expected failures, and [weaker forms run beside them](checking-the-changed-tests.md#the-tests-that-changed-with-reports-of-lost-time).

@@ -125,3 +125,20 @@ Someone who did not write d7a3182 read each change, and ran the tests with [part
 Someone who did not write d2e424b read it, and ran the tests. **It is stricter.** Every caller asserts that it holds, and its first pass has the old times and demand.
 It reads the height after linking and not before, which can only ask for more. The one test that called it twice has the same two passes, without a second linking.
 With the fix of ca4bc56 taken out, `a_liar_whose_proof_is_delayed…` still fails.
+
+## The tests that changed with reports of lost time
+Someone who did not write af439a4 read it, and attacked it. **Two fault tests had been made weaker after they failed.** They allowed a standstill after more than `f` starts, within 24 heights and later 32, and a new draft in place of one that it ended.
+
+The tests were not wrong. They demand that a good draft commits, which is promised, and the argument that no rule can do so holds only when whole machines start again. But the fix stays, since it trades a draft that settles 90 s late for one that must be made again.
+So the originals are back in `drafts/ended.rs`, as expected failures of [an open bug](bug-starts-end-good-drafts.md). Only their marks, and the message of one assertion in each, are new. The weaker forms still guard everything else, and have new names:
+
+| Original | Weaker form |
+| --- | --- |
+| `no_good_trade_is_refused…` | `only_starts_end_a_good_trade…` |
+| `where_clocks_are_right_nobody_can_have_a_parcel_refused` | `where_clocks_are_right_no_parcel_is_refused…` |
+
+Neither form has a liar that reports. Such a liar could end draft after draft with no start at all, [through skipped rounds](bug-liars-end-drafts-by-skipped-rounds.md) or [a clock that is a little fast](bug-a-fast-clock-ends-drafts.md). Both are mended.
+The first of those fixes changed the unit test `one_that_skips_many_rounds…`, which pinned the old rule. It is as exact about the new one, and keeps the old demand for a validator that has just started. Nobody else has checked that change.
+
+By reading, neither leaving drafts out nor the median of aad2a91 can fork validators. Both depend only on the anchor's history and the ordering state, which a checkpoint carries. That median is of at least a quorum of authors, so it is never ahead of every honest stamp.
+The verifiers and `audit` see only the batches that a height kept. An ended draft uses no nonce, so its proof of expiry is true.

@@ -1,10 +1,11 @@
 //! Getting time that was lost in a stall into the ordering state.
 //!
 //! Only the monotonic clocks of validators that ran through the stall know of it. So those **report** it in their vertices,
-//! and `f + 1` reports make a standstill. A validator that has been away reports too, since it cannot tell: its disk and
-//! clocks are the same whether time was lost or not.
+//! and `f + 1` reports make a standstill. One that starts or takes a checkpoint reports too, since it cannot tell: its disk and
+//! clocks are the same whether time was lost or not. One that has only skipped rounds waits for those reports, and makes
+//! none. Liars can make it skip, and could then end every draft.
 //!
-//! Invariant: where its clock is right and no time is lost, a validator reports only for a few heights after it was away.
+//! Invariant: where its clock is right and no time is lost, a validator reports only for a few heights after a start or a checkpoint.
 
 use tidewater_types::Round;
 
@@ -23,19 +24,23 @@ pub(crate) struct LostTime {
     behind_for: u64,
     /// The rounds of its first vertex since it was away, and of its last.
     signed: Option<(Round, Round)>,
-    /// For how many more heights, from that first round on, it reports that it was away.
-    to_report: u64,
+    /// For how many more heights, from that first round on, it is unsure.
+    unsure_for: u64,
+    /// Whether that is for a start or a checkpoint, and so is reported.
+    has_forgotten: bool,
 }
 
 impl LostTime {
+    /// It has started, or taken a checkpoint.
     pub(super) fn was_away(&mut self) {
-        (self.signed, self.to_report) = (None, HEIGHTS_TO_REPORT);
+        (self.signed, self.unsure_for, self.has_forgotten) = (None, HEIGHTS_TO_REPORT, true);
     }
 
     /// Takes the round of a vertex that is about to be signed.
     pub(super) fn signs(&mut self, round: Round) {
         if self.signed.is_some_and(|(_, last)| round > last + ROUNDS_AWAY) {
-            self.was_away();
+            self.has_forgotten &= self.is_unsure();
+            (self.signed, self.unsure_for) = (None, HEIGHTS_TO_REPORT);
         }
         self.signed.get_or_insert((round, round)).1 = round;
     }
@@ -43,7 +48,7 @@ impl LostTime {
     /// Takes the round of a certified height's anchor, and whether its time is a standstill.
     pub(super) fn certified(&mut self, round: Round, is_recorded: bool) {
         if self.signed.is_some_and(|(first, _)| round >= first) {
-            self.to_report = if is_recorded { 0 } else { self.to_report.saturating_sub(1) };
+            self.unsure_for = if is_recorded { 0 } else { self.unsure_for.saturating_sub(1) };
         }
     }
 
@@ -54,11 +59,12 @@ impl LostTime {
 
     /// Whether it was away so lately that a standstill may be about to be recorded. It acknowledges no draft yet.
     pub(super) fn is_unsure(&self) -> bool {
-        self.to_report > 0
+        self.unsure_for > 0
     }
 
     pub(super) fn is_reported(&self, is_stamp_behind: bool) -> bool {
-        self.is_unsure() || is_stamp_behind && self.behind_for >= HEIGHTS_TO_BE_SURE
+        self.has_forgotten && self.is_unsure()
+            || is_stamp_behind && self.behind_for >= HEIGHTS_TO_BE_SURE
     }
 
     pub(super) fn may_yet_be_recorded(&self) -> bool {
@@ -71,18 +77,27 @@ mod tests {
     use super::*;
 
     #[test]
-    fn one_that_skips_many_rounds_reports_until_a_later_height_records_it_or_enough_have_passed() {
-        for (is_recorded, heights) in [(true, 1), (false, HEIGHTS_TO_REPORT)] {
+    fn one_that_skips_many_rounds_is_unsure_until_a_later_height_records_it_or_enough_have_passed()
+    {
+        let ends = [(true, 1), (false, HEIGHTS_TO_REPORT)];
+        for (has_started, (is_recorded, heights)) in
+            [false, true].into_iter().flat_map(|it| ends.map(|end| (it, end)))
+        {
             let mut lost = LostTime::default();
+            if has_started {
+                lost.was_away();
+            }
             [1, 33].into_iter().for_each(|round| lost.signs(Round(round)));
-            assert!(!lost.is_reported(true));
+            assert_eq!((lost.is_unsure(), lost.is_reported(true)), (has_started, has_started));
             lost.signs(Round(66));
             (0..66).for_each(|round| lost.certified(Round(round), true));
             for height in 0..heights {
-                assert!(lost.is_reported(false));
+                assert_eq!((lost.is_unsure(), lost.is_reported(false)), (true, has_started));
                 lost.certified(Round(66 + height), is_recorded);
             }
-            assert!(!lost.is_reported(false));
+            assert!(!lost.is_unsure() && !lost.is_reported(false));
+            lost.signs(Round(200));
+            assert!(lost.is_unsure() && !lost.is_reported(false));
         }
     }
 }

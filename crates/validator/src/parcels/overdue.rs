@@ -94,8 +94,9 @@ impl Overdue {
     }
 
     /// Whether our vertex with this `stamp` reports lost time. Heights that are merely late leave the stamp where it was.
+    /// Liars and one fast clock can take the time up to 2 s ahead whenever they like, so only a greater loss counts.
     pub(crate) fn reports_lost_time(&self, stamp: Timestamp) -> bool {
-        self.lost_time.is_reported(self.running(Timestamp(0)).since(stamp) > TO_CARRY.ms)
+        self.lost_time.is_reported(self.running(Timestamp(0)).since(stamp) > TO_ACKNOWLEDGE.ms)
     }
 
     pub(crate) fn is_too_late_to_carry(&self, batch: &Batch) -> bool {

@@ -1,5 +1,7 @@
 //! A draft is an option for whoever holds it, so it must end in time even if the chain's time stands still.
 
+mod ended;
+
 use tidewater_consensus::Orderer;
 use tidewater_types::{
     Batch, BatchTerms, Part, Protocol, Timestamp, Transaction, ValidatorId, ValidatorSet, VenueId,
@@ -250,7 +252,7 @@ fn standstill_after(network: &Network, starts: &[(u64, u16)]) -> Option<Timestam
 /// At most `f` clocks leap either way. The chain stalls, and some or all start again. Each draft and each plain batch is
 /// then given to one validator whose clock is right, once. Only if more than `f` starts have ended the draft is a new one made.
 #[test]
-fn no_good_trade_is_refused_while_at_most_f_clocks_are_wrong() {
+fn only_starts_end_a_good_trade_while_at_most_f_clocks_are_wrong() {
     const TRUE_MS: u64 = 1 << 40;
     let times = std::env::var("TIMES").map_or(1, |times| times.parse().unwrap());
     for (size, seed) in
@@ -330,7 +332,7 @@ fn a_checkpoint_brings_the_standstill_with_it() {
 
 /// Two venues choose any dates and lives. The liars stamp the start of time, and the chain stalls and starts again.
 #[test]
-fn where_clocks_are_right_nobody_can_have_a_parcel_refused() {
+fn where_clocks_are_right_no_parcel_is_refused_and_only_starts_make_a_standstill() {
     const TRUE_MS: u64 = 1 << 40;
     let times = std::env::var("TIMES").map_or(1, |times| times.parse().unwrap());
     for (size, seed) in [4, 7].into_iter().flat_map(|size| (0..times).map(move |seed| (size, seed)))
@@ -497,4 +499,44 @@ fn a_validator_that_has_started_acknowledges_a_draft_only_once_it_has_stopped_re
     let reports: Vec<_> = signed.filter(|(vertex, _)| vertex.reports_lost_time()).collect();
     assert!(!reports.is_empty() && reports.iter().all(|(vertex, _)| vertex.acks().is_empty()));
     assert_eq!(committed(&network), 1);
+}
+
+/// Validators 3 and 4 have right clocks, and are cut off while the others' are fast and for the stall that follows. The chain
+/// runs for `ahead_for_ms` before that. With the liars they are enough to have a parcel ordered.
+fn committed_through_two_that_were_cut_off(ahead_for_ms: u64) -> usize {
+    let (mut network, mut liars) = (Network::of(7), Liars::new(5..7));
+    (0..5).for_each(|id| network.start(id));
+    liars.run_ms(&mut network, 3000, 0..5, &[]);
+    liars.passed_over = [3, 4].map(ValidatorId).into_iter().collect();
+    (3..5).for_each(|id| network.link(id, false));
+    network.fast.extend((0..3).map(|id| (id, AHEAD_MS)));
+    while time_ms(&network) < AHEAD_MS {
+        assert!(network.now_ms() < 60_000, "the time has not gone ahead");
+        let time = Timestamp(network.now_ms() + AHEAD_MS);
+        (5..7)
+            .for_each(|id| network.tell(id, 0..3, Message::Time { earliest: time, latest: time }));
+        liars.run_ms(&mut network, 100, 0..5, &[]);
+    }
+    liars.run_ms(&mut network, ahead_for_ms, 0..5, &[]);
+    let old = dated(&network, 0, time_ms(&network) + 10_000);
+    network.fast.clear();
+    network.freeze_ms(AHEAD_MS);
+    (3..5).for_each(|id| network.link(id, true));
+    liars.passed_over = ValidatorSet::EMPTY;
+    let parcel = network.parcel(liars.round + 1, 5, &[old.bytes().clone()]);
+    network.tell(5, 0..5, Message::Parcel(parcel.clone()));
+    liars.run_ms(&mut network, 5000, 0..5, &[parcel.id().unwrap()]);
+    committed(&network)
+}
+
+#[test]
+fn two_that_were_cut_off_for_many_rounds_do_not_help_liars_to_an_old_draft() {
+    assert_eq!([5000, 10_000].map(committed_through_two_that_were_cut_off), [0; 2]);
+}
+
+/// They see an ordinary stall.
+#[test]
+#[should_panic(expected = "known issue A7")]
+fn two_that_were_cut_off_for_a_few_rounds_do_not_help_liars_to_an_old_draft() {
+    assert_eq!(committed_through_two_that_were_cut_off(0), 0, "known issue A7");
 }

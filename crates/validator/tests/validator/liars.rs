@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use tidewater_consensus::{Draft, ParcelId, Vertex};
-use tidewater_types::ValidatorSet;
+use tidewater_types::{Timestamp, ValidatorSet};
 
 use crate::network::Network;
 
@@ -17,13 +17,15 @@ pub struct Liars {
     pub accusations: ValidatorSet,
     /// Whom they never cite.
     pub passed_over: ValidatorSet,
+    /// The time in their vertices.
+    pub stamp: Timestamp,
     last: Vec<Vertex>,
 }
 
 impl Liars {
     pub fn new(ids: Range<u16>) -> Self {
-        let (accusations, passed_over, last) = Default::default();
-        Self { ids, round: 0, lag_ms: 0, accusations, passed_over, last }
+        let (accusations, passed_over, stamp, last) = Default::default();
+        Self { ids, round: 0, lag_ms: 0, accusations, passed_over, stamp, last }
     }
 
     /// Their next vertices, or none until there is a quorum to cite.
@@ -42,7 +44,11 @@ impl Liars {
         self.round += 1;
         let sign = |id| {
             let vertex = network.loaded_vertex(self.round, id, 0, &parents, acks());
-            network.sign_draft(Draft { accusations: self.accusations, ..vertex.draft().clone() })
+            network.sign_draft(Draft {
+                accusations: self.accusations,
+                timestamp: self.stamp,
+                ..vertex.draft().clone()
+            })
         };
         self.last = self.ids.clone().map(sign).collect();
         self.last.clone()

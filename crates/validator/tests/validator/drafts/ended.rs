@@ -1,0 +1,146 @@
+//! Ending drafts is safe, but a good one should commit.
+
+use super::*;
+
+/// At most `f` clocks leap either way. The chain stalls, and some or all start again. Each draft and each plain batch is
+/// then given to one validator whose clock is right, once.
+#[test]
+#[should_panic(expected = "known issue starts-end-good-drafts")]
+fn no_good_trade_is_refused_while_at_most_f_clocks_are_wrong() {
+    const TRUE_MS: u64 = 1 << 40;
+    let times = std::env::var("TIMES").map_or(1, |times| times.parse().unwrap());
+    for (size, seed) in
+        [1, 4, 7].into_iter().flat_map(|size| (0..times).map(move |seed| (size, seed)))
+    {
+        let (mut network, mut dice) = (Network::of(size), Dice(seed));
+        let wrong = network.chain.committee().max_faulty() as u16;
+        (network.keeps_logs, network.world) = (true, size > 1 && dice.below(2) == 0);
+        network.tuning.waits.min_round *= (size > 1 && seed % 4 > 0).into();
+        network.fast.extend((0..size).map(|id| (id, TRUE_MS + dice.below(500))));
+        (0..size).for_each(|id| network.start(id));
+        network.run_ms(2000);
+        for turn in 0..5 {
+            for id in size - wrong..size {
+                let by = 1 << (9 + dice.below(20));
+                network.fast.insert(id, TRUE_MS + by * dice.below(3) - by);
+            }
+            network.run_ms(10 << dice.below(8));
+            network.freeze_ms(10 << dice.below(16));
+            let restarted = dice.below(3);
+            for id in (0..size).filter(|_| dice.below(2) < restarted) {
+                network.start_damaged(id, |_| ());
+            }
+            let until = TRUE_MS + network.now_ms() + 10_000;
+            let carrier = dice.below((size - wrong).into()) as u16;
+            network.submit(carrier, &draft(&network, 2 * turn, until), 0);
+            network.submit(
+                carrier,
+                &network.batch(2 * turn + 1, until, &[Transaction::Noop {}]),
+                0,
+            );
+            let is_done = (0..100).any(|_| {
+                network.run_ms(100);
+                committed(&network) as u64 == 2 * turn + 2
+            });
+            assert!(
+                is_done,
+                "known issue starts-end-good-drafts: {size} validators, seed {seed}, turn {turn}"
+            );
+        }
+    }
+}
+
+/// Two venues choose any dates and lives. The liars stamp the start of time, and the chain stalls and starts again.
+#[test]
+#[should_panic(expected = "known issue starts-end-good-drafts")]
+fn where_clocks_are_right_nobody_can_have_a_parcel_refused() {
+    const TRUE_MS: u64 = 1 << 40;
+    let times = std::env::var("TIMES").map_or(1, |times| times.parse().unwrap());
+    for (size, seed) in [4, 7].into_iter().flat_map(|size| (0..times).map(move |seed| (size, seed)))
+    {
+        let (mut network, mut dice) = (Network::of(size), Dice(seed));
+        let honest = size - network.chain.committee().max_faulty() as u16;
+        let (mut liars, mut nonces) = (Liars::new(honest..size), 0..);
+        (network.keeps_logs, network.world) = (true, dice.below(2) == 0);
+        network.fast.extend((0..honest).map(|id| (id, TRUE_MS + dice.below(100))));
+        (0..honest).for_each(|id| network.start(id));
+        liars.run_ms(&mut network, 2000, 0..honest, &[]);
+        for _ in 0..60 {
+            let now = TRUE_MS + network.now_ms();
+            for nonce in nonces.by_ref().take(3) {
+                let date = [0, now - dice.below(100_000), u64::MAX][dice.below(3) as usize];
+                let draft = dated_at(&network, nonce, date, now + dice.below(5000) - 1000);
+                network.submit(dice.below(honest.into()) as u16, &draft, 0);
+            }
+            liars.run_ms(&mut network, 10 << dice.below(7), 0..honest, &[]);
+            assert!((0..honest).all(|id| network.status(id).parcels_refused == 0), "seed {seed}");
+            match dice.below(8) {
+                0 => network.start_damaged(dice.below(honest.into()) as u16, |_| ()),
+                1 | 2 => network.freeze_ms(1000 << dice.below(8)),
+                _ => {}
+            }
+        }
+        let last = network.records(0).next_back().unwrap();
+        assert_eq!(
+            Orderer::resume(&network.chain, &last.resume).unwrap().stood_still_at(),
+            None,
+            "known issue starts-end-good-drafts"
+        );
+        assert!(committed(&network) > 0, "{size} validators, seed {seed}");
+    }
+}
+
+/// How many of three drafts commit, each 8 s after it was made. Meanwhile the liar, which always reports lost time, has two turns.
+fn committed_beside_a_liar(mut turn: impl FnMut(&mut Network, &mut Liars)) -> usize {
+    let (mut network, mut liar) = (Network::of(4), Liars::new(3..4));
+    liar.accusations.insert(ValidatorId(3));
+    (0..3).for_each(|id| network.start(id));
+    liar.run_ms(&mut network, 3000, 0..3, &[]);
+    for nonce in 0..3 {
+        let draft = dated(&network, nonce, time_ms(&network) + 20_000);
+        (0..2).for_each(|_| turn(&mut network, &mut liar));
+        network.submit(0, &draft, 0);
+        liar.run_ms(&mut network, 2000, 0..3, &[]);
+    }
+    committed(&network)
+}
+
+/// The liar takes the median to the fast clock and lets it fall again, so the time stands still for as long as that is fast.
+#[test]
+fn a_liar_and_a_clock_that_is_a_little_fast_end_no_draft() {
+    let commits = [1200, 1600, 2000, 2100, 5000].map(|fast_ms| {
+        committed_beside_a_liar(|network, liar| {
+            network.fast.insert(2, fast_ms);
+            for (stamp, ms) in [(u64::MAX, 500), (0, 3500)] {
+                liar.stamp = Timestamp(stamp);
+                liar.run_ms(network, ms, 0..3, &[]);
+            }
+        })
+    });
+    assert_eq!(commits, [3; 5]);
+}
+
+#[test]
+fn a_liar_that_leaves_a_far_validator_out_ends_no_draft() {
+    let commits = [0, 150, 400].map(|far_ms| {
+        committed_beside_a_liar(|network, liar| {
+            network.far.insert(2, far_ms);
+            liar.passed_over.insert(ValidatorId(2));
+            liar.run_ms(network, 4000, 0..2, &[]);
+        })
+    });
+    assert_eq!(commits, [3; 3]);
+}
+
+/// Nobody starts again, clocks are right, and the chain never stalls.
+#[test]
+fn a_liar_and_a_validator_that_is_often_cut_off_end_no_draft() {
+    let commits = committed_beside_a_liar(|network, liar| {
+        for (is_up, ms) in [(false, 6000), (true, 2000)] {
+            network.link(2, is_up);
+            liar.passed_over.insert(ValidatorId(2));
+            liar.run_ms(network, ms, 0..3, &[]);
+        }
+    });
+    assert_eq!(commits, 3);
+}
