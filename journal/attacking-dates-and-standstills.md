@@ -13,7 +13,7 @@ An independent check of d7a3182, which gave [a draft a date](bug-A7-clock-jump.m
 
 ## What held
 - **Right clocks.** On 300 chains of 4 and 7, venues chose any dates and lives, `f` liars stamped the start of time, and the chain stalled and validators started again. No parcel was refused, and there was no standstill.
-  `where_clocks_are_right_nobody_can_have_a_parcel_refused` runs these with `TIMES=150`.
+  `where_clocks_are_right_no_parcel_is_refused…` runs these with `TIMES=150`.
 - **Forks.** A standstill is a function of the anchors' parents, and has one encoding. A validator that took a checkpoint refused the same draft as its peers. Go and Python only hash the ordering state.
 - **Paying once,** by reading. Rust and Python know a trade by its signers and transactions, and never by its digest of a cycle. The ledger compares that digest only within an open id, and a signer's trade takes a whole one. The books do not read it.
 - **Its tests fail without it.** Each of four parts was taken out in turn: the standstill, carrying a time on past a minute, counting from the date, and the Rust cosigner's check. Each time one to three of its tests failed.

@@ -14,7 +14,7 @@ Each is mended, and has a test that failed before.
 ## What held
 | Fix | What was run |
 | --- | --- |
-| Overdue drafts | 150 chains of 1, 4 and 7 validators, some with no pause between rounds. Five times in each, `f` clocks leapt either way by up to three days, the chain froze for up to five minutes, and some or all validators started again. A new draft and a plain batch always committed within 10 s. `no_good_trade_is_refused_while_at_most_f_clocks_are_wrong` runs these with `TIMES=50`. |
+| Overdue drafts | 150 chains of 1, 4 and 7 validators, some with no pause between rounds. Five times in each, `f` clocks leapt either way by up to three days, the chain froze for up to five minutes, and some or all validators started again. A new draft and a plain batch always committed within 10 s. `only_starts_end_a_good_trade_while_at_most_f_clocks_are_wrong` runs these with `TIMES=50`. |
 | A convict's reads, and a start without the override | 150 chains of 4, 5 and 7, each with 14 restarts or changes of links. One validator kept losing some or all of its log, and in half of them was a convict. No header differed, no certified read went back, the chain always resumed, and the chains with no convict had no twins. That script was not kept. |
 | A bad sector in `watermark`, or in a last segment of one block | The start stops. The error did not name the segment, and now does. With the segment removed the validator has forgotten, and with the watermark removed it remembers. Both keep their heights. |
 

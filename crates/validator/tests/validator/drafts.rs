@@ -502,8 +502,8 @@ fn a_validator_that_has_started_acknowledges_a_draft_only_once_it_has_stopped_re
 }
 
 /// Validators 3 and 4 have right clocks, and are cut off while the others' are fast and for the stall that follows. The chain
-/// runs for `ahead_for_ms` before that. With the liars they are enough to have a parcel ordered.
-fn committed_through_two_that_were_cut_off(ahead_for_ms: u64) -> usize {
+/// runs for `ahead_for_ms` before that. The liars are then silent for `wait_ms`, and send a draft. With those two they can have it ordered.
+fn committed_through_two_that_were_cut_off(ahead_for_ms: u64, wait_ms: u64) -> usize {
     let (mut network, mut liars) = (Network::of(7), Liars::new(5..7));
     (0..5).for_each(|id| network.start(id));
     liars.run_ms(&mut network, 3000, 0..5, &[]);
@@ -523,6 +523,7 @@ fn committed_through_two_that_were_cut_off(ahead_for_ms: u64) -> usize {
     network.freeze_ms(AHEAD_MS);
     (3..5).for_each(|id| network.link(id, true));
     liars.passed_over = ValidatorSet::EMPTY;
+    network.run_ms(wait_ms);
     let parcel = network.parcel(liars.round + 1, 5, &[old.bytes().clone()]);
     network.tell(5, 0..5, Message::Parcel(parcel.clone()));
     liars.run_ms(&mut network, 5000, 0..5, &[parcel.id().unwrap()]);
@@ -531,12 +532,13 @@ fn committed_through_two_that_were_cut_off(ahead_for_ms: u64) -> usize {
 
 #[test]
 fn two_that_were_cut_off_for_many_rounds_do_not_help_liars_to_an_old_draft() {
-    assert_eq!([5000, 10_000].map(committed_through_two_that_were_cut_off), [0; 2]);
+    let waits_ms = [0, 50, 100, 150, 200, 300, 400, 600, 1000, 1500];
+    assert_eq!(waits_ms.map(|ms| committed_through_two_that_were_cut_off(5000, ms)), [0; 10]);
 }
 
 /// They see an ordinary stall.
 #[test]
 #[should_panic(expected = "known issue A7")]
 fn two_that_were_cut_off_for_a_few_rounds_do_not_help_liars_to_an_old_draft() {
-    assert_eq!(committed_through_two_that_were_cut_off(0), 0, "known issue A7");
+    assert_eq!(committed_through_two_that_were_cut_off(0, 0), 0, "known issue A7");
 }
