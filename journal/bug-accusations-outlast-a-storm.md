@@ -1,7 +1,7 @@
-# After a bad spell of the network, liars can have honest validators suspected for 10 s
+# After a bad spell of the network, liars could have honest validators suspected for 10 s
 
-**State:** open
-**Cost:** none
+**State:** mended
+**Cost:** on a bad network a liar that withholds is trusted again after 2 s, and not 10
 
 ## How it showed
 [In the simulator](ten-thousand-seeds.md), at `fbbe932` and `8cac768`, a batch waited beyond its bound of 2.1 s. The last fault had ended 6 s before, and the leader was honest.
@@ -10,9 +10,11 @@
 tidewater-lab sim --validators 16 --seeds 630054 --rigour cargo
 ```
 
+Seed 711883, at 15 validators and `ecb2cd6`, waited over its bound of 2.4 s beside `withhold`. Two honest validators were still suspects 8 s after the last partition, and rounds took 0.5 s.
+
 ## The cause
-For 7.7 s most links had delayed messages by up to 400 ms. Vertices overtook their parents, so honest validators accused each other of withholding them. An accusation lasts 10 s, however timely its
-target is meanwhile. Seven accusers make a suspect at this size, and the five liars of `smuggle-twins` accuse every honest validator just before they strike, so two old accusations are enough.
+For 7.7 s most links had delayed messages by up to 400 ms. Vertices overtook their parents, so honest validators accused each other of withholding them. An accusation lasted 10 s, however timely its
+target was meanwhile. Seven accusers make a suspect at this size, and the five liars of `smuggle-twins` accuse every honest validator just before they strike, so two old accusations are enough.
 
 At that strike seven honest validators were suspects. Each had four to eight honest accusers, all from the storm. A validator waits before it cites a suspect, and the liars were holding their
 vertices back, so two rounds took 0.7 s each.
@@ -26,10 +28,14 @@ With the same network and liars, on twelve seeds each at `ecb2cd6`:
 | The same | 2 s | 0.6 to 0.8 s |
 
 ## The fix
-None yet. Shorter accusations end it, as the table shows. But a liar that really withholds is then trusted again five times as often, and what that costs at 150 validators was not measured.
+A validator that accuses over `f + f/4` peers at once knows that some are honest. Its running accusations then end within 2 s, and so do those that it makes in the next 10 s. On a sound network they last as before.
+
+After the same storms the longest wait was 0.6 to 1.1 s, on 24 seeds. Seed 711883 waits 2.0 s, which is within its bound.
+
+At worst every accusation lasts 2 s. With that setting `withhold` at 31 validators kept a batch waiting for 1.8 and 2.8 s on two seeds, and for 3.5 and 3.6 s with the usual one.
 
 ## The test
-`liars_gain_nothing_from_a_storm_that_is_over` in `crates/sim/tests/sim/after_storms.rs` is expected to fail.
+`liars_gain_nothing_from_a_storm_that_is_over` in `crates/sim/tests/sim/after_storms.rs`.
 
 ## What is left
-All of it. Heights went on in every run, and no wait reached 6 s. Larger committees were not tried with this script.
+The fix has had no independent check, and was not measured above 31 validators or on real processes. A mishap that has each validator accuse only a few peers still leaves accusations of 10 s.
