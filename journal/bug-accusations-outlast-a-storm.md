@@ -32,7 +32,7 @@ A validator that accuses over `f + f/4` peers at once knows that some are honest
 
 After the same storms the longest wait was 0.6 to 1.1 s, on 24 seeds. Seed 711883 waits 2.0 s, which is within its bound.
 
-At worst every accusation lasts 2 s. With that setting `withhold` at 31 validators kept a batch waiting for 1.8 and 2.8 s on two seeds, and for 3.5 and 3.6 s with the usual one.
+Liars with quicker links can have honest validators accused, so at worst every accusation lasts 2 s. With that setting `withhold` at 31 validators kept a batch waiting for 1.8 and 2.8 s on two seeds, and for 3.5 and 3.6 s with the usual one.
 
 ## The test
 `liars_gain_nothing_from_a_storm_that_is_over` in `crates/sim/tests/sim/after_storms.rs`.

@@ -63,3 +63,11 @@ rounds took 0.7 s each. A batch waited beyond its bound of 2.1 s. At `8cac768`, 
 Seed 504419, at 31 validators with `--rigour stalls`, passed at `da41b2d`, but took 32 s to recover. Before the first height, ten validators had their clocks set back an hour for 1.7 s, just after they had started.
 Once those were right again, the five honest ones signed nothing for 30 s, and the liars did not stand in for them. That is the length of [the trial of a leap](bug-A7-clock-jump.md), though no quorum's clocks had leapt.
 [They could not tell that](bug-a-clock-put-right-is-on-trial.md).
+
+## After the later fixes
+| Commit | Seeds from | Sizes | Seeds | Failed `bounded_wait` |
+| --- | ---: | --- | ---: | --- |
+| `ecb2cd6` | 700000 | 4 to 31, and 4 to 17 | 1,064, and 2,996 | 711883, at 15 validators and `full`. It was [accusations that outlasted the faults](bug-accusations-outlast-a-storm.md). |
+| `7329aad`, with the fix for that | 731000 | 4 to 31 | 542 | 732072, at 16 validators and `stalls`, with or without the fix. The liars of `cordon` were both primaries and the rotation's first two leaders, and a batch waited 6.1 s. That is [C5](bug-C5-waits-over-six-seconds.md). |
+
+The first had about a thousand seeds of each rigour. The second had 323 of `full`, 134 of `stalls` and 85 of `cargo`. Nothing else failed.
