@@ -152,7 +152,18 @@ So the originals are back in `drafts/ended.rs`, as expected failures of [an open
 | `where_clocks_are_right_nobody_can_have_a_parcel_refused` | `where_clocks_are_right_no_parcel_is_refused…` |
 
 Neither form has a liar that reports. Such a liar could end draft after draft with no start at all, [through skipped rounds](bug-liars-end-drafts-by-skipped-rounds.md) or [a clock that is a little fast](bug-a-fast-clock-ends-drafts.md). Both are mended.
-The first of those fixes changed the unit test `one_that_skips_many_rounds…`, which pinned the old rule. It is as exact about the new one, and keeps the old demand for a validator that has just started. Nobody else has checked that change.
+The first of those fixes changed the unit test `one_that_skips_many_rounds…`, which pinned the old rule. It is as exact about the new one, and keeps the old demand for a validator that has just started.
 
 By reading, neither leaving drafts out nor the median of aad2a91 can fork validators. Both depend only on the anchor's history and the ordering state, which a checkpoint carries. That median is of at least a quorum of authors, so it is never ahead of every honest stamp.
 The verifiers and `audit` see only the batches that a height kept. An ended draft uses no nonce, so its proof of expiry is true.
+
+## The tests that changed with the last fixes
+Someone who wrote none of 82b574d, 6e04ac5, 64c6c1f and 8de04f3 compared these with their history.
+
+| Change | Is it as strict? |
+| --- | --- |
+| The two originals in `drafts/ended.rs` | They are the originals. `no_good_trade…` is as at dfe03fc, and `where_clocks_are_right_nobody…` as at 51f02d3, which added it later. Only the mark and one message differ in each, and each fails at that message. The first fails at one validator, so it never reaches four or seven. Only its weaker form does. |
+| `one_that_skips_many_rounds…` | Yes, about the new rule, with the same rounds and counts. It fails with each of four planted faults: a skip reports, a skip leaves it sure, a skip ends a start's reports, and a skip revives them. |
+| `two_that_were_cut_off_for_many_rounds…`, in 6e04ac5 | It gained nine moments for the draft, and keeps its first case. **It lost its case of 10 s ahead.** That is back, and passes. |
+| `a_large_height_comes_in_pieces…`, `the_only_disk_is_asked…` and `Liars` | Yes, by reading. Their setup moved into helpers, and a liar's stamp is zero unless a test sets it. |
+| `a_liar_that_echoes_a_lone_peers_height…` lost its demand that the chain go on, in 5d4be16 | **That was weaker, and no reason was recorded.** The demand was wrong: all four have lost their vertices there, so the chain [waits for its operators](bug-P13-more-than-f-lost-disks.md), with or without the liar. It is back, after their override. That addition has not been checked by anyone else. |

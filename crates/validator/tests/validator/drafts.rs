@@ -534,6 +534,7 @@ fn committed_through_two_that_were_cut_off(ahead_for_ms: u64, wait_ms: u64) -> u
 fn two_that_were_cut_off_for_many_rounds_do_not_help_liars_to_an_old_draft() {
     let waits_ms = [0, 50, 100, 150, 200, 300, 400, 600, 1000, 1500];
     assert_eq!(waits_ms.map(|ms| committed_through_two_that_were_cut_off(5000, ms)), [0; 10]);
+    assert_eq!(committed_through_two_that_were_cut_off(10_000, 0), 0);
 }
 
 /// They see an ordinary stall.

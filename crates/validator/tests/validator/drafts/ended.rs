@@ -144,3 +144,42 @@ fn a_liar_and_a_validator_that_is_often_cut_off_end_no_draft() {
     });
     assert_eq!(commits, 3);
 }
+
+/// Validator 0's clock is `skew_ms` ahead of validator 1's, and 2's is 1,980 ms ahead of that. The liar vouches for the fastest,
+/// and takes the median there every 4 s. Returns how many of three drafts commit, and whether a standstill was recorded.
+fn beside_a_liar_and_clocks_that_differ(skew_ms: u64) -> (usize, bool) {
+    const TRUE_MS: u64 = 1 << 40;
+    let (mut network, mut liar) = (Network::of(4), Liars::new(3..4));
+    let fastest = TRUE_MS + skew_ms + 1980;
+    liar.accusations.insert(ValidatorId(3));
+    network.fast.extend([(0, TRUE_MS + skew_ms), (1, TRUE_MS), (2, fastest)]);
+    (0..3).for_each(|id| network.start(id));
+    let mut run = |network: &mut Network, stamp, ms: u64| {
+        liar.stamp = Timestamp(stamp);
+        for _ in 0..ms / 50 {
+            let time = Timestamp(network.now_ms() + fastest);
+            network.tell(3, 0..3, Message::Time { earliest: time, latest: time });
+            liar.run_ms(network, 50, 0..3, &[]);
+        }
+    };
+    run(&mut network, 0, 3000);
+    for nonce in 0..3 {
+        let draft = dated(&network, nonce, time_ms(&network) + 20_000);
+        for (stamp, ms) in [(u64::MAX, 500), (0, 3500)].repeat(2) {
+            run(&mut network, stamp, ms);
+        }
+        network.submit(0, &draft, 0);
+        run(&mut network, 0, 2000);
+    }
+    let last = network.records(0).next_back().unwrap();
+    let stood_still_at = Orderer::resume(&network.chain, &last.resume).unwrap().stood_still_at();
+    (committed(&network), stood_still_at.is_some())
+}
+
+#[test]
+#[should_panic(expected = "known issue skewed-clocks-end-drafts")]
+fn a_liar_and_a_fast_clock_end_no_draft_where_the_other_clocks_differ_a_little() {
+    assert_eq!(beside_a_liar_and_clocks_that_differ(200), (3, false));
+    let outcome = beside_a_liar_and_clocks_that_differ(400);
+    assert_eq!(outcome, (3, false), "known issue skewed-clocks-end-drafts");
+}
