@@ -31,7 +31,7 @@ run() {
     case $? in
       0)
         rm -rf "${dir:?}/$name"
-        verdict=passed$(sed -n 's/^BROKEN  \(P[0-9]*\).*(the open bug \(\w*\)).*/; \1 is broken by the open bug \2/p' "$dir/$name.log" | tr -d '\n')
+        verdict=passed$(sed -n 's/^BROKEN  \(P[0-9]*\).*(the open bug \([^)]*\)).*/; \1 is broken by the open bug \2/p' "$dir/$name.log" | tr -d '\n')
         ;;
       137) verdict="NO VERDICT: out of time" ;;
       *) verdict="FAILED: $(grep -oE '^(promise [0-9]+ is broken|(the run never met|at the stall|BROKEN  ).{,90})' "$dir/$name.log" | paste -sd';')" ;;
@@ -74,6 +74,7 @@ run pests bash -c '"$0" generate pests $1 --validators 4 --accounts 20000 --rate
 run exec bash -c '"$0" generate standard $1 --accounts 200000 --seconds 10 --seed $2 && "$0" exec $1 --threads 4' "$programs/tidewater-lab" @DIR @SEED
 judged lost-among-twins -validators 4 -schedule lost-among-twins -hold 30s -storms 1 -gust-every 300ms -rate 800 -liars-lead
 run drafts "$python" rest.py "$programs" @DIR @SEED drafts
+run starts "$python" rest.py "$programs" @DIR @SEED starts
 wait
 rm -r "$programs"
 ! grep -qv '  passed' "$dir/verdicts"

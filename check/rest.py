@@ -766,6 +766,32 @@ def drafts():
         hold("P8 the log passes the audit", not code(answer := ask("audit", "--validator", 0)), answer)
 
 
+def starts():
+    """P32: with right clocks, a draft of a minute is signed, validators start again, and one then takes it."""
+    with Chain(test=True, config=EMULATION) as chain:
+        Path("trade").write_text(json.dumps(pay(6, 0, 1)))
+        for number, count in enumerate([0, 1, 2, 4], 1):
+            side = lambda venue: ["--key", f"w{venue}/venue.key", "--journal", f"journal-{venue}", "--id", number]
+            time.sleep(5)
+            must("cosign", "draft", "trade", "--cosigner", f"1:{number}", "--valid-for", 60, "--out", draft := f"draft-{number}", *side(0))
+            digest = must("cosign", "review", draft, "--venue", 1)["digest"]
+            must("cosign", "sign", draft, "--agree", digest, "--max-valid-for", 60, "--out", signed := f"signed-{number}", *side(1))
+            batch, at = Draft.verify(chain.genesis, Path(signed).read_bytes()).batch, time.time()
+            time.sleep(3)
+            chain.kill(*range(count))
+            chain.start(*range(count))
+            chain.healthy(*range(4))
+            time.sleep(3)
+            link = http.client.HTTPConnection("127.0.0.1", 7410, timeout=20)
+            link.request("POST", "/v1/batches", wire.listed([wire.sized(batch.encoded)]), {"Content-Type": "application/octet-stream"})
+            response = link.getresponse()
+            seen = f"{count} of 4 started. After {time.time() - at:.0f} s it was answered {response.status} {response.read()[:200]}"
+            time.sleep(10)
+            told = [ask("cosign", "withdraw", *side(venue)).get("answer") for venue in (0, 1)]
+            print(seen, told, flush=True)
+            hold("P32 a good draft is ordered", told == ["committed"] * 2, seen, known="starts-end-good-drafts" if count > 1 else None)
+
+
 def backups():
     """P9 and P60: two folders of four are put back, and start with a third that was down. First as copies, and then as images."""
     for how in ("copy", "image"):

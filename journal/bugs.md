@@ -90,6 +90,7 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 |  | [Liars that claimed every height stopped the heights for ever](bug-boasts-stop-the-parcels.md) | mended | none |
 |  | [A clock that was put right kept its validator silent for 30 s](bug-clock-put-right.md) | mended | none |
 |  | [A journal that had been closed stayed `journal_busy` while another thread started a child process](bug-closed-journal-stays-busy.md) | mended | none |
+|  | [One lost disk beside `f` convicted liars stops the chain, though they go on signing](bug-convicts-beside-a-lost-disk.md) | **open** | none |
 |  | [Over a narrow link, copies of a large height kept each other from arriving](bug-copies-of-a-height-crowd-each-other.md) | mended | none; in Rust, a call that needs another signing's batch now waits for it as it does for a receipt, and no longer ends after `read_timeout` |
 |  | [A draft with a damaged account number passed `cosign review`, and said less than it had](bug-damaged-draft-passes-review.md) | mended | none |
 |  | [Damage to both the end of the log and the watermark passed for a torn tail](bug-damaged-tail-and-watermark.md) | mended | availability: a validator whose watermark is damaged or removed just after a loss of power may count as a damaged disk |
