@@ -25,6 +25,11 @@ tidewater-lab generate NAME w --seed SEED --seconds S && tidewater-lab run w --o
 | | CPU, µs a transaction | 3.5, 3.3, 3.3 | 3.4, 3.4, 3.6 | |
 | `crash`, a third time | Cycle p50 | 873, 872, 878 | 880, 876, 878 | `c82a018` |
 | | p99 | 1,222, 1,364, 1,301 | **1,637, 1,211, 1,052** | |
+| `standard`, a fourth time | Cycle p50 | 696, 688, 693 | 714, 692, 698 | `a334aa4` |
+| | p99 | 1,525, 821, 828 | 872, 826, 835 | |
+| | CPU, µs a transaction | 3.5, 3.5, 3.5 | 3.5, 3.5, 3.5 | |
+| `crash`, a fourth time | Cycle p50 | 891, 876, 873 | 878, 873, 883 | `a334aa4` |
+| | p99 | 1,429, 1,435, 1,521 | 1,216, 1,213, 1,451 | |
 | `pause`, seed 7103, 60 s | Cycle p99 | 5,675, 5,568, 3,724 | 4,961, 3,473, 4,340 | `82e11b6` |
 | | Slowest to be current, s | 54, never, 67 | 25, 10, 24 | |
 | | Peak MB, while timed | 766, 1,018, 780 | 546, 500, 560 | |
@@ -40,7 +45,7 @@ tidewater-lab generate NAME w --seed SEED --seconds S && tidewater-lab run w --o
 | | Longest cycle | 7,369, 5,056, 7,755 | 7,011, **10,655**, 6,737 | |
 
 - **With all well, no cost shows.**
-- **`crash` may be slower at its tail.** The median of its p99 went from 1,157 to 1,356, from 1,361 to 1,424, and from 1,301 to 1,211. It was slower in six pairs of nine, and three runs passed 1,600, which the old code never did.
+- **`crash` varies too much at its tail to show a cost.** The median of its p99 went from 1,157 to 1,356, from 1,361 to 1,424, from 1,301 to 1,211, and from 1,435 to 1,216. It was slower in six pairs of twelve. Three of the earlier runs passed 1,600, which the old code never did.
 - **`pause` no longer passes the bound on memory,** and everyone comes back. On the later code one run of three missed the target of 15 s for that, by 25 ms.
 - **`spoil` is no better, and its two longest cycles are the new code's.** [That bug is open](bug-C5-waits-over-six-seconds.md).
 
