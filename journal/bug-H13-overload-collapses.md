@@ -55,4 +55,4 @@ Holding back more would let liars starve a venue. `costs::a_larger_committee_at_
 The rate also fell as an overload went on, and at 22 validators by over a quarter within 30 s. That had [another cause, which is mended](bug-a-busy-validator-fetches-what-it-has.md), and the tables above are from before that.
 Those 22 now commit 67,000 of 70,000, 114,000 of 150,000 and 136,000 of 300,000, in the last 10 s of one run each.
 
-Nothing was run at 150. Where rounds alone fill the processors, as in [the check's runs there](../docs/checks.md#at-150-validators), this fix may change little.
+Nothing was run at 150. Where rounds alone fill the processors, as in [the check's runs there](runs-of-the-check.md#at-150-validators-at-97d446f), this fix may change little.

@@ -6,7 +6,7 @@
 ## How it showed
 [The independent check's](runs-of-the-check.md) `lost-disks-7`, with seed 15107 at `769981d`, stood still for five minutes, until it was ended. No answer was wrong.
 Two liars of seven had signed twins, and said nothing on the slow path. Validator 4 was rolled back, heard from everyone, and was cleared to sign from round 852.
-Both liars had signed in rounds 849 and 850. The four other validators stayed in 849.
+Both liars had signed in rounds 849 and 850. The four other validators stayed in 849. `lost-among-twins` did the same at four validators, with seed 15328 at `75a5e16`.
 
 It is `f + 1` faults, so [no progress is promised](../docs/promises.md#what-counts-among-the-f). It gives liars nothing new, since they can stop the same chain by falling silent, which is [B6](bug-B6-lost-parcel-halts.md).
 But it looks different: only one validator has forgotten, and every peer is linked and signing. The test below fails at `04286e9` too.

@@ -1,9 +1,25 @@
 # The independent check's runs, since `cb647f6`
 
-[The results](../docs/checks.md) are in the documents, with the runs at 150 validators. No run is left out. These shared a machine of 32 cores with other work, at load averages of up to 280.
+[The results](../docs/checks.md) are in the documents, with the last runs at 150 validators. No run is left out. These shared a machine of 32 cores with other work, at load averages of up to 280.
 Those at `cb647f6` had the programs of the dev profile, and the rest release programs. Up to `97d446f`, at 4 to 31 validators, 63 records were judged, with 7.1 million transactions.
 
-## `check/all.sh`
+## After the last fixes
+
+| Run | Commit | Result |
+| --- | --- | --- |
+| `all.sh` from seed 15100: all 29, twelve at a time, in 9 minutes | `769981d` | **`lost-disks-7` stalled,** [beside convicts](bug-convicts-beside-a-lost-disk.md). `operators` showed A3 and A7. |
+| `all.sh` from 15300: `every-fault`, `wipes`, `power`, `clocks`, `storms-4`, `stall`, `halts`, `silent-anchor`, `spoil`, `outrun`, three of `lost-in-plot`, `lost-among-twins`, `pests`, `defences` | `75a5e16` | **`lost-among-twins` stalled** in the same way. The load average rose from 26 to 88 during `pests`, which missed its targets for p99. |
+| `starts`, which is new, with seeds 15201 and 15430 | `769981d`; `75a5e16` | **Both showed [that starts end good drafts](bug-starts-end-good-drafts.md).** |
+| `-schedule away-among-liars -hold 10m -validators 13 -rate 400 -delays world -liars-lead -retention-mb 1`, seed 15202 | `769981d` | Passed. The longest wait was 1.4 s. |
+| `standard` at 40, seed 13, a million accounts, 40,000 tx/s for 200 s, on one core with the lab | `769981d` | **No verdict:** it was ended after 500 s. The lab was starved too, and no validator passed 96 MB. |
+| The same with only the validators on that core | `75a5e16` | Ended after 245 s, before the lab's verdict. **By the kernel's count one had [reached its bound](bug-D6-overload-memory.md):** 235.4 MB of 235.3, level for the last 30 s. |
+| `.ci/differential 15211 15213`, and `go test ./judge` | `769981d` | Passed |
+| `scripts/check_docs.py` | `769981d` | Two documents failed, since we had left `pip` no network. Given the packages, those passed too. |
+| [Four runs at 150](../docs/checks.md#at-150-validators) | `75a5e16` | **A cycle of `pause` waited 6.7 s.** @FULLJ |
+
+At the first start of `combined`, 76 validators warned that their clock was 57 years from the agreed time. No clock was wrong, and that was not traced.
+
+## `check/all.sh`, before that
 
 The nth run of [the script](../check/all.sh) has the first seed plus n.
 
@@ -53,3 +69,22 @@ The longest that one was kept and did commit was 10.6 s, which is within the val
 
 `combined` ran as `go run . run -dir DIR -seed SEED -rate RATE` with [the flags that it had before](checks-of-the-first-fixes.md#at-150-validators).
 The silent leaders are the lab's `standard` for 110 s, with `silent-anchor` from 12 s on at the 49 validators that `-liars-lead` would pick.
+
+## At 150 validators, at `97d446f`
+
+One run each, at `97d446f`, with release programs, on one otherwise idle machine of 32 cores. All passed their own verdicts. All had fast signatures, which only a test chain may use, and imitated the world's delays.
+
+| | Accounts | Offered, tx/s | Longest wait with at most 49 faulty | Slowest recovery | Most memory, and its bound |
+| --- | ---: | ---: | ---: | ---: | ---: |
+| `combined`, seed 8208 | 2 million | 3,000 | 2.3 s | 25 s | 271 of 404 MB |
+| `combined`, seed 8204 | 2 million | 10,000 | 3.3 s | 22 s | 302 of 404 MB |
+| `-full`, seed 11501 | 20 million | 40,000 for 100 s, then 2,000 | 4.3 s | 72 s | 617 of 800 MB |
+| The lab's `pause`, seed 7103 | 20 million | 40,000 | 3.7 s | 10 s | 438 of 800 MB |
+| `wipe`, seed 11502 | 20 million | 40,000 | 2.0 s | 12 s | 452 of 800 MB |
+| `standard`, seed 11503 | 20 million | 40,000 | 0.9 s | | 435 of 800 MB |
+| `crash`, seed 11504 | 20 million | 40,000 | 1.5 s | | 434 of 800 MB |
+| 49 silent leaders, first in line | 100,000 | 300 | 1.6 s | | |
+
+The first three have 9 liars and 8 each killed, paused, cut off, wiped and rolled back. They then lose the quorum, kill everyone, and have 49 lie for 8 s, so `-full` met those at the lower rate.
+Seeds 8208 and 8204 [once broke P3 and P6](checks-of-the-first-fixes.md#at-150-validators), on a busy machine. They were not tried on a busy one again.
+A last run, of `spoil` with seed 7106, began as other work came back to the machine. With its CPUs full it made about 70 heights in two minutes, and was ended with no verdict.
