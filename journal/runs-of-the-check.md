@@ -15,7 +15,7 @@ Those at `cb647f6` had the programs of the dev profile, and the rest release pro
 | The same with only the validators on that core | `75a5e16` | Ended after 245 s, before the lab's verdict. **By the kernel's count one had [reached its bound](bug-D6-overload-memory.md):** 235.4 MB of 235.3, level for the last 30 s. |
 | `.ci/differential 15211 15213`, and `go test ./judge` | `769981d` | Passed |
 | `scripts/check_docs.py` | `769981d` | Two documents failed, since we had left `pip` no network. Given the packages, those passed too. |
-| [Four runs at 150](../docs/checks.md#at-150-validators) | `75a5e16` | **A cycle of `pause` waited 6.7 s.** @FULLJ |
+| [Four runs at 150](../docs/checks.md#at-150-validators) | `75a5e16` | **A cycle of `pause` waited 6.7 s.** **`-full` failed, with a wait of 7.2 s.** A build of ours, with two jobs at the lowest priority, ran until 9 s into that episode. |
 
 At the first start of `combined`, 76 validators warned that their clock was 57 years from the agreed time. No clock was wrong, and that was not traced.
 
