@@ -166,4 +166,8 @@ Someone who wrote none of 82b574d, 6e04ac5, 64c6c1f and 8de04f3 compared these w
 | `one_that_skips_many_rounds…` | Yes, about the new rule, with the same rounds and counts. It fails with each of four planted faults: a skip reports, a skip leaves it sure, a skip ends a start's reports, and a skip revives them. |
 | `two_that_were_cut_off_for_many_rounds…`, in 6e04ac5 | It gained nine moments for the draft, and keeps its first case. **It lost its case of 10 s ahead.** That is back, and passes. |
 | `a_large_height_comes_in_pieces…`, `the_only_disk_is_asked…` and `Liars` | Yes, by reading. Their setup moved into helpers, and a liar's stamp is zero unless a test sets it. |
-| `a_liar_that_echoes_a_lone_peers_height…` lost its demand that the chain go on, in 5d4be16 | **That was weaker, and no reason was recorded.** The demand was wrong: all four have lost their vertices there, so the chain [waits for its operators](bug-P13-more-than-f-lost-disks.md), with or without the liar. It is back, after their override. That addition has not been checked by anyone else. |
+| `a_liar_that_echoes_a_lone_peers_height…` lost its demand that the chain go on, in 5d4be16 | **That was weaker, and no reason was recorded.** The demand was wrong: all four have lost their vertices there, so the chain [waits for its operators](bug-P13-more-than-f-lost-disks.md), with or without the liar. It is back, after their override. |
+
+Someone else again checked the two that 75a5e16 brought back. It removed no line of any test, so both only gained demands, and both pass.
+The case of 10 s ahead is exactly the one from before 6e04ac5. The echo's demand for 20 more heights is the old number in half the time, but follows the operators' override, so it is not the old demand.
+It also asks all four to keep the lone peer's last height.
