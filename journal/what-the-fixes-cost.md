@@ -43,10 +43,15 @@ tidewater-lab generate NAME w --seed SEED --seconds S && tidewater-lab run w --o
 | `spoil` again | Cycle p50 | 2,947, 2,542, 2,562 | 2,869, 2,769, 2,685 | `ef2fae6` |
 | | p99 | 6,738, 4,701, 6,013 | 5,322, 4,993, 5,553 | |
 | | Longest cycle | 7,369, 5,056, 7,755 | 7,011, **10,655**, 6,737 | |
+| `liars`, seed 7105, 60 s | Cycle p50 | 1,316, none, 5,948 | 4,925, 4,907, 5,300 | `75a5e16` |
+| | p99 | 10,371, none, 33,241 | 12,110, 12,991, 12,204 | |
+| | Longest cycle | 12,430, none, 39,392 | 15,946, 20,753, 16,007 | |
+| | Peak MB, while timed | 522, none, 655 | 629, 616, 577 | |
 
 - **With all well, no cost shows.**
 - **`crash` varies too much at its tail to show a cost.** The median of its p99 went from 1,157 to 1,356, from 1,361 to 1,424, from 1,301 to 1,211, and from 1,435 to 1,216. It was slower in six pairs of twelve. Three of the earlier runs passed 1,600, which the old code never did.
 - **`pause` no longer passes the bound on memory,** and everyone comes back. On the later code one run of three missed the target of 15 s for that, by 25 ms.
 - **`spoil` is no better, and its two longest cycles are the new code's.** [That bug is open](bug-C5-waits-over-six-seconds.md).
+- **`liars` at the full rate is too much for one machine,** with either code. The old code had both the best run and the worst, and one that was ended after 150 s with no verdict.
 
-No run left a line unanswered, or broke a promise of safety.
+No run that ended left a line unanswered, or broke a promise of safety.
