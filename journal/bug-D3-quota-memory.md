@@ -24,4 +24,4 @@ The costliest ledger of 60 venues and 20 million accounts has a funder and manda
 ## The test
 In `crates/executor/tests/memory.rs`, which counts at the allocator: `sixty_venues…`, `twenty_million_accounts…`, `no_amendment_outside_the_quota…` and `taking_in_a_checkpoint…`.
 Without the fix the last two gave 136 and 133 bytes an account, where they allow 50 and 25. `a_snapshot_is_given_up_for_a_peers_checkpoint` fails without it too. The queue's limit has no test.
-`memory::the_costliest_ledger…`, in the lab's tests of processes, is run by hand. It limits a real validator to 4 GiB, under which the old program aborted.
+`memory::the_costliest_ledger…`, in the lab's tests of processes, is run by CI. It limits a real validator to 4 GiB, under which the old program aborted.

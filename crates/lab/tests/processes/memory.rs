@@ -47,7 +47,7 @@ fn liars_on_every_link_keep_a_validator_within_the_rows_for_links() {
 }
 
 #[test]
-#[ignore = "it takes minutes, and 7 GB"]
+#[ignore = "it takes 7 GB, so only CI runs it"]
 fn the_costliest_ledger_of_twenty_million_accounts_fits_the_limit() {
     peaks_mb(333_334, Genesis::default_open_quota());
 }
