@@ -29,13 +29,19 @@ pub(crate) enum Doubt {
 pub(super) struct Doubts {
     asked: ValidatorSet,
     heard: ValidatorSet,
+    /// Those that need not be asked again before that time, unless their link goes.
+    pending: (ValidatorSet, Duration),
     /// The height that was proved, ours, and since when we have had that.
     awaited: Option<(Height, Height, Duration)>,
-    /// The last proved height that was far above ours.
-    far: Height,
+    /// The height that the disk held.
+    began: Height,
 }
 
 impl Doubts {
+    pub(super) fn new(began: Height) -> Self {
+        Self { began, ..Self::default() }
+    }
+
     pub(super) fn awaited(&self) -> Height {
         self.awaited.map(|(height, ..)| height).unwrap_or_default()
     }
@@ -48,16 +54,18 @@ impl Doubts {
     ) -> Doubt {
         let is_ahead = |id: &_| cx.peers.get(*id).certified > ours;
         let ahead: ValidatorSet = cx.peers.connected().iter().filter(is_ahead).collect();
-        for peer in (ahead - self.asked).iter() {
+        if cx.now >= self.pending.1 {
+            self.pending = (ValidatorSet::default(), cx.now + answer_within);
+        }
+        for peer in (ahead - self.heard - self.pending.0).iter() {
             cx.outbox.send(peer, &Message::AskCertificate);
         }
+        self.pending.0 = ahead;
         self.asked |= ahead;
 
         // Liars can often show a little more than anyone serves, so only a long lead earns a long wait.
-        // What other peers claim has no say in that, since liars can echo a lone peer.
-        if shown > ours + HORIZON_ROUNDS {
-            self.far = shown;
-        }
+        // It is measured from the disk, since liars can echo a lone peer, and can serve all but its last heights.
+        let is_far = shown > ours && shown > self.began + HORIZON_ROUNDS;
         if shown > ours {
             self.awaited.get_or_insert((shown, ours, cx.now)).0 = shown;
         }
@@ -65,11 +73,13 @@ impl Doubts {
             if ours > *reached {
                 (*reached, *since) = (ours, cx.now);
             }
-            if ours < self.far && cx.now < *since + answer_within * PATIENCE_IN_ANSWERS {
+            if is_far && cx.now < *since + answer_within * PATIENCE_IN_ANSWERS {
                 return Doubt::Proved;
             }
         }
-        if ahead.is_empty() && shown <= ours { Doubt::None } else { Doubt::Claimed }
+        // A claim outlives its link.
+        let has_heard_all = (ahead | (self.asked - self.heard)).is_empty();
+        if has_heard_all && shown <= ours { Doubt::None } else { Doubt::Claimed }
     }
 
     /// Each peer that was asked is heard once. A liar could otherwise show each new height before we have it.

@@ -1,0 +1,277 @@
+//! What a starting validator makes of peers that are on old images themselves, of lost messages, and of heights that come slowly.
+
+use std::collections::BTreeMap;
+
+use tidewater_consensus::Equivocation;
+use tidewater_types::{Header, Height, Round, Wire};
+use tidewater_validator::{Hinted, Message, Phase, Query, Record, Request, Tuning};
+
+use crate::lost_disk::payment;
+use crate::network::{Network, plain};
+
+fn patient(size: u16) -> Network {
+    let mut network = Network::of(size);
+    network.tuning.hear_all_within = Tuning::default().hear_all_within;
+    network.keeps_logs = true;
+    network
+}
+
+/// These have run for eight seconds.
+fn earlier(ids: [u16; 3]) -> Network {
+    let mut earlier = Network::of(4);
+    ids.into_iter().for_each(|id| earlier.start(id));
+    earlier.run_ms(8000);
+    earlier
+}
+
+/// An answer to validator 3.
+fn answer(forgotten: bool, mine: Option<Hinted>) -> Message {
+    Message::Answer { challenge: [4; 8], forgotten, mine, yours: None }
+}
+
+/// Validator 0 loses its disk, 1 goes back to an image, 3 and 4 have seen nothing, and 5 and 6 lie: they start afresh.
+/// Validator 2 reaches only 1, and shows it at once that its disk is old. So only the two liars count against safety.
+#[test]
+fn a_lost_disk_does_not_believe_a_peer_that_has_yet_to_learn_that_its_image_is_old() {
+    let mut network = patient(7);
+    let [paid, rival] = [1, 2].map(|amount| payment(&network, amount));
+    [0, 1, 2, 5, 6].into_iter().for_each(|id| network.start(id));
+    network.submit(0, &paid, 0);
+    network.run_ms(7000);
+    assert_eq!(network.batches_ordered(2), 1);
+    let first = *network.record(2, Height(1)).header();
+
+    let (old_vertex, rest) = (network.proposed[&1][&0].0.clone(), [0, 3, 4, 5, 6]);
+    (0..7).for_each(|id| network.link(id, false));
+    network.run_ms(100);
+    network.start_holding(0, &[]);
+    [1, 3, 4, 5, 6].into_iter().for_each(|id| network.start(id));
+    rest.into_iter().for_each(|id| network.cut(id, 2));
+    network.far.insert(2, 50);
+    network.run_ms(100);
+    rest.into_iter().for_each(|id| network.cut(id, 1));
+    // That gives round 1 a second quorum.
+    network.tell(5, [0, 3, 4, 6], Message::Relay(plain(&old_vertex)));
+    network.say(6, 5, Message::Relay(plain(&old_vertex)));
+    network.submit(3, &rival, 0);
+    network.run_ms(10_000);
+    assert!(network.forgettings(1) > 0 && network.status(1).proposals == 0);
+    assert_eq!(network.batches_ordered(3), 0, "nonce 0 has two receipts");
+
+    (0..5).for_each(|id| network.link(id, true));
+    network.run_ms(20_000);
+    assert!((0..5).all(|id| network.record(id, Height(1)).header() == &first));
+}
+
+/// Validator 3 may have served reads up to round 60. It starts again as a convict, with only the first 40 rounds. Validator 0 lies that it
+/// has signed nothing, and of 2 that is true. Validator 1 says where it is, or that it has forgotten, or nothing. Or it has just
+/// been started on an image, and believes that it has signed nothing.
+#[test]
+fn a_convict_serves_no_read_that_goes_back() {
+    let earlier = earlier([0, 1, 3]);
+    let latest = Some(plain(&earlier.proposed[&60][&1].0));
+    for (case, (salt, third)) in [
+        ([2; 8], Some(answer(false, latest))),
+        ([2; 8], Some(answer(true, None))),
+        ([2; 8], None),
+        ([9; 8], Some(answer(false, None))),
+    ]
+    .into_iter()
+    .enumerate()
+    {
+        let mut network = Network::of(4);
+        // Its old vertices are not of this start.
+        network.salts.insert(3, [5; 8]);
+        network
+            .start_holding(3, &Vec::from_iter((1..=40).flat_map(|round| earlier.proposals(round))));
+        let twins = [1, 2].map(|salt| earlier.vertex(1, 3, salt, &[]));
+        network.say(0, 3, Message::Proofs(vec![Equivocation::of(&twins[0], &twins[1])]));
+        let honest = Some(answer(false, None));
+        for (from, salt, mut answer) in
+            [(0, [1; 8], honest.clone()), (2, [3; 8], honest), (1, salt, third)]
+        {
+            if let Some(Message::Answer { challenge, .. }) = &mut answer {
+                *challenge = [5; 8];
+            }
+            network.say(from, 3, Message::Challenge(salt));
+            answer.into_iter().for_each(|answer| network.say(from, 3, answer));
+        }
+        network.run_ms(1000);
+        let status = network.status(3);
+        assert!(status.ordered_height.0 > 30 && !status.evidence.is_empty(), "{status:?}");
+        assert!(!status.serves_reads, "case {case}");
+    }
+}
+
+/// Validator 3 is never cited. Validator 0 lies that it is far ahead, and 2 drops what it is sent in the first two seconds.
+#[test]
+fn a_peer_that_dropped_the_challenge_still_helps_to_open_reads() {
+    let (earlier, mut network) = (earlier([0, 1, 2]), Network::of(4));
+    network.start(3);
+    (0..3).for_each(|from| network.say(from, 3, Message::Challenge([from as u8 + 1; 8])));
+    network.say(0, 3, answer(false, Some(plain(&earlier.vertex(99_999, 0, 0, &[])))));
+    network.say(1, 3, answer(false, None));
+    for round in 1..=60 {
+        network.publish(&earlier.proposals(round), 3..4);
+        network.run_ms(100);
+        for (_, to, message) in network.overhear() {
+            if to == 2 && round > 20 && matches!(message, Message::Challenge(_)) {
+                network.say(2, 3, answer(false, Some(plain(&earlier.proposed[&round][&2].0))));
+            }
+        }
+    }
+    assert!(network.status(3).proposals > 50);
+    assert!(network.status(3).serves_reads);
+}
+
+/// The peer needs it too, as the salt of this validator's vertices. It may have started again, so each link has its own.
+#[test]
+fn a_challenge_is_repeated_until_it_is_answered_by_a_peer_that_is_sure() {
+    let mut network = Network::of(4);
+    (1..4).for_each(|id| network.start(id));
+    let challenges = |network: &mut Network| {
+        network.run_ms(500);
+        network.overhear();
+        network.run_ms(5000);
+        let heard = network.overhear().into_iter();
+        heard.filter(|(from, _, it)| *from == 3 && matches!(it, Message::Challenge(_))).count()
+    };
+    for _ in 0..2 {
+        assert_eq!(challenges(&mut network), 5);
+        network.say(0, 3, answer(true, None));
+        assert_eq!(challenges(&mut network), 5);
+        network.say(0, 3, answer(false, None));
+        assert_eq!(challenges(&mut network), 0);
+        network.set_link(0, 3, true);
+    }
+}
+
+/// The chain has run, and validator 3 is left with its heights and no vertex. Returns the last of them.
+fn beside_a_lone_peer() -> (Network, Header) {
+    let mut network = patient(4);
+    (0..4).for_each(|id| network.start(id));
+    network.run_ms(7000);
+    (0..4).for_each(|id| network.link(id, false));
+    network.run_ms(1000);
+    network.start_damaged(3, |log| log.retain(|it| matches!(it, Record::Height { .. })));
+    let last = *network.records(3).next_back().unwrap().header();
+    (network, last)
+}
+
+/// Whether validators 0 and 1 wait for 20 s in which nothing is served, and then take the heights.
+fn wait_for(network: &mut Network, last: Header) -> bool {
+    network.run_ms(20_000);
+    let have_waited = (0..2).all(|id| network.status(id).phase != Phase::Running);
+    network.starved.clear();
+    network.run_ms(10_000);
+    have_waited && (0..2).all(|id| *network.record(id, last.height).header() == last)
+}
+
+/// Validator 2 is a liar, and is quicker than the lone peer.
+#[test]
+fn a_liar_that_serves_all_but_the_last_heights_does_not_shorten_the_wait_for_those() {
+    let (mut network, last) = beside_a_lone_peer();
+    let served = last.height - 10;
+    let is_served =
+        |it: &Record| matches!(it, Record::Height { record, .. } if record.height() <= served);
+    network.start_damaged(2, |log| log.retain(is_served));
+    (0..2).for_each(|id| network.start(id));
+    network.link(3, false);
+    network.run_ms(1000);
+    assert_eq!(network.height(0), served.0);
+    network.starved.extend(0..2);
+    (0..2).for_each(|id| network.set_link(id, 3, true));
+    assert!(wait_for(&mut network, last));
+}
+
+/// The lone peer has answered the challenge. Then its link goes for a moment, or stays and loses what it sends.
+#[test]
+fn a_certificate_that_does_not_come_is_asked_for_again() {
+    for is_linked in [false, true] {
+        let (mut network, last) = beside_a_lone_peer();
+        network.starved.extend(0..3);
+        (0..3).for_each(|id| network.start(id));
+        network.run_ms(30);
+        network.muffled.insert(3);
+        if !is_linked {
+            network.link(3, false);
+        }
+        network.run_ms(500);
+        network.muffled.clear();
+        if !is_linked {
+            network.link(3, true);
+        }
+        assert!(wait_for(&mut network, last), "{is_linked}");
+    }
+}
+
+/// Validator 3 alone holds some 70 heights, and serves each of the others one of them every 20 s. Returns them after five minutes.
+fn beside_dripped_heights() -> Network {
+    let (earlier, mut network) = (earlier([0, 1, 3]), patient(4));
+    let certified = earlier.records(3).next_back().unwrap().certified.clone();
+    (0..3).for_each(|id| network.start(id));
+    let claim = Message::Progress { height: certified.header.height, round: Round(0) };
+    network.tell(3, 0..3, claim);
+    network.run_ms(100);
+    network.tell(3, 0..3, Message::Certificate(certified));
+    let mut due_ms = BTreeMap::new();
+    network.run_ms_with(300_000, |network| {
+        for (to, _, Request { id, query, .. }) in network.history_requests() {
+            let (now_ms, due_ms) = (network.now_ms(), due_ms.entry(to).or_insert(0));
+            let bytes = match query {
+                Query::Heights { from, .. }
+                    if now_ms >= *due_ms && from.0 == network.height(to) + 1 =>
+                {
+                    *due_ms = now_ms + 20_000;
+                    earlier.record(3, from).encode()
+                }
+                _ => Default::default(),
+            };
+            network.say(3, to, Message::Reply { id, total: bytes.len() as u64, bytes });
+        }
+    });
+    assert!(network.height(0) > 10, "{}", network.height(0));
+    network
+}
+
+/// It is honest and on a bad link, and the others are on old images.
+#[test]
+fn a_start_waits_for_as_long_as_a_lone_peers_heights_come() {
+    let network = beside_dripped_heights();
+    assert!((0..3).all(|id| network.status(id).proposals == 0));
+}
+
+/// It is a liar. To the others that is the same run.
+#[test]
+#[should_panic(expected = "known issue dripped-heights")]
+fn a_liar_that_serves_heights_one_by_one_does_not_stretch_a_start() {
+    assert_eq!(
+        beside_dripped_heights().status(0).phase,
+        Phase::Running,
+        "known issue dripped-heights"
+    );
+}
+
+/// Validator 3 is a liar. It has kept its own signatures back, while only 2 executed, so it alone has the certificates.
+#[test]
+fn heights_that_the_honest_can_order_from_their_own_disks_do_not_stretch_a_start() {
+    let mut network = patient(4);
+    (0..4).for_each(|id| network.start(id));
+    network.run_ms(1000);
+    network.muffled.insert(3);
+    network.stuck.extend(0..2);
+    network.run_ms(4000);
+    let certified = network.records(3).next_back().unwrap().certified.clone();
+    assert!((0..3).all(|id| certified.header.height.0 > network.height(id) + 16));
+    network.stuck.clear();
+    (0..3).for_each(|id| network.start_damaged(id, |_| ()));
+    network.run_ms_with(3000, |network| {
+        network.tell(
+            3,
+            0..3,
+            Message::Progress { height: certified.header.height, round: Round(0) },
+        );
+        network.tell(3, 0..3, Message::Certificate(certified.clone()));
+    });
+    assert!((0..3).all(|id| network.status(id).proposals > 0));
+}
