@@ -23,5 +23,5 @@ They went on within about a second of its return, with the last payment kept, an
 **The two new messages,** in memory. 9,000 certificates, most of them damaged, caused no panic, with the override or without. 100,000 requests for one in 10 s drew 604 answers, or 180 kB.
 
 ## Left, by reading
-- A start asks each peer for its certificate once. If that message or its answer is lost with a link, the peer gets only the 2 s.
+- A start asked each peer for its certificate once. That [has since been mended](bug-a-certificate-is-asked-for-once.md).
 - No liar on real processes showed a true certificate and held its heights back.

@@ -13,7 +13,7 @@ The argument for that number counted the validator itself among the `f`.
 
 ## The fix
 It waits for `2f + 1` at least. At most `f` of those are outside the last quorum that it saw, and at most `f` lie, so one tells it the truth.
-At 150 it already waited for 100, and needs 99.
+At 150 it already waited for 100, and needs 99. A peer [that is still starting](bug-a-starting-peer-vouches-for-its-image.md) does not count.
 
 That let `f` liars keep a wiped validator out for ever while the chain went on, by signing vertices and never answering. So a vertex counts as its author's answer if it
 cites `f + 1` vertices that were sent after their authors had answered. One of those is honest, so it was signed after this start, and an honest author's is above all that it signed before.

@@ -13,11 +13,9 @@ It comes back by itself, as promised. But it was said to count against progress 
 A validator serves reads once a vertex that it signed since its start is ordered, or a read could go backwards. Nobody cites a convict, and a conviction lasts up to 2,048 rounds, which is two to four minutes.
 
 ## The fix
-A convict has another proof that it is current: it has ordered an anchor whose round is at or above the latest vertex in `2f + 1` answers to this start's challenge, from peers that had not forgotten.
+A convict has another proof that it is current: [an anchor that was signed after this start](bug-shunned-serves-no-reads.md).
 
-Reads still do not go back. A quorum had signed above the anchor of any height that was served before this start. At most `f` of those who answered are outside that quorum, and at most `f` lie, so one answer names a later round than that anchor's.
-
-A convict that gets fewer answers waits for its conviction to end, as before. It counts among the `f` meanwhile.
+At first the proof was an anchor above `2f + 1` answers to its challenge, but [a peer on an old image misled that](bug-a-convict-believes-an-old-peer.md).
 
 ## The test
-`one_that_an_old_image_led_to_sign_a_twin_serves_reads_within_a_minute`, in `crates/validator/tests/validator/backups.rs`, fails without the fix. `a_convict_serves_no_read_that_goes_back` fails if `2f` answers will do.
+`one_that_an_old_image_led_to_sign_a_twin_serves_reads_within_a_minute`, in `crates/validator/tests/validator/backups.rs`, fails without the fix. `a_convict_serves_no_read_that_goes_back`, in `images.rs`, guards the other side.

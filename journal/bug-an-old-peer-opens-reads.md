@@ -18,5 +18,5 @@ The vertex must also have the salt of its author's latest challenge, which every
 ## The test
 `nor_does_it_when_a_peer_answers_from_an_old_image`, in `crates/validator/tests/validator/shunning.rs`, fails without the fix.
 
-## What is left
-[A convict's proof](bug-R9-convicted-serves-no-reads.md) and [a wiped validator's floor](bug-A2-lost-disk-forks.md) still believe such a peer. By reading, each needs `f` liars beside it and no better answer in time, as [A3](bug-A3-old-backup-forks.md#what-is-left) does.
+## What came of it
+[A convict's proof](bug-a-convict-believes-an-old-peer.md) and [a wiped validator's floor](bug-a-starting-peer-vouches-for-its-image.md) believed such a peer too, and are mended.

@@ -19,7 +19,7 @@ One of those is honest, so the anchor was signed after this start, and its heigh
 That proof rests on at most `f` peers lying, and its own vertex does not. So it comes second. At first [a peer on an old image](bug-an-old-peer-opens-reads.md) misled it too.
 
 Liars can still keep a validator from being cited. It then cannot lead, and its parcels are ordered all the same.
-A peer whose answer or challenge was dropped, for want of budget or memory, is not asked again until its link is made anew. That matters only if it leaves fewer than `f + 1` honest answers among those who are cited.
+A challenge that was dropped [is now repeated](bug-a-dropped-challenge-keeps-reads-shut.md).
 
 ## The test
 `one_that_comes_back_and_is_never_cited_serves_reads`, in `crates/validator/tests/validator/shunning.rs`, fails without the fix. `one_that_is_never_cited_serves_no_read_that_goes_back` pins the first height at which it may serve.

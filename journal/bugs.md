@@ -65,10 +65,13 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 | S5 | [A flood from many addresses can keep a venue's new connections out](bug-S5-floods-from-many-addresses.md) | **partly mended** | while over 256 addresses hold strangers' connections, one from a new address waits in line, about 2 ms for each address ahead of it |
 |  | [A Rust reader that dropped its wait within each round trip never got the log](bug-a-busy-reader-never-gets-the-log.md) | mended | one task for each request of the log, which outlives a dropped reader by 7 s at most |
 |  | [A busy validator fetched parcels that it already had](bug-a-busy-validator-fetches-what-it-has.md) | mended | none seen; the simulator's check for spinning now ends a deep overload sooner |
+|  | [A link that went for a moment let old images fork beside the only peer with the heights](bug-a-certificate-is-asked-for-once.md) | mended | availability: a start waits its 2 s for a peer that claimed more heights and then lost its link |
 |  | [A stopped chain waits 30 s more after the slow clock that held it up is put right](bug-a-clock-put-right-is-on-trial.md) | **open** | none |
+|  | [A peer on an old image, beside f liars, made a convict serve old reads](bug-a-convict-believes-an-old-peer.md) | mended | none |
 |  | [An honest validator's log could end inside a height, which looked like a lie](bug-a-cut-height-looks-like-a-lie.md) | mended | none |
 |  | [While its proof was delayed, a liar could fill an honest peer's stock, and stop the rounds for good](bug-a-delayed-proof-fills-an-honest-stock.md) | mended | none |
 |  | [A good draft that was given again was refused as postdated](bug-a-draft-given-again-is-postdated.md) | mended | none |
+|  | [One dropped challenge kept a validator that is never cited from serving reads](bug-a-dropped-challenge-keeps-reads-shut.md) | mended | a challenge of a few bytes each second to a linked peer that has not answered, or has forgotten |
 |  | [A start took a failed call to the disk for an answer](bug-a-failed-call-passes-for-an-answer.md) | mended | availability: a validator whose `watermark` has a bad sector does not start until that file is removed, and any start ends with `disk_failed` if a read of the last segment fails and then works |
 |  | [A liar and a clock that was 1.6 s fast could end every draft](bug-a-fast-clock-ends-drafts.md) | mended | a loss of up to about 2 s is not recorded, where it was 1 s, so validators that start forget that much |
 |  | [A height that took over 7 s to arrive was never read](bug-a-height-had-seven-seconds.md) | mended | a liar that begins a height and stalls can hold a reader for up to 28 s and not 7 s, and can put off `used_before` by 24 s |
@@ -79,6 +82,7 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 |  | [A liar and one slow clock stopped a running chain](bug-a-slow-clock-stops-a-running-chain.md) | mended | protocol change; when fast clocks are put right, the chain's time runs on ahead until at most `f` are left, liars included, where it used to stop at about half |
 |  | [A start on a full disk could cut off the last vertex that it had signed](bug-a-start-cuts-a-large-last-vertex.md) | mended | none |
 |  | [A start forgot time that was lost in a stall, so an old draft committed late](bug-a-start-forgets-lost-time.md) | mended | protocol change; availability: every open draft ends if more than `f` validators start or take a checkpoint together, or one does beside `f` liars, and so does one that is made in about the next second; after a start a validator acknowledges no parcel with a draft for up to 16 heights |
+|  | [A peer that was about to learn that its image was old led a wiped validator into a fork](bug-a-starting-peer-vouches-for-its-image.md) | mended | availability: a wiped validator waits until the peers that it needs are cleared to sign, and up to 1 s more |
 |  | [After a bad spell of the network, liars could have honest validators suspected for 10 s](bug-accusations-outlast-a-storm.md) | mended | on a bad network, or beside a few slow validators, a liar that withholds is trusted again after 2 s, and not 10 |
 |  | [Once a quorum's clocks had been fast, one clock could always take the time there again](bug-agreed-time-stays-ahead.md) | mended | availability: if most clocks are slow for so long that the chain's time moves with them, then putting them right is a leap, and the chain waits up to 30 s |
 |  | [An id that had ended seemed open, in other ways in each language](bug-an-ended-id-seems-open.md) | mended | none |
@@ -95,6 +99,7 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 |  | [A draft with a damaged account number passed `cosign review`, and said less than it had](bug-damaged-draft-passes-review.md) | mended | none |
 |  | [Damage to both the end of the log and the watermark passed for a torn tail](bug-damaged-tail-and-watermark.md) | mended | availability: a validator whose watermark is damaged or removed just after a loss of power may count as a damaged disk |
 |  | [Leaders that went dark just before their turns stalled the chain for a round each](bug-dark-leaders-cost-a-round-each.md) | mended | protocol: a round of the rotation has `f + 1` slots, and not one |
+|  | [A liar that alone holds certified heights can stretch a start by 30 s for each](bug-dripped-heights.md) | **open** | none |
 |  | [A liar that shows lost rounds one by one delays the override by five minutes for each](bug-dripped-rounds.md) | **open** | none |
 |  | [An honest validator took batches, and answered with an empty body](bug-empty-response-to-a-submission.md) | mended | a party can pass its share of open requests by one piece of each response to a submission |
 |  | [The example venues once withdrew from a deal in a test](bug-example-deals-on-a-starved-machine.md) | no bug | none |
@@ -116,6 +121,7 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 |  | [Liars could grow their stocks of twins by having one honest peer charged](bug-liars-grow-the-stocks.md) | mended | two more kinds of message. While a stock is full, up to 22 kB a second goes to each peer. Twins that outweigh the stocks come more slowly: in 20 scripts the longest wait was 34 s, where that script had taken 10 |
 |  | [Liars and a hostile venue kept an honest carrier in debt, so that a batch there was never ordered](bug-liars-indebt-a-carrier.md) | mended | speed: a liar in debt can have 64 KiB of waste read in a round, where its budget is 6 kB, if a batch in that parcel stays unordered for 12 rounds. A hostile venue could always give it more. |
 |  | [Liars that served one height at a time kept an archive behind for ever](bug-liars-keep-an-archive-behind.md) | mended | none |
+|  | [A liar that served all but the last heights cut the wait for a lone peer to 2 s](bug-liars-serve-all-but-the-last-heights.md) | mended | availability: a validator that starts over 16 heights behind waits for one certificate from each peer, however near it has come. Liars can show theirs one after another |
 |  | [Liars could take a validator from an honest peer's checkpoint to their own](bug-liars-stand-in-for-sponsors.md) | mended | none |
 |  | [Liars could still use up the override's wait for the only disk](bug-liars-use-up-the-wait-for-the-only-disk.md) | mended | none, since a later fix has replaced this one |
 |  | [A power cut on Btrfs could pass for a restored backup](bug-lost-time-of-birth.md) | mended | a copy whose time of birth is over ten years from the original's passes for an image |
