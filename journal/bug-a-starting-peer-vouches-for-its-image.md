@@ -1,7 +1,7 @@
 # A peer that was about to learn that its image was old led a wiped validator into a fork
 
 **State:** mended
-**Cost:** availability: a wiped validator waits until the peers that it needs are cleared to sign, and up to 1 s more
+**Cost:** availability: a wiped validator waits until the peers that it needs are cleared to sign; each start answers every peer twice
 
 ## How it showed
 In memory, with seven validators. One lost its disk, one went back to an image, two had seen nothing, and two lied. The seventh reached only the one on the image, and showed it within 0.2 s that its disk was old.
@@ -11,7 +11,7 @@ That one signed nothing, so [only the two liars counted against safety](../docs/
 A validator answered challenges from its disk before its own had been answered. So its word was one of the [`2f + 1`](bug-A2-lost-disk-forks.md), and nothing took it back.
 
 ## The fix
-Until it is cleared to sign, a validator answers as one that has forgotten. An intact validator counts such answers, so a restart of everyone still gets through. A wiped one asks again each second.
+Until it is cleared to sign, a validator answers as one that has forgotten. An intact validator counts such answers, so a restart of everyone still gets through. Once it is cleared it answers again.
 
 ## The test
 `a_lost_disk_does_not_believe_a_peer…` in `crates/validator/tests/validator/images.rs` fails without the fix. The model of coming back has the new rule, and still never gets stuck.
