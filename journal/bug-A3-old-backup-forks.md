@@ -14,18 +14,18 @@ The store believed any intact folder, and a validator believed the first quorum 
 - The watermark file notes its own time of birth, which no tool can give to a copy. A folder whose watermark was born at another time has forgotten
   what it signed, and then [does not count against safety](bug-A2-lost-disk-forks.md).
 - An independent check restored a backup over the files in place, as `cp -a backup/. data` does, which leaves them their times of birth. So the watermark is made anew at each
-  start and after every 32 syncs. That also ended a bug of the first fix: a folder that was moved to a file system without times of birth kept its old note, and forgot at every start.
+  start, and [now at every sync](bug-copies-pass-for-images.md). That also ended a bug of the first fix: a folder that was moved to a file system without times of birth kept its old note, and forgot at every start.
 - An image of a whole disk keeps that time. So a start [waits for every peer that is up](bug-A4-late-proof-ignored.md), and any one that has seen a later vertex stops it. So does [one that serves later heights](bug-images-contradict-a-peer-without-vertices.md).
 - The guide now says to empty a restored folder whatever `/health` says.
 
-Set-up does not note a time of birth. Folders are often set up in one place and copied to where they run, and a chain of those could never begin.
+A real chain's set-up [notes a time of birth too](bug-copies-pass-for-images.md), and its validators refuse a file system that has none.
 
 ## The test
 `a_copy_of_a_folder_has_forgotten_and_one_that_is_only_renamed_has_not` and the two after it in the store's tests, and `crates/validator/tests/validator/backups.rs`.
 
 ## What is left
-These pass for an image: a backup of the last 32 syncs that is written back in place, any copy between file systems without times of birth, one whose [time of birth is ten years out](bug-lost-time-of-birth.md), a copy from before the first start,
-and the original folder after a copy has run in its place.
+Two things still pass for an image. The original folder, after a copy has run in its place, is one: nothing has touched it, so the argument below holds for it too.
+A copy whose [time of birth is ten years out](bug-lost-time-of-birth.md) looks just like what a power cut can leave on every validator at once.
 
 Old images of whole disks, together with liars more than `f`, fork the chain if no validator that knows better answers them in time. No rule can mend that.
 Take validators A, B, C and D, and two runs:

@@ -79,6 +79,21 @@ fn only_a_new_key_is_ever_set_up_as_never_signed() {
     assert_ne!(ceremony.run(&setup)["data"], "never_signed", "that is another key's ticket");
 }
 
+/// An operator who backs up the new key may well take the whole folder.
+#[test]
+fn a_key_is_not_new_again_when_its_folder_is_restored() {
+    let ceremony = Ceremony::new();
+    let (setup, ticket) = (ceremony.assemble(), ceremony.read("alder/data/unused-key"));
+    assert_eq!(ceremony.run(&setup)["data"], "never_signed");
+
+    // A file's time of birth moves in steps of a few milliseconds.
+    std::thread::sleep(std::time::Duration::from_millis(50));
+    fs::remove_dir_all(ceremony.path("alder/data")).unwrap();
+    fs::create_dir(ceremony.path("alder/data")).unwrap();
+    ceremony.write("alder/data/unused-key", &ticket);
+    assert_eq!(ceremony.run(&setup)["data"], "empty");
+}
+
 #[test]
 fn set_up_takes_only_the_confirmed_genesis() {
     let ceremony = Ceremony::new();

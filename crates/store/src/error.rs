@@ -26,6 +26,11 @@ pub enum StoreError {
     /// Set-up was asked to overwrite a log.
     #[error("the data folder already holds a validator's data; start the validator on it instead")]
     NotEmpty,
+    /// On such a file system an old backup would pass for the folder itself.
+    #[error(
+        "the data folder's file system does not say when a file was made, so a restored backup would go unnoticed; use one that does, such as ext4 or XFS"
+    )]
+    NoTimesOfBirth,
     /// There is no room to write.
     #[error("the disk is full ({0}); free some space or keep less history, and start again")]
     DiskFull(io::Error),
@@ -46,6 +51,7 @@ impl StoreError {
             Self::WrongValidator(_) => "data_folder_wrong_validator",
             Self::WrongVersion(_) => "data_folder_wrong_version",
             Self::NotEmpty => "data_folder_not_empty",
+            Self::NoTimesOfBirth => "data_folder_no_times_of_birth",
             Self::DiskFull(_) => "disk_full",
             Self::DiskFailed(_) => "disk_failed",
             Self::Diverged(_) => "diverged",

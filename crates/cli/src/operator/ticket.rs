@@ -3,9 +3,10 @@
 //! A validator that is wrongly told "you have never signed" may sign twins, and no flag or prompt
 //! keeps a tired operator from running set-up again after losing a disk. So the right to say it is
 //! a file that is made only together with the key, lies in the data folder, and is used up by
-//! set-up. Whatever loses the log loses the ticket too.
+//! set-up. Whatever loses the log loses the ticket too. It names its own time of birth, so a copy of it is void.
 
 use std::fs::{self, File};
+use std::io::{self, Write};
 use std::path::Path;
 
 use tidewater_settings::create_folder;
@@ -14,23 +15,30 @@ use tidewater_types::PublicKey;
 use super::{cannot_write, is_there, write_new};
 use crate::output::Failure;
 
-const NAME: &str = "unused-key";
+pub const NAME: &str = "unused-key";
 
-fn text(key: &PublicKey) -> String {
-    format!("`tidewater setup` removes this file. Never copy or restore it.\n{key}\n")
+fn text(path: &Path, key: &PublicKey) -> io::Result<String> {
+    let born = tidewater_store::File::born(&File::open(path)?)?.unwrap_or_default();
+    Ok(format!("`tidewater setup` removes this file. Never copy or restore it.\n{key}\n{born}\n"))
 }
 
 /// Only for a key that was drawn a moment ago.
 pub fn issue(data_dir: &Path, key: &PublicKey) -> Result<(), Failure> {
     create_folder(data_dir, 0o777).map_err(|error| cannot_write(data_dir, error))?;
-    write_new(&data_dir.join(NAME), &text(key))
+    let path = data_dir.join(NAME);
+    write_new(&path, "")?;
+    let written = File::options().write(true).open(&path).and_then(|mut file| {
+        file.write_all(text(&path, key)?.as_bytes())?;
+        file.sync_all()
+    });
+    written.map_err(|error| cannot_write(&path, error))
 }
 
 /// Whether there was a ticket for `key`. It is durably gone before this says so.
 pub fn redeem(data_dir: &Path, key: &PublicKey) -> Result<bool, Failure> {
     let path = data_dir.join(NAME);
-    let read = || fs::read(&path).map_err(|error| cannot_write(&path, error));
-    if !is_there(&path)? || read()? != text(key).as_bytes() {
+    let is_true = || Ok(fs::read(&path)? == text(&path, key)?.as_bytes());
+    if !is_there(&path)? || !is_true().map_err(|error| cannot_write(&path, error))? {
         return Ok(false);
     }
     let removed = fs::remove_file(&path).and_then(|()| File::open(data_dir)?.sync_all());
