@@ -27,5 +27,6 @@ Only the operators and the venues, who hold the receipts, can tell which it is.
 The same holds for [one lost disk while `f` others stay silent](bug-B6-lost-parcel-halts.md#what-is-left).
 
 A disk that is away from before the override is set looks like one that is lost too. The operators can name its height in `wait_for_height`.
+Waiting for every peer unless they name one would mend nothing: beside one dead validator they would have to, and they know no more than they did when they set the override.
 
 `the_chain_goes_on_by_itself_after_more_than_f_disks_are_lost` and `the_override_waits_for_a_disk_of_which_nobody_has_heard` are expected to fail.

@@ -31,4 +31,4 @@ On four real processes, the only disk was killed when the wiped had 8 or fewer o
 With the new one they had signed nothing. They took its heights, the chain went on, and the last receipt held. In a third run `wait_for_height = 0` restarted the chain without that disk.
 
 ## What is left
-A certificate is kept only in memory. If no validator that is up has seen it, only `wait_for_height` [protects its height](bug-P13-more-than-f-lost-disks.md#what-is-left).
+A certificate [now outlives a restart](bug-a-restart-ends-the-wait-for-the-only-disk.md). If no validator that is up has seen it, only `wait_for_height` [protects its height](bug-P13-more-than-f-lost-disks.md#what-is-left).

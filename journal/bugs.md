@@ -78,6 +78,7 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 |  | [One near liar had the command's withdrawal of a large cycle time out at every try](bug-a-large-id-meets-the-timeout.md) | mended | `--timeout` no longer bounds a whole run, but the wait for each receipt, height or account that it fetches. The liar can still make the run slow |
 |  | [One near liar had every draft of a net expire before it was handed over](bug-a-net-expires-as-it-is-drafted.md) | mended | `draft` takes one more round trip to `f + 1` validators, and says that an id is in use only after it has read the accounts |
 |  | [A test of the lab failed when its kill came half a second late](bug-a-pest-outruns-the-kill.md) | no bug | none |
+|  | [A restart ended the override's wait for a certified height](bug-a-restart-ends-the-wait-for-the-only-disk.md) | mended | format: one more small file in the data folder, written only under the override |
 |  | [A validator with a right clock stamped a leap that was on trial](bug-a-right-clock-stamps-a-leap-on-trial.md) | mended | none |
 |  | [A liar and one slow clock stopped a running chain](bug-a-slow-clock-stops-a-running-chain.md) | mended | protocol change; when fast clocks are put right, the chain's time runs on ahead until at most `f` are left, liars included, where it used to stop at about half |
 |  | [A start on a full disk could cut off the last vertex that it had signed](bug-a-start-cuts-a-large-last-vertex.md) | mended | none |

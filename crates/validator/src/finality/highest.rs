@@ -3,7 +3,7 @@
 //! A claim to be further on may be a lie, so it is waited for only for a time. A certificate cannot be one, and a venue
 //! may hold a receipt of its height. It is asked for apart from all history, so no liar's turn and no slow disk delays it.
 //!
-//! Invariant: time never ends the wait for a certified height. Only the operator does.
+//! Invariant: neither time nor a restart ends the wait for a certified height. Only the operator does.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -11,20 +11,31 @@ use std::time::Duration;
 use tidewater_types::{CertifiedHeader, Height, ValidatorId, Wire};
 
 use crate::context::Context;
-use crate::{Config, Message};
+use crate::{Config, Effect, Message, Record};
 
 const BETWEEN_WARNINGS: Duration = Duration::from_secs(30);
 
 pub(super) struct Highest {
     config: Config,
     known: Option<Arc<CertifiedHeader>>,
+    /// The height of the one that was last given to the disk.
+    kept: Height,
     ask_at: Duration,
     warn_at: Duration,
 }
 
 impl Highest {
-    pub(super) fn new(config: &Config, known: Option<Arc<CertifiedHeader>>, now: Duration) -> Self {
-        Self { config: config.clone(), known, ask_at: now, warn_at: now }
+    pub(super) fn new(
+        config: &Config,
+        tip: Option<Arc<CertifiedHeader>>,
+        awaited: Option<Arc<CertifiedHeader>>,
+        now: Duration,
+    ) -> Self {
+        // Without the override it may be one that the operators have given up.
+        let awaited =
+            awaited.filter(|it| config.trust_forgotten_peers && it.verify(&config.chain).is_ok());
+        let known = tip.into_iter().chain(awaited).max_by_key(|it| it.header.height);
+        Self { config: config.clone(), known, kept: Height(0), ask_at: now, warn_at: now }
     }
 
     pub(super) fn height(&self) -> Height {
@@ -60,13 +71,18 @@ impl Highest {
         }
     }
 
-    /// Under the override, while heights stand still at `ours`: asks peers again, and tells the operator what is awaited.
+    /// Under the override, while heights stand still at `ours`: asks peers again, and tells the disk and the operator what is awaited.
     pub(super) fn stand_still(&mut self, ours: Height, cx: &mut Context) {
         if cx.now >= self.ask_at {
             self.ask_at = cx.now + self.config.tuning.answer_within;
             for peer in cx.peers.connected().iter() {
                 cx.outbox.send(peer, &Message::AskCertificate);
             }
+        }
+        if let Some(known) = self.known.clone().filter(|it| it.header.height > ours.max(self.kept))
+        {
+            self.kept = known.header.height;
+            cx.outbox.push(Effect::Append(Record::Awaited(known)));
         }
         if ours < self.awaited() && cx.now >= self.warn_at {
             self.warn_at = cx.now + BETWEEN_WARNINGS;

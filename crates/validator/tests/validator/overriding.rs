@@ -503,6 +503,22 @@ fn a_certificate_is_passed_on_to_those_that_have_not_seen_it() {
     assert!(resumes_with_the_only_disk(&mut network, &before));
 }
 
+/// The guide has operators restart them all if no height comes within a minute.
+#[test]
+fn a_certificate_outlives_a_restart_of_all_that_have_seen_it() {
+    for is_given_up in [false, true] {
+        let (mut network, before) = beside_a_disk_that_serves_nothing(|_| ());
+        network.run_ms(100);
+        network.link(3, false);
+        network.run_ms(1000);
+        network.wait_for_height = is_given_up.then_some(Height(0));
+        (0..3).for_each(|id| network.start_damaged(id, |_| ()));
+        network.link(3, false);
+        assert_eq!(signs_nothing_for_ms(&mut network, 10_000), !is_given_up);
+        assert!(is_given_up || resumes_with_the_only_disk(&mut network, &before));
+    }
+}
+
 #[test]
 fn a_height_that_the_operators_name_is_waited_for_though_nobody_shows_it() {
     let name = |network: &mut Network| network.wait_for_height = Some(Height(network.height(3)));
