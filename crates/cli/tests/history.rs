@@ -212,3 +212,14 @@ async fn a_file_that_is_altered_cut_short_or_missing_is_named() {
     replace(&frames);
     assert_eq!(network.json("audit --history history")["transactions"], network.paid);
 }
+
+#[test]
+fn an_export_that_ends_before_it_starts_claims_no_history() {
+    let (folder, ports) = (TempDir::new().unwrap(), Ports::claim(4).unwrap());
+    let (ledger, protocol) = (toml::from_str(LEDGER).unwrap(), Protocol::default());
+    Testnet::create(folder.path(), "history", &ledger, protocol, ports.endpoints()).unwrap();
+    let arguments = "history export history --genesis genesis.toml --from 100 --until 50 --json";
+    let output = Command::new(PROGRAM).current_dir(&folder).args(arguments.split(' ')).output();
+    let answer: Value = serde_json::from_slice(&output.unwrap().stdout).unwrap();
+    assert_eq!(answer["error"]["code"], "bad_span", "{answer}");
+}

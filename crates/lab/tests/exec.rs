@@ -21,3 +21,31 @@ fn exec_reports_that_both_sides_agree() {
         }
     }
 }
+
+#[test]
+fn exec_passes_over_the_lines_that_a_client_refuses() {
+    let dir = tempfile::tempdir().unwrap();
+    let line = |terms: &str| {
+        format!(
+            r#"{{"at_ms": 0, "venue": 0, {terms}, "txs": [{{"noop": {{}}}}, {{"noop": {{}}}}]}}"#
+        )
+    };
+    let forced = |first: u64| line(&format!(r#""first_nonce": {first}"#));
+    let trace = [forced(u64::MAX), forced(u64::MAX - 1), line(r#""max_batch": 0"#)].join("\n");
+    for (name, text) in [
+        ("scenario.toml", "validators = 4"),
+        ("ledger.toml", "venues = 1\nassets = ['USD']"),
+        ("trace.jsonl", &trace),
+    ] {
+        std::fs::write(dir.path().join(name), text).unwrap();
+    }
+    // With blocks of one, the nonce after the last there is would pass for the last.
+    for block in ["5000", "1"] {
+        let mut command = Command::new(env!("CARGO_BIN_EXE_tidewater-lab"));
+        let output = command.arg("exec").arg(dir.path()).args(["--threads", "2", "--block", block]);
+        let output = output.output().unwrap();
+        assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+        let report: serde_json::Value = serde_json::from_slice(&output.stdout).unwrap();
+        assert_eq!((&report["equal"], &report["transactions"]), (&true.into(), &2.into()));
+    }
+}

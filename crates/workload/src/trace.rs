@@ -64,10 +64,15 @@ struct LineJson<T> {
 impl<T> LineJson<T> {
     fn into_line(self, encoded: Result<Bytes, String>) -> Line {
         let cosigners = self.cosigners.unwrap_or_default();
-        let encoded = if Signers::are_well_formed(self.venue, &cosigners) {
-            encoded
-        } else {
+        let last = self.txs.len().saturating_sub(1) as u64;
+        let encoded = if !Signers::are_well_formed(self.venue, &cosigners) {
             Err("its cosigners are not up to 15 other venues, in rising order".into())
+        } else if self.first_nonce.is_some_and(|first| first.0.checked_add(last).is_none()) {
+            Err("its nonces would pass 64 bits".into())
+        } else if self.max_batch == Some(0) {
+            Err("its max_batch is 0".into())
+        } else {
+            encoded
         };
         Line {
             at_ms: self.at_ms as u64,
@@ -103,7 +108,7 @@ impl Line {
         }
     }
 
-    /// Whether its transactions and cosigners are well-formed, so that the line can be signed.
+    /// Whether its transactions and terms are well-formed, so that the line can be signed.
     pub fn is_well_formed(&self) -> bool {
         self.encoded.is_ok()
     }

@@ -608,3 +608,27 @@ async def test_the_log_is_read_though_the_only_archive_drops_a_connection_or_two
     with intercepted(network, doctor) as file:
         async with Client(Genesis.load(file)) as client:
             assert [record.header.height async for record in client.log(until=1)] == [1]
+
+
+@pytest.mark.parametrize("dropped", ["/nonces/", "/v1/log"])
+async def test_a_paid_id_keeps_its_receipt_though_the_only_archive_drops_a_connection(
+    network: Network, tmp_path: Path, dropped: str
+) -> None:
+    """`withdraw` looks the receipt up, and then fetches its height for the batch."""
+    drops = [ConnectionResetError()]
+
+    def doctor(request: Request) -> bytes | tuple[int, bytes]:
+        if request.api != network.genesis.apis[0] and any(it in request.path for it in ("/nonces/", "/log")):
+            return 404, b'{"code":"not_held"}'
+        if drops and dropped in request.path:
+            raise drops.pop()
+        return request.forward()
+
+    async with Client(network.genesis) as client:
+        with Venue(client, network.keys[0], tmp_path / "lost") as venue:
+            [paid] = await venue.settle(1, [PAYMENT])
+    with intercepted(network, doctor) as file:
+        async with Client(Genesis.load(file)) as client:
+            with Venue(client, network.keys[0], tmp_path / "new") as venue:
+                assert [receipt.result for receipt in await venue.withdraw(1)] == [paid.result]
+    assert not drops

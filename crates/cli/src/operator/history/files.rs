@@ -192,6 +192,11 @@ impl Writer {
         self.next
     }
 
+    /// Whether it has no height at all.
+    pub fn is_empty(&self) -> bool {
+        self.previous.is_none()
+    }
+
     /// Returns how much the file now holds.
     fn append(&mut self, record: &HeightRecord) -> io::Result<usize> {
         if self.draft.is_none() {

@@ -12,6 +12,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use serde::Serialize;
+use tidewater_books::Moment;
 use tidewater_node::{KeyFile, NodeConfig, load_chain, start_logging};
 use tidewater_store::{Folder, Import};
 use tidewater_types::Height;
@@ -90,6 +91,13 @@ fn export(options: &Export) -> Result<Exported, Failure> {
     let chain = options.genesis.load()?;
     let identity = options.caller.identity(&chain)?;
     let mut writer = Writer::open(&options.folder, &chain, Height(options.from))?;
+    if let Some(When::At(Moment::Height(last))) = options.until
+        && writer.is_empty()
+        && last < writer.next()
+    {
+        let message = format!("the export would start at height {}, after --until", options.from);
+        return Err(Failure::new("bad_span", message));
+    }
     let feed = Feed { chain, identity, first: writer.next(), until: options.until, history: None };
     feed.pour(&mut writer, Duration::from_secs(options.file_seconds))?;
     Ok(Exported { height: writer.next() - 1 })
