@@ -283,8 +283,14 @@ impl Sender {
         {
             chain_time = latest.header.timestamp;
         }
-        let valid_until = self.valid_until(chain_time);
-        let sign = |one: &&mut Settled| self.sign_anew(&one.batch, valid_until);
+        let (valid_until, now) = (self.valid_until(chain_time), chain_time.max(self.clock()));
+        let sign = |Settled { batch, .. }: &&mut Settled| {
+            // A co-signed batch is dated by its end. With a shorter life it would pass for older than it is,
+            // and the standstill that may have ended the last would end this one too.
+            let is_cosigned = batch.signature_count() > 1;
+            let life = if is_cosigned { batch.terms().valid_until.since(batch.date()) } else { 0 };
+            self.sign_anew(batch, valid_until.max(now + life))
+        };
         let batches = expired.iter().map(sign).collect::<Result<Vec<_>, _>>()?;
         self.client().observe(Observation::Signed(&batches));
         Ok(batches)

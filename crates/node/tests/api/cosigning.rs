@@ -376,3 +376,16 @@ async fn a_draft_that_is_given_again_proves_its_own_date() {
     assert_eq!(again.as_ref().unwrap().batch(), first.batch());
     open(&network, 1).await.cosign(SELL, &again.unwrap(), LENIENT).await.unwrap();
 }
+
+/// Validators end a co-signed batch that is dated before a standstill, and take an undated one for a minute's.
+#[tokio::test]
+async fn a_senders_cosigned_batch_is_not_signed_again_with_a_date_in_the_past() {
+    let network = Network::start().await;
+    let sender = network.venue(0, Options { clock_lag: LONG, ..Options::default() }).await;
+    sender.add_cosigner(VenueId(1), venue_key(1)).unwrap();
+    let present = sender.client().latest_header().await.unwrap().header.timestamp;
+    let cycle = Cycle { cosigners: vec![VenueId(1)], ..Cycle::new(trade(5)) };
+    let settled = timeout(PATIENCE, sender.settle(cycle).unwrap()).await.unwrap().unwrap();
+    assert!(settled[0].receipt().is_some());
+    assert!(settled[0].batch.date() >= present, "it counts as signed before {present}");
+}
