@@ -99,6 +99,8 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 |  | [An honest validator took batches, and answered with an empty body](bug-empty-response-to-a-submission.md) | mended | a party can pass its share of open requests by one piece of each response to a submission |
 |  | [The example venues once withdrew from a deal in a test](bug-example-deals-on-a-starved-machine.md) | no bug | none |
 |  | [The example seller said that a deal had not settled, after it was paid](bug-example-seller-denies-a-payment.md) | mended | none |
+|  | [The lab's `exec` gave no report for a trace that `run` passed](bug-exec-stops-at-a-refused-line.md) | mended | none |
+|  | [An export that wrote nothing said that history was exported](bug-export-claims-what-it-lacks.md) | mended | none |
 |  | [Liars' false draws kept Python from a receipt, at every new start](bug-false-draws-hold-up-python.md) | mended | Python reads each true result twice, first without its draws |
 |  | [Liars' false meters used up the patience of Python's reads, and false draws still cost seconds](bug-false-meters-hold-up-python.md) | mended | Python reads each true page of profiles twice, first without its meters |
 |  | [The Python package could not draft a trade on a machine whose clock was fast](bug-fast-clock-cannot-draft.md) | mended | none; `draft` no longer waits for a commit |
@@ -128,6 +130,7 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 |  | [One liar could keep a venue with a slow clock from settling](bug-old-proof-of-expiry.md) | mended | one read of `f + 1` validators before a batch is signed again |
 |  | [One hostile counterparty could stop the example venue's whole day](bug-one-deal-stops-the-example.md) | mended | none |
 |  | [One dropped connection to the only archive ended Python's log at once](bug-one-dropped-connection-ends-the-log.md) | mended | a page that nobody holds again takes the whole patience to fail, and each validator is asked for it up to once a second meanwhile |
+|  | [One dropped connection to the only archive had Python say `used_before`](bug-one-dropped-connection-hides-a-receipt.md) | mended | a read of a pruned height takes up to 5 s longer if some validator refuses connections, as it already did in Rust |
 |  | [One liar could keep a reader of the log waiting for ever](bug-one-liar-holds-a-reader-for-ever.md) | mended | none |
 |  | [One liar that held all the history kept an archive behind for ever](bug-one-liar-keeps-an-archive-behind.md) | mended | an archive that is behind may fetch a slice twice |
 |  | [A caller that asked for more than its share of the API got nothing at all](bug-overasking-starves-the-asker.md) | mended | for as long as a caller asks for too much, its submissions and reads may take their whole rate on top of what it costs to hear it, and the connections that have waited longest are read last |
@@ -161,6 +164,7 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 |  | [The command ignored `--timeout` for an id of which its journal had only one receipt](bug-timeout-ignored-after-id-reused.md) | mended | none |
 |  | [Two liars could keep a returning validator on their checkpoint for ever](bug-two-liars-keep-their-turn.md) | mended | a peer whose link goes during two requests, with no good piece between, has failed that download; if all have, it begins again |
 |  | [Two machines that saved one receipt in one folder could spoil it](bug-two-machines-tear-a-receipt.md) | mended | a command that is killed while it writes can leave a small hidden file, which no later run replaces |
+|  | [After a restart, co-signed batches that were signed later expired over and over](bug-undated-batches-seem-old.md) | **partly mended** | a `Sender`'s co-signed batch that is signed again lives for a minute, so if that one is ended too, it waits that long |
 |  | [A start or a compaction threw away sound heights that it could not read just then](bug-unread-heights-are-thrown-away.md) | mended | availability: a validator does not start while its disk refuses over 16 blocks of a file that the start needs |
 |  | [Sixty venues took 2.5 GB by leaving large heights unread](bug-unread-heights-outweigh-the-pool.md) | mended | speed: while the memory for unread responses is short, a height of over 2 MiB is read again for each piece, so 10.6 MB of JSON took 0.8 s for 0.2; the sum of memory counts 800 MB more |
 |  | [HTTP/2 streams that nobody read took a gigabyte, which no limit counted](bug-unread-refusals-fill-memory.md) | mended | a party with about 3,000 HTTP/2 streams open, or 256 once others have filled the pool, has further ones reset where it got 429; a stranger is assured only one for each connection |

@@ -378,14 +378,25 @@ async fn a_draft_that_is_given_again_proves_its_own_date() {
 }
 
 /// Validators end a co-signed batch that is dated before a standstill, and take an undated one for a minute's.
-#[tokio::test]
-async fn a_senders_cosigned_batch_is_not_signed_again_with_a_date_in_the_past() {
+async fn a_senders_cosigned_batch_seems_new(clock_lag: Duration) -> bool {
     let network = Network::start().await;
-    let sender = network.venue(0, Options { clock_lag: LONG, ..Options::default() }).await;
+    let sender = network.venue(0, Options { clock_lag, ..Options::default() }).await;
     sender.add_cosigner(VenueId(1), venue_key(1)).unwrap();
     let present = sender.client().latest_header().await.unwrap().header.timestamp;
     let cycle = Cycle { cosigners: vec![VenueId(1)], ..Cycle::new(trade(5)) };
     let settled = timeout(PATIENCE, sender.settle(cycle).unwrap()).await.unwrap().unwrap();
     assert!(settled[0].receipt().is_some());
-    assert!(settled[0].batch.date() >= present, "it counts as signed before {present}");
+    settled[0].batch.date() >= present
+}
+
+#[tokio::test]
+async fn a_senders_cosigned_batch_is_not_signed_again_with_a_date_in_the_past() {
+    assert!(a_senders_cosigned_batch_seems_new(LONG).await);
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue undated-batches-seem-old")]
+async fn a_senders_cosigned_batch_is_not_first_signed_with_a_date_in_the_past() {
+    let seems_new = a_senders_cosigned_batch_seems_new(Duration::ZERO).await;
+    assert!(seems_new, "known issue undated-batches-seem-old: it passes for 40 s old");
 }

@@ -1,0 +1,17 @@
+# Odd workloads, and what a user touches
+
+An independent check read the ledger, the executor, the state's proofs and snapshots, the books, exported history and most of the Python package, and tried what follows at `845f7fb`. It found four bugs:
+[co-signed batches after a restart](bug-undated-batches-seem-old.md), [a dropped connection to the archive](bug-one-dropped-connection-hides-a-receipt.md),
+[an empty export](bug-export-claims-what-it-lacks.md) and [a line that stopped `exec`](bug-exec-stops-at-a-refused-line.md).
+
+| Tried | Result |
+| --- | --- |
+| 41 hand-written workloads under `run --export`, on 1 to 7 validators. A separate model of the ledger's rules replayed each export. | Every outcome and balance agreed. |
+| Among them: amounts and rooms near 2^63 in every kind of transaction; no accounts; no lines; 65,536 venues; a line of 1.2 million transactions; 20,000 chained batches; nets of 16,384 that all draw | Passed. |
+| Among them: faults at time 0, on liars, on paused validators and after the trace; a wipe of each in turn; checkpoints every 16 heights with a wipe and kills | Passed, but for the waits of co-signed lines. |
+| Among them: a lost or old disk among two or three validators; a new run of nonces for a venue that has 4,096 | Unanswered, as documented: `f` is 0, and the ledger drops the batch. |
+| `exec` on eight of them, with `--threads` from 2 to 1,000 and blocks of 1 to 100,000 | Equal in all 33 runs. |
+| 23,000 transactions with such amounts through `submit`, then `verify`, `account`, `statement` in both languages, the books in SQLite, export and `audit` | All agreed. |
+| Twenty commands with extreme numbers and dates | The empty export. No crash. |
+
+It did not try PostgreSQL, `history restore`, a loss of power, or a committee of over seven.
