@@ -6,10 +6,12 @@ use std::sync::mpsc::{self, Receiver, SyncSender};
 use std::time::{Duration, Instant};
 
 use tidewater_store::LogWriter;
-use tidewater_validator::{Log, Record, Unsent};
+use tidewater_types::Timestamp;
+use tidewater_validator::{Log, Now, Record, Unsent};
 
 use super::{Inbox, Input};
 use crate::metrics::Metrics;
+use crate::note::NoteFile;
 
 /// Ordering blocks only when the disk has fallen this many chunks behind.
 const CHUNKS_IN_FLIGHT: usize = 256;
@@ -22,6 +24,7 @@ const VERTEX_DELAY: Duration = Duration::from_millis(500);
 pub(crate) struct Chunk {
     records: Vec<Record>,
     unsent: Option<Unsent>,
+    note: Option<(Timestamp, Now)>,
 }
 
 /// The ordering thread's side. It gathers records, so that a round wakes the log about once.
@@ -29,12 +32,13 @@ pub(crate) struct LogQueue {
     sender: SyncSender<Chunk>,
     records: Vec<Record>,
     due: Option<Instant>,
+    note: Option<(Timestamp, Now)>,
 }
 
 impl LogQueue {
     pub fn new() -> (Self, Receiver<Chunk>) {
         let (sender, chunks) = mpsc::sync_channel(CHUNKS_IN_FLIGHT);
-        (Self { sender, records: Vec::new(), due: None }, chunks)
+        (Self { sender, records: Vec::new(), due: None, note: None }, chunks)
     }
 
     pub fn append(&mut self, record: Record, now: Instant) {
@@ -45,6 +49,11 @@ impl LogQueue {
         if self.records.len() >= CHUNK_RECORDS {
             self.hand_over(None);
         }
+    }
+
+    /// It goes with the height that it follows.
+    pub fn note(&mut self, running: Timestamp, at: Now) {
+        self.note = Some((running, at));
     }
 
     pub fn sync(&mut self, unsent: Unsent) {
@@ -64,8 +73,9 @@ impl LogQueue {
 
     fn hand_over(&mut self, unsent: Option<Unsent>) {
         self.due = None;
+        let (records, note) = (mem::take(&mut self.records), self.note.take());
         // If the log's thread has failed, it has said why, and nothing unsynced will be sent.
-        let _ = self.sender.send(Chunk { records: mem::take(&mut self.records), unsent });
+        let _ = self.sender.send(Chunk { records, unsent, note });
     }
 }
 
@@ -78,16 +88,20 @@ impl Drop for LogQueue {
 /// Runs until the ordering thread has stopped, and then syncs what is left.
 pub(crate) fn run(
     mut log: LogWriter,
+    notes: Option<NoteFile>,
     chunks: &Receiver<Chunk>,
     ordering: &Inbox,
     metrics: &Metrics,
 ) -> io::Result<()> {
-    for Chunk { records, unsent } in chunks {
+    for Chunk { records, unsent, note } in chunks {
         records.into_iter().try_for_each(|record| log.append(record))?;
         if let Some(unsent) = unsent {
             let started = Instant::now();
             ordering.send(Input::Synced(unsent.sync(&mut log)?));
             metrics.fsync_seconds.observe(started.elapsed().as_secs_f64());
+        }
+        if let (Some(notes), Some((running, at))) = (&notes, note) {
+            notes.write(running, at);
         }
     }
     log.sync()

@@ -237,6 +237,7 @@ impl Outlets {
                 self.metrics.certified(&record);
                 self.recent.push(Certified::new(record, dropped));
             }
+            Effect::Note { running, at } => self.log.note(running, at),
             Effect::Halt(halt) => return Err(halt),
         }
         Ok(())

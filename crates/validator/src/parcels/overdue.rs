@@ -72,6 +72,7 @@ impl Overdue {
                 self.lost_time.was_away();
             }
         }
+        self.lost_time.try_excuse(round, time, now);
         self.lost_time.certified(round, self.stood_still_at == Some(time));
         if time > self.of_chain {
             (self.of_chain, self.moved_in) = (time, round);
@@ -91,6 +92,16 @@ impl Overdue {
         let is_counted = has_moved && is_recent;
         let still_for = if is_counted { top.since(self.moved_in) } else { u64::MAX };
         self.stuck_for = if self.of_chain.since(wall) > MAX_ACK_LEAD_MS { still_for } else { 0 };
+    }
+
+    /// At the start, takes the running time that was noted `age` ago. The last height on disk may have come since.
+    pub(crate) fn recall(&mut self, running: Timestamp, age: Duration, now: Duration) {
+        self.lost_time.recall(running.max(self.of_chain), age, now);
+    }
+
+    /// The running time at the last step, if a later start may rely on it.
+    pub(crate) fn note(&self) -> Option<Timestamp> {
+        self.lost_time.remembers().then(|| self.running(Timestamp(0)))
     }
 
     /// Whether our vertex with this `stamp` reports lost time. Heights that are merely late leave the stamp where it was.

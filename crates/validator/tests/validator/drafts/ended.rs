@@ -4,15 +4,14 @@ use super::*;
 
 /// At most `f` clocks leap either way. The chain stalls, and some or all start again. Each draft and each plain batch is
 /// then given to one validator whose clock is right, once.
-#[test]
-#[should_panic(expected = "known issue starts-end-good-drafts")]
-fn no_good_trade_is_refused_while_at_most_f_clocks_are_wrong() {
+fn no_good_trade_is_refused(keeps_notes: bool) {
     const TRUE_MS: u64 = 1 << 40;
     let times = std::env::var("TIMES").map_or(1, |times| times.parse().unwrap());
     for (size, seed) in
         [1, 4, 7].into_iter().flat_map(|size| (0..times).map(move |seed| (size, seed)))
     {
         let (mut network, mut dice) = (Network::of(size), Dice(seed));
+        network.keeps_notes = keeps_notes;
         let wrong = network.chain.committee().max_faulty() as u16;
         (network.keeps_logs, network.world) = (true, size > 1 && dice.below(2) == 0);
         network.tuning.waits.min_round *= (size > 1 && seed % 4 > 0).into();
@@ -51,14 +50,13 @@ fn no_good_trade_is_refused_while_at_most_f_clocks_are_wrong() {
 }
 
 /// Two venues choose any dates and lives. The liars stamp the start of time, and the chain stalls and starts again.
-#[test]
-#[should_panic(expected = "known issue starts-end-good-drafts")]
-fn where_clocks_are_right_nobody_can_have_a_parcel_refused() {
+fn nobody_can_have_a_parcel_refused(keeps_notes: bool) {
     const TRUE_MS: u64 = 1 << 40;
     let times = std::env::var("TIMES").map_or(1, |times| times.parse().unwrap());
     for (size, seed) in [4, 7].into_iter().flat_map(|size| (0..times).map(move |seed| (size, seed)))
     {
         let (mut network, mut dice) = (Network::of(size), Dice(seed));
+        network.keeps_notes = keeps_notes;
         let honest = size - network.chain.committee().max_faulty() as u16;
         let (mut liars, mut nonces) = (Liars::new(honest..size), 0..);
         (network.keeps_logs, network.world) = (true, dice.below(2) == 0);
@@ -88,6 +86,28 @@ fn where_clocks_are_right_nobody_can_have_a_parcel_refused() {
         );
         assert!(committed(&network) > 0, "{size} validators, seed {seed}");
     }
+}
+
+#[test]
+#[should_panic(expected = "known issue starts-end-good-drafts")]
+fn no_good_trade_is_refused_while_at_most_f_clocks_are_wrong() {
+    no_good_trade_is_refused(false);
+}
+
+#[test]
+#[should_panic(expected = "known issue starts-end-good-drafts")]
+fn where_clocks_are_right_nobody_can_have_a_parcel_refused() {
+    nobody_can_have_a_parcel_refused(false);
+}
+
+#[test]
+fn no_good_trade_is_refused_where_only_processes_start_again() {
+    no_good_trade_is_refused(true);
+}
+
+#[test]
+fn nobody_can_have_a_parcel_refused_where_only_processes_start_again() {
+    nobody_can_have_a_parcel_refused(true);
 }
 
 /// How many of three drafts commit, each 8 s after it was made. Meanwhile the liar, which always reports lost time, has two turns.
@@ -177,9 +197,13 @@ fn beside_a_liar_and_clocks_that_differ(skew_ms: u64) -> (usize, bool) {
 }
 
 #[test]
-#[should_panic(expected = "known issue skewed-clocks-end-drafts")]
 fn a_liar_and_a_fast_clock_end_no_draft_where_the_other_clocks_differ_a_little() {
-    assert_eq!(beside_a_liar_and_clocks_that_differ(200), (3, false));
-    let outcome = beside_a_liar_and_clocks_that_differ(400);
+    assert_eq!([200, 400, 800, 1000].map(beside_a_liar_and_clocks_that_differ), [(3, false); 4]);
+}
+
+#[test]
+#[should_panic(expected = "known issue skewed-clocks-end-drafts")]
+fn a_liar_and_a_fast_clock_end_no_draft_where_another_clock_is_over_a_second_slow() {
+    let outcome = beside_a_liar_and_clocks_that_differ(1500);
     assert_eq!(outcome, (3, false), "known issue skewed-clocks-end-drafts");
 }

@@ -1,0 +1,110 @@
+//! The file in which a validator's running time outlasts its process, but not its machine.
+//!
+//! Invariant: a note is read only under the boot, time namespace and chain that it was written under, and only if the wall
+//! clock has kept pace with the machine's uptime since. Otherwise that may have stopped, as in an image of a machine.
+
+use std::fs::{self, File};
+use std::os::unix::fs::FileExt;
+use std::path::Path;
+use std::time::Duration;
+
+use tidewater_types::{Digest, Domain, Timestamp, Wire};
+use tidewater_validator::Now;
+
+use crate::clock::Clock;
+
+const NAME: &str = "running-time";
+const SEAL: Domain = Domain::new("tidewater/running-time");
+/// How far the two clocks may have parted.
+const MOST_APART_MS: u64 = 250;
+/// The running time, the wall clock and the uptime, all in ms.
+const BODY_BYTES: usize = 3 * 8;
+
+pub(crate) struct NoteFile {
+    file: File,
+    /// What a note's seal covers besides the note.
+    context: Vec<u8>,
+    /// The machine's uptime when the validator's elapsed time was zero.
+    started: Duration,
+}
+
+impl NoteFile {
+    /// `None` if the machine does not name its boot, or the file cannot be opened.
+    pub fn open(folder: &Path, chain: impl Wire, clock: Clock) -> Option<Self> {
+        let boot = fs::read("/proc/sys/kernel/random/boot_id").ok().filter(|id| !id.is_empty())?;
+        let offsets = fs::read("/proc/self/timens_offsets").unwrap_or_default();
+        let uptime = fs::read_to_string("/proc/uptime").ok()?;
+        let uptime = Duration::try_from_secs_f64(uptime.split(' ').next()?.parse().ok()?).ok()?;
+        let started = uptime.checked_sub(clock.now().elapsed)?;
+        Self::under(folder, [&boot[..], &offsets, &chain.encode()].concat(), started)
+    }
+
+    fn under(folder: &Path, context: Vec<u8>, started: Duration) -> Option<Self> {
+        let mut options = File::options();
+        let file = options.read(true).write(true).create(true).open(folder.join(NAME)).ok()?;
+        Some(Self { file, context, started })
+    }
+
+    /// It is not synced, and a failure is let pass: an older note is as safe, and so is none.
+    pub fn write(&self, running: Timestamp, at: Now) {
+        let body = [running.0, at.timestamp.0, self.uptime_ms(at)].map(u64::to_le_bytes).concat();
+        let _ = self.file.write_all_at(&[&body[..], &self.seal(&body).0].concat(), 0);
+    }
+
+    /// The running time that was last noted, and how long ago that was.
+    pub fn read(&self, now: Now) -> Option<(Timestamp, Duration)> {
+        let mut bytes = [0; BODY_BYTES + size_of::<Digest>()];
+        self.file.read_exact_at(&mut bytes, 0).ok()?;
+        let (body, seal) = bytes.split_at(BODY_BYTES);
+        let [running, wall, uptime] =
+            [0, 1, 2].map(|at| u64::from_le_bytes(body.as_chunks().0[at]));
+        let age = self.uptime_ms(now).checked_sub(uptime)?;
+        let has_kept_pace = now.timestamp.0.abs_diff(wall.checked_add(age)?) <= MOST_APART_MS;
+        (seal == self.seal(body).0 && has_kept_pace)
+            .then_some((Timestamp(running), Duration::from_millis(age)))
+    }
+
+    fn uptime_ms(&self, at: Now) -> u64 {
+        (self.started + at.elapsed).as_millis() as u64
+    }
+
+    fn seal(&self, body: &[u8]) -> Digest {
+        SEAL.hash(&[body, &self.context].concat())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const RUNNING: Timestamp = Timestamp(999_900);
+
+    /// A note is written at an uptime of 60 s and a wall clock of 1,000 s. Returns the age that a later process reads.
+    fn age_s(boot: &str, uptime_s: u64, wall_s: u64, damage: fn(&mut Vec<u8>)) -> Option<u64> {
+        let folder = tempfile::tempdir().unwrap();
+        let open =
+            |boot: &str, s| NoteFile::under(folder.path(), boot.into(), Duration::from_secs(s));
+        let now = |s, wall_s| Now {
+            elapsed: Duration::from_secs(s),
+            timestamp: Timestamp(1000 * wall_s),
+        };
+        open("first", 50).unwrap().write(RUNNING, now(10, 1000));
+        let mut bytes = fs::read(folder.path().join(NAME)).unwrap();
+        damage(&mut bytes);
+        fs::write(folder.path().join(NAME), bytes).unwrap();
+        let (running, age) = open(boot, uptime_s).unwrap().read(now(0, wall_s))?;
+        assert_eq!(running, RUNNING);
+        Some(age.as_secs())
+    }
+
+    #[test]
+    fn a_note_is_read_only_where_the_machines_clock_has_run_on() {
+        assert_eq!(age_s("first", 67, 1007, |_| ()), Some(7));
+        assert_eq!(age_s("second", 67, 1007, |_| ()), None, "another boot, or machine");
+        assert_eq!(age_s("first", 67, 1100, |_| ()), None, "an image, or a clock that leapt");
+        assert_eq!(age_s("first", 167, 1007, |_| ()), None, "a clock that was set back");
+        assert_eq!(age_s("first", 53, 993, |_| ()), None, "an image from before the note");
+        assert_eq!(age_s("first", 67, 1007, |bytes| bytes[1] ^= 1), None);
+        assert_eq!(age_s("first", 67, 1007, |bytes| bytes.clear()), None);
+    }
+}

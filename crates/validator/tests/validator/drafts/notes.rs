@@ -1,0 +1,152 @@
+//! A process that starts again has a note of its running time. That spares good drafts, and must spare no late one.
+
+use super::*;
+
+/// Clocks are right, and the liar always reports lost time. These are away for a while, and then start again.
+/// Returns whether a draft from before commits.
+fn outlasts(started: &[u16], away: impl FnOnce(&mut Network, &mut Liars)) -> bool {
+    let (mut network, mut liar) = (Network::of(4), Liars::new(3..4));
+    (network.keeps_logs, network.keeps_notes) = (true, true);
+    liar.accusations.insert(ValidatorId(3));
+    (0..3).for_each(|id| network.start(id));
+    liar.run_ms(&mut network, 3000, 0..3, &[]);
+    let draft = dated(&network, 0, time_ms(&network) + 300_000);
+    away(&mut network, &mut liar);
+    started.iter().for_each(|&id| network.start_damaged(id, |_| ()));
+    liar.run_ms(&mut network, 5000, 0..3, &[]);
+    network.submit(0, &draft, 0);
+    liar.run_ms(&mut network, 2000, 0..3, &[]);
+    committed(&network) == 1
+}
+
+fn run_without_2(network: &mut Network, liar: &mut Liars, ms: u64) {
+    network.link(2, false);
+    liar.passed_over.insert(ValidatorId(2));
+    liar.run_ms(network, ms, 0..2, &[]);
+    liar.passed_over = ValidatorSet::EMPTY;
+}
+
+#[test]
+fn a_draft_outlasts_a_stop_of_any_number_of_processes() {
+    for (started, ms) in [(&[2][..], 0), (&[1, 2], 1500), (&[0, 1, 2], 5000), (&[0, 1, 2], 200_000)]
+    {
+        assert!(outlasts(started, |network, _| network.freeze_ms(ms)), "{started:?}, {ms} ms");
+    }
+    assert!(outlasts(&[2], |network, liar| run_without_2(network, liar, 1000)));
+}
+
+#[test]
+fn a_draft_outlasts_processes_that_start_again_and_again() {
+    for up_ms in [0, 300, 1000] {
+        assert!(
+            outlasts(&[0, 1, 2], |network, liar| {
+                for _ in 0..4 {
+                    network.freeze_ms(if up_ms == 300 { 100 } else { 5000 });
+                    (0..3).for_each(|id| network.start_damaged(id, |_| ()));
+                    liar.run_ms(network, up_ms, 0..3, &[]);
+                }
+            }),
+            "up for {up_ms} ms"
+        );
+    }
+}
+
+/// It cannot tell when the heights that it missed were made.
+#[test]
+#[should_panic(expected = "known issue starts-end-good-drafts")]
+fn a_liar_and_a_process_that_the_chain_ran_on_without_end_no_draft() {
+    let outlasts = outlasts(&[2], |network, liar| run_without_2(network, liar, 5000));
+    assert!(outlasts, "known issue starts-end-good-drafts");
+}
+
+/// Some have a note and some have none. Those with one may start twice, the second time before the loss is recorded.
+#[test]
+fn no_note_lets_a_draft_through_after_time_was_lost_in_a_stall() {
+    for turn in 0..48 {
+        let ((mut network, old), mut liar) = (stuck_with_a_date(10_000), Liars::new(3..4));
+        network.keeps_notes = true;
+        network.notes.retain(|&id, _| u64::from(id) >= turn % 3);
+        network.freeze_ms(AHEAD_MS + 1000);
+        for ms in [turn / 3 * 150, turn % 2 * 2000] {
+            (0..3).for_each(|id| network.start_damaged(id, |_| ()));
+            liar.run_ms(&mut network, ms, 0..3, &[]);
+        }
+        network.submit(1, &old, 0);
+        carry_as_liar(&mut network, &mut liar, &old);
+        liar.run_ms(&mut network, 3000, 0..3, &[]);
+        assert_eq!(committed(&network), 0, "turn {turn}");
+        let new = dated(&network, 1, time_ms(&network) + 10_000);
+        carry_as_liar(&mut network, &mut liar, &new);
+        assert_eq!(committed(&network), 1, "turn {turn}");
+    }
+}
+
+/// The clocks are put right only after the start, in a stall that follows it.
+#[test]
+fn no_note_lets_a_draft_through_if_the_time_is_lost_after_the_start() {
+    for up_ms in (0..1500).step_by(100) {
+        let ((mut network, old), mut liar) = (stuck_with_a_date(10_000), Liars::new(3..4));
+        network.keeps_notes = true;
+        network.fast.extend((0..3).map(|id| (id, AHEAD_MS)));
+        (0..3).for_each(|id| network.start_damaged(id, |_| ()));
+        liar.run_ms(&mut network, up_ms, 0..3, &[]);
+        network.fast.clear();
+        network.freeze_ms(AHEAD_MS + 1000);
+        network.submit(1, &old, 0);
+        liar.run_ms(&mut network, 5000, 0..3, &[]);
+        carry_as_liar(&mut network, &mut liar, &old);
+        assert_eq!(committed(&network), 0, "up for {up_ms} ms");
+    }
+}
+
+/// Every note is from before the time went ahead, as in a copy of a folder.
+#[test]
+fn no_old_note_lets_a_draft_through() {
+    let mut network = Network::of(4);
+    (network.keeps_logs, network.keeps_notes) = (true, true);
+    (0..3).for_each(|id| network.start(id));
+    network.run_ms(3000);
+    let notes = network.notes.clone();
+    network.fast.extend((0..3).map(|id| (id, AHEAD_MS)));
+    network.run_ms(35_000);
+    assert!(time_ms(&network) > AHEAD_MS);
+    let old = dated(&network, 0, time_ms(&network) + 10_000);
+    network.fast.clear();
+    network.freeze_ms(AHEAD_MS);
+    network.notes = notes;
+    (0..3).for_each(|id| network.start_damaged(id, |_| ()));
+    network.submit(0, &old, 0);
+    network.run_ms(5000);
+    assert_eq!(committed(&network), 0);
+}
+
+/// Validator 2 has a right clock, and is away while the time goes ahead and for the stall. Of the two that saw it, one is
+/// then cut off, so the other's report needs that of validator 2.
+#[test]
+fn no_note_lets_a_draft_through_one_that_was_away_while_the_time_went_ahead() {
+    for ahead_for_ms in [0, 300, 1000, 2500, 5000] {
+        let (mut network, mut liar) = (Network::of(4), Liars::new(3..4));
+        (network.keeps_logs, network.keeps_notes) = (true, true);
+        (0..3).for_each(|id| network.start(id));
+        liar.run_ms(&mut network, 3000, 0..3, &[]);
+        network.fast.extend((0..2).map(|id| (id, AHEAD_MS)));
+        while time_ms(&network) < AHEAD_MS {
+            assert!(network.now_ms() < 60_000, "the time has not gone ahead");
+            let time = Timestamp(network.now_ms() + AHEAD_MS);
+            network.tell(3, 0..2, Message::Time { earliest: time, latest: time });
+            run_without_2(&mut network, &mut liar, 100);
+        }
+        run_without_2(&mut network, &mut liar, ahead_for_ms);
+        let old = dated(&network, 0, time_ms(&network) + 10_000);
+        network.fast.clear();
+        network.freeze_ms(AHEAD_MS);
+        network.start_damaged(2, |_| ());
+        network.link(1, false);
+        liar.run_ms(&mut network, 5000, 0..3, &[]);
+        assert!(time_ms(&network) > old.date().0 + 2000, "the chain has not gone on");
+        network.link(1, true);
+        let last = network.records(0).next_back().unwrap();
+        let ended = Orderer::resume(&network.chain, &last.resume).unwrap().stood_still_at();
+        assert!(ended >= Some(old.date()), "ahead for {ahead_for_ms} ms");
+    }
+}
