@@ -789,7 +789,7 @@ def starts():
             time.sleep(10)
             told = [ask("cosign", "withdraw", *side(venue)).get("answer") for venue in (0, 1)]
             print(seen, told, flush=True)
-            hold("P32 a good draft is ordered", told == ["committed"] * 2, seen, known="starts-end-good-drafts" if count > 1 else None)
+            hold("P32 a good draft is ordered", told == ["committed"] * 2, seen)
 
 
 def backups():

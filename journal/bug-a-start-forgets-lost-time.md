@@ -27,7 +27,7 @@ A quorum's clocks were 100 s fast, and were put right in a stall that lasted unt
 - A height leaves out the co-signed batches that are dated at or before the last standstill. So no parcel is refused for one, and the batches beside it commit. The ledger and its checkers never see it.
 - Until a loss is recorded, or 64 heights have passed, the running time counts from heights before a draft's date too. That date's own height may have been certified only after the stall.
 
-Good drafts end too, which is [an open bug](bug-starts-end-good-drafts.md). Nothing is paid for a draft that has ended, and it gets its final answer when it expires or a signer withdraws.
+Good drafts end too, which is [partly mended](bug-starts-end-good-drafts.md): a process that starts again now keeps its running time. Nothing is paid for a draft that has ended, and it gets its final answer when it expires or a signer withdraws.
 
 ## The test
 In `crates/validator/tests/validator/drafts.rs`: `a_draft_does_not_commit_after_a_stop_that_lasted_until_the_clocks_reached_the_time`, `a_liar_and_two_that_started_again_do_not_take_an_old_draft_after_time_was_lost_in_a_stall`,

@@ -17,7 +17,7 @@ Those at `cb647f6` had the programs of the dev profile, and the rest release pro
 | `scripts/check_docs.py` | `769981d` | Two documents failed, since we had left `pip` no network. Given the packages, those passed too. |
 | [Four runs at 150](../docs/checks.md#at-150-validators) | `75a5e16` | **A cycle of `pause` waited 6.7 s.** **`-full` failed, with a wait of 7.2 s.** A build of ours, with two jobs at the lowest priority, ran until 9 s into that episode. |
 
-At the first start of `combined`, 76 validators warned that their clock was 57 years from the agreed time. No clock was wrong, and that was not traced.
+At the first start of `combined`, 76 validators warned that their clock was 57 years from the agreed time. No clock was wrong, and [the warning was false](bug-a-false-warning-of-the-clock.md).
 
 ## `check/all.sh`, before that
 

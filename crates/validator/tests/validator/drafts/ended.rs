@@ -1,5 +1,7 @@
 //! Ending drafts is safe, but a good one should commit.
 
+use std::ops::Range;
+
 use super::*;
 
 /// At most `f` clocks leap either way. The chain stalls, and some or all start again. Each draft and each plain batch is
@@ -167,7 +169,7 @@ fn a_liar_and_a_validator_that_is_often_cut_off_end_no_draft() {
 
 /// Validator 0's clock is `skew_ms` ahead of validator 1's, and 2's is 1,980 ms ahead of that. The liar vouches for the fastest,
 /// and takes the median there every 4 s. Returns how many of three drafts commit, and whether a standstill was recorded.
-fn beside_a_liar_and_clocks_that_differ(skew_ms: u64) -> (usize, bool) {
+fn beside_a_liar_and_clocks_that_differ(skew_ms: u64, vouches_to: Range<u16>) -> (usize, bool) {
     const TRUE_MS: u64 = 1 << 40;
     let (mut network, mut liar) = (Network::of(4), Liars::new(3..4));
     let fastest = TRUE_MS + skew_ms + 1980;
@@ -178,7 +180,7 @@ fn beside_a_liar_and_clocks_that_differ(skew_ms: u64) -> (usize, bool) {
         liar.stamp = Timestamp(stamp);
         for _ in 0..ms / 50 {
             let time = Timestamp(network.now_ms() + fastest);
-            network.tell(3, 0..3, Message::Time { earliest: time, latest: time });
+            network.tell(3, vouches_to.clone(), Message::Time { earliest: time, latest: time });
             liar.run_ms(network, 50, 0..3, &[]);
         }
     };
@@ -198,12 +200,15 @@ fn beside_a_liar_and_clocks_that_differ(skew_ms: u64) -> (usize, bool) {
 
 #[test]
 fn a_liar_and_a_fast_clock_end_no_draft_where_the_other_clocks_differ_a_little() {
-    assert_eq!([200, 400, 800, 1000].map(beside_a_liar_and_clocks_that_differ), [(3, false); 4]);
+    for (skew_ms, vouches_to) in [(200, 0..3), (400, 0..3), (1000, 0..3), (400, 2..3), (1000, 2..3)] {
+        let outcome = beside_a_liar_and_clocks_that_differ(skew_ms, vouches_to);
+        assert_eq!(outcome, (3, false), "{skew_ms} ms");
+    }
 }
 
 #[test]
 #[should_panic(expected = "known issue skewed-clocks-end-drafts")]
 fn a_liar_and_a_fast_clock_end_no_draft_where_another_clock_is_over_a_second_slow() {
-    let outcome = beside_a_liar_and_clocks_that_differ(1500);
+    let outcome = beside_a_liar_and_clocks_that_differ(1500, 2..3);
     assert_eq!(outcome, (3, false), "known issue skewed-clocks-end-drafts");
 }
