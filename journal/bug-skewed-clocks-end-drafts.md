@@ -20,8 +20,8 @@ Both are in `crates/validator/src/clock.rs`.
 A higher threshold for reports would allow more skew too, but a draft could then settle that much later.
 
 ## The test
-`a_liar_and_a_fast_clock_end_no_draft_where_the_other_clocks_differ_a_little`, in `crates/validator/tests/validator/drafts/ended.rs`, with clocks up to 1 s apart.
+`a_liar_and_a_fast_clock_end_no_draft_where_the_other_clocks_differ_a_little`, in `crates/validator/tests/validator/drafts/ended.rs`, with clocks up to 950 ms apart.
 
 ## What is left
-Liars and two wrong clocks still end drafts: one that is 1 s fast or more, and one that is over 1 s slow. `a_liar_and_a_fast_clock_end_no_draft_where_another_clock_is_over_a_second_slow` is expected to fail.
+Liars and two wrong clocks still end drafts: one that is fast, and one that is 1 s slow or more, if the liars vouch for the fast one only to itself. `a_liar_and_a_fast_clock_end_no_draft_where_another_clock_is_over_a_second_slow` is expected to fail.
 By reading, the old limit of 2 s also holds until `f + 1` honest peers have answered, so just after a fast clock's leap or start.

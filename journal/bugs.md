@@ -70,6 +70,7 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 |  | [While its proof was delayed, a liar could fill an honest peer's stock, and stop the rounds for good](bug-a-delayed-proof-fills-an-honest-stock.md) | mended | none |
 |  | [A good draft that was given again was refused as postdated](bug-a-draft-given-again-is-postdated.md) | mended | none |
 |  | [A start took a failed call to the disk for an answer](bug-a-failed-call-passes-for-an-answer.md) | mended | availability: a validator whose `watermark` has a bad sector does not start until that file is removed, and any start ends with `disk_failed` if a read of the last segment fails and then works |
+|  | [At a first start, validators warned that right clocks were 57 years off](bug-a-false-warning-of-the-clock.md) | mended | none |
 |  | [A liar and a clock that was 1.6 s fast could end every draft](bug-a-fast-clock-ends-drafts.md) | mended | a loss of up to about 2 s is not recorded, where it was 1 s, so validators that start forget that much |
 |  | [A height that took over 7 s to arrive was never read](bug-a-height-had-seven-seconds.md) | mended | a liar that begins a height and stalls can hold a reader for up to 28 s and not 7 s, and can put off `used_before` by 24 s |
 |  | [One near liar had the command's withdrawal of a large cycle time out at every try](bug-a-large-id-meets-the-timeout.md) | mended | `--timeout` no longer bounds a whole run, but the wait for each receipt, height or account that it fetches. The liar can still make the run slow |
@@ -145,13 +146,13 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 |  | [Liars kept a validator that had come back from ever serving reads](bug-shunned-serves-no-reads.md) | mended | none |
 |  | [Liars kept a batch from ever being ordered, by keeping f honest validators from being cited](bug-shunning-keeps-a-batch-out.md) | mended | speed: at `n = 3f + 1` with `f` absent, echoes while a parcel has waited six rounds for one of them. Liars can bring that about. |
 |  | [A flood of dials that said nothing made a venue's open connection wait for seconds](bug-silent-dials-stall-open-connections.md) | mended | the API accepts 16 connections between two turns of its other work, and not 128, so in a flood of 30,000 dials a second a new connection more often waits a second or two |
-|  | [A liar and a fast clock end every draft, if the other clocks differ a little](bug-skewed-clocks-end-drafts.md) | **open** | none |
+|  | [A liar and a fast clock end every draft, if the other clocks differ a little](bug-skewed-clocks-end-drafts.md) | **partly mended** | a clock that is 1 to 2 s ahead of the agreed time is stamped up to 1 s low, if `f + 1` peers say that it is no later |
 |  | [`used_before` was said though an archive had the receipt, if it was slow or busy](bug-slow-archive-is-passed-over.md) | mended | a read of a pruned height takes up to 5 s longer if some validator is down, busy or silent |
 |  | [An honest holder of parcels that had once been down was never asked again](bug-slow-holders-in-one-order.md) | mended | none |
 |  | [A venue that had lately used the API's workers much got none while others kept them busy](bug-small-users-starve-a-large-venue.md) | mended | while the API's workers are all busy, one job in four goes by arrival, so a light user may wait for one more job |
 |  | [Python said that its key was refused, when the validators' clocks had only been set back](bug-stale-credential-taken-for-a-bad-key.md) | mended | none |
 |  | [A stall of weeks in which rounds go on ended the chain](bug-stall-uses-up-the-graph.md) | mended | memory: a stall of a year adds about 115 rounds to the graph, and none adds more than 352 |
-|  | [Validators that start together end good drafts](bug-starts-end-good-drafts.md) | **open** | none |
+|  | [Validators that start together end good drafts](bug-starts-end-good-drafts.md) | **partly mended** | one more file in the data folder, written with each height and never synced; a start that is excused forgets a loss of up to 2 s; in the cases under "What is left" that were found by reading, a start no longer guards against a late draft |
 |  | [While an honest validator was a suspect, a liar could keep parcels from being ordered](bug-suspects-leave-a-parcel-short.md) | mended | speed: at `n = 3f + 1`, `f` liars that are suspects can have themselves cited, by showing a parcel to just `f + 1` honest validators. That was not measured. Nothing changes at 150. |
 |  | [Hostile callers took a validator past its bound on memory, with under half of it in use](bug-the-heap-keeps-every-peak.md) | mended | speed: a heap of over 48 MiB, and 2 more for each validator, gives back what is freed and must touch it again; under `pests` and `standard` at 4 that took no more processor time than runs differ by, and at 150 it was not measured |
 |  | [The override took three heights a second from the only disk](bug-the-only-disk-is-read-slowly.md) | mended | none |

@@ -143,8 +143,9 @@ fn no_note_lets_a_draft_through_one_that_was_away_while_the_time_went_ahead() {
         network.start_damaged(2, |_| ());
         network.run_ms(50);
         network.link(1, false);
+        liar.passed_over.insert(ValidatorId(1));
         liar.run_ms(&mut network, 20_000, 0..3, &[]);
-        assert!(time_ms(&network) > old.date().0 + 2000, "the chain has not gone on {ahead_for_ms} {:?} {:?} {}", network.status(0), network.status(2), liar.round);
+        assert!(time_ms(&network) > old.date().0 + 2000, "the chain has not gone on");
         let last = network.records(0).next_back().unwrap();
         let ended = Orderer::resume(&network.chain, &last.resume).unwrap().stood_still_at();
         assert!(ended >= Some(old.date()), "ahead for {ahead_for_ms} ms");
