@@ -29,6 +29,7 @@ The rules are in `crates/validator/src/parcels/lost_time.rs` and `crates/node/sr
 ## The test
 In `crates/validator/tests/validator/drafts/ended.rs`, the two fault tests pass where only processes start again: `no_good_trade_is_refused_where_only_processes_start_again` and `nobody_can_have_a_parcel_refused_where_only_processes_start_again`.
 `notes.rs`, beside it, tries for a late draft with notes that are old, missing or from before the loss.
+On real processes the check's run `starts` now passes, with both seeds that showed the bug and a third: the draft committed after none, one, two and four of four were killed and started again.
 
 ## What is left
 These still end drafts, and each has a test that is expected to fail.
