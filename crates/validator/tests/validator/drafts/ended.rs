@@ -1,18 +1,19 @@
 //! Ending drafts is safe, but a good one should commit.
 
+use std::ops::Range;
+
 use super::*;
 
 /// At most `f` clocks leap either way. The chain stalls, and some or all start again. Each draft and each plain batch is
 /// then given to one validator whose clock is right, once.
-#[test]
-#[should_panic(expected = "known issue starts-end-good-drafts")]
-fn no_good_trade_is_refused_while_at_most_f_clocks_are_wrong() {
+fn no_good_trade_is_refused(keeps_notes: bool) {
     const TRUE_MS: u64 = 1 << 40;
     let times = std::env::var("TIMES").map_or(1, |times| times.parse().unwrap());
     for (size, seed) in
         [1, 4, 7].into_iter().flat_map(|size| (0..times).map(move |seed| (size, seed)))
     {
         let (mut network, mut dice) = (Network::of(size), Dice(seed));
+        network.keeps_notes = keeps_notes;
         let wrong = network.chain.committee().max_faulty() as u16;
         (network.keeps_logs, network.world) = (true, size > 1 && dice.below(2) == 0);
         network.tuning.waits.min_round *= (size > 1 && seed % 4 > 0).into();
@@ -51,14 +52,13 @@ fn no_good_trade_is_refused_while_at_most_f_clocks_are_wrong() {
 }
 
 /// Two venues choose any dates and lives. The liars stamp the start of time, and the chain stalls and starts again.
-#[test]
-#[should_panic(expected = "known issue starts-end-good-drafts")]
-fn where_clocks_are_right_nobody_can_have_a_parcel_refused() {
+fn nobody_can_have_a_parcel_refused(keeps_notes: bool) {
     const TRUE_MS: u64 = 1 << 40;
     let times = std::env::var("TIMES").map_or(1, |times| times.parse().unwrap());
     for (size, seed) in [4, 7].into_iter().flat_map(|size| (0..times).map(move |seed| (size, seed)))
     {
         let (mut network, mut dice) = (Network::of(size), Dice(seed));
+        network.keeps_notes = keeps_notes;
         let honest = size - network.chain.committee().max_faulty() as u16;
         let (mut liars, mut nonces) = (Liars::new(honest..size), 0..);
         (network.keeps_logs, network.world) = (true, dice.below(2) == 0);
@@ -88,6 +88,28 @@ fn where_clocks_are_right_nobody_can_have_a_parcel_refused() {
         );
         assert!(committed(&network) > 0, "{size} validators, seed {seed}");
     }
+}
+
+#[test]
+#[should_panic(expected = "known issue starts-end-good-drafts")]
+fn no_good_trade_is_refused_while_at_most_f_clocks_are_wrong() {
+    no_good_trade_is_refused(false);
+}
+
+#[test]
+#[should_panic(expected = "known issue starts-end-good-drafts")]
+fn where_clocks_are_right_nobody_can_have_a_parcel_refused() {
+    nobody_can_have_a_parcel_refused(false);
+}
+
+#[test]
+fn no_good_trade_is_refused_where_only_processes_start_again() {
+    no_good_trade_is_refused(true);
+}
+
+#[test]
+fn nobody_can_have_a_parcel_refused_where_only_processes_start_again() {
+    nobody_can_have_a_parcel_refused(true);
 }
 
 /// How many of three drafts commit, each 8 s after it was made. Meanwhile the liar, which always reports lost time, has two turns.
@@ -147,7 +169,7 @@ fn a_liar_and_a_validator_that_is_often_cut_off_end_no_draft() {
 
 /// Validator 0's clock is `skew_ms` ahead of validator 1's, and 2's is 1,980 ms ahead of that. The liar vouches for the fastest,
 /// and takes the median there every 4 s. Returns how many of three drafts commit, and whether a standstill was recorded.
-fn beside_a_liar_and_clocks_that_differ(skew_ms: u64) -> (usize, bool) {
+fn beside_a_liar_and_clocks_that_differ(skew_ms: u64, vouches_to: Range<u16>) -> (usize, bool) {
     const TRUE_MS: u64 = 1 << 40;
     let (mut network, mut liar) = (Network::of(4), Liars::new(3..4));
     let fastest = TRUE_MS + skew_ms + 1980;
@@ -158,7 +180,7 @@ fn beside_a_liar_and_clocks_that_differ(skew_ms: u64) -> (usize, bool) {
         liar.stamp = Timestamp(stamp);
         for _ in 0..ms / 50 {
             let time = Timestamp(network.now_ms() + fastest);
-            network.tell(3, 0..3, Message::Time { earliest: time, latest: time });
+            network.tell(3, vouches_to.clone(), Message::Time { earliest: time, latest: time });
             liar.run_ms(network, 50, 0..3, &[]);
         }
     };
@@ -177,9 +199,17 @@ fn beside_a_liar_and_clocks_that_differ(skew_ms: u64) -> (usize, bool) {
 }
 
 #[test]
-#[should_panic(expected = "known issue skewed-clocks-end-drafts")]
 fn a_liar_and_a_fast_clock_end_no_draft_where_the_other_clocks_differ_a_little() {
-    assert_eq!(beside_a_liar_and_clocks_that_differ(200), (3, false));
-    let outcome = beside_a_liar_and_clocks_that_differ(400);
+    for (skew_ms, vouches_to) in [(200, 0..3), (400, 0..3), (1000, 0..3), (400, 2..3), (950, 2..3)]
+    {
+        let outcome = beside_a_liar_and_clocks_that_differ(skew_ms, vouches_to);
+        assert_eq!(outcome, (3, false), "{skew_ms} ms");
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue skewed-clocks-end-drafts")]
+fn a_liar_and_a_fast_clock_end_no_draft_where_another_clock_is_over_a_second_slow() {
+    let outcome = beside_a_liar_and_clocks_that_differ(1100, 2..3);
     assert_eq!(outcome, (3, false), "known issue skewed-clocks-end-drafts");
 }
