@@ -55,7 +55,8 @@ fn start() -> Validator {
     };
     let (memory, vertices, parcels) = (Memory::NeverSigned, Vec::new(), Vec::new());
     let (nonces, said, charges) = Default::default();
-    let recovered = Recovered { memory, height: None, nonces, vertices, said, charges, parcels, awaited: None };
+    let recovered =
+        Recovered { memory, height: None, nonces, vertices, said, charges, parcels, awaited: None };
     let mut validator = Validator::new(config, recovered, at(0));
     (1..4).for_each(|peer| validator.connected(ValidatorId(peer)));
     validator
