@@ -205,6 +205,13 @@ impl Books {
             balances.keep(account, 0);
             Ok(())
         })?;
+        const ANY: &str = "SELECT account FROM accounts WHERE venue = $1 AND opened <= $2 LIMIT 1";
+        if holdings.is_empty()
+            && self.summary.venue.is_none()
+            && self.database.one(ANY, &row![venue.0, self.summary.height.0])?.is_none()
+        {
+            return Err(Error::UnknownVenue(venue));
+        }
         holdings.sort_unstable_by_key(|holding| holding.account);
         balances.load(&mut *self.database, cut)?;
         for (holding, (_, balance)) in holdings.iter_mut().zip(balances.iter()) {

@@ -47,6 +47,9 @@ pub enum Error {
     /// The books have no such account.
     #[error("account {0} is not in these books")]
     UnknownAccount(AccountId),
+    /// The books have no account of this venue at any height, and so cannot tell that it exists.
+    #[error("venue {0} has no account in these books; check its number")]
+    UnknownVenue(VenueId),
     /// The books are of one venue, and another was asked for.
     #[error("these books hold the accounts of venue {0} alone")]
     OtherVenue(VenueId),
@@ -76,6 +79,7 @@ impl Error {
             Self::Behind { .. } => "books_behind",
             Self::Backwards => "bad_span",
             Self::UnknownAccount(_) => "unknown_account",
+            Self::UnknownVenue(_) => "unknown_venue",
             Self::Damaged(_) => "books_damaged",
             Self::Unfit(_) => "unfit_for_camt",
             Self::Output(_) => "unwritable_file",

@@ -248,3 +248,37 @@ fn a_credential_comes_with_the_only_address_at_which_to_show_it() {
     assert!(output.stdout.starts_with(b"Authorization: Tidewater "));
     assert!(String::from_utf8_lossy(&output.stderr).contains("only to https://birch:7401"));
 }
+
+/// After a lost disk, the operator runs the command that is in the notes of the first day.
+#[test]
+fn setting_up_again_undoes_no_move() {
+    let ceremony = Ceremony::new();
+    let setup = ceremony.assemble();
+    ceremony.run(&setup);
+    let addresses = "--address thorn:9400 --api thorn:9401";
+    ceremony.run(&format!("genesis move --key alder/validator.key {addresses} --out moved.toml"));
+    assert_eq!(ceremony.code("genesis update alder/genesis.toml moved.toml"), Value::Null);
+    fs::remove_file(ceremony.path("alder/config.toml")).unwrap();
+    assert_eq!(ceremony.code(&setup), Value::Null);
+    assert!(ceremony.read("alder/genesis.toml").contains("thorn:9400"));
+    assert!(ceremony.read("alder/config.toml").contains("0.0.0.0:9400"));
+
+    // A genesis that has every move, and one more, still replaces the folder's.
+    ceremony.run("genesis update genesis.toml moved.toml");
+    ceremony.run("genesis move --key birch/validator.key --address a:1 --api a:2 --out a.toml");
+    ceremony.run("genesis update genesis.toml a.toml");
+    ceremony.run(&setup);
+    assert_eq!(ceremony.read("alder/genesis.toml"), ceremony.read("genesis.toml"));
+}
+
+#[test]
+fn set_up_does_not_pass_a_validator_that_prunes_for_an_archive() {
+    let ceremony = Ceremony::new();
+    let setup = ceremony.assemble();
+    ceremony.run(&setup);
+    assert_eq!(ceremony.code(&format!("{setup} --archive")), "not_an_archive");
+    fs::remove_file(ceremony.path("alder/config.toml")).unwrap();
+    for _ in 0..2 {
+        assert_eq!(ceremony.code(&format!("{setup} --archive")), Value::Null);
+    }
+}

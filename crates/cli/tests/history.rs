@@ -213,11 +213,92 @@ async fn a_file_that_is_altered_cut_short_or_missing_is_named() {
     assert_eq!(network.json("audit --history history")["transactions"], network.paid);
 }
 
-#[test]
-fn an_export_that_ends_before_it_starts_claims_no_history() {
+/// The same genesis is run twice, as it may be after more than `f` validators have lost their disks.
+#[tokio::test]
+async fn another_history_of_the_same_chain_is_not_restored() {
+    let mut network = Network::start().await;
+    network.pay().await;
+    let export = "history export --file-seconds 86400";
+    let last = network.json(&format!("{export} first --until now"))["height"].as_u64().unwrap();
+    let all = [&[ARCHIVE], &OTHERS[..]].concat();
+    network.fleet.kill(&all);
+    for &id in &all {
+        fs::remove_dir_all(network.testnet.data_dir(id)).unwrap();
+        network.restart(id, (id != ARCHIVE).then_some(1000));
+    }
+    network.until_ready().await;
+    assert_eq!(network.json(&format!("{export} second --until {last}"))["height"], last);
+    network.fleet.kill(&all);
+
+    // A reader takes from a file only the heights that its name gives.
+    let folder = network.folder.path().to_owned();
+    let restore = |network: &Network, parts: &[(&str, (u64, u64))]| {
+        _ = fs::remove_dir_all(folder.join("history"));
+        fs::create_dir_all(folder.join("history/000000")).unwrap();
+        for &(of, span) in parts {
+            let name = |(first, last)| format!("000000/{first:012}-{last:012}.log.zst");
+            let whole = folder.join(of).join(name((1, last)));
+            fs::copy(whole, folder.join("history").join(name(span))).unwrap();
+        }
+        let answer = network.json(RESTORE);
+        answer.get("added").unwrap_or(&answer["error"]["code"]).clone()
+    };
+    let (whole, head, tail) = ((1, last), (1, last - 1), (last, last));
+    for (held, offered, lacked) in [(whole, whole, 0), (head, tail, 1), (tail, head, last - 1)] {
+        network.lose_archive();
+        assert_eq!(restore(&network, &[("second", held)]), last - lacked);
+        assert_eq!(restore(&network, &[("first", offered)]), "forked");
+        assert_eq!(restore(&network, &[("second", whole)]), lacked, "none of the first was added");
+    }
+    network.lose_archive();
+    assert_eq!(restore(&network, &[("second", head), ("first", tail)]), "forked");
+}
+
+/// A folder with a genesis, and no validator running.
+fn offline() -> (TempDir, Ports) {
     let (folder, ports) = (TempDir::new().unwrap(), Ports::claim(4).unwrap());
     let (ledger, protocol) = (toml::from_str(LEDGER).unwrap(), Protocol::default());
     Testnet::create(folder.path(), "history", &ledger, protocol, ports.endpoints()).unwrap();
+    (folder, ports)
+}
+
+#[test]
+fn a_file_whose_name_gives_no_heights_is_named() {
+    for name in ["0-0.log.zst", "5-3.log.zst"] {
+        let (folder, _ports) = offline();
+        fs::create_dir_all(folder.path().join("history/000000")).unwrap();
+        fs::write(folder.path().join("history/000000").join(name), "").unwrap();
+        let mut audit = Command::new(PROGRAM);
+        let output = audit.current_dir(&folder).args(["audit", "--history", "history", "--json"]);
+        let output = output.output().unwrap();
+        let printed = String::from_utf8_lossy(&output.stdout);
+        assert!(printed.contains("bad_history") && printed.contains(name), "{output:?}");
+    }
+}
+
+#[test]
+fn an_export_that_is_stopped_before_its_first_height_claims_no_history() {
+    let (folder, _ports) = offline();
+    let mut export = Command::new(PROGRAM);
+    export.current_dir(&folder).args("history export history --from 100 --json".split(' '));
+    let export = export.stdout(Stdio::piped()).stderr(Stdio::null()).spawn().unwrap();
+    let catches_sigterm = || {
+        let status = fs::read_to_string(format!("/proc/{}/status", export.id())).unwrap();
+        assert!(!status.contains("zombie"), "it stopped by itself");
+        let mask = status.lines().find_map(|line| line.strip_prefix("SigCgt:")).unwrap();
+        u64::from_str_radix(mask.trim(), 16).unwrap() >> 14 & 1 == 1
+    };
+    while !catches_sigterm() {
+        std::thread::sleep(Duration::from_millis(10));
+    }
+    Command::new("sh").args(["-c", &format!("kill {}", export.id())]).status().unwrap();
+    let answer: Value = serde_json::from_slice(&export.wait_with_output().unwrap().stdout).unwrap();
+    assert_eq!(answer, json!({"height": 0}));
+}
+
+#[test]
+fn an_export_that_ends_before_it_starts_claims_no_history() {
+    let (folder, _ports) = offline();
     let arguments = "history export history --genesis genesis.toml --from 100 --until 50 --json";
     let output = Command::new(PROGRAM).current_dir(&folder).args(arguments.split(' ')).output();
     let answer: Value = serde_json::from_slice(&output.unwrap().stdout).unwrap();

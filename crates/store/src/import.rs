@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use tidewater_consensus::Orderer;
-use tidewater_types::{Chain, HeightRecord, ValidatorId};
+use tidewater_types::{Chain, Header, HeightRecord, ValidatorId};
 use tidewater_validator::{Log, Record};
 
 use crate::entry::Owner;
@@ -32,6 +32,16 @@ impl Import {
         shared.write_indexes()?;
         let log = LogWriter::start(shared.clone(), owner, Retention::Archive, memory)?;
         Ok(Self { chain, log, reader: StoreReader(shared) })
+    }
+
+    /// Whether the folder holds another header at this one's height, or a neighbour that is not its own.
+    pub fn contradicts(&self, header: &Header) -> bool {
+        let held = |height| self.reader.logged(height).map(|(record, _)| *record.header());
+        if let Some(ours) = held(header.height) {
+            return ours != *header;
+        }
+        held(header.height - 1).is_some_and(|before| before.digest() != header.previous)
+            || held(header.height + 1).is_some_and(|after| after.previous != header.digest())
     }
 
     /// Logs a height that has been verified, unless the folder can already read it. Says whether

@@ -68,7 +68,11 @@ fn list(folder: &Path) -> Result<Vec<Listed>, Failure> {
         Ok(files)
     };
     let unreadable = |why| format!("cannot read {}: {why}", folder.display());
-    walk().map_err(|why| Failure::new("unreadable_file", unreadable(why)))
+    let files = walk().map_err(|why| Failure::new("unreadable_file", unreadable(why)))?;
+    match files.iter().find(|file| file.first == Height(0) || file.first > file.last) {
+        Some(file) => Err(file.damaged("its name is not a run of heights")),
+        None => Ok(files),
+    }
 }
 
 /// Verified heights without a gap, up to the last that the folder held when it was opened.

@@ -69,6 +69,7 @@ pub struct Restore {
 
 #[derive(Serialize)]
 struct Exported {
+    /// The last height in the folder, or 0 if there is none.
     height: Height,
 }
 
@@ -100,7 +101,7 @@ fn export(options: &Export) -> Result<Exported, Failure> {
     }
     let feed = Feed { chain, identity, first: writer.next(), until: options.until, history: None };
     feed.pour(&mut writer, Duration::from_secs(options.file_seconds))?;
-    Ok(Exported { height: writer.next() - 1 })
+    Ok(Exported { height: if writer.is_empty() { Height(0) } else { writer.next() - 1 } })
 }
 
 fn restore(options: &Restore) -> Result<Restored, Failure> {
@@ -111,8 +112,11 @@ fn restore(options: &Restore) -> Result<Restored, Failure> {
     }
     let chain = Arc::new(load_chain(&config.genesis)?);
     let id = validator_of(&chain, &KeyFile::load_for(&config.key_file, &chain)?.public())?;
+    // It is opened first, so that it has no file which a running export adds after the check.
     let mut reader = Reader::open(&options.folder, chain.clone(), None)?;
+    let ahead = Reader::open(&options.folder, chain.clone(), None)?;
     let mut import = Import::open(Arc::new(Folder::lock(&config.data_dir)?), chain, id)?;
+    refuse_another_history(ahead, &import)?;
     let mut added = 0;
     while let Some(record) = reader.next()? {
         added += u64::from(import.add(record)?);
@@ -121,8 +125,28 @@ fn restore(options: &Restore) -> Result<Restored, Failure> {
     Ok(Restored { height: reader.last(), added })
 }
 
+/// Comes before anything is added, since the height that shows it may be the last. A damaged file
+/// ends it, so that the heights before that can still be restored.
+fn refuse_another_history(mut reader: Reader, import: &Import) -> Result<(), Failure> {
+    let mut previous = None;
+    while let Ok(Some(record)) = reader.next() {
+        let header = record.header();
+        let follows = previous.replace(header.digest()).is_none_or(|it| it == header.previous);
+        if !follows || import.contradicts(header) {
+            let other = if follows { "the data folder" } else { "the file before it" };
+            let problem = "the chain has two histories, and nothing was added";
+            let message = format!("height {} does not fit {other}; {problem}", header.height);
+            return Err(Failure::new("forked", message));
+        }
+    }
+    Ok(())
+}
+
 impl fmt::Display for Exported {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        if self.height == Height(0) {
+            return f.write_str("No history is exported yet.");
+        }
         write!(f, "History is exported up to height {}.", self.height)
     }
 }
