@@ -282,13 +282,14 @@ fn an_export_that_is_stopped_before_its_first_height_claims_no_history() {
     let mut export = Command::new(PROGRAM);
     export.current_dir(&folder).args("history export history --from 100 --json".split(' '));
     let export = export.stdout(Stdio::piped()).stderr(Stdio::null()).spawn().unwrap();
-    let catches_sigterm = || {
+    // It listens for SIGINT only once it does for SIGTERM.
+    let is_listening = || {
         let status = fs::read_to_string(format!("/proc/{}/status", export.id())).unwrap();
         assert!(!status.contains("zombie"), "it stopped by itself");
         let mask = status.lines().find_map(|line| line.strip_prefix("SigCgt:")).unwrap();
-        u64::from_str_radix(mask.trim(), 16).unwrap() >> 14 & 1 == 1
+        u64::from_str_radix(mask.trim(), 16).unwrap() & 0b10 != 0
     };
-    while !catches_sigterm() {
+    while !is_listening() {
         std::thread::sleep(Duration::from_millis(10));
     }
     Command::new("sh").args(["-c", &format!("kill {}", export.id())]).status().unwrap();
