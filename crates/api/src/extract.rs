@@ -179,12 +179,12 @@ where
         Chunks { sender: sender.clone(), quota: quota.clone(), is_inside_a_frame: Arc::default() };
     let is_inside_a_frame = chunks.is_inside_a_frame.clone();
     let writing = timeout_at(limit, write(chunks));
-    tokio::spawn(quota.timed(async move {
+    quota.spawn(async move {
         tokio::select! {
             _ = writing => {}
             () = sender.closed() => {}
         }
-    }));
+    });
     let chunks = futures_util::stream::poll_fn(move |context| {
         receiver.poll_recv(context).map(|chunk| match chunk {
             None if is_inside_a_frame.swap(false, Relaxed) => {

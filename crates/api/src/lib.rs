@@ -1,6 +1,6 @@
 //! The HTTP API: how venues reach a validator. `docs/api.md` is the guide.
 //!
-//! It answers on one thread, which sleeps unless someone has asked for something, and hands heavy
+//! It answers on two threads, which sleep unless someone has asked for something, and hands heavy
 //! jobs to workers. A request comes through the [`server`], which finds out whose it is. All that it
 //! then does or holds is charged to that [`party`]'s [`quota`], so a party can delay only itself.
 

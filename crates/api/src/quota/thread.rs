@@ -1,4 +1,4 @@
-//! Fair queueing for the one thread that serves every connection.
+//! Fair queueing for the threads that serve connections, which together count as one.
 //!
 //! Each member owes the processor's time that it has taken there. All debts together are repaid at a
 //! fraction of real time, which the debtors divide by their shares. So the thread is mostly free, however

@@ -11,6 +11,7 @@ use std::io::{self, IoSlice};
 use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll, ready};
+use std::thread::{self, ThreadId};
 use std::time::Duration;
 
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
@@ -26,7 +27,10 @@ const TURN_BYTES: usize = 16 << 10;
 const MAX_DEFERENCE: Duration = Duration::from_millis(500);
 
 pub(super) struct Metered {
-    socket: TcpStream,
+    /// `None` if it was lost in a move.
+    socket: Option<TcpStream>,
+    /// The thread that learns when the socket is ready.
+    watcher: ThreadId,
     session: Arc<Session>,
     pause: Pin<Box<Sleep>>,
     /// What has been read since it last gave way.
@@ -38,12 +42,24 @@ pub(super) struct Metered {
 impl Metered {
     pub fn new(socket: TcpStream, session: Arc<Session>) -> Self {
         Self {
-            socket,
+            socket: Some(socket),
+            watcher: thread::current().id(),
             session,
             pause: Box::pin(sleep_until(Instant::now())),
             turn_bytes: 0,
             unheard_since: None,
         }
+    }
+
+    /// The socket follows its task, or a quiet party's bytes would wait for the busy thread to notice them.
+    fn socket(&mut self) -> io::Result<Pin<&mut TcpStream>> {
+        let here = thread::current().id();
+        if std::mem::replace(&mut self.watcher, here) != here
+            && let Some(socket) = self.socket.take()
+        {
+            self.socket = Some(TcpStream::from_std(socket.into_std()?)?);
+        }
+        self.socket.as_mut().map(Pin::new).ok_or(io::ErrorKind::NotConnected.into())
     }
 }
 
@@ -60,14 +76,14 @@ impl AsyncRead for Metered {
         }
         if let Some(until) = self.session.unheard_until() {
             // A quiet socket needs no timer, and a party may have a thousand.
-            ready!(self.socket.poll_read_ready(context))?;
+            ready!(self.socket()?.poll_read_ready(context))?;
             let waited = until - *self.unheard_since.get_or_insert_with(Instant::now);
             self.pause.as_mut().reset(until + (waited / 8).min(MAX_DEFERENCE));
             ready!(self.pause.as_mut().poll(context));
         }
         self.unheard_since = None;
         let before = buffer.filled().len();
-        ready!(Pin::new(&mut self.socket).poll_read(context, buffer))?;
+        ready!(self.socket()?.poll_read(context, buffer))?;
         let read = buffer.filled().len() - before;
         self.turn_bytes += read;
         self.session.transferred(read, Quota::spend_on_hearing);
@@ -89,7 +105,7 @@ impl AsyncWrite for Metered {
         context: &mut Context<'_>,
         slices: &[IoSlice<'_>],
     ) -> Poll<io::Result<usize>> {
-        let written = ready!(Pin::new(&mut self.socket).poll_write_vectored(context, slices))?;
+        let written = ready!(self.socket()?.poll_write_vectored(context, slices))?;
         self.session.transferred(written, Quota::spend);
         Poll::Ready(Ok(written))
     }
@@ -99,10 +115,10 @@ impl AsyncWrite for Metered {
     }
 
     fn poll_flush(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.socket).poll_flush(context)
+        self.socket()?.poll_flush(context)
     }
 
     fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.socket).poll_shutdown(context)
+        self.socket()?.poll_shutdown(context)
     }
 }

@@ -20,7 +20,7 @@ use crate::quota::time_of;
 const LOCAL: Ipv4Addr = Ipv4Addr::LOCALHOST;
 const REMOTE: Ipv4Addr = Ipv4Addr::new(192, 0, 2, 1);
 
-fn server() -> Arc<Server> {
+pub(super) fn server() -> Arc<Server> {
     Server::new(&NodeConfig::default(), &chain("ours"), ValidatorId(0), &key(9)).unwrap()
 }
 
@@ -44,7 +44,7 @@ async fn call_router(server: &Arc<Server>, from: Ipv4Addr, router: Router) -> Tc
     ours
 }
 
-async fn ask(socket: &mut TcpStream, headers: &str) -> String {
+pub(super) async fn ask(socket: &mut TcpStream, headers: &str) -> String {
     socket.write_all(format!("GET / HTTP/1.1\r\n{headers}\r\n").as_bytes()).await.unwrap();
     let mut response = Vec::new();
     while !matches!(response.last(), Some(b'.' | b'}')) {
@@ -53,7 +53,7 @@ async fn ask(socket: &mut TcpStream, headers: &str) -> String {
     String::from_utf8(response).unwrap()
 }
 
-fn authorization() -> String {
+pub(super) fn authorization() -> String {
     authorization_ahead(100)
 }
 
@@ -322,10 +322,10 @@ async fn a_connection_that_always_has_more_to_read_lets_the_others_run() {
     assert!(at_once <= 16 << 10, "{at_once}");
 }
 
-/// The wait is in the thread's own time, which a busy machine does not stretch.
+/// A venue that is not quiet shares their thread. The wait is in that thread's own time, which a busy machine does not stretch.
 #[tokio::test]
 #[should_panic(expected = "known issue reads-wait-beside-hostile-venues")]
-async fn a_read_takes_little_longer_beside_three_venues_that_send_frames_which_ask_nothing() {
+async fn a_busy_venues_read_takes_little_longer_beside_three_that_send_frames_which_ask_nothing() {
     fn thread_time() -> Duration {
         rustix::time::clock_gettime(rustix::time::ClockId::ThreadCPUTime).try_into().unwrap()
     }

@@ -1,8 +1,8 @@
 //! Fetching one checkpoint: its record and manifest from a sponsor, then pieces from many peers.
 //!
 //! Execution checks each piece against the certified state root. This keeps track of which are in, and
-//! of who has failed to bring any. A download has no overall timeout, since liars could use that up by
-//! answering slowly. It is abandoned as hopeless only once every peer has failed it.
+//! of who has failed to bring any. A download that `f + 1` peers may hold has no overall timeout, since liars
+//! could use that up by answering slowly. It is abandoned as hopeless only once every peer has failed it.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -32,6 +32,8 @@ pub(super) struct Download {
     failed: ValidatorSet,
     /// The peers whose link has gone during a request since then.
     interrupted: ValidatorSet,
+    /// Since when it has been in doubt and had a rival.
+    contested_since: Option<Duration>,
 }
 
 enum Stage {
@@ -40,6 +42,7 @@ enum Stage {
     CheckingManifest(Arc<HeightRecord>, ValidatorId),
     Pieces {
         record: Arc<HeightRecord>,
+        count: u32,
         missing: BTreeSet<u32>,
         being_checked: BTreeMap<u32, ValidatorId>,
     },
@@ -47,15 +50,17 @@ enum Stage {
 
 impl Download {
     pub(super) fn new(Offer { height, sponsors }: Offer) -> Self {
-        let (lacking, failed, interrupted) = Default::default();
-        Self { height, sponsors, stage: Stage::AwaitingManifest, lacking, failed, interrupted }
+        let (lacking, failed, interrupted, contested_since) = Default::default();
+        let stage = Stage::AwaitingManifest;
+        Self { height, sponsors, stage, lacking, failed, interrupted, contested_since }
     }
 
     /// The download of the later checkpoint that `from` has sent in its place. What the other peers have failed still
     /// counts, or two liars could supersede each other's false manifests for ever.
     pub(super) fn successor(&self, height: Height, from: ValidatorId) -> Self {
         let sponsors = [from].into_iter().collect();
-        Self { failed: self.failed - sponsors, ..Self::new(Offer { height, sponsors }) }
+        let (failed, contested_since) = (self.failed - sponsors, self.contested_since);
+        Self { failed, contested_since, ..Self::new(Offer { height, sponsors }) }
     }
 
     pub(super) fn awaits_manifest(&self) -> bool {
@@ -101,6 +106,19 @@ impl Download {
         !is_checking
             && !connected.is_empty()
             && (self.sources(connected) - self.lacking - self.failed).is_empty()
+    }
+
+    /// Whether it is more than an eighth of its `turn` behind the pace that would finish in that time. So one
+    /// that is much too slow ends early, and little is thrown away. It has no turn while it is not contested.
+    pub(super) fn falls_behind(&mut self, turn: Option<Duration>, now: Duration) -> bool {
+        self.contested_since = turn.map(|_| self.contested_since.unwrap_or(now));
+        let Some((turn, since)) = turn.zip(self.contested_since) else { return false };
+        let earned = match &self.stage {
+            Stage::Pieces { missing, .. } if missing.is_empty() => return false,
+            Stage::Pieces { count, missing, .. } => turn / *count * (count - missing.len() as u32),
+            _ => Duration::ZERO,
+        };
+        now.saturating_sub(since) > earned + turn / 8
     }
 
     /// Whether some peer lacks it and has never offered it. That peer may only have been slower to write it.
@@ -173,6 +191,7 @@ impl Download {
         let (record, source) = (record.clone(), *source);
         self.stage = pieces.map_or(Stage::AwaitingManifest, |pieces| Stage::Pieces {
             record,
+            count: pieces,
             missing: (0..pieces).collect(),
             being_checked: BTreeMap::new(),
         });

@@ -47,6 +47,11 @@ impl Offers {
         offers.rfind(|offer| offer.sponsors.len() >= self.committee.one_honest())
     }
 
+    /// Whether any of `peers` offers one of the `wanted`.
+    pub(super) fn any(&self, peers: ValidatorSet, wanted: impl Fn(Height) -> bool) -> bool {
+        self.of(peers, wanted).next().is_some()
+    }
+
     /// Those of `peers` that have not sponsored a download that came to nothing.
     pub(super) fn untried(&self, peers: ValidatorSet) -> ValidatorSet {
         peers - self.tried

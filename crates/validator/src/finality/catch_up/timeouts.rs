@@ -20,6 +20,8 @@ pub(super) struct Timeouts {
     pub rest_after_failing: Duration,
     /// How long answers of several slices may at first keep others from being put together, with nothing to show.
     pub turn_at_room: Duration,
+    /// How long a checkpoint that only liars may hold can at first keep another from being fetched.
+    pub turn_of_an_offer: Duration,
     /// How often peers are asked what checkpoints they offer, and how long they have to agree.
     pub between_surveys: Duration,
     /// If nobody has supplied a height this long after one peer said that it lacks it, that one is
@@ -38,6 +40,7 @@ impl Timeouts {
             rest_after_lacking: unit / 4,
             rest_after_failing: unit * 5,
             turn_at_room: unit * 5,
+            turn_of_an_offer: unit * 32,
             between_surveys: unit,
             believed_after: unit * 10,
         }

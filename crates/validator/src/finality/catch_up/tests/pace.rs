@@ -88,6 +88,7 @@ fn seconds_for_a_checkpoint(act: impl Fn(u16, Query, u64) -> Act) -> u64 {
             }
         }
     }
+    eprintln!("SECONDS {}", post.now_ms / 1000);
     post.now_ms / 1000
 }
 
@@ -115,14 +116,52 @@ fn peers_that_finish_a_checkpoint_after_they_were_asked_for_it_are_asked_again()
 
 /// The honest are split three ways, so the liars' offer has the most sponsors. One of them serves it, at the usual pace of one peer.
 #[test]
-#[should_panic(expected = "known issue H17")]
 fn liars_get_no_long_turn_while_the_honest_offer_different_checkpoints() {
     let seconds = seconds_for_a_checkpoint(|peer, query, _| match (peer, query) {
         (2..=49, Query::Piece { .. }) => Act::Lack,
         (..=49, _) => Act::Serve(AT + 1000, ROUND_TRIP_MS),
         _ => Act::Serve(AT + u64::from(peer % 3), ROUND_TRIP_MS),
     });
-    assert!(seconds <= 60, "known issue H17: {seconds} s");
+    assert!(seconds <= 60, "{seconds} s");
+}
+
+/// The liars serve their checkpoint at each of these paces, and keep back its last piece for as long as they can.
+#[test]
+fn liars_that_keep_to_the_pace_of_their_turn_gain_only_that_turn() {
+    let seconds = [1, 4, 8, 12, 16, 24, 49].map(|serving| {
+        seconds_for_a_checkpoint(|peer, query, _| match (peer, query) {
+            (..=49, Query::Piece { index: 313, .. }) => Act::Silence,
+            (..=49, Query::Piece { .. }) if peer > serving => Act::Silence,
+            (..=49, _) => Act::Serve(AT + 1000, ROUND_TRIP_MS),
+            _ => Act::Serve(AT + u64::from(peer % 3), ROUND_TRIP_MS),
+        })
+    });
+    assert!(seconds.iter().all(|&seconds| seconds <= 60), "{seconds:?}");
+}
+
+/// Nobody lies. Each checkpoint has three holders, who need 130 s for it. With no rival it has no turn to run out of.
+#[test]
+fn a_slow_download_ends_though_others_are_on_offer() {
+    let seconds = [1, 2, 3, 10].map(|offers| {
+        seconds_for_a_checkpoint(|peer, _, _| match (peer - 1) / 3 {
+            nth if nth < offers => Act::Serve(AT + u64::from(nth), ROUND_TRIP_MS),
+            _ => Act::Lack,
+        })
+    });
+    assert!(seconds[0] <= 135 && seconds.iter().all(|&seconds| seconds <= 200), "{seconds:?}");
+}
+
+/// Five honest peers hold a checkpoint, which takes them 80 s. The liars make eight larger groups, and one of each serves.
+#[test]
+#[should_panic(expected = "known issue H17")]
+fn liars_get_no_long_turns_while_few_honest_peers_have_a_checkpoint() {
+    let seconds = seconds_for_a_checkpoint(|peer, query, _| match (peer, query) {
+        (..=48, Query::Piece { .. }) if peer % 6 != 1 => Act::Lack,
+        (..=48, _) => Act::Serve(AT + 1000 + u64::from((peer - 1) / 6), ROUND_TRIP_MS),
+        (50..=54, _) => HONEST,
+        _ => Act::Lack,
+    });
+    assert!(seconds <= 200, "known issue H17: {seconds} s");
 }
 
 /// Every way of answering the survey, with every way of answering for the manifest, and for pieces. With no liars it takes 5 s.

@@ -1,0 +1,90 @@
+//! The server with both of its threads. The test's own is the main one.
+
+use std::io::{Read, Write};
+use std::net::Ipv4Addr;
+use std::thread;
+
+use tidewater_types::VenueId;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+
+use super::tests::{ask, authorization, server};
+use super::*;
+
+/// A runtime on a thread that is called "quiet", and never ends.
+fn quiet_thread() -> Handle {
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+    let handle = runtime.handle().clone();
+    let run = move || runtime.block_on(std::future::pending::<()>());
+    thread::Builder::new().name("quiet".into()).spawn(run).unwrap();
+    handle
+}
+
+/// A connection on which each request is answered with the thread that serves it.
+async fn call() -> (Arc<Server>, TcpStream) {
+    let (server, listener) = (server(), TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).await.unwrap());
+    server.serve_quiet_parties_apart(Handle::current(), quiet_thread());
+    let name = async || if thread::current().name() == Some("quiet") { "quiet." } else { "main." };
+    let socket = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
+    tokio::spawn(server.clone().serve(listener, Interface::Public, Router::new().fallback(name)));
+    (server, socket)
+}
+
+#[tokio::test]
+async fn a_quiet_venue_is_served_while_the_main_thread_is_taken() {
+    let ((_server, mut socket), header) = (call().await, authorization());
+    ask(&mut socket, &header).await;
+
+    // From here on this thread does nothing for the server.
+    let (mut socket, mut response) = (socket.into_std().unwrap(), Vec::new());
+    socket.set_nonblocking(false).unwrap();
+    socket.set_read_timeout(Some(Duration::from_secs(30))).unwrap();
+    write!(socket, "GET / HTTP/1.1\r\n{header}Connection: close\r\n\r\n").unwrap();
+    socket.read_to_end(&mut response).expect("it waited for the main thread");
+    assert!(response.ends_with(b"quiet."));
+}
+
+#[tokio::test]
+async fn strangers_and_busy_venues_are_kept_off_the_quiet_thread() {
+    let ((server, mut socket), header) = (call().await, authorization());
+    for header in ["", "", &header] {
+        assert!(ask(&mut socket, header).await.ends_with("main."));
+    }
+    assert!(ask(&mut socket, &header).await.ends_with("quiet."));
+    server.quota(Party::Venue(VenueId(1))).spend_time(MAX_BUSY);
+    assert!(ask(&mut socket, &header).await.ends_with("main."));
+}
+
+/// It makes a venue busy for as long as anything can.
+const MAX_BUSY: Duration = Duration::from_millis(200);
+
+#[tokio::test(start_paused = true)]
+async fn a_venue_is_quiet_again_within_ten_seconds_and_its_readers_are_judged_apart() {
+    let server = server();
+    let [venue, readers] = [Party::Venue, Party::Reader].map(|it| server.quota(it(VenueId(1))));
+    venue.spend_time(1000 * MAX_BUSY);
+    sleep(Duration::from_secs(9)).await;
+    // A charge sweeps the books.
+    readers.spend(1);
+    assert!(!venue.is_quiet() && readers.is_quiet());
+    sleep(Duration::from_secs(1)).await;
+    assert!(venue.is_quiet());
+}
+
+#[tokio::test]
+async fn a_connection_that_keeps_moving_loses_no_byte_and_no_wakeup() {
+    let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).await.unwrap();
+    let ours = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
+    let session = Session::new(server(), Party::Operator);
+    let theirs = Metered::new(listener.accept().await.unwrap().0, session);
+    let echo = async move {
+        let (mut from, mut to) = tokio::io::split(theirs);
+        tokio::io::copy(&mut from, &mut to).await.unwrap();
+    };
+    Threads { main: Handle::current(), quiet: quiet_thread() }.spawn(rand::random, Box::pin(echo));
+
+    let sent = Vec::from_iter((0..16 << 20).map(|nth| (nth % 251) as u8));
+    let ((mut from, mut to), mut echoed) = (ours.into_split(), vec![0; sent.len()]);
+    let both = async { tokio::try_join!(to.write_all(&sent), from.read_exact(&mut echoed)) };
+    timeout(Duration::from_secs(120), both).await.expect("it stalled").unwrap();
+    assert!(sent == echoed);
+}
