@@ -70,6 +70,20 @@ async fn a_venue_is_quiet_again_within_ten_seconds_and_its_readers_are_judged_ap
     assert!(venue.is_quiet());
 }
 
+#[tokio::test(start_paused = true)]
+async fn sixty_venues_that_take_all_they_are_given_do_not_pass_for_quiet() {
+    let server = server();
+    let venues = Vec::from_iter((0..=60).map(|id| server.quota(Party::Venue(VenueId(id)))));
+    let (honest, floods) = venues.split_first().unwrap();
+    for _ in 0..400 {
+        let heard = floods.iter().filter(|flood| flood.in_debt_until().is_none());
+        heard.for_each(|flood| flood.spend_time(Duration::from_micros(900)));
+        honest.spend_time(Duration::from_micros(200));
+        sleep(Duration::from_millis(50)).await;
+    }
+    assert!(honest.is_quiet() && !floods.iter().any(Quota::is_quiet));
+}
+
 #[tokio::test]
 async fn a_connection_that_keeps_moving_loses_no_byte_and_no_wakeup() {
     let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).await.unwrap();

@@ -88,7 +88,6 @@ fn seconds_for_a_checkpoint(act: impl Fn(u16, Query, u64) -> Act) -> u64 {
             }
         }
     }
-    eprintln!("SECONDS {}", post.now_ms / 1000);
     post.now_ms / 1000
 }
 
