@@ -21,7 +21,10 @@ The next piece is made once its reader has taken the last, from a new reading of
 | An honest reader gets that height in binary, s | 0.06 | 0.03 |
 | In JSON, s | 0.19 | 0.82 |
 
-The bytes were the same by HTTP/1.1 and HTTP/2, also at 300 kB/s. The Python package and `audit` verified them. The first case, with its larger height and its readers, was repeated only in the test.
+The bytes were the same by HTTP/1.1 and HTTP/2, also at 300 kB/s. The Python package and `audit` verified them.
+
+The first case was then repeated on one of ten real validators, with a height of 5.4 MB, which was 25 MB in JSON. Sixty venues and their readers each asked twice, and read nothing.
+In JSON it went from 53 MB to 385, and binary afterwards added nothing to that. An honest reader got the same bytes, in 1.6 s for 0.6 in JSON and no later in binary, and a payment was no slower. That is one run, at a load of 110, with rounds slowed to 0.7 s.
 
 ## The test
 `large_heights_that_nobody_reads_stay_within_the_memory_that_is_counted_for_the_api` and `pieces_of_any_size_add_up_to_the_height` in `crates/api/src/pieces.rs`,

@@ -44,4 +44,4 @@ Now a sponsor answers with its newest, and that is taken once `f + 1` sponsors h
 
 ## What is left
 If no `f + 1` peers name the same checkpoint, each liar gets one turn before the honest holder is
-sure of its own, and can stretch it to a timeout for every piece.
+sure of its own. [A later fix](bug-H17-stretched-catching-up.md) lets a clock end such a turn, but each is twice as long as the last.
