@@ -53,7 +53,7 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 | E4 | [Two fault tests reached their case only by luck](bug-E4-checkpoint-crash-by-luck.md) | mended | none |
 | E5 | [Two checks could fail by chance](bug-E5-tests-that-fail-by-chance.md) | mended | none |
 | H13 | [Beyond its capacity, a chain that is short of CPU commits less](bug-H13-overload-collapses.md) | **partly mended** | while 4 MiB are under way, liars can add 16 rounds to the wait of a batch that they sit on, or 32 with a hostile venue; at 200,000 tx/s among 13, `smother` took p99 from 2.1 to 3.2 s, and at 40,000 nothing changed |
-| H17 | [Liars could stretch the fetching of a checkpoint, and of long heights](bug-H17-stretched-catching-up.md) | **partly mended** | with no liars, heights of 40 MiB took 440 s to fetch and not 244 (at the default limit of 16 MiB, no longer than before); one more long answer may be in memory |
+| H17 | [Liars could stretch the fetching of a checkpoint, and of long heights](bug-H17-stretched-catching-up.md) | **partly mended** | with no liars, heights of 40 MiB took 440 s to fetch and not 244 (at the default limit of 16 MiB, no longer than before); one more long answer may be in memory; with no liars, a checkpoint that few peers hold took 160 s and not 132 beside other offers |
 | H18 | [Liars' junk pushed committed history off the disk](bug-H18-junk-shortens-history.md) | mended | a full folder rewrites the segments that are mostly not heights, as an archive does, and so keeps more files |
 | H21 | [One liar keeps a reader of the log as far behind as its clock is slow](bug-H21-reader-with-a-slow-clock.md) | no bug | none |
 | P12 | [Damage to the last write, with a loss of power, passed for an old disk](bug-P12-damaged-last-write.md) | mended | speed: each proposal waits for a second `fdatasync`, which took 0.9 ms beside the log's 1.7 on a busy virtual disk |
@@ -135,7 +135,7 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 |  | [A repeated id whose height was pruned had no answer until its batch expired](bug-pruned-id-waits-for-expiry.md) | mended | one read of a venue's leaf for each request that has waited 2 s |
 |  | [Twins that liars had made public could outweigh every stock, and stop the rounds for good](bug-public-twins-outweigh-the-stocks.md) | mended | two more kinds of message, and time: what outweighs the stocks comes a stock at a time |
 |  | [Beside liars that stalled, Python's log did not find the only archive](bug-python-misses-the-only-archive.md) | mended | each page that a validator calls pruned may be asked of all the others |
-|  | [Hostile venues make an honest venue's reads take many times as long](bug-reads-wait-beside-hostile-venues.md) | **open** | none |
+|  | [Hostile venues make an honest venue's reads take many times as long](bug-reads-wait-beside-hostile-venues.md) | **partly mended** | one more thread, which took 2 to 7 MB; the API can now take about 1.4 cores and not one, beside its workers; speed: forty venues that read as fast as they could got a third fewer answers on an overloaded machine |
 |  | [After minutes of lockstep, the words that a round needed waited behind all the older ones](bug-recent-words-wait-their-turn.md) | mended | in a stall the older words are repeated half as fast |
 |  | [Eight venues could keep every new address out, with connections that did nothing](bug-remembered-addresses-fill-every-place.md) | mended | once remembered addresses hold over half of the strangers' places, they lose connections among themselves |
 |  | [A restart in a stall gave the liars new stocks of twins](bug-restarts-forget-the-stocks.md) | mended | the log has a new kind of entry, of about 60 bytes, for each twin and each refund; a restart no longer empties a stock |
