@@ -51,6 +51,8 @@ async fn strangers_and_busy_venues_are_kept_off_the_quiet_thread() {
     }
     assert!(ask(&mut socket, &header).await.ends_with("quiet."));
     server.quota(Party::Venue(VenueId(1))).spend_time(MAX_BUSY);
+    // The quiet thread may still be in its step, which ends after 16 KiB at the latest.
+    ask(&mut socket, &format!("{header}Padding: {}\r\n", "x".repeat(17 << 10))).await;
     assert!(ask(&mut socket, &header).await.ends_with("main."));
 }
 
