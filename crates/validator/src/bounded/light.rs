@@ -5,7 +5,7 @@
 //!
 //! Invariant: every vertex that [`LightHistory::of_proposal`] allows eventually passes
 //! [`could_be_honest`] on every honest validator, since what is public here eventually becomes backed
-//! there.
+//! there. The exception is [`LightHistory::pool`], which is only for when more than `f` have failed.
 
 use tidewater_consensus::dag::{Node, Place, Selection};
 use tidewater_consensus::{Citation, Graph, Slot};
@@ -29,6 +29,8 @@ pub(crate) struct LightHistory<'a> {
     free: &'a Region,
     weights: Vec<usize>,
     share: usize,
+    /// The authors that have one allowance between them in place of a share each, and its size.
+    pool: (ValidatorSet, usize),
 }
 
 impl<'a> LightHistory<'a> {
@@ -54,7 +56,13 @@ impl<'a> LightHistory<'a> {
 
     fn new(graph: &'a Graph, author: ValidatorId, base: &'a Region, free: &'a Region) -> Self {
         let (weights, share) = (vec![0; graph.committee().size()], share(graph.committee()));
-        Self { graph, author, base, added: Region::default(), free, weights, share }
+        let (added, pool) = Default::default();
+        Self { graph, author, base, added, free, weights, share, pool }
+    }
+
+    /// Lets these `authors` have so many `bytes` in all. What the history has of them already counts too.
+    pub(crate) fn pool(&mut self, authors: ValidatorSet, bytes: usize) {
+        self.pool = (authors, bytes);
     }
 
     /// The authors whose first vertex of `round` is in it.
@@ -97,6 +105,12 @@ impl<'a> LightHistory<'a> {
             let vertex = node.vertex();
             if place == Place::First(self.author) || self.free.contains(vertex.round(), place) {
                 return true;
+            }
+            let (pooled, bytes) = self.pool;
+            if pooled.contains(vertex.author()) {
+                weights[vertex.author().index()] += weight(self.graph.committee(), vertex);
+                let total: usize = pooled.iter().map(|id| weights[id.index()]).sum();
+                return total <= bytes && !is_barred(vertex.author());
             }
             let total = &mut weights[vertex.author().index()];
             *total += weight(self.graph.committee(), vertex);

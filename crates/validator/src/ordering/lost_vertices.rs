@@ -26,7 +26,7 @@ const GIVEN_UP_AFTER: Duration = Duration::from_secs(10);
 pub(super) struct LostVertices {
     /// The vertex of ours in each peer's last answer.
     pub(super) shown: BTreeMap<ValidatorId, Citation>,
-    leads: Leads<Round>,
+    leads: Leads,
 }
 
 impl LostVertices {
@@ -56,6 +56,11 @@ impl Ordering {
         Some(first + HORIZON_ROUNDS)
     }
 
+    /// Rounds are fetched only after the heights, so the time that those take is not held against their holder.
+    pub(crate) fn renew_wait_for_rounds(&mut self, cx: &Context) {
+        self.lost.leads.renew(&cx.peers, cx.now);
+    }
+
     /// Gives nothing up unless it `may_sign`.
     pub(super) fn recover_lost_vertices(&mut self, may_sign: bool, cx: &Context) {
         if !self.is_overridden() {
@@ -72,7 +77,7 @@ impl Ordering {
             self.proposer.take_for_sent(Hinted::from_graph(graph, own));
         }
 
-        let is_led = self.lost.leads.is_awaited(graph.top(), |it| it.round, &cx.peers, cx.now);
+        let is_led = self.lost.leads.is_awaited(graph.top().0, |it| it.round.0, &cx.peers, cx.now);
         let holdup = self.proposer.pacemaker.as_ref().map(|it| it.holdup(cx.now));
         let is_stuck = matches!(holdup, Some(Holdup::Stuck { .. }));
         if is_led || !may_sign || !is_stuck || cx.now < self.top.1 + GIVEN_UP_AFTER {

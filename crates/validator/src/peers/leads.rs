@@ -2,7 +2,8 @@
 //!
 //! It may have the only disk that is left, so no `f + 1` need agree with it, and it is waited for even if its link goes.
 //!
-//! Invariant: a claim that brings no progress is waited for only once. So a liar's word can delay the override and not block it.
+//! Invariant: a claim is waited for only once, and then for a short time more for each round or height that we gain. So a liar
+//! can delay the override and not block it, even one that alone holds what was lost.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -11,38 +12,53 @@ use tidewater_types::ValidatorId;
 
 use super::{Peer, Peers};
 
-/// A claim is waited for until we have made no progress for this long.
+/// A claim is waited for this long at first, and never for longer with no progress.
 const PATIENCE: Duration = Duration::from_secs(300);
 /// Or for this many times `answer_within`, if that is longer. It takes about 11 to turn from pruned heights to a checkpoint.
 const LEAST_ANSWERS: u32 = 15;
+/// So many rounds or heights earn the whole wait anew. One honest answer usually brings more.
+const STEPS_FOR_A_WAIT: u32 = 16;
 
-/// How far we have come, and each higher claim with the time from which it is waited for.
+/// How far we have come, and each higher claim with the time until which it is waited for.
 #[derive(Default)]
-pub(crate) struct Leads<T> {
-    ours: T,
-    claims: BTreeMap<ValidatorId, (T, Duration)>,
+pub(crate) struct Leads {
+    ours: u64,
+    claims: BTreeMap<ValidatorId, (u64, Duration)>,
 }
 
-impl<T: Ord + Copy> Leads<T> {
+impl Leads {
+    /// Begins every wait again.
+    pub(crate) fn renew(&mut self, peers: &Peers, now: Duration) {
+        self.claims.values_mut().for_each(|(_, until)| *until = now + patience(peers));
+    }
+
     /// Whether some peer's `claim` is above `ours`, and is still waited for.
     pub(crate) fn is_awaited(
         &mut self,
-        ours: T,
-        claim: impl Fn(&Peer) -> T,
+        ours: u64,
+        claim: impl Fn(&Peer) -> u64,
         peers: &Peers,
         now: Duration,
     ) -> bool {
+        let patience = patience(peers);
         if ours > self.ours {
+            let steps = (ours - self.ours).min(STEPS_FOR_A_WAIT.into()) as u32;
             self.ours = ours;
             self.claims.retain(|_, (claimed, _)| *claimed > ours);
-            self.claims.values_mut().for_each(|(_, since)| *since = now);
+            for (_, until) in self.claims.values_mut() {
+                let earned = now.max(*until) + patience * steps / STEPS_FOR_A_WAIT;
+                *until = earned.min(now + patience);
+            }
         }
         let claims = peers.connected().iter().map(|id| (id, claim(peers.get(id))));
         for (id, claimed) in claims.filter(|(_, claimed)| *claimed > self.ours) {
-            let (highest, _) = self.claims.entry(id).or_insert((claimed, now));
+            let (highest, _) = self.claims.entry(id).or_insert((claimed, now + patience));
             *highest = claimed.max(*highest);
         }
-        let patience = PATIENCE.max(peers.tuning.answer_within * LEAST_ANSWERS);
-        self.claims.values().any(|(_, since)| now < *since + patience)
+        self.claims.values().any(|(_, until)| now < *until)
     }
+}
+
+fn patience(peers: &Peers) -> Duration {
+    PATIENCE.max(peers.tuning.answer_within * LEAST_ANSWERS)
 }

@@ -4,6 +4,9 @@
 //! committed in between. One of those leaders was honest, so the network may be slower than the
 //! timeouts allow for.
 //!
+//! But an honest leader also fails when nobody waits for it, as a suspect or after a complaint, and no timeout mends that.
+//! So long timeouts grow only if they have also run out after the anchors of more than `f` leaders.
+//!
 //! A Byzantine leader can delay its round by a whole timeout, so they must shrink again when the
 //! network recovers. They do so after a run of rounds whose quorums came quickly enough for shorter
 //! timeouts. Honest validators can bring that about by themselves.
@@ -17,6 +20,8 @@ use std::time::Duration;
 use tidewater_types::{Committee, Round, ValidatorId, ValidatorSet};
 
 const MAX_DOUBLINGS: u32 = 5;
+/// Failures alone make this many.
+const CHEAP_DOUBLINGS: u32 = 2;
 /// After this many rounds with no change the waits are halved anyway, and old failures forgotten.
 const MEMORY_ROUNDS: u64 = 512;
 
@@ -29,6 +34,8 @@ pub(crate) struct Backoff {
     /// The round in which that last changed, and the anchors that have failed since.
     since: Round,
     failed: ValidatorSet,
+    /// The leaders of the rounds in which we have since signed only because the wait had run out.
+    timed_out: ValidatorSet,
     /// How many quorums in a row would have done with shorter waits, and the doublings that the
     /// slowest of them needed.
     run: (u64, u32),
@@ -46,6 +53,7 @@ impl Backoff {
             doublings: 0,
             since,
             failed: ValidatorSet::default(),
+            timed_out: ValidatorSet::default(),
             run: (0, 0),
             run_needed: shortest_run(committee),
             has_fallen: false,
@@ -62,6 +70,11 @@ impl Backoff {
         self.failed.insert(anchor);
     }
 
+    /// Takes the leader of a round that we leave only because its wait has run out.
+    pub(crate) fn note_timeout(&mut self, anchor: ValidatorId) {
+        self.timed_out.insert(anchor);
+    }
+
     /// Takes our proposal in `round`, whose quorum of parents `took` this long from our proposal
     /// before.
     pub(crate) fn adapt(&mut self, round: Round, took: Duration) {
@@ -69,7 +82,9 @@ impl Backoff {
         let (length, most) = self.run;
         self.run = enough.map_or((0, 0), |doublings| (length + 1, most.max(doublings)));
 
-        (self.doublings, self.has_fallen) = if self.failed.len() > self.committee.max_faulty() {
+        let are_many = |leaders: ValidatorSet| leaders.len() > self.committee.max_faulty();
+        let is_short = self.doublings < CHEAP_DOUBLINGS || are_many(self.timed_out);
+        (self.doublings, self.has_fallen) = if are_many(self.failed) && is_short {
             if self.has_fallen {
                 self.run_needed = MEMORY_ROUNDS.min(4 * self.run_needed);
             }
@@ -82,7 +97,8 @@ impl Backoff {
         } else {
             return;
         };
-        (self.since, self.failed, self.run) = (round, ValidatorSet::default(), (0, 0));
+        self.since = round;
+        (self.failed, self.timed_out, self.run) = Default::default();
     }
 }
 
@@ -107,6 +123,7 @@ mod tests {
         let round = |round: u64| {
             if backoff.factor() < needed {
                 backoff.note_failure(ValidatorId(round as u16 % 4));
+                backoff.note_timeout(ValidatorId(round as u16 % 4));
             }
             backoff.adapt(Round(round), Duration::from_millis(took_ms));
             backoff.factor()
@@ -125,6 +142,17 @@ mod tests {
     fn waits_stay_long_while_quorums_are_slow() {
         let factors = play(&mut of_four(), 500, 600, 4);
         assert!(factors[4..].iter().all(|factor| *factor == 4));
+    }
+
+    #[test]
+    fn failures_alone_make_the_waits_only_four_times_as_long() {
+        let mut backoff = of_four();
+        for round in 1..100 {
+            backoff.note_failure(ValidatorId(round % 4));
+            backoff.note_timeout(ValidatorId(3));
+            backoff.adapt(Round(round.into()), Duration::from_millis(600));
+        }
+        assert_eq!(backoff.factor(), 4);
     }
 
     #[test]

@@ -63,6 +63,9 @@ impl<'a> Parents<'a> {
             cited: ValidatorSet::default(),
             preferred: ValidatorSet::default(),
         };
+        if let Some(bytes) = outlook.bytes_for_convicts {
+            parents.history.pool(std::mem::take(&mut parents.barred), bytes);
+        }
         let held = graph.authors(previous);
         let owed = held & vote.into_iter().chain([slot.author]).collect();
         parents.cited = parents.cite(previous, owed, parents.barred);

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use tidewater_consensus::Vertex;
 use tidewater_types::{
     AccountId, CertifiedHeader, Header, Height, Posting, Round, Transaction, Wire,
 };
@@ -160,7 +161,6 @@ fn rounds_whose_history_is_lost_everywhere_are_signed_again() {
 
 /// Validator 3 is a liar, and alone holds the last 24 rounds but the very last. It claims more, and shows one round every 290 s.
 #[test]
-#[should_panic(expected = "known issue dripped-rounds")]
 fn a_liar_that_shows_lost_rounds_one_by_one_delays_the_override_by_five_minutes() {
     let resumes_beside_it = |shows_rounds: bool| {
         let mut network = running();
@@ -188,7 +188,96 @@ fn a_liar_that_shows_lost_rounds_one_by_one_delays_the_override_by_five_minutes(
         false
     };
     assert!(resumes_beside_it(false));
-    assert!(resumes_beside_it(true), "known issue dripped-rounds");
+    assert!(resumes_beside_it(true));
+}
+
+/// Validator 3 alone holds the last 24 rounds but the very last, and sends nothing by itself. Returns those rounds.
+/// If they are `with_heights`, the heights that they decided are lost too, and the operators have given those up.
+fn beside_the_only_holder_of_rounds(with_heights: bool) -> (Network, Vec<Vec<Vertex>>) {
+    let mut network = running();
+    network.run_ms(2000);
+    let last = network.status(0).round.0;
+    let lost = Vec::from_iter((last - 24..last).map(|round| network.proposals(round)));
+    let kept_height = Height(if with_heights { last - 28 } else { last });
+    let is_kept = |record: &Record| match record {
+        Record::Height { record, .. } => record.height() <= kept_height,
+        _ => slot_of(record).is_none_or(|(round, _)| round < last - 24 || round >= last),
+    };
+    network.wait_for_height = with_heights.then_some(kept_height);
+    network.muffled.insert(3);
+    (0..4).for_each(|id| network.link(id, false));
+    network.run_ms(100);
+    (0..4).for_each(|id| network.start_damaged(id, |log| log.retain(is_kept)));
+    (network, lost)
+}
+
+/// Shows so many `rounds` at a time, with a pause of so many seconds before each, and claims far more. Returns how many
+/// seconds it took until the chain went on.
+fn drip(
+    network: &mut Network,
+    lost: &[Vec<Vertex>],
+    (rounds, pause): (usize, u64),
+    claim: Message,
+) -> u64 {
+    let mut parts = lost.chunks(rounds);
+    let last = *network.proposed.keys().next_back().unwrap();
+    let goes_on = |second: &u64| {
+        network.tell(3, 0..3, claim.clone());
+        network.run_ms(1000);
+        let part = second.is_multiple_of(pause).then(|| parts.next()).flatten();
+        for vertex in part.into_iter().flatten().flatten() {
+            network.tell(3, 0..3, Message::Relay(plain(vertex)));
+        }
+        network.height(0) > last + 20
+    };
+    (1..2000).find(goes_on).unwrap_or(u64::MAX)
+}
+
+#[test]
+fn each_round_that_it_shows_earns_it_under_twenty_seconds() {
+    for (with_heights, pause) in [(false, 30), (false, 290), (true, 30), (true, 290)] {
+        let (mut network, lost) = beside_the_only_holder_of_rounds(with_heights);
+        let height = Height(if with_heights { 99_999 } else { 0 });
+        let claim = Message::Progress { height, round: Round(99_999) };
+        let seconds = drip(&mut network, &lost, (1, pause), claim);
+        eprintln!("{with_heights} {pause} {seconds}"); // DBG
+        assert!(seconds < 360 + 24 * 20, "{with_heights}, {pause}: {seconds}");
+    }
+}
+
+#[test]
+fn a_holder_whose_link_brings_sixteen_rounds_in_five_minutes_is_waited_for() {
+    for pace in [(1, 18), (16, 290)] {
+        let (mut network, lost) = beside_the_only_holder_of_rounds(false);
+        let claim = Message::Progress { height: Height(0), round: lost[23][0].round() };
+        assert!(drip(&mut network, &lost, pace, claim) < 700, "{pace:?}");
+        assert!((0..3).all(|id| network.status(id).evidence.is_empty()), "{pace:?}");
+    }
+}
+
+/// A claim is remembered though its link goes, so the restart is needed. Once it is let back, the liar shows all that it has.
+#[test]
+fn operators_end_that_wait_by_blocking_the_peer_and_restarting() {
+    let (mut network, lost) = beside_the_only_holder_of_rounds(false);
+    network.tell(3, 0..3, Message::Progress { height: Height(0), round: Round(99_999) });
+    let before = headers(&network, 0);
+    network.run_ms(10_000);
+    network.link(3, false);
+    network.run_ms(60_000);
+    assert_eq!(headers(&network, 0), before);
+    for id in 0..3 {
+        network.start_damaged(id, |_| ());
+        network.link(3, false);
+    }
+    network.run_ms(30_000);
+    assert!(network.height(0) > before.len() as u64 + 20);
+
+    network.link(3, true);
+    lost.iter().flatten().for_each(|it| network.tell(3, 0..3, Message::Relay(plain(it))));
+    network.run_ms(1000);
+    let height = network.height(0);
+    network.run_ms(5000);
+    assert!(network.height(0) > height + 20 && headers(&network, 0).starts_with(&before));
 }
 
 /// That is what a validator has while it catches up.

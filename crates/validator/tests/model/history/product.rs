@@ -57,6 +57,7 @@ pub mod proposer {
     struct Outlook {
         convicted: ValidatorSet,
         is_bound_lifted: bool,
+        bytes_for_convicts: Option<usize>,
     }
 
     /// A vertex's parents, or else those whom it could cite, if the graph has a quorum.
@@ -76,7 +77,7 @@ pub mod proposer {
         let vote = orderer.leaders_of(slot.round - 1).into_iter().find(|id| eligible.contains(*id));
         let others = graph.committee().members().filter(|id| *id != slot.author);
         let coming = ValidatorSet::from_iter(others) - graph.authors(slot.round - 1) - convicted;
-        let outlook = Outlook { convicted, is_bound_lifted: false };
+        let outlook = Outlook { convicted, is_bound_lifted: false, bytes_for_convicts: None };
         let view = View { graph, visibility, orderer, outlook };
         let parents = parents::Parents::choose(&view, slot, vote, (suspects | convicted, coming));
         let cited = parents.cited;
