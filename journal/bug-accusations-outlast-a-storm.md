@@ -53,6 +53,6 @@ Under `hoard` at 10 and 16, nearly every honest validator still made short accus
 | 7, on two | Each of the three | 2.8 to 9.1 s | 3.4 to 6.6 s |
 | 10 and 16, on one | Each of the three | 3.5 to 5.6 s | 3.1 to 4.6 s |
 
-So at 10 and 16 it may cost a second or so. The long waits at four, where two of the three honest were slow, come with or without it, and were not traced. No liar timed its faults to the 2 s.
+So at 10 and 16 it may cost a second or so. The long waits at four, where two of the three honest were slow, come with or without it, and are [another bug](bug-slow-leaders-earn-a-liar-long-waits.md). No liar timed its faults to the 2 s.
 
 The fix was not measured above 31 validators or on real processes. A mishap that has each validator accuse only a few peers still leaves accusations of 10 s.

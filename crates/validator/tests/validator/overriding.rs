@@ -240,7 +240,6 @@ fn each_round_that_it_shows_earns_it_under_twenty_seconds() {
         let height = Height(if with_heights { 99_999 } else { 0 });
         let claim = Message::Progress { height, round: Round(99_999) };
         let seconds = drip(&mut network, &lost, (1, pause), claim);
-        eprintln!("{with_heights} {pause} {seconds}"); // DBG
         assert!(seconds < 360 + 24 * 20, "{with_heights}, {pause}: {seconds}");
     }
 }
@@ -255,7 +254,8 @@ fn a_holder_whose_link_brings_sixteen_rounds_in_five_minutes_is_waited_for() {
     }
 }
 
-/// A claim is remembered though its link goes, so the restart is needed. Once it is let back, the liar shows all that it has.
+/// A claim is remembered though its link goes, so the restart is needed. Once it is let back, the liar shows all that it has,
+/// which convicts the others, so their rounds take the slow path.
 #[test]
 fn operators_end_that_wait_by_blocking_the_peer_and_restarting() {
     let (mut network, lost) = beside_the_only_holder_of_rounds(false);
@@ -276,7 +276,7 @@ fn operators_end_that_wait_by_blocking_the_peer_and_restarting() {
     lost.iter().flatten().for_each(|it| network.tell(3, 0..3, Message::Relay(plain(it))));
     network.run_ms(1000);
     let height = network.height(0);
-    network.run_ms(5000);
+    network.run_ms(10_000);
     assert!(network.height(0) > height + 20 && headers(&network, 0).starts_with(&before));
 }
 
