@@ -1,22 +1,42 @@
-# One lost disk beside `f` convicted liars stops the chain, though they go on signing
+# One lost disk beside `f` convicted liars stopped the chain, though they went on signing
 
-**State:** open
-**Cost:** none
+**State:** partly mended
+**Cost:** none within `f` faults. Beyond them, liars can have up to a third of a stock cited by each honest validator, and by arithmetic prolong that stall by up to 14 minutes
 
 ## How it showed
 [The independent check's](runs-of-the-check.md) `lost-disks-7`, with seed 15107 at `769981d`, stood still for five minutes, until it was ended. No answer was wrong.
 Two liars of seven had signed twins, and said nothing on the slow path. Validator 4 was rolled back, heard from everyone, and was cleared to sign from round 852.
 Both liars had signed in rounds 849 and 850. The four other validators stayed in 849. `lost-among-twins` did the same at four validators, with seed 15328 at `75a5e16`.
 
-It is `f + 1` faults, so [no progress is promised](../docs/promises.md#what-counts-among-the-f). It gives liars nothing new, since they can stop the same chain by falling silent, which is [B6](bug-B6-lost-parcel-halts.md).
-But it looks different: only one validator has forgotten, and every peer is linked and signing. The test below fails at `04286e9` too.
+It is `f + 1` faults, so [no progress is promised](../docs/promises.md#what-counts-among-the-f), and the same liars can stop the chain by falling silent, which is [B6](bug-B6-lost-parcel-halts.md).
 
 ## The cause
-By reading: a validator that has forgotten cannot sign in the round that the others are in, so they need a convict's vertex for their quorum. They may cite that only once it is public, and the slow path did not make it so.
-Why it did not was not traced. A quorum of echoes needs the validator that has forgotten, and twins can split them.
+A validator that has forgotten cannot sign in the round that the others are in, so they need a convict's vertex for their quorum. They could cite that only once it was public, which took an echo from every honest validator.
+
+In a trace, the one that had forgotten never echoed. It lacked the convict's chain of vertices, which no honest vertex cited, so no honest peer sent it, and the convict did not.
+Fetching that chain would not be enough. Liars that show each half of the honest another chain split the echoes for good.
 
 ## The fix
-None was tried. Unlike B6, it has not been shown that none is possible. The operators' override, which ends B6, was not tried on it.
+[Rule 7](../docs/protocol.md#bounded-history). A validator that has signed nothing for 10 s cites convicts, if they and those who have lost their disks are together more than `f`. A peer counts as lost while its answer
+to a challenge says that it has forgotten, and lacks a vertex of its own that we hold. One that is merely starting does not count.
+
+- **No honest twins, and no fork.** It changes only which parents are chosen. The rounds in which anyone may sign, and the commit rule, are as before.
+- **Nothing changes within `f` faults.** A convict has failed, and so has a peer that says it has lost its disk, truly or not. So the count cannot pass `f`, however long the network is down.
+- **The stocks hold beyond them.** The convicts' part of our history that is not public stays within a third of a stock. That is the `f` shares for which [rule 5](../docs/protocol.md#bounded-history) already leaves room, or 350 kB if that is more. No stock grows.
+  Liars can fill it with twins, which rule 6 then excuses at a share in 10 s. That is the cost above, and it was not run.
+
+In memory, beside two chains of twins, the chain went on after 12 to 53 s at 4 to 25 validators. REAL
 
 ## The test
-In `crates/validator/tests/validator/lost_disk.rs`, `the_chain_goes_on_after_one_lost_disk_beside_f_convicts_that_only_sign` is expected to fail. The test before it has the same liars with no twins, and passes.
+In `crates/validator/tests/validator/lost_disk.rs`: `…beside_f_convicts_that_only_sign` and `it_goes_on_even_if_their_twins_split_the_echoes` fail without the fix. `no_convict_is_cited_unless…` holds the rule to its condition,
+and `convicts_that_may_be_cited…` in `proposer/tests.rs` to its allowance.
+
+## What is left
+A convict that signs still counts as silent in three cases.
+
+1. **Some of the `f` liars are silent and unconvicted.** To the others that looks like `f` liars, one of which says that it has forgotten, and honest validators that are slow. So rule 7 would then apply within `f` faults. That was not tried.
+   `…beside_a_convict_and_a_silent_liar` is expected to fail.
+2. **The convicts' history outweighs the allowance.** Two chains by each of ten liars, at 31 validators, had not let the chain go on after 200 s. Liars can always make it so, and a rule that cited any amount would be no bound.
+3. **No honest validator holds the convict's history,** since it was never sent. That is B6.
+
+[The override](../docs/operations.md#a-stalled-chain), on the one validator, ended the first in memory, and the second in 12 s. See `the_override_ends_a_stall_beside_convicts`. It was not tried on real processes.

@@ -95,14 +95,14 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 |  | [Liars that claimed every height stopped the heights for ever](bug-boasts-stop-the-parcels.md) | mended | none |
 |  | [A clock that was put right kept its validator silent for 30 s](bug-clock-put-right.md) | mended | none |
 |  | [A journal that had been closed stayed `journal_busy` while another thread started a child process](bug-closed-journal-stays-busy.md) | mended | none |
-|  | [One lost disk beside `f` convicted liars stops the chain, though they go on signing](bug-convicts-beside-a-lost-disk.md) | **open** | none |
+|  | [One lost disk beside `f` convicted liars stopped the chain, though they went on signing](bug-convicts-beside-a-lost-disk.md) | **partly mended** | none within `f` faults. Beyond them, liars can have up to a third of a stock cited by each honest validator, and by arithmetic prolong that stall by up to 14 minutes |
 |  | [Over a narrow link, copies of a large height kept each other from arriving](bug-copies-of-a-height-crowd-each-other.md) | mended | none; in Rust, a call that needs another signing's batch now waits for it as it does for a receipt, and no longer ends after `read_timeout` |
 |  | [Three kinds of copied folder passed for the validator's own](bug-copies-pass-for-images.md) | mended | speed: each sync also makes a file and syncs the folder, which added 1.4 to 10 ms in a script of those calls, on a busy virtual disk; availability: a real chain's validator refuses a file system with no times of birth, and a folder that is moved to another file system before its first start counts as a lost disk |
 |  | [A draft with a damaged account number passed `cosign review`, and said less than it had](bug-damaged-draft-passes-review.md) | mended | none |
 |  | [Damage to both the end of the log and the watermark passed for a torn tail](bug-damaged-tail-and-watermark.md) | mended | availability: a validator whose watermark is damaged or removed just after a loss of power may count as a damaged disk |
 |  | [Leaders that went dark just before their turns stalled the chain for a round each](bug-dark-leaders-cost-a-round-each.md) | mended | protocol: a round of the rotation has `f + 1` slots, and not one |
 |  | [A liar that alone holds certified heights can stretch a start by 30 s for each](bug-dripped-heights.md) | **open** | none |
-|  | [A liar that shows lost rounds one by one delays the override by five minutes for each](bug-dripped-rounds.md) | **open** | none |
+|  | [A liar that showed lost rounds one by one delayed the override by five minutes for each](bug-dripped-rounds.md) | mended | under the override, an honest holder that brings fewer than 16 rounds in five minutes can be given up, and those rounds are then signed again |
 |  | [An honest validator took batches, and answered with an empty body](bug-empty-response-to-a-submission.md) | mended | a party can pass its share of open requests by one piece of each response to a submission |
 |  | [The example venues once withdrew from a deal in a test](bug-example-deals-on-a-starved-machine.md) | no bug | none |
 |  | [The example seller said that a deal had not settled, after it was paid](bug-example-seller-denies-a-payment.md) | mended | none |
@@ -156,6 +156,7 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 |  | [A liar and a fast clock end every draft, if the other clocks differ a little](bug-skewed-clocks-end-drafts.md) | **open** | none |
 |  | [`used_before` was said though an archive had the receipt, if it was slow or busy](bug-slow-archive-is-passed-over.md) | mended | a read of a pruned height takes up to 5 s longer if some validator is down, busy or silent |
 |  | [An honest holder of parcels that had once been down was never asked again](bug-slow-holders-in-one-order.md) | mended | none |
+|  | [Slow validators made the waits grow to 11 s, and a lying leader then used them up](bug-slow-leaders-earn-a-liar-long-waits.md) | mended | on a network that needs waits of over 1.4 s, they may take more rounds to grow. That was not measured |
 |  | [A venue that had lately used the API's workers much got none while others kept them busy](bug-small-users-starve-a-large-venue.md) | mended | while the API's workers are all busy, one job in four goes by arrival, so a light user may wait for one more job |
 |  | [Python said that its key was refused, when the validators' clocks had only been set back](bug-stale-credential-taken-for-a-bad-key.md) | mended | none |
 |  | [A stall of weeks in which rounds go on ended the chain](bug-stall-uses-up-the-graph.md) | mended | memory: a stall of a year adds about 115 rounds to the graph, and none adds more than 352 |
