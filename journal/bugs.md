@@ -73,6 +73,7 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 |  | [A good draft that was given again was refused as postdated](bug-a-draft-given-again-is-postdated.md) | mended | none |
 |  | [One dropped challenge kept a validator that is never cited from serving reads](bug-a-dropped-challenge-keeps-reads-shut.md) | mended | a challenge of a few bytes each second to a linked peer that has not answered, or has forgotten |
 |  | [A start took a failed call to the disk for an answer](bug-a-failed-call-passes-for-an-answer.md) | mended | availability: a validator whose `watermark` has a bad sector does not start until that file is removed, and any start ends with `disk_failed` if a read of the last segment fails and then works |
+|  | [At a first start, validators warned that right clocks were 57 years off](bug-a-false-warning-of-the-clock.md) | mended | none |
 |  | [A liar and a clock that was 1.6 s fast could end every draft](bug-a-fast-clock-ends-drafts.md) | mended | a loss of up to about 2 s is not recorded, where it was 1 s, so validators that start forget that much |
 |  | [A height that took over 7 s to arrive was never read](bug-a-height-had-seven-seconds.md) | mended | a liar that begins a height and stalls can hold a reader for up to 28 s and not 7 s, and can put off `used_before` by 24 s |
 |  | [One near liar had the command's withdrawal of a large cycle time out at every try](bug-a-large-id-meets-the-timeout.md) | mended | `--timeout` no longer bounds a whole run, but the wait for each receipt, height or account that it fetches. The liar can still make the run slow |
@@ -106,6 +107,8 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 |  | [An honest validator took batches, and answered with an empty body](bug-empty-response-to-a-submission.md) | mended | a party can pass its share of open requests by one piece of each response to a submission |
 |  | [The example venues once withdrew from a deal in a test](bug-example-deals-on-a-starved-machine.md) | no bug | none |
 |  | [The example seller said that a deal had not settled, after it was paid](bug-example-seller-denies-a-payment.md) | mended | none |
+|  | [The lab's `exec` gave no report for a trace that `run` passed](bug-exec-stops-at-a-refused-line.md) | mended | none |
+|  | [An export that wrote nothing said that history was exported](bug-export-claims-what-it-lacks.md) | mended | none |
 |  | [Liars' false draws kept Python from a receipt, at every new start](bug-false-draws-hold-up-python.md) | mended | Python reads each true result twice, first without its draws |
 |  | [Liars' false meters used up the patience of Python's reads, and false draws still cost seconds](bug-false-meters-hold-up-python.md) | mended | Python reads each true page of profiles twice, first without its meters |
 |  | [The Python package could not draft a trade on a machine whose clock was fast](bug-fast-clock-cannot-draft.md) | mended | none; `draft` no longer waits for a commit |
@@ -136,6 +139,7 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 |  | [One liar could keep a venue with a slow clock from settling](bug-old-proof-of-expiry.md) | mended | one read of `f + 1` validators before a batch is signed again |
 |  | [One hostile counterparty could stop the example venue's whole day](bug-one-deal-stops-the-example.md) | mended | none |
 |  | [One dropped connection to the only archive ended Python's log at once](bug-one-dropped-connection-ends-the-log.md) | mended | a page that nobody holds again takes the whole patience to fail, and each validator is asked for it up to once a second meanwhile |
+|  | [One dropped connection to the only archive had Python say `used_before`](bug-one-dropped-connection-hides-a-receipt.md) | mended | a read of a pruned height takes up to 5 s longer if some validator refuses connections, as it already did in Rust |
 |  | [One liar could keep a reader of the log waiting for ever](bug-one-liar-holds-a-reader-for-ever.md) | mended | none |
 |  | [One liar that held all the history kept an archive behind for ever](bug-one-liar-keeps-an-archive-behind.md) | mended | an archive that is behind may fetch a slice twice |
 |  | [A caller that asked for more than its share of the API got nothing at all](bug-overasking-starves-the-asker.md) | mended | for as long as a caller asks for too much, its submissions and reads may take their whole rate on top of what it costs to hear it, and the connections that have waited longest are read last |
@@ -153,14 +157,14 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 |  | [Liars kept a validator that had come back from ever serving reads](bug-shunned-serves-no-reads.md) | mended | none |
 |  | [Liars kept a batch from ever being ordered, by keeping f honest validators from being cited](bug-shunning-keeps-a-batch-out.md) | mended | speed: at `n = 3f + 1` with `f` absent, echoes while a parcel has waited six rounds for one of them. Liars can bring that about. |
 |  | [A flood of dials that said nothing made a venue's open connection wait for seconds](bug-silent-dials-stall-open-connections.md) | mended | the API accepts 16 connections between two turns of its other work, and not 128, so in a flood of 30,000 dials a second a new connection more often waits a second or two |
-|  | [A liar and a fast clock end every draft, if the other clocks differ a little](bug-skewed-clocks-end-drafts.md) | **open** | none |
+|  | [A liar and a fast clock end every draft, if the other clocks differ a little](bug-skewed-clocks-end-drafts.md) | **partly mended** | a clock that is 1 to 2 s ahead of the agreed time is stamped up to 1 s low, if `f + 1` peers say that it is no later |
 |  | [`used_before` was said though an archive had the receipt, if it was slow or busy](bug-slow-archive-is-passed-over.md) | mended | a read of a pruned height takes up to 5 s longer if some validator is down, busy or silent |
 |  | [An honest holder of parcels that had once been down was never asked again](bug-slow-holders-in-one-order.md) | mended | none |
 |  | [Slow validators made the waits grow to 11 s, and a lying leader then used them up](bug-slow-leaders-earn-a-liar-long-waits.md) | mended | on a network that needs waits of over 1.4 s, they may take more rounds to grow. That was not measured |
 |  | [A venue that had lately used the API's workers much got none while others kept them busy](bug-small-users-starve-a-large-venue.md) | mended | while the API's workers are all busy, one job in four goes by arrival, so a light user may wait for one more job |
 |  | [Python said that its key was refused, when the validators' clocks had only been set back](bug-stale-credential-taken-for-a-bad-key.md) | mended | none |
 |  | [A stall of weeks in which rounds go on ended the chain](bug-stall-uses-up-the-graph.md) | mended | memory: a stall of a year adds about 115 rounds to the graph, and none adds more than 352 |
-|  | [Validators that start together end good drafts](bug-starts-end-good-drafts.md) | **open** | none |
+|  | [Validators that start together end good drafts](bug-starts-end-good-drafts.md) | **partly mended** | one more file in the data folder, written with each height and never synced; a start that is excused forgets a loss of up to 2 s; in the cases under "What is left" that were found by reading, a start no longer guards against a late draft |
 |  | [While an honest validator was a suspect, a liar could keep parcels from being ordered](bug-suspects-leave-a-parcel-short.md) | mended | speed: at `n = 3f + 1`, `f` liars that are suspects can have themselves cited, by showing a parcel to just `f + 1` honest validators. That was not measured. Nothing changes at 150. |
 |  | [Hostile callers took a validator past its bound on memory, with under half of it in use](bug-the-heap-keeps-every-peak.md) | mended | speed: a heap of over 48 MiB, and 2 more for each validator, gives back what is freed and must touch it again; under `pests` and `standard` at 4 that took no more processor time than runs differ by, and at 150 it was not measured |
 |  | [The override took three heights a second from the only disk](bug-the-only-disk-is-read-slowly.md) | mended | none |
@@ -170,6 +174,7 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 |  | [The command ignored `--timeout` for an id of which its journal had only one receipt](bug-timeout-ignored-after-id-reused.md) | mended | none |
 |  | [Two liars could keep a returning validator on their checkpoint for ever](bug-two-liars-keep-their-turn.md) | mended | a peer whose link goes during two requests, with no good piece between, has failed that download; if all have, it begins again |
 |  | [Two machines that saved one receipt in one folder could spoil it](bug-two-machines-tear-a-receipt.md) | mended | a command that is killed while it writes can leave a small hidden file, which no later run replaces |
+|  | [After a restart, co-signed batches that were signed later expired over and over](bug-undated-batches-seem-old.md) | **partly mended** | a `Sender`'s co-signed batch that is signed again lives for a minute, so if that one is ended too, it waits that long |
 |  | [A start or a compaction threw away sound heights that it could not read just then](bug-unread-heights-are-thrown-away.md) | mended | availability: a validator does not start while its disk refuses over 16 blocks of a file that the start needs |
 |  | [Sixty venues took 2.5 GB by leaving large heights unread](bug-unread-heights-outweigh-the-pool.md) | mended | speed: while the memory for unread responses is short, a height of over 2 MiB is read again for each piece, so 10.6 MB of JSON took 0.8 s for 0.2; the sum of memory counts 800 MB more |
 |  | [HTTP/2 streams that nobody read took a gigabyte, which no limit counted](bug-unread-refusals-fill-memory.md) | mended | a party with about 3,000 HTTP/2 streams open, or 256 once others have filled the pool, has further ones reset where it got 429; a stranger is assured only one for each connection |
