@@ -25,7 +25,14 @@ to a challenge says that it has forgotten, and lacks a vertex of its own that we
 - **The stocks hold beyond them.** The convicts' part of our history that is not public stays within a third of a stock. That is the `f` shares for which [rule 5](../docs/protocol.md#bounded-history) already leaves room, or 350 kB if that is more. No stock grows.
   Liars can fill it with twins, which rule 6 then excuses at a share in 10 s. That is the cost above, and it was not run.
 
-In memory, beside two chains of twins, the chain went on after 12 to 53 s at 4 to 25 validators. REAL
+In memory, beside two chains of twins, the chain went on after 12 to 53 s at 4 to 25 validators.
+
+The first cases were run again on a busy machine. A seed does not fix their timing, and no answer was wrong in any run that came to a verdict.
+
+| | Before | After |
+| --- | --- | --- |
+| `lost-among-twins`, seed 15328 | 1 of 2 stalled | **1 of 6 stalled,** as in the third case below |
+| `lost-disks-7`, seed 15107 | 0 of 1 | 2 of 3 stalled before they came to the twins, as in B6: both liars had forgotten too |
 
 ## The test
 In `crates/validator/tests/validator/lost_disk.rs`: `…beside_f_convicts_that_only_sign` and `it_goes_on_even_if_their_twins_split_the_echoes` fail without the fix. `no_convict_is_cited_unless…` holds the rule to its condition,
@@ -37,6 +44,7 @@ A convict that signs still counts as silent in three cases.
 1. **Some of the `f` liars are silent and unconvicted.** To the others that looks like `f` liars, one of which says that it has forgotten, and honest validators that are slow. So rule 7 would then apply within `f` faults. That was not tried.
    `…beside_a_convict_and_a_silent_liar` is expected to fail.
 2. **The convicts' history outweighs the allowance.** Two chains by each of ten liars, at 31 validators, had not let the chain go on after 200 s. Liars can always make it so, and a rule that cited any amount would be no bound.
-3. **No honest validator holds the convict's history,** since it was never sent. That is B6.
+3. **Those that can sign do not hold the convict's vertex.** If nobody does, that is B6. In the run above only the validator that had forgotten held it, and the others had a twin whose parent they lacked.
+   They could fetch what that validator has echoed. That was not tried, since by reading liars could then fill its stock at the others, and the override alone would no longer end the stall.
 
 [The override](../docs/operations.md#a-stalled-chain), on the one validator, ended the first in memory, and the second in 12 s. See `the_override_ends_a_stall_beside_convicts`. It was not tried on real processes.
