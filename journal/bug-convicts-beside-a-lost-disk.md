@@ -32,7 +32,7 @@ The first cases were run again on a busy machine. A seed does not fix their timi
 | | Before | After |
 | --- | --- | --- |
 | `lost-among-twins`, seed 15328 | 1 of 2 stalled | **1 of 6 stalled,** as in the third case below |
-| `lost-disks-7`, seed 15107 | 0 of 1 | 2 of 3 stalled before they came to the twins, as in B6: both liars had forgotten too |
+| `lost-disks-7`, seed 15107 | 0 of 1 | 2 of 3 stalled in an earlier storm, as in B6: both liars had forgotten too |
 
 ## The test
 In `crates/validator/tests/validator/lost_disk.rs`: `…beside_f_convicts_that_only_sign` and `it_goes_on_even_if_their_twins_split_the_echoes` fail without the fix. `no_convict_is_cited_unless…` holds the rule to its condition,
