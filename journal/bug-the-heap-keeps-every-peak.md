@@ -1,7 +1,7 @@
 # Hostile callers took a validator past its bound on memory, with under half of it in use
 
 **State:** mended
-**Cost:** speed: a heap of over 48 MiB, and 2 more for each validator, gives back what is freed and must touch it again; under `pests` and `standard` at 4 that took no more processor time than runs differ by, and at 150 it was not measured
+**Cost:** speed: a heap of over 48 MiB, and 2 more for each validator, gives back what is freed and must touch it again; under `pests` and `standard` at 4 that took no more processor time than runs differ by, and at 150 it had under 0.01% of a profile
 
 ## How it showed
 `pests` at 4 validators, with seven threads of execution, [once took 177 MB](runs-of-the-check.md) where 166 are allowed. With the whole run on one core it failed again, at 167.

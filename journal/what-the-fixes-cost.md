@@ -47,10 +47,13 @@ tidewater-lab generate NAME w --seed SEED --seconds S && tidewater-lab run w --o
 | | p99 | 10,371, none, 33,241 | 12,110, 12,991, 12,204 | |
 | | Longest cycle | 12,430, none, 39,392 | 15,946, 20,753, 16,007 | |
 | | Peak MB, while timed | 522, none, 655 | 629, 616, 577 | |
+| `pause`, a third time | Cycle p99 | 5,606, 5,266, 6,809 | 4,276, 4,191, 3,265 | `845f7fb` |
+| | Slowest to be current, s | Never, never, never | 18.5, 24.2, 13.5 | |
+| | Peak MB, while timed | 936, 840, 972 | 501, 501, 501 | |
 
 - **With all well, no cost shows.**
 - **`crash` varies too much at its tail to show a cost.** The median of its p99 went from 1,157 to 1,356, from 1,361 to 1,424, from 1,301 to 1,211, and from 1,435 to 1,216. It was slower in six pairs of twelve. Three of the earlier runs passed 1,600, which the old code never did.
-- **`pause` no longer passes the bound on memory,** and everyone comes back. On the later code one run of three missed the target of 15 s for that, by 25 ms.
+- **`pause` no longer passes the bound on memory,** and everyone comes back. At `ef2fae6` one run of three missed the target of 15 s for that, by 25 ms, and at `845f7fb` two did, by up to 9 s. Its p99 was higher too. [Runs side by side with `97d446f`](slower-or-busier.md) showed no slowdown.
 - **`spoil` is no better, and its two longest cycles are the new code's.** [That bug is open](bug-C5-waits-over-six-seconds.md).
 - **`liars` at the full rate is too much for one machine,** with either code. The old code had both the best run and the worst, and one that was ended after 150 s with no verdict.
 
