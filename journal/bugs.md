@@ -166,7 +166,7 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 |  | [A stall of weeks in which rounds go on ended the chain](bug-stall-uses-up-the-graph.md) | mended | memory: a stall of a year adds about 115 rounds to the graph, and none adds more than 352 |
 |  | [Validators that start together end good drafts](bug-starts-end-good-drafts.md) | **partly mended** | one more file in the data folder, written with each height and never synced; a start that is excused forgets a loss of up to 2 s; in the cases under "What is left" that were found by reading, a start no longer guards against a late draft |
 |  | [While an honest validator was a suspect, a liar could keep parcels from being ordered](bug-suspects-leave-a-parcel-short.md) | mended | speed: at `n = 3f + 1`, `f` liars that are suspects can have themselves cited, by showing a parcel to just `f + 1` honest validators. That was not measured. Nothing changes at 150. |
-|  | [Hostile callers took a validator past its bound on memory, with under half of it in use](bug-the-heap-keeps-every-peak.md) | mended | speed: a heap of over 48 MiB, and 2 more for each validator, gives back what is freed and must touch it again; under `pests` and `standard` at 4 that took no more processor time than runs differ by, and at 150 it was not measured |
+|  | [Hostile callers took a validator past its bound on memory, with under half of it in use](bug-the-heap-keeps-every-peak.md) | mended | speed: a heap of over 48 MiB, and 2 more for each validator, gives back what is freed and must touch it again; under `pests` and `standard` at 4 that took no more processor time than runs differ by, and at 150 it had under 0.01% of a profile |
 |  | [The override took three heights a second from the only disk](bug-the-only-disk-is-read-slowly.md) | mended | none |
 |  | [The override could contradict the only disk that was left, if that had pruned](bug-the-override-contradicts-a-pruned-disk.md) | mended | availability: an archive under the override may skip heights, and fetch them later |
 |  | [The override for lost disks often did not restart the chain](bug-the-override-stalls.md) | mended | availability: a peer that falsely claims to be further on delays the override, by five minutes at each step that waits for it |
