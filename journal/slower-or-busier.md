@@ -47,7 +47,7 @@ In five of the six pairs both commits printed the same row: the same waits to th
 
 ## Why one machine is so touchy
 
-- With no faults `-full` takes 26 or 27 of the 32 cores, and for the minute in which validators come back it takes all of them, with either code. So a few compilers are enough to put it behind its load.
+- With no faults `-full` takes 26 or 27 of the 32 cores, and for the minute in which validators come back it takes all of them, with either code. So a few compilers probably explain the failed run, though that was not tried.
 - This virtual machine hands free memory back to its host, and the next touch is slow. The same programs took 21 s to start in one run and 61 s in another, nearly all of it in the kernel.
 
 `combined` with seed 15501, which had waited 5.8 s, was not run again. Nor were the later episodes of `-full` at `97d446f`.
