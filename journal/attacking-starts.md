@@ -5,7 +5,7 @@ An independent check of [the wait for a peer's heights](bug-images-contradict-a-
 ## What broke, in memory
 - [Liars that echo a lone peer](bug-liars-echo-a-lone-peer.md) reopened a fork. Mended.
 - [A liar could keep a start from ending](bug-new-certificates-stretch-a-start.md). Mended.
-- [A liar can drip lost rounds](bug-dripped-rounds.md) to delay the override. Open.
+- [A liar can drip lost rounds](bug-dripped-rounds.md) to delay the override. Mended since.
 
 ## What held
 **Restarts on real processes.** The checker's `every-fault` ran at 800 transactions a second, on a busy machine and not with a release build. It kills `f` validators and all, also beside liars, and wipes disks. No promise was broken.
@@ -23,5 +23,5 @@ They went on within about a second of its return, with the last payment kept, an
 **The two new messages,** in memory. 9,000 certificates, most of them damaged, caused no panic, with the override or without. 100,000 requests for one in 10 s drew 604 answers, or 180 kB.
 
 ## Left, by reading
-- A start asks each peer for its certificate once. If that message or its answer is lost with a link, the peer gets only the 2 s.
+- A start asked each peer for its certificate once. That [has since been mended](bug-a-certificate-is-asked-for-once.md).
 - No liar on real processes showed a true certificate and held its heights back.
