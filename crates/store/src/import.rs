@@ -28,7 +28,7 @@ impl Import {
         validator: ValidatorId,
     ) -> Result<Self, StoreError> {
         let owner = Owner { chain: chain.id(), validator };
-        let (shared, memory) = survey(disk, owner)?;
+        let (shared, memory) = survey(disk, &chain, validator)?;
         shared.write_indexes()?;
         let log = LogWriter::start(shared.clone(), owner, Retention::Archive, memory)?;
         Ok(Self { chain, log, reader: StoreReader(shared) })
