@@ -18,4 +18,4 @@ If more than `f` operators move their folders before the chain begins, it waits 
 
 ## The test
 `so_has_one_from_a_single_sync_ago` and the two after it in `crates/store/tests/store/folder.rs`, and `a_key_is_not_new_again…` in `crates/cli/tests/ceremony.rs`. Each fails without its fix.
-No real file system without times of birth was tried.
+An independent check tried ramfs, which has no times of birth, and found [more such copies](bug-copies-without-a-birth-pass.md) and [a fault in the refusal](bug-a-refused-start-forgets.md).
