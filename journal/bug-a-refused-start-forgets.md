@@ -4,7 +4,7 @@
 **Cost:** none
 
 ## How it showed
-In the store's tests, a real chain's folder was opened once with its times of birth hidden, as a sandbox or a mount can hide them. That was [refused](bug-copies-pass-for-images.md). Opened again as before, it had forgotten what it signed.
+A real chain's validator was started once in a sandbox that denies `statx`, and so hides times of birth. That was [refused](bug-copies-pass-for-images.md). Started again as before, it had forgotten what it signed.
 If more than `f` operators had tried the same sandbox, the chain would have [waited for the override](bug-P13-more-than-f-lost-disks.md).
 
 ## The cause
