@@ -10,7 +10,7 @@
 //! been left unread for long is read in the end, whatever else it holds, if one of its batches has still not been ordered.
 
 use tidewater_consensus::Orderer;
-use tidewater_types::Batch;
+use tidewater_types::{Batch, ValidatorId, ValidatorSet};
 
 use super::{Parcel, Parcels, widest_window};
 use crate::context::Context;
@@ -46,10 +46,15 @@ impl Parcels {
 
     /// Reads those parcels, at a narrowest window's weight in a round. They have waited for over a third of their lives,
     /// by when a batch that liars have sat on is usually ordered. So liars seldom get their copies read this way.
-    pub(super) fn check_stale(&mut self, weights: &[usize], mut capacity: usize, cx: &mut Context) {
+    pub(super) fn check_stale(&mut self, weights: &[usize], cx: &mut Context) {
         let rounds = 3 * self.config.chain.protocol().collection_depth / 8;
         let (limit, top) = (2 * widest_window(&self.config), self.clock.round);
-        for carrier in self.inbox.carriers().iter().filter(|id| weights[id.index()] < limit) {
+        let is_unread = |id: &ValidatorId| {
+            weights[id.index()] < limit && !cx.peers.get(*id).waste.allows(cx.now)
+        };
+        let debtors: ValidatorSet = self.inbox.carriers().iter().filter(is_unread).collect();
+        let mut capacity = self.config.tuning.step_weight;
+        for carrier in debtors.iter() {
             if capacity == 0 {
                 self.deadline = Some(cx.now);
                 return;

@@ -73,13 +73,19 @@ impl Scene {
         }
     }
 
-    /// For one round, the hostile venue hands the carrier a batch that the creditors have just been shown.
-    fn run_up_debt(&mut self, transactions: &[Transaction]) {
+    /// The hostile venue's next batch.
+    fn hostile(&mut self, transactions: &[Transaction]) -> Batch {
         let (chain, first_nonce) = (&self.network.chain, Nonce(self.nonce));
         let (venue, valid_until) = (VenueId(1), Timestamp(u64::MAX));
         let terms = BatchTerms { chain: chain.id(), venue, first_nonce, valid_until, after: None };
         let batch = Batch::sign(chain, &cosigner_key(), terms, transactions).unwrap();
         self.nonce += transactions.len() as u64;
+        batch
+    }
+
+    /// For one round, the hostile venue hands the carrier a batch that the creditors have just been shown.
+    fn run_up_debt(&mut self, transactions: &[Transaction]) {
+        let batch = self.hostile(transactions);
         self.show_copies(&batch);
         self.network.offer(CARRIER, &batch, 0);
         self.run_ms(100);
@@ -121,4 +127,29 @@ fn so_is_a_small_one_that_liars_keep_showing_to_the_creditors() {
 #[test]
 fn so_is_one_that_shares_its_parcel_with_waste() {
     assert!(is_ordered_in_debt(&[Transaction::Noop {}], |scene, _| scene.run_up_debt(&wide(1))));
+}
+
+/// In each round every liar shows the creditors a parcel that is a whole step's work, and is about to lapse.
+#[test]
+fn so_is_one_whose_creditors_have_no_step_to_spare() {
+    let mut scene = Scene::of(64);
+    (0..30).for_each(|_| scene.run_up_debt(&wide(3)));
+    scene.run_ms(1000);
+    let batch = scene.network.batch(0, u64::MAX, &wide(1));
+    let (heavy, mut round) = (wide(3), 0);
+    let is_ordered = (0..400).any(|tick| {
+        if std::mem::replace(&mut round, scene.liars.round) < round {
+            for liar in scene.liars.ids.clone() {
+                let filler = [(); 2].map(|()| scene.hostile(&heavy).bytes().clone());
+                let parcel = scene.network.parcel(round - 32, liar, &filler);
+                scene.network.tell(liar, scene.creditors.clone(), Message::Parcel(parcel));
+            }
+        }
+        if tick == 20 {
+            scene.network.submit(CARRIER, &batch, 0);
+        }
+        scene.run_ms(10);
+        scene.has_ordered(&batch)
+    });
+    assert!(is_ordered);
 }

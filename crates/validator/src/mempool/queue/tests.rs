@@ -1,4 +1,4 @@
-use tidewater_types::{BatchTerms, Nonce, Timestamp, Transaction, ValidatorId};
+use tidewater_types::{BatchTerms, Height, Nonce, Timestamp, Transaction, ValidatorId};
 
 use super::*;
 use crate::fixture::{config, key};
@@ -197,6 +197,41 @@ fn one_venues_needless_copies_do_not_keep_a_standby_from_anothers_batch() {
         queue.has_carried(&honest)
     };
     assert_eq!((1..1000).find(goes), Some(32));
+}
+
+/// In every round venue 1 hands in two batches, and the uplink has room for one. So every hold starts again.
+#[test]
+fn a_venue_that_keeps_the_uplink_full_does_not_keep_a_standby_from_anothers_batch() {
+    let (mut queue, honest) = (queue(), batch(0, 0));
+    assert!(submit(&mut queue, &honest, 200));
+    let goes = |&round: &u64| {
+        let (at_ms, hostile) = (round * 110, [0, 1].map(|nth| batch(1, 2 * round + nth)));
+        queue.enter(Round(round), ms(at_ms));
+        queue.limiter.certified(Height(round), Round(round), ms(at_ms));
+        assert!(hostile.iter().all(|batch| submit_at(&mut queue, batch, 0, at_ms)));
+        let capacity = Capacity { bytes: 1, ..AMPLE };
+        queue.pack(slot(round, 0), Round(0), capacity, |_| Elsewhere::Unseen, ms(at_ms));
+        hostile.iter().for_each(|batch| queue.remove(batch));
+        queue.has_carried(&honest)
+    };
+    assert_eq!((1..1000).find(goes), Some(64));
+}
+
+#[test]
+fn a_venue_that_is_over_its_limit_has_one_batch_forced_in_64_rounds_and_a_heavy_one_in_more() {
+    for (window, expected) in [(8 * MB, vec![64, 128, 192]), (8 * MB / 1000, vec![142])] {
+        let mut config = config(1);
+        config.tuning.venue_window = window;
+        let mut queue = Queue::new(&config);
+        queue.limiter.charge(slot(1, 1), VenueId(0), 9 * MB);
+        flood(&mut queue, 0, 10);
+        let mut carried = Vec::new();
+        for round in 1..200 {
+            queue.enter(Round(round), ms(round));
+            carried.extend(pack(&mut queue, 0, round).iter().map(|_| round));
+        }
+        assert_eq!(carried, expected);
+    }
 }
 
 #[test]
