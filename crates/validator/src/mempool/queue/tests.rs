@@ -235,6 +235,14 @@ fn a_venue_that_is_over_its_limit_has_one_batch_forced_in_64_rounds_and_a_heavy_
 }
 
 #[test]
+fn a_batch_is_not_forced_before_its_first_hold_ends_or_once_it_is_safe() {
+    let mut queue = queue();
+    assert!(submit(&mut queue, &batch(0, 2), 200) && submit(&mut queue, &batch(0, 0), 20_000));
+    queue.enter(Round(100), ms(0));
+    assert_eq!([19_999, 20_000].map(|ms| pack(&mut queue, 0, ms)), [vec![], vec![0]]);
+}
+
+#[test]
 fn a_backlogged_line_takes_no_standby_and_does_not_carry_what_a_standby_has() {
     let mut queue = queue();
     assert!(submit(&mut queue, &batch(0, 2), 0));
