@@ -77,6 +77,7 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 |  | [A test of the lab failed when its kill came half a second late](bug-a-pest-outruns-the-kill.md) | no bug | none |
 |  | [A validator with a right clock stamped a leap that was on trial](bug-a-right-clock-stamps-a-leap-on-trial.md) | mended | none |
 |  | [A liar and one slow clock stopped a running chain](bug-a-slow-clock-stops-a-running-chain.md) | mended | protocol change; when fast clocks are put right, the chain's time runs on ahead until at most `f` are left, liars included, where it used to stop at about half |
+|  | [A liar or a hostile venue could renew a standby's wait for ever](bug-a-standbys-wait-never-ends.md) | mended | a standby may copy one batch of each venue in 64 rounds, even on an overloaded chain |
 |  | [A start on a full disk could cut off the last vertex that it had signed](bug-a-start-cuts-a-large-last-vertex.md) | mended | none |
 |  | [A start forgot time that was lost in a stall, so an old draft committed late](bug-a-start-forgets-lost-time.md) | mended | protocol change; availability: every open draft ends if more than `f` validators start or take a checkpoint together, or one does beside `f` liars, and so does one that is made in about the next second; after a start a validator acknowledges no parcel with a draft for up to 16 heights |
 |  | [After a bad spell of the network, liars could have honest validators suspected for 10 s](bug-accusations-outlast-a-storm.md) | mended | on a bad network, or beside a few slow validators, a liar that withholds is trusted again after 2 s, and not 10 |
@@ -102,6 +103,7 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 |  | [Liars' false draws kept Python from a receipt, at every new start](bug-false-draws-hold-up-python.md) | mended | Python reads each true result twice, first without its draws |
 |  | [Liars' false meters used up the patience of Python's reads, and false draws still cost seconds](bug-false-meters-hold-up-python.md) | mended | Python reads each true page of profiles twice, first without its meters |
 |  | [The Python package could not draft a trade on a machine whose clock was fast](bug-fast-clock-cannot-draft.md) | mended | none; `draft` no longer waits for a commit |
+|  | [Liars that filled every step kept an honest debtor's parcel unread](bug-full-steps-leave-debtors-unread.md) | mended | speed: a step that has checked its 512 KiB of parcels now reads debtors' too, and up to as much again of their old ones |
 |  | [Liars that hide large vertices could keep a busy validator from coming back](bug-hidden-vertices-outrun-a-return.md) | mended | a new message between validators and one byte in a fetch; a victim of hiding may fetch for longer before a peer relays to it |
 |  | [Liars had honest validators spread their twins, and so stopped the rounds for good](bug-honest-validators-spread-liars-twins.md) | mended | none |
 |  | [Old images forked beside a peer that held later heights, and none of their vertices](bug-images-contradict-a-peer-without-vertices.md) | mended | availability: a start waits up to 2 s for heights that any peer claims; a true certificate whose heights are held back delays it by 30 s, if it is over 16 heights above its own; one that far behind catches up before it is cleared to sign |
@@ -117,6 +119,7 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 |  | [Liars and a hostile venue kept an honest carrier in debt, so that a batch there was never ordered](bug-liars-indebt-a-carrier.md) | mended | speed: a liar in debt can have 64 KiB of waste read in a round, where its budget is 6 kB, if a batch in that parcel stays unordered for 12 rounds. A hostile venue could always give it more. |
 |  | [Liars that served one height at a time kept an archive behind for ever](bug-liars-keep-an-archive-behind.md) | mended | none |
 |  | [Liars could take a validator from an honest peer's checkpoint to their own](bug-liars-stand-in-for-sponsors.md) | mended | none |
+|  | [Liars that hold many of a venue's batches can use up its rate limit](bug-liars-use-up-a-venues-limit.md) | **partly mended** | all carriers together may send one `venue_window_mb` of a venue's in 64 rounds although it is over its limit |
 |  | [Liars could still use up the override's wait for the only disk](bug-liars-use-up-the-wait-for-the-only-disk.md) | mended | none, since a later fix has replaced this one |
 |  | [A power cut on Btrfs could pass for a restored backup](bug-lost-time-of-birth.md) | mended | a copy whose time of birth is over ten years from the original's passes for an image |
 |  | [A test of memory counted another test's backtrace](bug-memory-test-counts-a-backtrace.md) | mended | none |
@@ -164,6 +167,7 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 |  | [A start or a compaction threw away sound heights that it could not read just then](bug-unread-heights-are-thrown-away.md) | mended | availability: a validator does not start while its disk refuses over 16 blocks of a file that the start needs |
 |  | [Sixty venues took 2.5 GB by leaving large heights unread](bug-unread-heights-outweigh-the-pool.md) | mended | speed: while the memory for unread responses is short, a height of over 2 MiB is read again for each piece, so 10.6 MB of JSON took 0.8 s for 0.2; the sum of memory counts 800 MB more |
 |  | [HTTP/2 streams that nobody read took a gigabyte, which no limit counted](bug-unread-refusals-fill-memory.md) | mended | a party with about 3,000 HTTP/2 streams open, or 256 once others have filled the pool, has further ones reset where it got 429; a stranger is assured only one for each connection |
+|  | [Liars kept a returning validator from asking for vertices, and so halted the heights](bug-unread-relays-stop-the-asking.md) | mended | an answer holds back further requests for 64 steps at most, so a validator that reads one for longer may fetch some vertices twice |
 |  | [A start that could read neither the watermark nor the end of its log cut off synced blocks](bug-unread-tail-is-cut-off.md) | mended | availability: such a start ends with `disk_failed`, or, if only a few sectors are bad, counts as a damaged disk |
 |  | [`used_before` ended an ordered cycle whose last batch was still unpaid](bug-used-before-leaves-a-batch-unpaid.md) | mended | none |
 |  | [Twelve venues that asked for large heights made another's cycles wait over four times as long](bug-venues-crowd-the-workers.md) | mended | while the API's workers are all busy, a party that has lately used them much, such as a reader of old heights, goes last, three times in four |
