@@ -16,4 +16,6 @@ Some tests of mended bugs could not be run on the old code, because the interfac
 | [D10](bug-D10-camt-spoiled.md) | The effect of `--smallest-unit` | `dust_does_not_stop…` |
 | [The lab's disk](bug-lab-outgrows-its-disk.md) | The new forecast and its slack | `a_run_that_was_fitted_still_fits…` |
 
+Later, [the override's wait for a peer's claimed round](bug-the-override-stalls.md) was taken out too, and `vertices_that_are_slow_to_come_are_not_given_up` failed.
+
 B14's test has not been seen to fail. Its fix deleted the whole recovery, which cannot be put back by hand. The fixes of E4 and E5's second half are to tests, so there is nothing to take out.
