@@ -12,7 +12,7 @@ An independent check spent about an hour trying to halt the heights with `f` lia
 | [Full steps leave debtors unread](bug-full-steps-leave-debtors-unread.md) | 64 | Mended |
 
 ## What held when it was run
-[The inbox](bug-a-busy-validator-fetches-what-it-has.md) (29b7a56) and [the clock that gives way](bug-a-right-clock-stamps-a-leap-on-trial.md) (4d6b6fc) were attacked together, in FUZZ, with the fixes above.
+[The inbox](bug-a-busy-validator-fetches-what-it-has.md) (29b7a56) and [the clock that gives way](bug-a-right-clock-stamps-a-leap-on-trial.md) (4d6b6fc) were attacked together, in 180 random runs at 7 to 16 validators and 7 at 64, with the fixes above.
 For 8 s liars sent twin and falsely signed parcels in every order, and stamped and told times of zero, the end of time, or 4 s either way. Honest clocks differed by up to 1.9 s, one was often wrong by up to 100 s, and validators restarted singly or all together.
 The liars then fell silent. Every run ordered a new batch and 20 more heights. That script was not kept.
 
