@@ -219,7 +219,8 @@ fn a_venue_that_keeps_the_uplink_full_does_not_keep_a_standby_from_anothers_batc
 
 #[test]
 fn a_venue_that_is_over_its_limit_has_one_batch_forced_in_64_rounds_and_a_heavy_one_in_more() {
-    for (window, expected) in [(8 * MB, vec![64, 128, 192]), (8 * MB / 1000, vec![142])] {
+    let half_a_batch = weight_of(&sized(0, 1000, 1024)) / 2;
+    for (window, expected) in [(8 * MB, vec![64, 128, 192]), (half_a_batch, vec![128])] {
         let mut config = config(1);
         config.tuning.venue_window = window;
         let mut queue = Queue::new(&config);
