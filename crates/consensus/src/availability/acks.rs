@@ -11,17 +11,19 @@ use tidewater_types::{Committee, Digest, Round, ValidatorId, ValidatorSet, wire_
 use crate::{Slot, Vertex};
 
 /// The id of a parcel, by which vertices acknowledge it. Acknowledgements are counted together only if
-/// all three fields agree.
+/// all fields agree, and an honest validator takes each from the parcel itself.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct ParcelId {
     /// Its carrier, and the round that it names. At most one parcel of a slot is ever ordered.
     pub slot: Slot,
     /// What it costs to check, hold and execute.
     pub weight: u32,
+    /// Whether it holds a co-signed batch, and so needs a quorum's acknowledgements.
+    pub has_draft: bool,
     /// The digest of its slot and its batches.
     pub digest: Digest,
 }
-wire_struct!(ParcelId { slot, weight, digest });
+wire_struct!(ParcelId { slot, weight, has_draft, digest });
 
 impl ParcelId {
     /// The validator that packed the parcel.
@@ -31,7 +33,7 @@ impl ParcelId {
 
     /// An id that sorts before every parcel of `slot`, and after every parcel of earlier slots.
     pub fn before(slot: Slot) -> Self {
-        Self { slot, weight: 0, digest: Digest::default() }
+        Self { slot, weight: 0, has_draft: false, digest: Digest::default() }
     }
 
     /// An id that sorts after every parcel up to `round`, and before all later ones.

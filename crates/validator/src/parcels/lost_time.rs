@@ -2,8 +2,7 @@
 //!
 //! Only the monotonic clocks of validators that ran through the stall know of it. So those **report** it in their vertices,
 //! and `f + 1` reports make a standstill. One that starts or takes a checkpoint reports too, since it cannot tell: its disk and
-//! clocks are the same whether time was lost or not. One that has only skipped rounds waits for those reports, and makes
-//! none. Liars can make it skip, and could then end every draft.
+//! clocks are the same whether time was lost or not.
 //!
 //! Invariant: where its clock is right and no time is lost, a validator reports only for a few heights after a start or a checkpoint.
 
@@ -13,41 +12,31 @@ use tidewater_types::Round;
 const HEIGHTS_TO_BE_SURE: u64 = 6;
 /// Enough for peers to be sure, and for their reports to be ordered with ours. A parcel lives for twice as many rounds.
 const HEIGHTS_TO_REPORT: u64 = 16;
-/// After so many, a loss that is still not recorded is this validator's alone.
-const HEIGHTS_TO_BE_RECORDED: u64 = 64;
-/// One that skips so many rounds has been away.
-const ROUNDS_AWAY: u64 = 32;
 
 #[derive(Default)]
 pub(crate) struct LostTime {
     /// For how many heights in a row the time has moved, and been behind the running time.
     behind_for: u64,
-    /// The rounds of its first vertex since it was away, and of its last.
-    signed: Option<(Round, Round)>,
+    /// The round of its first vertex since it was away.
+    signed: Option<Round>,
     /// For how many more heights, from that first round on, it is unsure.
     unsure_for: u64,
-    /// Whether that is for a start or a checkpoint, and so is reported.
-    has_forgotten: bool,
 }
 
 impl LostTime {
     /// It has started, or taken a checkpoint.
     pub(super) fn was_away(&mut self) {
-        (self.signed, self.unsure_for, self.has_forgotten) = (None, HEIGHTS_TO_REPORT, true);
+        (self.signed, self.unsure_for) = (None, HEIGHTS_TO_REPORT);
     }
 
     /// Takes the round of a vertex that is about to be signed.
     pub(super) fn signs(&mut self, round: Round) {
-        if self.signed.is_some_and(|(_, last)| round > last + ROUNDS_AWAY) {
-            self.has_forgotten &= self.is_unsure();
-            (self.signed, self.unsure_for) = (None, HEIGHTS_TO_REPORT);
-        }
-        self.signed.get_or_insert((round, round)).1 = round;
+        self.signed.get_or_insert(round);
     }
 
     /// Takes the round of a certified height's anchor, and whether its time is a standstill.
     pub(super) fn certified(&mut self, round: Round, is_recorded: bool) {
-        if self.signed.is_some_and(|(first, _)| round >= first) {
+        if self.signed.is_some_and(|first| round >= first) {
             self.unsure_for = if is_recorded { 0 } else { self.unsure_for.saturating_sub(1) };
         }
     }
@@ -63,12 +52,7 @@ impl LostTime {
     }
 
     pub(super) fn is_reported(&self, is_stamp_behind: bool) -> bool {
-        self.has_forgotten && self.is_unsure()
-            || is_stamp_behind && self.behind_for >= HEIGHTS_TO_BE_SURE
-    }
-
-    pub(super) fn may_yet_be_recorded(&self) -> bool {
-        self.behind_for < HEIGHTS_TO_BE_RECORDED
+        self.is_unsure() || is_stamp_behind && self.behind_for >= HEIGHTS_TO_BE_SURE
     }
 }
 
@@ -77,27 +61,18 @@ mod tests {
     use super::*;
 
     #[test]
-    fn one_that_skips_many_rounds_is_unsure_until_a_later_height_records_it_or_enough_have_passed()
-    {
-        let ends = [(true, 1), (false, HEIGHTS_TO_REPORT)];
-        for (has_started, (is_recorded, heights)) in
-            [false, true].into_iter().flat_map(|it| ends.map(|end| (it, end)))
-        {
+    fn one_that_was_away_is_unsure_until_a_later_height_records_it_or_enough_have_passed() {
+        for (is_recorded, heights) in [(true, 1), (false, HEIGHTS_TO_REPORT)] {
             let mut lost = LostTime::default();
-            if has_started {
-                lost.was_away();
-            }
-            [1, 33].into_iter().for_each(|round| lost.signs(Round(round)));
-            assert_eq!((lost.is_unsure(), lost.is_reported(true)), (has_started, has_started));
+            lost.was_away();
             lost.signs(Round(66));
             (0..66).for_each(|round| lost.certified(Round(round), true));
             for height in 0..heights {
-                assert_eq!((lost.is_unsure(), lost.is_reported(false)), (true, has_started));
+                assert!(lost.is_unsure() && lost.is_reported(false));
                 lost.certified(Round(66 + height), is_recorded);
             }
-            assert!(!lost.is_unsure() && !lost.is_reported(false));
             lost.signs(Round(200));
-            assert!(lost.is_unsure() && !lost.is_reported(false));
+            assert!(!lost.is_unsure() && !lost.is_reported(false));
         }
     }
 }

@@ -5,9 +5,12 @@
 //! acknowledged if it is **overdue**:
 //!
 //! - Every one is, while the chain's time is ahead of this validator's clock and stands still.
-//! - So is one whose `valid_until` is behind its **running time**: the furthest that the time of any certified height
-//!   since its date has been carried on by the monotonic clock. That covers a stall, of which no height can tell, until
-//!   it has been [reported](super::lost_time).
+//! - So is one whose `valid_until` is behind its **running time**: the furthest that any time since its date, which a
+//!   height had or `f + 1` validators stamped, has been carried on by the monotonic clock. That covers a stall, of which no
+//!   height can tell.
+//!
+//! Invariant: whoever helped to commit a height saw its time before any draft could bear that date, and so knows such a draft's
+//! true age. A quorum did, and a quorum must acknowledge the draft. Only a start [forgets](super::lost_time).
 //!
 //! Its holder could wait until the time moves again. So one that is [dated](Batch::date) at or before the ordering
 //! state's last standstill is **ended**. It is not carried, and a height leaves it out, so no parcel is refused for it.
@@ -19,6 +22,7 @@ use tidewater_consensus::Orderer;
 use tidewater_types::protocol::MAX_ACK_LEAD_MS;
 use tidewater_types::{Batch, Height, Round, Timestamp};
 
+use super::is_draft;
 use super::lost_time::LostTime;
 
 /// No rounds pass in a stall, so a time that has not moved for this long stands still whatever they say.
@@ -33,7 +37,11 @@ struct Grace {
     rounds: u64,
 }
 
-/// A carrier gives a batch up before its peers do, since they would refuse its whole parcel.
+/// A loss is reported only if it is greater. Liars and one fast clock can take the stamps 2 s past the faster of two right
+/// clocks whenever they like, and those may be a second apart.
+const UNREPORTED_MS: u64 = MAX_ACK_LEAD_MS + 1000;
+
+/// A carrier gives a batch up before its peers do, since they would hold back its whole parcel.
 const TO_CARRY: Grace = Grace { ms: MAX_ACK_LEAD_MS / 2, rounds: 32 };
 const TO_ACKNOWLEDGE: Grace = Grace { ms: MAX_ACK_LEAD_MS, rounds: 40 };
 
@@ -75,10 +83,23 @@ impl Overdue {
         self.lost_time.certified(round, self.stood_still_at == Some(time));
         if time > self.of_chain {
             (self.of_chain, self.moved_in) = (time, round);
+            self.see(time, now);
+            self.lost_time.moved(carry(&self.carried[0], now).since(time) > TO_CARRY.ms);
+        }
+    }
+
+    /// Takes the round of a vertex that is about to be signed, and the latest time of any height that it can help to commit.
+    /// Liars may hold that height's certificate long before we do.
+    pub(super) fn signs(&mut self, round: Round, reached: Timestamp) {
+        self.lost_time.signs(round);
+        self.see(reached, self.now);
+    }
+
+    fn see(&mut self, time: Timestamp, now: Duration) {
+        if self.carried.back().is_none_or(|(last, _)| time > *last) {
             while self.carried.pop_back_if(|earlier| carry(earlier, now) <= time).is_some() {}
             self.carried.truncate(MOST_CARRIED - 1);
             self.carried.push_back((time, now));
-            self.lost_time.moved(carry(&self.carried[0], now).since(time) > TO_CARRY.ms);
         }
     }
 
@@ -94,29 +115,26 @@ impl Overdue {
     }
 
     /// Whether our vertex with this `stamp` reports lost time. Heights that are merely late leave the stamp where it was.
-    /// Liars and one fast clock can take the time up to 2 s ahead whenever they like, so only a greater loss counts.
     pub(crate) fn reports_lost_time(&self, stamp: Timestamp) -> bool {
-        self.lost_time.is_reported(self.running(Timestamp(0)).since(stamp) > TO_ACKNOWLEDGE.ms)
+        self.lost_time.is_reported(self.running(Timestamp(0)).since(stamp) > UNREPORTED_MS)
     }
 
     pub(crate) fn is_too_late_to_carry(&self, batch: &Batch) -> bool {
         is_ended(batch, self.stood_still_at)
-            || batch.signature_count() > 1
-                && self.is_past(batch.date(), batch.terms().valid_until, TO_CARRY)
+            || is_draft(batch) && self.is_past(batch.date(), batch.terms().valid_until, TO_CARRY)
     }
 
-    /// Whether a vertex with this `stamp` could help an overdue batch to commit. It cannot if the chain's time is
-    /// past the batch already, or if the stamp is too late to count at any height which is not.
-    pub(crate) fn is_too_late_to_acknowledge(&self, batch: &Batch, stamp: Timestamp) -> bool {
+    /// Whether our acknowledgement must wait, since it could help an overdue batch to commit. It cannot once the chain's
+    /// time is past the batch, or a standstill has ended it.
+    pub(crate) fn is_held_back(&self, batch: &Batch) -> bool {
         let until = batch.terms().valid_until;
-        batch.signature_count() > 1
-            && self.is_past(batch.date(), until, TO_ACKNOWLEDGE)
-            && until >= self.of_chain.max(stamp - MAX_ACK_LEAD_MS)
+        is_draft(batch)
+            && (self.lost_time.is_unsure() || self.is_past(batch.date(), until, TO_ACKNOWLEDGE))
+            && until >= self.of_chain
+            && !is_ended(batch, self.stood_still_at)
     }
 
     fn is_past(&self, date: Timestamp, until: Timestamp, grace: Grace) -> bool {
-        // The height of its date may have been certified only after a stall, and then only earlier ones tell.
-        let date = if self.lost_time.may_yet_be_recorded() { Timestamp(0) } else { date };
         self.stuck_for > grace.rounds || self.running(date).since(until) > grace.ms
     }
 
@@ -128,7 +146,7 @@ impl Overdue {
 
 /// Whether a standstill has ended the batch. Headers depend on this, since a height leaves such a batch out.
 pub(super) fn is_ended(batch: &Batch, stood_still_at: Option<Timestamp>) -> bool {
-    batch.signature_count() > 1 && Some(batch.date()) <= stood_still_at
+    is_draft(batch) && Some(batch.date()) <= stood_still_at
 }
 
 /// It loses a thousandth. Otherwise drift would add up, and a draft with an old date would be overdue at some validators

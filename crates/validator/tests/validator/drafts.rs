@@ -1,6 +1,7 @@
 //! A draft is an option for whoever holds it, so it must end in time even if the chain's time stands still.
 
 mod ended;
+mod quorum;
 
 use tidewater_consensus::Orderer;
 use tidewater_types::{
@@ -33,7 +34,7 @@ fn stuck_with_a_date(life_ms: u64) -> (Network, Batch) {
     (network, draft)
 }
 
-fn draft(network: &Network, nonce: u64, valid_until: u64) -> Batch {
+pub fn draft(network: &Network, nonce: u64, valid_until: u64) -> Batch {
     signed(network, nonce, valid_until, None)
 }
 
@@ -539,7 +540,6 @@ fn two_that_were_cut_off_for_many_rounds_do_not_help_liars_to_an_old_draft() {
 
 /// They see an ordinary stall.
 #[test]
-#[should_panic(expected = "known issue A7")]
 fn two_that_were_cut_off_for_a_few_rounds_do_not_help_liars_to_an_old_draft() {
-    assert_eq!(committed_through_two_that_were_cut_off(0, 0), 0, "known issue A7");
+    assert_eq!(committed_through_two_that_were_cut_off(0, 0), 0);
 }

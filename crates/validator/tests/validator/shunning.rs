@@ -6,9 +6,10 @@
 use std::ops::Range;
 
 use tidewater_consensus::{Draft, Vertex};
-use tidewater_types::{Timestamp, Transaction};
+use tidewater_types::{Batch, Timestamp, Transaction};
 use tidewater_validator::Message;
 
+use crate::drafts::draft;
 use crate::network::{Network, plain};
 
 const SIZE: u16 = 64;
@@ -172,7 +173,11 @@ fn rounds_to_order_a_batch(victims_lag_ms: u64) -> Option<u64> {
     // A victim that leads is cited first. By now none does.
     (0..80).for_each(|_| scene.play(None));
     let batch = scene.network.batch(0, u64::MAX, &[Transaction::Noop {}]);
-    scene.network.submit(scene.others.start, &batch, 0);
+    rounds_to_order(scene, &batch)
+}
+
+fn rounds_to_order(mut scene: Scene, batch: &Batch) -> Option<u64> {
+    scene.network.submit(scene.others.start, batch, 0);
     scene.play(Some(0));
     (1..=100).find(|_| {
         let has_age = |age| scene.parcels.contains(&(scene.round - age));
@@ -192,4 +197,17 @@ fn a_batch_is_ordered_although_f_who_acknowledge_it_cannot_be_cited() {
 fn a_batch_is_ordered_although_those_who_cannot_be_cited_are_also_far_away() {
     let rounds = rounds_to_order_a_batch(200);
     assert!(rounds.is_some_and(|rounds| rounds < 25), "{rounds:?}");
+}
+
+/// A draft needs every honest validator, so one victim is enough.
+#[test]
+fn a_draft_is_ordered_although_some_who_acknowledge_it_cannot_be_cited() {
+    for (victims, lag_ms) in [(1, 0), (10, 200)] {
+        let mut scene = Scene::with_victims(victims);
+        scene.network.far.extend((scene.others.end..SIZE).map(|id| (id, lag_ms)));
+        (0..80).for_each(|_| scene.play(None));
+        let draft = draft(&scene.network, 0, scene.network.now_ms() + 60_000);
+        let rounds = rounds_to_order(scene, &draft);
+        assert!(rounds.is_some_and(|rounds| rounds < 25), "{victims} victims: {rounds:?}");
+    }
 }

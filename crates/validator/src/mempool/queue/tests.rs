@@ -222,3 +222,28 @@ fn a_trickle_gets_no_more_parcels_than_its_window_has_least_charges() {
     let parcels = (0..10_000).step_by(10).filter(is_sent).count();
     assert_eq!(parcels, config(1).tuning.venue_window / LEAST_PARCEL_CHARGE);
 }
+
+fn draft(venue: u16, nonce: u64) -> Batch {
+    let (chain, terms, other) = (config(1).chain, *batch(venue, nonce).terms(), VenueId(9));
+    Batch::of_cycle(&chain, &key(venue), terms, None, &[other], &[Transaction::Noop {}]).unwrap()
+}
+
+#[test]
+fn drafts_and_plain_batches_take_turns_and_after_a_lapse_so_do_the_venues_of_drafts() {
+    let mut queue = queue();
+    let mut parcel = |new: &[Batch], lapsed| {
+        assert!(new.iter().all(|batch| submit(&mut queue, batch, 0)));
+        let at = slot(lapsed + 1, 0);
+        let batches = queue.pack(at, Round(lapsed), AMPLE, |_| Elsewhere::Unseen, ms(0));
+        batches.iter().filter(|batch| !is_draft(batch)).for_each(|batch| queue.remove(batch));
+        let mut nonces = Vec::from_iter(batches.iter().map(|batch| batch.terms().first_nonce.0));
+        nonces.sort_unstable();
+        nonces
+    };
+    assert_eq!(parcel(&[draft(0, 1), batch(0, 2), draft(1, 3), batch(2, 4)], 0), [2, 4]);
+    assert_eq!(parcel(&[batch(3, 5)], 0), [1, 3]);
+    assert_eq!(parcel(&[], 1), [5]);
+    let mut again = [parcel(&[], 1), parcel(&[], 1)];
+    again.sort();
+    assert_eq!(again, [[1], [3]]);
+}

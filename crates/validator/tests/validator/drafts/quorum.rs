@@ -1,0 +1,145 @@
+//! A quorum must acknowledge a draft, so one that knows its true age is among them.
+
+use tidewater_consensus::ParcelId;
+
+use super::*;
+
+/// Takes the chain's time ahead with these clocks and the liars' word, until it `is_ahead`.
+fn take_ahead(network: &mut Network, liars: &mut Liars, is_ahead: impl Fn(&Network) -> bool) {
+    network.fast.extend((0..3).map(|id| (id, AHEAD_MS)));
+    while !is_ahead(network) {
+        assert!(network.now_ms() < 60_000, "the time has not gone ahead");
+        let time = Timestamp(network.now_ms() + AHEAD_MS);
+        for id in liars.ids.clone() {
+            network.tell(id, 0..3, Message::Time { earliest: time, latest: time });
+        }
+        liars.run_ms(network, 100, 0..liars.ids.start, &[]);
+    }
+}
+
+/// The first liar carries the draft, and all of them acknowledge its parcel by what `name` makes of its id.
+fn carry_as_liars(
+    network: &mut Network,
+    liars: &mut Liars,
+    draft: &Batch,
+    name: impl Fn(ParcelId) -> ParcelId,
+) {
+    let (first, honest) = (liars.ids.start, 0..liars.ids.start);
+    let parcel = network.parcel(liars.round + 1, first, &[draft.bytes().clone()]);
+    network.tell(first, honest.clone(), Message::Parcel(parcel.clone()));
+    liars.run_ms(network, 5000, honest, &[name(parcel.id().unwrap())]);
+}
+
+fn cut_off(network: &mut Network, liars: &mut Liars, ids: [u16; 2]) {
+    (0..5).for_each(|id| network.link(id, true));
+    ids.iter().for_each(|&id| network.link(id, false));
+    liars.passed_over = ids.map(ValidatorId).into_iter().collect();
+}
+
+/// Validators 3 and 4 are cut off while the time is ahead, for over 32 rounds, and for the stall that follows. Then 1 and 2
+/// are, so only validator 0 can report the loss. The draft is of 60 s, and over 100 s old.
+fn with_one_witness_left(after_the_stall: impl FnOnce(&mut Network)) -> (Network, Batch, Liars) {
+    let (mut network, mut liars) = (Network::of(7), Liars::new(5..7));
+    network.keeps_logs = true;
+    (0..5).for_each(|id| network.start(id));
+    liars.run_ms(&mut network, 3000, 0..5, &[]);
+    cut_off(&mut network, &mut liars, [3, 4]);
+    take_ahead(&mut network, &mut liars, |network| time_ms(network) >= AHEAD_MS);
+    liars.run_ms(&mut network, 5000, 0..5, &[]);
+    let old = dated(&network, 0, time_ms(&network) + 60_000);
+    network.fast.clear();
+    network.freeze_ms(AHEAD_MS);
+    after_the_stall(&mut network);
+    cut_off(&mut network, &mut liars, [1, 2]);
+    let (stalled_at, answers) = (network.height(0), 5..7);
+    for id in answers {
+        let (challenge, mine, yours) = ([1; 8], None, None);
+        network.say(id, 0, Message::Answer { challenge, forgotten: false, mine, yours });
+    }
+    liars.run_ms(&mut network, 15_000, 0..5, &[]);
+    assert!(network.height(3) > stalled_at + 40 && time_ms(&network) < old.terms().valid_until.0);
+    (network, old, liars)
+}
+
+#[test]
+fn two_that_were_cut_off_do_not_help_liars_to_an_old_draft_when_the_others_are_cut_off_in_turn() {
+    let (mut network, old, mut liars) = with_one_witness_left(|_| ());
+    carry_as_liars(&mut network, &mut liars, &old, |id| id);
+    assert_eq!(committed(&network), 0);
+    carry_as_liars(&mut network, &mut liars, &old, |id| ParcelId { has_draft: false, ..id });
+    assert_eq!(committed(&network), 0, "under a false id");
+    let new = dated(&network, 1, time_ms(&network) + 10_000);
+    carry_as_liars(&mut network, &mut liars, &new, |id| id);
+    assert_eq!(committed(&network), 1);
+}
+
+/// To the three it is just as if the chain had stopped for a moment, 1 and 2 were dead, and nobody lied.
+#[test]
+#[should_panic(expected = "known issue A7")]
+fn nor_do_they_when_the_machine_of_the_only_witness_has_started_again() {
+    let (mut network, old, mut liars) = with_one_witness_left(|it| it.start_damaged(0, |_| ()));
+    carry_as_liars(&mut network, &mut liars, &old, |id| id);
+    assert_eq!(committed(&network), 0, "known issue A7");
+}
+
+/// Only validator 0 executes the first heights that are ahead. With its signature the liar alone has their certificates.
+#[test]
+fn a_draft_does_not_commit_late_if_only_liars_could_certify_that_the_time_went_ahead() {
+    let (mut network, mut liar) = (Network::of(4), Liars::new(3..4));
+    (0..3).for_each(|id| network.start(id));
+    liar.run_ms(&mut network, 3000, 0..3, &[]);
+    network.stuck.extend(1..3);
+    let stamp = |network: &Network| {
+        let last = network.proposed.values().rev().find_map(|round| round.get(&0));
+        last.unwrap().0.timestamp().0
+    };
+    take_ahead(&mut network, &mut liar, |network| stamp(network) >= AHEAD_MS);
+    let date = stamp(&network);
+    liar.run_ms(&mut network, 1000, 0..3, &[]);
+    assert!(time_ms(&network) < AHEAD_MS);
+    let signed = network.status(0).ordered_height;
+    network.fast.clear();
+    network.freeze_ms(AHEAD_MS);
+    network.stuck.clear();
+    liar.run_ms(&mut network, 200, 0..3, &[]);
+    assert!(network.record(0, signed).header().timestamp.0 >= date);
+    let old = dated_at(&network, 0, date, date + 20_000);
+    carry_as_liars(&mut network, &mut liar, &old, |id| id);
+    assert_eq!(committed(&network), 0);
+}
+
+#[test]
+fn drafts_commit_beside_f_that_are_dead_or_acknowledge_nothing() {
+    for (size, lie) in [5, 7, 9, 13].into_iter().flat_map(|size| [(size, false), (size, true)]) {
+        let mut network = Network::of(size);
+        let honest = network.chain.committee().quorum() as u16;
+        let mut liars = Liars::new(honest..if lie { size } else { honest });
+        (0..honest).for_each(|id| network.start(id));
+        liars.run_ms(&mut network, 3000, 0..honest, &[]);
+        for id in 0..honest {
+            let until = time_ms(&network) + 10_000;
+            network.submit(id, &dated(&network, 1 + u64::from(id), until), 0);
+            network.submit(id, &network.batch(id.into(), until, &[Transaction::Noop {}]), 0);
+        }
+        liars.run_ms(&mut network, 1000, 0..honest, &[]);
+        assert_eq!(committed(&network), 2 * usize::from(honest), "{size} validators, lie: {lie}");
+    }
+}
+
+/// The liars acknowledge nothing, and validator 4 is away. That leaves enough for a plain batch, and too few for a draft.
+#[test]
+fn drafts_that_lack_a_quorum_hold_up_no_plain_batch_and_commit_once_there_is_one() {
+    let (mut network, mut liars) = (Network::of(7), Liars::new(5..7));
+    (0..4).for_each(|id| network.start(id));
+    liars.run_ms(&mut network, 3000, 0..5, &[]);
+    for turn in 0..10 {
+        let until = time_ms(&network) + 60_000;
+        network.submit(0, &dated(&network, 1 + turn, until), 0);
+        network.submit(0, &network.batch(turn, until, &[Transaction::Noop {}]), 0);
+        liars.run_ms(&mut network, 1200, 0..5, &[]);
+        assert_eq!(committed(&network) as u64, turn + 1);
+    }
+    network.start(4);
+    liars.run_ms(&mut network, 10_000, 0..5, &[]);
+    assert_eq!(committed(&network), 20);
+}
