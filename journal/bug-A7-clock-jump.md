@@ -60,11 +60,11 @@ each cosigner checks that it is no later than the certified time in the draft. A
   After a start or a checkpoint it must first see that time move by 2 s.
 - The ordering state records a **standstill** when 40 heights have had a median over 2 s behind the chain's time, before that has moved by 2 s. A stall and `f` liars can make only two such heights, since
   every vertex from two rounds after an anchor is made after it. A height leaves out every co-signed batch that is dated at or before the last standstill.
-- A stall has no heights to record it. So a validator also carries each height's time on by the monotonic clock, less a thousandth for drift. The furthest of those since a batch's date is its **running time**.
+- A stall has no heights to record it. So a validator also carries each height's time, and what `f + 1` have stamped, on by the monotonic clock, less a thousandth for drift. The furthest of those since a batch's date is its **running time**.
   It acknowledges no parcel with a co-signed batch that is 2 s behind that.
 
-A carrier gives such a batch up a little sooner. Every ordered parcel has an honest acknowledgement, so liars cannot carry it either, and it does not matter whom the signer heard.
-Where clocks are right, no parcel is refused. A refused draft gets no final answer until the time passes it, or a signer withdraws.
+A carrier gives such a batch up a little sooner. A draft needs [a quorum's acknowledgements](bug-cut-off-validators-take-an-old-draft.md), so liars cannot carry it either, and it does not matter whom the signer heard.
+Where clocks are right, a parcel waits only until the chain's time has passed such a batch. A refused draft gets no final answer until the time passes it, or a signer withdraws.
 A new draft with a date is taken as soon as the time moves, and one without within a minute.
 
 A start forgets the running time, so [validators report lost time](bug-a-start-forgets-lost-time.md), and that makes a standstill too.
@@ -98,9 +98,7 @@ Each has a test that is expected to fail.
 - A batch that validators acknowledged in time can commit later: after a stall, at a time from before it, or while the time stands still, until its parcel lapses.
   Two runs are alike until the last vote is cast, and in one that vote is then delayed. Some validator may have committed, so the others must too.
   The test is `a_draft_that_was_acknowledged_in_time_does_not_commit_after_a_stall`.
-- At seven or more, two validators with right clocks may be cut off for fewer than 32 rounds, from before the time goes ahead until the clocks have reached it. They see an ordinary stall, and
-  beside `f` liars acknowledge an old draft before the loss is recorded. One of 10 s committed after 100. The test is `two_that_were_cut_off_for_a_few_rounds_do_not_help_liars_to_an_old_draft`.
-  By reading, a longer cut does the same if the others are then cut off for 16 heights. Holding drafts back after every stall would let liars keep them out, since liars can make stalls.
-  **One fix has not been tried:** a quorum could have to acknowledge each parcel with a draft. Ordering does not see what a parcel holds, so its id would have to say.
+- Beside `f` liars and `f` validators that were cut off, one validator may be all that knows of time lost in a stall. If its machine starts again, and `f` others that know are cut off for 16 heights, an old draft commits.
+  [No rule can mend this and keep the promise of progress](bug-cut-off-validators-take-an-old-draft.md#what-is-left). The test is `nor_do_they_when_the_machine_of_the_only_witness_has_started_again`.
 
 A signer ends a draft in all these cases by withdrawing it, unless it has committed first.

@@ -123,7 +123,7 @@ impl Metrics {
             ("anchors_indirect", "Slots decided by a later anchor", status.anchors_indirect),
             ("vertices_fetched", "Vertices that had to be fetched", status.vertices_fetched),
             ("parcels_fetched", "Parcels that had to be fetched", status.parcels_fetched),
-            ("parcels_refused", "Parcels over budget or overdue", status.parcels_refused),
+            ("parcels_refused", "Parcels over budget", status.parcels_refused),
             ("heights_fetched", "Heights taken from peers", status.heights_fetched),
             ("checkpoints_fetched", "Checkpoints taken from peers", status.checkpoints_fetched),
             ("sent_bytes", "Bytes sent to validators", traffic.sent_bytes),
