@@ -1,10 +1,13 @@
 //! Getting time that was lost in a stall into the ordering state.
 //!
 //! Only the monotonic clocks of validators that ran through the stall know of it. So those **report** it in their vertices,
-//! and `f + 1` reports make a standstill. One that starts or takes a checkpoint reports too, since it cannot tell: its disk and
-//! clocks are the same whether time was lost or not.
+//! and `f + 1` reports make a standstill. One that has **forgotten** its running time reports too, since it cannot tell: after a
+//! boot its disk and clocks are the same whether time was lost or not.
 //!
-//! Invariant: where its clock is right and no time is lost, a validator reports only for a few heights after a start or a checkpoint.
+//! One that merely missed some heights reports nothing. It was no part of the quorum that committed them, so nobody relies on it
+//! to know their age.
+//!
+//! Invariant: where its clock is right and no time is lost, a validator reports only for a few heights after it has forgotten.
 
 use tidewater_types::Round;
 
@@ -17,16 +20,24 @@ const HEIGHTS_TO_REPORT: u64 = 16;
 pub(crate) struct LostTime {
     /// For how many heights in a row the time has moved, and been behind the running time.
     behind_for: u64,
-    /// The round of its first vertex since it was away.
+    /// The round of its first vertex since this start.
     signed: Option<Round>,
     /// For how many more heights, from that first round on, it is unsure.
     unsure_for: u64,
+    has_recalled: bool,
 }
 
 impl LostTime {
-    /// It has started, or taken a checkpoint.
+    /// It has come to a height by a start or a checkpoint. Before its first vertex, that may be after a lost disk.
     pub(super) fn was_away(&mut self) {
-        (self.signed, self.unsure_for) = (None, HEIGHTS_TO_REPORT);
+        if self.signed.is_none() && !self.has_recalled {
+            self.unsure_for = HEIGHTS_TO_REPORT;
+        }
+    }
+
+    /// This start has forgotten nothing.
+    pub(super) fn recalled(&mut self) {
+        (self.has_recalled, self.unsure_for) = (true, 0);
     }
 
     /// Takes the round of a vertex that is about to be signed.
@@ -46,7 +57,7 @@ impl LostTime {
         self.behind_for = if is_behind { self.behind_for + 1 } else { 0 };
     }
 
-    /// Whether it was away so lately that a standstill may be about to be recorded. It acknowledges no draft yet.
+    /// Whether it has forgotten so lately that a standstill may be about to be recorded. It acknowledges no draft yet.
     pub(super) fn is_unsure(&self) -> bool {
         self.unsure_for > 0
     }
@@ -71,6 +82,7 @@ mod tests {
                 assert!(lost.is_unsure() && lost.is_reported(false));
                 lost.certified(Round(66 + height), is_recorded);
             }
+            lost.was_away();
             lost.signs(Round(200));
             assert!(!lost.is_unsure() && !lost.is_reported(false));
         }

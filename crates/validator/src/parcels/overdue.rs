@@ -10,7 +10,7 @@
 //!   height can tell.
 //!
 //! Invariant: whoever helped to commit a height saw its time before any draft could bear that date, and so knows such a draft's
-//! true age. A quorum did, and a quorum must acknowledge the draft. Only a start [forgets](super::lost_time).
+//! true age. A quorum did, and a quorum must acknowledge the draft. Only a start with no note of its running time [forgets](super::lost_time).
 //!
 //! Its holder could wait until the time moves again. So one that is [dated](Batch::date) at or before the ordering
 //! state's last standstill is **ended**. It is not carried, and a height leaves it out, so no parcel is refused for it.
@@ -37,10 +37,6 @@ struct Grace {
     rounds: u64,
 }
 
-/// A loss is reported only if it is greater. Liars and one fast clock can take the stamps 2 s past the faster of two right
-/// clocks whenever they like, and those may be a second apart.
-const UNREPORTED_MS: u64 = MAX_ACK_LEAD_MS + 1000;
-
 /// A carrier gives a batch up before its peers do, since they would hold back its whole parcel.
 const TO_CARRY: Grace = Grace { ms: MAX_ACK_LEAD_MS / 2, rounds: 32 };
 const TO_ACKNOWLEDGE: Grace = Grace { ms: MAX_ACK_LEAD_MS, rounds: 40 };
@@ -56,6 +52,10 @@ pub(crate) struct Overdue {
     stood_still_at: Option<Timestamp>,
     /// Times that have got further than any later one, and when each came.
     carried: VecDeque<(Timestamp, Duration)>,
+    /// The latest time that was seen before this start, and the running time that came of it.
+    recalled: Option<(Timestamp, (Timestamp, Duration))>,
+    /// What the graph's stamps had reached at our last vertex.
+    reached: Timestamp,
     now: Duration,
     /// For how many rounds the time has stood still, if it is ahead of this validator's clock.
     stuck_for: u64,
@@ -71,6 +71,7 @@ impl Overdue {
         while self.carried.len() > 1 && Some(self.carried[0].0) <= self.stood_still_at {
             self.carried.pop_front();
         }
+        self.recalled.take_if(|(seen, _)| Some(*seen) <= self.stood_still_at);
     }
 
     fn reach(&mut self, height: Height, time: Timestamp, round: Round, now: Duration) {
@@ -84,7 +85,7 @@ impl Overdue {
         if time > self.of_chain {
             (self.of_chain, self.moved_in) = (time, round);
             self.see(time, now);
-            self.lost_time.moved(carry(&self.carried[0], now).since(time) > TO_CARRY.ms);
+            self.lost_time.moved(self.running(Timestamp(0), now).since(time) > TO_CARRY.ms);
         }
     }
 
@@ -92,6 +93,7 @@ impl Overdue {
     /// Liars may hold that height's certificate long before we do.
     pub(super) fn signs(&mut self, round: Round, reached: Timestamp) {
         self.lost_time.signs(round);
+        self.reached = reached;
         self.see(reached, self.now);
     }
 
@@ -114,9 +116,32 @@ impl Overdue {
         self.stuck_for = if self.of_chain.since(wall) > MAX_ACK_LEAD_MS { still_for } else { 0 };
     }
 
-    /// Whether our vertex with this `stamp` reports lost time. Heights that are merely late leave the stamp where it was.
+    /// At the start, takes the running time that was noted `age` ago, and the time that the logged graph has `reached`.
+    /// If the note is older than that, it counts as having come with the note, so any old note is safe.
+    pub(crate) fn recall(
+        &mut self,
+        running: Timestamp,
+        (age, is_whole): (Duration, bool),
+        reached: Timestamp,
+        now: Duration,
+    ) {
+        if is_whole {
+            self.lost_time.recalled();
+        }
+        let seen = reached.max(self.of_chain);
+        self.recalled = Some((seen, (carry(&(running.max(seen), Duration::ZERO), age), now)));
+    }
+
+    /// The running time at the last step, if a later start may rely on it.
+    pub(crate) fn note(&self) -> Option<Timestamp> {
+        (!self.lost_time.is_unsure()).then(|| self.running(Timestamp(0), self.now))
+    }
+
+    /// Whether our vertex with this `stamp` reports lost time. Heights that are merely late leave the stamps where they were,
+    /// and our own may be slow. Liars and one fast clock can take the time up to 2 s ahead, so only a greater loss counts.
     pub(crate) fn reports_lost_time(&self, stamp: Timestamp) -> bool {
-        self.lost_time.is_reported(self.running(Timestamp(0)).since(stamp) > UNREPORTED_MS)
+        let lost_ms = self.running(Timestamp(0), self.now).since(stamp.max(self.reached));
+        self.lost_time.is_reported(lost_ms > TO_ACKNOWLEDGE.ms)
     }
 
     pub(crate) fn is_too_late_to_carry(&self, batch: &Batch) -> bool {
@@ -135,12 +160,13 @@ impl Overdue {
     }
 
     fn is_past(&self, date: Timestamp, until: Timestamp, grace: Grace) -> bool {
-        self.stuck_for > grace.rounds || self.running(date).since(until) > grace.ms
+        self.stuck_for > grace.rounds || self.running(date, self.now).since(until) > grace.ms
     }
 
-    fn running(&self, date: Timestamp) -> Timestamp {
+    fn running(&self, date: Timestamp, now: Duration) -> Timestamp {
         let furthest = self.carried.get(self.carried.partition_point(|(time, _)| *time < date));
-        furthest.map(|furthest| carry(furthest, self.now)).unwrap_or_default()
+        let recalled = self.recalled.iter().filter(|(seen, _)| date <= *seen).map(|(_, it)| it);
+        recalled.chain(furthest).map(|it| carry(it, now)).max().unwrap_or_default()
     }
 }
 
@@ -184,8 +210,8 @@ mod tests {
             let now = Duration::from_secs(second);
             overdue.reach(Height(second + 1), STUCK + second, Round(second), now);
             overdue.step(Round(second), Timestamp(0), now);
-            assert_eq!(overdue.running(STUCK), STUCK + 999 * second);
-            assert_eq!(overdue.running(STUCK + second), STUCK + second);
+            assert_eq!(overdue.running(STUCK, now), STUCK + 999 * second);
+            assert_eq!(overdue.running(STUCK + second, now), STUCK + second);
             assert!(overdue.carried.len() <= MOST_CARRIED);
         }
     }
@@ -197,7 +223,7 @@ mod tests {
             let (time, now) = (STUCK + 60_000 * minute, Duration::from_millis(60_030 * minute));
             overdue.reach(Height(minute + 1), time, Round(minute), now);
             overdue.step(Round(minute), time, now);
-            assert_eq!(overdue.running(Timestamp(0)), time);
+            assert_eq!(overdue.running(Timestamp(0), now), time);
         }
     }
 }

@@ -73,6 +73,18 @@ fn two_that_were_cut_off_do_not_help_liars_to_an_old_draft_when_the_others_are_c
     assert_eq!(committed(&network), 1);
 }
 
+#[test]
+fn nor_do_they_when_the_process_of_the_only_witness_has_started_again() {
+    for doubts_notes in [false, true] {
+        let (mut network, old, mut liars) = with_one_witness_left(|network| {
+            (network.keeps_notes, network.doubts_notes) = (true, doubts_notes);
+            network.start_damaged(0, |_| ());
+        });
+        carry_as_liars(&mut network, &mut liars, &old, |id| id);
+        assert_eq!(committed(&network), 0, "doubts its note: {doubts_notes}");
+    }
+}
+
 /// To the three it is just as if the chain had stopped for a moment, 1 and 2 were dead, and nobody lied.
 #[test]
 #[should_panic(expected = "known issue A7")]
