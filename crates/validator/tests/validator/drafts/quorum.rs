@@ -57,7 +57,8 @@ fn with_one_witness_left(after_the_stall: impl FnOnce(&mut Network)) -> (Network
         network.say(id, 0, Message::Answer { challenge, forgotten: false, mine, yours });
     }
     liars.run_ms(&mut network, 15_000, 0..5, &[]);
-    assert!(network.height(3) > stalled_at + 40 && time_ms(&network) < old.terms().valid_until.0);
+    assert!(network.height(3) > stalled_at + 40 && time_ms(&network) < old.terms().valid_until.0, "{stalled_at} {} {:?}
+{:?}", liars.round, network.status(0), network.status(3));
     (network, old, liars)
 }
 
@@ -142,7 +143,10 @@ fn drafts_commit_beside_f_that_are_dead_or_acknowledge_nothing() {
 #[test]
 fn drafts_that_lack_a_quorum_hold_up_no_plain_batch_and_commit_once_there_is_one() {
     let (mut network, mut liars) = (Network::of(7), Liars::new(5..7));
-    (0..4).for_each(|id| network.start(id));
+    (0..5).for_each(|id| network.start(id));
+    liars.run_ms(&mut network, 3000, 0..5, &[]);
+    network.link(4, false);
+    liars.passed_over.insert(ValidatorId(4));
     liars.run_ms(&mut network, 3000, 0..5, &[]);
     for turn in 0..10 {
         let until = time_ms(&network) + 60_000;
@@ -151,7 +155,8 @@ fn drafts_that_lack_a_quorum_hold_up_no_plain_batch_and_commit_once_there_is_one
         liars.run_ms(&mut network, 1200, 0..5, &[]);
         assert_eq!(committed(&network) as u64, turn + 1);
     }
-    network.start(4);
+    network.link(4, true);
+    liars.passed_over = ValidatorSet::EMPTY;
     liars.run_ms(&mut network, 10_000, 0..5, &[]);
     assert_eq!(committed(&network), 20);
 }
