@@ -51,14 +51,15 @@ fn with_one_witness_left(after_the_stall: impl FnOnce(&mut Network)) -> (Network
     network.freeze_ms(AHEAD_MS);
     after_the_stall(&mut network);
     cut_off(&mut network, &mut liars, [1, 2]);
-    let (stalled_at, answers) = (network.height(0), 5..7);
-    for id in answers {
+    let stalled_at = network.height(0);
+    for id in 5..7 {
         let (challenge, mine, yours) = ([1; 8], None, None);
         network.say(id, 0, Message::Answer { challenge, forgotten: false, mine, yours });
     }
-    liars.run_ms(&mut network, 15_000, 0..5, &[]);
-    assert!(network.height(3) > stalled_at + 40 && time_ms(&network) < old.terms().valid_until.0, "{stalled_at} {} {:?}
-{:?}", liars.round, network.status(0), network.status(3));
+    while network.height(3) < stalled_at + 40 {
+        assert!(time_ms(&network) < old.date().0 + 40_000 && network.now_ms() < 200_000);
+        liars.run_ms(&mut network, 100, 0..5, &[]);
+    }
     (network, old, liars)
 }
 
