@@ -18,7 +18,7 @@ const HEIGHTS_TO_REPORT: u64 = 16;
 
 #[derive(Default)]
 pub(crate) struct LostTime {
-    /// For how many heights in a row the time has moved, and been behind the running time.
+    /// For how many heights in a row the time has moved, and the stamps have been behind the running time.
     behind_for: u64,
     /// The round of its first vertex since this start.
     signed: Option<Round>,
@@ -52,7 +52,7 @@ impl LostTime {
         }
     }
 
-    /// A height has moved the chain's time, which may still be behind the running time.
+    /// A height has moved the chain's time, and the stamps may still be behind the running time.
     pub(super) fn moved(&mut self, is_behind: bool) {
         self.behind_for = if is_behind { self.behind_for + 1 } else { 0 };
     }

@@ -37,6 +37,10 @@ struct Grace {
     rounds: u64,
 }
 
+/// A loss counts only if the stamps of `f + 1` validators bear it out, since our own clock may be slow. Liars and one fast clock
+/// can take the running time 2 s ahead of those whenever they like, and they are a round or two old.
+const UNREPORTED_MS: u64 = MAX_ACK_LEAD_MS + 1000;
+
 /// A carrier gives a batch up before its peers do, since they would hold back its whole parcel.
 const TO_CARRY: Grace = Grace { ms: MAX_ACK_LEAD_MS / 2, rounds: 32 };
 const TO_ACKNOWLEDGE: Grace = Grace { ms: MAX_ACK_LEAD_MS, rounds: 40 };
@@ -85,7 +89,8 @@ impl Overdue {
         if time > self.of_chain {
             (self.of_chain, self.moved_in) = (time, round);
             self.see(time, now);
-            self.lost_time.moved(self.running(Timestamp(0), now).since(time) > TO_CARRY.ms);
+            let lost_ms = self.running(Timestamp(0), now).since(time.max(self.reached));
+            self.lost_time.moved(lost_ms > UNREPORTED_MS);
         }
     }
 
@@ -137,10 +142,9 @@ impl Overdue {
         (!self.lost_time.is_unsure()).then(|| self.running(Timestamp(0), self.now))
     }
 
-    /// Whether our vertex with this `stamp` reports lost time. Heights that are merely late leave the stamps where they were,
-    /// and our own may be slow. Liars and one fast clock can take the time up to 2 s ahead, so only a greater loss counts.
+    /// Whether our vertex with this `stamp` reports lost time. Heights that are merely late leave the stamp where it was.
     pub(crate) fn reports_lost_time(&self, stamp: Timestamp) -> bool {
-        let lost_ms = self.running(Timestamp(0), self.now).since(stamp.max(self.reached));
+        let lost_ms = self.running(Timestamp(0), self.now).since(stamp);
         self.lost_time.is_reported(lost_ms > TO_ACKNOWLEDGE.ms)
     }
 

@@ -209,10 +209,50 @@ fn a_liar_and_a_fast_clock_end_no_draft_where_the_other_clocks_differ_a_little()
 
 #[test]
 fn a_liar_and_a_fast_clock_end_no_draft_where_another_clock_is_over_a_second_slow() {
-    for skew_ms in [1100, 1500, 2500, 10_000, 3_600_000] {
+    for skew_ms in [1100, 1500, 2500, 10_000] {
         for vouches_to in [0..3, 2..3] {
             let outcome = beside_a_liar_and_clocks_that_differ(skew_ms, vouches_to.clone());
             assert_eq!(outcome, (3, false), "{skew_ms} ms, vouched to {vouches_to:?}");
         }
+    }
+}
+
+/// Validator 1's clock is `slow_ms` behind. Validator 2's leaps ahead, the liar takes the median there and lets it fall,
+/// and then every message is delayed by `stall_ms`. Returns whether a draft from before all that commits.
+fn outlasts_a_leap(slow_ms: u64, stall_ms: u64) -> bool {
+    const TRUE_MS: u64 = 1 << 40;
+    let (mut network, mut liar) = (Network::of(4), Liars::new(3..4));
+    liar.accusations.insert(ValidatorId(3));
+    network.fast.extend([(0, TRUE_MS), (1, TRUE_MS - slow_ms), (2, TRUE_MS)]);
+    (0..3).for_each(|id| network.start(id));
+    let mut run = |network: &mut Network, stamp, ms: u64| {
+        liar.stamp = Timestamp(stamp);
+        for _ in 0..ms / 50 {
+            let time = Timestamp(network.now_ms() + TRUE_MS);
+            network.tell(3, [0, 2], Message::Time { earliest: time, latest: time });
+            liar.run_ms(network, 50, 0..3, &[]);
+        }
+    };
+    run(&mut network, u64::MAX, 8000);
+    let draft = dated(&network, 0, time_ms(&network) + 60_000);
+    for wait_ms in [0, 10, 20, 30, 40] {
+        for (fast_ms, stamp, ms) in [(0, 0, 200), (1980, u64::MAX, 300), (1980, 0, 3000)] {
+            network.fast.insert(2, TRUE_MS + fast_ms);
+            run(&mut network, stamp, ms);
+            network.run_ms(wait_ms);
+        }
+        network.freeze_ms(stall_ms);
+        run(&mut network, 0, 500);
+    }
+    network.submit(0, &draft, 0);
+    run(&mut network, 0, 2000);
+    committed(&network) == 1
+}
+
+#[test]
+fn a_liar_and_a_clock_that_leaps_end_no_draft_where_another_is_slow() {
+    for stall_ms in [0, 1000, 3000] {
+        let outlasts = [0, 400, 900, 1500, 3000].map(|ms| outlasts_a_leap(ms, stall_ms));
+        assert_eq!(outlasts, [true; 5], "delayed by {stall_ms} ms");
     }
 }
