@@ -1,7 +1,7 @@
 # A start forgot time that was lost in a stall, so an old draft committed late
 
 **State:** mended
-**Cost:** protocol change; availability: every open draft ends if more than `f` validators start or take a checkpoint together, or one does beside `f` liars, and so does one that is made in about the next second; after a start a validator acknowledges no parcel with a draft for up to 16 heights
+**Cost:** protocol change; availability: every open draft ends if more than `f` validators' machines start together, or one does beside `f` liars, and so does one that is made in about the next second; after such a start a validator acknowledges no parcel with a draft for up to 16 heights
 
 ## How it showed
 A quorum's clocks were 100 s fast, and were put right in a stall that lasted until they reached the chain's time. [An independent check](attacking-dates-and-standstills.md) then found two things:
@@ -22,10 +22,10 @@ A quorum's clocks were 100 s fast, and were put right in a stall that lasted unt
 | **Report it also after every start, and end drafts by agreement** | Taken, in `crates/validator/src/parcels/lost_time.rs`. |
 
 - A vertex **reports lost time** by accusing its own author. `f + 1` reports in the last four rounds of an anchor's history make a standstill at that height's time.
-- A validator reports if its running time has been over 1 s ahead of six heights in a row, and is [over 2 s](bug-a-fast-clock-ends-drafts.md) ahead of its stamp. It also reports after a start or a checkpoint,
-  until a standstill is recorded or 16 heights have passed. Meanwhile it leaves parcels with drafts to be acknowledged later. After 32 skipped rounds it [does only that](bug-liars-end-drafts-by-skipped-rounds.md).
+- A validator reports if its running time has been [over 3 s](bug-skewed-clocks-end-drafts.md) ahead of the others' stamps for six heights in a row, and is [over 2 s](bug-a-fast-clock-ends-drafts.md) ahead of its stamp. It also reports after a start [with no note](bug-starts-end-good-drafts.md#the-fix),
+  until a standstill is recorded or 16 heights have passed. Meanwhile it leaves parcels with drafts to be acknowledged later.
 - A height leaves out the co-signed batches that are dated at or before the last standstill. So no parcel is refused for one, and the batches beside it commit. The ledger and its checkers never see it.
-- Until a loss is recorded, or 64 heights have passed, the running time counts from heights before a draft's date too. That date's own height may have been certified only after the stall.
+- The running time [counts from the stamps](bug-cut-off-validators-take-an-old-draft.md#the-fix), since the height of a draft's date may be certified only after the stall.
 
 Good drafts end too, which is [partly mended](bug-starts-end-good-drafts.md): a process that starts again now keeps its running time. Nothing is paid for a draft that has ended, and it gets its final answer when it expires or a signer withdraws.
 

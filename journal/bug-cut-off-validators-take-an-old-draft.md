@@ -31,10 +31,11 @@ The honest are a quorum, so they suffice. If liars keep some from being cited, [
 A carrier packs drafts and plain batches apart, by turns, and after a lapse it packs each venue's drafts apart. So a draft that is held back holds up no other venue's for more than one lapse.
 A lapse still narrows that carrier's window, and a draft may pass a plain batch of its own venue, or be passed.
 
-Standstills and reports of lost time stay. A whole quorum can forget in a start, and without a standstill validators would disagree about old dates for ever.
+So only witnesses need remember, and a process that starts again [does](bug-starts-end-good-drafts.md#the-fix). Standstills and reports of lost time stay. A whole quorum can forget in a boot, and without a standstill validators would disagree about old dates for ever.
 
 ## The test
-In `crates/validator/tests/validator`, case 1 is `two_that_were_cut_off_for_a_few_rounds_do_not_help_liars_to_an_old_draft` in `drafts.rs`. `drafts/quorum.rs` has cases 2 and 3, a false id, and progress.
+In `crates/validator/tests/validator`, case 1 is `two_that_were_cut_off_for_a_few_rounds_do_not_help_liars_to_an_old_draft` in `drafts.rs`. `drafts/quorum.rs` has cases 2 and 3, a false id, a witness that starts again, and progress.
+The quorum, the stamps, the note, packing apart and the echoes were each switched off in turn, and each time one of these tests or more failed.
 `shunning.rs` has `a_draft_is_ordered_although_some_who_acknowledge_it_cannot_be_cited`.
 
 ## What is left

@@ -12,7 +12,7 @@ The liars signed no twin, and the network delayed nothing.
 3. The liars acknowledge nothing. A parcel then has `f + 1` acknowledgements in any anchor's history, and needs `f + 2`.
 4. The hidden vertex is collected after 32 rounds. To hide the next, the liars must let the victims be cited for a round or two. They do that just after the parcel has lapsed, and before its next copy is acknowledged.
 
-It takes `n = 3f + 1`, so not 150. The script has one batch and no standby. On a busy chain some parcels would be ordered at each such opening.
+It takes `n = 3f + 1`, so not 150, unless the parcel [holds a draft](bug-cut-off-validators-take-an-old-draft.md). The script has one batch and no standby. On a busy chain some parcels would be ordered at each such opening.
 
 ## The cause
 [The fix for B6](bug-B6-lost-parcel-halts.md) made a parcel need one of the absent. It had them cited although they were suspects, and overlooked that the limit on history can forbid it too.

@@ -1,7 +1,7 @@
 # A liar and a fast clock end every draft, if the other clocks differ a little
 
 **State:** partly mended
-**Cost:** a clock that is 1 to 2 s ahead of the agreed time is stamped up to 1 s low, if `f + 1` peers say that it is no later
+**Cost:** a clock that is 1 to 2 s ahead of the agreed time is stamped up to 1 s low, if `f + 1` peers say that it is no later; a loss of up to 3 s is not recorded, so validators whose machines start again forget that much
 
 ## How it showed
 In memory, with four validators. Two clocks were 400 ms apart, and a third was 1,980 ms ahead of the faster. Every 4 s a liar stamped the far future for a moment, and it always reported lost time.
@@ -17,11 +17,12 @@ A validator stamps at most 1 s past the agreed time, or past a time that `f + 1`
 That alone changed nothing in the test. Just after a start the agreed time follows the chain's, so the validator's own stamp came back and raised its limit. It now follows only a lead of over 1 s.
 Both are in `crates/validator/src/clock.rs`.
 
-A higher threshold for reports would allow more skew too, but a draft could then settle that much later.
+A slow clock still saw a loss. So a validator now reports only if the latest time that `f + 1` have stamped has also been over 3 s behind its running time, for six heights in a row.
+That is in `crates/validator/src/parcels/overdue.rs`. A smaller loss makes no draft late unless machines start again, since [a witness holds the draft back](bug-cut-off-validators-take-an-old-draft.md) whether it reports or not.
 
 ## The test
-`a_liar_and_a_fast_clock_end_no_draft_where_the_other_clocks_differ_a_little`, in `crates/validator/tests/validator/drafts/ended.rs`, with clocks up to 950 ms apart.
+`a_liar_and_a_fast_clock_end_no_draft_where_the_other_clocks_differ_a_little`, in `crates/validator/tests/validator/drafts/ended.rs`, with clocks up to 950 ms apart. The two tests after it have a clock that is up to 10 s slow, and one that leaps.
 
 ## What is left
-Liars and two wrong clocks still end drafts: one that is fast, and one that is 1 s slow or more, if the liars vouch for the fast one only to itself. `a_liar_and_a_fast_clock_end_no_draft_where_another_clock_is_over_a_second_slow` is expected to fail.
-By reading, the old limit of 2 s also holds until `f + 1` honest peers have answered, so just after a fast clock's leap or start.
+Liars still end drafts beside a validator whose clock is seconds slow, if it comes to hear the others seconds late as well. It sees just what it would if its clock were right, and theirs had been fast and were put right.
+`a_liar_ends_no_draft_where_a_slow_clock_comes_to_hear_everything_seconds_late` is expected to fail.

@@ -1,7 +1,7 @@
 # While an honest validator was a suspect, a liar could keep parcels from being ordered
 
 **State:** mended
-**Cost:** speed: at `n = 3f + 1`, `f` liars that are suspects can have themselves cited, by showing a parcel to just `f + 1` honest validators. That was not measured. Nothing changes at 150.
+**Cost:** speed: at `n = 3f + 1`, `f` liars that are suspects can have themselves cited, by showing a parcel to just `f + 1` honest validators. That was not measured. At 150 that takes a parcel with a draft.
 
 ## How it showed
 `bounded_wait` failed on one seed of a sweep. Heights went on, but none of validator 2's parcels was ordered from 15 s until the run ended at 23 s.

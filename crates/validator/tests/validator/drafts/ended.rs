@@ -218,8 +218,8 @@ fn a_liar_and_a_fast_clock_end_no_draft_where_another_clock_is_over_a_second_slo
 }
 
 /// Validator 1's clock is `slow_ms` behind. Validator 2's leaps ahead, the liar takes the median there and lets it fall,
-/// and then every message is delayed by `stall_ms`. Returns whether a draft from before all that commits.
-fn outlasts_a_leap(slow_ms: u64, stall_ms: u64) -> bool {
+/// and then the network has a `mishap`. Returns whether a draft from before all that commits.
+fn outlasts_a_leap(slow_ms: u64, mishap: impl Fn(&mut Network)) -> bool {
     const TRUE_MS: u64 = 1 << 40;
     let (mut network, mut liar) = (Network::of(4), Liars::new(3..4));
     liar.accusations.insert(ValidatorId(3));
@@ -241,9 +241,11 @@ fn outlasts_a_leap(slow_ms: u64, stall_ms: u64) -> bool {
             run(&mut network, stamp, ms);
             network.run_ms(wait_ms);
         }
-        network.freeze_ms(stall_ms);
+        mishap(&mut network);
         run(&mut network, 0, 500);
     }
+    network.far.clear();
+    run(&mut network, 0, 8000);
     network.submit(0, &draft, 0);
     run(&mut network, 0, 2000);
     committed(&network) == 1
@@ -252,7 +254,17 @@ fn outlasts_a_leap(slow_ms: u64, stall_ms: u64) -> bool {
 #[test]
 fn a_liar_and_a_clock_that_leaps_end_no_draft_where_another_is_slow() {
     for stall_ms in [0, 1000, 3000] {
-        let outlasts = [0, 400, 900, 1500, 3000].map(|ms| outlasts_a_leap(ms, stall_ms));
+        let outlasts =
+            [0, 400, 900, 1500, 3000].map(|ms| outlasts_a_leap(ms, |it| it.freeze_ms(stall_ms)));
         assert_eq!(outlasts, [true; 5], "delayed by {stall_ms} ms");
     }
+}
+
+/// To validator 1 it is as if its clock were right, and the others had been fast and were now put right.
+#[test]
+#[should_panic(expected = "known issue skewed-clocks-end-drafts")]
+fn a_liar_ends_no_draft_where_a_slow_clock_comes_to_hear_everything_seconds_late() {
+    let outlasts = |slow_ms| outlasts_a_leap(slow_ms, |it| _ = it.far.insert(1, 2500));
+    assert!(outlasts(0));
+    assert!(outlasts(3000), "known issue skewed-clocks-end-drafts");
 }
