@@ -24,5 +24,5 @@ That is in `crates/validator/src/parcels/overdue.rs`. A smaller loss makes no dr
 `a_liar_and_a_fast_clock_end_no_draft_where_the_other_clocks_differ_a_little`, in `crates/validator/tests/validator/drafts/ended.rs`, with clocks up to 950 ms apart. The two tests after it have a clock that is up to 10 s slow, and one that leaps.
 
 ## What is left
-Liars still end drafts beside a validator whose clock is seconds slow, if it comes to hear the others seconds late as well. It sees just what it would if its clock were right, and theirs had been fast and were put right.
-`a_liar_ends_no_draft_where_a_slow_clock_comes_to_hear_everything_seconds_late` is expected to fail.
+A liar and a fast clock still ended drafts where another clock was 1.5 s slow or more, and honest validators' messages came to take 1.4 s or more. The slow one then sees much what it would if its clock were right, and theirs had been fast and were put right.
+`a_liar_and_a_fast_clock_end_no_draft_where_another_is_slow_and_messages_take_seconds` is expected to fail.

@@ -263,8 +263,9 @@ fn a_liar_and_a_clock_that_leaps_end_no_draft_where_another_is_slow() {
 /// To validator 1 it is as if its clock were right, and the others had been fast and were now put right.
 #[test]
 #[should_panic(expected = "known issue skewed-clocks-end-drafts")]
-fn a_liar_ends_no_draft_where_a_slow_clock_comes_to_hear_everything_seconds_late() {
-    let outlasts = |slow_ms| outlasts_a_leap(slow_ms, |it| _ = it.far.insert(1, 2500));
+fn a_liar_and_a_fast_clock_end_no_draft_where_another_is_slow_and_messages_take_seconds() {
+    let outlasts =
+        |slow_ms| outlasts_a_leap(slow_ms, |it| it.far.extend((0..3).map(|id| (id, 1500))));
     assert!(outlasts(0));
-    assert!(outlasts(3000), "known issue skewed-clocks-end-drafts");
+    assert!(outlasts(2500), "known issue skewed-clocks-end-drafts");
 }
