@@ -1,7 +1,7 @@
 # Validators that had been cut off helped liars to settle an old draft
 
 **State:** mended
-**Cost:** protocol and format change: one more byte in each acknowledgement; availability: a draft needs `n − f` validators that acknowledge it, where `f + 2` could be enough; speed: a draft waits for those, drafts and plain batches take turns at a carrier, and liars that carry a draft can have suspects cited and echoed at any size of committee (none of this was measured)
+**Cost:** protocol and format change: up to three more bytes in the acknowledgement of a draft; availability: a draft needs `n − f` validators that acknowledge it, where `f + 2` could be enough; speed: a draft waits for those, drafts and plain batches take turns at a carrier, and liars that carry a draft can have suspects cited and echoed at any size of committee (none of this was measured)
 
 ## How it showed
 In memory. A quorum's clocks were 100 s fast, and were put right in a stall that lasted until they reached the chain's time. In each of three cases liars then had a draft commit that was over 100 s old, and long past its life.
@@ -26,6 +26,9 @@ A validator also counted from when it held a height's certificate, which may be 
 - Whenever a validator signs, it notes the latest time that `f + 1` have stamped in its graph. No height that it helps to commit can be later. Its running time counts from there.
 - The quorum that committed the height of a draft's date, and the quorum that acknowledges the draft, share an honest **witness**. It saw that time before the draft could exist. So it acknowledges only within 2 s of the draft's life, by a clock that nobody sets.
 - An acknowledgement of an overdue draft waits until the chain's time has passed it, or a standstill has ended it. Before, one with a late stamp was given as harmless, but it would count towards the quorum.
+
+The flag is a spare bit of the weight, so a chain with no drafts has the bytes that it had. As a byte of its own it changed every vertex's digest, and so the drawn leaders. Two of the simulator's tests in `heights_go_on.rs` then failed:
+one waited 2.1 s where 2.04 s is allowed, and one had cycles of up to 5.4 s under `spoil`. So those bounds depend on the draw, [as is known](bug-C5-waits-over-six-seconds.md).
 
 The honest are a quorum, so they suffice. If liars keep some from being cited, [the remedy for that](bug-shunning-keeps-a-batch-out.md) now runs for a draft at any size.
 A carrier packs drafts and plain batches apart, by turns, and after a lapse it packs each venue's drafts apart. So a draft that is held back holds up no other venue's for more than one lapse.

@@ -29,6 +29,7 @@ The rules are in `overdue.rs` and `lost_time.rs` in `crates/validator/src/parcel
 ## The test
 In `crates/validator/tests/validator/drafts/ended.rs`, the two fault tests pass where only processes start again: `no_good_trade_is_refused_where_only_processes_start_again` and `nobody_can_have_a_parcel_refused_where_only_processes_start_again`.
 `notes.rs`, beside it, has a process that the chain ran on without, and tries for a late draft with notes that are old, missing or from before the loss.
+On real processes the check's run `starts` now passes, with both seeds that showed the bug and a third: the draft committed after none, one, two and four of four were killed and started again.
 
 ## What is left
 Drafts still end if **more than `f` machines start again,** or one does beside `f` liars. A lost disk counts, and so does a clock that was set while its process was down.
