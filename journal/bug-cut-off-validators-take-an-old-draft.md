@@ -39,6 +39,7 @@ So only witnesses need remember, and a process that starts again [does](bug-star
 ## The test
 In `crates/validator/tests/validator`, case 1 is `two_that_were_cut_off_for_a_few_rounds_do_not_help_liars_to_an_old_draft` in `drafts.rs`. `drafts/quorum.rs` has cases 2 and 3, a false id, a witness that starts again, and progress.
 The quorum, the stamps, the note, packing apart and the echoes were each switched off in turn, and each time one of these tests or more failed.
+The simulator found no violation in 300 seeds at 4 to 16 validators, nor in 520 with the flag as a byte of its own. Its starts keep no note, and it does not judge a draft's age.
 `shunning.rs` has `a_draft_is_ordered_although_some_who_acknowledge_it_cannot_be_cited`.
 
 ## What is left
