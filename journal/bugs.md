@@ -53,7 +53,7 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 | E4 | [Two fault tests reached their case only by luck](bug-E4-checkpoint-crash-by-luck.md) | mended | none |
 | E5 | [Two checks could fail by chance](bug-E5-tests-that-fail-by-chance.md) | mended | none |
 | H13 | [Beyond its capacity, a chain that is short of CPU commits less](bug-H13-overload-collapses.md) | **partly mended** | while 4 MiB are under way, liars can add 16 rounds to the wait of a batch that they sit on, or 32 with a hostile venue; at 200,000 tx/s among 13, `smother` took p99 from 2.1 to 3.2 s, and at 40,000 nothing changed |
-| H17 | [Liars could stretch the fetching of a checkpoint, and of long heights](bug-H17-stretched-catching-up.md) | **partly mended** | with no liars, heights of 40 MiB took 440 s to fetch and not 244 (at the default limit of 16 MiB, no longer than before); one more long answer may be in memory |
+| H17 | [Liars could stretch the fetching of a checkpoint, and of long heights](bug-H17-stretched-catching-up.md) | **partly mended** | with no liars, heights of 40 MiB took 440 s to fetch and not 244 (at the default limit of 16 MiB, no longer than before); one more long answer may be in memory; with no liars, a checkpoint that few peers hold took 160 s and not 132 beside other offers |
 | H18 | [Liars' junk pushed committed history off the disk](bug-H18-junk-shortens-history.md) | mended | a full folder rewrites the segments that are mostly not heights, as an archive does, and so keeps more files |
 | H21 | [One liar keeps a reader of the log as far behind as its clock is slow](bug-H21-reader-with-a-slow-clock.md) | no bug | none |
 | P12 | [Damage to the last write, with a loss of power, passed for an old disk](bug-P12-damaged-last-write.md) | mended | speed: each proposal waits for a second `fdatasync`, which took 0.9 ms beside the log's 1.7 on a busy virtual disk |
@@ -92,8 +92,10 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 |  | [A peer on an old image, beside f liars, made a returning validator serve old reads](bug-an-old-peer-opens-reads.md) | mended | none |
 |  | [Python called a trade `id_reused`, and then gave another trade's receipt for it](bug-another-trade-passes-for-ours.md) | mended | none |
 |  | [`used_before` was said while an archive's receipt was on its way](bug-archive-answers-too-late.md) | mended | `used_before` takes up to 5 s longer in Rust if some validator is silent |
+|  | [A file's name made `audit` panic](bug-audit-panics-at-a-name.md) | mended | none |
 |  | [Validators that had yet to reach a height were taken to have pruned it](bug-behind-is-taken-for-pruned.md) | mended | the refusal of a lookup has a new field |
 |  | [Liars that claimed every height stopped the heights for ever](bug-boasts-stop-the-parcels.md) | mended | none |
+|  | [The books said that a venue which does not exist held nothing](bug-books-of-an-unknown-venue.md) | mended | in the whole chain's books, a real venue that has never had an account gets the error too |
 |  | [A clock that was put right kept its validator silent for 30 s](bug-clock-put-right.md) | mended | none |
 |  | [A journal that had been closed stayed `journal_busy` while another thread started a child process](bug-closed-journal-stays-busy.md) | mended | none |
 |  | [One lost disk beside `f` convicted liars stopped the chain, though they went on signing](bug-convicts-beside-a-lost-disk.md) | **partly mended** | none within `f` faults. Beyond them, liars can have up to a third of a stock cited by each honest validator, and by arithmetic prolong that stall by up to 14 minutes |
@@ -148,13 +150,16 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 |  | [A repeated id whose height was pruned had no answer until its batch expired](bug-pruned-id-waits-for-expiry.md) | mended | one read of a venue's leaf for each request that has waited 2 s |
 |  | [Twins that liars had made public could outweigh every stock, and stop the rounds for good](bug-public-twins-outweigh-the-stocks.md) | mended | two more kinds of message, and time: what outweighs the stocks comes a stock at a time |
 |  | [Beside liars that stalled, Python's log did not find the only archive](bug-python-misses-the-only-archive.md) | mended | each page that a validator calls pruned may be asked of all the others |
-|  | [Hostile venues make an honest venue's reads take many times as long](bug-reads-wait-beside-hostile-venues.md) | **open** | none |
+|  | [Hostile venues make an honest venue's reads take many times as long](bug-reads-wait-beside-hostile-venues.md) | **partly mended** | one more thread, which took 2 to 7 MB; the API can now take about 1.4 cores and not one, beside its workers; speed: forty venues that read as fast as they could got a third fewer answers on an overloaded machine |
 |  | [After minutes of lockstep, the words that a round needed waited behind all the older ones](bug-recent-words-wait-their-turn.md) | mended | in a stall the older words are repeated half as fast |
 |  | [Eight venues could keep every new address out, with connections that did nothing](bug-remembered-addresses-fill-every-place.md) | mended | once remembered addresses hold over half of the strangers' places, they lose connections among themselves |
 |  | [A restart in a stall gave the liars new stocks of twins](bug-restarts-forget-the-stocks.md) | mended | the log has a new kind of entry, of about 60 bytes, for each twin and each refund; a restart no longer empties a stock |
+|  | [`history restore` took the files of another history for the archive's own](bug-restore-takes-another-history.md) | mended | a restore reads and verifies its files twice |
 |  | [One venue could keep standbys from ever carrying another's batch](bug-rests-keep-a-batch-out.md) | mended | on a crowded chain a standby may copy a batch that it has held for 32 rounds, even while it rests |
 |  | [Keys, receipts and cursors could be lost with the power, and a file that could not be looked at was replaced](bug-saved-files-not-synced.md) | mended | two syncs for each receipt that is saved, and up to three for each cursor |
 |  | [Each start scrubbed from the oldest segment, so most of a large archive was never read](bug-scrubbing-starts-again.md) | mended | one more file in the data folder, of 8 bytes, which may be lost |
+|  | [`setup --archive` succeeded, and left a validator that prunes](bug-setup-ignores-archive.md) | mended | none |
+|  | [Running `setup` again put back the addresses that a validator had left](bug-setup-undoes-a-move.md) | mended | none |
 |  | [Liars kept a validator that had come back from ever serving reads](bug-shunned-serves-no-reads.md) | mended | none |
 |  | [Liars kept a batch from ever being ordered, by keeping f honest validators from being cited](bug-shunning-keeps-a-batch-out.md) | mended | speed: at `n = 3f + 1` with `f` absent, echoes while a parcel has waited six rounds for one of them. Liars can bring that about. |
 |  | [A flood of dials that said nothing made a venue's open connection wait for seconds](bug-silent-dials-stall-open-connections.md) | mended | the API accepts 16 connections between two turns of its other work, and not 128, so in a flood of 30,000 dials a second a new connection more often waits a second or two |
@@ -167,7 +172,7 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 |  | [A stall of weeks in which rounds go on ended the chain](bug-stall-uses-up-the-graph.md) | mended | memory: a stall of a year adds about 115 rounds to the graph, and none adds more than 352 |
 |  | [Validators that start together end good drafts](bug-starts-end-good-drafts.md) | **partly mended** | one more file in the data folder, written with each write to the log and never synced; a process that starts again with an old note reports lost time until a standstill is recorded, and holds back drafts from before |
 |  | [While an honest validator was a suspect, a liar could keep parcels from being ordered](bug-suspects-leave-a-parcel-short.md) | mended | speed: at `n = 3f + 1`, `f` liars that are suspects can have themselves cited, by showing a parcel to just `f + 1` honest validators. That was not measured. At 150 that takes a parcel with a draft. |
-|  | [Hostile callers took a validator past its bound on memory, with under half of it in use](bug-the-heap-keeps-every-peak.md) | mended | speed: a heap of over 48 MiB, and 2 more for each validator, gives back what is freed and must touch it again; under `pests` and `standard` at 4 that took no more processor time than runs differ by, and at 150 it was not measured |
+|  | [Hostile callers took a validator past its bound on memory, with under half of it in use](bug-the-heap-keeps-every-peak.md) | mended | speed: a heap of over 48 MiB, and 2 more for each validator, gives back what is freed and must touch it again; under `pests` and `standard` at 4 that took no more processor time than runs differ by, and at 150 it had under 0.01% of a profile |
 |  | [The override took three heights a second from the only disk](bug-the-only-disk-is-read-slowly.md) | mended | none |
 |  | [The override could contradict the only disk that was left, if that had pruned](bug-the-override-contradicts-a-pruned-disk.md) | mended | availability: an archive under the override may skip heights, and fetch them later |
 |  | [The override for lost disks often did not restart the chain](bug-the-override-stalls.md) | mended | availability: a peer that falsely claims to be further on delays the override, by five minutes at each step that waits for it |
