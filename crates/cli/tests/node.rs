@@ -282,3 +282,36 @@ fn a_data_folder_that_is_open_or_of_another_chain_is_left_alone() {
     site.save();
     site.fails("data_folder_wrong_chain");
 }
+
+#[test]
+fn a_signal_during_the_start_ends_it_cleanly() {
+    for signal in [Signal::TERM, Signal::INT] {
+        let site = Site::new();
+        let genesis = site.path("genesis.toml");
+        fs::remove_file(&genesis).unwrap();
+        assert!(Command::new("mkfifo").arg(&genesis).status().unwrap().success());
+        let process = site.spawn("");
+        // This opens once the start is reading the genesis, and holds it there.
+        let _pipe = fs::File::create(genesis).unwrap();
+        kill_process(Pid::from_child(&process.0), signal).unwrap();
+        let (clean, said) = process.ending();
+        assert!(clean, "{said}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue an-unread-log-hangs-a-validator")]
+fn it_can_be_stopped_when_nobody_reads_its_log() {
+    let site = Site::new();
+    let (mut process, _) = site.start();
+    let pipe = format!("/proc/{}/fd/2", process.0.id());
+    let mut pipe = fs::File::options().write(true).open(pipe).unwrap();
+    rustix::io::ioctl_fionbio(&pipe, true).unwrap();
+    while pipe.write(b"\n").is_ok() {}
+    kill_process(Pid::from_child(&process.0), Signal::TERM).unwrap();
+    let asked = Instant::now();
+    while process.0.try_wait().unwrap().is_none() {
+        assert!(asked.elapsed() < PATIENCE / 6, "known issue an-unread-log-hangs-a-validator");
+        std::thread::sleep(Duration::from_millis(10));
+    }
+}
