@@ -75,6 +75,8 @@ run exec bash -c '"$0" generate standard $1 --accounts 200000 --seconds 10 --see
 judged lost-among-twins -validators 4 -schedule lost-among-twins -hold 30s -storms 1 -gust-every 300ms -rate 800 -liars-lead
 run drafts "$python" rest.py "$programs" @DIR @SEED drafts
 run starts "$python" rest.py "$programs" @DIR @SEED starts
+run failing "$python" rest.py "$programs" @DIR @SEED failing
+judged power-among-liars -validators 7 -schedule power-among-liars -hold 6s -storms 8 -gust-every 400ms -rate 800 -disk-mb 1500 -checkpoint-heights 32 -liars-lead
 wait
 rm -r "$programs"
 ! grep -qv '  passed' "$dir/verdicts"

@@ -853,6 +853,56 @@ def unread():
                 hold("P9 a receipt outlasts a disk that refuses reads", all(found.get(key) == batch[key] for key in ("batch", "height")), found)
 
 
+FAILING = r"""
+#define _GNU_SOURCE
+#include <errno.h>
+#include <stdlib.h>
+#include <sys/random.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+static int fails(int in) { unsigned r; getrandom(&r, 4, 0); return r % in == 0 && !access("failing", F_OK) && (errno = EIO); }
+int fdatasync(int f) { return fails(150) ? -1 : syscall(SYS_fdatasync, f); }
+int fsync(int f) { return fails(12) ? -1 : syscall(SYS_fsync, f); }
+int rename(const char *a, const char *b) { return fails(8) ? -1 : syscall(SYS_rename, a, b); }
+int unlink(const char *a) { return fails(8) ? -1 : syscall(SYS_unlink, a); }
+int ftruncate64(int f, off_t n) { return fails(8) ? -1 : syscall(SYS_ftruncate, f, n); }
+ssize_t pwrite64(int f, const void *b, size_t n, off_t at) {
+    if (fails(600)) { syscall(SYS_pwrite64, f, b, n / 2, at); errno = EIO; return -1; }
+    return syscall(SYS_pwrite64, f, b, n, at);
+}"""
+
+
+def nothing_is_lost(chain, paid):
+    chain.healthy(*range(chain.size))
+    chain.rest()
+    for batch in paid:
+        found = ask("nonce", 0, batch["first_nonce"], "--key", "w0/venue.key").get("receipt") or {}
+        hold("P9 a receipt is kept", all(found.get(key) == batch[key] for key in ("batch", "height")), found)
+    for v in range(chain.size):
+        hold("P22 nobody is convicted", not any(peer["equivocated"] for peer in chain.status(v)["peers"]), v)
+    hold("P8 the log passes the audit", not code(answer := ask("audit", "--validator", 0, "--key", "w0/venue.key")), answer)
+
+
+def failing():
+    """P9 and P36: for a minute, writes, syncs, renames and removals fail at random on every disk."""
+    subprocess.run("cc -shared -fPIC -o failing.so -xc -".split(), input=FAILING, text=True, check=True)
+    chain, paid = Chain(checkpoint_heights=32), []
+    chain.environments = {v: os.environ | {"LD_PRELOAD": os.path.abspath("failing.so")} for v in range(4)}
+    with chain:
+        chain.repeat(lambda number: paid.append(must(*paying(0, number, [pay(0, 1, 1)] * 50))["batches"][0]))
+        Path("failing").touch()
+        end = time.time() + 60
+        while time.time() < end + 10:
+            time.time() > end and Path("failing").unlink(missing_ok=True)
+            for v in range(4):
+                if (status := chain.nodes[v].poll()) is not None:
+                    last = Path(f"v{v}.log").read_text().splitlines()[-1]
+                    hold("P36 a failing disk stops it with disk_failed", status == 1 and "disk_failed" in last, (status, last))
+                    chain.start(v)
+            time.sleep(0.05)
+        nothing_is_lost(chain, paid)
+
+
 EMULATION = "[emulation]\nnetwork = 'world'\npartitions = '../cuts.toml'"
 
 
