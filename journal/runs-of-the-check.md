@@ -3,6 +3,20 @@
 [The results](../docs/checks.md) are in the documents, with the last runs at 150 validators. No run is left out. These shared a machine of 32 cores with other work, at load averages of up to 280.
 Those at `cb647f6` had the programs of the dev profile, and the rest release programs. Up to `97d446f`, at 4 to 31 validators, 63 records were judged, with 7.1 million transactions.
 
+## At `5aabbd0` and `c725592`
+
+The load average was 80 to 150. The last five rows try faults that no schedule had. `failing` and `power-among-liars` have since joined `all.sh`, and the scripts of the other three were not kept.
+
+| Run | Commit | Result |
+| --- | --- | --- |
+| `all.sh` from seed 21700: all 30, eight at a time, in 14 minutes | `5aabbd0` | **`lost-disks-4` stalled,** with no wrong answer. Its flooding liar had fallen silent beside a lost disk, which is [B6](bug-B6-lost-parcel-halts.md). `operators` showed A3 and A7. The rest passed, `starts` too. |
+| `all.sh` from 21900: `every-fault`, `wipes`, `power`, `full-disk`, `lost-in-plot-7`, `starts`, `failing`, `power-among-liars` | `c725592` | Passed |
+| `failing`, seed 21801: writes, syncs, renames and removals fail at random on all four disks | `5aabbd0` | Passed. All 262 stops said `disk_failed`, and all 129 receipts were kept. |
+| `power-among-liars`, seed 21805: cuts of power, full disks and wrong clocks beside `f` liars of seven | `5aabbd0` | Passed |
+| SIGTERM 111 times, in starts, catching up and stalls, seed 21802 | `5aabbd0`; `c725592` | **Five did not end with 0:** [mended](bug-a-signal-during-the-start.md). Then all did. |
+| Standard error closed, on a full device, and not read, seed 21803 | `5aabbd0` | **The last [hung the validator](bug-an-unread-log-hangs-a-validator.md).** |
+| As `drafts` at four validators, seed 21804, but two to four processes start again, mostly just before or after all clocks are set back | `5aabbd0`; `c725592` | Of 319 and 327 drafts that were sent over 2 s late, none committed. The first run's closing audit failed with `not_current`, since the script had left the clocks 75 s slow. The second named a height, and passed. |
+
 ## After the last fixes
 
 | Run | Commit | Result |
