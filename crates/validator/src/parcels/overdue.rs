@@ -5,9 +5,12 @@
 //! acknowledged if it is **overdue**:
 //!
 //! - Every one is, while the chain's time is ahead of this validator's clock and stands still.
-//! - So is one whose `valid_until` is behind its **running time**: the furthest that the time of any certified height
-//!   since its date has been carried on by the monotonic clock. That covers a stall, of which no height can tell, until
-//!   it has been [reported](super::lost_time).
+//! - So is one whose `valid_until` is behind its **running time**: the furthest that any time since its date, which a
+//!   height had or `f + 1` validators stamped, has been carried on by the monotonic clock. That covers a stall, of which no
+//!   height can tell.
+//!
+//! Invariant: whoever helped to commit a height saw its time before any draft could bear that date, and so knows such a draft's
+//! true age. A quorum did, and a quorum must acknowledge the draft. Only a start with no note of its running time [forgets](super::lost_time).
 //!
 //! Its holder could wait until the time moves again. So one that is [dated](Batch::date) at or before the ordering
 //! state's last standstill is **ended**. It is not carried, and a height leaves it out, so no parcel is refused for it.
@@ -19,6 +22,7 @@ use tidewater_consensus::Orderer;
 use tidewater_types::protocol::MAX_ACK_LEAD_MS;
 use tidewater_types::{Batch, Height, Round, Timestamp};
 
+use super::is_draft;
 use super::lost_time::LostTime;
 
 /// No rounds pass in a stall, so a time that has not moved for this long stands still whatever they say.
@@ -33,7 +37,11 @@ struct Grace {
     rounds: u64,
 }
 
-/// A carrier gives a batch up before its peers do, since they would refuse its whole parcel.
+/// A loss counts only if the stamps of `f + 1` validators bear it out, since our own clock may be slow. Liars and one fast clock
+/// can take the running time 2 s ahead of those whenever they like, and they are a round or two old.
+const UNREPORTED_MS: u64 = MAX_ACK_LEAD_MS + 1000;
+
+/// A carrier gives a batch up before its peers do, since they would hold back its whole parcel.
 const TO_CARRY: Grace = Grace { ms: MAX_ACK_LEAD_MS / 2, rounds: 32 };
 const TO_ACKNOWLEDGE: Grace = Grace { ms: MAX_ACK_LEAD_MS, rounds: 40 };
 
@@ -48,6 +56,10 @@ pub(crate) struct Overdue {
     stood_still_at: Option<Timestamp>,
     /// Times that have got further than any later one, and when each came.
     carried: VecDeque<(Timestamp, Duration)>,
+    /// The latest time that was seen before this start, and the running time that came of it.
+    recalled: Option<(Timestamp, (Timestamp, Duration))>,
+    /// What the graph's stamps had reached at our last vertex.
+    reached: Timestamp,
     now: Duration,
     /// For how many rounds the time has stood still, if it is ahead of this validator's clock.
     stuck_for: u64,
@@ -63,6 +75,7 @@ impl Overdue {
         while self.carried.len() > 1 && Some(self.carried[0].0) <= self.stood_still_at {
             self.carried.pop_front();
         }
+        self.recalled.take_if(|(seen, _)| Some(*seen) <= self.stood_still_at);
     }
 
     fn reach(&mut self, height: Height, time: Timestamp, round: Round, now: Duration) {
@@ -72,14 +85,28 @@ impl Overdue {
                 self.lost_time.was_away();
             }
         }
-        self.lost_time.try_excuse(round, time, now);
         self.lost_time.certified(round, self.stood_still_at == Some(time));
         if time > self.of_chain {
             (self.of_chain, self.moved_in) = (time, round);
+            self.see(time, now);
+            let lost_ms = self.running(Timestamp(0), now).since(time.max(self.reached));
+            self.lost_time.moved(lost_ms > UNREPORTED_MS);
+        }
+    }
+
+    /// Takes the round of a vertex that is about to be signed, and the latest time of any height that it can help to commit.
+    /// Liars may hold that height's certificate long before we do.
+    pub(super) fn signs(&mut self, round: Round, reached: Timestamp) {
+        self.lost_time.signs(round);
+        self.reached = reached;
+        self.see(reached, self.now);
+    }
+
+    fn see(&mut self, time: Timestamp, now: Duration) {
+        if self.carried.back().is_none_or(|(last, _)| time > *last) {
             while self.carried.pop_back_if(|earlier| carry(earlier, now) <= time).is_some() {}
             self.carried.truncate(MOST_CARRIED - 1);
             self.carried.push_back((time, now));
-            self.lost_time.moved(carry(&self.carried[0], now).since(time) > TO_CARRY.ms);
         }
     }
 
@@ -94,52 +121,62 @@ impl Overdue {
         self.stuck_for = if self.of_chain.since(wall) > MAX_ACK_LEAD_MS { still_for } else { 0 };
     }
 
-    /// At the start, takes the running time that was noted `age` ago. The last height on disk may have come since.
-    pub(crate) fn recall(&mut self, running: Timestamp, age: Duration, now: Duration) {
-        self.lost_time.recall(running.max(self.of_chain), age, now);
+    /// At the start, takes the running time that was noted `age` ago, and the time that the logged graph has `reached`.
+    /// If the note is older than that, it counts as having come with the note, so any old note is safe.
+    pub(crate) fn recall(
+        &mut self,
+        running: Timestamp,
+        (age, is_whole): (Duration, bool),
+        reached: Timestamp,
+        now: Duration,
+    ) {
+        if is_whole {
+            self.lost_time.recalled();
+        }
+        let seen = reached.max(self.of_chain);
+        self.recalled = Some((seen, (carry(&(running.max(seen), Duration::ZERO), age), now)));
     }
 
     /// The running time at the last step, if a later start may rely on it.
     pub(crate) fn note(&self) -> Option<Timestamp> {
-        self.lost_time.remembers().then(|| self.running(Timestamp(0)))
+        (!self.lost_time.is_unsure()).then(|| self.running(Timestamp(0), self.now))
     }
 
     /// Whether our vertex with this `stamp` reports lost time. Heights that are merely late leave the stamp where it was.
-    /// Liars and one fast clock can take the time up to 2 s ahead whenever they like, so only a greater loss counts.
     pub(crate) fn reports_lost_time(&self, stamp: Timestamp) -> bool {
-        self.lost_time.is_reported(self.running(Timestamp(0)).since(stamp) > TO_ACKNOWLEDGE.ms)
+        let lost_ms = self.running(Timestamp(0), self.now).since(stamp);
+        self.lost_time.is_reported(lost_ms > TO_ACKNOWLEDGE.ms)
     }
 
     pub(crate) fn is_too_late_to_carry(&self, batch: &Batch) -> bool {
         is_ended(batch, self.stood_still_at)
-            || batch.signature_count() > 1
-                && self.is_past(batch.date(), batch.terms().valid_until, TO_CARRY)
+            || is_draft(batch) && self.is_past(batch.date(), batch.terms().valid_until, TO_CARRY)
     }
 
-    /// Whether a vertex with this `stamp` could help an overdue batch to commit. It cannot if the chain's time is
-    /// past the batch already, or if the stamp is too late to count at any height which is not.
-    pub(crate) fn is_too_late_to_acknowledge(&self, batch: &Batch, stamp: Timestamp) -> bool {
+    /// Whether our acknowledgement must wait, since it could help an overdue batch to commit. It cannot once the chain's
+    /// time is past the batch, or a standstill has ended it.
+    pub(crate) fn is_held_back(&self, batch: &Batch) -> bool {
         let until = batch.terms().valid_until;
-        batch.signature_count() > 1
-            && self.is_past(batch.date(), until, TO_ACKNOWLEDGE)
-            && until >= self.of_chain.max(stamp - MAX_ACK_LEAD_MS)
+        is_draft(batch)
+            && (self.lost_time.is_unsure() || self.is_past(batch.date(), until, TO_ACKNOWLEDGE))
+            && until >= self.of_chain
+            && !is_ended(batch, self.stood_still_at)
     }
 
     fn is_past(&self, date: Timestamp, until: Timestamp, grace: Grace) -> bool {
-        // The height of its date may have been certified only after a stall, and then only earlier ones tell.
-        let date = if self.lost_time.may_yet_be_recorded() { Timestamp(0) } else { date };
-        self.stuck_for > grace.rounds || self.running(date).since(until) > grace.ms
+        self.stuck_for > grace.rounds || self.running(date, self.now).since(until) > grace.ms
     }
 
-    fn running(&self, date: Timestamp) -> Timestamp {
+    fn running(&self, date: Timestamp, now: Duration) -> Timestamp {
         let furthest = self.carried.get(self.carried.partition_point(|(time, _)| *time < date));
-        furthest.map(|furthest| carry(furthest, self.now)).unwrap_or_default()
+        let recalled = self.recalled.iter().filter(|(seen, _)| date <= *seen).map(|(_, it)| it);
+        recalled.chain(furthest).map(|it| carry(it, now)).max().unwrap_or_default()
     }
 }
 
 /// Whether a standstill has ended the batch. Headers depend on this, since a height leaves such a batch out.
 pub(super) fn is_ended(batch: &Batch, stood_still_at: Option<Timestamp>) -> bool {
-    batch.signature_count() > 1 && Some(batch.date()) <= stood_still_at
+    is_draft(batch) && Some(batch.date()) <= stood_still_at
 }
 
 /// It loses a thousandth. Otherwise drift would add up, and a draft with an old date would be overdue at some validators
@@ -177,8 +214,8 @@ mod tests {
             let now = Duration::from_secs(second);
             overdue.reach(Height(second + 1), STUCK + second, Round(second), now);
             overdue.step(Round(second), Timestamp(0), now);
-            assert_eq!(overdue.running(STUCK), STUCK + 999 * second);
-            assert_eq!(overdue.running(STUCK + second), STUCK + second);
+            assert_eq!(overdue.running(STUCK, now), STUCK + 999 * second);
+            assert_eq!(overdue.running(STUCK + second, now), STUCK + second);
             assert!(overdue.carried.len() <= MOST_CARRIED);
         }
     }
@@ -190,7 +227,7 @@ mod tests {
             let (time, now) = (STUCK + 60_000 * minute, Duration::from_millis(60_030 * minute));
             overdue.reach(Height(minute + 1), time, Round(minute), now);
             overdue.step(Round(minute), time, now);
-            assert_eq!(overdue.running(Timestamp(0)), time);
+            assert_eq!(overdue.running(Timestamp(0), now), time);
         }
     }
 }
