@@ -13,5 +13,8 @@ That fix made `log` search again, and left the search as it was. Receipts and si
 ## The fix
 It asks that one again too, within the same 5 s.
 
+A second check broke that among seven: those were asked again all together, so a liar that stalled used up the 5 s, and the archive had only two tries, also if it was merely busy. Each is now asked again by itself.
+
 ## The test
 `test_a_paid_id_keeps_its_receipt_though_the_only_archive_drops_a_connection` in `sdk/python/tests/test_ids.py` fails without the fix, for the receipt and for its height.
+`test_a_liar_that_stalls_does_not_use_up_the_archives_tries` shows the second, with scripted answers and no network.

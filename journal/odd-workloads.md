@@ -15,3 +15,21 @@ An independent check read the ledger, the executor, the state's proofs and snaps
 | Twenty commands with extreme numbers and dates | The empty export. No crash. |
 
 It did not try PostgreSQL, `history restore`, a loss of power, or a committee of over seven.
+
+## A second look
+
+Another independent check attacked those four fixes, and then the operator's commands. It broke two of the fixes, for the export and for the dropped connection, and their pages say how.
+It also found [a restore of another history](bug-restore-takes-another-history.md), [a panic of `audit`](bug-audit-panics-at-a-name.md), [a move that `setup` undid](bug-setup-undoes-a-move.md),
+[an `--archive` that was ignored](bug-setup-ignores-archive.md) and [an empty table for an unknown venue](bug-books-of-an-unknown-venue.md).
+
+| Tried | Result |
+| --- | --- |
+| The tests for the export and for `exec`, with their fixes undone | Both fail. |
+| Co-signed, chained lines among four, which all restarted twice, or were cut off and then paused | All answered within 9 s. The second run signed nothing again and the first waited too little to, so neither reached that fix. |
+| 260 changes to a genesis, and about 25 odd ledgers, names and paths for `keygen` and `genesis` | Clear errors, and no crash. |
+| One validator, with a low and a high value that a genesis allows for each of its protocol's eight numbers | Each made ten heights that passed `audit`. |
+| `index` on PostgreSQL, killed 25 times on an idle chain | Every height once. |
+| PostgreSQL with other tables of the same names, no schema, no right to write, or in LATIN1 | `database_failed`, with the server's reason. |
+| Reading the arithmetic, indexing and `expect`s that are new since `97d446f`, and the clients' reads | Nothing found that a peer or a caller can reach. |
+
+Seen and left: a genesis may name an asset with a NUL, and that chain's books cannot be started in PostgreSQL. After all validators have restarted, the lab reports its share of duplicates as `NaN`, and the target as missed.

@@ -9,8 +9,10 @@ from functools import partial
 from pathlib import Path
 from statistics import median
 from types import SimpleNamespace
+from typing import Any
 from urllib.parse import parse_qs
 
+import httpx
 import pytest
 from network import OPENING_BALANCE, Network, Request, intercepted, join_frames, split_frames
 
@@ -41,7 +43,7 @@ from tidewater import (
 from tidewater.batch import CYCLE_NONCES
 from tidewater.cycle import Cycle, Piece
 from tidewater.log import Record
-from tidewater.validators import BusyError, RefusedError
+from tidewater.validators import BusyError, RefusedError, Validators
 
 pytestmark = pytest.mark.anyio
 PAYMENT = Settle({0: -1, 1: 1})
@@ -632,3 +634,21 @@ async def test_a_paid_id_keeps_its_receipt_though_the_only_archive_drops_a_conne
             with Venue(client, network.keys[0], tmp_path / "new") as venue:
                 assert [receipt.result for receipt in await venue.withdraw(1)] == [paid.result]
     assert not drops
+
+
+@pytest.mark.parametrize("fault", [httpx.ReadError("dropped"), BusyError(429, "retry_later")])
+async def test_a_liar_that_stalls_does_not_use_up_the_archives_tries(fault: Exception) -> None:
+    """Of seven, five have pruned. The liar is busy until they have said so, and then says nothing."""
+    archive, liar, tries = 0, 1, [0] * 7
+
+    async def ask(validator: int, time_limit_s: float) -> str:
+        tries[validator] += 1
+        if validator == archive and tries[archive] > 2:
+            return "the receipt"
+        if validator == liar and tries[liar] > 1:
+            await asyncio.sleep(time_limit_s)
+            raise TimeoutError
+        raise fault if validator in (archive, liar) else RefusedError(404, '{"code":"not_held"}')
+
+    seven: Any = SimpleNamespace(apis=["http://127.0.0.1:1"] * 7, max_faulty=2)
+    assert await Validators(seven, 60).held_answer("a receipt", ask) == "the receipt"
