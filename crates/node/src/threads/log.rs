@@ -51,7 +51,7 @@ impl LogQueue {
         }
     }
 
-    /// It goes with the height that it follows.
+    /// It goes with the next records.
     pub fn note(&mut self, running: Timestamp, at: Now) {
         self.note = Some((running, at));
     }

@@ -1,4 +1,4 @@
-use tidewater_types::{BatchTerms, Nonce, Timestamp, Transaction, ValidatorId};
+use tidewater_types::{BatchTerms, Height, Nonce, Timestamp, Transaction, ValidatorId};
 
 use super::*;
 use crate::fixture::{config, key};
@@ -199,6 +199,50 @@ fn one_venues_needless_copies_do_not_keep_a_standby_from_anothers_batch() {
     assert_eq!((1..1000).find(goes), Some(32));
 }
 
+/// In every round venue 1 hands in two batches, and the uplink has room for one. So every hold starts again.
+#[test]
+fn a_venue_that_keeps_the_uplink_full_does_not_keep_a_standby_from_anothers_batch() {
+    let (mut queue, honest) = (queue(), batch(0, 0));
+    assert!(submit(&mut queue, &honest, 200));
+    let goes = |&round: &u64| {
+        let (at_ms, hostile) = (round * 110, [0, 1].map(|nth| batch(1, 2 * round + nth)));
+        queue.enter(Round(round), ms(at_ms));
+        queue.limiter.certified(Height(round), Round(round), ms(at_ms));
+        assert!(hostile.iter().all(|batch| submit_at(&mut queue, batch, 0, at_ms)));
+        let capacity = Capacity { bytes: 1, ..AMPLE };
+        queue.pack(slot(round, 0), Round(0), capacity, |_| Elsewhere::Unseen, ms(at_ms));
+        hostile.iter().for_each(|batch| queue.remove(batch));
+        queue.has_carried(&honest)
+    };
+    assert_eq!((1..1000).find(goes), Some(64));
+}
+
+#[test]
+fn a_venue_that_is_over_its_limit_has_one_batch_forced_in_64_rounds_and_a_heavy_one_in_more() {
+    let half_a_batch = weight_of(&sized(0, 1000, 1024)) / 2;
+    for (window, expected) in [(8 * MB, vec![64, 128, 192]), (half_a_batch, vec![128])] {
+        let mut config = config(1);
+        config.tuning.venue_window = window;
+        let mut queue = Queue::new(&config);
+        queue.limiter.charge(slot(1, 1), VenueId(0), 9 * MB);
+        flood(&mut queue, 0, 10);
+        let mut carried = Vec::new();
+        for round in 1..200 {
+            queue.enter(Round(round), ms(round));
+            carried.extend(pack(&mut queue, 0, round).iter().map(|_| round));
+        }
+        assert_eq!(carried, expected);
+    }
+}
+
+#[test]
+fn a_batch_is_not_forced_before_its_first_hold_ends_or_once_it_is_safe() {
+    let mut queue = queue();
+    assert!(submit(&mut queue, &batch(0, 2), 200) && submit(&mut queue, &batch(0, 0), 20_000));
+    queue.enter(Round(100), ms(0));
+    assert_eq!([19_999, 20_000].map(|ms| pack(&mut queue, 0, ms)), [vec![], vec![0]]);
+}
+
 #[test]
 fn a_backlogged_line_takes_no_standby_and_does_not_carry_what_a_standby_has() {
     let mut queue = queue();
@@ -221,4 +265,29 @@ fn a_trickle_gets_no_more_parcels_than_its_window_has_least_charges() {
     };
     let parcels = (0..10_000).step_by(10).filter(is_sent).count();
     assert_eq!(parcels, config(1).tuning.venue_window / LEAST_PARCEL_CHARGE);
+}
+
+fn draft(venue: u16, nonce: u64) -> Batch {
+    let (chain, terms, other) = (config(1).chain, *batch(venue, nonce).terms(), VenueId(9));
+    Batch::of_cycle(&chain, &key(venue), terms, None, &[other], &[Transaction::Noop {}]).unwrap()
+}
+
+#[test]
+fn drafts_and_plain_batches_take_turns_and_after_a_lapse_so_do_the_venues_of_drafts() {
+    let mut queue = queue();
+    let mut parcel = |new: &[Batch], lapsed| {
+        assert!(new.iter().all(|batch| submit(&mut queue, batch, 0)));
+        let at = slot(lapsed + 1, 0);
+        let batches = queue.pack(at, Round(lapsed), AMPLE, |_| Elsewhere::Unseen, ms(0));
+        batches.iter().filter(|batch| !is_draft(batch)).for_each(|batch| queue.remove(batch));
+        let mut nonces = Vec::from_iter(batches.iter().map(|batch| batch.terms().first_nonce.0));
+        nonces.sort_unstable();
+        nonces
+    };
+    assert_eq!(parcel(&[draft(0, 1), batch(0, 2), draft(1, 3), batch(2, 4)], 0), [2, 4]);
+    assert_eq!(parcel(&[batch(3, 5)], 0), [1, 3]);
+    assert_eq!(parcel(&[], 1), [5]);
+    let mut again = [parcel(&[], 1), parcel(&[], 1)];
+    again.sort();
+    assert_eq!(again, [[1], [3]]);
 }

@@ -51,12 +51,10 @@ fn a_draft_outlasts_processes_that_start_again_and_again() {
     }
 }
 
-/// It cannot tell when the heights that it missed were made.
+/// It cannot tell when the heights that it missed were made, but their witnesses can.
 #[test]
-#[should_panic(expected = "known issue starts-end-good-drafts")]
 fn a_liar_and_a_process_that_the_chain_ran_on_without_end_no_draft() {
-    let outlasts = outlasts(&[2], |network, liar| run_without_2(network, liar, 5000));
-    assert!(outlasts, "known issue starts-end-good-drafts");
+    assert!(outlasts(&[2], |network, liar| run_without_2(network, liar, 5000)));
 }
 
 /// Some have a note and some have none. Those with one may start twice, the second time before the loss is recorded.
@@ -121,7 +119,7 @@ fn no_old_note_lets_a_draft_through() {
 }
 
 /// Validator 2 has a right clock, and is away while the time goes ahead and for the stall. Of the two that saw it, one is
-/// then cut off, so the other's report needs that of validator 2.
+/// then cut off, so no standstill is recorded, and only the other keeps the draft out.
 #[test]
 fn no_note_lets_a_draft_through_one_that_was_away_while_the_time_went_ahead() {
     for ahead_for_ms in [0, 300, 1000, 2500, 5000] {
@@ -137,7 +135,7 @@ fn no_note_lets_a_draft_through_one_that_was_away_while_the_time_went_ahead() {
             run_without_2(&mut network, &mut liar, 100);
         }
         run_without_2(&mut network, &mut liar, ahead_for_ms);
-        let old = dated(&network, 0, time_ms(&network) + 10_000);
+        let old = dated(&network, 0, time_ms(&network) + 60_000);
         network.fast.clear();
         network.freeze_ms(AHEAD_MS);
         network.start_damaged(2, |_| ());
@@ -146,8 +144,11 @@ fn no_note_lets_a_draft_through_one_that_was_away_while_the_time_went_ahead() {
         liar.passed_over.insert(ValidatorId(1));
         liar.run_ms(&mut network, 20_000, 0..3, &[]);
         assert!(time_ms(&network) > old.date().0 + 2000, "the chain has not gone on");
-        let last = network.records(0).next_back().unwrap();
-        let ended = Orderer::resume(&network.chain, &last.resume).unwrap().stood_still_at();
-        assert!(ended >= Some(old.date()), "ahead for {ahead_for_ms} ms");
+        network.submit(2, &old, 0);
+        carry_as_liar(&mut network, &mut liar, &old);
+        assert_eq!(committed(&network), 0, "ahead for {ahead_for_ms} ms");
+        let new = dated(&network, 1, time_ms(&network) + 10_000);
+        carry_as_liar(&mut network, &mut liar, &new);
+        assert_eq!(committed(&network), 1, "ahead for {ahead_for_ms} ms");
     }
 }
