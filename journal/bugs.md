@@ -91,7 +91,7 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 |  | [An id that had ended seemed open, in other ways in each language](bug-an-ended-id-seems-open.md) | mended | none |
 |  | [`tidewater nonce` seemed to say that a paid id was unused](bug-an-id-taken-for-a-nonce.md) | mended | none |
 |  | [A peer on an old image, beside f liars, made a returning validator serve old reads](bug-an-old-peer-opens-reads.md) | mended | none |
-|  | [A validator hangs when nobody reads its log](bug-an-unread-log-hangs-a-validator.md) | **open** | none |
+|  | [A validator hung when nobody read its log](bug-an-unread-log-hangs-a-validator.md) | mended | a reader that is 1 MiB behind loses lines, a kill loses those still queued, and an exit or a panic waits up to 4 s for a stuck reader |
 |  | [Python called a trade `id_reused`, and then gave another trade's receipt for it](bug-another-trade-passes-for-ours.md) | mended | none |
 |  | [`used_before` was said while an archive's receipt was on its way](bug-archive-answers-too-late.md) | mended | `used_before` takes up to 5 s longer in Rust if some validator is silent |
 |  | [A file's name made `audit` panic](bug-audit-panics-at-a-name.md) | mended | none |

@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 use std::process::ExitCode;
 
-use tidewater_node::{Node, NodeConfig, start_logging};
+use tidewater_node::{Node, NodeConfig, with_queued_log};
 
 /// The exit status that tells a supervisor not to start the validator again.
 const DIVERGED: u8 = 3;
@@ -16,13 +16,10 @@ pub struct Options {
 }
 
 pub fn run(options: &Options) -> ExitCode {
-    start_logging();
-    let ending = Node::run_until_signalled(|| Node::start(&NodeConfig::load(&options.config)?));
-    match ending {
+    let start = || Node::start(&NodeConfig::load(&options.config)?);
+    match with_queued_log(|| Node::run_until_signalled(start)) {
         Ok(()) => ExitCode::SUCCESS,
-        Err(error) => {
-            eprintln!("error[{}]: {error}", error.code());
-            if error.code() == "diverged" { DIVERGED.into() } else { ExitCode::FAILURE }
-        }
+        Err(error) if error.code() == "diverged" => DIVERGED.into(),
+        Err(_) => ExitCode::FAILURE,
     }
 }

@@ -95,7 +95,11 @@ impl Site {
 
     /// Starts the validator, and returns it with the address of its API.
     fn start(&self) -> (Process, SocketAddr) {
-        let mut process = self.spawn("");
+        self.start_after("")
+    }
+
+    fn start_after(&self, prelude: &str) -> (Process, SocketAddr) {
+        let mut process = self.spawn(prelude);
         let mut log = String::new();
         while !(log.ends_with('\n') && log.contains("api=")) {
             let mut byte = [0];
@@ -114,6 +118,14 @@ impl Site {
 }
 
 impl Process {
+    /// Leaves no room in the pipe that it logs to.
+    fn fill_log(&self) {
+        let pipe = format!("/proc/{}/fd/2", self.0.id());
+        let mut pipe = fs::File::options().write(true).open(pipe).unwrap();
+        rustix::io::ioctl_fionbio(&pipe, true).unwrap();
+        while pipe.write(b"\n").is_ok() {}
+    }
+
     fn ending(mut self) -> (bool, String) {
         eventually(|| self.0.try_wait().unwrap().is_some());
         let mut said = String::new();
@@ -132,6 +144,7 @@ fn eventually(mut holds: impl FnMut() -> bool) {
 
 fn get(api: SocketAddr, path: &str) -> String {
     let (mut socket, mut response) = (TcpStream::connect(api).unwrap(), String::new());
+    socket.set_read_timeout(Some(PATIENCE)).unwrap();
     socket.write_all(format!("GET {path} HTTP/1.0\r\n\r\n").as_bytes()).unwrap();
     socket.read_to_string(&mut response).unwrap();
     response
@@ -300,18 +313,38 @@ fn a_signal_during_the_start_ends_it_cleanly() {
 }
 
 #[test]
-#[should_panic(expected = "known issue an-unread-log-hangs-a-validator")]
 fn it_can_be_stopped_when_nobody_reads_its_log() {
     let site = Site::new();
     let (mut process, _) = site.start();
-    let pipe = format!("/proc/{}/fd/2", process.0.id());
-    let mut pipe = fs::File::options().write(true).open(pipe).unwrap();
-    rustix::io::ioctl_fionbio(&pipe, true).unwrap();
-    while pipe.write(b"\n").is_ok() {}
+    process.fill_log();
     kill_process(Pid::from_child(&process.0), Signal::TERM).unwrap();
     let asked = Instant::now();
     while process.0.try_wait().unwrap().is_none() {
-        assert!(asked.elapsed() < PATIENCE / 6, "known issue an-unread-log-hangs-a-validator");
+        assert!(asked.elapsed() < PATIENCE / 6, "it did not end");
         std::thread::sleep(Duration::from_millis(10));
     }
+}
+
+#[test]
+fn it_goes_on_signing_and_answering_when_its_log_is_full_or_closed() {
+    for is_closed in [false, true] {
+        let site = Site::new();
+        // At this level the ordering thread logs every vertex and height.
+        let (mut process, api) = site.start_after("export TIDEWATER_LOG=debug;");
+        process.fill_log();
+        let _unread = process.0.stderr.take().filter(|_| !is_closed);
+        let height = metric(api, "certified_height");
+        eventually(|| metric(api, "certified_height") > height + 10.0);
+        eventually(|| get(api, "/health").starts_with("HTTP/1.0 200"));
+        kill_process(Pid::from_child(&process.0), Signal::TERM).unwrap();
+        eventually(|| process.0.try_wait().unwrap().is_some());
+        assert!(process.0.wait().unwrap().success());
+    }
+}
+
+#[test]
+fn an_error_that_cannot_be_written_keeps_its_status() {
+    let site = Site::new();
+    fs::remove_file(site.path("genesis.toml")).unwrap();
+    assert_eq!(site.spawn("exec 2>/dev/full;").0.wait().unwrap().code(), Some(1));
 }

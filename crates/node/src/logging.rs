@@ -1,22 +1,181 @@
 //! Structured logs, on standard error.
+//!
+//! A validator never waits for whoever reads its log, except briefly as it ends.
 
-use std::io::{IsTerminal, stderr};
+use std::backtrace::{Backtrace, BacktraceStatus};
+use std::collections::VecDeque;
+use std::io::{self, IsTerminal, Write, stderr};
+use std::panic::{self, PanicHookInfo};
+use std::sync::{Condvar, Mutex, MutexGuard};
+use std::time::Duration;
+use std::{mem, thread};
 
-use tracing::Level;
+use tracing::{Dispatch, Level, dispatcher};
 use tracing_subscriber::filter::Targets;
+use tracing_subscriber::fmt::MakeWriter;
 use tracing_subscriber::prelude::*;
+
+use crate::NodeError;
+
+const MOST_QUEUED_BYTES: usize = 1 << 20;
+/// An ending waits this long for the whole queue, and as long again for its [`LAST_BYTES`].
+const PATIENCE: Duration = Duration::from_secs(2);
+const LAST_BYTES: usize = 4 << 10;
 
 /// Logs as `TIDEWATER_LOG` says, such as `debug` or `info,tidewater_node=debug`, or else at `info`.
 ///
 /// With `TIDEWATER_LOG_FORMAT=json`, each line is a JSON object.
 pub fn start_logging() {
+    log_to(stderr).init();
+}
+
+/// Runs a validator with such a log, but drops the oldest lines when the reader is far behind.
+/// If `run` fails, its error is the last line. The process must then exit.
+pub fn with_queued_log(run: impl FnOnce() -> Result<(), NodeError>) -> Result<(), NodeError> {
+    static QUEUE: Queue = Queue::new();
+    let last_line = |error: &NodeError| format!("error[{}]: {error}\n", error.code());
+    let write = || dispatcher::with_default(&log_to(stderr), || QUEUE.write_to(stderr()));
+    if let Err(error) = thread::Builder::new().name("stderr".into()).spawn(write) {
+        let error = NodeError::System(error);
+        let _ = stderr().write_all(last_line(&error).as_bytes());
+        return Err(error);
+    }
+    log_to(|| &QUEUE).init();
+    // The usual hook would wait for the reader, and so keep a broken validator from ending.
+    panic::set_hook(Box::new(|panic| {
+        QUEUE.push(describe(panic).into());
+        QUEUE.drain();
+    }));
+    let ending = run();
+    QUEUE.close(ending.as_ref().err().map(last_line));
+    QUEUE.drain();
+    ending
+}
+
+fn log_to(writer: impl for<'a> MakeWriter<'a> + Send + Sync + 'static) -> Dispatch {
     let chosen = std::env::var("TIDEWATER_LOG").ok().and_then(|filter| filter.parse().ok());
     let filter: Targets = chosen.unwrap_or_else(|| Targets::new().with_default(Level::INFO));
-    let lines = tracing_subscriber::fmt::layer().with_writer(stderr);
+    let lines = tracing_subscriber::fmt::layer().with_writer(writer);
     let lines = if std::env::var("TIDEWATER_LOG_FORMAT").is_ok_and(|format| format == "json") {
         lines.json().flatten_event(true).boxed()
     } else {
         lines.with_ansi(stderr().is_terminal()).boxed()
     };
-    tracing_subscriber::registry().with(lines).with(filter).init();
+    tracing_subscriber::registry().with(lines).with(filter).into()
+}
+
+fn describe(panic: &PanicHookInfo) -> String {
+    let (thread, trace) = (thread::current(), Backtrace::capture());
+    let what = format!("thread '{}' {panic}\n", thread.name().unwrap_or("<unnamed>"));
+    if trace.status() == BacktraceStatus::Captured { format!("{what}{trace}") } else { what }
+}
+
+/// Lines on their way to the one thread that writes them. The lock is never held across a write.
+struct Queue {
+    lines: Mutex<Lines>,
+    changed: Condvar,
+}
+
+struct Lines {
+    waiting: VecDeque<Vec<u8>>,
+    bytes: usize,
+    /// How many came just before the first that waits, and are gone.
+    dropped: u64,
+    /// How many were ever queued, and how many of those are written or told of as dropped.
+    queued: u64,
+    done: u64,
+    is_closed: bool,
+}
+
+impl Lines {
+    fn push(&mut self, line: Vec<u8>) {
+        if !self.is_closed {
+            self.bytes += line.len();
+            self.queued += 1;
+            self.waiting.push_back(line);
+            self.keep(MOST_QUEUED_BYTES);
+        }
+    }
+
+    fn pop(&mut self) -> Vec<u8> {
+        let line = self.waiting.pop_front().unwrap_or_default();
+        self.bytes -= line.len();
+        line
+    }
+
+    /// The newest line stays, however long it is.
+    fn keep(&mut self, bytes: usize) {
+        while self.bytes > bytes && self.waiting.len() > 1 {
+            self.pop();
+            self.dropped += 1;
+        }
+    }
+}
+
+const POISONED: &str = "nothing panics while it holds the log's lock";
+
+impl Queue {
+    const fn new() -> Self {
+        let waiting = VecDeque::new();
+        let lines = Lines { waiting, bytes: 0, dropped: 0, queued: 0, done: 0, is_closed: false };
+        Self { lines: Mutex::new(lines), changed: Condvar::new() }
+    }
+
+    fn lock(&self) -> MutexGuard<'_, Lines> {
+        self.lines.lock().expect(POISONED)
+    }
+
+    fn push(&self, line: Vec<u8>) {
+        self.lock().push(line);
+        self.changed.notify_all();
+    }
+
+    /// Takes no line after this one, since other threads may still be running.
+    fn close(&self, last: Option<String>) {
+        let mut lines = self.lock();
+        if let Some(last) = last {
+            lines.push(last.into());
+        }
+        lines.is_closed = true;
+        self.changed.notify_all();
+    }
+
+    /// Waits a while for the lines so far to be written.
+    fn drain(&self) {
+        let mut lines = self.lock();
+        let queued = lines.queued;
+        for bytes in [MOST_QUEUED_BYTES, LAST_BYTES] {
+            lines.keep(bytes);
+            let wait = self.changed.wait_timeout_while(lines, PATIENCE, |now| now.done < queued);
+            lines = wait.expect(POISONED).0;
+        }
+    }
+
+    /// This thread's own log must go straight to `out`, so that it tells of a gap where that is.
+    fn write_to(&self, mut out: impl Write) {
+        loop {
+            let wait = self.changed.wait_while(self.lock(), |lines| lines.waiting.is_empty());
+            let mut lines = wait.expect(POISONED);
+            let (dropped, line) = (mem::take(&mut lines.dropped), lines.pop());
+            drop(lines);
+            if dropped > 0 {
+                tracing::warn!(dropped, "dropped lines of the log, which was not read in time");
+            }
+            let _ = out.write_all(&line);
+            self.lock().done += dropped + 1;
+            self.changed.notify_all();
+        }
+    }
+}
+
+/// The formatter writes each event whole, in one call.
+impl Write for &Queue {
+    fn write(&mut self, line: &[u8]) -> io::Result<usize> {
+        self.push(line.to_vec());
+        Ok(line.len())
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
 }
