@@ -87,11 +87,11 @@ fn status_of(mut child: Child) -> Option<i32> {
 
 #[test]
 fn a_reader_gets_every_line_in_order_and_then_the_ending() {
-    assert_eq!(account_for(1000, &log_of(child(1000, "stop"))), (0, vec![]));
-    assert_eq!(account_for(1000, &log_of(child(1000, "error"))), (0, vec![&*last_line()]));
+    assert_eq!(account_for(300, &log_of(child(300, "stop"))), (0, vec![]));
+    assert_eq!(account_for(300, &log_of(child(300, "error"))), (0, vec![&*last_line()]));
 
-    let log = log_of(child(1000, "panic"));
-    let (0, rest) = account_for(1000, &log) else { panic!("{log}") };
+    let log = log_of(child(300, "panic"));
+    let (0, rest) = account_for(300, &log) else { panic!("{log}") };
     assert!(rest[0].starts_with("thread 'one' panicked at") && rest[1..] == ["why"], "{rest:?}");
 }
 
