@@ -23,4 +23,5 @@ What Rust itself prints at a stack overflow or a failed allocation does not go t
 
 ## The test
 In `crates/cli/tests/node.rs`: `it_goes_on_signing_and_answering_when_its_log_is_full_or_closed`, `it_can_be_stopped_when_nobody_reads_its_log` and `an_error_that_cannot_be_written_keeps_its_status`.
+All three fail without the fix, and the run that showed the bug now passes.
 `crates/node/tests/logging.rs` accounts for every line, the error and a panic's message, with readers that are quick, slow, stuck and gone.

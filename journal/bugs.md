@@ -86,6 +86,7 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 |  | [A start on a full disk could cut off the last vertex that it had signed](bug-a-start-cuts-a-large-last-vertex.md) | mended | none |
 |  | [A start forgot time that was lost in a stall, so an old draft committed late](bug-a-start-forgets-lost-time.md) | mended | protocol change; availability: every open draft ends if more than `f` validators' machines start together, or one does beside `f` liars, and so does one that is made in about the next second; after such a start a validator acknowledges no parcel with a draft for up to 16 heights |
 |  | [A peer that was about to learn that its image was old led a wiped validator into a fork](bug-a-starting-peer-vouches-for-its-image.md) | mended | availability: a wiped validator waits until the peers that it needs are cleared to sign; each start answers every peer twice |
+|  | [SIGTERM was ignored while a SIGHUP waited for the genesis](bug-a-stuck-sighup-blocks-sigterm.md) | mended | none |
 |  | [After a bad spell of the network, liars could have honest validators suspected for 10 s](bug-accusations-outlast-a-storm.md) | mended | on a bad network, or beside a few slow validators, a liar that withholds is trusted again after 2 s, and not 10 |
 |  | [Once a quorum's clocks had been fast, one clock could always take the time there again](bug-agreed-time-stays-ahead.md) | mended | availability: if most clocks are slow for so long that the chain's time moves with them, then putting them right is a leap, and the chain waits up to 30 s |
 |  | [An id that had ended seemed open, in other ways in each language](bug-an-ended-id-seems-open.md) | mended | none |

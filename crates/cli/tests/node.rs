@@ -348,3 +348,16 @@ fn an_error_that_cannot_be_written_keeps_its_status() {
     fs::remove_file(site.path("genesis.toml")).unwrap();
     assert_eq!(site.spawn("exec 2>/dev/full;").0.wait().unwrap().code(), Some(1));
 }
+
+#[test]
+fn it_can_be_stopped_while_a_sighup_waits_for_the_genesis() {
+    let site = Site::new();
+    let ((process, _), genesis) = (site.start(), site.path("genesis.toml"));
+    fs::remove_file(&genesis).unwrap();
+    assert!(Command::new("mkfifo").arg(&genesis).status().unwrap().success());
+    kill_process(Pid::from_child(&process.0), Signal::HUP).unwrap();
+    let _pipe = fs::File::create(genesis).unwrap();
+    kill_process(Pid::from_child(&process.0), Signal::TERM).unwrap();
+    let (clean, said) = process.ending();
+    assert!(clean && said.contains("stopped"), "{said}");
+}
