@@ -16,6 +16,7 @@ It signs such a batch again for the whole minute, so that the date is true. The 
 
 ## What is left
 The first signing still lasts 20 s, and is ended if a standstill came in the 40 s before it. So is any other client's undated batch of under a minute, though an honest validator took it.
+A restart of processes alone [no longer records a standstill](bug-starts-end-good-drafts.md), so this now takes a stuck time or the starts of machines. The lab was not run again since.
 A first signing of a minute would spare those, but a batch that is open at the standstill would then wait for 60 s and not 20. A date for batches with no part would change the format. Neither was tried.
 
 ## The test
