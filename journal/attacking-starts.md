@@ -5,7 +5,7 @@ An independent check of [the wait for a peer's heights](bug-images-contradict-a-
 ## What broke, in memory
 - [Liars that echo a lone peer](bug-liars-echo-a-lone-peer.md) reopened a fork. Mended.
 - [A liar could keep a start from ending](bug-new-certificates-stretch-a-start.md). Mended.
-- [A liar can drip lost rounds](bug-dripped-rounds.md) to delay the override. Mended since.
+- [A liar can drip lost rounds](bug-dripped-rounds.md) to delay the override. Open.
 
 ## What held
 **Restarts on real processes.** The checker's `every-fault` ran at 800 transactions a second, on a busy machine and not with a release build. It kills `f` validators and all, also beside liars, and wipes disks. No promise was broken.

@@ -18,7 +18,7 @@ Fetching that chain would not be enough. Liars that show each half of the honest
 
 ## The fix
 [Rule 7](../docs/protocol.md#bounded-history). A validator that has signed nothing for 10 s cites convicts, if they and those who have lost their disks are together more than `f`. A peer counts as lost while its answer
-to a challenge says that it has forgotten, and lacks a vertex of its own that we hold. One that is merely starting does not count.
+to a challenge says that it has forgotten, and lacks a vertex of its own that we hold from before its start. One that is merely starting does not count, [nor does an old answer](bug-old-answers-get-convicts-cited.md).
 
 - **No honest twins, and no fork.** It changes only which parents are chosen. The rounds in which anyone may sign, and the commit rule, are as before.
 - **Nothing changes within `f` faults.** A convict has failed, and so has a peer that says it has lost its disk, truly or not. So the count cannot pass `f`, however long the network is down.

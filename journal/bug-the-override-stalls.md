@@ -20,7 +20,7 @@ All of this happens only under the override.
 3. If rounds have stood still for 10 s and no peer claims a later one, it signs again from the last vertex of its own that it could accept, through rounds that are already decided if need be. That may make twins.
 4. An ordered parcel is asked of every peer. After 30 s in vain, with a quorum linked and no peer at a higher height, the height goes without it. That is only for parcels from before this start, or within 16 rounds of its first vertex.
 
-A claim is waited for even if its link goes, for five minutes, and [longer while it brings progress](bug-dripped-rounds.md). A height whose certificate has been shown is [waited for however long it takes](bug-time-ends-the-wait-for-the-only-disk.md).
+A claim is waited for even if its link goes, until it has brought [no progress](bug-dripped-rounds.md) for five minutes. A height whose certificate has been shown is [waited for however long it takes](bug-time-ends-the-wait-for-the-only-disk.md).
 
 **Why no height that a peer holds is contradicted.** By 1, those under the override begin at the highest height that a linked peer holds and serves, and the rest are no quorum without them. A certified height carries all the state of ordering,
 so what is signed in older rounds can change only later heights. Steps 3 and 4 can contradict a receipt that no linked validator has, which the override always could.

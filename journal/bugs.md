@@ -82,6 +82,7 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 |  | [A restart ended the override's wait for a certified height](bug-a-restart-ends-the-wait-for-the-only-disk.md) | mended | format: one more small file in the data folder, written only under the override |
 |  | [A validator with a right clock stamped a leap that was on trial](bug-a-right-clock-stamps-a-leap-on-trial.md) | mended | none |
 |  | [A liar and one slow clock stopped a running chain](bug-a-slow-clock-stops-a-running-chain.md) | mended | protocol change; when fast clocks are put right, the chain's time runs on ahead until at most `f` are left, liars included, where it used to stop at about half |
+|  | [The override gave up an honest holder whose rounds were still coming, and contradicted receipts](bug-a-slow-holder-is-contradicted.md) | mended | [a liar can again delay the override](bug-dripped-rounds.md) by five minutes for each lost round that it holds |
 |  | [A start on a full disk could cut off the last vertex that it had signed](bug-a-start-cuts-a-large-last-vertex.md) | mended | none |
 |  | [A start forgot time that was lost in a stall, so an old draft committed late](bug-a-start-forgets-lost-time.md) | mended | protocol change; availability: every open draft ends if more than `f` validators start or take a checkpoint together, or one does beside `f` liars, and so does one that is made in about the next second; after a start a validator acknowledges no parcel with a draft for up to 16 heights |
 |  | [A peer that was about to learn that its image was old led a wiped validator into a fork](bug-a-starting-peer-vouches-for-its-image.md) | mended | availability: a wiped validator waits until the peers that it needs are cleared to sign; each start answers every peer twice |
@@ -103,7 +104,7 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 |  | [Damage to both the end of the log and the watermark passed for a torn tail](bug-damaged-tail-and-watermark.md) | mended | availability: a validator whose watermark is damaged or removed just after a loss of power may count as a damaged disk |
 |  | [Leaders that went dark just before their turns stalled the chain for a round each](bug-dark-leaders-cost-a-round-each.md) | mended | protocol: a round of the rotation has `f + 1` slots, and not one |
 |  | [A liar that alone holds certified heights can stretch a start by 30 s for each](bug-dripped-heights.md) | **open** | none |
-|  | [A liar that showed lost rounds one by one delayed the override by five minutes for each](bug-dripped-rounds.md) | mended | under the override, an honest holder that brings fewer than 16 rounds in five minutes can be given up, and those rounds are then signed again |
+|  | [A liar that shows lost rounds one by one delays the override by five minutes for each](bug-dripped-rounds.md) | **open** | none |
 |  | [An honest validator took batches, and answered with an empty body](bug-empty-response-to-a-submission.md) | mended | a party can pass its share of open requests by one piece of each response to a submission |
 |  | [The example venues once withdrew from a deal in a test](bug-example-deals-on-a-starved-machine.md) | no bug | none |
 |  | [The example seller said that a deal had not settled, after it was paid](bug-example-seller-denies-a-payment.md) | mended | none |
@@ -135,6 +136,7 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 |  | [In a stalled chain of many, the only disk was never asked for its checkpoint](bug-never-asked-for-its-checkpoint.md) | mended | in a stall, a peer that has lacked a height is asked for one part of a checkpoint, if one is being fetched, before it is asked for heights again |
 |  | [A liar could keep a start from ending, by showing each new certificate](bug-new-certificates-stretch-a-start.md) | mended | none |
 |  | [Over a narrow link, one liar or a second archive kept a height from a venue at every try](bug-no-honest-validator-has-the-link.md) | mended | `used_before` takes up to 6 s longer (now 24 s) if one validator gives the receipt and others stall over its height |
+|  | [An answer that was out of date got convicts cited, with only `f` faulty](bug-old-answers-get-convicts-cited.md) | mended | none |
 |  | [One near liar kept a venue from hearing `too_many_runs`](bug-old-leaf-hides-a-full-one.md) | mended | `f + 1` reads every 8 s while a cycle is being dropped |
 |  | [One liar could keep a venue with a slow clock from settling](bug-old-proof-of-expiry.md) | mended | one read of `f + 1` validators before a batch is signed again |
 |  | [One hostile counterparty could stop the example venue's whole day](bug-one-deal-stops-the-example.md) | mended | none |

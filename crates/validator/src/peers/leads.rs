@@ -2,8 +2,7 @@
 //!
 //! It may have the only disk that is left, so no `f + 1` need agree with it, and it is waited for even if its link goes.
 //!
-//! Invariant: a claim is waited for only once, and then for a short time more for each round or height that we gain. So a liar
-//! can delay the override and not block it, even one that alone holds what was lost.
+//! Invariant: a claim that brings no progress is waited for only once. So a liar's word can delay the override and not block it.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -12,12 +11,10 @@ use tidewater_types::ValidatorId;
 
 use super::{Peer, Peers};
 
-/// A claim is waited for this long at first, and never for longer with no progress.
+/// A claim is waited for until we have made no progress for this long.
 const PATIENCE: Duration = Duration::from_secs(300);
 /// Or for this many times `answer_within`, if that is longer. It takes about 11 to turn from pruned heights to a checkpoint.
 const LEAST_ANSWERS: u32 = 15;
-/// So many rounds or heights earn the whole wait anew. One honest answer usually brings more.
-const STEPS_FOR_A_WAIT: u32 = 16;
 
 /// How far we have come, and each higher claim with the time until which it is waited for.
 #[derive(Default)]
@@ -40,19 +37,14 @@ impl Leads {
         peers: &Peers,
         now: Duration,
     ) -> bool {
-        let patience = patience(peers);
         if ours > self.ours {
-            let steps = (ours - self.ours).min(STEPS_FOR_A_WAIT.into()) as u32;
             self.ours = ours;
             self.claims.retain(|_, (claimed, _)| *claimed > ours);
-            for (_, until) in self.claims.values_mut() {
-                let earned = now.max(*until) + patience * steps / STEPS_FOR_A_WAIT;
-                *until = earned.min(now + patience);
-            }
+            self.renew(peers, now);
         }
         let claims = peers.connected().iter().map(|id| (id, claim(peers.get(id))));
         for (id, claimed) in claims.filter(|(_, claimed)| *claimed > self.ours) {
-            let (highest, _) = self.claims.entry(id).or_insert((claimed, now + patience));
+            let (highest, _) = self.claims.entry(id).or_insert((claimed, now + patience(peers)));
             *highest = claimed.max(*highest);
         }
         self.claims.values().any(|(_, until)| now < *until)
