@@ -1,7 +1,7 @@
 # Slow validators made the waits grow to 11 s, and a lying leader then used them up
 
 **State:** mended
-**Cost:** on a network that needs waits of over 1.4 s, they may take more rounds to grow. That was not measured
+**Cost:** on a network that needs waits of over 1.4 s, 1.2 to 2.3 times as many anchors are skipped, while batches wait about as long
 
 ## How it showed
 [In the simulator](bug-accusations-outlast-a-storm.md#what-is-left), with four validators. One played `hoard`, and two sent up to 400 ms late for 40 s. A batch waited for up to 24 s.
@@ -20,6 +20,8 @@ Waits that are really too short do run out. Liveness rests on [lockstep](../docs
 | --- | ---: | ---: | ---: | ---: |
 | Before | 2.3 s | 21.9 s | 9 | 7 |
 | After | 2.9 s | 6.8 s | 2 | 0 |
+
+[An independent check](attacking-convicts-waits-and-drips.md#the-growth-of-waits) measured slow networks.
 
 ## The test
 `slow_validators_do_not_earn_a_liar_long_waits` in `crates/sim/tests/sim/after_storms.rs`, and `failures_alone_make_the_waits_only_four_times_as_long`.

@@ -171,3 +171,17 @@ Someone who wrote none of 82b574d, 6e04ac5, 64c6c1f and 8de04f3 compared these w
 Someone else again checked the two that 75a5e16 brought back. It removed no line of any test, so both only gained demands, and both pass.
 The case of 10 s ahead is exactly the one from before 6e04ac5. The echo's demand for 20 more heights is the old number in half the time, but follows the operators' override, so it is not the old demand.
 It also asks all four to keep the lone peer's last height.
+
+## The tests that changed with rule 7
+Someone who wrote neither 58d678c nor 9d8afd0 compared these with their history.
+
+| Change | Is it as strict? |
+| --- | --- |
+| `…beside_f_convicts_that_only_sign` is unmarked | Yes. Its body is the same. |
+| `a_liar_that_shows_lost_rounds_one_by_one…` was unmarked | It was, but [that fix is undone](bug-dripped-rounds.md), so it is again as it was. `each_round_that_it_shows…` went with the fix. |
+| `play` in `backoff.rs` also reports a timeout with each failure | Yes, about the new rule, with the same numbers. Its three tests no longer show that failures alone make long waits, which is the change. A new test pins that. |
+| The model's `Outlook` has a new field | Yes. It is always `None`, so the model is the same. |
+| `slow_validators_do_not_earn_a_liar_long_waits` was written with a limit of 6 s, and then given 10 s | **That is weaker,** and the commit gives no reason. [Its page](bug-slow-leaders-earn-a-liar-long-waits.md) has 2 seeds of 24 over 6 s. The test was new, and its network is not a usual one. At 10 s it still fails without the fix. |
+| `operators_end_that_wait…` was written with 5 s for its last 20 heights, and then given 10 s | **That is weaker.** It was new too. The reason is recorded: the twins convict the honest, who then take the slow path. Its limit on ending the wait is the same. |
+
+With [the fix for old answers](bug-old-answers-get-convicts-cited.md), the wiped validator in the tests of rule 7 starts with a new salt, as a node does. No demand changed. Nobody else has checked that.
