@@ -1,6 +1,6 @@
 //! The file in which a validator's running time outlasts its process, but not its machine.
 //!
-//! Invariant: a note is read only under the boot, time namespace and chain that it was written under, and only if the wall
+//! Invariant: a note is read only under the boot, time namespace and chain that it was written under. Its age is whole only if the wall
 //! clock has kept pace with the machine's uptime since. Otherwise that may have stopped, as in an image of a machine.
 
 use std::fs::{self, File};
@@ -51,8 +51,8 @@ impl NoteFile {
         let _ = self.file.write_all_at(&[&body[..], &self.seal(&body).0].concat(), 0);
     }
 
-    /// The running time that was last noted, and how long ago that was.
-    pub fn read(&self, now: Now) -> Option<(Timestamp, Duration)> {
+    /// The running time that was last noted, how long ago that was at least, and whether that is the whole of its age.
+    pub fn read(&self, now: Now) -> Option<(Timestamp, Duration, bool)> {
         let mut bytes = [0; BODY_BYTES + size_of::<Digest>()];
         self.file.read_exact_at(&mut bytes, 0).ok()?;
         let (body, seal) = bytes.split_at(BODY_BYTES);
@@ -60,8 +60,11 @@ impl NoteFile {
             [0, 1, 2].map(|at| u64::from_le_bytes(body.as_chunks().0[at]));
         let age = self.uptime_ms(now).checked_sub(uptime)?;
         let has_kept_pace = now.timestamp.0.abs_diff(wall.checked_add(age)?) <= MOST_APART_MS;
-        (seal == self.seal(body).0 && has_kept_pace)
-            .then_some((Timestamp(running), Duration::from_millis(age)))
+        (seal == self.seal(body).0).then_some((
+            Timestamp(running),
+            Duration::from_millis(age),
+            has_kept_pace,
+        ))
     }
 
     fn uptime_ms(&self, at: Now) -> u64 {
@@ -79,7 +82,7 @@ mod tests {
 
     const RUNNING: Timestamp = Timestamp(999_900);
 
-    /// A note is written at an uptime of 60 s and a wall clock of 1,000 s. Returns the age that a later process reads.
+    /// A note is written at an uptime of 60 s and a wall clock of 1,000 s. Returns the whole age that a later process reads.
     fn age_s(boot: &str, uptime_s: u64, wall_s: u64, damage: fn(&mut Vec<u8>)) -> Option<u64> {
         let folder = tempfile::tempdir().unwrap();
         let open =
@@ -92,9 +95,9 @@ mod tests {
         let mut bytes = fs::read(folder.path().join(NAME)).unwrap();
         damage(&mut bytes);
         fs::write(folder.path().join(NAME), bytes).unwrap();
-        let (running, age) = open(boot, uptime_s).unwrap().read(now(0, wall_s))?;
+        let (running, age, is_whole) = open(boot, uptime_s).unwrap().read(now(0, wall_s))?;
         assert_eq!(running, RUNNING);
-        Some(age.as_secs())
+        is_whole.then_some(age.as_secs())
     }
 
     #[test]
