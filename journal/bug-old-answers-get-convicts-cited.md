@@ -21,3 +21,5 @@ By reading, a true answer can still be out of date on a link that stays up, unti
 
 ## The test
 `a_disk_that_was_lost_long_ago…` and `an_answer_that_was_overtaken…` in `crates/validator/tests/validator/lost_disk.rs` fail without the fix.
+
+A first form of the fix also stopped asking such a peer again. With it `commits_agree_under_collection_with_twins…` met no indirect anchor on its three seeds, and so failed. It is asked again as before, and that test is unchanged.
