@@ -49,7 +49,7 @@ Its narrowest margin is 31,823 against 30,000. Its runs, and those of the expect
 Beside the code: `a_standby_rests_only_after_a_needless_copy…` and `slow_heights_do_not_raise_the_limit`.
 
 ## What is left
-Near its capacity, a larger committee still spends up to half its work on copies. Thirteen at 70 times the price, offered 50,000, carry 0.7 to 1.1 for each that commits, and commit about 40,000 in most spans of 10 s. Nothing stops copies below 4 MiB, and all that is due goes when a rest ends.
+Near its capacity, a larger committee still spends up to half its work on copies. Thirteen at 70 times the price, offered 50,000, carried 0.16 to 0.78 for each that committed, and committed 42,000 to 53,000, on twelve seeds at 5921227. Nothing stops copies below 4 MiB, and all that is due goes when a rest ends.
 Holding back more would let liars starve a venue. `costs::a_larger_committee_at_its_capacity_carries_few_copies` is expected to fail.
 
 The rate also fell as an overload went on, and at 22 validators by over a quarter within 30 s. That had [another cause, which is mended](bug-a-busy-validator-fetches-what-it-has.md), and the tables above are from before that.

@@ -185,3 +185,13 @@ Someone who wrote neither 58d678c nor 9d8afd0 compared these with their history.
 | `operators_end_that_wait…` was written with 5 s for its last 20 heights, and then given 10 s | **That is weaker.** It was new too. The reason is recorded: the twins convict the honest, who then take the slow path. Its limit on ending the wait is the same. |
 
 With [the fix for old answers](bug-old-answers-get-convicts-cited.md), the wiped validator in the tests of rule 7 starts with a new salt, as a node does. No demand changed. Nobody else has checked that.
+
+## The tests that changed with the answers at a start
+Someone who wrote none of b4b98d4, 383f484, 00331b9 and 486cf9b ran these with planted faults.
+
+| Change | Is it as strict? |
+| --- | --- |
+| `a_convict_serves_no_read_that_goes_back`, rewritten | Stricter. It found all five faults planted in the rule for reads: no witness, one witness, any salt, any round, and a forgotten peer's answer. The old form found two of them, and still passes without any. |
+| `Network.sent` leaves out challenges | Yes. With them counted, three of the 67 tests in the files that were run fail, and the two that print what was sent show only extra messages of a challenge's size. Two other tests count challenges, and both fail if one is sent at every step. |
+| The model of coming back | It lost no scene, demand or planted error. **But no scene had a lost disk beside an intact peer that is starting,** which is where the new rule could get stuck. That scene is now there and holds, and it gets stuck if a peer does not answer again once cleared. |
+| H13's expected failure tries seeds 0 to 11, where it tried 0 and 1 | A fix must now pass all twelve, with the same limit, so that is stricter. The bug is real: seven of the twelve exceed the limit of 0.25 copies, the first being seed 2 with 0.49. Seeds 0 and 1 now give 0.16 and 0.18. |
