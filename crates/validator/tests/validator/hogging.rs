@@ -50,9 +50,8 @@ fn liars_that_use_up_a_venues_limit_do_not_keep_its_batch_out_for_ever() {
 }
 
 #[test]
-#[should_panic(expected = "known issue liars-use-up-a-venues-limit")]
 fn nor_do_they_slow_it_to_a_trickle() {
-    assert!(are_ordered_beside_a_hoard(10), "known issue liars-use-up-a-venues-limit");
+    assert!(are_ordered_beside_a_hoard(10));
 }
 
 /// The liar's parcel is about to lapse, and the next comes in the very step in which it does. That passes for the first sighting.
