@@ -7,7 +7,7 @@ use tidewater_consensus::Citation;
 use tidewater_ledger::{Block, State, reference};
 use tidewater_store::{Disk, Options, Retention, SimulatedDisk, Store, initialise, open};
 use tidewater_types::{Domain, Header, Height, HeightRecord, Round, ValidatorId, Versioned};
-use tidewater_validator::{CheckpointWrite, Log, Memory, Record, Words};
+use tidewater_validator::{CheckpointWrite, Log, Memory, Record, TwinCharge, Words};
 
 use crate::history::HISTORY;
 use crate::pin_to_version;
@@ -56,6 +56,10 @@ fn data_folder() {
         store.log.append(Record::Forgotten).unwrap();
         let echoes = vec![Citation::before(Round(1000))];
         store.log.append(Record::Said(Words { echoes, vouches: Vec::new() })).unwrap();
+        for sender in [None, Some(ValidatorId(1))] {
+            let twin = Citation::before(Round(1000));
+            store.log.append(Record::Charge(TwinCharge { twin, sender })).unwrap();
+        }
         for record in life {
             store.log.append(record.clone()).unwrap();
             match record {
