@@ -32,7 +32,8 @@ pub(super) struct Download {
     failed: ValidatorSet,
     /// The peers whose link has gone during a request since then.
     interrupted: ValidatorSet,
-    /// Since when it has been in doubt and had a rival.
+    /// When its pace was first looked at, and since when it has been in doubt and had a rival.
+    began: Option<Duration>,
     contested_since: Option<Duration>,
 }
 
@@ -50,9 +51,9 @@ enum Stage {
 
 impl Download {
     pub(super) fn new(Offer { height, sponsors }: Offer) -> Self {
-        let (lacking, failed, interrupted, contested_since) = Default::default();
+        let (lacking, failed, interrupted, began, contested_since) = Default::default();
         let stage = Stage::AwaitingManifest;
-        Self { height, sponsors, stage, lacking, failed, interrupted, contested_since }
+        Self { height, sponsors, stage, lacking, failed, interrupted, began, contested_since }
     }
 
     /// The download of the later checkpoint that `from` has sent in its place. What the other peers have failed still
@@ -110,15 +111,20 @@ impl Download {
 
     /// Whether it is more than an eighth of its `turn` behind the pace that would finish in that time. So one
     /// that is much too slow ends early, and little is thrown away. It has no turn while it is not contested.
-    pub(super) fn falls_behind(&mut self, turn: Option<Duration>, now: Duration) -> bool {
-        self.contested_since = turn.map(|_| self.contested_since.unwrap_or(now));
+    ///
+    /// The turn grows to twice the time that it had run until then. Otherwise a liar could make its offer when
+    /// a long download is nearly done, and do so again for each doubling.
+    pub(super) fn falls_behind(&mut self, turn: Option<&mut Duration>, now: Duration) -> bool {
+        let began = *self.began.get_or_insert(now);
+        self.contested_since = turn.is_some().then(|| self.contested_since.unwrap_or(now));
         let Some((turn, since)) = turn.zip(self.contested_since) else { return false };
+        *turn = (*turn).max(2 * since.saturating_sub(began));
         let earned = match &self.stage {
             Stage::Pieces { missing, .. } if missing.is_empty() => return false,
-            Stage::Pieces { count, missing, .. } => turn / *count * (count - missing.len() as u32),
+            Stage::Pieces { count, missing, .. } => *turn / *count * (count - missing.len() as u32),
             _ => Duration::ZERO,
         };
-        now.saturating_sub(since) > earned + turn / 8
+        now.saturating_sub(since) > earned + *turn / 8
     }
 
     /// Whether some peer lacks it and has never offered it. That peer may only have been slower to write it.

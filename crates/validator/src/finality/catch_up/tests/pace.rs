@@ -2,6 +2,8 @@
 //!
 //! The liars are neighbours, so a validator that takes its peers in turn meets them all in a row.
 
+use std::cell::Cell;
+
 use super::*;
 
 const SIZE: u16 = 150;
@@ -54,9 +56,20 @@ const HONEST: Act = Act::Serve(AT, ROUND_TRIP_MS);
 
 /// The seconds that a checkpoint of 20 million accounts takes, if at most 400. `act` is given the peer, the question and the time.
 fn seconds_for_a_checkpoint(act: impl Fn(u16, Query, u64) -> Act) -> u64 {
-    let (mut absentee, mut post) = (Absentee::among(SIZE, 9000), Post::default());
-    while absentee.catch_up.take_checkpoint(Height(0)).is_none() && post.now_ms < 400_000 {
+    seconds_within(400, Absentee::among(SIZE, 9000), |_| (), act)
+}
+
+/// The same, if at most `limit_s`. What happens `meanwhile` comes before each step.
+fn seconds_within(
+    limit_s: u64,
+    mut absentee: Absentee,
+    mut meanwhile: impl FnMut(&mut Absentee),
+    act: impl Fn(u16, Query, u64) -> Act,
+) -> u64 {
+    let mut post = Post::default();
+    while absentee.catch_up.take_checkpoint(Height(0)).is_none() && post.now_ms < limit_s * 1000 {
         let now_ms = post.now_ms;
+        meanwhile(&mut absentee);
         post.step(&mut absentee, |absentee, (peer, Request { query, .. })| {
             let (held, delay_ms, part) = match act(peer, query, now_ms) {
                 Act::Silence => return None,
@@ -148,6 +161,57 @@ fn a_slow_download_ends_though_others_are_on_offer() {
         })
     });
     assert!(seconds[0] <= 135 && seconds.iter().all(|&seconds| seconds <= 200), "{seconds:?}");
+}
+
+/// A lone holder needs 400 s. One liar holds nothing, and makes its offer only once the download has come so
+/// far. Each time that it begins again, the liar leaves twice as much to do.
+#[test]
+fn a_false_offer_that_comes_late_does_not_throw_away_a_long_download_again_and_again() {
+    let seconds = [0, 20, 36, 50, 80, 150, 200, 230, 260, 314].map(|left: u32| {
+        let (tries, reached) = (Cell::new(0), Cell::new(0));
+        seconds_within(
+            4000,
+            Absentee::among(SIZE, 9000),
+            |_| (),
+            |peer, query, _| {
+                match (peer, query) {
+                    (50, Query::Checkpoint(_)) => (tries.set(tries.get() + 1), reached.set(0)).1,
+                    (50, Query::Piece { index, .. }) => reached.set(reached.get().max(index)),
+                    _ => {}
+                }
+                let is_time = tries.get() > 0 && reached.get() + (left << (tries.get() - 1)) >= 314;
+                match (peer, query) {
+                    (50, _) => HONEST,
+                    (1, Query::Newest) if is_time => Act::Serve(AT + 1000, ROUND_TRIP_MS),
+                    _ => Act::Lack,
+                }
+            },
+        )
+    });
+    assert!(seconds.iter().all(|&seconds| seconds <= 800), "{seconds:?}");
+}
+
+/// The next heights are few, and only a liar still has them. It gives one so many steps into each download, so
+/// that no checkpoint is wanted just as the first turn ends. Three holders need 130 s.
+#[test]
+fn heights_that_a_liar_drips_do_not_make_the_turns_short_again() {
+    let seconds = Vec::from_iter((120..180).step_by(4).map(|from| {
+        let mut steps = 0;
+        let drip = |absentee: &mut Absentee| {
+            steps = if absentee.catch_up.checkpoint_under_way().is_some() { steps + 1 } else { 0 };
+            if steps == from {
+                absentee.reach(absentee.at.ordered.0 + 1);
+            }
+        };
+        seconds_within(400, Absentee::among(SIZE, 250), drip, |peer, query, _| {
+            match (peer, query) {
+                (50..=52, _) => HONEST,
+                (1, Query::Newest) => Act::Serve(AT + 1000, ROUND_TRIP_MS),
+                _ => Act::Lack,
+            }
+        })
+    }));
+    assert!(seconds.iter().all(|&seconds| seconds <= 200), "{seconds:?}");
 }
 
 /// Five honest peers hold a checkpoint, which takes them 80 s. The liars make eight larger groups, and one of each serves.
