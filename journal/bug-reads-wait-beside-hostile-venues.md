@@ -38,6 +38,7 @@ Busy honest users were measured in the same way, three times, with no attack:
 | Forty do, in the two runs above | 12,400 and 8,300 | 8,000 and 5,400 |
 
 The lab's `pests` passed at 4 validators in seven such pairs of runs, with every core busy. Its p99 was 700 to 1,310 ms before and 670 to 1,240 after, and worse in four pairs. Each program met the aim for that figure once.
+[An independent check](attacking-the-quiet-thread.md) saw no difference in five more pairs, and found one race, which is mended.
 
 ## The test
 `crates/api/src/server/quiet_tests.rs`, above all `a_quiet_venue_is_served_while_the_main_thread_is_taken`. The two tests in `crates/node/src/api_thread.rs` hold the node's part.

@@ -171,3 +171,16 @@ Someone who wrote none of 82b574d, 6e04ac5, 64c6c1f and 8de04f3 compared these w
 Someone else again checked the two that 75a5e16 brought back. It removed no line of any test, so both only gained demands, and both pass.
 The case of 10 s ahead is exactly the one from before 6e04ac5. The echo's demand for 20 more heights is the old number in half the time, but follows the operators' override, so it is not the old demand.
 It also asks all four to keep the lone peer's last height.
+
+## The tests that changed with the quiet thread and the turn of a checkpoint
+Someone who wrote none of 63f01fb, b279694 and a1c0b0c compared these with their history, and [attacked both fixes](attacking-the-quiet-thread.md).
+
+| Change | Is it as strict? |
+| --- | --- |
+| `liars_get_no_long_turn_while_the_honest_offer…` is unmarked | Yes. It has the same script and the same 60 s. |
+| `a_read_takes_little_longer…` became `a_busy_venues_read…` | Yes. Its body is the same, and it is still expected to fail. It runs on one thread, so it says nothing of the second. |
+| `a_venue_moves_to_the_quiet_thread…`, which was new, accepts any of 100 responses and not the second | Looser, but the first form was wrong: one step can serve several requests. `strangers_and_busy_venues…` still demands the very next one. |
+| `strangers_and_busy_venues…`, which was new, sends 17 KiB before it demands the main thread | Yes, for the same reason. A step ends after 16 KiB. |
+
+At a load of about 100, six of the new tests of the thread passed 150 times of 150, and `a_connection_that_keeps_moving…` 20 of 20. The scripts in `pace.rs` use no real time.
+Two of the six need a step to take under 5 ms of the processor's time, so they are not strictly deterministic.
