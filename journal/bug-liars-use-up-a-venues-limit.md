@@ -27,9 +27,9 @@ These figures are with the second rule always on, as if a parcel had just lapsed
 | 13 at 70 times, offered 50,000 | 46,800 | 46,800 |
 | 4 at 300 times, offered 40,000; and peak MB | 32,300; 83 | 28,100; 82 |
 | 4 at 100 times the price of execution; and peak MB | 18,300; 62 | 17,200; 62 |
-| 31 beside a flood: the others' p99, ms | 736 | 745 |
+| 31 beside a flood: the others' p99, ms | 736 | 744 |
 | Real processes, `pests` at 4: hostile venue's receipts; the others' p99, ms | 4,245; 1,505 | 3,649; 1,286 |
-REAL
+| Seven real processes short of CPU, offered 300,000 for 15 s: longest wait in four runs, s | 32; 46; 39; 45 | 39; 51; 28; 30 |
 
 The real runs shared a very busy machine, so they show no more than that nothing collapsed. The liars' attack itself was run only in the script and the model.
 
