@@ -12,7 +12,7 @@ It checked each height's certificate, and nothing else. A height that the folder
 
 ## The fix
 It first reads the files through. It fails with `forked`, and adds nothing, if a header differs from the folder's, or does not fit its neighbour in the files or in the folder.
-Files that neither overlap nor touch the heights in the folder's log cannot be compared, and are taken as before.
+Files that neither overlap nor touch the heights in the folder's log cannot be compared, which is [another bug](bug-restore-across-a-gap.md).
 
 ## The test
 `another_history_of_the_same_chain_is_not_restored` in `crates/cli/tests/history.rs`.

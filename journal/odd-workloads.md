@@ -32,4 +32,4 @@ It also found [a restore of another history](bug-restore-takes-another-history.m
 | PostgreSQL with other tables of the same names, no schema, no right to write, or in LATIN1 | `database_failed`, with the server's reason. |
 | Reading the arithmetic, indexing and `expect`s that are new since `97d446f`, and the clients' reads | Nothing found that a peer or a caller can reach. |
 
-Seen and left: a genesis may name an asset with a NUL, and that chain's books cannot be started in PostgreSQL. After all validators have restarted, the lab reports its share of duplicates as `NaN`, and the target as missed.
+It also saw [a NUL in an asset's name](bug-a-nul-in-an-assets-name.md) and [a share of `NaN` in the lab](bug-lab-misses-a-share-of-nothing.md), which were mended later.

@@ -59,6 +59,9 @@ func ReadGenesis(text string) (*Genesis, error) {
 	if err == nil && len(unknown) > 0 {
 		err = fmt.Errorf("the genesis has unknown keys: %v", unknown)
 	}
+	if err == nil && slices.ContainsFunc(g.Assets, hasNUL) {
+		err = fmt.Errorf("an asset has a NUL in its name")
+	}
 	if err == nil {
 		err = g.CheckMembers()
 	}
@@ -105,6 +108,9 @@ func assetIdentity(asset any) []byte {
 	}
 	return identity
 }
+
+// hasNUL says whether an asset's name has one. Its decimals are never written as zero.
+func hasNUL(asset any) bool { return slices.Contains(assetIdentity(asset), 0) }
 
 // FunderOption is the range's funder, if it has one.
 func (r Range) FunderOption() Option {

@@ -11,3 +11,15 @@ func TestAGenesisHasNoUnknownKey(t *testing.T) {
 		t.Fatal("an unknown key was accepted")
 	}
 }
+
+func TestAnAssetHasNoNULInItsName(t *testing.T) {
+	for asset, isSound := range map[string]bool{
+		`{name = "USD", decimals = 0}`: true,
+		`{name = "US\u0000D"}`:         false,
+		`"US\u0000D"`:                  false,
+	} {
+		if _, err := ReadGenesis("assets = [" + asset + "]\n"); (err == nil) != isSound {
+			t.Errorf("%s: %v", asset, err)
+		}
+	}
+}

@@ -205,7 +205,8 @@ impl Books {
             balances.keep(account, 0);
             Ok(())
         })?;
-        const ANY: &str = "SELECT account FROM accounts WHERE venue = $1 AND opened <= $2 LIMIT 1";
+        // Venues are numbered without a gap, so a later one's account also shows that this one exists.
+        const ANY: &str = "SELECT account FROM accounts WHERE venue >= $1 AND opened <= $2 LIMIT 1";
         if holdings.is_empty()
             && self.summary.venue.is_none()
             && self.database.one(ANY, &row![venue.0, self.summary.height.0])?.is_none()

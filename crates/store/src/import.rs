@@ -3,10 +3,11 @@
 //! They are logged just as heights from a peer are. What the validator remembers of its own
 //! signatures stays as it was, so an import can never make it sign twice.
 
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use tidewater_consensus::Orderer;
-use tidewater_types::{Chain, Header, HeightRecord, ValidatorId};
+use tidewater_types::{Chain, Header, Height, HeightRecord, ValidatorId};
 use tidewater_validator::{Log, Record};
 
 use crate::entry::Owner;
@@ -34,9 +35,31 @@ impl Import {
         Ok(Self { chain, log, reader: StoreReader(shared) })
     }
 
+    /// The header that the log or a checkpoint has at a height.
+    fn held(&self, height: Height) -> Option<Header> {
+        self.reader.logged(height).map(|(record, _)| *record.header()).or_else(|| {
+            let checkpoint =
+                self.reader.checkpoints().into_iter().find(|it| it.height == height)?;
+            checkpoint.head().map(|(record, _)| *record.header())
+        })
+    }
+
+    /// Whether a run of heights that contradicts nothing is thereby of the folder's history. Its last must lead to a header
+    /// that is held, or it must go on from the highest: two histories may part anywhere after a height that they share.
+    pub fn is_joined_by(&self, run: RangeInclusive<Height>) -> bool {
+        let (first, last) = run.into_inner();
+        let logged = self.reader.0.catalogue.lock().held_runs();
+        let logged = logged.into_iter().rev().flat_map(|run| (run.first..=run.last).rev());
+        let is_held = |height: &Height| self.held(*height).is_some();
+        let mut checkpoints = self.reader.checkpoints().into_iter().rev().map(|it| it.height);
+        let highest = logged.map(Height).find(is_held).max(checkpoints.find(is_held));
+        [last, last + 1].iter().any(is_held)
+            || highest.is_none_or(|highest| highest < last && first <= highest + 1)
+    }
+
     /// Whether the folder holds another header at this one's height, or a neighbour that is not its own.
     pub fn contradicts(&self, header: &Header) -> bool {
-        let held = |height| self.reader.logged(height).map(|(record, _)| *record.header());
+        let held = |height| self.held(height);
         if let Some(ours) = held(header.height) {
             return ours != *header;
         }

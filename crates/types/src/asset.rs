@@ -99,6 +99,8 @@ impl Asset {
         for (number, asset) in numbered() {
             let key = format_args!("assets.{number}.decimals");
             Flaw::unless_within(0..=MAX_DECIMALS, key, asset.decimals)?;
+            let problem = "has a NUL in its name, which books in PostgreSQL could not hold";
+            Flaw::unless(!asset.name.contains('\0'), format_args!("assets.{number}"), problem)?;
         }
         Flaw::unless_distinct(numbered().map(|(at, asset)| (format!("assets.{at}"), &asset.name)))
     }
@@ -128,6 +130,11 @@ mod tests {
         assert_eq!(read(json!({"name": "USD", "decimals": 2})), Some(usd(2)));
         assert_eq!(read(json!({"name": "USD", "decimal": 2})), None);
         assert_eq!(json!([usd(0), usd(2)]), json!(["USD", {"name": "USD", "decimals": 2}]));
+    }
+
+    #[test]
+    fn a_name_has_no_nul() {
+        assert_eq!(Asset::check_all(&[usd(2), "US\0D".into()]).unwrap_err().key, "assets.1");
     }
 
     #[test]

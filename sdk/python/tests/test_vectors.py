@@ -142,6 +142,11 @@ def test_a_genesis_has_no_unknown_key_and_no_duplicate(sound: str, mistake: str)
         Genesis(json.loads(json.dumps(GENESIS["genesis"]).replace(sound, mistake)))
 
 
+def test_an_asset_has_no_nul_in_its_name() -> None:
+    with pytest.raises(InvalidError, match="NUL"):
+        Genesis(GENESIS["genesis"] | {"assets": ["USD", "GILT\0"]})
+
+
 @cases(MEMBERS["weak_keys"])
 def test_a_genesis_has_no_weak_key(case: Any) -> None:
     with pytest.raises(InvalidError, match="weak key"):

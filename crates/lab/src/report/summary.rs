@@ -8,6 +8,7 @@ impl Report {
         let Self { validators, accounts, cores, committed_tps, offered_tps, .. } = self;
         let waits =
             |Waits { p50, p99, max }| format!("p50 {p50:.0}, p99 {p99:.0}, max {max:.0} ms");
+        let for_each = |share| format!("{share:.3} for each transaction");
         let mut headlines = self.introduction();
         headlines.extend([
             ("Size", format!("{validators} validators, {accounts} accounts, {cores} cores")),
@@ -32,7 +33,7 @@ impl Report {
                 format!("{:.0} and {:.0} kB/s", self.sent_kb_s, self.disk_kb_s),
             ),
             ("Overhead of a vertex", format!("{:.0} bytes", self.vertex_overhead_bytes)),
-            ("Duplicates", format!("{:.3} for each transaction", self.duplicate_share)),
+            ("Duplicates", self.duplicate_share.map_or("not measured".into(), for_each)),
         ]);
         if !self.catch_up_s.is_empty() {
             let Waits { p50, max, .. } = Waits::of(self.catch_up_s.iter().copied());

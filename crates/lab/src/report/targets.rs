@@ -81,6 +81,7 @@ pub(super) fn of(report: &Report, scenario: &Scenario, timed: &[LineRecord]) -> 
     let with_pests = (calm_p99 > 0.0).then_some(1.25);
     let at_the_bell = (workload == "open-bell").then_some(1.5);
 
+    let most_duplicates = report.duplicate_share.map(|_| if is_healthy { 0.02 } else { 0.25 });
     let slowest_return = Waits::of(report.catch_up_s.iter().copied()).max;
     let turned_away = report.checked.get("newcomers_with_a_key_turned_away");
     let rows = [
@@ -90,7 +91,7 @@ pub(super) fn of(report: &Report, scenario: &Scenario, timed: &[LineRecord]) -> 
         ("p99 over that before pests", round(p99 / calm_p99, 2), with_pests),
         ("Longest over last 15 s's", round(max / last.max, 2), at_the_bell),
         ("Lines unanswered", report.unanswered as f64, Some(0.0)),
-        ("Duplicate share", report.duplicate_share, Some(if is_healthy { 0.02 } else { 0.25 })),
+        ("Duplicate share", report.duplicate_share.unwrap_or_default(), most_duplicates),
         ("Peak memory, MB", report.peak_rss_mb, (rate == Some(0)).then_some(800.0)),
         ("Slowest to catch up, s", slowest_return, report.catch_up_s.first().map(|_| 15.0)),
         ("Key holders turned away", *turned_away.unwrap_or(&0) as f64, turned_away.map(|_| 0.0)),

@@ -2,7 +2,7 @@
 
 use std::fs;
 
-use crate::Bench;
+use crate::{Bench, list};
 
 #[test]
 fn a_report_names_its_conditions() {
@@ -37,4 +37,22 @@ fn copies_that_honest_validators_carry_are_the_duplicate_share() {
     let trace = (1..40).map(line).collect::<Vec<_>>().join("\n");
     let report = Bench::generated("standard", 4).with("trace.jsonl", &trace).passes(&[]);
     assert!(report["duplicate_share"].as_f64().unwrap() > 0.0, "{report}");
+}
+
+/// All are down when the timed part ends, so none has counted anything.
+#[test]
+fn a_duplicate_share_of_no_transactions_is_not_a_missed_target() {
+    let line = |ms| format!(r#"{{"at_ms": {ms}, "venue": 0, "txs": [{{"noop": {{}}}}]}}"#);
+    let scenario = "validators = 4
+        faults = [
+            { at_s = 1.0, action = 'kill', validators = [0, 1, 2, 3] },
+            { at_s = 3.0, action = 'restart', validators = [0, 1, 2, 3] },
+        ]";
+    let bench = Bench::generated("standard", 4).with("scenario.toml", scenario);
+    let bench = bench.with("trace.jsonl", &[100, 2000].map(line).join("\n"));
+    let report = bench.passes(&[]);
+    let targets = list(&report["targets"]);
+    assert!(targets.iter().all(|target| target["figure"] != "Duplicate share"), "{report}");
+    let page = fs::read_to_string(bench.out().join("report.html")).unwrap();
+    assert!(page.contains("not measured"));
 }

@@ -46,6 +46,7 @@ class Genesis:
         self.apis: tuple[str, ...] = tuple(validator["api"] for validator in fields["validators"])
         require(len(self.validators) > 0, "there are no validators")
         require_distinct(self.assets, "an asset")
+        require(not any("\0" in name for name in self.assets), "an asset has a NUL in its name")
         check_members(fields, self.validators, self.venues)
         self.max_faulty = (len(self.validators) - 1) // 3
         self.quorum = len(self.validators) - self.max_faulty

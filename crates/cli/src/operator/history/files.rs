@@ -106,6 +106,11 @@ impl Reader {
         self.last
     }
 
+    /// The height that it will give next.
+    pub fn next_height(&self) -> Height {
+        self.next
+    }
+
     pub fn next(&mut self) -> Result<Option<HeightRecord>, Failure> {
         let next = self.next;
         if next > self.last {

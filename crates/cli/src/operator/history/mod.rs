@@ -63,6 +63,9 @@ pub struct Restore {
     /// The validator's config file.
     #[arg(long, value_name = "FILE")]
     config: PathBuf,
+    /// Takes files that do not join the heights that it holds. Nothing then shows that they are of the same history.
+    #[arg(long)]
+    across_gap: bool,
     #[command(flatten)]
     format: Format,
 }
@@ -116,30 +119,46 @@ fn restore(options: &Restore) -> Result<Restored, Failure> {
     let mut reader = Reader::open(&options.folder, chain.clone(), None)?;
     let ahead = Reader::open(&options.folder, chain.clone(), None)?;
     let mut import = Import::open(Arc::new(Folder::lock(&config.data_dir)?), chain, id)?;
-    refuse_another_history(ahead, &import)?;
+    let first = reader.next_height();
+    let (last, damage) = refuse_another_history(ahead, &import)?;
+    if !options.across_gap && !import.is_joined_by(first..=last) {
+        let message = format!(
+            "heights {first} to {last} do not join those in the data folder, so they may be of \
+             another history, and nothing was added; restore the heights between with them, or \
+             pass --across-gap if the chain has only ever had one history"
+        );
+        return Err(damage.unwrap_or(Failure::new("history_gap", message)));
+    }
     let mut added = 0;
-    while let Some(record) = reader.next()? {
+    while reader.next_height() <= last
+        && let Some(record) = reader.next()?
+    {
         added += u64::from(import.add(record)?);
     }
     import.finish()?;
-    Ok(Restored { height: reader.last(), added })
+    damage.map_or(Ok(Restored { height: last, added }), Err)
 }
 
-/// Comes before anything is added, since the height that shows it may be the last. A damaged file
-/// ends it, so that the heights before that can still be restored.
-fn refuse_another_history(mut reader: Reader, import: &Import) -> Result<(), Failure> {
+/// Comes before anything is added, since the height that shows it may be the last. Returns the last
+/// height that it checked, and the damage that ended it there, if any.
+fn refuse_another_history(
+    mut reader: Reader,
+    import: &Import,
+) -> Result<(Height, Option<Failure>), Failure> {
     let mut previous = None;
-    while let Ok(Some(record)) = reader.next() {
-        let header = record.header();
+    loop {
+        let header = match reader.next() {
+            Ok(Some(record)) => *record.header(),
+            end => return Ok((reader.next_height() - 1, end.err())),
+        };
         let follows = previous.replace(header.digest()).is_none_or(|it| it == header.previous);
-        if !follows || import.contradicts(header) {
+        if !follows || import.contradicts(&header) {
             let other = if follows { "the data folder" } else { "the file before it" };
             let problem = "the chain has two histories, and nothing was added";
             let message = format!("height {} does not fit {other}; {problem}", header.height);
             return Err(Failure::new("forked", message));
         }
     }
-    Ok(())
 }
 
 impl fmt::Display for Exported {

@@ -1,0 +1,23 @@
+# `history restore` takes another history if it has nothing to hold it against
+
+**State:** partly mended
+**Cost:** files that do not join an archive's heights need `--across-gap`, so restore an export in parts outwards from what the archive holds
+
+## How it showed
+One genesis was run twice, as it may be after [more than `f` lost disks](bug-P13-more-than-f-lost-disks.md). A folder with a height of one run was given later heights of the other, beyond a gap, and took them.
+By reading, a validator then serves both: it executes only from its checkpoint on, and does not hold older heights against one another.
+
+## The cause
+[The earlier fix](bug-restore-takes-another-history.md) refused only what contradicted a header in the log. Even an overlap proves too little, since two histories may part after it and before the folder's later heights.
+
+## The fix
+The files' last height must be in the folder or just before one that is, or the files must go on from the folder's highest. Otherwise it fails with `history_gap`, and adds nothing. A checkpoint's height now counts as held.
+
+It also adds only the heights that it has checked, and syncs those that come before a damaged or missing file.
+
+## What is left
+An empty folder takes any certified history, and so does `--across-gap`. Both histories have true certificates, so nothing on that machine can tell which one the others run.
+After an override that gave up heights, put the older exports away.
+
+## The test
+In `crates/cli/tests/history.rs`, `files_that_do_not_join_the_folders_heights…` fails without the fix, and `another_history_is_not_restored_into_an_empty_folder` is expected to fail.
