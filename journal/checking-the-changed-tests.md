@@ -184,7 +184,14 @@ Someone who wrote neither 58d678c nor 9d8afd0 compared these with their history.
 | `slow_validators_do_not_earn_a_liar_long_waits` was written with a limit of 6 s, and then given 10 s | **That is weaker,** and the commit gives no reason. [Its page](bug-slow-leaders-earn-a-liar-long-waits.md) has 2 seeds of 24 over 6 s. The test was new, and its network is not a usual one. At 10 s it still fails without the fix. |
 | `operators_end_that_wait…` was written with 5 s for its last 20 heights, and then given 10 s | **That is weaker.** It was new too. The reason is recorded: the twins convict the honest, who then take the slow path. Its limit on ending the wait is the same. |
 
-With [the fix for old answers](bug-old-answers-get-convicts-cited.md), the wiped validator in the tests of rule 7 starts with a new salt, as a node does. No demand changed. Nobody else has checked that.
+With [the fix for old answers](bug-old-answers-get-convicts-cited.md), the wiped validator in the tests of rule 7 starts with a new salt, as a node does. No demand changed.
+Someone else again checked that, and the undoing of the shorter wait, as of 9a794f8 and with planted faults.
+
+| Change | Is it as strict? |
+| --- | --- |
+| `a_liar_that_shows_lost_rounds_one_by_one…` is an expected failure again | Yes. It is word for word as before 58d678c. With the 19 s put back it stops failing, so it still shows that bug and no other. |
+| `each_round_that_it_shows…` was removed | **The system promises less,** and the README says so. The test pinned only the 19 s, with which `a_holder_whose_link_brings_a_round_a_minute…` fails. A wait without end still fails two other tests, and so does one that progress does not renew. No test now has a liar that drips rounds and also claims a far height. |
+| The wiped validator has a fresh salt | Yes. With the old salt two of these tests fail, so the fix needed this change. But the old setup was wrong: a node and the simulator draw a salt at every start. The same two fail if no disk ever counts as lost, and each half of the fix has a test that fails without it. |
 
 ## The tests that changed with the answers at a start
 Someone who wrote none of b4b98d4, 383f484, 00331b9 and 486cf9b ran these with planted faults.

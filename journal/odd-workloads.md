@@ -33,3 +33,15 @@ It also found [a restore of another history](bug-restore-takes-another-history.m
 | Reading the arithmetic, indexing and `expect`s that are new since `97d446f`, and the clients' reads | Nothing found that a peer or a caller can reach. |
 
 It also saw [a NUL in an asset's name](bug-a-nul-in-an-assets-name.md) and [a share of `NaN` in the lab](bug-lab-misses-a-share-of-nothing.md), which were mended later.
+
+## A third look
+
+Someone else again attacked the second look's fixes. [A restore across a gap](bug-restore-across-a-gap.md) still took another history, and the books refused [more real venues than they needed to](bug-books-of-an-unknown-venue.md).
+
+| Tried | Result |
+| --- | --- |
+| A restore that was killed six times, into a folder that had taken a checkpoint | The seventh ended well. |
+| Python's search for an archive, with 150 random scripts of busy, dropping and stalling liars among 4 to 31 | It found each of the 100 archives, and gave up in the other 50. The slowest took 40 s. |
+| 130 odd values in `config.toml`: zero, the bounds, beyond them, each timer at 1 ms and at ten minutes, and bad paths and addresses | 36 clear errors. The other 94 ran idle for 2.5 s and stopped with 0. No panic. Whether they made heights was not looked at. |
+
+The fixes to `setup`, `audit` and the empty export were only read, and their tests run.
