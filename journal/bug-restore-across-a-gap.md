@@ -1,11 +1,11 @@
 # `history restore` takes another history if it has nothing to hold it against
 
 **State:** partly mended
-**Cost:** files that do not join an archive's heights need `--across-gap`, so restore an export in parts outwards from what the archive holds
+**Cost:** files that do not join an archive's heights need `--across-gap`, so after a checkpoint a restore must wait until the export has reached it
 
 ## How it showed
-One genesis was run twice, as it may be after [more than `f` lost disks](bug-P13-more-than-f-lost-disks.md). A folder with a height of one run was given later heights of the other, beyond a gap, and took them.
-By reading, a validator then serves both: it executes only from its checkpoint on, and does not hold older heights against one another.
+One genesis was run twice, as it may be after [more than `f` lost disks](bug-P13-more-than-f-lost-disks.md). A validator of the second run, which had taken a checkpoint, was given height 440 of the first, which lay in a gap of its log.
+Once started it was healthy, filled the rest of the gap from its peers, and served another header at 440 than a peer did. The same files are now refused.
 
 ## The cause
 [The earlier fix](bug-restore-takes-another-history.md) refused only what contradicted a header in the log. Even an overlap proves too little, since two histories may part after it and before the folder's later heights.
