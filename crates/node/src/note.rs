@@ -1,7 +1,7 @@
-//! The file in which a validator's running time outlasts its process, but not its machine.
+//! The file in which a validator's running time outlasts its process. After a boot it only says how far that had got.
 //!
-//! Invariant: a note is read only under the boot, time namespace and chain that it was written under. Its age is whole only if the wall
-//! clock has kept pace with the machine's uptime since. Otherwise that may have stopped, as in an image of a machine.
+//! Invariant: a note is read only on its own chain, and has an age only under the boot and time namespace that it was written under. That is whole
+//! only if the wall clock has kept pace with the machine's uptime since. Otherwise that may have stopped, as in an image of a machine.
 
 use std::fs::{self, File};
 use std::os::unix::fs::FileExt;
@@ -17,13 +17,14 @@ const NAME: &str = "running-time";
 const SEAL: Domain = Domain::new("tidewater/running-time");
 /// How far the two clocks may have parted.
 const MOST_APART_MS: u64 = 250;
-/// The running time, the wall clock and the uptime, all in ms.
-const BODY_BYTES: usize = 3 * 8;
+/// The running time, the wall clock and the uptime, all in ms, and a digest of the boot.
+const BODY_BYTES: usize = 3 * 8 + size_of::<Digest>();
 
 pub(crate) struct NoteFile {
     file: File,
     /// What a note's seal covers besides the note.
-    context: Vec<u8>,
+    chain: Vec<u8>,
+    boot: Digest,
     /// The machine's uptime when the validator's elapsed time was zero.
     started: Duration,
 }
@@ -36,18 +37,19 @@ impl NoteFile {
         let uptime = fs::read_to_string("/proc/uptime").ok()?;
         let uptime = Duration::try_from_secs_f64(uptime.split(' ').next()?.parse().ok()?).ok()?;
         let started = uptime.checked_sub(clock.now().elapsed)?;
-        Self::under(folder, [&boot[..], &offsets, &chain.encode()].concat(), started)
+        Self::under(folder, chain.encode(), &[boot, offsets].concat(), started)
     }
 
-    fn under(folder: &Path, context: Vec<u8>, started: Duration) -> Option<Self> {
+    fn under(folder: &Path, chain: Vec<u8>, boot: &[u8], started: Duration) -> Option<Self> {
         let mut options = File::options();
         let file = options.read(true).write(true).create(true).open(folder.join(NAME)).ok()?;
-        Some(Self { file, context, started })
+        Some(Self { file, chain, boot: SEAL.hash(boot), started })
     }
 
     /// It is not synced, and a failure is let pass: an older note is as safe, and so is none.
     pub fn write(&self, running: Timestamp, at: Now) {
-        let body = [running.0, at.timestamp.0, self.uptime_ms(at)].map(u64::to_le_bytes).concat();
+        let times = [running.0, at.timestamp.0, self.uptime_ms(at)].map(u64::to_le_bytes);
+        let body = [times.as_flattened(), &self.boot.0].concat();
         let _ = self.file.write_all_at(&[&body[..], &self.seal(&body).0].concat(), 0);
     }
 
@@ -58,11 +60,12 @@ impl NoteFile {
         let (body, seal) = bytes.split_at(BODY_BYTES);
         let [running, wall, uptime] =
             [0, 1, 2].map(|at| u64::from_le_bytes(body.as_chunks().0[at]));
-        let age = self.uptime_ms(now).checked_sub(uptime)?;
-        let has_kept_pace = now.timestamp.0.abs_diff(wall.checked_add(age)?) <= MOST_APART_MS;
+        let age = self.uptime_ms(now).checked_sub(uptime).filter(|_| body.ends_with(&self.boot.0));
+        let has_kept_pace = age
+            .is_some_and(|age| now.timestamp.0.abs_diff(wall.saturating_add(age)) <= MOST_APART_MS);
         (seal == self.seal(body).0).then_some((
             Timestamp(running),
-            Duration::from_millis(age),
+            Duration::from_millis(age.unwrap_or(0)),
             has_kept_pace,
         ))
     }
@@ -72,7 +75,7 @@ impl NoteFile {
     }
 
     fn seal(&self, body: &[u8]) -> Digest {
-        SEAL.hash(&[body, &self.context].concat())
+        SEAL.hash(&[body, &self.chain].concat())
     }
 }
 
@@ -85,8 +88,9 @@ mod tests {
     /// A note is written at an uptime of 60 s and a wall clock of 1,000 s. Returns the whole age that a later process reads.
     fn age_s(boot: &str, uptime_s: u64, wall_s: u64, damage: fn(&mut Vec<u8>)) -> Option<u64> {
         let folder = tempfile::tempdir().unwrap();
-        let open =
-            |boot: &str, s| NoteFile::under(folder.path(), boot.into(), Duration::from_secs(s));
+        let open = |boot: &str, s| {
+            NoteFile::under(folder.path(), Vec::new(), boot.as_bytes(), Duration::from_secs(s))
+        };
         let now = |s, wall_s| Now {
             elapsed: Duration::from_secs(s),
             timestamp: Timestamp(1000 * wall_s),
@@ -109,5 +113,20 @@ mod tests {
         assert_eq!(age_s("first", 53, 993, |_| ()), None, "an image from before the note");
         assert_eq!(age_s("first", 67, 1007, |bytes| bytes[1] ^= 1), None);
         assert_eq!(age_s("first", 67, 1007, |bytes| bytes.clear()), None);
+    }
+
+    #[test]
+    fn after_a_boot_a_note_has_no_age_and_on_another_chain_it_says_nothing() {
+        let folder = tempfile::tempdir().unwrap();
+        let open = |chain, boot: &str, s| {
+            NoteFile::under(folder.path(), vec![chain], boot.as_bytes(), Duration::from_secs(s))
+        };
+        let at = |s: u64| Now { elapsed: Duration::ZERO, timestamp: Timestamp(1000 * s) };
+        open(1, "first", 60).unwrap().write(RUNNING, at(1000));
+        for uptime_s in [5, 67] {
+            let read = open(1, "second", uptime_s).unwrap().read(at(1007));
+            assert_eq!(read, Some((RUNNING, Duration::ZERO, false)));
+        }
+        assert_eq!(open(2, "first", 67).unwrap().read(at(1007)), None);
     }
 }

@@ -35,7 +35,12 @@ impl LostTime {
         }
     }
 
-    /// This start has forgotten nothing.
+    /// It has lost vertices that it signed, and so what it saw then. A note covers only the times that the log shows.
+    pub(super) fn forgot(&mut self) {
+        (self.signed, self.unsure_for) = (None, HEIGHTS_TO_REPORT);
+    }
+
+    /// This start has a note of its running time.
     pub(super) fn recalled(&mut self) {
         (self.has_recalled, self.unsure_for) = (true, 0);
     }

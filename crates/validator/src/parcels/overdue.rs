@@ -10,7 +10,7 @@
 //!   height can tell.
 //!
 //! Invariant: whoever helped to commit a height saw its time before any draft could bear that date, and so knows such a draft's
-//! true age. A quorum did, and a quorum must acknowledge the draft. Only a start with no note of its running time [forgets](super::lost_time).
+//! true age. A quorum did, and a quorum must acknowledge the draft. Only a start with no note of its running time, or without the end of its log, [forgets](super::lost_time).
 //!
 //! Its holder could wait until the time moves again. So one that is [dated](Batch::date) at or before the ordering
 //! state's last standstill is **ended**. It is not carried, and a height leaves it out, so no parcel is refused for it.
@@ -135,6 +135,13 @@ impl Overdue {
         }
         let seen = reached.max(self.of_chain);
         self.recalled = Some((seen, (carry(&(running.max(seen), Duration::ZERO), age), now)));
+    }
+
+    /// This validator has forgotten what it signed. So have all at a chain's first start, when no time can have been lost.
+    pub(crate) fn forgot(&mut self) {
+        if self.height > Height(0) {
+            self.lost_time.forgot();
+        }
     }
 
     /// The running time at the last step, if a later start may rely on it.

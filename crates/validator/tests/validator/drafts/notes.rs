@@ -26,6 +26,16 @@ fn run_without_2(network: &mut Network, liar: &mut Liars, ms: u64) {
     liar.passed_over = ValidatorSet::EMPTY;
 }
 
+fn take_ahead_without_2(network: &mut Network, liar: &mut Liars) {
+    network.fast.extend((0..2).map(|id| (id, AHEAD_MS)));
+    while time_ms(network) < AHEAD_MS {
+        assert!(network.now_ms() < 60_000, "the time has not gone ahead");
+        let time = Timestamp(network.now_ms() + AHEAD_MS);
+        network.tell(3, 0..2, Message::Time { earliest: time, latest: time });
+        run_without_2(network, liar, 100);
+    }
+}
+
 #[test]
 fn a_draft_outlasts_a_stop_of_any_number_of_processes() {
     for (started, ms) in [(&[2][..], 0), (&[1, 2], 1500), (&[0, 1, 2], 5000), (&[0, 1, 2], 200_000)]
@@ -127,13 +137,7 @@ fn no_note_lets_a_draft_through_one_that_was_away_while_the_time_went_ahead() {
         (network.keeps_logs, network.keeps_notes) = (true, true);
         (0..3).for_each(|id| network.start(id));
         liar.run_ms(&mut network, 3000, 0..3, &[]);
-        network.fast.extend((0..2).map(|id| (id, AHEAD_MS)));
-        while time_ms(&network) < AHEAD_MS {
-            assert!(network.now_ms() < 60_000, "the time has not gone ahead");
-            let time = Timestamp(network.now_ms() + AHEAD_MS);
-            network.tell(3, 0..2, Message::Time { earliest: time, latest: time });
-            run_without_2(&mut network, &mut liar, 100);
-        }
+        take_ahead_without_2(&mut network, &mut liar);
         run_without_2(&mut network, &mut liar, ahead_for_ms);
         let old = dated(&network, 0, time_ms(&network) + 60_000);
         network.fast.clear();
@@ -150,5 +154,42 @@ fn no_note_lets_a_draft_through_one_that_was_away_while_the_time_went_ahead() {
         let new = dated(&network, 1, time_ms(&network) + 10_000);
         carry_as_liar(&mut network, &mut liar, &new);
         assert_eq!(committed(&network), 1, "ahead for {ahead_for_ms} ms");
+    }
+}
+
+/// Validators 0 and 1 see the time go ahead. In the stall that follows, 0 loses that part of its log, and keeps a note: its
+/// last, or the one that a copy of its folder has. Or it loses both. It is no witness any more, so it must report as after a boot.
+#[test]
+fn no_note_lets_a_draft_through_one_that_has_lost_the_end_of_its_log() {
+    for lost in ["a copy", "damage", "everything"] {
+        let (mut network, mut liar) = (Network::of(4), Liars::new(3..4));
+        (network.keeps_logs, network.keeps_notes) = (true, true);
+        (0..3).for_each(|id| network.start(id));
+        liar.run_ms(&mut network, 3000, 0..3, &[]);
+        let (mut kept, notes) = (0, network.notes.clone());
+        network.start_damaged(0, |log| kept = log.len());
+        liar.run_ms(&mut network, 3000, 0..3, &[]);
+        take_ahead_without_2(&mut network, &mut liar);
+        run_without_2(&mut network, &mut liar, 1000);
+        let old = dated(&network, 0, time_ms(&network) + 60_000);
+        network.fast.clear();
+        network.freeze_ms(AHEAD_MS);
+        match lost {
+            "a copy" => network.notes = notes,
+            "everything" => (network.keeps_notes, kept) = (false, 0),
+            _ => {}
+        }
+        network.link(2, true);
+        network.start_damaged(0, |log| log.truncate(kept));
+        let (challenge, mine, yours) = ([1; 8], None, None);
+        network.say(3, 0, Message::Answer { challenge, forgotten: false, mine, yours });
+        liar.run_ms(&mut network, 20_000, 0..3, &[]);
+        assert!(time_ms(&network) > old.date().0 + 2000, "the chain has not gone on");
+        network.submit(2, &old, 0);
+        carry_as_liar(&mut network, &mut liar, &old);
+        assert_eq!(committed(&network), 0, "{lost}");
+        let new = dated(&network, 1, time_ms(&network) + 10_000);
+        carry_as_liar(&mut network, &mut liar, &new);
+        assert_eq!(committed(&network), 1, "{lost}");
     }
 }

@@ -96,6 +96,26 @@ fn nor_do_they_when_the_machine_of_the_only_witness_has_started_again() {
     assert_eq!(committed(&network), 0, "known issue A7");
 }
 
+/// It has run on since the stall, so it knows of the loss. But its report alone records nothing.
+#[test]
+fn nor_do_they_when_that_machine_starts_again_later_and_its_note_has_reached_the_disk() {
+    for (flushes_notes, commits) in [(false, 1), (true, 0)] {
+        let (mut network, old, mut liars) = with_one_witness_left(|_| ());
+        network.flushes_notes = flushes_notes;
+        network.start_damaged(0, |_| ());
+        for id in 5..7 {
+            let (challenge, mine, yours) = ([1; 8], None, None);
+            network.say(id, 0, Message::Answer { challenge, forgotten: false, mine, yours });
+        }
+        liars.run_ms(&mut network, 5000, 0..5, &[]);
+        carry_as_liars(&mut network, &mut liars, &old, |id| id);
+        assert_eq!(committed(&network), commits);
+        let new = dated(&network, 1, time_ms(&network) + 10_000);
+        carry_as_liars(&mut network, &mut liars, &new, |id| id);
+        assert_eq!(committed(&network), commits + 1);
+    }
+}
+
 /// Only validator 0 executes the first heights that are ahead. With its signature the liar alone has their certificates.
 #[test]
 fn a_draft_does_not_commit_late_if_only_liars_could_certify_that_the_time_went_ahead() {
@@ -160,4 +180,32 @@ fn drafts_that_lack_a_quorum_hold_up_no_plain_batch_and_commit_once_there_is_one
     liars.passed_over = ValidatorSet::EMPTY;
     liars.run_ms(&mut network, 10_000, 0..5, &[]);
     assert_eq!(committed(&network), 20);
+}
+
+/// The liars keep the rounds quick and acknowledge nothing, and validator 4 is `far_ms` from everyone. Returns how many
+/// of a draft and three plain batches after it commit in 40 s.
+fn committed_beside_a_far_validator(far_ms: u64) -> usize {
+    let (mut network, mut liars) = (Network::of(7), Liars::new(5..7));
+    (0..5).for_each(|id| network.start(id));
+    liars.run_ms(&mut network, 3000, 0..5, &[]);
+    network.far.insert(4, far_ms);
+    liars.passed_over.insert(ValidatorId(4));
+    liars.run_ms(&mut network, 10_000, 0..5, &[]);
+    let until = time_ms(&network) + 600_000;
+    network.submit(0, &dated(&network, 1, until), 0);
+    for nonce in 0..3 {
+        liars.run_ms(&mut network, 10_000, 0..5, &[]);
+        network.submit(0, &network.batch(nonce, until, &[Transaction::Noop {}]), 0);
+    }
+    liars.run_ms(&mut network, 10_000, 0..5, &[]);
+    committed(&network)
+}
+
+#[test]
+#[should_panic(expected = "known issue far-validator-keeps-drafts-out")]
+fn a_draft_commits_beside_liars_and_an_honest_validator_that_is_seconds_away() {
+    assert_eq!(committed_beside_a_far_validator(800), 4);
+    let committed = committed_beside_a_far_validator(2500);
+    assert!(committed >= 3, "plain batches are held up too");
+    assert_eq!(committed, 4, "known issue far-validator-keeps-drafts-out");
 }
