@@ -24,6 +24,8 @@ Lockstep does not make the growing wait needless. Without it, on two seeds at 64
 
 ## The test
 `heights_go_on` holds `spoil` to 5 s at 31 validators, and `seesaw` at 64 and 100.
+**Its bounds hold for its seeds' leaders, and not for every draw.** One more byte in each acknowledgement [changed the draws](bug-cut-off-validators-take-an-old-draft.md#the-fix), and two of its tests failed:
+a wait of 2.1 s where 2.04 s is allowed, and cycles of 5.4 s under `spoil`. They passed once the old bytes were back. Nothing was mended by that, and neither run was traced.
 
 ## What is left
 **The first case is not mended.** On an idle machine its longest cycle [took 5.4 to 10.5 s](what-the-fixes-cost.md), and 5.3 to 8.2 s before. [The independent check](checks-of-the-first-fixes.md#at-150-validators) saw 11.0 s under a mix of liars, with the CPUs full.

@@ -1,7 +1,7 @@
 # Validators that had been cut off helped liars to settle an old draft
 
 **State:** mended
-**Cost:** protocol and format change: up to three more bytes in the acknowledgement of a draft; availability: a draft needs `n − f` validators that acknowledge it, where `f + 2` could be enough; speed: a draft waits for those, drafts and plain batches take turns at a carrier, and liars that carry a draft can have suspects cited and echoed at any size of committee (none of this was measured)
+**Cost:** protocol and format change: up to three more bytes in the acknowledgement of a draft; availability: a draft needs `n − f` validators that acknowledge it, where `f + 2` could be enough, so liars and one far validator keep it out; speed: a draft waits for those, drafts and plain batches take turns at a carrier, and liars that carry a draft can have suspects cited and echoed at any size of committee (none of this was measured)
 
 ## How it showed
 In memory. A quorum's clocks were 100 s fast, and were put right in a stall that lasted until they reached the chain's time. In each of three cases liars then had a draft commit that was over 100 s old, and long past its life.
@@ -30,7 +30,7 @@ A validator also counted from when it held a height's certificate, which may be 
 The flag is a spare bit of the weight, so a chain with no drafts has the bytes that it had. As a byte of its own it changed every vertex's digest, and so the drawn leaders. Two of the simulator's tests in `heights_go_on.rs` then failed:
 one waited 2.1 s where 2.04 s is allowed, and one had cycles of up to 5.4 s under `spoil`. So those bounds depend on the draw, [as is known](bug-C5-waits-over-six-seconds.md).
 
-The honest are a quorum, so they suffice. If liars keep some from being cited, [the remedy for that](bug-shunning-keeps-a-batch-out.md) now runs for a draft at any size.
+The honest are a quorum, so they suffice, [unless one is seconds away](bug-far-validator-keeps-drafts-out.md). If liars keep some from being cited, [the remedy for that](bug-shunning-keeps-a-batch-out.md) now runs for a draft at any size.
 A carrier packs drafts and plain batches apart, by turns, and after a lapse it packs each venue's drafts apart. So a draft that is held back holds up no other venue's for more than one lapse.
 A lapse still narrows that carrier's window, and a draft may pass a plain batch of its own venue, or be passed.
 
@@ -43,7 +43,7 @@ The simulator found no violation in 300 seeds at 4 to 16 validators, nor in 520 
 `shunning.rs` has `a_draft_is_ordered_although_some_who_acknowledge_it_cannot_be_cited`.
 
 ## What is left
-A witness whose machine has started again knows nothing. That stays under [A7](bug-A7-clock-jump.md#what-is-left). Take seven validators, of which 0 has just been booted, 1 and 2 are silent, and 3 and 4 missed the last heights. Those three honest ones cannot tell these apart:
+A witness whose machine starts again during the stall knows nothing. [One that starts later has its note](bug-a-boot-forgets-a-known-loss.md). That stays under [A7](bug-A7-clock-jump.md#what-is-left). Take seven validators, of which 0 has just been booted, 1 and 2 are silent, and 3 and 4 missed the last heights. Those three honest ones cannot tell these apart:
 
 | What is true | So they must |
 | --- | --- |

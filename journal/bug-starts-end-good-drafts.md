@@ -15,9 +15,9 @@ A validator that starts did not know whether the chain's time stood still while 
 ## The fix
 Where only the process has started again, the machine's monotonic clock has run on. So with each write to its log a validator **notes** its running time, in the file `running-time`.
 
-- The note is read only under the same boot id, time namespace and chain. Carried on by the uptime, it is the running time for every date that the log shows. So the validator is still [a witness](bug-cut-off-validators-take-an-old-draft.md#the-fix).
+- The note has an age only under the same boot id and time namespace. Carried on by the uptime, it is the running time for every date that the log shows. So the validator is still [a witness](bug-cut-off-validators-take-an-old-draft.md#the-fix).
 - A later time in the log counts as having come at the moment of the note. So an old note is safe too.
-- It reports nothing for the start, unless the wall clock and the uptime have parted by over 250 ms since the note. Then, or with no note or no `/proc`, the start is reported as before.
+- It reports nothing for the start, unless the wall clock and the uptime have parted by over 250 ms since the note. Then, or with no note or no `/proc`, or [if the log has lost its end](bug-a-restored-witness-reports-nothing.md), the start is reported as before.
 - Missed heights and checkpoints are not reported. A quorum must acknowledge a draft, so one that did not miss its date is among them.
 
 The rules are in `overdue.rs` and `lost_time.rs` in `crates/validator/src/parcels`, and in `crates/node/src/note.rs`.

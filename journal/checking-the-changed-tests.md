@@ -185,3 +185,17 @@ Someone who wrote neither 58d678c nor 9d8afd0 compared these with their history.
 | `operators_end_that_wait…` was written with 5 s for its last 20 heights, and then given 10 s | **That is weaker.** It was new too. The reason is recorded: the twins convict the honest, who then take the slow path. Its limit on ending the wait is the same. |
 
 With [the fix for old answers](bug-old-answers-get-convicts-cited.md), the wiped validator in the tests of rule 7 starts with a new salt, as a node does. No demand changed. Nobody else has checked that.
+
+## The tests that changed with notes and witnesses
+Someone who wrote none of 25ef89a, 5203cf7, 28f70f0, ba1ebaa and b82ad8c read each change.
+
+| Change | Is it as strict? |
+| --- | --- |
+| `no_note_lets_a_draft_through_one_that_was_away…` has a life of 60 s for 10, and no longer demands a standstill | The life is right: it now offers the draft, and one of 10 s would have expired anyway. **But it was weaker,** since a standstill outlasts a boot of the witness. It now boots that too, which needed [a fix](bug-a-boot-forgets-a-known-loss.md). |
+| The unit test in `lost_time.rs` lost its half about skipped rounds | That rule is gone, and `two_that_were_cut_off_for_many_rounds…` still has its outcome. It also lost the demand that a stamp alone makes no report. That is back. |
+| `parcels_refused == 0`, which did not change | **It had become weaker.** An overdue draft's parcel now waits, and is not counted. The two tests in which venues choose any dates now also demand that every honest validator acknowledges each parcel that one does. |
+| The test of skewed clocks is unmarked | Stricter. It keeps 200 and 400 ms with the same liar, and adds three cases. |
+| The two expected failures for starts became functions | Yes. With no notes their bodies are the same, and each fails at the message that names its bug. |
+| `starts` in `check/rest.py` no longer excuses a lost draft | Stricter. |
+| `two_that_were_cut_off_for_a_few_rounds…` and `a_liar_and_a_process_that_the_chain_ran_on_without…` are unmarked | Yes. Their bodies are the same. |
+| The planted faults `carries-when-congested` and `lapsed-for-good` | By reading, the same faults in changed lines. Both apply. They were not run. |

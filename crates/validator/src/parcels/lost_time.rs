@@ -80,6 +80,7 @@ mod tests {
     fn one_that_was_away_is_unsure_until_a_later_height_records_it_or_enough_have_passed() {
         for (is_recorded, heights) in [(true, 1), (false, HEIGHTS_TO_REPORT)] {
             let mut lost = LostTime::default();
+            assert!(!lost.is_unsure() && !lost.is_reported(true));
             lost.was_away();
             lost.signs(Round(66));
             (0..66).for_each(|round| lost.certified(Round(round), true));

@@ -4,6 +4,8 @@ mod ended;
 mod notes;
 mod quorum;
 
+use std::collections::BTreeSet;
+
 use tidewater_consensus::Orderer;
 use tidewater_types::{
     Batch, BatchTerms, Part, Protocol, Timestamp, Transaction, ValidatorId, ValidatorSet, VenueId,
@@ -62,6 +64,19 @@ fn time_ms(network: &Network) -> u64 {
 
 fn committed(network: &Network) -> usize {
     network.records(0).map(|record| record.results.len()).sum()
+}
+
+/// Whether each parcel that one honest validator has acknowledged is soon acknowledged by all. One that is held back until
+/// it lapses is not counted as refused.
+fn none_is_held_back(network: &mut Network, liars: &mut Liars) -> bool {
+    let honest = 0..liars.ids.start;
+    let acks_of = |network: &Network, id| -> BTreeSet<_> {
+        let vertices = network.proposed.values().filter_map(|round| round.get(&id));
+        vertices.flat_map(|(vertex, _)| vertex.acks().to_vec()).collect()
+    };
+    let all: BTreeSet<_> = honest.clone().flat_map(|id| acks_of(network, id)).collect();
+    liars.run_ms(network, 5000, honest.clone(), &[]);
+    !all.is_empty() && honest.into_iter().all(|id| acks_of(network, id).is_superset(&all))
 }
 
 /// Has the liar carry and acknowledge the draft.
@@ -368,6 +383,7 @@ fn where_clocks_are_right_no_parcel_is_refused_and_only_starts_make_a_standstill
         }
         standstill_after(&network, &starts);
         assert!(committed(&network) > 0, "{size} validators, seed {seed}");
+        assert!(none_is_held_back(&mut network, &mut liars), "{size} validators, seed {seed}");
     }
 }
 

@@ -87,6 +87,7 @@ fn nobody_can_have_a_parcel_refused(keeps_notes: bool) {
             "known issue starts-end-good-drafts"
         );
         assert!(committed(&network) > 0, "{size} validators, seed {seed}");
+        assert!(none_is_held_back(&mut network, &mut liars), "{size} validators, seed {seed}");
     }
 }
 

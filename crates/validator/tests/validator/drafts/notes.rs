@@ -151,6 +151,14 @@ fn no_note_lets_a_draft_through_one_that_was_away_while_the_time_went_ahead() {
         network.submit(2, &old, 0);
         carry_as_liar(&mut network, &mut liar, &old);
         assert_eq!(committed(&network), 0, "ahead for {ahead_for_ms} ms");
+        (network.keeps_notes, network.flushes_notes) = (false, true);
+        network.start_damaged(0, |_| ());
+        network.link(1, false);
+        let (challenge, mine, yours) = ([1; 8], None, None);
+        network.say(3, 0, Message::Answer { challenge, forgotten: false, mine, yours });
+        liar.run_ms(&mut network, 5000, 0..3, &[]);
+        carry_as_liar(&mut network, &mut liar, &old);
+        assert_eq!(committed(&network), 0, "ahead for {ahead_for_ms} ms, and then a boot");
         let new = dated(&network, 1, time_ms(&network) + 10_000);
         carry_as_liar(&mut network, &mut liar, &new);
         assert_eq!(committed(&network), 1, "ahead for {ahead_for_ms} ms");
