@@ -37,7 +37,7 @@ impl NoteFile {
         let uptime = fs::read_to_string("/proc/uptime").ok()?;
         let uptime = Duration::try_from_secs_f64(uptime.split(' ').next()?.parse().ok()?).ok()?;
         let started = uptime.checked_sub(clock.now().elapsed)?;
-        Self::under(folder, chain.encode(), &[boot, offsets].concat(), started)
+        Self::under(folder, chain.encode().to_vec(), &[boot, offsets].concat(), started)
     }
 
     fn under(folder: &Path, chain: Vec<u8>, boot: &[u8], started: Duration) -> Option<Self> {
