@@ -1,7 +1,7 @@
 # Validators that had been cut off helped liars to settle an old draft
 
 **State:** mended
-**Cost:** protocol and format change: up to three more bytes in the acknowledgement of a draft; availability: a draft needs `n − f` validators that acknowledge it, where `f + 2` could be enough, so liars and one far validator keep it out; speed: a draft waits for those, drafts and plain batches take turns at a carrier, and liars that carry a draft can have suspects cited and echoed at any size of committee (none of this was measured)
+**Cost:** protocol and format change: up to three more bytes in the acknowledgement of a draft; availability: a draft needs `n − f` validators that acknowledge it, where `f + 2` could be enough, so liars and one far validator keep it out; speed: a draft waits for those, drafts and plain batches take turns at a carrier, and liars that carry a draft can have suspects cited and echoed at any size of committee (up to 52 ms more at the median, at 7 and 13 validators; larger ones were not measured)
 
 ## How it showed
 In memory. A quorum's clocks were 100 s fast, and were put right in a stall that lasted until they reached the chain's time. In each of three cases liars then had a draft commit that was over 100 s old, and long past its life.
@@ -35,6 +35,8 @@ A carrier packs drafts and plain batches apart, by turns, and after a lapse it p
 A lapse still narrows that carrier's window, and a draft may pass a plain batch of its own venue, or be passed.
 
 So only witnesses need remember, and a process that starts again [does](bug-starts-end-good-drafts.md#the-fix). Standstills and reports of lost time stay. A whole quorum can forget in a boot, and without a standstill validators would disagree about old dates for ever.
+
+[An independent check](attacking-the-witnesses-of-a-draft.md) attacked this, and measured it.
 
 ## The test
 In `crates/validator/tests/validator`, case 1 is `two_that_were_cut_off_for_a_few_rounds_do_not_help_liars_to_an_old_draft` in `drafts.rs`. `drafts/quorum.rs` has cases 2 and 3, a false id, a witness that starts again, and progress.
