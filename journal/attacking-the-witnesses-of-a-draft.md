@@ -28,3 +28,4 @@ Real processes on one busy machine, with the network `world`, 500 transactions a
 
 Under `restart-all`, with every other line co-signed, the longest cycle went from 3.6 to 2.6 s at four validators, and from 5.2 to 3.0 s at seven. Both commits have the notes, and neither [waited for 20 s](bug-undated-batches-seem-old.md).
 With the two fixes above, that workload passed again at seven. So did co-signed lines under `wipe`, `rollback`, `dark`, `slander`, `orphan`, `withhold-parcels` and `all-liars`, at 7 to 13, where no cycle took over 1.7 s.
+In a run with real processes that started again around clocks that were set back, none of 321 late drafts committed.
