@@ -78,6 +78,7 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 |  | [A liar and a clock that was 1.6 s fast could end every draft](bug-a-fast-clock-ends-drafts.md) | mended | a loss of up to about 2 s is not recorded, where it was 1 s, so validators that start forget that much |
 |  | [A height that took over 7 s to arrive was never read](bug-a-height-had-seven-seconds.md) | mended | a liar that begins a height and stalls can hold a reader for up to 28 s and not 7 s, and can put off `used_before` by 24 s |
 |  | [One near liar had the command's withdrawal of a large cycle time out at every try](bug-a-large-id-meets-the-timeout.md) | mended | `--timeout` no longer bounds a whole run, but the wait for each receipt, height or account that it fetches. The liar can still make the run slow |
+|  | [One liar's false offer could throw away a checkpoint that was nearly fetched, again and again](bug-a-late-offer-throws-away-a-download.md) | mended | a turn can now be longer, for liars too: twice the time that a download ran with no rival or no doubt, and it stays long until a checkpoint is complete |
 |  | [One near liar had every draft of a net expire before it was handed over](bug-a-net-expires-as-it-is-drafted.md) | mended | `draft` takes one more round trip to `f + 1` validators, and says that an id is in use only after it has read the accounts |
 |  | [A test of the lab failed when its kill came half a second late](bug-a-pest-outruns-the-kill.md) | no bug | none |
 |  | [A start that was refused for want of times of birth made the validator forget](bug-a-refused-start-forgets.md) | mended | none |
@@ -92,6 +93,7 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 |  | [A start forgot time that was lost in a stall, so an old draft committed late](bug-a-start-forgets-lost-time.md) | mended | protocol change; availability: every open draft ends if more than `f` validators' machines start together, or one does beside `f` liars, and so does one that is made in about the next second; after such a start a validator acknowledges no parcel with a draft for up to 16 heights |
 |  | [A peer that was about to learn that its image was old led a wiped validator into a fork](bug-a-starting-peer-vouches-for-its-image.md) | mended | availability: a wiped validator waits until the peers that it needs are cleared to sign; each start answers every peer twice |
 |  | [SIGTERM was ignored while a SIGHUP waited for the genesis](bug-a-stuck-sighup-blocks-sigterm.md) | mended | none |
+|  | [A long wait for the other API thread could make a spent credential good again](bug-a-wait-for-a-lock-revives-a-credential.md) | mended | none |
 |  | [After a bad spell of the network, liars could have honest validators suspected for 10 s](bug-accusations-outlast-a-storm.md) | mended | on a bad network, or beside a few slow validators, a liar that withholds is trusted again after 2 s, and not 10 |
 |  | [Once a quorum's clocks had been fast, one clock could always take the time there again](bug-agreed-time-stays-ahead.md) | mended | availability: if most clocks are slow for so long that the chain's time moves with them, then putting them right is a leap, and the chain waits up to 30 s |
 |  | [An id that had ended seemed open, in other ways in each language](bug-an-ended-id-seems-open.md) | mended | none |
@@ -108,8 +110,8 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 |  | [A journal that had been closed stayed `journal_busy` while another thread started a child process](bug-closed-journal-stays-busy.md) | mended | none |
 |  | [One lost disk beside `f` convicted liars stopped the chain, though they went on signing](bug-convicts-beside-a-lost-disk.md) | **partly mended** | none within `f` faults. Beyond them, liars can have up to a third of a stock cited by each honest validator, and by arithmetic prolong that stall by up to 14 minutes |
 |  | [Over a narrow link, copies of a large height kept each other from arriving](bug-copies-of-a-height-crowd-each-other.md) | mended | none; in Rust, a call that needs another signing's batch now waits for it as it does for a receipt, and no longer ends after `read_timeout` |
-|  | [Three kinds of copied folder passed for the validator's own](bug-copies-pass-for-images.md) | mended | speed: each sync also makes a file and syncs the folder, which added 1.4 to 10 ms in a script of those calls, on a busy virtual disk; availability: a real chain's validator refuses a file system with no times of birth, and a folder that is moved to another file system before its first start counts as a lost disk |
-|  | [Three more kinds of copied folder passed for the validator's own](bug-copies-without-a-birth-pass.md) | mended | availability: on a real chain, a watermark that is missing, or whose note of its birth is damaged, counts as a lost disk |
+|  | [Three kinds of copied folder passed for the validator's own](bug-copies-pass-for-images.md) | mended | speed: each sync also makes a file and syncs the folder, which added 1.4 to 10 ms in a script of those calls, on a busy virtual disk, and [24 to 44 ms to a cycle's p99](attacking-the-watermark.md#what-the-third-sync-costs) at 31 validators; availability: a real chain's validator refuses a file system with no times of birth, and a folder that is moved to another file system before its first start counts as a lost disk |
+|  | [Three more kinds of copied folder passed for the validator's own](bug-copies-without-a-birth-pass.md) | mended | availability: on a real chain, a watermark that is missing, or whose note of its birth is damaged, counts as a lost disk, and so does a crash in the first sync after hard links were made |
 |  | [Validators that had been cut off helped liars to settle an old draft](bug-cut-off-validators-take-an-old-draft.md) | mended | protocol and format change: up to three more bytes in the acknowledgement of a draft; availability: a draft needs `n − f` validators that acknowledge it, where `f + 2` could be enough, so liars and one far validator keep it out; speed: a draft waits for those, drafts and plain batches take turns at a carrier, and liars that carry a draft can have suspects cited and echoed at any size of committee (up to 52 ms more at the median, at 7 and 13 validators; larger ones were not measured) |
 |  | [A draft with a damaged account number passed `cosign review`, and said less than it had](bug-damaged-draft-passes-review.md) | mended | none |
 |  | [Damage to both the end of the log and the watermark passed for a torn tail](bug-damaged-tail-and-watermark.md) | mended | availability: a validator whose watermark is damaged or removed just after a loss of power may count as a damaged disk |

@@ -172,6 +172,19 @@ Someone else again checked the two that 75a5e16 brought back. It removed no line
 The case of 10 s ahead is exactly the one from before 6e04ac5. The echo's demand for 20 more heights is the old number in half the time, but follows the operators' override, so it is not the old demand.
 It also asks all four to keep the lone peer's last height.
 
+## The tests that changed with the quiet thread and the turn of a checkpoint
+Someone who wrote none of 63f01fb, b279694 and a1c0b0c compared these with their history, and [attacked both fixes](attacking-the-quiet-thread.md).
+
+| Change | Is it as strict? |
+| --- | --- |
+| `liars_get_no_long_turn_while_the_honest_offer…` is unmarked | Yes. It has the same script and the same 60 s. |
+| `a_read_takes_little_longer…` became `a_busy_venues_read…` | Yes. Its body is the same, and it is still expected to fail. It runs on one thread, so it says nothing of the second. |
+| `a_venue_moves_to_the_quiet_thread…`, which was new, accepts any of 100 responses and not the second | Looser, but the first form was wrong: one step can serve several requests. `strangers_and_busy_venues…` still demands the very next one. |
+| `strangers_and_busy_venues…`, which was new, sends 17 KiB before it demands the main thread | Yes, for the same reason. A step ends after 16 KiB. |
+
+At a load of about 100, six of the new tests of the thread passed 150 times of 150, and `a_connection_that_keeps_moving…` 20 of 20. The scripts in `pace.rs` use no real time.
+Two of the six need a step to take under 5 ms of the processor's time, so they are not strictly deterministic.
+
 ## The tests that changed with rule 7
 Someone who wrote neither 58d678c nor 9d8afd0 compared these with their history.
 
@@ -199,3 +212,13 @@ Someone who wrote none of 25ef89a, 5203cf7, 28f70f0, ba1ebaa and b82ad8c read ea
 | `starts` in `check/rest.py` no longer excuses a lost draft | Stricter. |
 | `two_that_were_cut_off_for_a_few_rounds…` and `a_liar_and_a_process_that_the_chain_ran_on_without…` are unmarked | Yes. Their bodies are the same. |
 | The planted faults `carries-when-congested` and `lapsed-for-good` | By reading, the same faults in changed lines. Both apply. They were not run. |
+
+## The tests that changed with the answers at a start
+Someone who wrote none of b4b98d4, 383f484, 00331b9 and 486cf9b ran these with planted faults.
+
+| Change | Is it as strict? |
+| --- | --- |
+| `a_convict_serves_no_read_that_goes_back`, rewritten | Stricter. It found all five faults planted in the rule for reads: no witness, one witness, any salt, any round, and a forgotten peer's answer. The old form found two of them, and still passes without any. |
+| `Network.sent` leaves out challenges | Yes. With them counted, three of the 67 tests in the files that were run fail, and the two that print what was sent show only extra messages of a challenge's size. Two other tests count challenges, and both fail if one is sent at every step. |
+| The model of coming back | It lost no scene, demand or planted error. **But no scene had a lost disk beside an intact peer that is starting,** which is where the new rule could get stuck. That scene is now there and holds, and it gets stuck if a peer does not answer again once cleared. |
+| H13's expected failure tries seeds 0 to 11, where it tried 0 and 1 | A fix must now pass all twelve, with the same limit, so that is stricter. The bug is real: seven of the twelve exceed the limit of 0.25 copies, the first being seed 2 with 0.49. Seeds 0 and 1 now give 0.16 and 0.18. |
