@@ -35,7 +35,12 @@ impl LostTime {
         }
     }
 
-    /// This start has forgotten nothing.
+    /// It has lost vertices that it signed, and so what it saw then. A note covers only the times that the log shows.
+    pub(super) fn forgot(&mut self) {
+        (self.signed, self.unsure_for) = (None, HEIGHTS_TO_REPORT);
+    }
+
+    /// This start has a note of its running time.
     pub(super) fn recalled(&mut self) {
         (self.has_recalled, self.unsure_for) = (true, 0);
     }
@@ -75,6 +80,7 @@ mod tests {
     fn one_that_was_away_is_unsure_until_a_later_height_records_it_or_enough_have_passed() {
         for (is_recorded, heights) in [(true, 1), (false, HEIGHTS_TO_REPORT)] {
             let mut lost = LostTime::default();
+            assert!(!lost.is_unsure() && !lost.is_reported(true));
             lost.was_away();
             lost.signs(Round(66));
             (0..66).for_each(|round| lost.certified(Round(round), true));
