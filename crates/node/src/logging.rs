@@ -42,10 +42,7 @@ pub fn with_queued_log(run: impl FnOnce() -> Result<(), NodeError>) -> Result<()
     }
     log_to(|| &QUEUE).init();
     // The usual hook would wait for the reader, and so keep a broken validator from ending.
-    panic::set_hook(Box::new(|panic| {
-        QUEUE.push(describe(panic).into());
-        QUEUE.drain();
-    }));
+    panic::set_hook(Box::new(|panic| QUEUE.push_and_drain(describe(panic).into())));
     let ending = run();
     QUEUE.close(ending.as_ref().err().map(last_line));
     QUEUE.drain();
@@ -74,6 +71,8 @@ fn describe(panic: &PanicHookInfo) -> String {
 struct Queue {
     lines: Mutex<Lines>,
     changed: Condvar,
+    /// Held by whoever adds a line, and by a panic until its own is written.
+    door: Mutex<()>,
 }
 
 struct Lines {
@@ -118,7 +117,7 @@ impl Queue {
     const fn new() -> Self {
         let waiting = VecDeque::new();
         let lines = Lines { waiting, bytes: 0, dropped: 0, queued: 0, done: 0, is_closed: false };
-        Self { lines: Mutex::new(lines), changed: Condvar::new() }
+        Self { lines: Mutex::new(lines), changed: Condvar::new(), door: Mutex::new(()) }
     }
 
     fn lock(&self) -> MutexGuard<'_, Lines> {
@@ -126,12 +125,22 @@ impl Queue {
     }
 
     fn push(&self, line: Vec<u8>) {
+        let _door = self.door.lock().expect(POISONED);
         self.lock().push(line);
         self.changed.notify_all();
     }
 
+    /// Other threads' lines wait meanwhile, or they would push this one out of the queue.
+    fn push_and_drain(&self, line: Vec<u8>) {
+        let _door = self.door.lock().expect(POISONED);
+        self.lock().push(line);
+        self.changed.notify_all();
+        self.drain();
+    }
+
     /// Takes no line after this one, since other threads may still be running.
     fn close(&self, last: Option<String>) {
+        let _door = self.door.lock().expect(POISONED);
         let mut lines = self.lock();
         if let Some(last) = last {
             lines.push(last.into());

@@ -21,8 +21,16 @@ fn the_child() {
     let _ = with_queued_log(|| {
         (0..lines.parse().unwrap()).for_each(|number: u64| tracing::info!(number));
         println!("\nlogged");
+        if ending == "panic among others" {
+            thread::spawn(|| {
+                loop {
+                    tracing::info!("another thread goes on");
+                    thread::sleep(Duration::from_millis(1));
+                }
+            });
+        }
         match ending {
-            "panic" => {
+            "panic" | "panic among others" => {
                 let _ = thread::Builder::new()
                     .name("one".into())
                     .spawn(|| panic!("why"))
@@ -111,6 +119,16 @@ fn a_reader_that_is_too_slow_for_the_queue_still_gets_the_error() {
     }
     assert_eq!(account_for(FLOOD, &log).1, [last_line()]);
     assert_eq!(status_of(child), Some(FAILED));
+}
+
+#[test]
+fn it_also_gets_the_panic_though_other_threads_go_on_logging() {
+    let (mut child, mut log) = (child(FLOOD, "panic among others"), String::new());
+    while child.stderr.as_mut().unwrap().take(16 << 10).read_to_string(&mut log).unwrap() > 0 {
+        thread::sleep(Duration::from_millis(100));
+    }
+    assert!(log.contains("thread 'one' panicked at") && log.contains("\nwhy\n"));
+    assert_eq!(status_of(child), Some(ABORTED));
 }
 
 #[test]
