@@ -23,6 +23,8 @@ A number drawn at each start and covered by the signature would need no disk. Bu
 ## What is left
 - A validator that has lost that file or its last seconds, or has 1,024 for the venue already, takes the copy. A credential that is made offline cannot show when it was made, so only memory can refuse it.
   `a_credential_that_was_refused_as_too_new_is_not_taken_after_a_lost_disk` is expected to fail.
+- If a validator's clock is set back by over 10 s after a start, a credential that the run before it took can be taken once more, when the clock comes to its time again. That is the cost of [B13's fix](bug-B13-clock-at-start.md).
+  `a_spent_credential_is_not_taken_after_a_restart_and_a_clock…` is expected to fail. Refusing it would take a record on disk of the credentials that were taken, which was not tried.
 - Behind a proxy that ends TLS and shares connections, the thief's request is byte for byte the venue's next one.
 - A lying validator writes its own page, and can ask for a credential that names another validator. Whoever pastes one lets the liar call that validator in the venue's name, on one connection or with a token for 8 hours.
   The liar could read everything already and still cannot sign, but it can use up the venue's share there, or only its readers' if the key was a read key.

@@ -15,7 +15,7 @@ Each thread wrote its own lines to standard error, and waited until they were ta
 
 ## The fix
 One thread writes them all, from a queue of 1 MiB: `crates/node/src/logging.rs`. A full queue drops its oldest lines, so last words always fit, and a warning stands in the gap with their number.
-An exit or a panic waits 2 s for the queue, then drops all but the last 4 KiB and waits 2 s more. No line follows `error[code]`. A validator writes nothing to standard output.
+An exit or a panic waits 2 s for the queue, then drops all but the last 4 KiB and waits 2 s more. Other threads' lines [wait behind a panic](bug-a-panic-is-pushed-out-of-the-log.md). No line follows `error[code]`. A validator writes nothing to standard output.
 
 A signal during the start ends the process at once, as a kill does, without waiting for the queue.
 What Rust itself prints at a stack overflow or a failed allocation does not go through the queue, so that abort would still wait for a stuck reader. Neither was tried.

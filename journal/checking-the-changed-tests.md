@@ -208,3 +208,11 @@ Someone who wrote none of b4b98d4, 383f484, 00331b9 and 486cf9b ran these with p
 | `Network.sent` leaves out challenges | Yes. With them counted, three of the 67 tests in the files that were run fail, and the two that print what was sent show only extra messages of a challenge's size. Two other tests count challenges, and both fail if one is sent at every step. |
 | The model of coming back | It lost no scene, demand or planted error. **But no scene had a lost disk beside an intact peer that is starting,** which is where the new rule could get stuck. That scene is now there and holds, and it gets stuck if a peer does not answer again once cleared. |
 | H13's expected failure tries seeds 0 to 11, where it tried 0 and 1 | A fix must now pass all twelve, with the same limit, so that is stricter. The bug is real: seven of the twelve exceed the limit of 0.25 copies, the first being seed 2 with 0.49. Seeds 0 and 1 now give 0.16 and 0.18. |
+
+## The model's new scene, and a timeout in the tests of the node
+Someone who wrote neither change read them.
+
+| Change | Is it as strict? |
+| --- | --- |
+| 7dd36ed: the model of coming back counts the lost disks, where it had a flag | Stricter. In every old scene the count is all who restart, or none, as the flag said, so the states and the promise are the same. The symmetry still sorts only those who do not restart. One scene and one planted error are added. |
+| `get` in `cli/tests/node.rs` gives up after 60 s of silence | Stricter. It waited for ever, and a timeout fails the test. Nothing is tried again. |
