@@ -19,3 +19,5 @@ No loss of power leaves a real chain's folder so once set-up has ended, unless i
 
 ## What is left
 Hard links still pass if they are made during the very sync that replaces the watermark, and the validator also crashes in that sync. It then has no way to reach the old file, so they are [an image](bug-A3-old-backup-forks.md#what-is-left), and that page has the test.
+
+A second check made 200 backups of hard links while five folders were being written, with no crash. Each had forgotten, and no original had.
