@@ -234,6 +234,18 @@ fn drip(
     (1..2000).find(goes_on).unwrap_or(u64::MAX)
 }
 
+/// Each round may begin the five minutes anew, but a claim of a far height adds nothing to that, and the wait ends with the rounds.
+#[test]
+fn a_liar_that_drips_rounds_and_claims_a_far_height_gets_five_minutes_after_its_last() {
+    for (with_heights, rounds, pause) in [(false, 1, 30), (true, 1, 30), (true, 8, 290)] {
+        let (mut network, lost) = beside_the_only_holder_of_rounds(with_heights);
+        let claim = Message::Progress { height: Height(99_999), round: Round(99_999) };
+        let seconds = drip(&mut network, &lost, (rounds, pause), claim);
+        let last_at = (lost.len() / rounds) as u64 * pause;
+        assert!(seconds < last_at + 360, "{with_heights}, {pause}: {seconds}");
+    }
+}
+
 #[test]
 fn a_holder_whose_link_brings_sixteen_rounds_in_five_minutes_is_waited_for() {
     for pace in [(1, 18), (16, 290)] {
@@ -613,6 +625,30 @@ fn a_certificate_outlives_a_restart_of_all_that_have_seen_it() {
         assert_eq!(signs_nothing_for_ms(&mut network, 10_000), !is_given_up);
         assert!(is_given_up || resumes_with_the_only_disk(&mut network, &before));
     }
+}
+
+/// The disk keeps the certificate of a height that was given up. Once the override is off, that holds nobody back.
+#[test]
+fn a_certificate_that_was_given_up_stops_no_later_start() {
+    let (mut network, before) = beside_a_disk_that_serves_nothing(|_| ());
+    network.run_ms(100);
+    network.link(3, false);
+    network.run_ms(1000);
+    let restart = |network: &mut Network| {
+        (0..3).for_each(|id| network.start_damaged(id, |_| ()));
+        network.link(3, false);
+    };
+    network.wait_for_height = Some(Height(0));
+    restart(&mut network);
+    while network.height(0) == 0 {
+        assert!(network.now_ms() < 60_000, "the chain has not gone on");
+        network.run_ms(10);
+    }
+    assert!(network.height(0) < before.len() as u64);
+    (network.trust_forgotten_peers, network.wait_for_height) = (false, None);
+    restart(&mut network);
+    network.run_ms(15_000);
+    assert!(network.height(0) > before.len() as u64 + 20);
 }
 
 #[test]

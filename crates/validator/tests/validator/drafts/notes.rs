@@ -201,3 +201,42 @@ fn no_note_lets_a_draft_through_one_that_has_lost_the_end_of_its_log() {
         assert_eq!(committed(&network), 1, "{lost}");
     }
 }
+
+/// As with the loss of everything above. But its process starts again just after its first vertex, and may find the note that it
+/// wrote before it had any height. Returns how many commit of a draft that is long past its life.
+fn committed_through_one_that_was_wiped_and_starts_again(keeps_notes: bool) -> usize {
+    let (mut network, mut liar) = (Network::of(4), Liars::new(3..4));
+    network.keeps_logs = true;
+    (0..3).for_each(|id| network.start(id));
+    liar.run_ms(&mut network, 3000, 0..3, &[]);
+    take_ahead_without_2(&mut network, &mut liar);
+    run_without_2(&mut network, &mut liar, 1000);
+    let old = dated(&network, 0, time_ms(&network) + 60_000);
+    network.fast.clear();
+    network.freeze_ms(AHEAD_MS);
+    network.link(2, true);
+    let (challenge, mine, yours) = ([1; 8], None, None);
+    let answer = Message::Answer { challenge, forgotten: false, mine, yours };
+    network.start_damaged(0, Vec::clear);
+    network.say(3, 0, answer.clone());
+    while network.status(0).proposals < 2 {
+        assert!(network.now_ms() < 200_000, "it has not signed again");
+        liar.run_ms(&mut network, 10, 0..3, &[]);
+    }
+    network.keeps_notes = keeps_notes;
+    network.start_damaged(0, |_| ());
+    network.say(3, 0, answer);
+    liar.run_ms(&mut network, 20_000, 0..3, &[]);
+    assert!(time_ms(&network) > old.date().0 + 2000, "the chain has not gone on");
+    network.submit(2, &old, 0);
+    carry_as_liar(&mut network, &mut liar, &old);
+    committed(&network)
+}
+
+#[test]
+#[should_panic(expected = "known issue a-restored-witness-reports-nothing")]
+fn no_note_lets_a_draft_through_one_that_was_wiped_and_soon_starts_again() {
+    assert_eq!(committed_through_one_that_was_wiped_and_starts_again(false), 0, "with no note");
+    let committed = committed_through_one_that_was_wiped_and_starts_again(true);
+    assert_eq!(committed, 0, "known issue a-restored-witness-reports-nothing");
+}
