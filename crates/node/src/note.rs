@@ -17,6 +17,8 @@ const NAME: &str = "running-time";
 const SEAL: Domain = Domain::new("tidewater/running-time");
 /// How far the two clocks may have parted.
 const MOST_APART_MS: u64 = 250;
+/// In place of the wall clock. No clock keeps pace with it.
+const NEVER_WHOLE: u64 = u64::MAX;
 /// The running time, the wall clock and the uptime, all in ms, and a digest of the boot.
 const BODY_BYTES: usize = 3 * 8 + size_of::<Digest>();
 
@@ -46,9 +48,10 @@ impl NoteFile {
         Some(Self { file, chain, boot: SEAL.hash(boot), started })
     }
 
-    /// It is not synced, and a failure is let pass: an older note is as safe, and so is none.
-    pub fn write(&self, running: Timestamp, at: Now) {
-        let times = [running.0, at.timestamp.0, self.uptime_ms(at)].map(u64::to_le_bytes);
+    /// It is not synced, and a failure is let pass: no note is safe, and so is an older one unless it was surer.
+    pub fn write(&self, running: Timestamp, at: Now, is_sure: bool) {
+        let wall = if is_sure { at.timestamp.0 } else { NEVER_WHOLE };
+        let times = [running.0, wall, self.uptime_ms(at)].map(u64::to_le_bytes);
         let body = [times.as_flattened(), &self.boot.0].concat();
         let _ = self.file.write_all_at(&[&body[..], &self.seal(&body).0].concat(), 0);
     }
@@ -95,7 +98,7 @@ mod tests {
             elapsed: Duration::from_secs(s),
             timestamp: Timestamp(1000 * wall_s),
         };
-        open("first", 50).unwrap().write(RUNNING, now(10, 1000));
+        open("first", 50).unwrap().write(RUNNING, now(10, 1000), true);
         let mut bytes = fs::read(folder.path().join(NAME)).unwrap();
         damage(&mut bytes);
         fs::write(folder.path().join(NAME), bytes).unwrap();
@@ -116,13 +119,24 @@ mod tests {
     }
 
     #[test]
+    fn an_unsure_note_replaces_a_sure_one_and_has_an_age_that_is_never_whole() {
+        let folder = tempfile::tempdir().unwrap();
+        let notes = NoteFile::under(folder.path(), Vec::new(), b"boot", Duration::ZERO).unwrap();
+        let at = |s| Now { elapsed: Duration::from_secs(s), timestamp: Timestamp(1000 * s) };
+        for is_sure in [true, false, true] {
+            notes.write(RUNNING, at(60), is_sure);
+            assert_eq!(notes.read(at(67)), Some((RUNNING, Duration::from_secs(7), is_sure)));
+        }
+    }
+
+    #[test]
     fn after_a_boot_a_note_has_no_age_and_on_another_chain_it_says_nothing() {
         let folder = tempfile::tempdir().unwrap();
         let open = |chain, boot: &str, s| {
             NoteFile::under(folder.path(), vec![chain], boot.as_bytes(), Duration::from_secs(s))
         };
         let at = |s: u64| Now { elapsed: Duration::ZERO, timestamp: Timestamp(1000 * s) };
-        open(1, "first", 60).unwrap().write(RUNNING, at(1000));
+        open(1, "first", 60).unwrap().write(RUNNING, at(1000), true);
         for uptime_s in [5, 67] {
             let read = open(1, "second", uptime_s).unwrap().read(at(1007));
             assert_eq!(read, Some((RUNNING, Duration::ZERO, false)));

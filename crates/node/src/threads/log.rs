@@ -24,7 +24,7 @@ const VERTEX_DELAY: Duration = Duration::from_millis(500);
 pub(crate) struct Chunk {
     records: Vec<Record>,
     unsent: Option<Unsent>,
-    note: Option<(Timestamp, Now)>,
+    note: Option<(Timestamp, Now, bool)>,
 }
 
 /// The ordering thread's side. It gathers records, so that a round wakes the log about once.
@@ -32,7 +32,7 @@ pub(crate) struct LogQueue {
     sender: SyncSender<Chunk>,
     records: Vec<Record>,
     due: Option<Instant>,
-    note: Option<(Timestamp, Now)>,
+    note: Option<(Timestamp, Now, bool)>,
 }
 
 impl LogQueue {
@@ -52,8 +52,8 @@ impl LogQueue {
     }
 
     /// It goes with the next records.
-    pub fn note(&mut self, running: Timestamp, at: Now) {
-        self.note = Some((running, at));
+    pub fn note(&mut self, running: Timestamp, at: Now, is_sure: bool) {
+        self.note = Some((running, at, is_sure));
     }
 
     pub fn sync(&mut self, unsent: Unsent) {
@@ -94,14 +94,15 @@ pub(crate) fn run(
     metrics: &Metrics,
 ) -> io::Result<()> {
     for Chunk { records, unsent, note } in chunks {
+        // Once its vertex is in the log, only the note says that a validator had forgotten.
+        if let (Some(notes), Some((running, at, is_sure))) = (&notes, note) {
+            notes.write(running, at, is_sure);
+        }
         records.into_iter().try_for_each(|record| log.append(record))?;
         if let Some(unsent) = unsent {
             let started = Instant::now();
             ordering.send(Input::Synced(unsent.sync(&mut log)?));
             metrics.fsync_seconds.observe(started.elapsed().as_secs_f64());
-        }
-        if let (Some(notes), Some((running, at))) = (&notes, note) {
-            notes.write(running, at);
         }
     }
     log.sync()

@@ -237,7 +237,7 @@ impl Outlets {
                 self.metrics.certified(&record);
                 self.recent.push(Certified::new(record, dropped));
             }
-            Effect::Note { running, at } => self.log.note(running, at),
+            Effect::Note { running, at, is_sure } => self.log.note(running, at, is_sure),
             Effect::Halt(halt) => return Err(halt),
         }
         Ok(())

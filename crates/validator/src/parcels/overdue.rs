@@ -144,9 +144,9 @@ impl Overdue {
         }
     }
 
-    /// The running time at the last step, if a later start may rely on it.
-    pub(crate) fn note(&self) -> Option<Timestamp> {
-        (!self.lost_time.is_unsure()).then(|| self.running(Timestamp(0), self.now))
+    /// The running time at the last step, and whether a later start may rely on it to cover every date.
+    pub(crate) fn note(&self) -> (Timestamp, bool) {
+        (self.running(Timestamp(0), self.now), !self.lost_time.is_unsure())
     }
 
     /// Whether our vertex with this `stamp` reports lost time. Heights that are merely late leave the stamp where it was.

@@ -234,9 +234,46 @@ fn committed_through_one_that_was_wiped_and_starts_again(keeps_notes: bool) -> u
 }
 
 #[test]
-#[should_panic(expected = "known issue a-restored-witness-reports-nothing")]
 fn no_note_lets_a_draft_through_one_that_was_wiped_and_soon_starts_again() {
     assert_eq!(committed_through_one_that_was_wiped_and_starts_again(false), 0, "with no note");
     let committed = committed_through_one_that_was_wiped_and_starts_again(true);
-    assert_eq!(committed, 0, "known issue a-restored-witness-reports-nothing");
+    assert_eq!(committed, 0, "with its note");
 }
+
+/// The same at any moment of its recovery, and from a copy of its folder too.
+#[test]
+fn no_note_lets_a_draft_through_one_that_has_lost_its_log_whenever_it_starts_again() {
+    let mut late = Vec::new();
+    for (is_wiped, up_ms) in [true, false].into_iter().flat_map(|it| UP_MS.map(|ms| (it, ms))) {
+        let (mut network, mut liar) = (Network::of(4), Liars::new(3..4));
+        (network.keeps_logs, network.keeps_notes) = (true, true);
+        (0..3).for_each(|id| network.start(id));
+        liar.run_ms(&mut network, 3000, 0..3, &[]);
+        let (mut kept, mut notes) = (0, network.notes.clone());
+        network.start_damaged(0, |log| kept = log.len());
+        liar.run_ms(&mut network, 3000, 0..3, &[]);
+        take_ahead_without_2(&mut network, &mut liar);
+        run_without_2(&mut network, &mut liar, 1000);
+        let old = dated(&network, 0, time_ms(&network) + 60_000);
+        network.fast.clear();
+        network.freeze_ms(AHEAD_MS);
+        if is_wiped {
+            (kept, notes) = (0, Default::default());
+        }
+        network.notes = notes;
+        network.link(2, true);
+        for (kept, ms) in [(kept, up_ms), (usize::MAX, 20_000)] {
+            let (challenge, mine, yours) = ([1; 8], None, None);
+            network.start_damaged(0, |log| log.truncate(kept));
+            network.say(3, 0, Message::Answer { challenge, forgotten: false, mine, yours });
+            liar.run_ms(&mut network, ms, 0..3, &[]);
+        }
+        assert!(time_ms(&network) > old.date().0 + 2000, "{is_wiped}, {up_ms}: it has not gone on");
+        network.submit(2, &old, 0);
+        carry_as_liar(&mut network, &mut liar, &old);
+        late.extend((committed(&network) > 0).then_some((is_wiped, up_ms)));
+    }
+    assert_eq!(late, []);
+}
+
+const UP_MS: [u64; 12] = [0, 10, 20, 50, 100, 200, 300, 400, 600, 900, 1500, 2500];
