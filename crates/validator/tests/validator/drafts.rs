@@ -340,11 +340,12 @@ fn a_checkpoint_brings_the_standstill_with_it() {
     network.run_ms(5000);
     assert!(network.checkpoint_asked_for);
 
-    // Its peers would refuse the whole parcel.
+    // Its peers would hold back the whole parcel.
     network.submit(3, &old, 0);
     network.submit(3, &dated(&network, 1, time_ms(&network) + 10_000), 0);
     network.run_ms(2000);
     assert_eq!((committed(&network), network.status(0).parcels_refused), (1, 0));
+    assert!(none_is_held_back(&mut network, &mut Liars::new(4..4)));
 }
 
 /// Two venues choose any dates and lives. The liars stamp the start of time, and the chain stalls and starts again.
@@ -467,6 +468,7 @@ fn after_time_was_lost_old_dates_spoil_no_parcel_of_a_carrier_that_started_again
         liar.run_ms(&mut network, 1000, 0..3, &[]);
         let refused = network.status(0).parcels_refused;
         assert_eq!((committed(&network), refused), (20, 0), "{during:?}, then {after:?}");
+        assert!(none_is_held_back(&mut network, &mut liar), "{during:?}, then {after:?}");
     }
 }
 
