@@ -104,6 +104,15 @@ impl Model {
         weight
     }
 
+    /// Liars show every carrier this much of a venue's in a parcel that lapses, and again in one that is never ordered.
+    fn hoard(&mut self, venue: u16, weight: usize) {
+        for limiter in &mut self.limiters {
+            for round in [Round(0), Round(u64::MAX)] {
+                limiter.charge(Slot { round, author: ValidatorId(0) }, VenueId(venue), weight);
+            }
+        }
+    }
+
     /// What goes in each round for 20 s, while so many venues keep every carrier's queue full.
     fn flooded_by(&mut self, venues: u16) -> Vec<usize> {
         (0..venues).for_each(|venue| self.hand(venue, usize::MAX, 1 << 40));
@@ -178,6 +187,34 @@ fn the_largest_cycle_goes_at_once_whether_or_not_its_venue_is_known() {
             model.run(39);
         }
     }
+}
+
+#[test]
+fn the_largest_usual_cycle_goes_at_once_although_liars_have_used_up_its_limit() {
+    let mut model = Model::new(150, 40_000 * 40, |_| {});
+    model.hoard(0, 100 * MB);
+    assert_eq!(model.rounds_for(0, 34, 40_000 * 40), 1);
+}
+
+#[test]
+fn a_flood_keeps_to_its_rate_when_carriers_use_their_own_parts() {
+    for validators in [7, 31, 150] {
+        let mut model = Model::new(validators, 2 * MB, |_| {});
+        model.hoard(0, 100 * MB);
+        let carried = model.flooded_by(1);
+        assert!((2..=4).contains(&mb_per_s(&carried)), "at {validators}: {carried:?}");
+        assert!(worst_second(&carried) < 15 * MB, "at {validators}: {carried:?}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue liars-use-up-a-venues-limit")]
+fn a_batch_that_is_heavier_than_a_carriers_part_is_not_held_back_by_liars() {
+    let mut model = Model::new(150, 40_000 * 40, |_| {});
+    model.batch = WIDE;
+    model.hoard(0, 100 * MB);
+    model.hand(0, 10, WIDE);
+    assert!(model.run(32).iter().sum::<usize>() > 0, "known issue liars-use-up-a-venues-limit");
 }
 
 #[test]
