@@ -27,3 +27,6 @@ A program that made the same calls from 150 threads, once in 160 ms each, kept p
 ## Left, by reading
 - `keygen` and `setup` succeed on a file system with no times of birth. Only the start is refused, and the folder counts as a lost disk once it is moved.
 - `awaited` is never removed. If the operators give its height up, and need the override again before the chain has passed that height, they must set `wait_for_height` again.
+
+Neither breaks a promise. The first ends in a clear error, and the guide says where to make the folder. The second is the override's documented wait for a certified height, and the log names that height.
+Without the override the file holds nobody back: see `a_certificate_that_was_given_up_stops_no_later_start`.

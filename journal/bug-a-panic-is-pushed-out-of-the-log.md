@@ -18,4 +18,4 @@ No line enters the queue while a panic waits for its own.
 
 ## What else was tried
 In that program, a quick reader got the message, a stuck one did not prevent the abort, and one that closed its pipe after lines had been dropped did no harm. A million unread lines left it at 4.5 MB.
-No validator was built for release. By reading, a line that standard error refuses, as a full pipe does if it is set not to block, is lost and not counted.
+No validator was built for release. By reading, a line that standard error refuses, as a full pipe does if it is set not to block, is lost and not counted. No promise covers the log, and nothing waits for that line.

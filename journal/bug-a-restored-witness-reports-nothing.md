@@ -1,6 +1,6 @@
 # A validator that had lost its log did not report it, and a liar settled an old draft
 
-**State:** mended
+**State:** partly mended
 **Cost:** a validator that has forgotten what it signed acknowledges no draft and reports lost time for 16 heights, as after a boot, so beside `f` liars it ends the open drafts; so does one that first starts after the chain has
 
 ## How it showed
@@ -16,7 +16,9 @@ An empty log passed for the chain's first start. Either way only one validator r
 ## The fix
 A validator that finds that it has lost vertices of its own reports as after a boot, whatever its note says, unless it has no height yet when it signs again.
 
-By reading, one narrow case remains. A validator with an old image or an empty folder can write a note before it finds out. If its process starts again within those 16 heights, that note ends its reports.
-
 ## The test
 `no_note_lets_a_draft_through_one_that_has_lost_the_end_of_its_log`, in `crates/validator/tests/validator/drafts/notes.rs`. Its cases of a copy and of an empty log fail without the fix.
+
+## What is left
+A validator with an old image or an empty folder can write a note before it finds out. If its process starts again within those 16 heights, that note ends its reports.
+In memory, one that was wiped and then restarted after its second vertex let the same draft commit. With no note it did not. `no_note_lets_a_draft_through_one_that_was_wiped_and_soon_starts_again` is expected to fail.

@@ -16,7 +16,7 @@ Both waits save needless copies, and neither had an end. [The same was mended fo
 One rule now ends every such wait. A venue's oldest batch is **forced** once it has waited for 64 rounds, and as long since the last was: it goes first, unless its first hold has yet to end or a parcel of it is common.
 A batch that weighs more than `1/n` of `venue_window_mb` waits longer in proportion, which at 150 is 1,200 rounds for the heaviest.
 
-That is one batch in 7 s at each standby, so a venue that is attacked like this must still hand its batches to others.
+That is one batch in 7 s at each standby, so a venue that is attacked like this must still hand its batches to others. That is slow, but no wait is promised.
 
 ## The test
 `hogging::a_liar_cannot_renew_a_standbys_wait_for_ever` in `crates/validator/tests`, and `a_venue_that_keeps_the_uplink_full_does_not_keep_a_standby_from_anothers_batch` beside the queue.

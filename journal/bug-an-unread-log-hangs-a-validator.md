@@ -19,7 +19,8 @@ An exit or a panic waits 2 s for the queue, then drops all but the last 4 KiB an
 
 A signal during the start ends the process at once, as a kill does, without waiting for the queue.
 What Rust itself prints at a stack overflow or a failed allocation does not go through the queue, so that abort would still wait for a stuck reader. Neither was tried.
-`index` and `history` still wait for theirs, like any command.
+That validator has crashed already, so it counts as down either way, though it may then have to be killed.
+`index` and `history` still wait for theirs, like any command. No promise covers that, and no validator waits for them.
 
 ## The test
 In `crates/cli/tests/node.rs`: `it_goes_on_signing_and_answering_when_its_log_is_full_or_closed`, `it_can_be_stopped_when_nobody_reads_its_log` and `an_error_that_cannot_be_written_keeps_its_status`.

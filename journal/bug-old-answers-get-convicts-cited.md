@@ -17,7 +17,7 @@ A peer counted as lost until its next answer. A new link counted at once, a roun
 ## The fix
 A new link clears the mark. A vertex with the salt of the peer's present start is no sign of a loss.
 
-By reading, a true answer can still be out of date on a link that stays up, until the next, which is asked for each second.
+By reading, a true answer can still be out of date on a link that stays up, until the next, which is asked for each second. That was not seen, and could only change which parents are chosen.
 
 ## The test
 `a_disk_that_was_lost_long_ago…` and `an_answer_that_was_overtaken…` in `crates/validator/tests/validator/lost_disk.rs` fail without the fix.

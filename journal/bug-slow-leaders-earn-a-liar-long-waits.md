@@ -28,3 +28,4 @@ Waits that are really too short do run out. Liveness rests on [lockstep](../docs
 
 ## What is left
 By reading, liars can also run out the wait in an honest leader's round, by holding back a vote that it needs. While honest leaders fail they can so still make the waits grow, at the price of using up each on the way. No liar here plays that.
+It would be one more way to [a wait of over 6 s](bug-C5-waits-over-six-seconds.md), which is open, and so are the two seeds above.

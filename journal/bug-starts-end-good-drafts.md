@@ -37,3 +37,4 @@ No rule can mend that. Their disks and clocks are the same after a stop of a sec
 `no_good_trade_is_refused_while_at_most_f_clocks_are_wrong` and `where_clocks_are_right_nobody_can_have_a_parcel_refused` are expected to fail.
 
 By reading, a note misleads if a quorum's clocks were fast, and the machine's uptime stands still for just as long, to within 250 ms, as it might in a restored image.
+That validator is then like one whose machine has started, but reports nothing. It was not run, and would be one more [late draft](bug-A7-clock-jump.md#what-is-left).

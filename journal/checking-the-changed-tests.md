@@ -203,7 +203,7 @@ Someone else again checked that, and the undoing of the shorter wait, as of 9a79
 | Change | Is it as strict? |
 | --- | --- |
 | `a_liar_that_shows_lost_rounds_one_by_one…` is an expected failure again | Yes. It is word for word as before 58d678c. With the 19 s put back it stops failing, so it still shows that bug and no other. |
-| `each_round_that_it_shows…` was removed | **The system promises less,** and the README says so. The test pinned only the 19 s, with which `a_holder_whose_link_brings_a_round_a_minute…` fails. A wait without end still fails two other tests, and so does one that progress does not renew. No test now has a liar that drips rounds and also claims a far height. |
+| `each_round_that_it_shows…` was removed | **The system promises less,** and the README says so. The test pinned only the 19 s, with which `a_holder_whose_link_brings_a_round_a_minute…` fails. A wait without end still fails two other tests, and so does one that progress does not renew. That left no test of a liar that drips rounds and also claims a far height. [One is back](#the-rest-of-the-changes-since-845f7fb). |
 | The wiped validator has a fresh salt | Yes. With the old salt two of these tests fail, so the fix needed this change. But the old setup was wrong: a node and the simulator draw a salt at every start. The same two fail if no disk ever counts as lost, and each half of the fix has a test that fails without it. |
 
 ## The tests that changed with notes and witnesses
@@ -237,3 +237,20 @@ Someone who wrote neither change read them.
 | --- | --- |
 | 7dd36ed: the model of coming back counts the lost disks, where it had a flag | Stricter. In every old scene the count is all who restart, or none, as the flag said, so the states and the promise are the same. The symmetry still sorts only those who do not restart. One scene and one planted error are added. |
 | `get` in `cli/tests/node.rs` gives up after 60 s of silence | Stricter. It waited for ever, and a timeout fails the test. Nothing is tried again. |
+
+## The rest of the changes since 845f7fb
+Someone who wrote none of them read every changed or removed line of a test, check script, model, planted fault and vector from 845f7fb to 60c5217. These had no verdict above.
+No test was newly ignored or skipped, and none that was there at 845f7fb had a limit loosened.
+
+| Change | Is it as strict? |
+| --- | --- |
+| `parcels_refused == 0` in `a_checkpoint_brings_the_standstill…` and `after_time_was_lost_old_dates…`, which did not change | **It had become weaker,** as in the two tests above. These now also demand that no parcel is held back, and pass. |
+| The far height, lost with `each_round_that_it_shows…` | `a_liar_that_drips_rounds_and_claims_a_far_height…` demands that the chain goes on within six minutes of the last round. It fails if a repeated claim renews the wait. |
+| `nor_do_they_slow_it_to_a_trickle` is unmarked | Yes. It has the same scene and limit. |
+| The unit tests of `overdue.rs`, `parcels/tests.rs` and `credentials.rs` pass their time or flag in another form | Yes. The values and demands are the same. |
+| `ParcelId`, `Recovered` and `Effect` gained a field or a case, in fixtures, the model of ordering, the liars' toolkit, the fuzz target and the simulator | Yes. **But these cover none of what is new:** the model and the liars' invented acknowledgements have no draft, and the simulator's starts have no note. |
+| `vectors/data-folder.json` has two other digests | Stricter. Its log now has two charges too. **No vector has** an acknowledgement of a draft, `awaited` or `running-time`. Each has only tests of its own. |
+| `memory::the_costliest_ledger…` is still ignored, with another reason | Stricter. CI now runs it. |
+| `seconds_for_a_checkpoint` in `pace.rs`, `run_up_debt` in `indebting.rs`, `rounds_to_order_a_batch` in `shunning.rs` and `Site::start` were split in two | Yes. The old callers take the same steps, with the same limits. |
+| `Network` has notes and salts | Yes. Both are off unless a test asks, so an old test's start is still that of a machine. |
+| `check/all.sh` and `rough.go` | Stricter. Two runs and a schedule are added at the end, so the others keep their seeds. |
