@@ -254,3 +254,5 @@ No test was newly ignored or skipped, and none that was there at 845f7fb had a l
 | `seconds_for_a_checkpoint` in `pace.rs`, `run_up_debt` in `indebting.rs`, `rounds_to_order_a_batch` in `shunning.rs` and `Site::start` were split in two | Yes. The old callers take the same steps, with the same limits. |
 | `Network` has notes and salts | Yes. Both are off unless a test asks, so an old test's start is still that of a machine. |
 | `check/all.sh` and `rough.go` | Stricter. Two runs and a schedule are added at the end, so the others keep their seeds. |
+
+That check also made a function of `so_has_one_that_was_made_during_a_sync…`, to add a third case that is expected to fail. The two old cases take the same steps. Nobody else has checked that.
