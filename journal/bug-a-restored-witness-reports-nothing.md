@@ -1,7 +1,7 @@
 # A validator that had lost its log did not report it, and a liar settled an old draft
 
-**State:** partly mended
-**Cost:** a validator that has forgotten what it signed acknowledges no draft and reports lost time for 16 heights, as after a boot, so beside `f` liars it ends the open drafts; so does one that first starts after the chain has
+**State:** mended
+**Cost:** a validator that has forgotten what it signed acknowledges no draft and reports lost time for 16 heights, as after a boot, so beside `f` liars it ends the open drafts; so does one that first starts after the chain has, or whose process starts again within those heights
 
 ## How it showed
 In memory, with four validators. Two honest ones and a liar took the time 100 s ahead while the third was cut off, and the clocks were put right in a stall.
@@ -16,9 +16,10 @@ An empty log passed for the chain's first start. Either way only one validator r
 ## The fix
 A validator that finds that it has lost vertices of its own reports as after a boot, whatever its note says, unless it has no height yet when it signs again.
 
+That left a hole. A wiped validator writes a note before it finds out, and a second start within the 16 heights took that note and reported nothing. In memory the same draft committed.
+So a validator that is unsure now writes notes too, which are never whole, and a note is written before the records that it goes with.
+By reading, the hole remains if the write of that note fails and the log's does not.
+
 ## The test
 `no_note_lets_a_draft_through_one_that_has_lost_the_end_of_its_log`, in `crates/validator/tests/validator/drafts/notes.rs`. Its cases of a copy and of an empty log fail without the fix.
-
-## What is left
-A validator with an old image or an empty folder can write a note before it finds out. If its process starts again within those 16 heights, that note ends its reports.
-In memory, one that was wiped and then restarted after its second vertex let the same draft commit. With no note it did not. `no_note_lets_a_draft_through_one_that_was_wiped_and_soon_starts_again` is expected to fail.
+`no_note_lets_a_draft_through_one_that_was_wiped_and_soon_starts_again` fails without the second part, and the test after it tries 24 second starts. No real process was wiped and restarted so.
