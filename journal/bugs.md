@@ -85,7 +85,7 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 |  | [A test of the lab failed when its kill came half a second late](bug-a-pest-outruns-the-kill.md) | no bug | none |
 |  | [A start that was refused for want of times of birth made the validator forget](bug-a-refused-start-forgets.md) | mended | none |
 |  | [A restart ended the override's wait for a certified height](bug-a-restart-ends-the-wait-for-the-only-disk.md) | mended | format: one more small file in the data folder, written only under the override |
-|  | [A validator that had lost its log did not report it, and a liar settled an old draft](bug-a-restored-witness-reports-nothing.md) | **partly mended** | a validator that has forgotten what it signed acknowledges no draft and reports lost time for 16 heights, as after a boot, so beside `f` liars it ends the open drafts; so does one that first starts after the chain has |
+|  | [A validator that had lost its log did not report it, and a liar settled an old draft](bug-a-restored-witness-reports-nothing.md) | mended | a validator that has forgotten what it signed acknowledges no draft and reports lost time for 16 heights, as after a boot, so beside `f` liars it ends the open drafts; so does one that first starts after the chain has, or whose process starts again within those heights |
 |  | [A validator with a right clock stamped a leap that was on trial](bug-a-right-clock-stamps-a-leap-on-trial.md) | mended | none |
 |  | [SIGTERM during a start did not end a validator with 0](bug-a-signal-during-the-start.md) | mended | none |
 |  | [A liar and one slow clock stopped a running chain](bug-a-slow-clock-stops-a-running-chain.md) | mended | protocol change; when fast clocks are put right, the chain's time runs on ahead until at most `f` are left, liars included, where it used to stop at about half |
