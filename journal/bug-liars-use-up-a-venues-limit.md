@@ -1,7 +1,7 @@
 # Liars that hold many of a venue's batches can use up its rate limit
 
 **State:** partly mended
-**Cost:** all carriers together may send one `venue_window_mb` of a venue's in 64 rounds although it is over its limit; for 1,024 rounds after a lapse a flood gets up to 4% more in a model, and by reading a burst can get one more limit
+**Cost:** all carriers together may send one `venue_window_mb` of a venue's in 64 rounds although it is over its limit; for 1,024 rounds after a lapse a flood gets up to about 20% more in a model, and on a full chain it can have twice as much under way
 
 ## How it showed
 In a script at 64 validators with default settings. Liars held 400 small batches of a venue. They showed an honest carrier ten in each round, one to a parcel, and again when those had lapsed. Nobody else saw them, so none was ordered.
@@ -32,6 +32,9 @@ These figures are with the second rule always on, as if a parcel had just lapsed
 | Seven real processes short of CPU, offered 300,000 for 15 s: longest wait in four runs, s | 32; 46; 39; 45 | 39; 51; 28; 30 |
 
 The real runs shared a very busy machine, so they show no more than that nothing collapsed. The liars' attack itself was run only in the script and the model.
+
+An independent check ran the model at 4, 7, 31 and 150 validators, with one and ten flooding venues, and batches of 32 to 140 KiB. With the rule on, a flood beside 20 MiB/s got up to 18% more, and its worst second 20% more.
+On a chain that could certify only 3 MiB/s, what was under way after 20 s was up to twice as much: 17 MiB for 8.7 at 31. The other venues wait behind that. One liar can keep the rule on for ever, with a lapse in every 1,024 rounds.
 
 **Not built.** Not counting a lapsed batch again still lets each batch of a large hoard count once. Not counting a carrier whose parcels lapse lets liars take turns, and stops counting honest carriers in an overload.
 Without the wait for a lapse the rule is simpler, but a flood's worst second then passed the 14 MiB that the model's test allows.

@@ -16,7 +16,8 @@ The files' last height must be in the folder or just before one that is, or the 
 It also adds only the heights that it has checked, and syncs those that come before a damaged or missing file.
 
 ## What is left
-An empty folder takes any certified history, and so does `--across-gap`. Both histories have true certificates, so nothing on that machine can tell which one the others run.
+An empty folder takes any certified history, and so does `--across-gap`. So does, by reading, a folder whose heights all come before the two parted, since the files of either go on from its highest.
+Both histories have true certificates, so nothing on that machine can tell which one the others run.
 After an override that gave up heights, put the older exports away.
 
 ## The test
