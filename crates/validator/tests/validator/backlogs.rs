@@ -6,7 +6,7 @@ use std::collections::VecDeque;
 use std::ops::Range;
 
 use tidewater_consensus::Vertex;
-use tidewater_types::{Height, Round, ValidatorId};
+use tidewater_types::{Domain, Height, Round, ValidatorId};
 use tidewater_validator::Message;
 
 use crate::liars::Liars;
@@ -17,6 +17,7 @@ const LIARS: Range<u16> = 43..64;
 /// These never answer, since the copies in an answer would push their own vertices out of the parking.
 const AUTHORS: Range<u16> = 55..64;
 const LAST_ROUND: u64 = 20;
+const LOT: Domain = Domain::new("tidewater/fetch-from");
 
 struct Scene {
     network: Network,
@@ -121,5 +122,52 @@ fn answers_that_are_slow_to_read_do_not_keep_others_from_being_asked_for_parents
         if tick < 3 || tick % 600 == 0 {
             scene.answer(&slow);
         }
+    }));
+}
+
+/// The same twin. These liars know the victim's clock, and give up a place only in a step whose lot falls to one of them.
+#[test]
+fn liars_that_can_foresee_the_lot_do_not_keep_others_from_being_asked_for_parents() {
+    let Scene { mut network, parked, .. } = Scene::new();
+    let top = network.status(VICTIM).round.0;
+    let mut parents = network.proposals(top);
+    parents.truncate(network.chain.committee().quorum());
+    let twin = network.vertex(top + 1, LIARS.start, 1, &parents);
+    network.publish(&[twin], VICTIM..VICTIM + 1);
+    network.run_ms(10);
+
+    // A new link ends a request. The next is about another vertex, so the last does not count as a failure.
+    let mut turns = [0; LIARS.end as usize];
+    let mut give_up = |network: &mut Network, liar: u16| {
+        turns[usize::from(liar)] ^= 1;
+        let round = Round(top + 2 + turns[usize::from(liar)]);
+        let own = parked.iter().find(|it| it.author().0 == liar && it.round() == round).unwrap();
+        [false, true].into_iter().for_each(|up| network.set_link(VICTIM, liar, up));
+        network.say(liar, VICTIM, Message::Proposal(plain(own)));
+        network.say(liar, VICTIM, Message::Progress { height: Height(0), round: Round(0) });
+    };
+    LIARS.for_each(|liar| give_up(&mut network, liar));
+    network.run_ms(20);
+    network.overhear();
+    network.run_ms(200);
+    (0..VICTIM).for_each(|id| network.set_link(VICTIM, id, true));
+    network.run_ms(50);
+
+    let (mut places, mut last) = (VecDeque::new(), 0);
+    assert!((0..3000).any(|_| {
+        for (from, to, message) in network.overhear() {
+            if let (VICTIM, Message::Fetch(_)) = (from, message) {
+                places.push_back(to);
+            }
+        }
+        let lot = |id: &u16| LOT.hash_value(&(network.now_ms() + 10, ValidatorId(*id)));
+        let winner = (0..LIARS.end).filter(|id| *id != VICTIM).min_by_key(lot).unwrap();
+        let wins = LIARS.contains(&winner) && !places.contains(&winner) && winner != last;
+        if places.len() > 3 || places.len() == 3 && wins {
+            last = places.pop_front().unwrap();
+            give_up(&mut network, last);
+        }
+        network.run_ms(10);
+        network.height(0) > LAST_ROUND + 4
     }));
 }
