@@ -82,6 +82,15 @@ impl Holdings {
         differing
     }
 
+    /// Whether the holder has listed a twin of this vertex as the first in its slot.
+    pub(crate) fn has_another_first(&self, Citation { slot, digest }: Citation) -> bool {
+        let listed = self.firsts.iter().find(|Firsts(round, _)| *round == slot.round);
+        listed.is_some_and(|Firsts(round, digests)| {
+            let mut theirs = self.authors(*round).iter().zip(digests);
+            theirs.any(|(author, first)| author == slot.author && *first != digest)
+        })
+    }
+
     fn authors(&self, round: Round) -> ValidatorSet {
         let above = round.since(self.floor).checked_sub(1).and_then(|at| usize::try_from(at).ok());
         above.and_then(|above| self.rounds.get(above)).copied().unwrap_or_default()

@@ -1,0 +1,102 @@
+//! Liars fill the uncollected rounds with large vertices, have themselves convicted, and stop signing.
+//!
+//! The chain then needs a validator that was away. Each peer guesses that it lacks all of those, which takes several answers.
+
+use std::collections::BTreeSet;
+
+use tidewater_consensus::{Graph, Valid, Vertex};
+use tidewater_types::Round;
+use tidewater_validator::{Fetch, Holdings, Message};
+
+use crate::liars::Liars;
+use crate::network::Network;
+
+const VICTIM: u16 = 42;
+const UNCONVICTED: u16 = 63;
+const LAST_ROUND: u64 = 44;
+/// The convicts' uncollected vertices up to this round are more than an answer holds.
+const HELD_ROUND: u64 = 30;
+
+/// The victim has not started. Returns the liars' vertices too.
+fn stopped_chain() -> (Network, Vec<Vertex>) {
+    let mut network = Network::of(64);
+    let (mut liars, acks) = (Liars::new(VICTIM + 1..64), network.invented_acks());
+    (0..VICTIM).for_each(|id| network.start(id));
+    for (liar, id) in liars.ids.clone().flat_map(|liar| (0..VICTIM).map(move |id| (liar, id))) {
+        let challenge = [id as u8 + 1; 8];
+        network.say(
+            liar,
+            id,
+            Message::Answer { challenge, forgotten: false, mine: None, yours: None },
+        );
+    }
+    let (mut last, mut all) = (Vec::new(), Vec::new());
+    while liars.round < LAST_ROUND {
+        last = liars.next(&network, || acks.clone());
+        network.publish(&last, 0..VICTIM);
+        all.extend(last.clone());
+        network.run_ms(10);
+    }
+    network.run_ms(500);
+    last.extend(network.proposals(LAST_ROUND));
+    for twin in 0..2 {
+        let sign = |id| network.vertex(LAST_ROUND + 1, id, twin, &last);
+        network.publish(&Vec::from_iter((VICTIM + 1..UNCONVICTED).map(sign)), 0..VICTIM);
+    }
+    network.run_ms(1000);
+    (network, all)
+}
+
+#[test]
+fn a_returning_validator_need_not_ask_every_peer_for_each_part() {
+    let (mut network, _) = stopped_chain();
+    let stopped_at = network.height(0);
+    network.start(VICTIM);
+    network.run_ms(5000);
+    assert!(network.height(0) > stopped_at + 4);
+}
+
+/// An asker reads only the first of the answers that come together, so the network can choose which parts those are.
+#[test]
+fn every_part_brings_what_is_needed_next() {
+    let (mut network, of_liars) = stopped_chain();
+    let of_round = |round| {
+        let mut vertices = network.proposals(round);
+        vertices.extend(of_liars.iter().filter(|it| it.round().0 == round).cloned());
+        vertices
+    };
+    let mut graph = Graph::new(network.chain.committee());
+    let valid = |vertex| Valid::logged(vertex, &network.chain).unwrap();
+    for vertex in (1..=HELD_ROUND).flat_map(of_round) {
+        graph.accept(&valid(vertex), &[]).unwrap();
+    }
+    graph.collect(Round(LAST_ROUND - 33));
+    let next = of_round(HELD_ROUND + 1);
+    let rounds = Fetch {
+        wanted: Vec::new(),
+        held: Holdings::of(&graph, &BTreeSet::new()),
+        subscribes: false,
+    };
+
+    // The asker then has all of the next round, but for a twin that nobody else has seen.
+    let real = next.iter().find(|it| it.author().0 == UNCONVICTED).unwrap().clone();
+    let twin = network.sign(HELD_ROUND + 1, UNCONVICTED, real.layers().to_vec());
+    for vertex in next.iter().filter(|it| **it != real).cloned().chain([twin]) {
+        graph.accept(&valid(vertex), &[]).unwrap();
+    }
+    let citer = &network.proposals(HELD_ROUND + 2)[0];
+    let held = Holdings::of(&graph, &[real.round()].into());
+    let parents = Fetch { wanted: vec![citer.citation()], held, subscribes: false };
+
+    for (fetch, needed) in [(rounds, next[0].clone()), (parents, real)] {
+        for part in 0..3 {
+            network.say(VICTIM, 0, Message::Fetch(fetch.clone()));
+            network.run_ms(4000);
+            let brings = |(.., message): (_, _, Message)| match message {
+                Message::Fetched(answer) => answer.iter().any(|it| it.vertex == needed),
+                _ => false,
+            };
+            assert!(network.overhear().into_iter().any(brings), "part {part} for {needed:?}");
+        }
+    }
+}
