@@ -1,7 +1,7 @@
 # Three kinds of copied folder passed for the validator's own
 
 **State:** mended
-**Cost:** speed: each sync also makes a file and syncs the folder, which added 1.4 to 10 ms in a script of those calls, on a busy virtual disk; availability: a real chain's validator refuses a file system with no times of birth, and a folder that is moved to another file system before its first start counts as a lost disk
+**Cost:** speed: each sync also makes a file and syncs the folder, which added 1.4 to 10 ms in a script of those calls, on a busy virtual disk, and [24 to 44 ms to a cycle's p99](attacking-the-watermark.md#what-the-third-sync-costs) at 31 validators; availability: a real chain's validator refuses a file system with no times of birth, and a folder that is moved to another file system before its first start counts as a lost disk
 
 ## How it showed
 [A3](bug-A3-old-backup-forks.md) had left them. In the store's tests each was believed, so its validator could sign twins unless a peer told it better.
@@ -18,4 +18,4 @@ If more than `f` operators move their folders before the chain begins, it waits 
 
 ## The test
 `so_has_one_from_a_single_sync_ago` and the two after it in `crates/store/tests/store/folder.rs`, and `a_key_is_not_new_again…` in `crates/cli/tests/ceremony.rs`. Each fails without its fix.
-No real file system without times of birth was tried.
+An independent check tried ramfs, which has no times of birth, and found [more such copies](bug-copies-without-a-birth-pass.md) and [a fault in the refusal](bug-a-refused-start-forgets.md).
