@@ -9,7 +9,7 @@ In a script with default settings. One honest validator was away while the liars
 | The chain stood still for | Before | After |
 | --- | --- | --- |
 | 64 validators, no delays | 22 s | 1 s |
-| 150, no delays | Over 370 s. The run was ended with 12 of its 33 rounds still to fetch. | AFTER150 |
+| 150, no delays | Over 370 s. The run was ended with 12 of its 33 rounds still to fetch. | 2 s |
 | 64, with each peer's long answers delayed until they come together | Over 300 s, with no round fetched | 140 to 280 s |
 
 In the last row nothing was lost, and an answer waited for the same peer's last part, which took up to about 80 s. That script was not kept.

@@ -197,7 +197,28 @@ Someone who wrote neither 58d678c nor 9d8afd0 compared these with their history.
 | `slow_validators_do_not_earn_a_liar_long_waits` was written with a limit of 6 s, and then given 10 s | **That is weaker,** and the commit gives no reason. [Its page](bug-slow-leaders-earn-a-liar-long-waits.md) has 2 seeds of 24 over 6 s. The test was new, and its network is not a usual one. At 10 s it still fails without the fix. |
 | `operators_end_that_wait…` was written with 5 s for its last 20 heights, and then given 10 s | **That is weaker.** It was new too. The reason is recorded: the twins convict the honest, who then take the slow path. Its limit on ending the wait is the same. |
 
-With [the fix for old answers](bug-old-answers-get-convicts-cited.md), the wiped validator in the tests of rule 7 starts with a new salt, as a node does. No demand changed. Nobody else has checked that.
+With [the fix for old answers](bug-old-answers-get-convicts-cited.md), the wiped validator in the tests of rule 7 starts with a new salt, as a node does. No demand changed.
+Someone else again checked that, and the undoing of the shorter wait, as of 9a794f8 and with planted faults.
+
+| Change | Is it as strict? |
+| --- | --- |
+| `a_liar_that_shows_lost_rounds_one_by_one…` is an expected failure again | Yes. It is word for word as before 58d678c. With the 19 s put back it stops failing, so it still shows that bug and no other. |
+| `each_round_that_it_shows…` was removed | **The system promises less,** and the README says so. The test pinned only the 19 s, with which `a_holder_whose_link_brings_a_round_a_minute…` fails. A wait without end still fails two other tests, and so does one that progress does not renew. No test now has a liar that drips rounds and also claims a far height. |
+| The wiped validator has a fresh salt | Yes. With the old salt two of these tests fail, so the fix needed this change. But the old setup was wrong: a node and the simulator draw a salt at every start. The same two fail if no disk ever counts as lost, and each half of the fix has a test that fails without it. |
+
+## The tests that changed with notes and witnesses
+Someone who wrote none of 25ef89a, 5203cf7, 28f70f0, ba1ebaa and b82ad8c read each change.
+
+| Change | Is it as strict? |
+| --- | --- |
+| `no_note_lets_a_draft_through_one_that_was_away…` has a life of 60 s for 10, and no longer demands a standstill | The life is right: it now offers the draft, and one of 10 s would have expired anyway. **But it was weaker,** since a standstill outlasts a boot of the witness. It now boots that too, which needed [a fix](bug-a-boot-forgets-a-known-loss.md). |
+| The unit test in `lost_time.rs` lost its half about skipped rounds | That rule is gone, and `two_that_were_cut_off_for_many_rounds…` still has its outcome. It also lost the demand that a stamp alone makes no report. That is back. |
+| `parcels_refused == 0`, which did not change | **It had become weaker.** An overdue draft's parcel now waits, and is not counted. The two tests in which venues choose any dates now also demand that every honest validator acknowledges each parcel that one does. |
+| The test of skewed clocks is unmarked | Stricter. It keeps 200 and 400 ms with the same liar, and adds three cases. |
+| The two expected failures for starts became functions | Yes. With no notes their bodies are the same, and each fails at the message that names its bug. |
+| `starts` in `check/rest.py` no longer excuses a lost draft | Stricter. |
+| `two_that_were_cut_off_for_a_few_rounds…` and `a_liar_and_a_process_that_the_chain_ran_on_without…` are unmarked | Yes. Their bodies are the same. |
+| The planted faults `carries-when-congested` and `lapsed-for-good` | By reading, the same faults in changed lines. Both apply. They were not run. |
 
 ## The tests that changed with the answers at a start
 Someone who wrote none of b4b98d4, 383f484, 00331b9 and 486cf9b ran these with planted faults.
@@ -208,3 +229,11 @@ Someone who wrote none of b4b98d4, 383f484, 00331b9 and 486cf9b ran these with p
 | `Network.sent` leaves out challenges | Yes. With them counted, three of the 67 tests in the files that were run fail, and the two that print what was sent show only extra messages of a challenge's size. Two other tests count challenges, and both fail if one is sent at every step. |
 | The model of coming back | It lost no scene, demand or planted error. **But no scene had a lost disk beside an intact peer that is starting,** which is where the new rule could get stuck. That scene is now there and holds, and it gets stuck if a peer does not answer again once cleared. |
 | H13's expected failure tries seeds 0 to 11, where it tried 0 and 1 | A fix must now pass all twelve, with the same limit, so that is stricter. The bug is real: seven of the twelve exceed the limit of 0.25 copies, the first being seed 2 with 0.49. Seeds 0 and 1 now give 0.16 and 0.18. |
+
+## The model's new scene, and a timeout in the tests of the node
+Someone who wrote neither change read them.
+
+| Change | Is it as strict? |
+| --- | --- |
+| 7dd36ed: the model of coming back counts the lost disks, where it had a flag | Stricter. In every old scene the count is all who restart, or none, as the flag said, so the states and the promise are the same. The symmetry still sorts only those who do not restart. One scene and one planted error are added. |
+| `get` in `cli/tests/node.rs` gives up after 60 s of silence | Stricter. It waited for ever, and a timeout fails the test. Nothing is tried again. |
