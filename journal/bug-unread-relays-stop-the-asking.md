@@ -17,11 +17,7 @@ Two limits keep a validator that is behind from being sent the same vertices by 
 ## The fix
 An answer counts as unread for the 64 steps in which four of the longest are read, and relays do not count. Only an answer about parents takes one of the three places, so a liar must win each by lot.
 
-<<<<<<< HEAD
 Liars [could foresee that lot](bug-liars-foresee-the-lot.md), which is mended too.
-=======
-By reading, that lot is a hash of the validator's own clock in ms. Liars that know it exactly, and control when each step runs, could still win every draw. No script has done that, so it has no test.
->>>>>>> next
 
 ## The test
 Both tests in `crates/validator/tests/validator/backlogs.rs` fail without the fix.
