@@ -239,7 +239,7 @@ Someone who wrote neither change read them.
 | `get` in `cli/tests/node.rs` gives up after 60 s of silence | Stricter. It waited for ever, and a timeout fails the test. Nothing is tried again. |
 
 ## The rest of the changes since 845f7fb
-Someone who wrote none of them read every changed or removed line of a test, check script, model, planted fault and vector from 845f7fb to 60c5217. These had no verdict above.
+Someone who wrote none of them read every changed or removed line of a test, check script, model, planted fault and vector from 845f7fb to 095f1dd. These had no verdict above.
 No test was newly ignored or skipped, and none that was there at 845f7fb had a limit loosened.
 
 | Change | Is it as strict? |
@@ -253,6 +253,9 @@ No test was newly ignored or skipped, and none that was there at 845f7fb had a l
 | `memory::the_costliest_ledger…` is still ignored, with another reason | Stricter. CI now runs it. |
 | `seconds_for_a_checkpoint` in `pace.rs`, `run_up_debt` in `indebting.rs`, `rounds_to_order_a_batch` in `shunning.rs` and `Site::start` were split in two | Yes. The old callers take the same steps, with the same limits. |
 | `Network` has notes and salts | Yes. Both are off unless a test asks, so an old test's start is still that of a machine. |
+| `no_note_lets_a_draft_through_one_that_was_wiped…` is unmarked | Yes. It has the same scene and demand. |
+| A note says whether it is sure, in `Network` and in the tests of `note.rs` | Yes. `Network` passes on what the validator said, as the node does. The old tests of the file write sure notes, which are the old bytes. |
+| The planted fault `answer-has-everything` | By reading, the same fault in the same line. It applies, and was not run. |
 | `check/all.sh` and `rough.go` | Stricter. Two runs and a schedule are added at the end, so the others keep their seeds. |
 
 That check also made a function of `so_has_one_that_was_made_during_a_sync…`, to add a third case that is expected to fail. The two old cases take the same steps. Nobody else has checked that.
