@@ -207,6 +207,22 @@ fn a_flood_keeps_to_its_rate_when_carriers_use_their_own_parts() {
     }
 }
 
+/// Its limit is 13 MB, and a liar lets a parcel lapse whenever the last is forgotten.
+#[test]
+fn on_a_full_chain_a_flood_has_at_most_two_limits_under_way() {
+    for validators in [4, 31] {
+        let mut model = Model::new(validators, 2 * MB, |_| {});
+        model.capacity = 300 << 10;
+        model.limiters.iter_mut().for_each(|limiter| limiter.wary_until = Round(u64::MAX));
+        model.hand(0, usize::MAX, 1 << 40);
+        for round in 0..1200 {
+            model.step();
+            let under_way = model.limiters[0].usage(VenueId(0)).under_way.all;
+            assert!(under_way < 26 * MB, "at {validators}, in round {round}: {under_way}");
+        }
+    }
+}
+
 #[test]
 #[should_panic(expected = "known issue liars-use-up-a-venues-limit")]
 fn a_batch_that_is_heavier_than_a_carriers_part_is_not_held_back_by_liars() {
