@@ -4,6 +4,7 @@
 //! only if the wall clock has kept pace with the machine's uptime since. Otherwise that may have stopped, as in an image of a machine.
 
 use std::fs::{self, File};
+use std::io;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::time::Duration;
@@ -31,29 +32,40 @@ pub(crate) struct NoteFile {
     started: Duration,
 }
 
+/// The name of the machine's boot, and its uptime when the clock's elapsed time was zero.
+fn this_boot(clock: Clock) -> Option<(Vec<u8>, Duration)> {
+    let boot = fs::read("/proc/sys/kernel/random/boot_id").ok().filter(|id| !id.is_empty())?;
+    let offsets = fs::read("/proc/self/timens_offsets").unwrap_or_default();
+    let uptime = fs::read_to_string("/proc/uptime").ok()?;
+    let uptime = Duration::try_from_secs_f64(uptime.split(' ').next()?.parse().ok()?).ok()?;
+    Some(([boot, offsets].concat(), uptime.checked_sub(clock.now().elapsed)?))
+}
+
+fn named(error: io::Error) -> io::Error {
+    io::Error::new(error.kind(), format!("{NAME}: {error}"))
+}
+
 impl NoteFile {
-    /// `None` if the machine does not name its boot, or the file cannot be opened.
-    pub fn open(folder: &Path, chain: impl Wire, clock: Clock) -> Option<Self> {
-        let boot = fs::read("/proc/sys/kernel/random/boot_id").ok().filter(|id| !id.is_empty())?;
-        let offsets = fs::read("/proc/self/timens_offsets").unwrap_or_default();
-        let uptime = fs::read_to_string("/proc/uptime").ok()?;
-        let uptime = Duration::try_from_secs_f64(uptime.split(' ').next()?.parse().ok()?).ok()?;
-        let started = uptime.checked_sub(clock.now().elapsed)?;
-        Self::under(folder, chain.encode().to_vec(), &[boot, offsets].concat(), started)
+    /// `None` if the machine does not name its boot. No note is then written, so none is left either.
+    pub fn open(folder: &Path, chain: impl Wire, clock: Clock) -> io::Result<Option<Self>> {
+        let Some((boot, started)) = this_boot(clock) else {
+            return File::create(folder.join(NAME)).map(|_| None).map_err(named);
+        };
+        Self::under(folder, chain.encode().to_vec(), &boot, started).map(Some)
     }
 
-    fn under(folder: &Path, chain: Vec<u8>, boot: &[u8], started: Duration) -> Option<Self> {
+    fn under(folder: &Path, chain: Vec<u8>, boot: &[u8], started: Duration) -> io::Result<Self> {
         let mut options = File::options();
-        let file = options.read(true).write(true).create(true).open(folder.join(NAME)).ok()?;
-        Some(Self { file, chain, boot: SEAL.hash(boot), started })
+        let file = options.read(true).write(true).create(true).open(folder.join(NAME));
+        Ok(Self { file: file.map_err(named)?, chain, boot: SEAL.hash(boot), started })
     }
 
-    /// It is not synced, and a failure is let pass: no note is safe, and so is an older one unless it was surer.
-    pub fn write(&self, running: Timestamp, at: Now, is_sure: bool) {
+    /// It is not synced. But after a failure nothing more may be logged, since the older note may be surer than this one.
+    pub fn write(&self, running: Timestamp, at: Now, is_sure: bool) -> io::Result<()> {
         let wall = if is_sure { at.timestamp.0 } else { NEVER_WHOLE };
         let times = [running.0, wall, self.uptime_ms(at)].map(u64::to_le_bytes);
         let body = [times.as_flattened(), &self.boot.0].concat();
-        let _ = self.file.write_all_at(&[&body[..], &self.seal(&body).0].concat(), 0);
+        self.file.write_all_at(&[&body[..], &self.seal(&body).0].concat(), 0).map_err(named)
     }
 
     /// The running time that was last noted, how long ago that was at least, and whether that is the whole of its age.
@@ -98,7 +110,7 @@ mod tests {
             elapsed: Duration::from_secs(s),
             timestamp: Timestamp(1000 * wall_s),
         };
-        open("first", 50).unwrap().write(RUNNING, now(10, 1000), true);
+        open("first", 50).unwrap().write(RUNNING, now(10, 1000), true).unwrap();
         let mut bytes = fs::read(folder.path().join(NAME)).unwrap();
         damage(&mut bytes);
         fs::write(folder.path().join(NAME), bytes).unwrap();
@@ -124,7 +136,7 @@ mod tests {
         let notes = NoteFile::under(folder.path(), Vec::new(), b"boot", Duration::ZERO).unwrap();
         let at = |s| Now { elapsed: Duration::from_secs(s), timestamp: Timestamp(1000 * s) };
         for is_sure in [true, false, true] {
-            notes.write(RUNNING, at(60), is_sure);
+            notes.write(RUNNING, at(60), is_sure).unwrap();
             assert_eq!(notes.read(at(67)), Some((RUNNING, Duration::from_secs(7), is_sure)));
         }
     }
@@ -136,7 +148,7 @@ mod tests {
             NoteFile::under(folder.path(), vec![chain], boot.as_bytes(), Duration::from_secs(s))
         };
         let at = |s: u64| Now { elapsed: Duration::ZERO, timestamp: Timestamp(1000 * s) };
-        open(1, "first", 60).unwrap().write(RUNNING, at(1000), true);
+        open(1, "first", 60).unwrap().write(RUNNING, at(1000), true).unwrap();
         for uptime_s in [5, 67] {
             let read = open(1, "second", uptime_s).unwrap().read(at(1007));
             assert_eq!(read, Some((RUNNING, Duration::ZERO, false)));

@@ -96,7 +96,7 @@ pub(crate) fn run(
     for Chunk { records, unsent, note } in chunks {
         // Once its vertex is in the log, only the note says that a validator had forgotten.
         if let (Some(notes), Some((running, at, is_sure))) = (&notes, note) {
-            notes.write(running, at, is_sure);
+            notes.write(running, at, is_sure)?;
         }
         records.into_iter().try_for_each(|record| log.append(record))?;
         if let Some(unsent) = unsent {
