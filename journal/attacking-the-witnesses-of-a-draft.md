@@ -15,6 +15,15 @@ It also [checked the changed tests](checking-the-changed-tests.md#the-tests-that
 
 Not tried: floods of heavy drafts from many venues, and committees of over 13.
 
+## A later check of the last fixes
+
+| Tried | Result |
+| --- | --- |
+| In memory, a second start at 12 moments after a wipe, and after a copy | One let a late draft commit: 600 ms after the wipe. [Mended](bug-a-restored-witness-reports-nothing.md). |
+| Floods in the limiter's model, with each carrier's own part always on | Bounded, but [it costs more than was said](bug-liars-use-up-a-venues-limit.md). |
+| Taking out the fixes for a restore's gap, a NUL (Rust and Go), a venue with no account (SQLite), a panic's message and the order of a credential's clocks | Each one's test failed. |
+| By reading, those five | A folder from before two histories parted [takes either](bug-restore-across-a-gap.md#what-is-left). Nothing else. |
+
 ## What a draft's quorum costs
 Real processes on one busy machine, with the network `world`, 500 transactions a second for 24 s, and every line co-signed. Each figure is one run's cycle time, in ms. Before is `c725592`, and after is `05d6441`.
 
