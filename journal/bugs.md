@@ -151,7 +151,7 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 |  | [Liars that served one height at a time kept an archive behind for ever](bug-liars-keep-an-archive-behind.md) | mended | none |
 |  | [A liar that served all but the last heights cut the wait for a lone peer to 2 s](bug-liars-serve-all-but-the-last-heights.md) | mended | availability: a validator that starts over 16 heights behind waits for one certificate from each peer, however near it has come. Liars can show theirs one after another |
 |  | [Liars could take a validator from an honest peer's checkpoint to their own](bug-liars-stand-in-for-sponsors.md) | mended | none |
-|  | [Liars that hold many of a venue's batches can use up its rate limit](bug-liars-use-up-a-venues-limit.md) | **partly mended** | all carriers together may send one `venue_window_mb` of a venue's in 64 rounds although it is over its limit; for 1,024 rounds after a lapse a flood gets up to 4% more in a model, and by reading a burst can get one more limit |
+|  | [Liars that hold many of a venue's batches can use up its rate limit](bug-liars-use-up-a-venues-limit.md) | **partly mended** | all carriers together may send one `venue_window_mb` of a venue's in 64 rounds although it is over its limit; for 1,024 rounds after a lapse a flood gets up to about 20% more in a model, and on a full chain it can have twice as much under way |
 |  | [Liars could still use up the override's wait for the only disk](bug-liars-use-up-the-wait-for-the-only-disk.md) | mended | none, since a later fix has replaced this one |
 |  | [A power cut on Btrfs could pass for a restored backup](bug-lost-time-of-birth.md) | mended | a copy whose time of birth is over ten years from the original's passes for an image |
 |  | [A test of memory counted another test's backtrace](bug-memory-test-counts-a-backtrace.md) | mended | none |
