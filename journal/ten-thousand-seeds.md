@@ -2,7 +2,7 @@
 
 ## The question
 Does [the simulator](../docs/simulator.md) pass 10,000 fresh seeds at 4 to 31 validators, at every rigour? **Not quite.** No seed broke a promise of safety, and none halted.
-Four of 10,696 waited for longer than their bound, and those are [still open](bug-C5-waits-over-six-seconds.md).
+Four of 10,696 waited for longer than their bound, and those are [still open](bug-C5-waits-over-six-seconds.md). [The latest 2,677](#after-the-fixes-to-starts-drafts-and-fetching) all passed.
 
 ## The sweeps
 Fixes were still landing, so the sweep moved on twice. Its seeds ran from 500000, in blocks of 28, and each block had one rigour and one range of sizes. Large committees
@@ -71,3 +71,18 @@ Once those were right again, the five honest ones signed nothing for 30 s, and t
 | `7329aad`, with the fix for that | 731000 | 4 to 31 | 542 | 732072, at 16 validators and `stalls`, with or without the fix. The liars of `cordon` were both primaries and the rotation's first two leaders, and a batch waited 6.1 s. That is [C5](bug-C5-waits-over-six-seconds.md). |
 
 The first had about a thousand seeds of each rigour. The second had 323 of `full`, 134 of `stalls` and 85 of `cargo`. Nothing else failed.
+
+## After the fixes to starts, drafts and fetching
+**None of 2,677 fresh seeds failed.** That is short of 10,000, since the machine was busy. Nor does it show that the long waits are gone: at the first sweep's rate, about one would have failed.
+
+Each seed from 1200000 to 1202676 drew its rigour and one of three ranges of sizes. So small committees prevail, and 448 seeds had over 17 validators.
+
+| Commit | 4 to 31 | 4 to 17 | 4 to 10 | Failed |
+| --- | ---: | ---: | ---: | --- |
+| `b0dbb4c` | 434 | 415 | 424 | none |
+| `60c5217` | 223 | 217 | 241 | none |
+| `9c77440` | 24 | 27 | 23 | none |
+| `57bcaa3`, the only one with the fixes for three halts in fetching | 235 | 207 | 207 | none |
+
+Of those, 997 were `full`, 708 `cargo`, 649 `stalls` and 323 `modest`. In 9 a wait took over two thirds of its bound. The slowest recovery took 18.5 s of the 60 allowed, in seed 1201471 at 23 validators and `cargo`.
+None of those was traced. The 2,028 seeds before `57bcaa3` did not find the three halts, which were shown at 64 validators.
