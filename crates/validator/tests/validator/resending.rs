@@ -3,10 +3,12 @@
 //! The chain then needs a validator that was away. Each peer guesses that it lacks all of those, which takes several answers.
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 
 use tidewater_consensus::{Graph, Valid, Vertex};
-use tidewater_types::Round;
-use tidewater_validator::{Fetch, Holdings, Message};
+use tidewater_types::{Round, Wire};
+use tidewater_validator::thresholds::MAX_FETCHED;
+use tidewater_validator::{Fetch, Hinted, Holdings, MAX_MESSAGE_BYTES, Message};
 
 use crate::liars::Liars;
 use crate::network::Network;
@@ -99,4 +101,71 @@ fn every_part_brings_what_is_needed_next() {
             assert!(network.overhear().into_iter().any(brings), "part {part} for {needed:?}");
         }
     }
+}
+
+/// Rounds from the first, in which the `authors` cite all. Those that are `loaded` acknowledge all that they may.
+fn rounds(
+    network: &Network,
+    (count, authors): (u64, Range<u16>),
+    loaded: impl Fn(u64, u16) -> bool,
+) -> Vec<Vec<Vertex>> {
+    let mut rounds = Vec::<Vec<Vertex>>::new();
+    for round in 1..=count {
+        let parents = rounds.last().cloned().unwrap_or_default();
+        let acks = |id| if loaded(round, id) { network.invented_acks() } else { Vec::new() };
+        let sign = |id| network.loaded_vertex(round, id, 0, &parents, acks(id));
+        rounds.push(authors.clone().map(sign).collect());
+    }
+    rounds
+}
+
+/// What `server` answers validator 1, which asks about `root`.
+fn answer(network: &mut Network, server: u16, root: &Vertex, held: &Holdings) -> Vec<Hinted> {
+    let fetch = Fetch { wanted: vec![root.citation()], held: held.clone(), subscribes: false };
+    network.say(1, server, Message::Fetch(fetch));
+    network.run_ms(20);
+    let answer = |(.., message)| if let Message::Fetched(it) = message { Some(it) } else { None };
+    network.overhear().into_iter().find_map(answer).unwrap()
+}
+
+#[test]
+fn a_part_with_its_sure_beginning_fits_a_message() {
+    let second_part = |size, count, liars: Range<u16>, is_loaded: bool| {
+        let mut network = Network::of(size);
+        let rounds = rounds(&network, (count, 2..size), |round, _| is_loaded && round > 1);
+        let twins = Vec::from_iter(liars.map(|id| network.vertex(1, id, 1, &[])));
+        network.start_holding(0, &[rounds.concat(), twins].concat());
+        let (root, held) = (&rounds.last().unwrap()[0], Holdings::default());
+        answer(&mut network, 0, root, &held);
+        answer(&mut network, 0, root, &held)
+    };
+    assert_eq!(second_part(34, 140, 33..34, false).len(), MAX_FETCHED);
+
+    // The asker's queue counts them by their size in memory, which is the larger.
+    let largest = second_part(256, 3, 171..256, true);
+    let in_memory = |it: &Hinted| it.vertex.footprint_bytes() + size_of_val(&it.hints[..]);
+    let bytes: usize = largest.iter().map(in_memory).sum();
+    assert!(((1536 + 448) << 10..MAX_MESSAGE_BYTES).contains(&bytes));
+    assert!(Message::Fetched(largest).encode().len() <= bytes);
+}
+
+/// The asker holds another twin in the slot of each of 49 liars. Its request is the same until it has all that are cited.
+#[test]
+fn twins_that_do_not_fit_one_sure_part_come_in_another_peers() {
+    let (mut network, liars) = (Network::of(150), 101..150);
+    let rounds = rounds(&network, (6, 20..150), |_, id| liars.contains(&id));
+    let (cited, honest): (Vec<_>, Vec<_>) =
+        rounds[4].iter().cloned().partition(|it| liars.contains(&it.author().0));
+    let twins = liars.map(|id| network.vertex(5, id, 1, &rounds[3]));
+    let mut graph = Graph::new(network.chain.committee());
+    for vertex in rounds[..4].concat().into_iter().chain(honest).chain(twins) {
+        graph.accept(&Valid::logged(vertex, &network.chain).unwrap(), &[]).unwrap();
+    }
+    let (held, mut brought) = (Holdings::of(&graph, &[Round(5)].into()), Vec::new());
+    for server in [0, 16] {
+        network.start_holding(server, &rounds.concat());
+        brought.extend(answer(&mut network, server, &rounds[5][0], &held));
+    }
+    let lacking = cited.iter().filter(|twin| brought.iter().all(|it| it.vertex != **twin));
+    assert_eq!(lacking.count(), 0);
 }
