@@ -124,7 +124,7 @@ fn answer(network: &mut Network, server: u16, root: &Vertex, held: &Holdings) ->
     let fetch = Fetch { wanted: vec![root.citation()], held: held.clone(), subscribes: false };
     network.say(1, server, Message::Fetch(fetch));
     network.run_ms(20);
-    let answer = |(.., message)| if let Message::Fetched(it) = message { Some(it) } else { None };
+    let answer = |(_, _, message)| if let Message::Fetched(it) = message { Some(it) } else { None };
     network.overhear().into_iter().find_map(answer).unwrap()
 }
 
