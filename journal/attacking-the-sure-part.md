@@ -1,10 +1,10 @@
 # Attacking the fixes in fetching
 
-An independent check had half an hour, mostly for reading, to break [the three fixes in fetching](attacking-the-fetching.md) and the one for [a wiped witness](bug-a-restored-witness-reports-nothing.md). Nothing was run on real processes.
+An independent check had half an hour, mostly for reading, to break [the three fixes in fetching](attacking-the-fetching.md) and the one for [a wiped witness](bug-a-restored-witness-reports-nothing.md). It found no panic, halt or wrong answer. Nothing was run on real processes.
 
 ## What was run
 - *An answer with its sure part fits a message.* Each part can overshoot by one vertex, at most 27 KiB with its hints at 256 validators, and 65 KiB are left for the two. `resending::a_part_with_its_sure_beginning_fits_a_message` fills both limits.
-- *More twins than a sure part holds.* RESULT
+- *More twins than a sure part holds.* [This gets past the fix](bug-twins-outgrow-the-sure-part.md) at 150 validators. It cost 2 s, and no halt was shown.
 
 ## By reading only
 - *A vertex that comes twice in an answer* costs its sender nothing more, since the second copy is held, queued or parked by then. The server charges the asker for both copies and both walks.
