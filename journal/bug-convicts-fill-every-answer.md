@@ -22,7 +22,7 @@ But requests for whole rounds go to each peer in turn, so every peer had to send
 ## The fix
 Each part now begins with the lowest of what the request itself shows to be lacking: empty slots, and twins that differ from those that it lists. That depends on nothing that the peer remembers.
 
-One vertex can cite more twins than that room holds, at 150 validators. If the asker holds others in all those slots, it [relies on the parts again](bug-twins-outgrow-the-sure-part.md).
+One vertex can cite more twins than that room holds, at 150 validators. So [each server begins at another equivocator](bug-twins-outgrow-the-sure-part.md).
 
 ## The test
 Both tests in `crates/validator/tests/validator/resending.rs` fail without the fix.

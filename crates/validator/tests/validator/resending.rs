@@ -151,7 +151,6 @@ fn a_part_with_its_sure_beginning_fits_a_message() {
 
 /// The asker holds another twin in the slot of each of 49 liars. Its request is the same until it has all that are cited.
 #[test]
-#[should_panic(expected = "known issue twins-outgrow-the-sure-part")]
 fn twins_that_do_not_fit_one_sure_part_come_in_another_peers() {
     let (mut network, liars) = (Network::of(150), 101..150);
     let rounds = rounds(&network, (6, 20..150), |_, id| liars.contains(&id));
@@ -168,5 +167,5 @@ fn twins_that_do_not_fit_one_sure_part_come_in_another_peers() {
         brought.extend(answer(&mut network, server, &rounds[5][0], &held));
     }
     let lacking = cited.iter().filter(|twin| brought.iter().all(|it| it.vertex != **twin));
-    assert_eq!(lacking.count(), 0, "known issue twins-outgrow-the-sure-part");
+    assert_eq!(lacking.count(), 0);
 }
