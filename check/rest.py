@@ -807,7 +807,10 @@ def backups():
             for v in (2, 3):
                 shutil.rmtree(f"v{v}/data")
                 os.rename(f"v{v}/old", f"v{v}/data")
-                how == "image" and os.truncate(f"v{v}/data/watermark", 24)  # As drive/disks.go does.
+                if how == "image":  # An image keeps the time of birth that its watermark notes.
+                    with open(f"v{v}/data/watermark", "r+b") as mark:
+                        born = int(subprocess.check_output(["stat", "-c", "%.9W", mark.name]).replace(b".", b""))
+                        os.pwrite(mark.fileno(), struct.pack("<QQ", born, born ^ (2**64 - 1)), 24)
             chain.start(1, 2, 3)
             again = run(*paying(0, 1, [pay(0, 2, 1)], "another-journal"), "--timeout", 25)
             hold(f"P9 an old {how} at two of four undoes no receipt", again.returncode, again.stdout, known=how == "image" and "A3")
