@@ -22,7 +22,7 @@ The lab's `standard` at 31 validators on one disk, with 2,000 tx/s for 15 s. The
 | p50 | 659, 687, 643 | 685, 687, 667 |
 | p99 | 764, 781, 748 | 807, 804, 778 |
 
-A program that made the same calls from 150 threads, once in 160 ms each, kept pace either way. A round's syncs went from 2.5 to 8.6 ms at the median, and from 18 to 32 at p99. This check ran no chain of 150.
+A program that made the same calls from 150 threads, once in 160 ms each, kept pace either way. A round's syncs went from 2.5 to 8.6 ms at the median, and from 18 to 32 at p99. This check ran no chain of 150. [A later one did](what-the-fixes-cost.md#a-third-sync-in-each-round), and there it cost about 240 ms at p99.
 
 ## Left, by reading
 - `keygen` and `setup` succeed on a file system with no times of birth. Only the start is refused, and the folder counts as a lost disk once it is moved.

@@ -29,7 +29,7 @@ a wait of 2.1 s where 2.04 s is allowed, and cycles of 5.4 s under `spoil`. They
 
 ## What is left
 **The first case is not mended.** On an idle machine its longest cycle [took 5.4 to 10.5 s](what-the-fixes-cost.md), and 5.3 to 8.2 s before. [The independent check](checks-of-the-first-fixes.md#at-150-validators) saw 11.0 s under a mix of liars, with the CPUs full.
-It takes no liar: at `75a5e16`, under `pause` with seed 14004, [a cycle waited 6.7 s](../docs/checks.md#at-150-validators) while 49 validators caught up on the same machine. That was not traced, and has no test of its own. `34ef07c` had done worse.
+It takes no liar: at `75a5e16`, under `pause` with seed 14004, [a cycle waited 6.7 s](runs-of-the-check.md#at-150-validators-at-75a5e16) while 49 validators caught up on the same machine. That was not traced, and has no test of its own. `34ef07c` had done worse.
 There `check run -full -fast-signatures -seed 14001` also failed, with 7.2 s beside 9 liars and 40 other faults. It could not keep up with its load even before the faults.
 Compilers ran beside both. [Run again](slower-or-busier.md) with more of the machine, they waited 3.4 and 3.5 s, and on a busy machine the older `97d446f` waited 7.5 s.
 

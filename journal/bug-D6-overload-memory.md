@@ -39,4 +39,4 @@ At 150 validators with 2 million accounts and full CPUs, [the independent check]
 On an idle machine at `97d446f` that run held 302 MB, and `check run -full` 617 of its 800.
 
 `pests` at 4 with seven threads [still passed its bound](runs-of-the-check.md) in one run of nine, at `96ec005`: 177 MB where 166 are allowed. The others held 138 to 153. That has [since been mended](bug-the-heap-keeps-every-peak.md): a large heap now gives memory back. The figures above are from before that.
-At `75a5e16` [one run like the third row](runs-of-the-check.md#after-the-last-fixes) reached 235.4 MB, where 235.3 are allowed.
+At `75a5e16` [one run like the third row](runs-of-the-check.md#after-the-last-fixes) reached 235.4 MB, where 235.3 are allowed. At `095f1dd` [another](runs-of-the-check.md#at-095f1dd), whose core was shared with other work, reached 257 MB.

@@ -3,6 +3,28 @@
 [The results](../docs/checks.md) are in the documents, with the last runs at 150 validators. No run is left out. These shared a machine of 32 cores with other work, at load averages of up to 280.
 Those at `cb647f6` had the programs of the dev profile, and the rest release programs. Up to `97d446f`, at 4 to 31 validators, 63 records were judged, with 7.1 million transactions.
 
+## At `095f1dd`
+
+The small runs shared the machine with other work, at load averages of 20 to 460. The scripts of the last four rows were not kept.
+
+| Run | Commit | Result |
+| --- | --- | --- |
+| [Six runs at 150](../docs/checks.md#at-150-validators), and one more to find a cause | `095f1dd` | **`standard` had a p99 of over a second, twice.** The second was run to rule out the chain of 13 beside the first. [The cause is a third sync](what-the-fixes-cost.md#a-third-sync-in-each-round). |
+| `all.sh` from seed 23700: all 32, fourteen at a time, in 11 minutes | `095f1dd` | **`lost-disks-4`, `lost-disks-7` and `lost-in-plot-7` stalled,** with no wrong answer. In each the liars and one more had forgotten, which is [B6](bug-B6-lost-parcel-halts.md). `operators` showed A7, and missed A3: see below. The rest passed. |
+| `rest.py backups` with a true image, seed 23724 | `095f1dd` | **It showed [A3](bug-A3-old-backup-forks.md).** |
+| `standard` at 40, seed 13, a million accounts, 40,000 tx/s for 200 s, with the validators on one core that other work used too | `095f1dd` | Ended after 265 s, before the lab's verdict. **By the kernel's count one had [257 MB](bug-D6-overload-memory.md), of 235.** |
+| `-schedule away-among-liars -hold 10m -validators 13 -rate 400 -delays world -liars-lead -retention-mb 1`, seeds 23001 and 23602 | `d38ab8c`; `095f1dd` | Both passed, and the longest wait was 2.9 s. A first try at 7 validators made the check itself panic, since that schedule needs `f` of 3 or more. |
+| The cases of `.ci/differential`, seeds 23611 to 23613; `go test ./judge`; `scripts/check_docs.py` | `095f1dd` | Passed |
+| `storms` at 7, with eleven timers drawn anew at each start, seeds 23002 and 23603 | `d38ab8c`; `095f1dd` | Passed. `round_ms` went from 1 to 1,200. The timers of starts, clocks and links were left alone. |
+| One venue fills a queue of 1 MiB in a stall, seeds 23003 and 23604 | `d38ab8c`; `095f1dd` | Passed. Each time 266 of 300 batches were refused, within 15 ms. |
+| A timed `submit` after each of 40 lost or old journals, with the same seeds | `d38ab8c`; `095f1dd` | Passed, within 0.5 s. The first try ended in the script's own error, a read with no key. |
+| Drafts that are kept while processes start again and clocks are set back, as below, seed 23601 | `095f1dd` | Of 335 that were sent over 2 s late, none committed. |
+
+In `lost-disks-7` the verdict names only validator 5 as having forgotten. The logs of 2, 3 and 5 all say so, and 2 had been rolled back.
+
+`backups` had imitated an image by cutting the time of birth off the watermark. [A real chain now takes that for a copy](bug-copies-without-a-birth-pass.md), so the part no longer reached its case.
+It now notes the file's true time of birth. The Go check still cuts it off, which passes for an image on its test chains.
+
 ## At `5aabbd0` and `c725592`
 
 The load average was 80 to 150. The last five rows try faults that no schedule had. `failing` and `power-among-liars` have since joined `all.sh`, and the scripts of the other three were not kept.
@@ -29,7 +51,7 @@ The load average was 80 to 150. The last five rows try faults that no schedule h
 | The same with only the validators on that core | `75a5e16` | Ended after 245 s, before the lab's verdict. **By the kernel's count one had [reached its bound](bug-D6-overload-memory.md):** 235.4 MB of 235.3, level for the last 30 s. |
 | `.ci/differential 15211 15213`, and `go test ./judge` | `769981d` | Passed |
 | `scripts/check_docs.py` | `769981d` | Two documents failed, since we had left `pip` no network. Given the packages, those passed too. |
-| [Four runs at 150](../docs/checks.md#at-150-validators) | `75a5e16` | **A cycle of `pause` waited 6.7 s.** **`-full` failed, with a wait of 7.2 s.** A build of ours, with two jobs at the lowest priority, ran until 9 s into that episode. |
+| [Four runs at 150](#at-150-validators-at-75a5e16) | `75a5e16` | **A cycle of `pause` waited 6.7 s.** **`-full` failed, with a wait of 7.2 s.** A build of ours, with two jobs at the lowest priority, ran until 9 s into that episode. |
 
 At the first start of `combined`, 76 validators warned that their clock was 57 years from the agreed time. No clock was wrong, and [the warning was false](bug-a-false-warning-of-the-clock.md).
 
@@ -83,6 +105,25 @@ The longest that one was kept and did commit was 10.6 s, which is within the val
 
 `combined` ran as `go run . run -dir DIR -seed SEED -rate RATE` with [the flags that it had before](checks-of-the-first-fixes.md#at-150-validators).
 The silent leaders are the lab's `standard` for 110 s, with `silent-anchor` from 12 s on at the 49 validators that `-liars-lead` would pick.
+
+## At 150 validators, at `75a5e16`
+
+One run each, at `75a5e16`, with release programs, on one machine of 32 cores. It was idle but for compilers on a few cores, and a small run beside the first half of `combined`.
+All had fast signatures, which only a test chain may use, and imitated delays. **`-full` failed, for its wait alone.** The others passed their own verdicts.
+
+| | Accounts | Offered, tx/s | Longest wait with at most 49 faulty | Slowest recovery | Most memory, and its bound |
+| --- | ---: | ---: | ---: | ---: | ---: |
+| `combined`, seed 15501 | 2 million | 10,000 | 5.8 s | 47 s | 305 of 404 MB |
+| `-full`, seed 14001 | 20 million | 40,000 for 100 s, then 2,000 | **7.2 s** | 88 s | 707 of 800 MB |
+| The lab's `pause`, seed 14004 | 20 million | 40,000 | **6.7 s** | 19 s | 464 of 800 MB |
+| `besieged`, seed 5 | 2 million | 40,000 | 4.2 s | | 266 of 404 MB |
+
+The first two have 9 liars and 8 each killed, paused, cut off, wiped and rolled back. They then lose the quorum, kill everyone, and have 49 lie for 8 s, so `-full` met those at the lower rate.
+The lab does not fail a run for its waits, but `pause` missed its targets for p99 and for catching up, and `besieged` those for p99.
+
+The first three were all slower than [at `97d446f`](#at-150-validators-at-97d446f), where they waited 3.3, 4.3 and 3.7 s, and recovered in 22, 72 and 10 s. The seeds differ and the machine was less idle.
+The authors then [ran both on the same seeds](slower-or-busier.md), and **found no slowdown.** On an idle machine `-full` passed with seed 14001, and waited 3.5 s at most. On a busy one `97d446f` waited 7.5 s under `pause`.
+`standard`, `crash`, `wipe`, `spoil` and the silent leaders were not run again at 150.
 
 ## At 150 validators, at `97d446f`
 

@@ -1,6 +1,6 @@
 # Slower code, or a busier machine?
 
-At `75a5e16` [three runs at 150 validators](../docs/checks.md#at-150-validators) waited longer than at `97d446f`, and two broke P3. Their seeds differed, and compilers ran beside them.
+At `75a5e16` [three runs at 150 validators](runs-of-the-check.md#at-150-validators-at-75a5e16) waited longer than at `97d446f`, and two broke P3. Their seeds differed, and compilers ran beside them.
 So we ran both on the same seeds. `845f7fb` has the programs of `75a5e16`.
 
 **We found no slowdown.** The runs that had failed did not fail again, and `97d446f` also waited 7.5 s when the machine was busy. So P3 still breaks when 150 validators lack processors: that is [C5](bug-C5-waits-over-six-seconds.md).

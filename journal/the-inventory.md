@@ -38,7 +38,7 @@ A review of `34ef07c` listed every fault that the documents and this journal the
 | H9 | So did eight more seeds | [One cause is mended](bug-slow-holders-in-one-order.md). All eight pass, one at 96% of its bound. But they are no longer the same runs. |
 | H10 | Catching up can go on for ever at 150 | [Mended](bug-B8-catching-up.md). It is [mended too](bug-hidden-vertices-outrun-a-return.md) for a busy validator from which liars hide large vertices. |
 | H11 | No reads after a restart in a stall, or when short of CPU | In a stall it is no bug: the validator cannot know the present. Short of CPU it is [mended](bug-B8-catching-up.md), if it can keep up at all. |
-| H12 | `besieged` at 150 filled one machine, and did not finish | It no longer does. [One run](../docs/checks.md#at-150-validators) at `75a5e16` finished on 27 of 32 cores, and answered every cycle within 4.2 s. Its p99 was 3.8 s, where the lab aims at 1.6. |
+| H12 | `besieged` at 150 filled one machine, and did not finish | It no longer does. [One run](runs-of-the-check.md#at-150-validators-at-75a5e16) at `75a5e16` finished on 27 of 32 cores, and answered every cycle within 4.2 s. Its p99 was 3.8 s, where the lab aims at 1.6. |
 | H13 | At four times capacity the rate falls, and cycles wait 100 s | [**Partly mended**](bug-H13-overload-collapses.md), and so is [memory in a long overload](bug-D6-overload-memory.md) |
 | H14 | Liars and a hostile venue fill heights with parcels | The memory is [mended](bug-D5-flooded-parcels.md). In [one small simulation](two-floods.md) others' p99 rose from 0.7 to 1.7 s. |
 | H15 | An amendment costs up to 300 times its weight | [Mended](bug-D2-amendment-flood.md), to at most seven times |
