@@ -258,4 +258,10 @@ No test was newly ignored or skipped, and none that was there at 845f7fb had a l
 | The planted fault `answer-has-everything` | By reading, the same fault in the same line. It applies, and was not run. |
 | `check/all.sh` and `rough.go` | Stricter. Two runs and a schedule are added at the end, so the others keep their seeds. |
 
-That check also made a function of `so_has_one_that_was_made_during_a_sync…`, to add a third case that is expected to fail. The two old cases take the same steps. Nobody else has checked that.
+That check also made a function of `so_has_one_that_was_made_during_a_sync…`, to add a third case that is expected to fail. Someone else has read it: the two old cases take the same steps, and make the same demands.
+
+| Changed last | As strict? By reading, and not by whoever changed it |
+| --- | --- |
+| `backups` in `check/rest.py` makes an image by noting the watermark's true time of birth, where it cut that note off | Stricter. A real chain now takes a cut watermark for a copy, so the case had stopped reaching A3. Its steps and demands are the same, and it shows A3 again. |
+
+`twins_that_do_not_fit_one_sure_part…` lost its mark as an expected failure when its bug was mended, and nothing else.
