@@ -6,6 +6,7 @@ mod faults;
 mod folder;
 mod history;
 mod maintenance;
+mod markers;
 mod mending;
 mod parcels;
 mod script;
