@@ -192,7 +192,9 @@ impl Fetcher {
         for (requests, response) in self.outstanding.iter_mut().zip(&mut self.response) {
             *response =
                 requests.values().map(|asked_at| now - *asked_at).fold(*response, Duration::max);
-            requests.retain(|_, asked_at| now < *asked_at + given_up);
+            // A request stands until it can be made again, or an answer that came in between would be dropped.
+            let is_not_due = |id: &ParcelId| self.wanted.get(id).is_some_and(|want| now < want.due);
+            requests.retain(|id, asked_at| now < *asked_at + given_up || is_not_due(id));
         }
         let mut ranked: Vec<_> = peers.iter().collect();
         let too_slow = LONGEST_WAIT * self.tuning.parcel_within;
