@@ -58,6 +58,24 @@ fn a_returning_validator_need_not_ask_every_peer_for_each_part() {
     assert!(network.height(0) > stopped_at + 4);
 }
 
+/// Long answers come only every 5 s, all together. With no convicts it takes three such deliveries.
+#[test]
+fn delayed_answers_cost_hardly_more_round_trips_for_being_about_convicts() {
+    let (mut network, _) = stopped_chain();
+    let stopped_at = network.height(0);
+    network.held_answers.insert(VICTIM, Vec::new());
+    network.start(VICTIM);
+    for _ in 0..4 {
+        network.run_ms(5000);
+        for (from, answer) in network.held_answers.insert(VICTIM, Vec::new()).unwrap() {
+            assert!(answer.len() <= MAX_MESSAGE_BYTES);
+            network.say_bytes(from, VICTIM, answer);
+        }
+    }
+    network.run_ms(2000);
+    assert!(network.height(0) > stopped_at + 4, "only {:?}", network.status(VICTIM).round);
+}
+
 /// An asker reads only the first of the answers that come together, so the network can choose which parts those are.
 #[test]
 fn every_part_brings_what_is_needed_next() {
