@@ -9,12 +9,19 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
 use super::tests::{ask, authorization, server};
 use super::*;
+use crate::quota::LONGEST_STEP;
+
+/// What a step counts for at most, so that how long one takes does not decide whether a venue is quiet.
+const STEP: Duration = Duration::from_micros(200);
 
 /// A runtime on a thread that is called "quiet", and never ends.
 fn quiet_thread() -> Handle {
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
     let handle = runtime.handle().clone();
-    let run = move || runtime.block_on(std::future::pending::<()>());
+    let run = move || {
+        LONGEST_STEP.set(STEP);
+        runtime.block_on(std::future::pending::<()>())
+    };
     thread::Builder::new().name("quiet".into()).spawn(run).unwrap();
     handle
 }
@@ -22,6 +29,7 @@ fn quiet_thread() -> Handle {
 /// A connection on which each request is answered with the thread that serves it.
 async fn call() -> (Arc<Server>, TcpStream) {
     let (server, listener) = (server(), TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).await.unwrap());
+    LONGEST_STEP.set(STEP);
     server.serve_quiet_parties_apart(Handle::current(), quiet_thread());
     let name = async || if thread::current().name() == Some("quiet") { "quiet." } else { "main." };
     let socket = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();

@@ -1,7 +1,8 @@
 //! A run on several machines, rehearsed on loopback.
 
 use std::fs;
-use std::io::{self, BufRead, BufReader};
+use std::io::{self, BufRead, BufReader, Read, Write};
+use std::net::{Ipv4Addr, TcpStream};
 use std::process::{Child, Stdio};
 use std::thread::{self, sleep};
 use std::time::{Duration, SystemTime};
@@ -12,7 +13,7 @@ use tidewater_cli::testnet::Ports;
 use crate::{Bench, count, eventually, lab, list, passed, processes_in};
 
 /// How far ahead the start is set. A start takes some twenty syncs in a row, so on a busy disk the
-/// network can miss it. It is then set up anew, before any fault and before anything is judged.
+/// network can miss it. It must then show that it was only slow, and is set up anew before anything is judged.
 const STARTS_IN_S: [u64; 3] = [10, 30, 90];
 
 #[test]
@@ -72,11 +73,25 @@ fn ready_in_time(bench: &Bench, ports: &Ports, starts_in_s: &[u64]) -> (u64, [Ho
         if venues.iter_mut().all(Host::plays_in_time) {
             return (start_s, validators, venues);
         }
+        // The scenario may have killed two of the seven by now.
+        let serving = || (0..7).filter(|id| serves_a_header(ports, *id)).count();
+        eventually("the late network commits", || serving() >= 5);
         drop((validators, venues));
         eventually("the late network has gone", || processes_in(&bench.out()).is_empty());
         fs::remove_dir_all(bench.out()).unwrap();
     }
     panic!("the network was never ready in time");
+}
+
+fn serves_a_header(ports: &Ports, id: u16) -> bool {
+    let ask = || {
+        let port = ports.endpoints()[0].port + 2 * id + 1;
+        let (mut socket, mut status) = (TcpStream::connect((Ipv4Addr::LOCALHOST, port))?, [0; 12]);
+        socket.set_read_timeout(Some(Duration::from_secs(10)))?;
+        socket.write_all(b"GET /v1/headers/latest HTTP/1.0\r\n\r\n")?;
+        socket.read_exact(&mut status).map(|()| status.ends_with(b" 200"))
+    };
+    ask().unwrap_or(false)
 }
 
 /// One machine's command. Dropping it is that machine's sudden death.
@@ -85,7 +100,7 @@ struct Host(Child);
 impl Host {
     fn start(bench: &Bench, ports: &Ports, start_s: u64, index: usize) -> Self {
         let hosts = "--hosts=localhost,localhost,localhost,localhost";
-        let mut run = bench.command(&[hosts, "--venue-hosts=2"]);
+        let mut run = bench.command(&[hosts, "--venue-hosts=2", "--linger-s=600"]);
         run.arg(format!("--first-port={}", ports.endpoints()[0].port));
         run.args([format!("--start-at={start_s}"), format!("--index={index}")]);
         let plays_venues = index >= 2;
