@@ -12,7 +12,7 @@ In a script with default settings. One honest validator was away while the liars
 | 150, no delays | Over 370 s. The run was ended with 12 of its 33 rounds still to fetch. | 2 s |
 | 64, with each peer's long answers delayed until they come together | Over 300 s, with no round fetched | 140 to 280 s |
 
-In the last row nothing was lost, and an answer waited for the same peer's last part, which took up to about 80 s. That script was not kept.
+In the last row nothing was lost, and an answer waited for the same peer's last part, which took up to about 80 s. That script was not kept. [A later one](bug-convicts-slow-a-return.md) found most of such a stall to be the delay itself, and mended what convicts added to it.
 
 ## The cause
 A request says which slots are filled, and not by which twins. So a peer sends all of a convict's vertices that the asker has not cited, from the collection round up. If they fill an answer, it remembers which it has sent, and goes on from there next time.

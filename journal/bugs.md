@@ -79,6 +79,7 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 |  | [A height that took over 7 s to arrive was never read](bug-a-height-had-seven-seconds.md) | mended | a liar that begins a height and stalls can hold a reader for up to 28 s and not 7 s, and can put off `used_before` by 24 s |
 |  | [One near liar had the command's withdrawal of a large cycle time out at every try](bug-a-large-id-meets-the-timeout.md) | mended | `--timeout` no longer bounds a whole run, but the wait for each receipt, height or account that it fetches. The liar can still make the run slow |
 |  | [One liar's false offer could throw away a checkpoint that was nearly fetched, again and again](bug-a-late-offer-throws-away-a-download.md) | mended | a turn can now be longer, for liars too: twice the time that a download ran with no rival or no doubt, and it stays long until a checkpoint is complete |
+|  | [A parcel that took over 4 s could be dropped as unasked](bug-a-late-parcel-is-dropped.md) | mended | none was seen |
 |  | [One near liar had every draft of a net expire before it was handed over](bug-a-net-expires-as-it-is-drafted.md) | mended | `draft` takes one more round trip to `f + 1` validators, and says that an id is in use only after it has read the accounts |
 |  | [A genesis could name an asset so that its books could not start in PostgreSQL](bug-a-nul-in-an-assets-name.md) | mended | a genesis with a NUL in an asset's name no longer loads |
 |  | [A slow reader of the log never learnt why a validator had panicked](bug-a-panic-is-pushed-out-of-the-log.md) | mended | after a panic, other threads that log wait with it, for up to 4 s |
@@ -114,6 +115,7 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 |  | [A journal that had been closed stayed `journal_busy` while another thread started a child process](bug-closed-journal-stays-busy.md) | mended | none |
 |  | [One lost disk beside `f` convicted liars stopped the chain, though they went on signing](bug-convicts-beside-a-lost-disk.md) | **partly mended** | none within `f` faults. Beyond them, liars can have up to a third of a stock cited by each honest validator, and by arithmetic prolong that stall by up to 14 minutes |
 |  | [Convicts' vertices that the asker held filled every answer, and so halted the heights](bug-convicts-fill-every-answer.md) | mended | speed: an answer that takes several parts because of convicts is up to 448 KiB longer, and may repeat some of itself |
+|  | [Convicts cut what a returning validator gained from each round trip to a third](bug-convicts-slow-a-return.md) | mended | speed: such an answer is searched for once more, and twins that are only guessed at go in smaller parts |
 |  | [Over a narrow link, copies of a large height kept each other from arriving](bug-copies-of-a-height-crowd-each-other.md) | mended | none; in Rust, a call that needs another signing's batch now waits for it as it does for a receipt, and no longer ends after `read_timeout` |
 |  | [Three kinds of copied folder passed for the validator's own](bug-copies-pass-for-images.md) | mended | speed: each sync also makes a file and syncs the folder, which added 1.4 to 10 ms in a script of those calls, on a busy virtual disk, and [24 to 44 ms to a cycle's p99](attacking-the-watermark.md#what-the-third-sync-costs) at 31 validators, and [about 240 ms at 150 on one disk](what-the-fixes-cost.md#a-third-sync-in-each-round), which takes it past a second; availability: a real chain's validator refuses a file system with no times of birth, and a folder that is moved to another file system before its first start counts as a lost disk |
 |  | [Three more kinds of copied folder passed for the validator's own](bug-copies-without-a-birth-pass.md) | mended | availability: on a real chain, a watermark that is missing, or whose note of its birth is damaged, counts as a lost disk, and so does a crash in the first sync after hard links were made |

@@ -183,7 +183,7 @@ Someone who wrote none of 63f01fb, b279694 and a1c0b0c compared these with their
 | `strangers_and_busy_venues…`, which was new, sends 17 KiB before it demands the main thread | Yes, for the same reason. A step ends after 16 KiB. |
 
 At a load of about 100, six of the new tests of the thread passed 150 times of 150, and `a_connection_that_keeps_moving…` 20 of 20. The scripts in `pace.rs` use no real time.
-Two of the six need a step to take under 5 ms of the processor's time, so they are not strictly deterministic.
+Two of the six need a step to take under 5 ms of the processor's time, so they are not strictly deterministic. [That has since been mended](bug-E5-tests-that-fail-by-chance.md#found-later).
 
 ## The tests that changed with rule 7
 Someone who wrote neither 58d678c nor 9d8afd0 compared these with their history.
