@@ -10,4 +10,4 @@ An independent check had half an hour, mostly for reading, to break [the three f
 - *A vertex that comes twice in an answer* costs its sender nothing more, since the second copy is held, queued or parked by then. The server charges the asker for both copies and both walks.
 - *The lot.* A peer that can be asked throughout is asked within `f` other wins. But the turns begin again whenever nobody else can be asked, so beside one honest holder, liars that foresee the lot get `f` turns for each of its own.
 - *Asking again for a height* changes neither who is believed to have pruned it nor since when, so a checkpoint is wanted as soon as before. It costs each such peer one request in 10 s.
-- *The wiped witness.* No new way past the unsure note was found. A validator whose log ends at height 0 or 1 is not made unsure by a start, whatever its note, since that looks like a chain's first start or its first height.
+- *The wiped witness.* No new way past the unsure note was found. A validator whose log ends at height 0 or 1 was not made unsure by a start, whatever its note. That has since been [shown to settle a draft late, and mended](bug-a-young-chain-reports-no-start.md).

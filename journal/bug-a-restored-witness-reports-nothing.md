@@ -14,7 +14,7 @@ That validator was [a witness](bug-cut-off-validators-take-an-old-draft.md#the-f
 An empty log passed for the chain's first start. Either way only one validator reported the loss, and a standstill takes `f + 1`.
 
 ## The fix
-A validator that finds that it has lost vertices of its own reports as after a boot, whatever its note says, unless it has no height yet when it signs again.
+A validator that finds that it has lost vertices of its own reports as after a boot, whatever its note says, and [even if it has no height](bug-a-young-chain-reports-no-start.md).
 
 That left a hole. A wiped validator writes a note before it finds out, and a second start within the 16 heights took that note and reported nothing. In memory the same draft committed.
 So a validator that is unsure now writes notes too, which are never whole, and a note is written before the records that it goes with.

@@ -137,11 +137,14 @@ impl Overdue {
         self.recalled = Some((seen, (carry(&(running.max(seen), Duration::ZERO), age), now)));
     }
 
-    /// This validator has forgotten what it signed. So have all at a chain's first start, when no time can have been lost.
+    /// This validator has forgotten what it signed. Others may hold a height that it helped to commit, even if it has none.
     pub(crate) fn forgot(&mut self) {
-        if self.height > Height(0) {
-            self.lost_time.forgot();
-        }
+        self.lost_time.forgot();
+    }
+
+    /// It has signed before this start. So it may have helped to commit a height, however few its log has.
+    pub(crate) fn started_again(&mut self) {
+        self.lost_time.was_away();
     }
 
     /// The running time at the last step, and whether a later start may rely on it to cover every date.

@@ -3,6 +3,7 @@
 mod ended;
 mod notes;
 mod quorum;
+mod young;
 
 use std::collections::BTreeSet;
 

@@ -19,14 +19,14 @@ fn outlasts(started: &[u16], away: impl FnOnce(&mut Network, &mut Liars)) -> boo
     committed(&network) == 1
 }
 
-fn run_without_2(network: &mut Network, liar: &mut Liars, ms: u64) {
+pub fn run_without_2(network: &mut Network, liar: &mut Liars, ms: u64) {
     network.link(2, false);
     liar.passed_over.insert(ValidatorId(2));
     liar.run_ms(network, ms, 0..2, &[]);
     liar.passed_over = ValidatorSet::EMPTY;
 }
 
-fn take_ahead_without_2(network: &mut Network, liar: &mut Liars) {
+pub fn take_ahead_without_2(network: &mut Network, liar: &mut Liars) {
     network.fast.extend((0..2).map(|id| (id, AHEAD_MS)));
     while time_ms(network) < AHEAD_MS {
         assert!(network.now_ms() < 60_000, "the time has not gone ahead");
