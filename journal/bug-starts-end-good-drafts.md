@@ -36,5 +36,4 @@ Drafts still end if **more than `f` machines start again,** or one does beside `
 No rule can mend that. Their disks and clocks are the same after a stop of a second, and after one of 101 s in which clocks that were 100 s fast were put right.
 `no_good_trade_is_refused_while_at_most_f_clocks_are_wrong` and `where_clocks_are_right_nobody_can_have_a_parcel_refused` are expected to fail.
 
-By reading, a note misleads if a quorum's clocks were fast, and the machine's uptime stands still for just as long, to within 250 ms, as it might in a restored image.
-That validator is then like one whose machine has started, but reports nothing. It was not run, and would be one more [late draft](bug-A7-clock-jump.md#what-is-left).
+A note misleads if a quorum's clocks were fast, and the machine's uptime stands still for just as long. That [can settle a draft late](bug-an-image-hides-lost-time.md).

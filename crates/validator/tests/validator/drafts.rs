@@ -1,6 +1,7 @@
 //! A draft is an option for whoever holds it, so it must end in time even if the chain's time stands still.
 
 mod ended;
+mod images;
 mod notes;
 mod quorum;
 mod young;
