@@ -203,7 +203,7 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 |  | [The override for lost disks often did not restart the chain](bug-the-override-stalls.md) | mended | availability: a peer that falsely claims to be further on delays the override, by five minutes at each step that waits for it |
 |  | [Time alone ended the override's wait for the only disk](bug-time-ends-the-wait-for-the-only-disk.md) | mended | availability: a liar that shows a true certificate and holds its height back stops the override until the operators set `wait_for_height`; two new messages; a validator whose override was left on signs nothing until it has each height that it is shown |
 |  | [The command ignored `--timeout` for an id of which its journal had only one receipt](bug-timeout-ignored-after-id-reused.md) | mended | none |
-|  | [One vertex can cite more twins than an answer's sure part holds](bug-twins-outgrow-the-sure-part.md) | mended | none was seen |
+|  | [One vertex can cite more twins than an answer's sure part holds](bug-twins-outgrow-the-sure-part.md) | **partly mended** | none was seen |
 |  | [Two liars could keep a returning validator on their checkpoint for ever](bug-two-liars-keep-their-turn.md) | mended | a peer whose link goes during two requests, with no good piece between, has failed that download; if all have, it begins again |
 |  | [Two machines that saved one receipt in one folder could spoil it](bug-two-machines-tear-a-receipt.md) | mended | a command that is killed while it writes can leave a small hidden file, which no later run replaces |
 |  | [After a restart, co-signed batches that were signed later expired over and over](bug-undated-batches-seem-old.md) | **partly mended** | a `Sender`'s co-signed batch that is signed again lives for a minute, so if that one is ended too, it waits that long |
