@@ -24,3 +24,4 @@ A validator that cannot open or write its note stops, as it does for its log, or
 `no_note_lets_a_draft_through_one_that_has_lost_the_end_of_its_log`, in `crates/validator/tests/validator/drafts/notes.rs`. Its cases of a copy and of an empty log fail without the fix.
 `no_note_lets_a_draft_through_one_that_was_wiped_and_soon_starts_again` fails without the second part, and the test after it tries 24 second starts. No real process was wiped and restarted so.
 `so_does_a_note_of_the_running_time…`, in `crates/cli/tests/node.rs`, has the failed write. The late draft that it could cause was found by reading, and not run.
+An independent check read that stop, and found no way past it but one, which was not run: the system takes the note, fails to write it out, and drops it from its cache, all while the log's syncs succeed and within those 16 heights.

@@ -327,6 +327,20 @@ fn a_signal_during_the_start_ends_it_cleanly() {
     }
 }
 
+/// Its error is longer than the pipe holds, so the process lingers. A signal must not then pass it off as a clean stop.
+#[test]
+fn a_signal_after_a_failed_start_leaves_its_status() {
+    for signal in [Signal::TERM, Signal::INT] {
+        let site = Site::new();
+        site.rewrite("node.toml", |text| format!("{} = 5\n{text}", "x".repeat(200_000)));
+        let (mut process, mut said) = (site.spawn(""), [0; 17]);
+        process.0.stderr.as_mut().unwrap().read_exact(&mut said).unwrap();
+        assert_eq!(&said, b"error[bad_config]");
+        kill_process(Pid::from_child(&process.0), signal).unwrap();
+        assert_eq!(process.0.wait().unwrap().code(), Some(1));
+    }
+}
+
 #[test]
 fn it_can_be_stopped_when_nobody_reads_its_log() {
     let site = Site::new();
