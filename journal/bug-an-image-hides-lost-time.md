@@ -20,13 +20,13 @@ Only [the witnesses' monotonic clocks](bug-cut-off-validators-take-an-old-draft.
 The other witness reports the loss alone, which records nothing.
 
 ## The fix
-**No rule can mend the second row and keep [progress](../docs/promises.md#progress).** Take the same run with right clocks at validator 0 and no pause, where the stall came just before the draft's date and not just after it.
-Validator 1 now lies about a loss, and validator 3 is honest. Validator 0 never saw the pause, and validator 2 was cut off for both stalls, so they cannot tell the runs apart. In this one the draft is 20 s old, and must commit.
-If every validator is paused so, nothing that any of them sees differs from a run with no pause at all.
+**No rule can mend the second row and keep [progress](../docs/promises.md#progress).** Take a second run in which every clock is right, and the pause and the stall come before the draft's date, at the moment when the paused validator's clock leapt in the first.
+The other witness now lies about a loss, and the first run's liar is honest. The paused validator sees one leap of 100 s in both runs, and the third is cut off for the stall in both, so those two cannot tell them apart. In the second the draft is 20 s old, and must commit.
+If every validator is paused so, it takes no liar: nothing that any of them sees differs from a run with no pause.
 
 | Option | Why not |
 | --- | --- |
-| Report a loss whenever the wall clock leaps over 2 s ahead of the uptime | Tried. It mends the third row only. Liars and one clock that leaps can then end every open draft, and two fault tests that forbid this failed. |
+| Report a loss whenever the wall clock leaps over 2 s ahead of the uptime | Tried. It mends the third row only. Liars and one clock that leaps could then end every open draft, and two tests of good drafts beside wrong clocks failed. |
 | Report every start, as before there were notes | A process that goes on has no start. |
 
 ## The test
