@@ -22,6 +22,9 @@ a trial at once, but none could be made without them.
 None was kept. We tried believing a quorum at once until the chain has had a height. That ends the wait. But three validators that had started apart, and whose clocks were then a year fast for 5 s, left the
 chain's time a year ahead. That lasts, and this wait does not.
 
+We also tried believing a quorum at once as far as `f + 1` validators have stamped. That ends the wait too, and passes the other tests of clocks. But let every clock be a year fast for 3.5 s, while `f + 1` validators start.
+At 7 and at 10 validators the chain's time then went ahead in all of 12 runs in memory, and in none without the change. At 4 it did either way.
+
 An operator can avoid the wait: set the clock, and then restart the validator.
 
 ## The test
