@@ -19,6 +19,7 @@ use crate::peers::Budget;
 use crate::peers::{Peer, Peers};
 use crate::{Message, Query, Request};
 
+/// For heights, and as many again for a checkpoint. If the two shared these, liars could keep one from being asked for by sitting on the other.
 const MAX_UNDER_WAY: usize = 16;
 /// Long answers take turns to be put together, as many as fit in this, and one more that is needed now.
 const ASSEMBLY_BYTES: u64 = 256 << 20;
@@ -128,7 +129,9 @@ impl Requests {
         suits: impl Fn(ValidatorId, &Peer) -> bool,
         now: Duration,
     ) -> Option<ValidatorId> {
-        let has_room = self.under_way(now).count() < MAX_UNDER_WAY;
+        let is_for_heights = |query| matches!(query, Query::Heights { .. });
+        let is_alike = |other: &Query| is_for_heights(*other) == is_for_heights(query);
+        let has_room = self.under_way(now).filter(is_alike).count() < MAX_UNDER_WAY;
         self.ask_beyond_limit(query, peers, |id, peer| has_room && suits(id, peer), now)
     }
 

@@ -329,3 +329,58 @@ fn liars_that_hold_the_room_for_long_answers_lose_it() {
     let seconds = seconds_for_long_heights(12, 49);
     assert!(seconds <= 80, "{seconds} s, where it takes 40 with no liars");
 }
+
+/// The honest have every height and no checkpoint. The liars offer one, and drop their links in place of answering for
+/// its pieces, but for a true piece whenever too many of them have failed.
+#[test]
+fn requests_for_pieces_leave_room_to_ask_for_heights() {
+    const LIARS: u16 = 49;
+    const BEHIND: u64 = 1000;
+    let (mut absentee, mut post) = (Absentee::among(SIZE, BEHIND), Post::default());
+    let batches = [batch(&absentee.chain, 0, 7_200)];
+    let (mut drops, mut dropped, mut reached) = (Vec::new(), 0, 0);
+    while reached < BEHIND && post.now_ms < 400_000 {
+        let now_ms = post.now_ms;
+        post.step(&mut absentee, |absentee, (peer, Request { query, .. })| {
+            let record = |at| record(&absentee.chain, at, &absentee.resume, &batches);
+            Some(match (peer <= LIARS, query) {
+                (true, Query::Newest) => (0, Height(BEHIND).encode()),
+                (true, Query::Checkpoint(_)) => (0, (record(BEHIND), Bytes::new()).encode()),
+                (true, Query::Piece { .. }) if dropped == LIARS - 16 => {
+                    dropped = 0;
+                    (700, Bytes::from("true"))
+                }
+                (true, Query::Piece { .. }) => {
+                    dropped += 1;
+                    drops.push((now_ms + 900, ValidatorId(peer)));
+                    return None;
+                }
+                (false, Query::Heights { from, count }) => {
+                    let heights = (from.0..from.0 + u64::from(count)).map(|at| record(at).encode());
+                    (ROUND_TRIP_MS, Vec::from_iter(heights).concat().into())
+                }
+                _ => (ROUND_TRIP_MS, Bytes::new()),
+            })
+        });
+        let Absentee { catch_up, peers, tasks, now, .. } = &mut absentee;
+        for id in (1..=LIARS).map(ValidatorId) {
+            peers.connect(id);
+            peers.get_mut(id).height = Height(BEHIND);
+        }
+        drops.extract_if(.., |(due_ms, _)| *due_ms <= now_ms).for_each(|it| peers.disconnect(it.1));
+        for task in tasks.drain(..) {
+            match task {
+                Task::Restore { .. } => catch_up.manifest_checked(Height(BEHIND), Some(314), *now),
+                Task::Piece { height, index, .. } => {
+                    catch_up.piece_checked(height, index, true, *now)
+                }
+                _ => {}
+            }
+        }
+        while absentee.catch_up.take_height(Height(reached + 1)).is_some() {
+            reached += 1;
+            absentee.reach(reached);
+        }
+    }
+    assert!(post.now_ms <= 40_000, "{reached} heights in {} ms", post.now_ms);
+}

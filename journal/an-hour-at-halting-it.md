@@ -1,0 +1,9 @@
+# An hour at halting it
+
+An independent check tried to halt the heights at 64 validators or more with `f` liars, or to keep a returning validator from catching up. **It succeeded.**
+The liars were scripts, beside real validators in memory or beside one validator's catching up alone. Nothing was run on real processes.
+
+## What broke
+| Fault | Shown at | State |
+| --- | --- | --- |
+| [Liars use up the requests](bug-liars-use-up-the-requests.md) | 64 for 300 s, and 150 for 400 s | Mended |
