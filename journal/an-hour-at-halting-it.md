@@ -7,3 +7,4 @@ The liars were scripts, beside real validators in memory or beside one validator
 | Fault | Shown at | State |
 | --- | --- | --- |
 | [Liars use up the requests](bug-liars-use-up-the-requests.md) | 64 for 300 s, and 150 for 400 s | Mended |
+| [A certificate that cannot be used](bug-a-certificate-that-cannot-be-used.md) | 64, for 300 s | Mended |

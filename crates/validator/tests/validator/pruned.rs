@@ -2,11 +2,11 @@
 
 use std::ops::Range;
 
-use tidewater_types::{Height, Protocol, Round, Transaction, ValidatorId};
-use tidewater_validator::Message;
+use tidewater_types::{Height, Kind, Protocol, Round, Transaction, ValidatorId};
+use tidewater_validator::{HeaderSignature, Message};
 
 use crate::liars::Liars;
-use crate::network::Network;
+use crate::network::{Network, key};
 
 const CHECKPOINT: u64 = 64;
 
@@ -59,4 +59,53 @@ fn requests_for_heights_leave_room_to_ask_for_a_checkpoint() {
         network.run_ms_with(1000, &mut play);
         network.height(0) > stopped_at + 4
     }));
+}
+
+/// The victim has executed the checkpoint's height, and little more. Everyone else has that height certified by a later header.
+#[test]
+fn a_checkpoint_is_taken_whose_certificate_rests_on_a_height_that_cannot_be_computed() {
+    const VICTIM: u16 = 6;
+    const LIARS: Range<u16> = 7..10;
+    let (mut network, mut liars) = pruning_beside(LIARS);
+    while network.height(0) < CHECKPOINT - 4 {
+        liars.run_ms(&mut network, 10, 0..LIARS.start, &[]);
+    }
+    network.stuck.extend(0..VICTIM);
+    while network.status(VICTIM).ordered_height.0 < CHECKPOINT {
+        liars.run_ms(&mut network, 10, 0..LIARS.start, &[]);
+    }
+    liars.run_ms(&mut network, 100, 0..LIARS.start, &[]);
+    network.link(VICTIM, false);
+    liars.run_ms(&mut network, 400, 0..VICTIM, &[]);
+
+    // One goes first, and the liars sign only its last header.
+    network.stuck.remove(&0);
+    network.run_ms(300);
+    let signed =
+        network.overhear().into_iter().rev().find_map(|(from, _, message)| match message {
+            Message::Signature(signed) if from == 0 => Some(signed),
+            _ => None,
+        });
+    let signed = signed.unwrap();
+    for liar in LIARS {
+        let signature = key(liar).sign(Kind::Header, &network.chain, signed.digest);
+        network.tell(liar, 0..VICTIM, Message::Signature(HeaderSignature { signature, ..signed }));
+    }
+    network.stuck.clear();
+    while network.height(0) < CHECKPOINT + 50 {
+        liars.run_ms(&mut network, 100, 0..VICTIM, &[]);
+    }
+    network.run_ms(1000);
+    let stopped_at = network.height(0);
+    assert!(network.height(VICTIM) < CHECKPOINT && stopped_at < 2 * CHECKPOINT);
+
+    network.link(VICTIM, true);
+    assert!((0..300).any(|_| {
+        network.run_ms(1000);
+        network.overhear();
+        network.height(0) > stopped_at + 4
+    }));
+    assert_eq!(network.checkpoint(VICTIM), Some(Height(CHECKPOINT)));
+    network.run_ms(10_000);
+    assert!(network.checkpoint(VICTIM) > Some(Height(CHECKPOINT)));
 }
