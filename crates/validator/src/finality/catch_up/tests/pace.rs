@@ -384,3 +384,41 @@ fn requests_for_pieces_leave_room_to_ask_for_heights() {
     }
     assert!(post.now_ms <= 40_000, "{reached} heights in {} ms", post.now_ms);
 }
+
+/// It has executed the height of the honest peers' checkpoint, and lacks only the certificate. The liars' links come up first.
+/// They offer a later checkpoint, and serve it as slowly as they may. The honest are all of them, or one alone.
+#[test]
+fn a_checkpoint_that_is_already_ordered_is_a_rival_to_the_liars_own() {
+    const ORDERED: Height = Height(30);
+    let seconds = [SIZE, 50].map(|last_holder| {
+        let (mut absentee, mut post) = (Absentee::among(SIZE, 100), Post::default());
+        absentee.at.ordered = ORDERED;
+        while absentee.catch_up.take_certificate().is_none() && post.now_ms < 400_000 {
+            let now_ms = post.now_ms;
+            post.step(&mut absentee, |absentee, (peer, Request { query, .. })| {
+                let held = if peer <= 49 { Height(100) } else { ORDERED };
+                let is_offering = peer <= 49 || now_ms > 5000 && peer <= last_holder;
+                let record = || record(&absentee.chain, held.0, &absentee.resume, &[]);
+                Some(match query {
+                    Query::Newest if is_offering => (0, held.encode()),
+                    Query::Checkpoint(_) if is_offering => (0, (record(), Bytes::new()).encode()),
+                    Query::Piece { .. } if peer == 1 => (1400, Bytes::from("true")),
+                    Query::Piece { .. } if peer <= 49 => return None,
+                    _ => (ROUND_TRIP_MS, Bytes::new()),
+                })
+            });
+            let Absentee { catch_up, tasks, now, .. } = &mut absentee;
+            for task in tasks.drain(..) {
+                match task {
+                    Task::Restore { .. } => catch_up.manifest_checked(Height(100), Some(314), *now),
+                    Task::Piece { height, index, .. } => {
+                        catch_up.piece_checked(height, index, true, *now)
+                    }
+                    _ => {}
+                }
+            }
+        }
+        post.now_ms / 1000
+    });
+    assert!(seconds.iter().all(|&seconds| seconds <= 30), "{seconds:?}");
+}
