@@ -34,6 +34,8 @@ struct Want {
     due: Duration,
     /// How many were asked the last time.
     asked: usize,
+    /// Who has been asked and has not answered. A request that is given up on may be made again, and its answer is still read.
+    owed_by: ValidatorSet,
     /// When they were first asked, if a quorum has been linked ever since.
     since: Option<Duration>,
     /// Whether a parcel of its slot has been found in the inbox.
@@ -78,8 +80,9 @@ impl Fetcher {
     /// Fetches a parcel from `due` on, or sooner if it was wanted sooner. Once a peer has been
     /// asked, this hurries nothing.
     pub(super) fn want(&mut self, id: ParcelId, due: Duration) {
-        let want =
-            self.wanted.entry(id).or_insert(Want { due, asked: 0, since: None, was_found: false });
+        let new =
+            Want { due, asked: 0, owed_by: ValidatorSet::EMPTY, since: None, was_found: false };
+        let want = self.wanted.entry(id).or_insert(new);
         if want.asked == 0 {
             want.due = want.due.min(due);
         }
@@ -112,7 +115,9 @@ impl Fetcher {
     /// Whether `peer` has been asked for a parcel of `slot`, and has not answered.
     pub(super) fn awaits(&self, peer: ValidatorId, slot: Slot) -> bool {
         let mut onwards = self.outstanding[peer.index()].range(ParcelId::before(slot)..);
+        let wanted = self.wanted.range(ParcelId::before(slot)..);
         onwards.next().is_some_and(|(id, _)| id.slot == slot)
+            || wanted.take_while(|(id, _)| id.slot == slot).any(|(_, it)| it.owed_by.contains(peer))
     }
 
     /// Notes that `peer` has sent a parcel, and returns whether it was asked for that one. A peer that
@@ -122,6 +127,10 @@ impl Fetcher {
     /// After a correct answer, we forget its unanswered requests for parcels that we no longer want. An
     /// honest peer may have garbage collected those, and would otherwise be ranked as slow for seconds.
     pub(super) fn answered(&mut self, peer: ValidatorId, id: &ParcelId, now: Duration) -> bool {
+        let wanted = self.wanted.range_mut(ParcelId::before(id.slot)..);
+        for (_, want) in wanted.take_while(|(other, _)| other.slot == id.slot) {
+            want.owed_by.remove(peer);
+        }
         let requests = &mut self.outstanding[peer.index()];
         let asked_at = requests.remove(id);
         self.response[peer.index()] = match asked_at {
@@ -173,7 +182,10 @@ impl Fetcher {
             let timeout = self.tuning.parcel_within;
             want.due =
                 cx.now + (2 * usual.unwrap_or_default()).clamp(timeout, LONGEST_WAIT * timeout);
-            chosen.for_each(|peer| requests.entry(*peer).or_default().push(*id));
+            for peer in chosen {
+                want.owed_by.insert(*peer);
+                requests.entry(*peer).or_default().push(*id);
+            }
         }
         for (peer, parcels) in requests {
             tracing::debug!(%peer, parcels = parcels.len(), "fetching parcels");
@@ -255,6 +267,18 @@ mod tests {
         }
         let peers = (1..4).map(ValidatorId).collect();
         assert_eq!(fetcher.rank(peers, ms(1100)), [3, 2, 1].map(ValidatorId));
+    }
+
+    #[test]
+    fn a_request_that_was_given_up_on_has_one_answer_read_and_only_from_that_peer() {
+        let mut fetcher = Fetcher::new(Committee::of(4), ValidatorId(0), Tuning::default());
+        let (asked, now) = (ValidatorId(2), Duration::from_secs(5));
+        let parcel = ParcelId::before(Slot { round: Round(1), author: ValidatorId(1) });
+        fetcher.want(parcel, Duration::ZERO);
+        fetcher.wanted.get_mut(&parcel).unwrap().owed_by.insert(asked);
+        assert!(fetcher.awaits(asked, parcel.slot) && !fetcher.awaits(ValidatorId(3), parcel.slot));
+        assert!(!fetcher.answered(asked, &ParcelId { weight: 1, ..parcel }, now));
+        assert!(!fetcher.awaits(asked, parcel.slot));
     }
 
     #[test]

@@ -1,0 +1,57 @@
+//! A network on which parcels take seconds, and vertices do not.
+
+use std::time::Duration;
+
+use tidewater_types::Transaction;
+use tidewater_validator::Message;
+
+use crate::liars::Liars;
+use crate::network::Network;
+
+/// Whether a batch is ordered within a minute. All seven validators are honest and up.
+fn is_ordered(parcels_late_ms: u64, min_round_ms: u64) -> bool {
+    let mut network = Network::of(7);
+    network.tuning.waits.min_round = Duration::from_millis(min_round_ms);
+    network.parcels_late_ms = parcels_late_ms;
+    (0..7).for_each(|id| network.start(id));
+    network.run_ms(3000);
+    network.submit(0, &network.batch(0, u64::MAX, &[Transaction::Noop {}]), 0);
+    (0..60).any(|_| {
+        let before = network.height(0);
+        network.run_ms(1000);
+        assert!(network.height(0) > before, "the heights have stopped");
+        network.batches_ordered(0) > 0
+    })
+}
+
+#[test]
+fn a_batch_is_ordered_if_the_rounds_are_slow_enough_for_its_parcel() {
+    assert!(is_ordered(2000, 100));
+    assert!(is_ordered(4200, 200));
+}
+
+#[test]
+#[should_panic(expected = "known issue slow-parcels-lapse")]
+fn a_batch_is_ordered_although_every_parcel_takes_over_4_s() {
+    assert!(is_ordered(4200, 100), "known issue slow-parcels-lapse");
+}
+
+/// A liar shows eight parcels to two honest validators, who alone serve them. Each time that one parcel is due to be
+/// asked for, the requests for the others that are 4 s old are given up on.
+#[test]
+fn a_parcel_that_is_served_after_its_request_was_given_up_on_is_kept() {
+    for late_ms in [4000, 4150] {
+        let (mut network, mut liars) = (Network::of(13), Liars::new(9..13));
+        (0..9).for_each(|id| network.start(id));
+        liars.run_ms(&mut network, 1500, 0..9, &[]);
+        network.parcels_late_ms = late_ms;
+        for nonce in 0..8 {
+            let batch = network.batch(nonce, u64::MAX, &[Transaction::Noop {}]);
+            let parcel = network.parcel(liars.round, 9, &[batch.bytes().clone()]);
+            network.tell(9, 0..2, Message::Parcel(parcel.clone()));
+            liars.run_ms(&mut network, 300, 0..9, &[parcel.id().unwrap()]);
+        }
+        liars.run_ms(&mut network, late_ms + 1000, 0..9, &[]);
+        assert!((0..9).all(|id| network.batches_ordered(id) == 8), "{late_ms} ms");
+    }
+}
