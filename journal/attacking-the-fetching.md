@@ -16,7 +16,7 @@ The liars were scripts beside real validators in memory. Nothing was run on real
 - *The last check's other three fixes* concern batches, and not heights. No way was found to make a forced batch or a debtor's parcel break an assertion or a parcel's limits.
 - *Stocks, endorsements, echoes, accusations, lockstep and the bound on the graph.* No gap was found beside those that the argument lists.
 - *Making an honest validator's message look false,* so that its peers ignore it. No way was found to keep that up.
-- *Fixed timeouts.* A parcel that comes over 4 s after it was asked for is dropped, if it has not yet been asked for again. A network that times each so could stop execution. That is now among what is not proved.
+- *Fixed timeouts.* A parcel that comes over 4 s after it was asked for is dropped, if it has not yet been asked for again. A network that times each so could stop execution. That has since been [run and mended](bug-a-late-parcel-is-dropped.md), but such a network [orders no batch](bug-slow-parcels-lapse.md).
 
 ## Where to look next
 Each of the three was something that one side remembers of an honest peer, or a choice that liars could steer. The checkpoints' downloads have more of both, and were only read.
