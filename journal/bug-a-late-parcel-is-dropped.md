@@ -6,7 +6,7 @@
 ## How it showed
 [By reading](attacking-the-fetching.md#by-reading-only), and then in memory at 13 validators. A liar showed eight parcels to two honest validators, and had them ordered.
 When an answer to a fetch took 3.9 s, everyone had executed them 4.5 s later. At 4 to 4.15 s that took over 7 s.
-At eight longer delays, up to 8.3 s, it took no more than 0.7 s beyond the delay. No delay that was tried stopped the chain, though by reading one that was timed for each answer could.
+At seven longer delays, up to 8.3 s, it took no more than 0.7 s beyond the delay. No delay that was tried stopped the chain, though by reading one that was timed for each answer could.
 
 ## The cause
 A request is given up on after 4 s, so that it can be made again. Until it had been, the answer counted as unasked for, and was not read.
