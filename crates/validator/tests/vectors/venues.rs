@@ -63,7 +63,7 @@ fn numbered(chain: &Chain, number: u64, spare: u64, numbers: &[u64]) -> Batch {
 }
 
 /// The same batch with venue 0 as its cosigner, for whom `key` signs.
-fn cosigned(chain: &Chain, alone: &Batch, key: SecretKey) -> Batch {
+pub fn cosigned(chain: &Chain, alone: &Batch, key: SecretKey) -> Batch {
     let (cosigner, txs) = (VenueId(0), Vec::from_iter(alone.instructions()));
     let draft = Batch::draft(chain, &venue_key(1), *alone.terms(), &[cosigner], &txs).unwrap();
     draft.cosigned(chain, cosigner, &key).unwrap()
