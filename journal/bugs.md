@@ -109,7 +109,7 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 |  | [A file's name made `audit` panic](bug-audit-panics-at-a-name.md) | mended | none |
 |  | [Validators that had yet to reach a height were taken to have pruned it](bug-behind-is-taken-for-pruned.md) | mended | the refusal of a lookup has a new field |
 |  | [Liars that claimed every height stopped the heights for ever](bug-boasts-stop-the-parcels.md) | mended | none |
-|  | [The books said that a venue which does not exist held nothing](bug-books-of-an-unknown-venue.md) | mended | in the whole chain's books, a real venue gets the error too if neither it nor a later one has had an account |
+|  | [The books said that a venue which does not exist held nothing](bug-books-of-an-unknown-venue.md) | mended | one more column in the table `books`. In books that were started without it, a real venue gets the error too if neither it nor a later one has had an account |
 |  | [A clock that was put right kept its validator silent for 30 s](bug-clock-put-right.md) | mended | none |
 |  | [A journal that had been closed stayed `journal_busy` while another thread started a child process](bug-closed-journal-stays-busy.md) | mended | none |
 |  | [One lost disk beside `f` convicted liars stopped the chain, though they went on signing](bug-convicts-beside-a-lost-disk.md) | **partly mended** | none within `f` faults. Beyond them, liars can have up to a third of a stock cited by each honest validator, and by arithmetic prolong that stall by up to 14 minutes |

@@ -155,7 +155,8 @@ fn start(
     database.run("BEGIN")?;
     database.create_schema()?;
     let (id, keeper) = (chain.id().to_string(), venue.map(|venue| venue.0));
-    let books = row![SCHEMA_VERSION, id.clone(), keeper, period_rows, ZERO, id, ZERO, ZERO];
+    let venues = chain.genesis().venues.len() as u64;
+    let books = row![SCHEMA_VERSION, id.clone(), keeper, period_rows, ZERO, id, ZERO, ZERO, venues];
     database.insert("books", &[books])?;
     database.insert("periods", &[[ZERO; 2]])?;
     database.insert("heights", &[[ZERO; 4]])?;

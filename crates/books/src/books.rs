@@ -187,6 +187,18 @@ impl Books {
         Ok(found.map(|row| (VenueId(row[0].unsigned() as u16), AssetId(row[1].unsigned() as u16))))
     }
 
+    /// Whether the books can tell that the chain has this venue.
+    fn knows(&mut self, venue: VenueId) -> Result<bool, Error> {
+        const VENUES_COLUMN: usize = 8;
+        const ANY: &str = "SELECT account FROM accounts WHERE venue >= $1 AND opened <= $2 LIMIT 1";
+        let books = self.database.one("SELECT * FROM books", &[])?.ok_or(Error::Missing)?;
+        Ok(match books.get(VENUES_COLUMN) {
+            Some(venues) => u64::from(venue.0) < venues.unsigned(),
+            // Venues are numbered without a gap, so a later one's account also shows that this one exists.
+            None => self.database.one(ANY, &row![venue.0, self.summary.height.0])?.is_some(),
+        })
+    }
+
     /// Every account that `venue` kept at `cut`, in order.
     pub fn holdings(&mut self, venue: VenueId, cut: Cut) -> Result<Vec<Holding>, Error> {
         const ACCOUNTS: &str =
@@ -205,12 +217,7 @@ impl Books {
             balances.keep(account, 0);
             Ok(())
         })?;
-        // Venues are numbered without a gap, so a later one's account also shows that this one exists.
-        const ANY: &str = "SELECT account FROM accounts WHERE venue >= $1 AND opened <= $2 LIMIT 1";
-        if holdings.is_empty()
-            && self.summary.venue.is_none()
-            && self.database.one(ANY, &row![venue.0, self.summary.height.0])?.is_none()
-        {
+        if holdings.is_empty() && self.summary.venue.is_none() && !self.knows(venue)? {
             return Err(Error::UnknownVenue(venue));
         }
         holdings.sort_unstable_by_key(|holding| holding.account);

@@ -47,7 +47,7 @@ pub enum Error {
     /// The books have no such account.
     #[error("account {0} is not in these books")]
     UnknownAccount(AccountId),
-    /// The books have no account of this venue or a later one at any height, and so cannot tell that it exists.
+    /// The chain has no such venue. Books that do not count the venues say so of any after the last that has had an account.
     #[error("venue {0} has no account in these books; check its number")]
     UnknownVenue(VenueId),
     /// The books are of one venue, and another was asked for.

@@ -7,7 +7,8 @@ CREATE TABLE books (
   height      BIGINT NOT NULL, -- the last height that is entered, whole
   header      TEXT   NOT NULL, -- that height's digest
   period      BIGINT NOT NULL, -- the next height's period
-  filled_rows BIGINT NOT NULL  -- and how many rows it has so far
+  filled_rows BIGINT NOT NULL, -- and how many rows it has so far
+  venues      BIGINT NOT NULL  -- how many the chain has; the first books of version 2 lack this
 );
 
 CREATE TABLE assets (
