@@ -25,8 +25,8 @@ The lab's `standard` at 31 validators on one disk, with 2,000 tx/s for 15 s. The
 A program that made the same calls from 150 threads, once in 160 ms each, kept pace either way. A round's syncs went from 2.5 to 8.6 ms at the median, and from 18 to 32 at p99. This check ran no chain of 150. [A later one did](what-the-fixes-cost.md#a-third-sync-in-each-round), and there it cost about 240 ms at p99.
 
 ## Left, by reading
-- `keygen` and `setup` succeed on a file system with no times of birth. Only the start is refused, and the folder counts as a lost disk once it is moved.
+- `keygen` and `setup` succeeded on a file system with no times of birth. [That was mended later](bug-set-up-where-no-start-can-be.md).
 - `awaited` is never removed. If the operators give its height up, and need the override again before the chain has passed that height, they must set `wait_for_height` again.
 
-Neither breaks a promise. The first ends in a clear error, and the guide says where to make the folder. The second is the override's documented wait for a certified height, and the log names that height.
+Neither breaks a promise. The second is the override's documented wait for a certified height, and the log names that height.
 Without the override the file holds nobody back: see `a_certificate_that_was_given_up_stops_no_later_start`.

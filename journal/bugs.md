@@ -181,6 +181,7 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 |  | [One venue could keep standbys from ever carrying another's batch](bug-rests-keep-a-batch-out.md) | mended | on a crowded chain a standby may copy a batch that it has held for 32 rounds, even while it rests |
 |  | [Keys, receipts and cursors could be lost with the power, and a file that could not be looked at was replaced](bug-saved-files-not-synced.md) | mended | two syncs for each receipt that is saved, and up to three for each cursor |
 |  | [Each start scrubbed from the oldest segment, so most of a large archive was never read](bug-scrubbing-starts-again.md) | mended | one more file in the data folder, of 8 bytes, which may be lost |
+|  | [`keygen` and `setup` succeeded where the validator could never start](bug-set-up-where-no-start-can-be.md) | mended | a real validator's key cannot be made on a file system with no times of birth, even to be moved later |
 |  | [`setup --archive` succeeded, and left a validator that prunes](bug-setup-ignores-archive.md) | mended | none |
 |  | [Running `setup` again put back the addresses that a validator had left](bug-setup-undoes-a-move.md) | mended | none |
 |  | [Liars kept a validator that had come back from ever serving reads](bug-shunned-serves-no-reads.md) | mended | none |

@@ -94,6 +94,31 @@ fn a_key_is_not_new_again_when_its_folder_is_restored() {
     assert_eq!(ceremony.run(&setup)["data"], "empty");
 }
 
+/// The first start would be refused, and a folder that is then moved counts as a lost disk.
+#[test]
+#[cfg(all(target_os = "linux", target_env = "gnu"))]
+fn a_real_validator_is_neither_made_nor_set_up_where_files_have_no_time_of_birth() {
+    let ceremony = Ceremony::new();
+    ceremony.write("hide.c", "#include <errno.h>\nint statx() { errno = ENOSYS; return -1; }");
+    let words = ["-shared", "-fPIC", "-o", "hide.so", "hide.c"];
+    assert!(Command::new("cc").args(words).current_dir(&ceremony.0).status().unwrap().success());
+    let code_without_births = |arguments: &str| {
+        let mut command = Command::new(env!("CARGO_BIN_EXE_tidewater"));
+        command.env("LD_PRELOAD", ceremony.path("hide.so")).current_dir(&ceremony.0);
+        let output = command.args(arguments.split(' ')).arg("--json").output().unwrap();
+        serde_json::from_slice::<Value>(&output.stdout).unwrap()["error"]["code"].take()
+    };
+    let keygen = "keygen validator cedar --address cedar:7400 --api https://cedar:7401";
+    assert_eq!(code_without_births(keygen), "data_folder_no_times_of_birth");
+    assert!(!ceremony.path("cedar/validator.key").exists());
+    assert_eq!(code_without_births(&format!("{keygen} --test")), Value::Null);
+    assert_eq!(code_without_births("keygen venue south"), Value::Null);
+
+    let setup = ceremony.assemble();
+    assert_eq!(code_without_births(&setup), "data_folder_no_times_of_birth");
+    assert_eq!(ceremony.run(&setup)["data"], "never_signed", "the ticket is kept");
+}
+
 #[test]
 fn set_up_takes_only_the_confirmed_genesis() {
     let ceremony = Ceremony::new();

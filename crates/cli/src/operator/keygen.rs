@@ -75,9 +75,13 @@ fn generate(Options { dir, test, .. }: &Options, offer: Offer) -> Result<Generat
     refuse_to_replace(&contribution)?;
 
     create_folder(dir, 0o700).map_err(|error| cannot_write(dir, error))?;
+    let data_dir = dir.join(NodeConfig::default().data_dir);
+    if !test && matches!(public.role, Offer::Validator { .. }) {
+        ticket::demand_births(&data_dir)?;
+    }
     secret.save(&key_file)?;
     if let Offer::Validator { .. } = public.role {
-        ticket::issue(&dir.join(NodeConfig::default().data_dir), &public_key)?;
+        ticket::issue(&data_dir, &public_key)?;
     }
     contribution::save(&contribution, &public)?;
     Ok(Generated { public_key, key_file, contribution })

@@ -10,6 +10,7 @@ use std::io::{self, Write};
 use std::path::Path;
 
 use tidewater_settings::create_folder;
+use tidewater_store::StoreError;
 use tidewater_types::PublicKey;
 
 use super::{cannot_write, is_there, write_new};
@@ -20,6 +21,14 @@ pub const NAME: &str = "unused-key";
 fn text(path: &Path, key: &PublicKey) -> io::Result<String> {
     let born = tidewater_store::File::born(&File::open(path)?)?.unwrap_or_default();
     Ok(format!("`tidewater setup` removes this file. Never copy or restore it.\n{key}\n{born}\n"))
+}
+
+/// Makes a real validator's data folder, and fails where its start would. A folder that is moved later counts as a lost disk.
+pub fn demand_births(data_dir: &Path) -> Result<(), Failure> {
+    let born = create_folder(data_dir, 0o777)
+        .and_then(|()| tidewater_store::File::born(&File::open(data_dir)?))
+        .map_err(|error| cannot_write(data_dir, error))?;
+    born.map(drop).ok_or_else(|| StoreError::NoTimesOfBirth.into())
 }
 
 /// Only for a key that was drawn a moment ago.
