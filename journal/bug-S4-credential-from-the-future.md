@@ -1,7 +1,7 @@
 # S4: A copy of a credential from the future works after a restart
 
 **State:** partly mended
-**Cost:** a small file in the data folder, and an unsynced write for each credential that is too new
+**Cost:** a file of a few megabytes at most in the data folder, and an unsynced write for each signed credential. After a fast clock, a restart no longer clears a venue's floor
 
 ## How it showed
 By reading. A validator refuses a credential that is over 100 ms ahead, and remembers it, so that whoever saw it cannot use it when its time comes.
@@ -15,16 +15,22 @@ A credential is made fresh by a time alone. It is bound neither to the validator
 ## The fix
 Those credentials are also written to `early-credentials` in the data folder, and read at a start. The file is not synced, or a venue could stall the API's thread.
 
+A spent credential could also be taken once more, if the validator restarted and its clock was then set back by over 10 s. That was the cost of [B13's fix](bug-B13-clock-at-start.md).
+So the file now has each venue's last 1,024 spent credentials too, and the floor below which it takes none.
+
+If a venue spent more than that while the validator's clock was fast, its floor lies in the future, now also after a restart. The libraries use the time in `WWW-Authenticate`, which still does.
+`tidewater credential` cannot, until that time comes or the operator removes the file and restarts.
+
 A number drawn at each start and covered by the signature would need no disk. But it adds a round trip to every first request, and ends `tidewater credential`, which works offline.
 
 ## The test
-`a_credential_that_was_refused_as_too_new_is_not_taken_after_a_restart`, in `crates/api/src/server/credentials.rs`.
+`a_credential_that_was_refused_as_too_new_is_not_taken_after_a_restart` and `a_spent_credential_is_not_taken_after_a_restart_and_a_clock…`, in `crates/api/src/server/credentials.rs`.
 
 ## What is left
 - A validator that has lost that file or its last seconds, or has 1,024 for the venue already, takes the copy. A credential that is made offline cannot show when it was made, so only memory can refuse it.
   `a_credential_that_was_refused_as_too_new_is_not_taken_after_a_lost_disk` is expected to fail.
-- If a validator's clock is set back by over 10 s after a start, a credential that the run before it took can be taken once more, when the clock comes to its time again. That is the cost of [B13's fix](bug-B13-clock-at-start.md).
-  `a_spent_credential_is_not_taken_after_a_restart_and_a_clock…` is expected to fail. Refusing it would take a record on disk of the credentials that were taken, which was not tried.
+- One that has lost that file or its last seconds, and whose clock is then set back by over 10 s, also takes a spent credential once more. To it, that is a clock that was fast at the start.
+  `a_spent_credential_is_not_taken_after_a_lost_disk_and_a_clock…` is expected to fail.
 - Behind a proxy that ends TLS and shares connections, the thief's request is byte for byte the venue's next one.
 - A lying validator writes its own page, and can ask for a credential that names another validator. Whoever pastes one lets the liar call that validator in the venue's name, on one connection or with a token for 8 hours.
   The liar could read everything already and still cannot sign, but it can use up the venue's share there, or only its readers' if the key was a read key.

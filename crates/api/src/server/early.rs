@@ -1,4 +1,4 @@
-//! The file of credentials that were refused as too new, so that a restart does not make them good.
+//! The file of credentials that were taken, or refused as too new, so that a restart does not make them good.
 //!
 //! It is not synced, since a venue could then stall the API's thread. So a power cut can lose its last seconds.
 //!
@@ -15,11 +15,19 @@ use super::credentials::Serial;
 use crate::party::Party;
 
 const NAME: &str = "early-credentials";
-/// Whether it is a reader's, the venue, the time and the salt.
+/// Its kind plus one if it is a reader's, the venue, the time and the salt.
 const ENTRY_BYTES: usize = 1 + 2 + 8 + 16;
 const SPARE: usize = 1024;
 
-type Entry = (Party, Serial);
+#[derive(Clone, Copy)]
+pub(super) enum Kind {
+    Early = 0,
+    Spent = 2,
+    /// A party's floor, whose salt means nothing.
+    Floor = 4,
+}
+
+pub(super) type Entry = (Party, Kind, Serial);
 
 pub(super) struct EarlyFile {
     path: PathBuf,
@@ -39,10 +47,10 @@ impl EarlyFile {
             }
             read => read.unwrap_or_default(),
         };
-        (this, bytes.as_chunks().0.iter().map(decode).collect())
+        (this, bytes.as_chunks().0.iter().filter_map(decode).collect())
     }
 
-    /// Adds `entry`, which is also among `all` that are remembered.
+    /// Adds `entry`, which `all` that is remembered already covers.
     pub(super) fn add(&mut self, entry: Entry, all: impl Iterator<Item = Entry>) {
         let written = match self.open.take() {
             Some((mut file, room @ 1..)) => {
@@ -65,19 +73,22 @@ impl EarlyFile {
     fn warn(&mut self, error: &io::Error) {
         if !std::mem::replace(&mut self.has_warned, true) {
             let file = self.path.display();
-            tracing::warn!(%file, %error, "a credential that was refused as too new may work after a restart");
+            tracing::warn!(%file, %error, "a credential that has been shown may work again after a restart");
         }
     }
 }
 
-fn encode((party, (time, salt)): Entry) -> Vec<u8> {
+fn encode((party, kind, (time, salt)): Entry) -> Vec<u8> {
     let venue = party.venue().expect("only members sign credentials").0.to_le_bytes();
-    [&[matches!(party, Party::Reader(_)).into()][..], &venue, &time.0.to_le_bytes(), &salt].concat()
+    let tag = kind as u8 + u8::from(matches!(party, Party::Reader(_)));
+    [&[tag][..], &venue, &time.0.to_le_bytes(), &salt].concat()
 }
 
-fn decode(&[is_reader, low, high, ref rest @ ..]: &[u8; ENTRY_BYTES]) -> Entry {
+fn decode(&[tag, low, high, ref rest @ ..]: &[u8; ENTRY_BYTES]) -> Option<Entry> {
+    let kind =
+        [Kind::Early, Kind::Spent, Kind::Floor].into_iter().find(|it| *it as u8 == tag & !1)?;
     let venue = VenueId(u16::from_le_bytes([low, high]));
-    let party = if is_reader == 0 { Party::Venue(venue) } else { Party::Reader(venue) };
+    let party = if tag & 1 == 0 { Party::Venue(venue) } else { Party::Reader(venue) };
     let (time, salt) = rest.first_chunk().zip(rest.last_chunk()).expect("it has both");
-    (party, (Timestamp(u64::from_le_bytes(*time)), *salt))
+    Some((party, kind, (Timestamp(u64::from_le_bytes(*time)), *salt)))
 }
