@@ -1,7 +1,7 @@
 # `history restore` takes another history if it has nothing to hold it against
 
 **State:** partly mended
-**Cost:** files that do not join an archive's heights need `--across-gap`, so after a checkpoint a restore must wait until the export has reached it
+**Cost:** files that do not join an archive's heights need `--across-gap`, so after a checkpoint a restore must wait until the export has reached it. An archive stops if a height that it logs does not follow the one before
 
 ## How it showed
 One genesis was run twice, as it may be after [more than `f` lost disks](bug-P13-more-than-f-lost-disks.md). A validator of the second run, which had taken a checkpoint, was given height 440 of the first, which lay in a gap of its log.
@@ -15,10 +15,25 @@ The files' last height must be in the folder or just before one that is, or the 
 
 It also adds only the heights that it has checked, and syncs those that come before a damaged or missing file.
 
+## Once it is started
+An empty folder takes any certified history. So does a folder whose heights all come before the two parted, and so does `--across-gap`.
+Both histories have true certificates, so nothing on that machine can tell which one the others run. Its peers can, so an archive was restored to the wrong one and started beside three that ran the other.
+
+| The restored heights ended | What it did |
+| --- | --- |
+| Below the peers' height, with no checkpoint after them | It stopped with `diverged` within 0.2 s. |
+| About 300 heights above the peers' | It failed `/health` and answered no reads, but served the other history's log. It stopped with `diverged` after 16 s, when the peers passed it. |
+| Below its own checkpoint, by `--across-gap` | It went on, since it never executes those heights. **It now stops with `diverged`** when a peer gives it the next one, and again at each start. |
+
+For that, an archive's log takes no height that does not follow the one that it holds before it.
+
 ## What is left
-An empty folder takes any certified history, and so does `--across-gap`. So does, by reading, a folder whose heights all come before the two parted, since the files of either go on from its highest.
-Both histories have true certificates, so nothing on that machine can tell which one the others run.
-After an override that gave up heights, put the older exports away.
+- Until it stops, it serves the other history's log. While the peers are behind it, or none has the next height, that has no limit. To serve nothing until then would hide an archive's receipts when it alone has them.
+- Peers that start beside it may wait for it. Three that were started at the same moment on their images had not passed it a minute later. By reading, one that is behind can take its heights, or stop on them.
+- By reading, nothing is noticed if `archive` is turned off after the restore and the validator then takes a checkpoint. It serves those heights until it prunes them.
+
+So after an override that gave up heights, put the older exports away.
 
 ## The test
-In `crates/cli/tests/history.rs`, `files_that_do_not_join_the_folders_heights…` fails without the fix, and `another_history_is_not_restored_into_an_empty_folder` is expected to fail.
+In `crates/cli/tests/history.rs`, `files_that_do_not_join_the_folders_heights…` and `an_archive_stops_when_its_peers_heights_do_not_follow…` fail without their fixes.
+`an_archive_that_was_restored_to_another_history_stops…` has the table's first row. `another_history_is_not_restored_into_an_empty_folder` and `…into_a_folder_from_before_they_parted` are expected to fail.

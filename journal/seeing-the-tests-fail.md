@@ -18,4 +18,12 @@ Some tests of mended bugs could not be run on the old code, because the interfac
 
 Later, [the override's wait for a peer's claimed round](bug-the-override-stalls.md) was taken out too, and `vertices_that_are_slow_to_come_are_not_given_up` failed.
 
+Three more were taken out of `6daeed9`.
+
+| Bug | What was taken out | What then failed |
+| --- | --- | --- |
+| [The lab's `NaN`](bug-lab-misses-a-share-of-nothing.md) | Leaving out a share that is not finite | `a_duplicate_share_of_no_transactions…` |
+| [A NUL in a name](bug-a-nul-in-an-assets-name.md) | The check, in Python | `test_an_asset_has_no_nul_in_its_name` |
+| [An unknown venue](bug-books-of-an-unknown-venue.md) | Counting a later venue's account | `a_venue_with_no_account_holds_nothing…`, on both databases |
+
 B14's test has not been seen to fail. Its fix deleted the whole recovery, which cannot be put back by hand. The fixes of E4 and E5's second half are to tests, so there is nothing to take out.

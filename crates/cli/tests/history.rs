@@ -37,6 +37,10 @@ struct Network {
 
 impl Network {
     async fn start() -> Self {
+        Self::keeping(1).await
+    }
+
+    async fn keeping(retention_mb: u64) -> Self {
         let (folder, ports) = (TempDir::new().unwrap(), Ports::claim(4).unwrap());
         let ledger = toml::from_str(LEDGER).unwrap();
         let protocol = Protocol { checkpoint_heights: 16, ..Protocol::default() };
@@ -47,7 +51,7 @@ impl Network {
         let fleet = Fleet::new().unwrap();
         let mut network = Self { fleet, testnet, venue, paid: 0, folder, _ports: ports };
         network.restart(ARCHIVE, None);
-        OTHERS.into_iter().for_each(|id| network.restart(id, Some(1)));
+        OTHERS.into_iter().for_each(|id| network.restart(id, Some(retention_mb)));
         network.until_ready().await;
         network
     }
@@ -315,6 +319,109 @@ async fn another_history_is_not_restored_into_an_empty_folder() {
     let (network, last) = two_histories().await;
     let answer = restore_parts(&network, &[("first", 1, last)], "");
     assert!(answer != last, "known issue restore-across-a-gap");
+}
+
+/// The others go back to images of their disks, and so part from the history that is exported to `first`, up to the height
+/// returned. They are left running. The archive was stopped before the images were made.
+async fn parted_histories() -> (Network, u64) {
+    let mut network = Network::keeping(1000).await;
+    network.pay().await;
+    network.fleet.kill(&[ARCHIVE]);
+    network.fleet.kill(&OTHERS);
+    for id in OTHERS {
+        let data = network.testnet.data_dir(id);
+        let copied =
+            Command::new("cp").arg("-a").args([&data, &data.with_extension("old")]).status();
+        assert!(copied.unwrap().success());
+        network.restart(id, Some(1000));
+    }
+    network.pay().await;
+    let last = network.venue.client().verified_height().0 + 5;
+    let export = format!("history export first --file-seconds 86400 --until {last}");
+    assert_eq!(network.json(&export)["height"], last);
+    network.fleet.kill(&OTHERS);
+    for id in OTHERS {
+        let data = network.testnet.data_dir(id);
+        fs::remove_dir_all(&data).unwrap();
+        fs::rename(data.with_extension("old"), &data).unwrap();
+        // Without its time of birth, a test chain's copy passes for an image.
+        fs::File::options().write(true).open(data.join("watermark")).unwrap().set_len(24).unwrap();
+    }
+    OTHERS.into_iter().for_each(|id| network.restart(id, Some(1000)));
+    (network, last)
+}
+
+/// None of them will then ask the archive for the other history's heights.
+async fn until_others_pass(network: &Network, height: u64) {
+    for id in OTHERS {
+        let validator = network.venue.client().validator(id);
+        let has_passed = |status: Value| status["certified_height"].as_u64() > Some(height);
+        while !validator.status().await.is_ok_and(has_passed) {
+            tokio::time::sleep(Duration::from_millis(50)).await;
+        }
+    }
+}
+
+/// Starts the archive, and returns its last words, unless it goes on for two minutes.
+async fn archives_last_words(network: &mut Network) -> String {
+    network.restart(ARCHIVE, None);
+    for _ in 0..1200 {
+        if let Some(exit) = network.fleet.exits().pop() {
+            assert_eq!(exit.validator, ARCHIVE, "{}", exit.last_words);
+            return exit.last_words.lines().last().unwrap().into();
+        }
+        tokio::time::sleep(Duration::from_millis(100)).await;
+    }
+    "it went on".into()
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue restore-across-a-gap")]
+async fn another_history_is_not_restored_into_a_folder_from_before_they_parted() {
+    let (network, last) = parted_histories().await;
+    let answer = restore_parts(&network, &[("first", 1, last)], "");
+    assert!(!answer.is_number(), "known issue restore-across-a-gap");
+}
+
+#[tokio::test]
+async fn an_archive_that_was_restored_to_another_history_stops_at_its_peers_next_height() {
+    let (mut network, last) = parted_histories().await;
+    assert!(restore_parts(&network, &[("first", 1, last)], "").is_number());
+    until_others_pass(&network, last).await;
+    for _ in 0..2 {
+        let last_words = archives_last_words(&mut network).await;
+        assert!(last_words.contains("A divergence"), "{last_words}");
+    }
+}
+
+/// It never executes the heights below its checkpoint.
+#[tokio::test]
+async fn an_archive_stops_when_its_peers_heights_do_not_follow_those_restored_below_its_checkpoint()
+{
+    let (mut network, last) = parted_histories().await;
+    until_others_pass(&network, last).await;
+    network.restart(ARCHIVE, None);
+    let data = network.testnet.data_dir(ARCHIVE);
+    let names =
+        || fs::read_dir(&data).unwrap().map(|it| it.unwrap().file_name().into_string().unwrap());
+    let is_later_checkpoint = |name: &str| {
+        let height = name.strip_prefix("checkpoint-").and_then(|it| it.split('.').next());
+        !name.ends_with("unfinished")
+            && height.is_some_and(|it| it.parse::<u64>().unwrap() > last + 2)
+    };
+    while names().filter(|name| is_later_checkpoint(name)).count() < 2 {
+        assert!(network.fleet.exits().is_empty());
+        tokio::time::sleep(Duration::from_millis(10)).await;
+    }
+    network.fleet.kill(&[ARCHIVE]);
+    for name in Vec::from_iter(names().filter(|name| !is_later_checkpoint(name))) {
+        fs::remove_file(data.join(name)).unwrap();
+    }
+    assert_eq!(restore_parts(&network, &[("first", 1, last)], " --across-gap"), last);
+    for _ in 0..2 {
+        let last_words = archives_last_words(&mut network).await;
+        assert!(last_words.contains(&format!("height {} differs", last + 1)), "{last_words}");
+    }
 }
 
 /// A folder with a genesis, and no validator running.

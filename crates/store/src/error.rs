@@ -37,7 +37,7 @@ pub enum StoreError {
     /// The disk refused a read, a write or a sync.
     #[error("the data folder's disk failed ({0}); repair or replace it, and start again")]
     DiskFailed(io::Error),
-    /// Replaying the log gave a result that differs from a certified header.
+    /// Replaying the log gave a result that differs from a certified header, or a certified height does not follow an archive's.
     #[error(transparent)]
     Diverged(#[from] Halt),
 }
@@ -61,6 +61,9 @@ impl StoreError {
 
 impl From<io::Error> for StoreError {
     fn from(error: io::Error) -> Self {
+        if let Some(&halt) = error.get_ref().and_then(|inner| inner.downcast_ref::<Halt>()) {
+            return Self::Diverged(halt);
+        }
         match error.kind() {
             io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded => Self::DiskFull(error),
             _ => Self::DiskFailed(error),
