@@ -16,7 +16,7 @@ A credential is made fresh by a time alone. It is bound neither to the validator
 Those credentials are also written to `early-credentials` in the data folder, and read at a start. The file is not synced, or a venue could stall the API's thread.
 
 A spent credential could also be taken once more, if the validator restarted and its clock was then set back by over 10 s. That was the cost of [B13's fix](bug-B13-clock-at-start.md).
-So the file now has each venue's last 1,024 spent credentials too, and the floor below which it takes none.
+So the file now has each venue's last 1,024 spent credentials too, and the floor below which it takes none. A floor that is damaged is ignored.
 
 If a venue spent more than that while the validator's clock was fast, its floor lies in the future, now also after a restart. The libraries use the time in `WWW-Authenticate`, which still does.
 `tidewater credential` cannot, until that time comes or the operator removes the file and restarts.

@@ -25,5 +25,6 @@ Three more were taken out of `6daeed9`.
 | [The lab's `NaN`](bug-lab-misses-a-share-of-nothing.md) | Leaving out a share that is not finite | `a_duplicate_share_of_no_transactions…` |
 | [A NUL in a name](bug-a-nul-in-an-assets-name.md) | The check, in Python | `test_an_asset_has_no_nul_in_its_name` |
 | [An unknown venue](bug-books-of-an-unknown-venue.md) | Counting a later venue's account | `a_venue_with_no_account_holds_nothing…`, on both databases |
+| | The error itself, from the later code that counts the venues | `a_venue_that_the_books_do_not_know…`, on both databases |
 
 B14's test has not been seen to fail. Its fix deleted the whole recovery, which cannot be put back by hand. The fixes of E4 and E5's second half are to tests, so there is nothing to take out.

@@ -23,7 +23,7 @@ const SPARE: usize = 1024;
 pub(super) enum Kind {
     Early = 0,
     Spent = 2,
-    /// A party's floor, whose salt means nothing.
+    /// A party's floor, whose salt is a check on it.
     Floor = 4,
 }
 
