@@ -29,7 +29,7 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 | B10 | [One validator's malformed API host made every client refuse the chain](bug-B10-bad-api-host.md) | mended | none |
 | B11 | [A stranger took every file descriptor](bug-B11-descriptors.md) | mended | under a limit of 1,024 descriptors the API keeps about 110 connections of each kind, where it kept 256; at the unit file's 8,192, about 1,850 silent ones for 2,048 |
 | B12 | [One liar made Python's calls fail with a raw TLS error](bug-B12-python-raw-tls-error.md) | mended | none |
-| B13 | [A validator that started with a fast clock refused every credential](bug-B13-clock-at-start.md) | mended | a credential that was taken while the clock was fast can be taken once more, by a later run of that validator, when its time comes |
+| B13 | [A validator that started with a fast clock refused every credential](bug-B13-clock-at-start.md) | mended | a credential that was taken while the clock was fast can be taken once more, when its time comes, by a later run of that validator that has lost [its record of them](bug-S4-credential-from-the-future.md) |
 | B14 | [A `chmod` of its journal stopped a venue for as long as its longest draft lived](bug-B14-chmod-stops-venue.md) | mended | none beyond those of A1 |
 | C1 | [Silent leaders that were first in line made cycles wait 14.5 s, over and over](bug-C1-silent-leaders.md) | mended | protocol: more leaders get strikes, and the line for vacancies is drawn |
 | C2 | [Lying primaries let a few honest validators order in private, and the heights stopped for 13 s](bug-C2-private-heights.md) | mended | none beyond that of lockstep |
@@ -61,12 +61,13 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 | R9 | [A validator that an old disk image led to sign twins served no reads for minutes](bug-R9-convicted-serves-no-reads.md) | mended | none |
 | R12 | [After a restart, a validator carried batches that had committed long ago](bug-R12-old-batches-after-a-restart.md) | mended | a start copies the used nonces once; a batch whose nonces the genesis has used is told `not_held` after 2 s, as one at a pruned height is |
 | S2 | [Anyone can hand out the addresses that a validator has left](bug-S2-old-addresses.md) | **partly mended** | format: a move has a `serial`, and a genesis with one has `signatures.serials` |
-| S4 | [A copy of a credential from the future works after a restart](bug-S4-credential-from-the-future.md) | **partly mended** | a small file in the data folder, and an unsynced write for each credential that is too new |
+| S4 | [A copy of a credential from the future works after a restart](bug-S4-credential-from-the-future.md) | **partly mended** | a file of a few megabytes at most in the data folder, and an unsynced write for each signed credential. After a fast clock, a restart no longer clears a venue's floor |
 | S5 | [A flood from many addresses can keep a venue's new connections out](bug-S5-floods-from-many-addresses.md) | **partly mended** | while over 256 addresses hold strangers' connections, one from a new address waits in line, about 2 ms for each address ahead of it |
 |  | [A boot made the only witness forget a loss that it had already seen](bug-a-boot-forgets-a-known-loss.md) | mended | 32 more bytes in the note; a boot no longer ends the reports of a validator whose loss was never recorded |
 |  | [A Rust reader that dropped its wait within each round trip never got the log](bug-a-busy-reader-never-gets-the-log.md) | mended | one task for each request of the log, which outlives a dropped reader by 7 s at most |
 |  | [A busy validator fetched parcels that it already had](bug-a-busy-validator-fetches-what-it-has.md) | mended | none seen; the simulator's check for spinning now ends a deep overload sooner |
 |  | [A link that went for a moment let old images fork beside the only peer with the heights](bug-a-certificate-is-asked-for-once.md) | mended | availability: a start waits its 2 s for a peer that claimed more heights and then lost its link |
+|  | [A validator that had executed a checkpoint's height could never get past it, which halted the heights](bug-a-certificate-that-cannot-be-used.md) | mended | in that case it downloads a checkpoint whose state it has, and its log lacks the heights before it, as after any checkpoint |
 |  | [A stopped chain waits 30 s more after the slow clock that held it up is put right](bug-a-clock-put-right-is-on-trial.md) | **open** | none |
 |  | [A peer on an old image, beside f liars, made a convict serve old reads](bug-a-convict-believes-an-old-peer.md) | mended | none |
 |  | [An honest validator's log could end inside a height, which looked like a lie](bug-a-cut-height-looks-like-a-lie.md) | mended | none |
@@ -79,7 +80,7 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 |  | [A height that took over 7 s to arrive was never read](bug-a-height-had-seven-seconds.md) | mended | a liar that begins a height and stalls can hold a reader for up to 28 s and not 7 s, and can put off `used_before` by 24 s |
 |  | [One near liar had the command's withdrawal of a large cycle time out at every try](bug-a-large-id-meets-the-timeout.md) | mended | `--timeout` no longer bounds a whole run, but the wait for each receipt, height or account that it fetches. The liar can still make the run slow |
 |  | [One liar's false offer could throw away a checkpoint that was nearly fetched, again and again](bug-a-late-offer-throws-away-a-download.md) | mended | a turn can now be longer, for liars too: twice the time that a download ran with no rival or no doubt, and it stays long until a checkpoint is complete |
-|  | [A parcel that took over 4 s could be dropped as unasked](bug-a-late-parcel-is-dropped.md) | mended | none was seen |
+|  | [A fetched parcel that took over 4 s could be dropped](bug-a-late-parcel-is-dropped.md) | mended | none |
 |  | [One near liar had every draft of a net expire before it was handed over](bug-a-net-expires-as-it-is-drafted.md) | mended | `draft` takes one more round trip to `f + 1` validators, and says that an id is in use only after it has read the accounts |
 |  | [A genesis could name an asset so that its books could not start in PostgreSQL](bug-a-nul-in-an-assets-name.md) | mended | a genesis with a NUL in an asset's name no longer loads |
 |  | [A slow reader of the log never learnt why a validator had panicked](bug-a-panic-is-pushed-out-of-the-log.md) | mended | after a panic, other threads that log wait with it, for up to 4 s |
@@ -99,18 +100,21 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 |  | [SIGTERM was ignored while a SIGHUP waited for the genesis](bug-a-stuck-sighup-blocks-sigterm.md) | mended | none |
 |  | [With 150 validators on one disk, a cycle is no longer always final in under a second](bug-a-third-sync-slows-a-shared-disk.md) | **open** | none yet |
 |  | [A long wait for the other API thread could make a spent credential good again](bug-a-wait-for-a-lock-revives-a-credential.md) | mended | none |
+|  | [A start at a chain's first heights was not reported, and an old draft settled](bug-a-young-chain-reports-no-start.md) | mended | what [a start costs](bug-a-start-forgets-lost-time.md) it now costs at heights 0 and 1 too, for a validator that has signed before or may have |
 |  | [After a bad spell of the network, liars could have honest validators suspected for 10 s](bug-accusations-outlast-a-storm.md) | mended | on a bad network, or beside a few slow validators, a liar that withholds is trusted again after 2 s, and not 10 |
 |  | [Once a quorum's clocks had been fast, one clock could always take the time there again](bug-agreed-time-stays-ahead.md) | mended | availability: if most clocks are slow for so long that the chain's time moves with them, then putting them right is a leap, and the chain waits up to 30 s |
 |  | [An id that had ended seemed open, in other ways in each language](bug-an-ended-id-seems-open.md) | mended | none |
 |  | [`tidewater nonce` seemed to say that a paid id was unused](bug-an-id-taken-for-a-nonce.md) | mended | none |
+|  | [A machine whose uptime stood still hides lost time, and an old draft settles](bug-an-image-hides-lost-time.md) | **open** | none |
 |  | [A peer on an old image, beside f liars, made a returning validator serve old reads](bug-an-old-peer-opens-reads.md) | mended | none |
+|  | [Liars kept a validator on their own checkpoint, though all the honest offered the one that it needed](bug-an-ordered-checkpoint-is-no-rival.md) | mended | none |
 |  | [A validator hung when nobody read its log](bug-an-unread-log-hangs-a-validator.md) | mended | a reader that is 1 MiB behind loses lines, a kill loses those still queued, and an exit or a panic waits up to 4 s for a stuck reader |
 |  | [Python called a trade `id_reused`, and then gave another trade's receipt for it](bug-another-trade-passes-for-ours.md) | mended | none |
 |  | [`used_before` was said while an archive's receipt was on its way](bug-archive-answers-too-late.md) | mended | `used_before` takes up to 5 s longer in Rust if some validator is silent |
 |  | [A file's name made `audit` panic](bug-audit-panics-at-a-name.md) | mended | none |
 |  | [Validators that had yet to reach a height were taken to have pruned it](bug-behind-is-taken-for-pruned.md) | mended | the refusal of a lookup has a new field |
 |  | [Liars that claimed every height stopped the heights for ever](bug-boasts-stop-the-parcels.md) | mended | none |
-|  | [The books said that a venue which does not exist held nothing](bug-books-of-an-unknown-venue.md) | mended | in the whole chain's books, a real venue gets the error too if neither it nor a later one has had an account |
+|  | [The books said that a venue which does not exist held nothing](bug-books-of-an-unknown-venue.md) | mended | one more column in the table `books`. In books that were started without it, a real venue gets the error too if neither it nor a later one has had an account |
 |  | [A clock that was put right kept its validator silent for 30 s](bug-clock-put-right.md) | mended | none |
 |  | [A journal that had been closed stayed `journal_busy` while another thread started a child process](bug-closed-journal-stays-busy.md) | mended | none |
 |  | [One lost disk beside `f` convicted liars stopped the chain, though they went on signing](bug-convicts-beside-a-lost-disk.md) | **partly mended** | none within `f` faults. Beyond them, liars can have up to a third of a stock cited by each honest validator, and by arithmetic prolong that stall by up to 14 minutes |
@@ -154,6 +158,7 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 |  | [A liar that served all but the last heights cut the wait for a lone peer to 2 s](bug-liars-serve-all-but-the-last-heights.md) | mended | availability: a validator that starts over 16 heights behind waits for one certificate from each peer, however near it has come. Liars can show theirs one after another |
 |  | [Liars could take a validator from an honest peer's checkpoint to their own](bug-liars-stand-in-for-sponsors.md) | mended | none |
 |  | [Liars that hold many of a venue's batches can use up its rate limit](bug-liars-use-up-a-venues-limit.md) | **partly mended** | all carriers together may send one `venue_window_mb` of a venue's in 64 rounds although it is over its limit; for 1,024 rounds after a lapse a flood gets up to about 20% more in a model, and on a full chain it can have twice as much under way |
+|  | [Liars used up a returning validator's requests, and so halted the heights](bug-liars-use-up-the-requests.md) | mended | 32 requests for history can be under way, and not 16, so up to 32 MiB more may be on its way to a validator that fetches both heights and a checkpoint |
 |  | [Liars could still use up the override's wait for the only disk](bug-liars-use-up-the-wait-for-the-only-disk.md) | mended | none, since a later fix has replaced this one |
 |  | [A power cut on Btrfs could pass for a restored backup](bug-lost-time-of-birth.md) | mended | a copy whose time of birth is over ten years from the original's passes for an image |
 |  | [A test of memory counted another test's backtrace](bug-memory-test-counts-a-backtrace.md) | mended | none |
@@ -178,11 +183,12 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 |  | [After minutes of lockstep, the words that a round needed waited behind all the older ones](bug-recent-words-wait-their-turn.md) | mended | in a stall the older words are repeated half as fast |
 |  | [Eight venues could keep every new address out, with connections that did nothing](bug-remembered-addresses-fill-every-place.md) | mended | once remembered addresses hold over half of the strangers' places, they lose connections among themselves |
 |  | [A restart in a stall gave the liars new stocks of twins](bug-restarts-forget-the-stocks.md) | mended | the log has a new kind of entry, of about 60 bytes, for each twin and each refund; a restart no longer empties a stock |
-|  | [`history restore` takes another history if it has nothing to hold it against](bug-restore-across-a-gap.md) | **partly mended** | files that do not join an archive's heights need `--across-gap`, so after a checkpoint a restore must wait until the export has reached it |
+|  | [`history restore` takes another history if it has nothing to hold it against](bug-restore-across-a-gap.md) | **partly mended** | files that do not join an archive's heights need `--across-gap`, so after a checkpoint a restore must wait until the export has reached it. An archive stops if a height that it logs does not follow the one before |
 |  | [`history restore` took the files of another history for the archive's own](bug-restore-takes-another-history.md) | mended | a restore reads and verifies its files twice |
 |  | [One venue could keep standbys from ever carrying another's batch](bug-rests-keep-a-batch-out.md) | mended | on a crowded chain a standby may copy a batch that it has held for 32 rounds, even while it rests |
 |  | [Keys, receipts and cursors could be lost with the power, and a file that could not be looked at was replaced](bug-saved-files-not-synced.md) | mended | two syncs for each receipt that is saved, and up to three for each cursor |
 |  | [Each start scrubbed from the oldest segment, so most of a large archive was never read](bug-scrubbing-starts-again.md) | mended | one more file in the data folder, of 8 bytes, which may be lost |
+|  | [`keygen` and `setup` succeeded where the validator could never start](bug-set-up-where-no-start-can-be.md) | mended | a real validator's key cannot be made on a file system with no times of birth, even to be moved later |
 |  | [`setup --archive` succeeded, and left a validator that prunes](bug-setup-ignores-archive.md) | mended | none |
 |  | [Running `setup` again put back the addresses that a validator had left](bug-setup-undoes-a-move.md) | mended | none |
 |  | [Liars kept a validator that had come back from ever serving reads](bug-shunned-serves-no-reads.md) | mended | none |
@@ -192,6 +198,7 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 |  | [`used_before` was said though an archive had the receipt, if it was slow or busy](bug-slow-archive-is-passed-over.md) | mended | a read of a pruned height takes up to 5 s longer if some validator is down, busy or silent |
 |  | [An honest holder of parcels that had once been down was never asked again](bug-slow-holders-in-one-order.md) | mended | none |
 |  | [Slow validators made the waits grow to 11 s, and a lying leader then used them up](bug-slow-leaders-earn-a-liar-long-waits.md) | mended | on a network that needs waits of over 1.4 s, 1.2 to 2.3 times as many anchors are skipped, while batches wait about as long |
+|  | [No batch is ordered if every parcel takes seconds longer than a vertex](bug-slow-parcels-lapse.md) | **open** | none yet |
 |  | [A venue that had lately used the API's workers much got none while others kept them busy](bug-small-users-starve-a-large-venue.md) | mended | while the API's workers are all busy, one job in four goes by arrival, so a light user may wait for one more job |
 |  | [Python said that its key was refused, when the validators' clocks had only been set back](bug-stale-credential-taken-for-a-bad-key.md) | mended | none |
 |  | [A stall of weeks in which rounds go on ended the chain](bug-stall-uses-up-the-graph.md) | mended | memory: a stall of a year adds about 115 rounds to the graph, and none adds more than 352 |
@@ -203,7 +210,7 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 |  | [The override for lost disks often did not restart the chain](bug-the-override-stalls.md) | mended | availability: a peer that falsely claims to be further on delays the override, by five minutes at each step that waits for it |
 |  | [Time alone ended the override's wait for the only disk](bug-time-ends-the-wait-for-the-only-disk.md) | mended | availability: a liar that shows a true certificate and holds its height back stops the override until the operators set `wait_for_height`; two new messages; a validator whose override was left on signs nothing until it has each height that it is shown |
 |  | [The command ignored `--timeout` for an id of which its journal had only one receipt](bug-timeout-ignored-after-id-reused.md) | mended | none |
-|  | [One vertex can cite more twins than an answer's sure part holds](bug-twins-outgrow-the-sure-part.md) | mended | none was seen |
+|  | [One vertex can cite more twins than an answer's sure part holds](bug-twins-outgrow-the-sure-part.md) | **partly mended** | none was seen |
 |  | [Two liars could keep a returning validator on their checkpoint for ever](bug-two-liars-keep-their-turn.md) | mended | a peer whose link goes during two requests, with no good piece between, has failed that download; if all have, it begins again |
 |  | [Two machines that saved one receipt in one folder could spoil it](bug-two-machines-tear-a-receipt.md) | mended | a command that is killed while it writes can leave a small hidden file, which no later run replaces |
 |  | [After a restart, co-signed batches that were signed later expired over and over](bug-undated-batches-seem-old.md) | **partly mended** | a `Sender`'s co-signed batch that is signed again lives for a minute, so if that one is ended too, it waits that long |
