@@ -1,7 +1,7 @@
 # B13: A validator that started with a fast clock refused every credential
 
 **State:** mended
-**Cost:** a credential that was taken while the clock was fast can be taken once more, when its time comes, by a later run of that validator that has lost [its record of them](bug-S4-credential-from-the-future.md)
+**Cost:** a credential that was taken while the clock was fast can be taken once more, when its time comes, by a later run of that validator that has lost or dropped [its record of them](bug-S4-credential-from-the-future.md)
 
 ## How it showed
 A validator started with its clock ahead. Ten seconds after the clock was set right, `/health` was 200 and every new credential got `stale_credential`.

@@ -1,7 +1,7 @@
 # S4: A copy of a credential from the future works after a restart
 
 **State:** partly mended
-**Cost:** a file of a few megabytes at most in the data folder, and an unsynced write for each signed credential. After a fast clock, a restart no longer clears a venue's floor
+**Cost:** a file in the data folder, of up to about 220 kB for each venue, and an unsynced write for each signed credential
 
 ## How it showed
 By reading. A validator refuses a credential that is over 100 ms ahead, and remembers it, so that whoever saw it cannot use it when its time comes.
@@ -18,8 +18,8 @@ Those credentials are also written to `early-credentials` in the data folder, an
 A spent credential could also be taken once more, if the validator restarted and its clock was then set back by over 10 s. That was the cost of [B13's fix](bug-B13-clock-at-start.md).
 So the file now has each venue's last 1,024 spent credentials too, and the floor below which it takes none. A floor that is damaged is ignored.
 
-If a venue spent more than that while the validator's clock was fast, its floor lies in the future, now also after a restart. The libraries use the time in `WWW-Authenticate`, which still does.
-`tidewater credential` cannot, until that time comes or the operator removes the file and restarts.
+If a venue spent more than that while the validator's clock was fast, its floor lies in the future. Only the time in `WWW-Authenticate` then does, for one credential.
+So a start [drops a floor that is over a minute ahead](bug-a-fast-clocks-floor-outlasts-a-restart.md).
 
 A number drawn at each start and covered by the signature would need no disk. But it adds a round trip to every first request, and ends `tidewater credential`, which works offline.
 
@@ -31,6 +31,8 @@ A number drawn at each start and covered by the signature would need no disk. Bu
   `a_credential_that_was_refused_as_too_new_is_not_taken_after_a_lost_disk` is expected to fail.
 - One that has lost that file or its last seconds, and whose clock is then set back by over 10 s, also takes a spent credential once more. To it, that is a clock that was fast at the start.
   `a_spent_credential_is_not_taken_after_a_lost_disk_and_a_clock…` is expected to fail.
+- Of the credentials that it took while its clock was over a minute ahead of that at a later start, it keeps each venue's last 512. The rest can be taken once more, when their time comes.
+  `a_start_keeps_all_that_a_fast_clock_took` is expected to fail. To refuse them takes a floor in the future, or a record of them all.
 - Behind a proxy that ends TLS and shares connections, the thief's request is byte for byte the venue's next one.
 - A lying validator writes its own page, and can ask for a credential that names another validator. Whoever pastes one lets the liar call that validator in the venue's name, on one connection or with a token for 8 hours.
   The liar could read everything already and still cannot sign, but it can use up the venue's share there, or only its readers' if the key was a read key.
