@@ -31,6 +31,7 @@ For that, an archive's log takes no height that does not follow the one that it 
 - Until it stops, it serves the other history's log. While the peers are behind it, or none has the next height, that has no limit. To serve nothing until then would hide an archive's receipts when it alone has them.
 - Peers that start beside it may wait for it. Three that were started at the same moment on their images had not passed it a minute later. By reading, one that is behind can take its heights, or stop on them.
 - By reading, nothing is noticed if `archive` is turned off after the restore and the validator then takes a checkpoint. It serves those heights until it prunes them.
+- A peer that kept such heights can also serve them to an archive that is filling a gap. The log holds a height only against the one before it, and so [took a false one](attacking-the-last-five-fixes.md) that closed a gap. By reading, if they end sooner the archive stops.
 
 So after an override that gave up heights, put the older exports away.
 

@@ -2,8 +2,10 @@
 
 use std::sync::Arc;
 
-use tidewater_store::{Disk, Retention};
-use tidewater_types::{Height, HeightRecord, Nonce, Position, Round, VenueId};
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use tidewater_store::{Disk, Retention, StoreError};
+use tidewater_types::{Digest, Height, HeightRecord, Nonce, Position, Round, VenueId};
 use tidewater_validator::{History, Log, Record};
 
 use crate::script::*;
@@ -186,4 +188,43 @@ fn a_height_larger_than_a_segment_is_stored_and_read_back() {
 
     let store = start(&disk, Retention::Archive);
     assert!(replayed(&store) == 2 && store.reader.height(Height(1)) == Some(record));
+}
+
+/// A true height, but for the header that it names as the one before.
+fn of_another_history(round: u64) -> Record {
+    let mut record = (*SCRIPT.scene(round).height).clone();
+    Arc::make_mut(&mut record.certified).header.previous = Digest([7; 32]);
+    Record::Height { record: record.into(), collected: Round(0) }
+}
+
+#[test]
+fn an_archive_refuses_only_a_height_that_does_not_follow_whatever_the_order_and_the_damage() {
+    let mut refused = 0;
+    for seed in 0..20 {
+        let (disk, mut rng) = (new_disk(), ChaCha8Rng::seed_from_u64(seed));
+        for _ in 0..8 {
+            let mut store = start(&disk, Retention::Archive);
+            for _ in 0..4 {
+                let first = rng.random_range(1..=30);
+                for round in first..first + rng.random_range(1..=6) {
+                    SCRIPT.scene(round).append_height(&mut store).unwrap();
+                }
+                if rng.random() {
+                    store.log.sync().unwrap();
+                }
+            }
+            let round = rng.random_range(2..=36);
+            if store.reader.height(Height(round - 1)).is_some() {
+                let error = store.log.append(of_another_history(round)).unwrap_err();
+                assert_eq!(StoreError::from(error).code(), "diverged");
+                refused += 1;
+            }
+            drop(store);
+            disk.cut_power(&mut rng);
+            if rng.random() {
+                disk.damage(&mut rng);
+            }
+        }
+    }
+    assert!(refused > 50, "{refused}");
 }
