@@ -22,7 +22,7 @@ The first attack, unchanged and on a busy machine, now left it at 180 MB, and it
 `memory::liars_on_every_link…`, in the lab's tests of processes, plays them against a real validator. Its twin at full size shows [a limit set on the process](../docs/operations.md#memory).
 
 ## What is left
-[The limits still add up](../docs/operations.md#memory) to about 1.6 GB, where the target is 800 MB. That is arithmetic: no liar of ours fills them all.
+[The limits still add up](../docs/operations.md#memory) to about 1.5 GB, where the target is 800 MB. That is arithmetic: no liar of ours fills them all.
 `the_limits_on_what_49_liars_can_have_held_fit_the_target` is expected to fail.
 
 One pool for all peers does not close the gap. An honest peer must always have room for one longest message, and nobody can tell it from a liar, so a pool under 49 such messages lets the liars
@@ -30,3 +30,6 @@ shut honest peers out. The sum is 49 times the longest message, times the places
 
 Halving the longest message, to the size of the heaviest parcel, was tried and not kept. The tests of fetching passed, but it saves only about 150 MB. No change to the links alone can reach the target:
 with all their rows at zero, the sum is still over 1 GB. The rest is the ledger, and what the protocol lets each peer have held: twins, words, parked vertices and parcels.
+
+Shared totals for the largest rows were weighed, and not built. Unordered parcels, unread answers and twins are 560 MB, so with all three at nothing the sum would still be 984.
+Unread answers and unfinished messages are already near one longest message for each peer, and so are relays and unchecked parcels. Below that, liars that fill a total could keep out the answer that ends a stall.

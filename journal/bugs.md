@@ -41,7 +41,7 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 | D3 | [Venues could take every validator past its memory, by meters or by profiles](bug-D3-quota-memory.md) | mended | protocol: a genesis that names no `open_quota` gives each venue 100,000 numbers, and not 1,000,000; a checkpoint's profiles are decoded twice, and those of single accounts are encoded again for each hash of their page |
 | D4 | [Liars could take a validator past 800 MB through its links](bug-D4-link-memory.md) | **partly mended** | version 5 of the links; a message of over 218 KiB may wait for another lane's; an answer may be dropped when peers leave 32 MiB unread; the advice is 8 GiB for everything, and no longer 2 GB |
 | D5 | [Liars and a hostile venue filled memory with parcels that were already ordered](bug-D5-flooded-parcels.md) | mended | ordering waits while 64 MiB of parcels await certificates; above 32 MiB, a peer that asks for a certified parcel must take its height instead |
-| D6 | [Overload alone took validators past their bound on memory](bug-D6-overload-memory.md) | **partly mended** | the heap grows by small pages after the start, which an earlier trial put at 3% of the processor time, and 14% under `pests` |
+| D6 | [Overload alone took validators past their bound on memory](bug-D6-overload-memory.md) | **partly mended** | the heap grows by small pages after the start, which an earlier trial put at 3% of the processor time, and 14% under `pests`; beyond 8 MiB, batches that wait are decoded again, which by an earlier measure is about 20 ns a transaction |
 | D7 | [One venue denied all the others large receipts and the log](bug-D7-full-pool.md) | mended | a pool can be exceeded by 1/128 of it, and one more answer or height, for each venue and for its readers; that for bodies by 4 MiB for each, or 250 MB for sixty |
 | D8 | [A venue could have honest carriers treated as liars](bug-D8-expiring-batches.md) | mended | a batch that expired under 2 s ago is charged to its venue's rate limit, and no longer to its carrier's budget for waste |
 | D9 | [A stranger locked out a venue or took the API's thread, and three venues took its workers](bug-D9-api-thread-and-workers.md) | mended | a stranger that owes over 5 s of work has each connection closed after eight requests, and a stranger's first 16 KiB take 16 ms or so; a venue pays for each index that its old nonces search, and for its connections' time, so one reader of the log got 30 to 40 MB/s where it got 52 |
