@@ -3,6 +3,33 @@
 [The results](../docs/checks.md) are in the documents, with the last runs at 150 validators. No run is left out. These shared a machine of 32 cores with other work, at load averages of up to 280.
 Those at `cb647f6` had the programs of the dev profile, and the rest release programs. Up to `97d446f`, at 4 to 31 validators, 63 records were judged, with 7.1 million transactions.
 
+## At `6daeed9`
+
+**No run had a new wrong answer or a new halt.** None was at 150 validators. The load average was 7 to 75 in the first row, and 200 to 460 in the rest.
+
+| Run | Result |
+| --- | --- |
+| `all.sh` from seed 25700: all 32 | 30 passed. **`lost-disks-4` (25705) and `lost-disks-7` (25707) stalled.** `operators` showed A3 and A7. |
+| `all.sh` from seed 31000: all 32, six at a time, in 22 minutes | 28 passed. **`lost-disks-4`, `-7` and `-10` (31005, 31007, 31009) stalled.** `spoil` (31020) failed because it told no lie. `operators` showed A3 and A7. In `drafts`, none of 327 late drafts committed. |
+| Drafts beside two liars of seven, through five cuts of power, kills, pauses, lost notes of the running time, and clocks set back, seed 31101 | Of 352 that were sent over 2 s late, none committed. Both signers of all 695 were told what the log has. The liars had six behaviours in turn, of which `spoil` told no lie and `smother` two. |
+| Drafts at four, while processes start again and clocks are set back, seed 31102 | Of 356 that were sent over 2 s late, none committed. |
+| `everything`, which is new: every kind of gust, with cuts of power and full disks. At 7 beside a liar, seed 31104, and at 4 with pruning, 31105 | Passed |
+| `power-in-plot`, which is new, at 7: `withhold-parcels`, `brim-twins`, `twin-parcels` and `equivocate`, seeds 31110 to 31113 | Passed |
+| The same with `spoil`: at 7, seed 31103, and at 13, 31118 | The first failed because it told no lie. The second told 20, and passed. |
+| `mutiny` with `spoil`: at 10, seed 31106, and at 13, 31119 | Both failed because they told no lie. |
+| `mutiny` at 10 with `launder` and `wedge`, seeds 31114 and 31115; `mutinies` at 4, with 17 plots, 31107 | Passed |
+| `mixed` at 7 with pruning, seed 31108; `flapping-and-lying` at 13 with `spoil`, 31109; `away-among-liars` at 10 for 40 s with pruning, 31116 | Passed. `spoil` told 4 lies. |
+| Four validators run out of file descriptors at random for 90 s, seed 31117 | Passed. All 49 stops named the cause, and all 86 receipts were kept. |
+| Rehearsals for 150: the lab's `liars` at 4, seed 31501, and `combined` at 7, 8208 | The first passed. The second failed because it never met `quota_exceeded`. A third was ended at its start, to try a watchdog. |
+| [Every fuzz target](../docs/fuzzing.md), for 3 minutes | None failed. |
+
+In all five stalls the liars flooded, and every liar and one more validator had forgotten what they signed. That is [B6](bug-B6-lost-parcel-halts.md), and the judge found only progress broken.
+The runs that failed for want of a lie or a refusal broke no promise. `spoil` lies only when a mule takes its bait, and so **was hardly tried** here. The scripts for drafts and descriptors were not kept.
+
+The check had two faults of its own, now mended and tested in [`drive_test.go`](../check/drive/drive_test.go):
+- `away-among-liars` panicked where `f` is under 3. It is now refused.
+- At a stall it once named one validator of the three that had forgotten. It asked only their status, which hides that while a validator catches up or does not answer. It now reads their logs then. Which of the two it was in that run is not known.
+
 ## At `095f1dd`
 
 The small runs shared the machine with other work, at load averages of 20 to 460. The scripts of the last four rows were not kept.
