@@ -3,6 +3,13 @@
 [The results](../docs/checks.md) are in the documents, with the last runs at 150 validators. No run is left out. These shared a machine of 32 cores with other work, at load averages of up to 280.
 Those at `cb647f6` had the programs of the dev profile, and the rest release programs. Up to `97d446f`, at 4 to 31 validators, 63 records were judged, with 7.1 million transactions.
 
+## At `d310562`
+
+This has later fixes to catching up, credentials and archives. **All 18 runs passed,** at load averages of 45 to 215. `operators` showed A3 and A7.
+
+- `all.sh` from seed 31200: `every-fault`, `lost-in-plot-4` and `-7`, `wipes`, `power`, `full-disk`, `storms-4`, `halts`, `spoil`, which told 13 lies, `surface`, `venues`, `operators`, `defences` and `failing`.
+- As below: `everything` at 7 and 4, seeds 31304 and 31305; `mixed` at 7, 31308; `away-among-liars` at 10, 31316.
+
 ## At `6daeed9`
 
 **No run had a new wrong answer or a new halt.** None was at 150 validators. The load average was 7 to 75 in the first row, and 200 to 460 in the rest.
