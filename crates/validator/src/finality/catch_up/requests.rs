@@ -74,6 +74,8 @@ pub(super) struct Requests {
     /// Since when long answers have been short of room with no progress, and how long that may last.
     crowded_since: Option<Duration>,
     turn: Duration,
+    /// Rises with each turn that runs out.
+    turns: u64,
 }
 
 impl Requests {
@@ -98,6 +100,7 @@ impl Requests {
             next_id: first_id,
             crowded_since: None,
             turn: timeouts.turn_at_room,
+            turns: first_id,
         }
     }
 
@@ -267,15 +270,16 @@ impl Requests {
     /// neighbouring ids could each take their time before any honest peer had a turn.
     ///
     /// Liars can hold room for as long as their timeouts let them. So if some answer waits and there is no progress for
-    /// a whole turn, all are dropped and the next turn is twice as long, which a slow link needs.
+    /// a whole turn, those with room are dropped and the next turn is twice as long, which a slow link needs. The rest stay
+    /// in line, or the room would go back to whoever answers first. Nor can a peer get another place by being asked again.
     pub(super) fn share_out_room(&mut self, next: Height, now: Duration) {
         let is_later = |query| matches!(query, Query::Heights { from, .. } if from > next);
-        let mut long: Vec<_> = self.flights.values_mut().filter(|one| one.total > 0).collect();
-        long.sort_by_cached_key(|one| {
-            (!one.has_room, is_later(one.query), TURN.hash_value(&one.id))
+        let mut long: Vec<_> = self.flights.iter_mut().filter(|(_, one)| one.total > 0).collect();
+        long.sort_by_cached_key(|(peer, one)| {
+            (!one.has_room, is_later(one.query), TURN.hash_value(&(self.turns, **peer)))
         });
         let (mut taken, mut is_needed_served, mut is_crowded) = (0, false, false);
-        for flight in long {
+        for (_, flight) in long {
             let is_owed = !is_later(flight.query) && !is_needed_served && taken <= ASSEMBLY_BYTES;
             flight.has_room |= taken == 0 || is_owed || taken + flight.total <= ASSEMBLY_BYTES;
             is_needed_served |= !is_later(flight.query);
@@ -284,8 +288,8 @@ impl Requests {
         }
         self.crowded_since = is_crowded.then(|| self.crowded_since.unwrap_or(now));
         if self.crowded_since.take_if(|since| now >= *since + self.turn).is_some() {
-            self.flights.retain(|_, flight| flight.total == 0);
-            self.turn *= 2;
+            self.flights.retain(|_, flight| !flight.has_room);
+            (self.turn, self.turns) = (self.turn * 2, self.turns.wrapping_add(1));
         }
     }
 

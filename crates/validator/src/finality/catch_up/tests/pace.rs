@@ -337,6 +337,7 @@ fn requests_for_pieces_leave_room_to_ask_for_heights() {
     const LIARS: u16 = 49;
     const BEHIND: u64 = 1000;
     let (mut absentee, mut post) = (Absentee::among(SIZE, BEHIND), Post::default());
+    absentee.at.is_held_up = true;
     let batches = [batch(&absentee.chain, 0, 7_200)];
     let (mut drops, mut dropped, mut reached) = (Vec::new(), 0, 0);
     while reached < BEHIND && post.now_ms < 400_000 {
@@ -421,4 +422,46 @@ fn a_checkpoint_that_is_already_ordered_is_a_rival_to_the_liars_own() {
         post.now_ms / 1000
     });
     assert!(seconds.iter().all(|&seconds| seconds <= 30), "{seconds:?}");
+}
+
+/// The peer that would be asked next, if it suited.
+fn next_in_turn(absentee: &mut Absentee) -> u16 {
+    let first = Cell::new(None);
+    absentee.peers.choose(|id, _| (first.set(first.get().or(Some(id.0))), false).1);
+    first.get().unwrap()
+}
+
+/// The liars are asked first, and fill the room to the last byte. One of them drops its link now and then, so that
+/// a liar is next in turn whenever the room is cleared. All the honest have the height from 40 s on.
+#[test]
+fn liars_that_answer_first_do_not_get_the_room_back() {
+    const LIARS: RangeInclusive<u16> = 1..=21;
+    let (mut absentee, mut post) = (Absentee::among(64, 0), Post::default());
+    absentee.resume = resume(&absentee.chain, Load { of_last_height: 4 << 20, total: 4 << 20 });
+    absentee.at.stalled = true;
+    let claim = |absentee: &mut Absentee, id| {
+        absentee.peers.connect(ValidatorId(id));
+        absentee.peers.get_mut(ValidatorId(id)).height = Height(1);
+    };
+    LIARS.for_each(|id| claim(&mut absentee, id));
+    (0..3000).for_each(|_| _ = absentee.after_ms(100));
+
+    let answer = Bytes::from(absentee.heights(1..=1, 28));
+    let mut lie = answer.to_vec();
+    lie.resize((256 << 20) / 13, 0);
+    let lie = Bytes::from(lie);
+    while absentee.catch_up.take_height(Height(1)).is_none() && post.now_ms < 600_000 {
+        post.step(&mut absentee, |_, (peer, request)| {
+            Some(match LIARS.contains(&peer) {
+                true => (if request.offset == 0 { 0 } else { 29_000 }, lie.clone()),
+                false => (ROUND_TRIP_MS, answer.clone()),
+            })
+        });
+        let last = if post.now_ms < 40_000 { 21 } else { 63 };
+        (1..=last).for_each(|id| claim(&mut absentee, id));
+        if post.now_ms % 500 == 0 && !LIARS.contains(&next_in_turn(&mut absentee)) {
+            absentee.peers.disconnect(ValidatorId(1));
+        }
+    }
+    assert!(post.now_ms <= 120_000, "{} s", post.now_ms / 1000);
 }
