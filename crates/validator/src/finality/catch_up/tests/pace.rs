@@ -465,3 +465,37 @@ fn liars_that_answer_first_do_not_get_the_room_back() {
     }
     assert!(post.now_ms <= 120_000, "{} s", post.now_ms / 1000);
 }
+
+/// Every third peer lies. The liars keep one long range, and answer for it only when another liar is next in turn: with one
+/// height if that is needed next, and otherwise with none. The chain is idle, and makes nine heights a second.
+#[test]
+fn liars_cannot_hand_a_range_of_heights_to_each_other() {
+    let (mut absentee, mut post) = (Absentee::among(64, 0), Post::default());
+    let is_liar = |peer: u16| peer.is_multiple_of(3);
+    let (mut kept, mut end, mut reached) = (None, None, 0);
+    while post.now_ms < 400_000 {
+        let (now_ms, network) = (post.now_ms, 3000 + post.now_ms * 9 / 1000);
+        if reached + 64 >= network {
+            break;
+        }
+        (1..64).for_each(|id| absentee.peers.get_mut(ValidatorId(id)).height = Height(network));
+        post.step(&mut absentee, |absentee, asked| {
+            let Query::Heights { from, count } = asked.1.query else { return None };
+            let last = from.0 + u64::from(count) - 1;
+            if is_liar(asked.0) && (end == Some(last) || end.is_none() && count == 256) {
+                (kept, end) = (Some((now_ms, from.0, asked)), Some(last));
+                return None;
+            }
+            Some((ROUND_TRIP_MS, absentee.heights(from.0..=last, 0).into()))
+        });
+        let is_liars_turn = is_liar(next_in_turn(&mut absentee));
+        if let Some((_, from, asked)) = kept.take_if(|it| is_liars_turn && now_ms >= it.0 + 500) {
+            absentee.answer(asked, absentee.heights(from..=from.min(reached + 1), 0));
+        }
+        while absentee.catch_up.take_height(Height(reached + 1)).is_some() {
+            reached += 1;
+            absentee.reach(reached);
+        }
+    }
+    assert!(post.now_ms <= 30_000, "{} s", post.now_ms / 1000);
+}
