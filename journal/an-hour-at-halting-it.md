@@ -11,3 +11,4 @@ The liars were scripts, beside real validators in memory or beside one validator
 | [An ordered checkpoint is no rival](bug-an-ordered-checkpoint-is-no-rival.md) | 150, for 400 s | Mended |
 | [Liars get the room for long answers back](bug-liars-get-the-room-back.md) | 64 and 150, for 2,024 s | Mended |
 | [Liars hand on a range of heights](bug-liars-hand-on-a-range.md) | 64, for 300 s | Mended |
+| [Liars fill the queue for history](bug-liars-fill-the-history-queue.md) | One request timed, and arithmetic | Mended |

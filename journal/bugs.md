@@ -148,8 +148,11 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 |  | [A validator that lied in HTTP itself could take a client's thread, sockets and memory](bug-liar-in-http2.md) | mended | the Rust client reads 16 kB a second of what answers nothing, and shows 500 plain characters of a refusal; the Python package takes 4 KiB of a response's headers |
 |  | [Liars that echoed a lone peer's height cut the wait for it to 2 s](bug-liars-echo-a-lone-peer.md) | mended | availability: any validator that starts over 16 heights behind is cleared to sign only once it has the heights that it was shown, or none has come for 30 s |
 |  | [Liars could end every draft by making one validator skip rounds](bug-liars-end-drafts-by-skipped-rounds.md) | mended | none |
+|  | [Liars could fill the queue of the thread that serves history](bug-liars-fill-the-history-queue.md) | mended | a request that still waits when its peer sends the next is not answered |
 |  | [Liars that knew a validator's clock won every lot for its fetches, and so halted the heights](bug-liars-foresee-the-lot.md) | mended | none seen |
+|  | [Liars that answered first kept a long height from a returning validator for half an hour](bug-liars-get-the-room-back.md) | mended | none was seen |
 |  | [Liars could grow their stocks of twins by having one honest peer charged](bug-liars-grow-the-stocks.md) | mended | two more kinds of message. While a stock is full, up to 22 kB a second goes to each peer. Twins that outweigh the stocks come more slowly: in 20 scripts the longest wait was 34 s, where that script had taken 10 |
+|  | [Liars handed a range of heights to each other, and served one a second](bug-liars-hand-on-a-range.md) | mended | a peer that once failed to give old heights is asked last until it next gives some, or the validator is within 64 heights |
 |  | [Liars and a hostile venue kept an honest carrier in debt, so that a batch there was never ordered](bug-liars-indebt-a-carrier.md) | mended | speed: a liar in debt can have 64 KiB of waste read in a round, where its budget is 6 kB, if a batch in that parcel stays unordered for 12 rounds. A hostile venue could always give it more. |
 |  | [Liars that served one height at a time kept an archive behind for ever](bug-liars-keep-an-archive-behind.md) | mended | none |
 |  | [A liar that served all but the last heights cut the wait for a lone peer to 2 s](bug-liars-serve-all-but-the-last-heights.md) | mended | availability: a validator that starts over 16 heights behind waits for one certificate from each peer, however near it has come. Liars can show theirs one after another |

@@ -1,14 +1,15 @@
 //! The thread that serves history to peers that are catching up, and looks for damage in it.
 //!
-//! The validator holds each peer to its share. If the disk is slower still, a request that finds
-//! the queue full is dropped, and its peer asks again or asks another.
+//! The validator holds each peer to its share of requests. But one request can take a whole heavy height to be read, so
+//! liars can keep this thread busy within their shares. Peers therefore take turns, and none has a backlog.
 
+use std::collections::BTreeMap;
 use std::sync::mpsc::{self, Receiver, RecvTimeoutError, SyncSender};
 use std::time::{Duration, Instant};
 
 use tidewater_store::{Scrubber, StoreReader};
 use tidewater_types::ValidatorId;
-use tidewater_validator::{Request, serve};
+use tidewater_validator::{Query, Request, serve};
 
 use super::{Inbox, Input};
 
@@ -21,6 +22,24 @@ pub(crate) fn queue() -> (SyncSender<Asked>, Receiver<Asked>) {
     mpsc::sync_channel(QUEUED_REQUESTS)
 }
 
+/// The latest request of each peer, and its latest survey. An honest peer has no more under way.
+#[derive(Default)]
+struct Turns {
+    waiting: BTreeMap<(ValidatorId, bool), Request>,
+    last: (ValidatorId, bool),
+}
+
+impl Turns {
+    /// Takes in what has `come`, and gives the request that is to be served now.
+    fn next(&mut self, come: impl Iterator<Item = Asked>) -> Option<Asked> {
+        let place = |(peer, request): Asked| ((peer, request.query == Query::Newest), request);
+        self.waiting.extend(come.map(place));
+        let places = || self.waiting.keys().copied();
+        self.last = places().find(|place| *place > self.last).or_else(|| places().next())?;
+        Some((self.last.0, self.waiting.remove(&self.last)?))
+    }
+}
+
 /// Runs until the ordering thread has stopped.
 pub(crate) fn run(
     store: &StoreReader,
@@ -30,11 +49,16 @@ pub(crate) fn run(
 ) {
     super::lower_priority();
     let mut scrub_at = Instant::now() + BETWEEN_SCRUBS;
+    let mut turns = Turns::default();
     loop {
-        match asked.recv_timeout(scrub_at.saturating_duration_since(Instant::now())) {
-            Ok((peer, request)) => ordering.send(Input::Served(peer, serve(request, store))),
-            Err(RecvTimeoutError::Timeout) => {}
+        let until = if turns.waiting.is_empty() { scrub_at } else { Instant::now() };
+        let first = match asked.recv_timeout(until.saturating_duration_since(Instant::now())) {
             Err(RecvTimeoutError::Disconnected) => return,
+            first => first.ok(),
+        };
+        let come = first.into_iter().chain(asked.try_iter().take(QUEUED_REQUESTS));
+        if let Some((peer, request)) = turns.next(come) {
+            ordering.send(Input::Served(peer, serve(request, store)));
         }
         if Instant::now() >= scrub_at {
             if let Some(heights) = scrubber.step() {
@@ -42,5 +66,37 @@ pub(crate) fn run(
             }
             scrub_at = Instant::now() + BETWEEN_SCRUBS;
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tidewater_types::Height;
+
+    use super::*;
+
+    /// Each of 49 liars asks for a heavy height as often as its share allows among 150, and each such request takes 31 ms.
+    #[test]
+    fn liars_that_keep_the_thread_busy_cost_another_peer_one_turn_each() {
+        let (honest, (sender, asked), mut turns) = (ValidatorId(20), queue(), Turns::default());
+        let heights = Query::Heights { from: Height(1), count: 1 };
+        let (mut served, mut longest_ms) = (0, 0);
+        for now_ms in 0..120_000 {
+            for peer in (0..50).map(ValidatorId) {
+                let ask =
+                    |query| _ = sender.try_send((peer, Request { id: now_ms, query, offset: 0 }));
+                if peer == honest && now_ms % 5000 == 0 {
+                    [heights, Query::Newest].into_iter().for_each(ask);
+                } else if peer != honest && now_ms % 1176 == 24 * u64::from(peer.0) % 1176 {
+                    ask(heights);
+                }
+            }
+            if now_ms % 31 == 0
+                && let Some((_, request)) = turns.next(asked.try_iter()).filter(|it| it.0 == honest)
+            {
+                (served, longest_ms) = (served + 1, longest_ms.max(now_ms - request.id));
+            }
+        }
+        assert!(served == 48 && longest_ms <= 52 * 31, "{served} of 48, within {longest_ms} ms");
     }
 }
