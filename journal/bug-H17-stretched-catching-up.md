@@ -23,7 +23,7 @@ In scripts of one validator among 150, with 49 liars that are neighbours:
 ## The fix
 - The more peers have failed since the last good piece, the more are asked at once.
 - A peer that lacked it and then offers it is believed, once.
-- The answer that is needed next always has room for one try. If answers wait for room and nothing comes for 5 s, all are dropped. The next turn is twice as long, which a slow link needs.
+- The answer that is needed next always has room for one try. If answers wait for room and nothing comes for 5 s, [those with room are dropped](bug-liars-get-the-room-back.md). The next turn is twice as long, which a slow link needs.
 - A checkpoint that at most `f` peers may hold, while another is on offer, must keep a pace that would finish it in 32 s. Once it is an eighth of that behind it is given up, and the next has twice as long.
   So a lone honest holder has long enough in the end, and one that is far too slow wastes only seconds. Two are not fetched side by side, since each takes the memory of a whole state.
   [Two holes in that rule](bug-a-late-offer-throws-away-a-download.md) have been mended.

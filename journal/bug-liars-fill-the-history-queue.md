@@ -14,4 +14,4 @@ A request is charged as one slice, but the whole height is read for it, even if 
 The thread keeps the latest request of each peer, and its latest survey, and takes those in turn. The liars then cost an honest request 1.5 s.
 
 ## The test
-`liars_that_keep_the_thread_busy_cost_another_peer_one_turn_each`, in `threads/history.rs` of `tidewater-node`, plays those numbers against the queue. It fails if requests are taken in the order that they came.
+`liars_that_keep_the_thread_busy_cost_another_peer_one_turn_each`, in `threads/history.rs` of `tidewater-node`, plays those numbers against the queue. Taken in the order that they came, 19 of an honest peer's 48 requests were served, after up to 8 s.

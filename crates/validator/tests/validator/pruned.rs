@@ -109,3 +109,52 @@ fn a_checkpoint_is_taken_whose_certificate_rests_on_a_height_that_cannot_be_comp
     network.run_ms(10_000);
     assert!(network.checkpoint(VICTIM) > Some(Height(CHECKPOINT)));
 }
+
+/// One honest validator executes a height, and only the liar gets that signature. The liar has the rest pass the height by
+/// its checkpoint. The first is away meanwhile, and comes back to a later checkpoint. Until then large messages do not reach the archive. Nobody prunes.
+#[test]
+#[should_panic(expected = "known issue no-honest-validator-logs-a-height")]
+fn an_archive_gets_a_height_that_the_rest_have_passed_by_checkpoints() {
+    let protocol =
+        Protocol { checkpoint_heights: 32, extra_acks_percent: 0, ..Protocol::default() };
+    let (signer, other, archive, liar) = (0, 1, 2, 3);
+    let mut network = Network::with_protocol(4, protocol);
+    for id in 0..4 {
+        network.archive = id == archive;
+        network.start(id);
+    }
+    network.run_ms(1000);
+    network.starved = [other, archive].into();
+    network.stuck.insert(liar);
+    network.submit(liar, &network.batch(0, u64::MAX, &[Transaction::Noop {}]), 0);
+    network.run_ms(1000);
+    network.boasters.insert(liar);
+    network.starved.insert(signer);
+    network.stuck.clear();
+    while network.height(liar) < 56 {
+        network.run_ms(100);
+    }
+    let unlogged = Height(network.height(signer) + 1);
+    assert!(unlogged.0 < 32);
+
+    network.link(signer, false);
+    network.forget_heights(liar, &(Height(1)..=Height(32)));
+    network.boasters.clear();
+    network.run_ms(1000);
+    network.starved.remove(&other);
+    while network.height(other) < 100 {
+        network.run_ms(100);
+    }
+    network.link(liar, false);
+    network.link(signer, true);
+    network.cut(signer, liar);
+    network.starved.remove(&signer);
+    network.run_ms(20_000);
+    network.starved.clear();
+    network.run_ms(300_000);
+    assert!(network.height(signer) >= 100);
+    assert!(
+        network.records(signer).chain(network.records(other)).all(|it| it.height() != unlogged)
+    );
+    assert!(network.height(archive) >= 100, "known issue no-honest-validator-logs-a-height");
+}
