@@ -127,6 +127,7 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 |  | [A draft with a damaged account number passed `cosign review`, and said less than it had](bug-damaged-draft-passes-review.md) | mended | none |
 |  | [Damage to both the end of the log and the watermark passed for a torn tail](bug-damaged-tail-and-watermark.md) | mended | availability: a validator whose watermark is damaged or removed just after a loss of power may count as a damaged disk |
 |  | [Leaders that went dark just before their turns stalled the chain for a round each](bug-dark-leaders-cost-a-round-each.md) | mended | protocol: a round of the rotation has `f + 1` slots, and not one |
+|  | [A liar that drips pruned heights puts off the checkpoint that all the honest offer](bug-dripped-heights-put-off-a-checkpoint.md) | **open** | none yet |
 |  | [A liar that alone holds certified heights can stretch a start by 30 s for each](bug-dripped-heights.md) | **open** | none |
 |  | [A liar that shows lost rounds one by one delays the override by five minutes for each](bug-dripped-rounds.md) | **open** | none |
 |  | [An honest validator took batches, and answered with an empty body](bug-empty-response-to-a-submission.md) | mended | a party can pass its share of open requests by one piece of each response to a submission |

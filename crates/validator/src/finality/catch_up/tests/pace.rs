@@ -499,3 +499,23 @@ fn liars_cannot_hand_a_range_of_heights_to_each_other() {
     }
     assert!(post.now_ms <= 30_000, "{} s", post.now_ms / 1000);
 }
+
+/// All the honest have pruned the next heights, and offer a checkpoint 250 heights on. A liar still has those heights,
+/// and gives one whenever the manifest has been asked for.
+#[test]
+#[should_panic(expected = "known issue dripped-heights-put-off-a-checkpoint")]
+fn heights_that_a_liar_drips_do_not_put_off_a_checkpoint_that_all_offer() {
+    let is_asked = Cell::new(false);
+    let drip = |absentee: &mut Absentee| {
+        if is_asked.take() && absentee.at.ordered < Height(249) {
+            absentee.reach(absentee.at.ordered.0 + 1);
+        }
+    };
+    let mut absentee = Absentee::among(SIZE, 250);
+    absentee.at.is_held_up = true;
+    let seconds = seconds_within(1000, absentee, drip, |_, query, _| {
+        is_asked.set(is_asked.get() || matches!(query, Query::Checkpoint(_)));
+        Act::Serve(Height(250), ROUND_TRIP_MS)
+    });
+    assert!(seconds <= 60, "known issue dripped-heights-put-off-a-checkpoint: {seconds} s");
+}
