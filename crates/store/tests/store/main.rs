@@ -9,4 +9,5 @@ mod maintenance;
 mod markers;
 mod mending;
 mod parcels;
+mod restores;
 mod script;
