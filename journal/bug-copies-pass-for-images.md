@@ -1,7 +1,7 @@
 # Three kinds of copied folder passed for the validator's own
 
 **State:** mended
-**Cost:** speed: each sync also syncs the folder, and at first made a file too, which added [about 240 ms to p99 at 150 on one disk](what-the-fixes-cost.md#a-third-sync-in-each-round) until [that was mended](bug-a-third-sync-slows-a-shared-disk.md); availability: a real chain's validator refuses a file system with no times of birth, and a folder that is moved to another file system before its first start counts as a lost disk
+**Cost:** speed: each sync also makes a file and syncs the folder, which added 1.4 to 10 ms in a script of those calls, on a busy virtual disk, and [24 to 44 ms to a cycle's p99](attacking-the-watermark.md#what-the-third-sync-costs) at 31 validators, and [about 240 ms at 150 on one disk](what-the-fixes-cost.md#a-third-sync-in-each-round), which takes it past a second; availability: a real chain's validator refuses a file system with no times of birth, and a folder that is moved to another file system before its first start counts as a lost disk
 
 ## How it showed
 [A3](bug-A3-old-backup-forks.md) had left them. In the store's tests each was believed, so its validator could sign twins unless a peer told it better.

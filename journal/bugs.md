@@ -98,7 +98,7 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 |  | [A start forgot time that was lost in a stall, so an old draft committed late](bug-a-start-forgets-lost-time.md) | mended | protocol change; availability: every open draft ends if more than `f` validators' machines start together, or one does beside `f` liars, and so does one that is made in about the next second; after such a start a validator acknowledges no parcel with a draft for up to 16 heights |
 |  | [A peer that was about to learn that its image was old led a wiped validator into a fork](bug-a-starting-peer-vouches-for-its-image.md) | mended | availability: a wiped validator waits until the peers that it needs are cleared to sign; each start answers every peer twice |
 |  | [SIGTERM was ignored while a SIGHUP waited for the genesis](bug-a-stuck-sighup-blocks-sigterm.md) | mended | none |
-|  | [With 150 validators on one disk, a cycle was no longer always final in under a second](bug-a-third-sync-slows-a-shared-disk.md) | mended | format: a folder has two more files, and its watermark a second page, though older folders are read as before; availability: a folder that loses one of those files may count as a lost disk; speed: a round still waits for three syncs, and p99 was 846 to 922 ms where one earlier run with two gave 837 |
+|  | [With 150 validators on one disk, a cycle is no longer always final in under a second](bug-a-third-sync-slows-a-shared-disk.md) | **open** | none yet |
 |  | [A long wait for the other API thread could make a spent credential good again](bug-a-wait-for-a-lock-revives-a-credential.md) | mended | none |
 |  | [A start at a chain's first heights was not reported, and an old draft settled](bug-a-young-chain-reports-no-start.md) | mended | what [a start costs](bug-a-start-forgets-lost-time.md) it now costs at heights 0 and 1 too, for a validator that has signed before or may have |
 |  | [After a bad spell of the network, liars could have honest validators suspected for 10 s](bug-accusations-outlast-a-storm.md) | mended | on a bad network, or beside a few slow validators, a liar that withholds is trusted again after 2 s, and not 10 |
@@ -121,7 +121,7 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 |  | [Convicts' vertices that the asker held filled every answer, and so halted the heights](bug-convicts-fill-every-answer.md) | mended | speed: an answer that takes several parts because of convicts is up to 448 KiB longer, and may repeat some of itself |
 |  | [Convicts cut what a returning validator gained from each round trip to a third](bug-convicts-slow-a-return.md) | mended | speed: such an answer is searched for once more, and twins that are only guessed at go in smaller parts |
 |  | [Over a narrow link, copies of a large height kept each other from arriving](bug-copies-of-a-height-crowd-each-other.md) | mended | none; in Rust, a call that needs another signing's batch now waits for it as it does for a receipt, and no longer ends after `read_timeout` |
-|  | [Three kinds of copied folder passed for the validator's own](bug-copies-pass-for-images.md) | mended | speed: each sync also syncs the folder, and at first made a file too, which added [about 240 ms to p99 at 150 on one disk](what-the-fixes-cost.md#a-third-sync-in-each-round) until [that was mended](bug-a-third-sync-slows-a-shared-disk.md); availability: a real chain's validator refuses a file system with no times of birth, and a folder that is moved to another file system before its first start counts as a lost disk |
+|  | [Three kinds of copied folder passed for the validator's own](bug-copies-pass-for-images.md) | mended | speed: each sync also makes a file and syncs the folder, which added 1.4 to 10 ms in a script of those calls, on a busy virtual disk, and [24 to 44 ms to a cycle's p99](attacking-the-watermark.md#what-the-third-sync-costs) at 31 validators, and [about 240 ms at 150 on one disk](what-the-fixes-cost.md#a-third-sync-in-each-round), which takes it past a second; availability: a real chain's validator refuses a file system with no times of birth, and a folder that is moved to another file system before its first start counts as a lost disk |
 |  | [Three more kinds of copied folder passed for the validator's own](bug-copies-without-a-birth-pass.md) | mended | availability: on a real chain, a watermark that is missing, or whose note of its birth is damaged, counts as a lost disk, and so does a crash in the first sync after hard links were made |
 |  | [Validators that had been cut off helped liars to settle an old draft](bug-cut-off-validators-take-an-old-draft.md) | mended | protocol and format change: up to three more bytes in the acknowledgement of a draft; availability: a draft needs `n − f` validators that acknowledge it, where `f + 2` could be enough, so liars and one far validator keep it out; speed: a draft waits for those, drafts and plain batches take turns at a carrier, and liars that carry a draft can have suspects cited and echoed at any size of committee (up to 52 ms more at the median, at 7 and 13 validators; larger ones were not measured) |
 |  | [A draft with a damaged account number passed `cosign review`, and said less than it had](bug-damaged-draft-passes-review.md) | mended | none |

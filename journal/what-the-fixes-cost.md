@@ -51,7 +51,7 @@ tidewater-lab generate NAME w --seed SEED --seconds S && tidewater-lab run w --o
 | | Slowest to be current, s | Never, never, never | 18.5, 24.2, 13.5 | |
 | | Peak MB, while timed | 936, 840, 972 | 501, 501, 501 | |
 
-- **With all well, no cost showed** up to `a334aa4`. [A later fix had one](#a-third-sync-in-each-round).
+- **With all well, no cost showed** up to `a334aa4`. [A later fix has one](#a-third-sync-in-each-round).
 - **`crash` varies too much at its tail to show a cost.** The median of its p99 went from 1,157 to 1,356, from 1,361 to 1,424, from 1,301 to 1,211, and from 1,435 to 1,216. It was slower in six pairs of twelve. Three of the earlier runs passed 1,600, which the old code never did.
 - **`pause` no longer passes the bound on memory,** and everyone comes back. At `ef2fae6` one run of three missed the target of 15 s for that, by 25 ms, and at `845f7fb` two did, by up to 9 s. Its p99 was higher too. [Runs side by side with `97d446f`](slower-or-busier.md) showed no slowdown.
 - **`spoil` is no better, and its two longest cycles are the new code's.** [That bug is open](bug-C5-waits-over-six-seconds.md).
@@ -61,7 +61,7 @@ No run that ended left a line unanswered, or broke a promise of safety.
 
 ## A third sync in each round
 
-At `095f1dd` the watermark [was made anew at every sync](bug-copies-pass-for-images.md). These are all the lab's runs at that commit, in their order, on a machine of 32 cores with one virtual disk and ext4.
+At `095f1dd` the watermark [is made anew at every sync](bug-copies-pass-for-images.md). These are all the lab's runs at that commit, in their order, on a machine of 32 cores with one virtual disk and ext4.
 The old code did not run beside them. The first two shared the machine with a chain of 13 validators at 400 tx/s.
 
 | | Cycle p50 | p99 | Longest | Rounds a second | CPU, µs a transaction | Peak MB |
@@ -73,7 +73,7 @@ The old code did not run beside them. The first two shared the machine with a ch
 | `standard` again, as it is | 817 | **1,069** | 1,213 | 6.8 | 3.5 | 435 |
 | `wipe`, seed 23502, 60 s | 1,373 | 3,441 | 3,955 | 4.7 | 4.4 | 460 |
 
-**That fix added about 120 ms at the median and 240 at p99, and so broke the promise of a second on this machine.** [A sync now renames a file instead](bug-a-third-sync-slows-a-shared-disk.md), and p99 was then 846, 849 and 922.
+**That fix adds about 120 ms at the median and 240 at p99, and so breaks [the promise of a second](bug-a-third-sync-slows-a-shared-disk.md) on this machine.** It stays, since without it a restored backup can undo a receipt.
 The third run had the same programs, and a preloaded `statx` that hides times of birth. A test chain then writes its watermark over, with no new file and no sync of the folder. Its figures are those of the earlier commits.
 Here 150 validators make files on one file system. A validator with a disk of its own probably pays less, but that was not measured.
 `crash`, `pause` and `wipe` had no such run beside them, so their share of the cost is not known.
