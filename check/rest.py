@@ -807,12 +807,7 @@ def backups():
             for v in (2, 3):
                 shutil.rmtree(f"v{v}/data")
                 os.rename(f"v{v}/old", f"v{v}/data")
-                if how == "image":  # An image keeps the times of birth that its watermark and its markers note.
-                    for name in os.listdir(f"v{v}/data"):
-                        if name.startswith("synced-") and not name.endswith(".unfinished"):
-                            (before, _, number), path = name.rsplit("-", 2), f"v{v}/data/{name}"
-                            born = int(subprocess.check_output(["stat", "-c", "%.9W", path]).replace(b".", b""))
-                            os.rename(path, f"v{v}/data/{before}-{born}-{number}")
+                if how == "image":  # An image keeps the time of birth that its watermark notes.
                     with open(f"v{v}/data/watermark", "r+b") as mark:
                         born = int(subprocess.check_output(["stat", "-c", "%.9W", mark.name]).replace(b".", b""))
                         os.pwrite(mark.fileno(), struct.pack("<QQ", born, born ^ (2**64 - 1)), 24)

@@ -29,7 +29,6 @@ struct Platter {
     /// The time of birth of the next file, if files have one.
     next_birth: Option<u64>,
     fails_reads: bool,
-    hides_births: bool,
 }
 
 #[derive(Default)]
@@ -65,11 +64,6 @@ impl SimulatedDisk {
     /// Gives every file this time of birth.
     pub fn garble_births(&self, nanos: u64) {
         self.0.lock().names.values().for_each(|inode| inode.lock().born = Some(nanos));
-    }
-
-    /// Makes files seem to have no time of birth, as some sandboxes do, or show it again.
-    pub fn hide_births(&self, hides: bool) {
-        self.0.lock().hides_births = hides;
     }
 
     /// Makes every change and sync fail, once this many more have succeeded.
@@ -287,8 +281,8 @@ impl File for SimulatedFile {
         let old_size = contents.bytes.len();
         if (size as usize) < old_size {
             contents.remember(size as usize, old_size);
+            contents.bytes.truncate(size as usize);
         }
-        contents.bytes.resize(size as usize, 0);
         Ok(())
     }
 
@@ -299,7 +293,6 @@ impl File for SimulatedFile {
     }
 
     fn born(&self) -> io::Result<Option<u64>> {
-        let is_hidden = self.disk.0.lock().hides_births;
-        Ok(self.inode.lock().born.filter(|_| !is_hidden))
+        Ok(self.inode.lock().born)
     }
 }

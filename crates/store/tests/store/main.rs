@@ -6,7 +6,6 @@ mod faults;
 mod folder;
 mod history;
 mod maintenance;
-mod markers;
 mod mending;
 mod parcels;
 mod restores;
