@@ -14,7 +14,7 @@ The store believed any intact folder, and a validator believed the first quorum 
 - The watermark file notes its own time of birth, which no tool can give to a copy. A folder whose watermark was born at another time has forgotten
   what it signed, and then [does not count against safety](bug-A2-lost-disk-forks.md).
 - An independent check restored a backup over the files in place, as `cp -a backup/. data` does, which leaves them their times of birth. So the watermark is made anew at each
-  start, and [every sync renames a file](bug-a-third-sync-slows-a-shared-disk.md#the-fix) that a backup would have to make again. That also ended a bug of the first fix: a folder that was moved to a file system without times of birth kept its old note, and forgot at every start.
+  start, and [now at every sync](bug-copies-pass-for-images.md). That also ended a bug of the first fix: a folder that was moved to a file system without times of birth kept its old note, and forgot at every start.
 - An image of a whole disk keeps that time. So a start [waits for every peer that is up](bug-A4-late-proof-ignored.md), and any one that has seen a later vertex stops it. So does [one that serves later heights](bug-images-contradict-a-peer-without-vertices.md).
 - The guide now says to empty a restored folder whatever `/health` says.
 

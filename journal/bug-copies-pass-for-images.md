@@ -8,7 +8,7 @@
 
 | The copy | The cause | The fix |
 | --- | --- | --- |
-| A backup of the last 32 syncs, written back in place | The watermark was made anew only that often, and a file that is written over keeps its time of birth. | It was made anew at every sync. Now [a marker is renamed](bug-a-third-sync-slows-a-shared-disk.md#the-fix) instead. |
+| A backup of the last 32 syncs, written back in place | The watermark was made anew only that often, and a file that is written over keeps its time of birth. | It is made anew at every sync. |
 | One from before the first start | Set-up noted no time of birth. Nor did the file with which `keygen` calls a key new, so set-up could be run again on a copy. | Both do. A test chain's set-up does not, since its folders are often copied to where they run. |
 | Any, on a file system with no times of birth | Nothing could tell. | The start ends with `data_folder_no_times_of_birth`, unless it is a test chain. |
 

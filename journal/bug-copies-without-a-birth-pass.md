@@ -18,6 +18,6 @@ No loss of power leaves a real chain's folder so once set-up has ended, unless i
 `a_backup_of_hard_links…`, `so_has_one_that_was_made_during_a_sync…` and `a_real_chains_copy_that_notes_no_time_of_birth…` in `crates/store/tests/store/folder.rs` fail without the fix. `a_real_chains_folder_does_not_forget…` guards the other side.
 
 ## What is left
-Hard links still pass if they are made during the very sync that replaces the watermark, as [few now do](../docs/storage.md), and the validator also crashes in that sync. It then has no way to reach the old file, so they are [an image](bug-A3-old-backup-forks.md#what-is-left), and stay open under A3. `so_has_one_that_was_made_during_the_very_sync…` is expected to fail.
+Hard links still pass if they are made during the very sync that replaces the watermark, and the validator also crashes in that sync. It then has no way to reach the old file, so they are [an image](bug-A3-old-backup-forks.md#what-is-left), and stay open under A3. `so_has_one_that_was_made_during_the_very_sync…` is expected to fail.
 
 A second check made 200 backups of hard links while five folders were being written, with no crash. Each had forgotten, and no original had.
