@@ -265,3 +265,15 @@ That check also made a function of `so_has_one_that_was_made_during_a_sync…`, 
 | `backups` in `check/rest.py` makes an image by noting the watermark's true time of birth, where it cut that note off | Stricter. A real chain now takes a cut watermark for a copy, so the case had stopped reaching A3. Its steps and demands are the same, and it shows A3 again. |
 
 `twins_that_do_not_fit_one_sure_part…` lost its mark as an expected failure when its bug was mended, and nothing else.
+
+## The tests that were changed for the renamed markers
+Someone who did not write `6807f61` read these. That change [was undone](bug-a-third-sync-slows-a-shared-disk.md#the-fix), so each is again as it was before.
+
+| Change | Was it as strict? |
+| --- | --- |
+| `a_round_makes_no_file` replaced `few_rounds_wait_for_a_sync_of_the_folder` | **No.** It demanded something else, and nothing bounded the folder's syncs any more. There were still 20 in 20 rounds, where the old test allows 5. |
+| `a_start_that_is_refused_for_want…` hid the births of the folder itself, and not of a copy | Yes. The demands were the same. |
+| `last_signed_by_links` synced once more before it made its links | **No.** Its crash then came only in a sync with nothing new. No test had links and a crash in an ordinary sync. |
+| `backups` in `check/rest.py` also put true times of birth in the markers' names | Yes. Only the image was made in another way. |
+| `write_over` was split in two | Yes. It took the same steps. |
+| The simulated `truncate` could lengthen a file | Yes. A real one does, and only the markers asked for it. |
