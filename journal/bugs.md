@@ -132,6 +132,7 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 |  | [An honest validator took batches, and answered with an empty body](bug-empty-response-to-a-submission.md) | mended | a party can pass its share of open requests by one piece of each response to a submission |
 |  | [The example venues once withdrew from a deal in a test](bug-example-deals-on-a-starved-machine.md) | no bug | none |
 |  | [The example seller said that a deal had not settled, after it was paid](bug-example-seller-denies-a-payment.md) | mended | none |
+|  | [The example seller said that a deal had settled, when another trade had its id](bug-example-seller-takes-another-trade.md) | mended | the example seller needs the chain to repeat a deal that its journal has, as the buyer always did |
 |  | [The lab's `exec` gave no report for a trace that `run` passed](bug-exec-stops-at-a-refused-line.md) | mended | none |
 |  | [An export that wrote nothing said that history was exported](bug-export-claims-what-it-lacks.md) | mended | none |
 |  | [Liars' false draws kept Python from a receipt, at every new start](bug-false-draws-hold-up-python.md) | mended | Python reads each true result twice, first without its draws |

@@ -103,7 +103,10 @@ async def sell(venue: Venue, genesis: Genesis, deal: Deal, file: Path, closes: f
             await venue.cosign(deal.seller_id, draft, allow_renewal=True)
             ended = await has_ended()
     # The tray proves nothing: a buyer can take away a draft that has been paid.
-    return await venue.withdraw(deal.seller_id)
+    if paid := await venue.withdraw(deal.seller_id):
+        # That gives whatever had the id. This signs nothing now, and fails unless it was this very deal.
+        await venue.draft(deal.seller_id, [deal.settle], {deal.buyer: deal.buyer_id})
+    return paid
 
 
 def is_the_deal(draft: Draft, deal: Deal) -> bool:

@@ -367,6 +367,29 @@ async def test_the_example_venue_settles_its_day_though_a_buyer(
         assert (done.returncode, "deal X-4712: it was withdrawn" in done.stderr) == (1, True)
 
 
+async def test_the_example_seller_takes_no_other_trade_for_its_deal(network: Network, tmp_path: Path) -> None:
+    """The deal has settled for 4 bonds. Then the seller's books are changed to 5, under the same number."""
+    heading, _, row = (EXAMPLES / "deals.csv").read_text().splitlines()
+    (deals := tmp_path / "deals.csv").write_text(f"{heading}\n{row.replace(',4,987', ',5,987')}\n")
+    theirs, ours = 270104_00341, 270104_00101
+    paid = Settle([(2001, -3948), (21, 3948), (1021, -4), (3001, 4)], ref="X-4712")
+    async with Client(network.genesis) as client:
+        with open_venue(client, network, 1) as buyer, open_venue(client, network, 0) as seller:
+            draft = await buyer.draft(theirs, [paid], {0: ours}, valid_for_s=600)
+            await seller.cosign(ours, draft, longest_s=600)
+            assert isinstance(await seller.conclude(ours), Receipt)
+    (tmp_path / f"1-{theirs}.draft").write_bytes(draft.encode())
+
+    whole: list[str | Path] = [sys.executable, EXAMPLES / "venue.py", "--deals", deals, "--tray", tmp_path]
+    whole += ["--genesis", network.genesis_file, "--day", "2027-01-04", "--key", network.key_files[0]]
+    for kept in journal(network, 0), tmp_path / "lost":
+        done = await asyncio.to_thread(
+            subprocess.run, [*whole, "--journal", kept], capture_output=True, text=True, timeout=120
+        )
+        assert (done.returncode, done.stdout) == (1, "")
+        assert "deal X-4712: something else has committed" in done.stderr
+
+
 def test_the_example_venue_follows_no_link_that_a_seller_leaves_in_the_tray(tmp_path: Path) -> None:
     (key := tmp_path / "key").write_text("secret")
     for name in "0-1.new", "0-1.draft":
