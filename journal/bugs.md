@@ -29,7 +29,7 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 | B10 | [One validator's malformed API host made every client refuse the chain](bug-B10-bad-api-host.md) | mended | none |
 | B11 | [A stranger took every file descriptor](bug-B11-descriptors.md) | mended | under a limit of 1,024 descriptors the API keeps about 110 connections of each kind, where it kept 256; at the unit file's 8,192, about 1,850 silent ones for 2,048 |
 | B12 | [One liar made Python's calls fail with a raw TLS error](bug-B12-python-raw-tls-error.md) | mended | none |
-| B13 | [A validator that started with a fast clock refused every credential](bug-B13-clock-at-start.md) | mended | a credential that was taken while the clock was fast can be taken once more, when its time comes, by a later run of that validator that has lost [its record of them](bug-S4-credential-from-the-future.md) |
+| B13 | [A validator that started with a fast clock refused every credential](bug-B13-clock-at-start.md) | mended | a credential that was taken while the clock was fast can be taken once more, when its time comes, by a later run of that validator that has lost or dropped [its record of them](bug-S4-credential-from-the-future.md) |
 | B14 | [A `chmod` of its journal stopped a venue for as long as its longest draft lived](bug-B14-chmod-stops-venue.md) | mended | none beyond those of A1 |
 | C1 | [Silent leaders that were first in line made cycles wait 14.5 s, over and over](bug-C1-silent-leaders.md) | mended | protocol: more leaders get strikes, and the line for vacancies is drawn |
 | C2 | [Lying primaries let a few honest validators order in private, and the heights stopped for 13 s](bug-C2-private-heights.md) | mended | none beyond that of lockstep |
@@ -61,7 +61,7 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 | R9 | [A validator that an old disk image led to sign twins served no reads for minutes](bug-R9-convicted-serves-no-reads.md) | mended | none |
 | R12 | [After a restart, a validator carried batches that had committed long ago](bug-R12-old-batches-after-a-restart.md) | mended | a start copies the used nonces once; a batch whose nonces the genesis has used is told `not_held` after 2 s, as one at a pruned height is |
 | S2 | [Anyone can hand out the addresses that a validator has left](bug-S2-old-addresses.md) | **partly mended** | format: a move has a `serial`, and a genesis with one has `signatures.serials` |
-| S4 | [A copy of a credential from the future works after a restart](bug-S4-credential-from-the-future.md) | **partly mended** | a file of a few megabytes at most in the data folder, and an unsynced write for each signed credential. After a fast clock, a restart no longer clears a venue's floor |
+| S4 | [A copy of a credential from the future works after a restart](bug-S4-credential-from-the-future.md) | **partly mended** | a file in the data folder, of up to about 220 kB for each venue, and an unsynced write for each signed credential |
 | S5 | [A flood from many addresses can keep a venue's new connections out](bug-S5-floods-from-many-addresses.md) | **partly mended** | while over 256 addresses hold strangers' connections, one from a new address waits in line, about 2 ms for each address ahead of it |
 |  | [A boot made the only witness forget a loss that it had already seen](bug-a-boot-forgets-a-known-loss.md) | mended | 32 more bytes in the note; a boot no longer ends the reports of a validator whose loss was never recorded |
 |  | [A Rust reader that dropped its wait within each round trip never got the log](bug-a-busy-reader-never-gets-the-log.md) | mended | one task for each request of the log, which outlives a dropped reader by 7 s at most |
@@ -77,6 +77,7 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 |  | [A start took a failed call to the disk for an answer](bug-a-failed-call-passes-for-an-answer.md) | mended | availability: a validator whose `watermark` has a bad sector does not start until that file is removed, and any start ends with `disk_failed` if a read of the last segment fails and then works |
 |  | [At a first start, validators warned that right clocks were 57 years off](bug-a-false-warning-of-the-clock.md) | mended | none |
 |  | [A liar and a clock that was 1.6 s fast could end every draft](bug-a-fast-clock-ends-drafts.md) | mended | a loss of up to about 2 s is not recorded, where it was 1 s, so validators that start forget that much |
+|  | [After a fast clock, a venue's credentials stayed stale even after a restart](bug-a-fast-clocks-floor-outlasts-a-restart.md) | mended | a start forgets all but each venue's last 512 credentials from over a minute ahead, so [the rest can be taken once more](bug-S4-credential-from-the-future.md#what-is-left) when their time comes |
 |  | [A height that took over 7 s to arrive was never read](bug-a-height-had-seven-seconds.md) | mended | a liar that begins a height and stalls can hold a reader for up to 28 s and not 7 s, and can put off `used_before` by 24 s |
 |  | [One near liar had the command's withdrawal of a large cycle time out at every try](bug-a-large-id-meets-the-timeout.md) | mended | `--timeout` no longer bounds a whole run, but the wait for each receipt, height or account that it fetches. The liar can still make the run slow |
 |  | [One liar's false offer could throw away a checkpoint that was nearly fetched, again and again](bug-a-late-offer-throws-away-a-download.md) | mended | a turn can now be longer, for liars too: twice the time that a download ran with no rival or no doubt, and it stays long until a checkpoint is complete |
