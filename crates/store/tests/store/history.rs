@@ -228,3 +228,37 @@ fn an_archive_refuses_only_a_height_that_does_not_follow_whatever_the_order_and_
     }
     assert!(refused > 50, "{refused}");
 }
+
+/// Heights 1, 2, 4 and 5 are held. This height 3 follows 2, and is not the one that 4 names.
+#[test]
+#[should_panic(expected = "known issue restore-across-a-gap")]
+fn an_archive_refuses_a_height_that_closes_a_gap_and_does_not_lead_to_the_next() {
+    let mut store = start(&new_disk(), Retention::Archive);
+    for round in [1, 2, 4, 5] {
+        SCRIPT.scene(round).append_height(&mut store).unwrap();
+    }
+    let mut record = (*SCRIPT.scene(3).height).clone();
+    Arc::make_mut(&mut record.certified).header.timestamp.0 += 1;
+    assert_eq!(record.header().previous, SCRIPT.scene(2).height.header().digest());
+    assert_ne!(record.header().digest(), SCRIPT.scene(4).height.header().previous);
+
+    let record = Arc::new(record);
+    _ = store.log.append(Record::Height { record: record.clone(), collected: Round(0) });
+    assert!(store.reader.height(Height(3)) != Some(record), "known issue restore-across-a-gap");
+}
+
+/// As when `archive` is turned off after a restore.
+#[test]
+#[should_panic(expected = "known issue restore-across-a-gap")]
+fn a_log_that_prunes_also_refuses_a_height_that_does_not_follow() {
+    let disk = new_disk();
+    let mut store = start(&disk, Retention::Archive);
+    assert_eq!(play(&mut store, 1..=2), 2);
+    store.log.sync().unwrap();
+    drop(store);
+
+    let mut store = start(&disk, ROOMY);
+    _ = store.log.append(of_another_history(3));
+    let serves_both = [2, 3].iter().all(|&at| store.reader.height(Height(at)).is_some());
+    assert!(!serves_both, "known issue restore-across-a-gap");
+}
