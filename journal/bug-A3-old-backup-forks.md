@@ -24,8 +24,10 @@ A real chain's set-up [notes a time of birth too](bug-copies-pass-for-images.md)
 `a_copy_of_a_folder_has_forgotten_and_one_that_is_only_renamed_has_not` and the two after it in the store's tests, and `crates/validator/tests/validator/backups.rs`.
 
 ## What is left
-Three things still pass for an image. One is [hard links made at one unlucky moment](bug-copies-without-a-birth-pass.md#what-is-left). The original folder, after a copy has run in its place, is another: nothing has touched it, so the argument below holds for it too.
+Four things still pass for an image. One is [hard links made at one unlucky moment](bug-copies-without-a-birth-pass.md#what-is-left). The original folder, after a copy has run in its place, is another: nothing has touched it, so the argument below holds for it too.
 A copy whose [time of birth is ten years out](bug-lost-time-of-birth.md) looks just like what a power cut can leave on every validator at once.
+The fourth is a log that is [cut short at the end of a sync](bug-P12-damaged-last-write.md#what-is-left), beside a damaged watermark. To count every damaged watermark as a lost disk was not tried.
+Each of the four has a test in `crates/store/tests/store/folder.rs` that is expected to fail.
 
 Old images of whole disks, together with liars more than `f`, fork the chain if no validator that knows better answers them in time. No rule can mend that.
 Take validators A, B, C and D, and two runs:

@@ -94,6 +94,7 @@ Each has a test that is expected to fail.
   those validators see just what they would after a real stop of a year with `f` others dead, and then the time must follow them at once.
   The test is `the_time_comes_back_after_a_quorum_has_started_with_fast_clocks`.
   A start lasts until that validator has agreed on a time, so on a stopped chain the leap may come later. The test is `a_clock_that_joins_a_fast_one_and_a_liar_for_a_moment…`.
+  A shorter leap can [put the time ahead by as long as it lasted](bug-leap-without-trial.md#what-is-left). The test is `a_small_leap_of_every_clock…`.
 - After a stop, one slow clock holds the chain up beside `f` dead, and holds its time back beside `f` liars, as shown above. The tests are `a_stopped_chain_starts_again_beside_f_dead_and_one_slow_clock`
   and `a_liar_and_one_slow_clock_cannot_hold_the_time_back_after_a_stop`.
 - A batch that validators acknowledged in time can commit later: after a stall, at a time from before it, or while the time stands still, until its parcel lapses.

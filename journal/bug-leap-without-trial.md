@@ -20,4 +20,4 @@ A validator also holds trials once it has asked its peers for 4 s and rounds go 
 `a_liar_cannot_pass_off_a_leap_as_many_small_ones` and `a_clock_that_was_always_wrong_also_puts_a_leap_on_trial`, in `crates/validator/tests/validator/clocks.rs`.
 
 ## What is left
-A leap that lasts for 10 s can still put the time 10 s ahead.
+A leap that lasts for 10 s can still put the time 10 s ahead. That stays open under [A7](bug-A7-clock-jump.md#what-is-left).

@@ -14,6 +14,7 @@ When a turn at the room ran out, the answers that waited were dropped too. All w
 Only the answers that had room are dropped. Those that waited get it by lot. The lot is of the peer and the turn, and no longer of the request, which a liar could change by dropping its link.
 
 Beside a lone honest holder the liars still win most lots, so by arithmetic that case is little better than it was.
+That was not seen: the test's script, with one honest holder in each of 14 places, took at most 120 s. Its liars do not aim at that case.
 
 ## The test
 `liars_that_answer_first_do_not_get_the_room_back`, in `finality/catch_up/tests/pace.rs` of `tidewater-validator`, fails without the fix. No real validator was run.

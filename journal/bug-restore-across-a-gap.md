@@ -30,7 +30,7 @@ For that, an archive's log takes no height that does not follow the one that it 
 ## What is left
 - Until it stops, it serves the other history's log. While the peers are behind it, or none has the next height, that has no limit. To serve nothing until then would hide an archive's receipts when it alone has them.
 - Peers that start beside it may wait for it. Three that were started at the same moment on their images had not passed it a minute later. By reading, one that is behind can take its heights, or stop on them.
-- By reading, nothing is noticed if `archive` is turned off after the restore and the validator then takes a checkpoint. It serves those heights until it prunes them.
+- Only an archive's log makes that check. So by reading, nothing is noticed if `archive` is turned off after the restore and the validator then takes a checkpoint. It serves those heights until it prunes them.
 - A peer that kept such heights can also serve them to an archive that is filling a gap. The log holds a height only against the one before it, and so [took a false one](attacking-the-last-five-fixes.md) that closed a gap. By reading, if they end sooner the archive stops.
 
 So after an override that gave up heights, put the older exports away.
@@ -38,3 +38,4 @@ So after an override that gave up heights, put the older exports away.
 ## The test
 In `crates/cli/tests/history.rs`, `files_that_do_not_join_the_folders_heights…` and `an_archive_stops_when_its_peers_heights_do_not_follow…` fail without their fixes.
 `an_archive_that_was_restored_to_another_history_stops…` has the table's first row. `another_history_is_not_restored_into_an_empty_folder` and `…into_a_folder_from_before_they_parted` are expected to fail.
+So are `an_archive_refuses_a_height_that_closes_a_gap…` and `a_log_that_prunes_also_refuses…`, in `crates/store/tests/store/history.rs`. Those give the log alone a header that was changed by hand. No test has peers that wait for such an archive.

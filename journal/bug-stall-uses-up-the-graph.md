@@ -1,6 +1,6 @@
 # A stall of weeks in which rounds go on ended the chain
 
-**State:** mended
+**State:** partly mended
 **Cost:** memory: a stall of a year adds about 115 rounds to the graph, and none adds more than 352
 
 ## How it showed
@@ -23,3 +23,4 @@ Safety does not depend on either number. They decide when a validator signs and 
 
 ## What is left
 The end of such a stall is slow. Those three ended 4 hours, 17 days and 3 years after their cause had gone. Liars can pretend that the cause has gone, so rounds that hurried then would use up any graph.
+`it_resumes_within_an_hour_after_eight_hours_of_them` is expected to fail. It now takes 161 minutes.

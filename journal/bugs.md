@@ -208,7 +208,7 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 |  | [No batch is ordered if every parcel takes seconds longer than a vertex](bug-slow-parcels-lapse.md) | **open** | none yet |
 |  | [A venue that had lately used the API's workers much got none while others kept them busy](bug-small-users-starve-a-large-venue.md) | mended | while the API's workers are all busy, one job in four goes by arrival, so a light user may wait for one more job |
 |  | [Python said that its key was refused, when the validators' clocks had only been set back](bug-stale-credential-taken-for-a-bad-key.md) | mended | none |
-|  | [A stall of weeks in which rounds go on ended the chain](bug-stall-uses-up-the-graph.md) | mended | memory: a stall of a year adds about 115 rounds to the graph, and none adds more than 352 |
+|  | [A stall of weeks in which rounds go on ended the chain](bug-stall-uses-up-the-graph.md) | **partly mended** | memory: a stall of a year adds about 115 rounds to the graph, and none adds more than 352 |
 |  | [Validators that start together end good drafts](bug-starts-end-good-drafts.md) | **partly mended** | one more file in the data folder, written with each write to the log and never synced; a process that starts again with an old note reports lost time until a standstill is recorded, and holds back drafts from before |
 |  | [While an honest validator was a suspect, a liar could keep parcels from being ordered](bug-suspects-leave-a-parcel-short.md) | mended | speed: at `n = 3f + 1`, `f` liars that are suspects can have themselves cited, by showing a parcel to just `f + 1` honest validators. That was not measured. At 150 that takes a parcel with a draft. |
 |  | [Hostile callers took a validator past its bound on memory, with under half of it in use](bug-the-heap-keeps-every-peak.md) | mended | speed: a heap of over 48 MiB, and 2 more for each validator, gives back what is freed and must touch it again; under `pests` and `standard` at 4 that took no more processor time than runs differ by, and at 150 it had under 0.01% of a profile |

@@ -77,3 +77,5 @@ The old code did not run beside them. The first two shared the machine with a ch
 The third run had the same programs, and a preloaded `statx` that hides times of birth. A test chain then writes its watermark over, with no new file and no sync of the folder. Its figures are those of the earlier commits.
 Here 150 validators make files on one file system. A validator with a disk of its own probably pays less, but that was not measured.
 `crash`, `pause` and `wipe` had no such run beside them, so their share of the cost is not known.
+
+A cheaper design had a p99 of 846 to 922 ms, and [was undone](bug-a-third-sync-slows-a-shared-disk.md#the-fix) because two kinds of restored backup passed it. So this cost stands.
