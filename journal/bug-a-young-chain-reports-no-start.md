@@ -19,4 +19,4 @@ That was to spare a chain's first start. But a validator is [a witness](bug-cut-
 A start with no whole note is reported if the log has a vertex of the validator's own, and a lost disk always is. A chain's first start has neither.
 
 ## The test
-Both tests in `crates/validator/tests/validator/drafts/young.rs` fail without the fix. Nothing was run on real processes, and nobody else has attacked it.
+The first three tests in `crates/validator/tests/validator/drafts/young.rs` fail without the fix. [An independent check](attacking-young-chains-and-pauses.md) attacked it.

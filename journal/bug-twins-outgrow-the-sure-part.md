@@ -18,7 +18,7 @@ In `begin_with_the_sure`, if the request lists digests, the `k`th server that is
 
 An independent check got past that. A request about several vertices can list two rounds. If the asker held both twins of 49 liars in the lower one, those filled every server's sure part, and none of the 49 that it lacked came.
 So a twin that differs from the listed one now goes there only if a vertex that is asked about cites it directly. One further down is asked for once its citer has come.
-Both changes came after the last check under load, and nobody else has attacked the second.
+Both changes came after the last check under load, and the second was [attacked only by reading](attacking-young-chains-and-pauses.md).
 
 ## The test
 `twins_that_do_not_fit_one_sure_part_come_in_another_peers` and `twins_that_are_held_in_a_lower_listed_round…`, in `crates/validator/tests/validator/resending.rs`, each fail without their change.

@@ -105,7 +105,7 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 |  | [Once a quorum's clocks had been fast, one clock could always take the time there again](bug-agreed-time-stays-ahead.md) | mended | availability: if most clocks are slow for so long that the chain's time moves with them, then putting them right is a leap, and the chain waits up to 30 s |
 |  | [An id that had ended seemed open, in other ways in each language](bug-an-ended-id-seems-open.md) | mended | none |
 |  | [`tidewater nonce` seemed to say that a paid id was unused](bug-an-id-taken-for-a-nonce.md) | mended | none |
-|  | [A machine whose uptime stood still hides lost time, and an old draft settles](bug-an-image-hides-lost-time.md) | **open** | none |
+|  | [A machine whose uptime stood still hides lost time, and an old draft settles](bug-an-image-hides-lost-time.md) | **partly mended** | availability: a pause of over 4 s counts as a start of that machine, and so does a leap of its clock that a quorum bears out, so every open draft ends if a quorum's clocks leap |
 |  | [A peer on an old image, beside f liars, made a returning validator serve old reads](bug-an-old-peer-opens-reads.md) | mended | none |
 |  | [Liars kept a validator on their own checkpoint, though all the honest offered the one that it needed](bug-an-ordered-checkpoint-is-no-rival.md) | mended | none |
 |  | [A validator hung when nobody read its log](bug-an-unread-log-hangs-a-validator.md) | mended | a reader that is 1 MiB behind loses lines, a kill loses those still queued, and an exit or a panic waits up to 4 s for a stuck reader |

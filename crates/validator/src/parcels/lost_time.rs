@@ -2,12 +2,13 @@
 //!
 //! Only the monotonic clocks of validators that ran through the stall know of it. So those **report** it in their vertices,
 //! and `f + 1` reports make a standstill. One that has **forgotten** its running time reports too, since it cannot tell: after a
-//! boot its disk and clocks are the same whether time was lost or not.
+//! boot its disk and clocks are the same whether time was lost or not. So does one whose wall clock has leapt ahead of its
+//! monotonic clock, once peers bear that out, since its machine may have been paused.
 //!
 //! One that merely missed some heights reports nothing. It was no part of the quorum that committed them, so nobody relies on it
 //! to know their age.
 //!
-//! Invariant: where its clock is right and no time is lost, a validator reports only for a few heights after it has forgotten.
+//! Invariant: where its clock is right and no time is lost, a validator that is never paused reports only for a few heights after it has forgotten.
 
 use tidewater_types::Round;
 
@@ -35,7 +36,7 @@ impl LostTime {
         }
     }
 
-    /// It has lost vertices that it signed, and so what it saw then. A note covers only the times that the log shows.
+    /// It has lost vertices that it signed, and so what it saw then, or has been paused. A note covers only the times that the log shows.
     pub(super) fn forgot(&mut self) {
         (self.signed, self.unsure_for) = (None, HEIGHTS_TO_REPORT);
     }

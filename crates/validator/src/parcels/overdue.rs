@@ -10,7 +10,7 @@
 //!   height can tell.
 //!
 //! Invariant: whoever helped to commit a height saw its time before any draft could bear that date, and so knows such a draft's
-//! true age. A quorum did, and a quorum must acknowledge the draft. Only a start with no note of its running time, or without the end of its log, [forgets](super::lost_time).
+//! true age. A quorum did, and a quorum must acknowledge the draft. Only a pause, or a start with no note of its running time or without the end of its log, [forgets](super::lost_time).
 //!
 //! Its holder could wait until the time moves again. So one that is [dated](Batch::date) at or before the ordering
 //! state's last standstill is **ended**. It is not carried, and a height leaves it out, so no parcel is refused for it.
@@ -40,6 +40,8 @@ struct Grace {
 /// A loss counts only if the stamps of `f + 1` validators bear it out, since our own clock may be slow. Liars and one fast clock
 /// can take the running time 2 s ahead of those whenever they like, and they are a round or two old.
 const UNREPORTED_MS: u64 = MAX_ACK_LEAD_MS + 1000;
+/// A leap of our own stamps that shows a pause. One fast clock can sign half as much, and the rest is for clocks that differ.
+const PAUSE_MS: u64 = 2 * MAX_ACK_LEAD_MS;
 
 /// A carrier gives a batch up before its peers do, since they would hold back its whole parcel.
 const TO_CARRY: Grace = Grace { ms: MAX_ACK_LEAD_MS / 2, rounds: 32 };
@@ -60,6 +62,9 @@ pub(crate) struct Overdue {
     recalled: Option<(Timestamp, (Timestamp, Duration))>,
     /// What the graph's stamps had reached at our last vertex.
     reached: Timestamp,
+    /// The later of the wall clock and the running time at our last vertex, or else at this start.
+    last_known: Option<(Timestamp, Duration)>,
+    wall: Timestamp,
     now: Duration,
     /// For how many rounds the time has stood still, if it is ahead of this validator's clock.
     stuck_for: u64,
@@ -94,12 +99,27 @@ impl Overdue {
         }
     }
 
-    /// Takes the round of a vertex that is about to be signed, and the latest time of any height that it can help to commit.
+    /// Takes the round and stamp of a vertex that is about to be signed, and the latest time of any height that it can help to commit.
     /// Liars may hold that height's certificate long before we do.
-    pub(super) fn signs(&mut self, round: Round, reached: Timestamp) {
-        self.lost_time.signs(round);
+    pub(super) fn signs(&mut self, round: Round, stamp: Timestamp, reached: Timestamp) {
         self.reached = reached;
         self.see(reached, self.now);
+        // A stamp follows a leap of the wall clock only once peers have borne it out.
+        if self.is_a_leap(stamp.min(self.wall)) {
+            self.lost_time.forgot();
+        }
+        self.last_known = Some(self.known());
+        self.lost_time.signs(round);
+    }
+
+    fn is_a_leap(&self, time: Timestamp) -> bool {
+        self.last_known.is_some_and(|(known, at)| {
+            time.since(known) > PAUSE_MS + self.now.saturating_sub(at).as_millis() as u64
+        })
+    }
+
+    fn known(&self) -> (Timestamp, Duration) {
+        (self.running(Timestamp(0), self.now).max(self.wall), self.now)
     }
 
     fn see(&mut self, time: Timestamp, now: Duration) {
@@ -112,7 +132,8 @@ impl Overdue {
 
     /// Takes the highest round that has a quorum, and this validator's clocks.
     pub(crate) fn step(&mut self, top: Round, wall: Timestamp, now: Duration) {
-        self.now = now;
+        (self.wall, self.now) = (wall, now);
+        self.last_known = self.last_known.or_else(|| Some(self.known()));
         // Rounds from before a stop can still move the time a little.
         let has_moved = self.of_chain.since(self.first_seen) > MAX_ACK_LEAD_MS;
         let is_recent = self.carried.back().is_some_and(|(_, came)| now < *came + LONGEST_STILL);
@@ -149,7 +170,8 @@ impl Overdue {
 
     /// The running time at the last step, and whether a later start may rely on it to cover every date.
     pub(crate) fn note(&self) -> (Timestamp, bool) {
-        (self.running(Timestamp(0), self.now), !self.lost_time.is_unsure())
+        let is_unsure = self.lost_time.is_unsure() || self.is_a_leap(self.wall);
+        (self.running(Timestamp(0), self.now), !is_unsure)
     }
 
     /// Whether our vertex with this `stamp` reports lost time. Heights that are merely late leave the stamp where it was.

@@ -1,0 +1,20 @@
+# Attacking young chains and pauses
+
+An independent check had under an hour for two fixes and one argument. It broke neither fix, and mended part of the bug that the argument was about.
+
+## [Starts at the first heights](bug-a-young-chain-reports-no-start.md)
+- *No late draft* in 48 more runs in memory, in which none to all of the honest lose their notes, and all start a second time within 1.5 s.
+- *No good draft ended* in 18 runs beside a liar that always reports, with a late first start, and with every process starting again at once. Both are in `drafts/young.rs`.
+- *On real processes* a draft that was made as soon as `localnet` was up committed, on a new chain and after a stop and a start. With the notes removed the first draft ended and the second committed, which is [the known cost](bug-starts-end-good-drafts.md). No late draft was tried there.
+- *By reading,* `localnet`, the lab and `setup` all record that a validator has never signed, so a first start reports nothing. Nor does an image of a disk from before the first start, until a peer shows it a vertex of its own. Until then it [counts among the `f`](../docs/promises.md#what-counts-among-the-f).
+
+## [Twins in the sure part](bug-twins-outgrow-the-sure-part.md)
+By reading only. A twin that a root cites directly can be left out, if the walk first meets it beneath another parent. But that parent is then sent, and the next request is about it. That costs a round trip, and no halt was found.
+
+## [A machine whose uptime stood still](bug-an-image-hides-lost-time.md)
+The argument holds for a pause that is just as long as the clocks were fast. It did not cover a longer one, which needs no coincidence, and that is now mended where the wall clock leaps.
+The first form of that fix missed a process that started again while the leap was on trial. Nobody else has attacked it.
+
+## Seen and left
+With `TIMES=6`, `where_clocks_are_right_no_parcel_is_refused_and_only_starts_make_a_standstill` fails at seven validators and seed 5. A validator that was booted twice never acknowledged two parcels with drafts from just before the first of those boots.
+It fails too without the fix for pauses, and without the report of a start at the first heights. The cause was not looked for.
