@@ -142,6 +142,26 @@ fn a_draft_does_not_commit_late_if_only_liars_could_certify_that_the_time_went_a
     assert_eq!(committed(&network), 0);
 }
 
+/// The same with clocks that are fast from the start, so that no leap is reported.
+#[test]
+fn nor_if_only_liars_could_certify_a_time_that_was_ahead_from_the_start() {
+    let (mut network, mut liar) = (Network::of(4), Liars::new(3..4));
+    network.fast.extend((0..3).map(|id| (id, AHEAD_MS)));
+    network.stuck.extend(1..3);
+    (0..3).for_each(|id| network.start(id));
+    liar.run_ms(&mut network, 3000, 0..3, &[]);
+    assert!((0..3).all(|id| network.height(id) == 0));
+    let signed = network.status(0).ordered_height;
+    network.fast.clear();
+    network.freeze_ms(AHEAD_MS);
+    network.stuck.clear();
+    liar.run_ms(&mut network, 200, 0..3, &[]);
+    let date = network.record(0, signed).header().timestamp.0;
+    let old = dated_at(&network, 0, date, date + 20_000);
+    carry_as_liars(&mut network, &mut liar, &old, |id| id);
+    assert_eq!(committed(&network), 0);
+}
+
 #[test]
 fn drafts_commit_beside_f_that_are_dead_or_acknowledge_nothing() {
     for (size, lie) in [5, 7, 9, 13].into_iter().flat_map(|size| [(size, false), (size, true)]) {
