@@ -18,4 +18,6 @@ Older tests make clocks leap, so the new report could hide what they test. Five 
 
 ## Seen and left
 With `TIMES=6`, `where_clocks_are_right_no_parcel_is_refused_and_only_starts_make_a_standstill` fails at seven validators and seed 5. A validator that was booted twice never acknowledged two parcels with drafts from just before the first of those boots.
-It fails too without the fix for pauses, and without the report of a start at the first heights. The cause was not looked for.
+It fails too without the fix for pauses, and without the report of a start at the first heights.
+A later trace showed the cause. A validator acknowledges no live draft for up to 16 heights after a boot. Two boots made that 29 rounds, and those drafts had under 4 s to live.
+Beside `f` liars every honest acknowledgement is needed, so this is one more way in which [a boot beside them ends good drafts](bug-starts-end-good-drafts.md#what-is-left). Nothing was paid.
