@@ -13,6 +13,7 @@ By reading only. A twin that a root cites directly can be left out, if the walk 
 
 ## [A machine whose uptime stood still](bug-an-image-hides-lost-time.md)
 The argument holds for a pause that is just as long as the clocks were fast. It did not cover a longer one, which needs no coincidence, and that is now mended where the wall clock leaps.
+With it the check's run `drafts` passed once, on seven real processes with 689 drafts.
 The first form of that fix missed a process that started again while the leap was on trial. Nobody else has attacked it.
 Older tests make clocks leap, so the new report could hide what they test. Five earlier fixes were switched off in turn, and one test no longer failed. `drafts/quorum.rs` now has the same case with no leap, which does.
 
