@@ -18,4 +18,4 @@ Nothing cheaper would do. If a bad tail counted as forgetting, one loss of power
 `damage_to_the_last_write_is_noticed_after_a_loss_of_power_too` in the store's tests.
 
 ## What is left
-Damage to both the last write and the watermark [is noticed too](bug-damaged-tail-and-watermark.md). A log that is cut short beside a damaged watermark, and a disk that loses what it has synced, are [an old disk](bug-A3-old-backup-forks.md#what-is-left).
+Damage to both the last write and the watermark [is noticed too](bug-damaged-tail-and-watermark.md). So, on a real chain, is [a log that is cut short beside a damaged watermark](bug-A3-old-backup-forks.md#the-fix). A disk that loses what it has synced is [an old disk](bug-A3-old-backup-forks.md#what-is-left).

@@ -9,7 +9,7 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 | --- | --- | --- | --- |
 | A1 | [An id was paid twice after a rollback, with a standby, with a slow clock and on a new chain](bug-A1-paid-twice.md) | mended | formats and protocol: an id is a number and no longer text; batches, results, a venue's leaf, the journal and drafts have changed; nonces in JSON are strings |
 | A2 | [One wiped disk beside f liars forked the chain](bug-A2-lost-disk-forks.md) | mended | availability: when `n = 3f + 1`, a wiped validator waits for as long as `f` peers neither answer it nor sign vertices |
-| A3 | [Two restored backups of four undid a receipt](bug-A3-old-backup-forks.md) | **partly mended** | availability: a folder that is moved to another file system counts as a lost disk, and a start takes 2 s more while any peer is silent |
+| A3 | [Two restored backups of four undid a receipt](bug-A3-old-backup-forks.md) | **partly mended** | availability: a folder that is moved to another file system counts as a lost disk, as does one with a damaged watermark, and a start takes 2 s more while any peer is silent |
 | A4 | [Proof that a disk was old was ignored if it came after a quorum of answers](bug-A4-late-proof-ignored.md) | mended | availability: a start takes 2 s more while any peer is down or silent |
 | A5 | [A venue's program deleted the real journal, if that was put in place after it started](bug-A5-late-journal-deleted.md) | mended | none beyond those of A1 |
 | A6 | [A recovery found a second payment, hid it, and advised a third](bug-A6-hidden-conflict.md) | mended | none beyond those of A1 |
