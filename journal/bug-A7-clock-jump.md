@@ -100,7 +100,8 @@ Each has a test that is expected to fail.
 - A batch that validators acknowledged in time can commit later: after a stall, at a time from before it, or while the time stands still, until its parcel lapses.
   Two runs are alike until the last vote is cast, and in one that vote is then delayed. Some validator may have committed, so the others must too.
   The test is `a_draft_that_was_acknowledged_in_time_does_not_commit_after_a_stall`.
-- Beside `f` liars and `f` validators that were cut off, one validator may be all that knows of time lost in a stall. If its machine starts again [before its disk has a note of that](bug-a-boot-forgets-a-known-loss.md), and `f` others that know are cut off for 16 heights, an old draft commits.
-  [No rule can mend this and keep the promise of progress](bug-cut-off-validators-take-an-old-draft.md#what-is-left). The test is `nor_do_they_when_the_machine_of_the_only_witness_has_started_again`.
+- Beside `f` liars and `f` validators that were cut off, one validator may be all that knows of time lost in a stall. If its machine starts again [before its disk has a note that the draft has run out](bug-a-boot-forgets-a-known-loss.md), and `f` others that know are cut off for 16 heights, an old draft commits.
+  For a boot in the stall, [no rule can mend this and keep the promise of progress](bug-cut-off-validators-take-an-old-draft.md#what-is-left). The tests are `nor_do_they_when_the_machine_of_the_only_witness_has_started_again`
+  and `nor_with_a_draft_that_ran_out_only_after_the_last_note…`.
 
 A signer ends a draft in all these cases by withdrawing it, unless it has committed first.

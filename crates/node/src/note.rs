@@ -22,6 +22,8 @@ const MOST_APART_MS: u64 = 250;
 const NEVER_WHOLE: u64 = u64::MAX;
 /// The running time, the wall clock and the uptime, all in ms, and a digest of the boot.
 const BODY_BYTES: usize = 3 * 8 + size_of::<Digest>();
+/// Where the last note that had to last is, on a page that ordinary notes cannot tear.
+const SPARE_AT: u64 = 4096;
 
 pub(crate) struct NoteFile {
     file: File,
@@ -62,16 +64,31 @@ impl NoteFile {
 
     /// It is not synced. But after a failure nothing more may be logged, since the older note may be surer than this one.
     pub fn write(&self, running: Timestamp, at: Now, is_sure: bool) -> io::Result<()> {
+        self.write_at(0, running, at, is_sure)
+    }
+
+    /// Syncs the note that was just written, and then a spare one. So a loss of power tears at most one of them.
+    pub fn make_last(&self, running: Timestamp, at: Now) -> io::Result<()> {
+        self.file.sync_data().map_err(named)?;
+        self.write_at(SPARE_AT, running, at, false)?;
+        self.file.sync_data().map_err(named)
+    }
+
+    fn write_at(&self, offset: u64, running: Timestamp, at: Now, is_sure: bool) -> io::Result<()> {
         let wall = if is_sure { at.timestamp.0 } else { NEVER_WHOLE };
         let times = [running.0, wall, self.uptime_ms(at)].map(u64::to_le_bytes);
         let body = [times.as_flattened(), &self.boot.0].concat();
-        self.file.write_all_at(&[&body[..], &self.seal(&body).0].concat(), 0).map_err(named)
+        self.file.write_all_at(&[&body[..], &self.seal(&body).0].concat(), offset).map_err(named)
     }
 
     /// The running time that was last noted, how long ago that was at least, and whether that is the whole of its age.
     pub fn read(&self, now: Now) -> Option<(Timestamp, Duration, bool)> {
+        self.read_at(0, now).or_else(|| self.read_at(SPARE_AT, now))
+    }
+
+    fn read_at(&self, offset: u64, now: Now) -> Option<(Timestamp, Duration, bool)> {
         let mut bytes = [0; BODY_BYTES + size_of::<Digest>()];
-        self.file.read_exact_at(&mut bytes, 0).ok()?;
+        self.file.read_exact_at(&mut bytes, offset).ok()?;
         let (body, seal) = bytes.split_at(BODY_BYTES);
         let [running, wall, uptime] =
             [0, 1, 2].map(|at| u64::from_le_bytes(body.as_chunks().0[at]));
@@ -139,6 +156,18 @@ mod tests {
             notes.write(RUNNING, at(60), is_sure).unwrap();
             assert_eq!(notes.read(at(67)), Some((RUNNING, Duration::from_secs(7), is_sure)));
         }
+    }
+
+    #[test]
+    fn a_torn_note_leaves_the_last_that_had_to_last_which_is_never_whole() {
+        let folder = tempfile::tempdir().unwrap();
+        let notes = NoteFile::under(folder.path(), Vec::new(), b"boot", Duration::ZERO).unwrap();
+        let at = |s| Now { elapsed: Duration::from_secs(s), timestamp: Timestamp(1000 * s) };
+        notes.write(RUNNING, at(60), true).and_then(|()| notes.make_last(RUNNING, at(60))).unwrap();
+        notes.write(RUNNING + 1000, at(61), true).unwrap();
+        assert_eq!(notes.read(at(67)), Some((RUNNING + 1000, Duration::from_secs(6), true)));
+        notes.file.write_all_at(b"torn", 0).unwrap();
+        assert_eq!(notes.read(at(67)), Some((RUNNING, Duration::from_secs(7), false)));
     }
 
     #[test]

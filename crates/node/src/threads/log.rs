@@ -20,11 +20,19 @@ const CHUNK_RECORDS: usize = 1024;
 const HEIGHT_DELAY: Duration = Duration::from_millis(40);
 const VERTEX_DELAY: Duration = Duration::from_millis(500);
 
+/// The fields of an [`Effect::Note`](tidewater_validator::Effect::Note).
+struct Note {
+    running: Timestamp,
+    at: Now,
+    is_sure: bool,
+    must_last: bool,
+}
+
 /// Records to append, and what waits for them to be synced.
 pub(crate) struct Chunk {
     records: Vec<Record>,
     unsent: Option<Unsent>,
-    note: Option<(Timestamp, Now, bool)>,
+    note: Option<Note>,
 }
 
 /// The ordering thread's side. It gathers records, so that a round wakes the log about once.
@@ -32,7 +40,7 @@ pub(crate) struct LogQueue {
     sender: SyncSender<Chunk>,
     records: Vec<Record>,
     due: Option<Instant>,
-    note: Option<(Timestamp, Now, bool)>,
+    note: Option<Note>,
 }
 
 impl LogQueue {
@@ -52,8 +60,9 @@ impl LogQueue {
     }
 
     /// It goes with the next records.
-    pub fn note(&mut self, running: Timestamp, at: Now, is_sure: bool) {
-        self.note = Some((running, at, is_sure));
+    pub fn note(&mut self, running: Timestamp, at: Now, is_sure: bool, must_last: bool) {
+        let must_last = must_last || self.note.as_ref().is_some_and(|earlier| earlier.must_last);
+        self.note = Some(Note { running, at, is_sure, must_last });
     }
 
     pub fn sync(&mut self, unsent: Unsent) {
@@ -95,8 +104,11 @@ pub(crate) fn run(
 ) -> io::Result<()> {
     for Chunk { records, unsent, note } in chunks {
         // Once its vertex is in the log, only the note says that a validator had forgotten.
-        if let (Some(notes), Some((running, at, is_sure))) = (&notes, note) {
+        if let (Some(notes), Some(Note { running, at, is_sure, must_last })) = (&notes, note) {
             notes.write(running, at, is_sure)?;
+            if must_last {
+                notes.make_last(running, at)?;
+            }
         }
         records.into_iter().try_for_each(|record| log.append(record))?;
         if let Some(unsent) = unsent {
@@ -106,4 +118,21 @@ pub(crate) fn run(
         }
     }
     log.sync()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_note_that_replaces_one_that_must_last_must_last_too() {
+        let (mut queue, chunks) = LogQueue::new();
+        let at = Now { elapsed: Duration::ZERO, timestamp: Timestamp(0) };
+        for first in [true, false] {
+            queue.note(Timestamp(1), at, true, first);
+            queue.note(Timestamp(2), at, true, false);
+            queue.hand_over(None);
+            assert_eq!(chunks.recv().unwrap().note.unwrap().must_last, first);
+        }
+    }
 }

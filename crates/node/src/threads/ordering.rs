@@ -237,7 +237,9 @@ impl Outlets {
                 self.metrics.certified(&record);
                 self.recent.push(Certified::new(record, dropped));
             }
-            Effect::Note { running, at, is_sure } => self.log.note(running, at, is_sure),
+            Effect::Note { running, at, is_sure, must_last } => {
+                self.log.note(running, at, is_sure, must_last)
+            }
             Effect::Halt(halt) => return Err(halt),
         }
         Ok(())

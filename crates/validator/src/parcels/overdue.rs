@@ -68,6 +68,8 @@ pub(crate) struct Overdue {
     now: Duration,
     /// For how many rounds the time has stood still, if it is ahead of this validator's clock.
     stuck_for: u64,
+    /// The least that the running time has been ahead of the stamps since the last note that had to last.
+    least_lost_ms: u64,
     pub(super) lost_time: LostTime,
 }
 
@@ -172,6 +174,17 @@ impl Overdue {
     pub(crate) fn note(&self) -> (Timestamp, bool) {
         let is_unsure = self.lost_time.is_unsure() || self.is_a_leap(self.wall);
         (self.running(Timestamp(0), self.now), !is_unsure)
+    }
+
+    /// Whether this note must outlast a loss of power: the running time has got further ahead of the stamps than in ordinary
+    /// rounds, and by a second since the last such note.
+    pub(crate) fn has_lost_more(&mut self) -> bool {
+        let lost_ms = self.running(Timestamp(0), self.now).since(self.of_chain.max(self.reached));
+        let is_more = lost_ms > UNREPORTED_MS.max(self.least_lost_ms + 1000);
+        if is_more || lost_ms < self.least_lost_ms {
+            self.least_lost_ms = lost_ms;
+        }
+        is_more
     }
 
     /// Whether our vertex with this `stamp` reports lost time. Heights that are merely late leave the stamp where it was.

@@ -116,6 +116,65 @@ fn nor_do_they_when_that_machine_starts_again_later_and_its_note_has_reached_the
     }
 }
 
+/// Validator 0 starts again with only the last note that it synced.
+fn cut_the_power(network: &mut Network, liars: &mut Liars) {
+    network.notes.remove(&0);
+    network.notes.extend(network.synced_notes[&0].last().map(|&note| (0, note)));
+    network.flushes_notes = true;
+    network.start_damaged(0, |_| ());
+    for id in 5..7 {
+        let (challenge, mine, yours) = ([1; 8], None, None);
+        network.say(id, 0, Message::Answer { challenge, forgotten: false, mine, yours });
+    }
+    liars.run_ms(network, 5000, 0..5, &[]);
+}
+
+#[test]
+fn nor_do_they_when_that_machine_loses_power_later_and_with_it_all_that_was_not_synced() {
+    for cuts in 1..=2 {
+        let (mut network, old, mut liars) = with_one_witness_left(|_| ());
+        (0..cuts).for_each(|_| cut_the_power(&mut network, &mut liars));
+        carry_as_liars(&mut network, &mut liars, &old, |id| id);
+        assert_eq!(committed(&network), 0);
+        let new = dated(&network, 1, time_ms(&network) + 10_000);
+        carry_as_liars(&mut network, &mut liars, &new, |id| id);
+        assert_eq!(committed(&network), 1);
+    }
+}
+
+/// The draft is of 115 s. It runs out after the loss of 100 s was noted, and is over 130 s old.
+#[test]
+#[should_panic(expected = "known issue A7")]
+fn nor_with_a_draft_that_ran_out_only_after_the_last_note_that_reached_the_disk() {
+    for cuts in [false, true] {
+        let (mut network, old, mut liars) = with_one_witness_left(|_| ());
+        let old = dated_at(&network, 0, old.date().0, old.date().0 + 115_000);
+        liars.run_ms(&mut network, 30_000, 0..5, &[]);
+        if cuts {
+            cut_the_power(&mut network, &mut liars);
+        }
+        carry_as_liars(&mut network, &mut liars, &old, |id| id);
+        assert!(cuts || committed(&network) == 0);
+        assert_eq!(committed(&network), 0, "known issue A7");
+    }
+}
+
+#[test]
+fn no_note_is_synced_in_ordinary_rounds_nor_again_for_the_same_loss() {
+    for fast_ms in [0, 1900, 100_000] {
+        let (mut network, mut liar) = (Network::of(4), Liars::new(3..4));
+        (0..3).for_each(|id| network.start(id));
+        liar.run_ms(&mut network, 3000, 0..3, &[]);
+        network.fast.insert(1, fast_ms);
+        liar.run_ms(&mut network, 30_000, 0..3, &[]);
+        assert!(network.synced_notes.values().all(Vec::is_empty), "{:?}", network.synced_notes);
+    }
+    let (mut network, _, mut liars) = with_one_witness_left(|_| ());
+    let synced = network.synced_notes[&0].len();
+    liars.run_ms(&mut network, 30_000, 0..5, &[]);
+    assert!(synced > 0 && network.synced_notes[&0].len() == synced);
+}
+
 /// Only validator 0 executes the first heights that are ahead. With its signature the liar alone has their certificates.
 #[test]
 fn a_draft_does_not_commit_late_if_only_liars_could_certify_that_the_time_went_ahead() {
