@@ -73,6 +73,22 @@ async fn a_validator_with_an_https_url_takes_plain_http_from_its_own_machine_onl
     assert!(ask(&mut call(&server, LOCAL).await, "").await.ends_with("at 127.0.0.1."));
 }
 
+/// The tests of the quiet thread cap what a step counts for. A busy machine only adds to that, so the cheapest try shows it.
+#[tokio::test]
+async fn two_ordinary_requests_do_not_make_a_venue_busy() {
+    for _ in 0..100 {
+        let server = server();
+        let (mut socket, header) = (call(&server, LOCAL).await, authorization());
+        for _ in 0..2 {
+            assert!(ask(&mut socket, &header).await.ends_with("venue 1."));
+        }
+        if server.quota(Party::Venue(VenueId(1))).is_quiet() {
+            return;
+        }
+    }
+    panic!("it was busy every time");
+}
+
 #[tokio::test]
 async fn a_request_with_no_credential_is_a_strangers_even_on_a_venues_connection() {
     let (mut socket, header) = (call(&server(), LOCAL).await, authorization());

@@ -22,7 +22,7 @@ fn receipts_hold_when_every_machine_with_validators_dies_and_resumes() {
     // Seven validators, and a pair of ports for the venues' machines.
     let ports = Ports::claim(8).unwrap();
     let (start_s, validators, venues) = ready_in_time(&bench, &ports, &STARTS_IN_S);
-    let host = |index| Host::start(&bench, &ports, start_s, index);
+    let host = |index| Host::start(&bench, &ports, start_s, index, &[]);
     let outage = SystemTime::UNIX_EPOCH + Duration::from_secs(start_s + 6);
     sleep(outage.duration_since(SystemTime::now()).unwrap_or_default());
     drop(validators);
@@ -68,7 +68,8 @@ fn now_s() -> u64 {
 fn ready_in_time(bench: &Bench, ports: &Ports, starts_in_s: &[u64]) -> (u64, [Host; 2], [Host; 2]) {
     for start_in_s in starts_in_s {
         let start_s = now_s() + start_in_s;
-        let host = |index| Host::start(bench, ports, start_s, index);
+        // A late network must stay up until it has committed.
+        let host = |index| Host::start(bench, ports, start_s, index, &["--linger-s=600"]);
         let (validators, mut venues) = ([host(0), host(1)], [host(2), host(3)]);
         if venues.iter_mut().all(Host::plays_in_time) {
             return (start_s, validators, venues);
@@ -98,10 +99,10 @@ fn serves_a_header(ports: &Ports, id: u16) -> bool {
 struct Host(Child);
 
 impl Host {
-    fn start(bench: &Bench, ports: &Ports, start_s: u64, index: usize) -> Self {
+    fn start(bench: &Bench, ports: &Ports, start_s: u64, index: usize, more: &[&str]) -> Self {
         let hosts = "--hosts=localhost,localhost,localhost,localhost";
-        let mut run = bench.command(&[hosts, "--venue-hosts=2", "--linger-s=600"]);
-        run.arg(format!("--first-port={}", ports.endpoints()[0].port));
+        let mut run = bench.command(&[hosts, "--venue-hosts=2"]);
+        run.args(more).arg(format!("--first-port={}", ports.endpoints()[0].port));
         run.args([format!("--start-at={start_s}"), format!("--index={index}")]);
         let plays_venues = index >= 2;
         Self(run.stderr(if plays_venues { Stdio::piped() } else { Stdio::null() }).spawn().unwrap())

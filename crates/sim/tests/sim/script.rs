@@ -86,7 +86,7 @@ impl Script {
         self.keeps_its_promises_on(SEEDS, expected)
     }
 
-    /// The same on more seeds, for things that happen in only a few.
+    /// The same on more seeds, for things that happen in only a few. Each must still happen in one seed of eight.
     #[track_caller]
     pub fn keeps_its_promises_on(self, seeds: u64, expected: &[Count]) -> Vec<Tally> {
         let mut tallies = Vec::new();
@@ -96,7 +96,8 @@ impl Script {
             tallies.push(outcome.tally);
         }
         for &count in expected {
-            assert!(tallies.iter().any(|tally| tally.of(count) > 0), "no {count:?} in {tallies:?}");
+            let with_it = tallies.iter().filter(|tally| tally.of(count) > 0).count() as u64;
+            assert!(with_it >= seeds.div_ceil(8), "{with_it} seeds have {count:?} in {tallies:?}");
         }
         tallies
     }
