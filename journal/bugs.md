@@ -29,7 +29,7 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 | B10 | [One validator's malformed API host made every client refuse the chain](bug-B10-bad-api-host.md) | mended | none |
 | B11 | [A stranger took every file descriptor](bug-B11-descriptors.md) | mended | under a limit of 1,024 descriptors the API keeps about 110 connections of each kind, where it kept 256; at the unit file's 8,192, about 1,850 silent ones for 2,048 |
 | B12 | [One liar made Python's calls fail with a raw TLS error](bug-B12-python-raw-tls-error.md) | mended | none |
-| B13 | [A validator that started with a fast clock refused every credential](bug-B13-clock-at-start.md) | mended | a credential that was taken while the clock was fast can be taken once more, when its time comes, by a later run of that validator that has lost [its record of them](bug-S4-credential-from-the-future.md) |
+| B13 | [A validator that started with a fast clock refused every credential](bug-B13-clock-at-start.md) | mended | a credential that was taken while the clock was fast can be taken once more, when its time comes, by a later run of that validator that has lost or dropped [its record of them](bug-S4-credential-from-the-future.md) |
 | B14 | [A `chmod` of its journal stopped a venue for as long as its longest draft lived](bug-B14-chmod-stops-venue.md) | mended | none beyond those of A1 |
 | C1 | [Silent leaders that were first in line made cycles wait 14.5 s, over and over](bug-C1-silent-leaders.md) | mended | protocol: more leaders get strikes, and the line for vacancies is drawn |
 | C2 | [Lying primaries let a few honest validators order in private, and the heights stopped for 13 s](bug-C2-private-heights.md) | mended | none beyond that of lockstep |
@@ -41,7 +41,7 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 | D3 | [Venues could take every validator past its memory, by meters or by profiles](bug-D3-quota-memory.md) | mended | protocol: a genesis that names no `open_quota` gives each venue 100,000 numbers, and not 1,000,000; a checkpoint's profiles are decoded twice, and those of single accounts are encoded again for each hash of their page |
 | D4 | [Liars could take a validator past 800 MB through its links](bug-D4-link-memory.md) | **partly mended** | version 5 of the links; a message of over 218 KiB may wait for another lane's; an answer may be dropped when peers leave 32 MiB unread; the advice is 8 GiB for everything, and no longer 2 GB |
 | D5 | [Liars and a hostile venue filled memory with parcels that were already ordered](bug-D5-flooded-parcels.md) | mended | ordering waits while 64 MiB of parcels await certificates; above 32 MiB, a peer that asks for a certified parcel must take its height instead |
-| D6 | [Overload alone took validators past their bound on memory](bug-D6-overload-memory.md) | **partly mended** | the heap grows by small pages after the start, which an earlier trial put at 3% of the processor time, and 14% under `pests` |
+| D6 | [Overload alone took validators past their bound on memory](bug-D6-overload-memory.md) | **partly mended** | the heap grows by small pages after the start, which an earlier trial put at 3% of the processor time, and 14% under `pests`; beyond 8 MiB, batches that wait are decoded again, which by an earlier measure is about 20 ns a transaction |
 | D7 | [One venue denied all the others large receipts and the log](bug-D7-full-pool.md) | mended | a pool can be exceeded by 1/128 of it, and one more answer or height, for each venue and for its readers; that for bodies by 4 MiB for each, or 250 MB for sixty |
 | D8 | [A venue could have honest carriers treated as liars](bug-D8-expiring-batches.md) | mended | a batch that expired under 2 s ago is charged to its venue's rate limit, and no longer to its carrier's budget for waste |
 | D9 | [A stranger locked out a venue or took the API's thread, and three venues took its workers](bug-D9-api-thread-and-workers.md) | mended | a stranger that owes over 5 s of work has each connection closed after eight requests, and a stranger's first 16 KiB take 16 ms or so; a venue pays for each index that its old nonces search, and for its connections' time, so one reader of the log got 30 to 40 MB/s where it got 52 |
@@ -61,7 +61,7 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 | R9 | [A validator that an old disk image led to sign twins served no reads for minutes](bug-R9-convicted-serves-no-reads.md) | mended | none |
 | R12 | [After a restart, a validator carried batches that had committed long ago](bug-R12-old-batches-after-a-restart.md) | mended | a start copies the used nonces once; a batch whose nonces the genesis has used is told `not_held` after 2 s, as one at a pruned height is |
 | S2 | [Anyone can hand out the addresses that a validator has left](bug-S2-old-addresses.md) | **partly mended** | format: a move has a `serial`, and a genesis with one has `signatures.serials` |
-| S4 | [A copy of a credential from the future works after a restart](bug-S4-credential-from-the-future.md) | **partly mended** | a file of a few megabytes at most in the data folder, and an unsynced write for each signed credential. After a fast clock, a restart no longer clears a venue's floor |
+| S4 | [A copy of a credential from the future works after a restart](bug-S4-credential-from-the-future.md) | **partly mended** | a file in the data folder, of up to about 220 kB for each venue, and an unsynced write for each signed credential |
 | S5 | [A flood from many addresses can keep a venue's new connections out](bug-S5-floods-from-many-addresses.md) | **partly mended** | while over 256 addresses hold strangers' connections, one from a new address waits in line, about 2 ms for each address ahead of it |
 |  | [A boot made the only witness forget a loss that it had already seen](bug-a-boot-forgets-a-known-loss.md) | mended | 32 more bytes in the note; a boot no longer ends the reports of a validator whose loss was never recorded |
 |  | [A Rust reader that dropped its wait within each round trip never got the log](bug-a-busy-reader-never-gets-the-log.md) | mended | one task for each request of the log, which outlives a dropped reader by 7 s at most |
@@ -77,6 +77,7 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 |  | [A start took a failed call to the disk for an answer](bug-a-failed-call-passes-for-an-answer.md) | mended | availability: a validator whose `watermark` has a bad sector does not start until that file is removed, and any start ends with `disk_failed` if a read of the last segment fails and then works |
 |  | [At a first start, validators warned that right clocks were 57 years off](bug-a-false-warning-of-the-clock.md) | mended | none |
 |  | [A liar and a clock that was 1.6 s fast could end every draft](bug-a-fast-clock-ends-drafts.md) | mended | a loss of up to about 2 s is not recorded, where it was 1 s, so validators that start forget that much |
+|  | [After a fast clock, a venue's credentials stayed stale even after a restart](bug-a-fast-clocks-floor-outlasts-a-restart.md) | mended | a start forgets all but each venue's last 512 credentials from over a minute ahead, so [the rest can be taken once more](bug-S4-credential-from-the-future.md#what-is-left) when their time comes |
 |  | [A height that took over 7 s to arrive was never read](bug-a-height-had-seven-seconds.md) | mended | a liar that begins a height and stalls can hold a reader for up to 28 s and not 7 s, and can put off `used_before` by 24 s |
 |  | [One near liar had the command's withdrawal of a large cycle time out at every try](bug-a-large-id-meets-the-timeout.md) | mended | `--timeout` no longer bounds a whole run, but the wait for each receipt, height or account that it fetches. The liar can still make the run slow |
 |  | [One liar's false offer could throw away a checkpoint that was nearly fetched, again and again](bug-a-late-offer-throws-away-a-download.md) | mended | a turn can now be longer, for liars too: twice the time that a download ran with no rival or no doubt, and it stays long until a checkpoint is complete |
@@ -98,14 +99,14 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 |  | [A start forgot time that was lost in a stall, so an old draft committed late](bug-a-start-forgets-lost-time.md) | mended | protocol change; availability: every open draft ends if more than `f` validators' machines start together, or one does beside `f` liars, and so does one that is made in about the next second; after such a start a validator acknowledges no parcel with a draft for up to 16 heights |
 |  | [A peer that was about to learn that its image was old led a wiped validator into a fork](bug-a-starting-peer-vouches-for-its-image.md) | mended | availability: a wiped validator waits until the peers that it needs are cleared to sign; each start answers every peer twice |
 |  | [SIGTERM was ignored while a SIGHUP waited for the genesis](bug-a-stuck-sighup-blocks-sigterm.md) | mended | none |
-|  | [With 150 validators on one disk, a cycle was no longer always final in under a second](bug-a-third-sync-slows-a-shared-disk.md) | mended | format: a folder has two more files, and its watermark a second page, though older folders are read as before; availability: a folder that loses one of those files may count as a lost disk; speed: a round still waits for three syncs, and p99 was 846 to 922 ms where one earlier run with two gave 837 |
+|  | [With 150 validators on one disk, a cycle is no longer always final in under a second](bug-a-third-sync-slows-a-shared-disk.md) | **open** | none yet |
 |  | [A long wait for the other API thread could make a spent credential good again](bug-a-wait-for-a-lock-revives-a-credential.md) | mended | none |
 |  | [A start at a chain's first heights was not reported, and an old draft settled](bug-a-young-chain-reports-no-start.md) | mended | what [a start costs](bug-a-start-forgets-lost-time.md) it now costs at heights 0 and 1 too, for a validator that has signed before or may have |
 |  | [After a bad spell of the network, liars could have honest validators suspected for 10 s](bug-accusations-outlast-a-storm.md) | mended | on a bad network, or beside a few slow validators, a liar that withholds is trusted again after 2 s, and not 10 |
 |  | [Once a quorum's clocks had been fast, one clock could always take the time there again](bug-agreed-time-stays-ahead.md) | mended | availability: if most clocks are slow for so long that the chain's time moves with them, then putting them right is a leap, and the chain waits up to 30 s |
 |  | [An id that had ended seemed open, in other ways in each language](bug-an-ended-id-seems-open.md) | mended | none |
 |  | [`tidewater nonce` seemed to say that a paid id was unused](bug-an-id-taken-for-a-nonce.md) | mended | none |
-|  | [A machine whose uptime stood still hides lost time, and an old draft settles](bug-an-image-hides-lost-time.md) | **open** | none |
+|  | [A machine whose uptime stood still hides lost time, and an old draft settles](bug-an-image-hides-lost-time.md) | **partly mended** | availability: a pause of over 4 s counts as a start of that machine, and so does a leap of its clock that a quorum bears out, so every open draft ends if a quorum's clocks leap |
 |  | [A peer on an old image, beside f liars, made a returning validator serve old reads](bug-an-old-peer-opens-reads.md) | mended | none |
 |  | [Liars kept a validator on their own checkpoint, though all the honest offered the one that it needed](bug-an-ordered-checkpoint-is-no-rival.md) | mended | none |
 |  | [A validator hung when nobody read its log](bug-an-unread-log-hangs-a-validator.md) | mended | a reader that is 1 MiB behind loses lines, a kill loses those still queued, and an exit or a panic waits up to 4 s for a stuck reader |
@@ -121,17 +122,19 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 |  | [Convicts' vertices that the asker held filled every answer, and so halted the heights](bug-convicts-fill-every-answer.md) | mended | speed: an answer that takes several parts because of convicts is up to 448 KiB longer, and may repeat some of itself |
 |  | [Convicts cut what a returning validator gained from each round trip to a third](bug-convicts-slow-a-return.md) | mended | speed: such an answer is searched for once more, and twins that are only guessed at go in smaller parts |
 |  | [Over a narrow link, copies of a large height kept each other from arriving](bug-copies-of-a-height-crowd-each-other.md) | mended | none; in Rust, a call that needs another signing's batch now waits for it as it does for a receipt, and no longer ends after `read_timeout` |
-|  | [Three kinds of copied folder passed for the validator's own](bug-copies-pass-for-images.md) | mended | speed: each sync also syncs the folder, and at first made a file too, which added [about 240 ms to p99 at 150 on one disk](what-the-fixes-cost.md#a-third-sync-in-each-round) until [that was mended](bug-a-third-sync-slows-a-shared-disk.md); availability: a real chain's validator refuses a file system with no times of birth, and a folder that is moved to another file system before its first start counts as a lost disk |
+|  | [Three kinds of copied folder passed for the validator's own](bug-copies-pass-for-images.md) | mended | speed: each sync also makes a file and syncs the folder, which added 1.4 to 10 ms in a script of those calls, on a busy virtual disk, and [24 to 44 ms to a cycle's p99](attacking-the-watermark.md#what-the-third-sync-costs) at 31 validators, and [about 240 ms at 150 on one disk](what-the-fixes-cost.md#a-third-sync-in-each-round), which takes it past a second; availability: a real chain's validator refuses a file system with no times of birth, and a folder that is moved to another file system before its first start counts as a lost disk |
 |  | [Three more kinds of copied folder passed for the validator's own](bug-copies-without-a-birth-pass.md) | mended | availability: on a real chain, a watermark that is missing, or whose note of its birth is damaged, counts as a lost disk, and so does a crash in the first sync after hard links were made |
 |  | [Validators that had been cut off helped liars to settle an old draft](bug-cut-off-validators-take-an-old-draft.md) | mended | protocol and format change: up to three more bytes in the acknowledgement of a draft; availability: a draft needs `n − f` validators that acknowledge it, where `f + 2` could be enough, so liars and one far validator keep it out; speed: a draft waits for those, drafts and plain batches take turns at a carrier, and liars that carry a draft can have suspects cited and echoed at any size of committee (up to 52 ms more at the median, at 7 and 13 validators; larger ones were not measured) |
 |  | [A draft with a damaged account number passed `cosign review`, and said less than it had](bug-damaged-draft-passes-review.md) | mended | none |
 |  | [Damage to both the end of the log and the watermark passed for a torn tail](bug-damaged-tail-and-watermark.md) | mended | availability: a validator whose watermark is damaged or removed just after a loss of power may count as a damaged disk |
 |  | [Leaders that went dark just before their turns stalled the chain for a round each](bug-dark-leaders-cost-a-round-each.md) | mended | protocol: a round of the rotation has `f + 1` slots, and not one |
+|  | [A liar that drips pruned heights puts off the checkpoint that all the honest offer](bug-dripped-heights-put-off-a-checkpoint.md) | **open** | none yet |
 |  | [A liar that alone holds certified heights can stretch a start by 30 s for each](bug-dripped-heights.md) | **open** | none |
 |  | [A liar that shows lost rounds one by one delays the override by five minutes for each](bug-dripped-rounds.md) | **open** | none |
 |  | [An honest validator took batches, and answered with an empty body](bug-empty-response-to-a-submission.md) | mended | a party can pass its share of open requests by one piece of each response to a submission |
 |  | [The example venues once withdrew from a deal in a test](bug-example-deals-on-a-starved-machine.md) | no bug | none |
 |  | [The example seller said that a deal had not settled, after it was paid](bug-example-seller-denies-a-payment.md) | mended | none |
+|  | [The example seller said that a deal had settled, when another trade had its id](bug-example-seller-takes-another-trade.md) | mended | the example seller needs the chain to repeat a deal that its journal has, as the buyer always did |
 |  | [The lab's `exec` gave no report for a trace that `run` passed](bug-exec-stops-at-a-refused-line.md) | mended | none |
 |  | [An export that wrote nothing said that history was exported](bug-export-claims-what-it-lacks.md) | mended | none |
 |  | [Liars' false draws kept Python from a receipt, at every new start](bug-false-draws-hold-up-python.md) | mended | Python reads each true result twice, first without its draws |
@@ -151,8 +154,11 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 |  | [A validator that lied in HTTP itself could take a client's thread, sockets and memory](bug-liar-in-http2.md) | mended | the Rust client reads 16 kB a second of what answers nothing, and shows 500 plain characters of a refusal; the Python package takes 4 KiB of a response's headers |
 |  | [Liars that echoed a lone peer's height cut the wait for it to 2 s](bug-liars-echo-a-lone-peer.md) | mended | availability: any validator that starts over 16 heights behind is cleared to sign only once it has the heights that it was shown, or none has come for 30 s |
 |  | [Liars could end every draft by making one validator skip rounds](bug-liars-end-drafts-by-skipped-rounds.md) | mended | none |
+|  | [Liars could fill the queue of the thread that serves history](bug-liars-fill-the-history-queue.md) | mended | a request that still waits when its peer sends the next is not answered |
 |  | [Liars that knew a validator's clock won every lot for its fetches, and so halted the heights](bug-liars-foresee-the-lot.md) | mended | none seen |
+|  | [Liars that answered first kept a long height from a returning validator for half an hour](bug-liars-get-the-room-back.md) | mended | none was seen |
 |  | [Liars could grow their stocks of twins by having one honest peer charged](bug-liars-grow-the-stocks.md) | mended | two more kinds of message. While a stock is full, up to 22 kB a second goes to each peer. Twins that outweigh the stocks come more slowly: in 20 scripts the longest wait was 34 s, where that script had taken 10 |
+|  | [Liars handed a range of heights to each other, and served one a second](bug-liars-hand-on-a-range.md) | mended | a peer that once failed to give old heights is asked last until it next gives some, or the validator is within 64 heights |
 |  | [Liars and a hostile venue kept an honest carrier in debt, so that a batch there was never ordered](bug-liars-indebt-a-carrier.md) | mended | speed: a liar in debt can have 64 KiB of waste read in a round, where its budget is 6 kB, if a batch in that parcel stays unordered for 12 rounds. A hostile venue could always give it more. |
 |  | [Liars that served one height at a time kept an archive behind for ever](bug-liars-keep-an-archive-behind.md) | mended | none |
 |  | [A liar that served all but the last heights cut the wait for a lone peer to 2 s](bug-liars-serve-all-but-the-last-heights.md) | mended | availability: a validator that starts over 16 heights behind waits for one certificate from each peer, however near it has come. Liars can show theirs one after another |
@@ -166,6 +172,7 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 |  | [In a stalled chain of many, the only disk was never asked for its checkpoint](bug-never-asked-for-its-checkpoint.md) | mended | in a stall, a peer that has lacked a height is asked for one part of a checkpoint, if one is being fetched, before it is asked for heights again |
 |  | [A liar could keep a start from ending, by showing each new certificate](bug-new-certificates-stretch-a-start.md) | mended | none |
 |  | [Over a narrow link, one liar or a second archive kept a height from a venue at every try](bug-no-honest-validator-has-the-link.md) | mended | `used_before` takes up to 6 s longer (now 24 s) if one validator gives the receipt and others stall over its height |
+|  | [Liars and a bad network can leave a height in no honest log, and an archive then never catches up](bug-no-honest-validator-logs-a-height.md) | **open** | none yet |
 |  | [An answer that was out of date got convicts cited, with only `f` faulty](bug-old-answers-get-convicts-cited.md) | mended | none |
 |  | [One near liar kept a venue from hearing `too_many_runs`](bug-old-leaf-hides-a-full-one.md) | mended | `f + 1` reads every 8 s while a cycle is being dropped |
 |  | [One liar could keep a venue with a slow clock from settling](bug-old-proof-of-expiry.md) | mended | one read of `f + 1` validators before a batch is signed again |
@@ -201,7 +208,7 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 |  | [No batch is ordered if every parcel takes seconds longer than a vertex](bug-slow-parcels-lapse.md) | **open** | none yet |
 |  | [A venue that had lately used the API's workers much got none while others kept them busy](bug-small-users-starve-a-large-venue.md) | mended | while the API's workers are all busy, one job in four goes by arrival, so a light user may wait for one more job |
 |  | [Python said that its key was refused, when the validators' clocks had only been set back](bug-stale-credential-taken-for-a-bad-key.md) | mended | none |
-|  | [A stall of weeks in which rounds go on ended the chain](bug-stall-uses-up-the-graph.md) | mended | memory: a stall of a year adds about 115 rounds to the graph, and none adds more than 352 |
+|  | [A stall of weeks in which rounds go on ended the chain](bug-stall-uses-up-the-graph.md) | **partly mended** | memory: a stall of a year adds about 115 rounds to the graph, and none adds more than 352 |
 |  | [Validators that start together end good drafts](bug-starts-end-good-drafts.md) | **partly mended** | one more file in the data folder, written with each write to the log and never synced; a process that starts again with an old note reports lost time until a standstill is recorded, and holds back drafts from before |
 |  | [While an honest validator was a suspect, a liar could keep parcels from being ordered](bug-suspects-leave-a-parcel-short.md) | mended | speed: at `n = 3f + 1`, `f` liars that are suspects can have themselves cited, by showing a parcel to just `f + 1` honest validators. That was not measured. At 150 that takes a parcel with a draft. |
 |  | [Hostile callers took a validator past its bound on memory, with under half of it in use](bug-the-heap-keeps-every-peak.md) | mended | speed: a heap of over 48 MiB, and 2 more for each validator, gives back what is freed and must touch it again; under `pests` and `standard` at 4 that took no more processor time than runs differ by, and at 150 it had under 0.01% of a profile |
