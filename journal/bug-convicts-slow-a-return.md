@@ -22,7 +22,7 @@ Whole rounds are asked of each peer in turn, so nearly every answer is some peer
 If the guesses leave less than 448 KiB of an answer about whole rounds to what is lacking, the two parts swap their sizes. An answer about parents is as before.
 
 To attack it, the liars also sent another twin for each round that the validator came to. With answers every 2 s the chain stood still for 17 s before the fix and 9 s after, and with no delays for 1 s.
-An independent check then ran 26 such scenes with and without the fix. One liar or all 21 put twins where the validator stood, or in up to 16 rounds ahead of it, and answers came every 0.05 to 5 s.
+An independent check then ran 22 such scenes with and without the fix. One liar or all 21 put twins where the validator stood, or in up to 16 rounds ahead of it, and answers came every 0.05 to 5 s.
 None was slower with the fix, and the chain went on in each. With prompt answers, twins in the next 16 rounds held it for 7 s, with or without the fix.
 None of this was run at 150 validators or on real processes. A stall still lasts for as many round trips as the missing rounds take answers. [Twins that come only in later parts](bug-twins-outgrow-the-sure-part.md#what-is-left) are another bug.
 

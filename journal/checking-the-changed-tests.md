@@ -291,6 +291,6 @@ Someone who wrote none of them read every changed or removed line of a test, and
 | `credentials_that_were_taken_by_a_fast_clock…`, in 25f1de9 | Stricter for a clock that was an hour fast. **It lost the demand that a refusal names a time that will do,** which still matters if a start keeps a floor in the future. That is back, as `a_floor_that_a_start_keeps…`. |
 | `a_parcel_is_taken_however_long…` was dropped in a merge, with one of two fixes for the same bug | It passes with the fix that stayed, and is back. |
 | `a_long_overload_of_ordering…` and `nor_through_one_whose_uptime_stood_still_for_longer` are unmarked | Yes, by reading. They have the same scenes and limits. |
-| `Network` has held answers, late parcels and an uptime that stands still. Helpers in `long_stall.rs` and in both `history.rs` were split or shared | Yes, by reading. What is new is off unless a test asks, and the old callers take the same steps. |
+| `Network` has held answers, late parcels and an uptime that stands still. Helpers in `long_stall.rs` and in the command's `history.rs` were split | Yes, by reading. What is new is off unless a test asks, and the old callers take the same steps. |
 
 Since 8c4aa1e a leap of the clock is reported, so an unchanged test of drafts that has a leap may now pass for that reason alone. One has been given a twin with no leap. The others were not gone through.
