@@ -13,9 +13,12 @@ By reading only. A twin that a root cites directly can be left out, if the walk 
 
 ## [A machine whose uptime stood still](bug-an-image-hides-lost-time.md)
 The argument holds for a pause that is just as long as the clocks were fast. It did not cover a longer one, which needs no coincidence, and that is now mended where the wall clock leaps.
+With it the check's run `drafts` passed once, on seven real processes with 689 drafts.
 The first form of that fix missed a process that started again while the leap was on trial. Nobody else has attacked it.
 Older tests make clocks leap, so the new report could hide what they test. Five earlier fixes were switched off in turn, and one test no longer failed. `drafts/quorum.rs` now has the same case with no leap, which does.
 
 ## Seen and left
 With `TIMES=6`, `where_clocks_are_right_no_parcel_is_refused_and_only_starts_make_a_standstill` fails at seven validators and seed 5. A validator that was booted twice never acknowledged two parcels with drafts from just before the first of those boots.
-It fails too without the fix for pauses, and without the report of a start at the first heights. The cause was not looked for.
+It fails too without the fix for pauses, and without the report of a start at the first heights.
+A later trace showed the cause. A validator acknowledges no live draft for up to 16 heights after a boot. Two boots made that 29 rounds, and those drafts had under 4 s to live.
+Beside `f` liars every honest acknowledgement is needed, so this is one more way in which [a boot beside them ends good drafts](bug-starts-end-good-drafts.md#what-is-left). Nothing was paid.
