@@ -15,5 +15,7 @@ An expiry has the same grace, `late_copy`. Meanwhile the batch counts against it
 The first case on real processes was run again, with 16 validators on `world`. The other venue's twelve cycles took 657 to 917 ms, where they had taken 1.3 to 6.2 s.
 Beside the same flood with batches that last a minute, they took 639 to 990 ms.
 
+A venue can still have honest carriers charged in another way: by [handing one batch to all of them](bug-one-batch-indebts-every-carrier.md).
+
 ## The test
 `expiring::batches_that_expire_on_the_way_delay_other_venues_no_more_than_any_flood`, which is the case above. The simulator's own tests, with its liars that waste and replay, pass with the new rule.

@@ -176,6 +176,7 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 |  | [An answer that was out of date got convicts cited, with only `f` faulty](bug-old-answers-get-convicts-cited.md) | mended | none |
 |  | [One near liar kept a venue from hearing `too_many_runs`](bug-old-leaf-hides-a-full-one.md) | mended | `f + 1` reads every 8 s while a cycle is being dropped |
 |  | [One liar could keep a venue with a slow clock from settling](bug-old-proof-of-expiry.md) | mended | one read of `f + 1` validators before a batch is signed again |
+|  | [A venue can put honest carriers in debt by handing the same batch to all of them](bug-one-batch-indebts-every-carrier.md) | **open** | none yet |
 |  | [One hostile counterparty could stop the example venue's whole day](bug-one-deal-stops-the-example.md) | mended | none |
 |  | [One dropped connection to the only archive ended Python's log at once](bug-one-dropped-connection-ends-the-log.md) | mended | a page that nobody holds again takes the whole patience to fail, and each validator is asked for it up to once a second meanwhile |
 |  | [One dropped connection to the only archive had Python say `used_before`](bug-one-dropped-connection-hides-a-receipt.md) | mended | a read of a pruned height takes up to 5 s longer if some validator refuses connections, as it already did in Rust |

@@ -48,4 +48,4 @@ would then have had a gap that nobody mended, and released nothing until the nex
 - What is not yet collected is promised to peers, and stays whatever the size. While no height is
   certified it grows, on disk as in memory: by a round a second, and by the twins that liars are allowed.
 - Liars can still shorten the history that is kept, down to the newest checkpoint.
-- An archive has no size, and keeps all of this for ever.
+- An archive has no size, and kept all of this for ever. That has [since been mended](bug-D11-archive-keeps-junk.md).
