@@ -22,3 +22,9 @@ If something was paid, the seller calls `draft` with the deal from its own books
 ## The test
 
 `test_the_example_seller_takes_no_other_trade_for_its_deal` in `sdk/python/tests/test_cosigning.py`, with the seller's journal and without it.
+
+## Found later
+
+The buyer had the same fault in a narrower case. Its last draft expired, another machine then paid something else under the id, and
+the buyer took that receipt from `withdraw` for the deal's. Both sides now end with the same check, in `end`.
+`test_the_example_buyer_takes_no_other_payment_for_its_deal` shows it.

@@ -84,7 +84,7 @@ async def buy(venue: Venue, deal: Deal, file: Path, closes: float) -> list[Recei
         await asyncio.to_thread(hand_over, draft, file)
         if not isinstance(await venue.conclude(deal.buyer_id), Expired):
             break
-    return await venue.withdraw(deal.buyer_id)  # For a deal that has ended, this only tells how.
+    return await end(venue, deal.buyer_id, deal.settle, {deal.seller: deal.seller_id})
 
 
 async def sell(venue: Venue, genesis: Genesis, deal: Deal, file: Path, closes: float) -> list[Receipt]:
@@ -103,9 +103,14 @@ async def sell(venue: Venue, genesis: Genesis, deal: Deal, file: Path, closes: f
             await venue.cosign(deal.seller_id, draft, allow_renewal=True)
             ended = await has_ended()
     # The tray proves nothing: a buyer can take away a draft that has been paid.
-    if paid := await venue.withdraw(deal.seller_id):
+    return await end(venue, deal.seller_id, deal.settle, {deal.buyer: deal.buyer_id})
+
+
+async def end(venue: Venue, our_id: int, settle: Settle, other_side: dict[int, int]) -> list[Receipt]:
+    """Withdraws from a deal. For one that has ended, this only tells how."""
+    if paid := await venue.withdraw(our_id):
         # That gives whatever had the id. This signs nothing now, and fails unless it was this very deal.
-        await venue.draft(deal.seller_id, [deal.settle], {deal.buyer: deal.buyer_id})
+        await venue.draft(our_id, [settle], other_side)
     return paid
 
 

@@ -390,6 +390,28 @@ async def test_the_example_seller_takes_no_other_trade_for_its_deal(network: Net
         assert "deal X-4712: something else has committed" in done.stderr
 
 
+async def test_the_example_buyer_takes_no_other_payment_for_its_deal(
+    network: Network, tmp_path: Path
+) -> None:
+    """Nobody signs the draft. Just before the buyer withdraws, its standby pays a cycle under that id."""
+
+    class Overtaken(Venue):
+        async def withdraw(self, ended_id: int | str) -> list[Receipt]:
+            await standby.settle(ended_id, [Settle({0: -1, 1: 1})])
+            return await super().withdraw(ended_id)
+
+    example = runpy.run_path(str(EXAMPLES / "deals.py"))
+    example["settle_deal"].__globals__["OPEN_FOR_S"] = 1
+    deal = example["Deal"](0, PURCHASE, 1, SALE, trade())
+    async with Client(network.genesis) as client:
+        with (
+            open_venue(client, network, 0) as standby,
+            Overtaken(client, network.keys[0], tmp_path / "buyer") as buyer,
+            pytest.raises(IdReusedError),
+        ):
+            await example["settle_deal"](buyer, network.genesis, deal, tmp_path / "tray")
+
+
 def test_the_example_venue_follows_no_link_that_a_seller_leaves_in_the_tray(tmp_path: Path) -> None:
     (key := tmp_path / "key").write_text("secret")
     for name in "0-1.new", "0-1.draft":
