@@ -181,6 +181,7 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 |  | [One dropped connection to the only archive had Python say `used_before`](bug-one-dropped-connection-hides-a-receipt.md) | mended | a read of a pruned height takes up to 5 s longer if some validator refuses connections, as it already did in Rust |
 |  | [One liar could keep a reader of the log waiting for ever](bug-one-liar-holds-a-reader-for-ever.md) | mended | none |
 |  | [One liar that held all the history kept an archive behind for ever](bug-one-liar-keeps-an-archive-behind.md) | mended | an archive that is behind may fetch a slice twice |
+|  | [A mistyped `--out` replaced the venue's key or journal](bug-output-replaces-a-key.md) | mended | a file of another kind at `--out` or `--save` must now be removed first |
 |  | [A caller that asked for more than its share of the API got nothing at all](bug-overasking-starves-the-asker.md) | mended | for as long as a caller asks for too much, its submissions and reads may take their whole rate on top of what it costs to hear it, and the connections that have waited longest are read last |
 |  | [In a large committee, a pruned id had no answer in time](bug-pruned-id-in-a-large-committee.md) | mended | each `not_held` has a part sent to two more validators and not one, but to no more than `n` in all |
 |  | [A repeated id whose height was pruned had no answer until its batch expired](bug-pruned-id-waits-for-expiry.md) | mended | one read of a venue's leaf for each request that has waited 2 s |

@@ -352,3 +352,38 @@ async fn a_bad_line_or_key_sends_nothing() {
     assert_eq!(desk.code(&format!("{stranger} --id 0")), "unknown_venue");
     assert_eq!(desk.json("nonce 0 0")["answer"], "unused");
 }
+
+#[tokio::test]
+async fn a_draft_or_a_receipt_replaces_no_file_but_one_of_its_kind() {
+    let desk = Desk::open().await;
+    desk.network.testnet.save_venue_key(VenueId(1)).unwrap();
+    let drafting = |id: u64| {
+        let signer = "--key venues/venue-0.key --journal journal --valid-for 600";
+        format!("cosign draft cycle.jsonl --cosigner 1:1 {signer} --id {id} --out")
+    };
+    assert_eq!(desk.code(&format!("{} journal", drafting(2))), "unwritable_file", "a new journal");
+    desk.submit("0");
+    let digest = desk.json(&format!("{} offer", drafting(1)))["digest"].take();
+    let signer = "--key venues/venue-1.key --journal other --id 1 --max-valid-for 900";
+    let signing = format!("cosign sign offer --agree {} {signer} --out", digest.as_str().unwrap());
+
+    let files = ["journal", "venues/venue-0.key", "genesis.toml", "cycle.jsonl"];
+    let contents = || files.map(|name| fs::read(desk.path(name)).unwrap());
+    for (at, command) in [&drafting(2), &signing, "nonce 0 0 --save"].into_iter().enumerate() {
+        let before = contents();
+        for name in files {
+            assert_eq!(desk.code(&format!("{command} ./{name}")), "unwritable_file", "{command}");
+            assert!(contents() == before, "{command} {name} has changed a file");
+        }
+        // Its own file is replaced, also as a loss of power may leave it.
+        let own = format!("own-{at}");
+        let succeeds = || desk.run(&format!("{command} {own}")).0;
+        assert!(succeeds() && succeeds(), "{command}");
+        let whole = fs::read(desk.path(&own)).unwrap();
+        for left in [&[][..], &whole[..5], &whole[..50], &[0; 50]] {
+            fs::write(desk.path(&own), left).unwrap();
+            assert!(succeeds(), "{command}");
+        }
+    }
+    assert!(desk.run("nonce 0 0 --save /dev/stdout").1.starts_with('{'));
+}

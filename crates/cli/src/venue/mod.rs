@@ -14,6 +14,7 @@ pub mod verify;
 pub mod withdraw;
 mod words;
 
+use std::io::Read;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::{fmt, fs, io};
@@ -83,6 +84,24 @@ fn block_on<T>(job: impl Future<Output = Result<T, Failure>>) -> Result<T, Failu
 pub fn known_venue(chain: &Chain, venue: u16) -> Result<VenueId, Failure> {
     let unknown = || Failure::new("unknown_venue", format!("venue {venue} is not in the genesis"));
     chain.venue_key(VenueId(venue)).map(|_| VenueId(venue)).ok_or_else(unknown)
+}
+
+/// A command that is repeated replaces its own file, which begins with `start`, but never a key or a
+/// journal. A loss of power may have left its own cut short, or as zeros.
+fn replace_only(what: &str, start: &[u8], path: &Path) -> Result<(), Failure> {
+    let mut found = Vec::new();
+    let read = path.metadata().and_then(|metadata| match metadata.is_file() {
+        true => fs::File::open(path)?.take(start.len() as u64).read_to_end(&mut found),
+        false => Ok(0), // Reading a pipe would hang.
+    });
+    match read {
+        Err(why) if why.kind() != io::ErrorKind::NotFound => Err(unwritable(path, why)),
+        _ if start.starts_with(&found) || found.iter().all(|&byte| byte == 0) => Ok(()),
+        _ => {
+            let why = format!("it exists and is not {what}; name another file");
+            Err(unwritable(path, io::Error::other(why)))
+        }
+    }
 }
 
 /// Nobody reads a part of the file, though this run is killed, or another writes it at the same time.

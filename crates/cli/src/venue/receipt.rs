@@ -13,7 +13,7 @@ use tidewater_types::{
 };
 
 use super::assets::Assets;
-use super::{unwritable, words};
+use super::{replace_only, unwritable, words};
 use crate::output::Failure;
 
 /// How many outcomes with something to say are spelled out for a person.
@@ -45,6 +45,7 @@ impl ReceiptFile {
 }
 
 pub fn save(path: &Path, receipt: &Receipt, batch: Option<&Batch>) -> Result<(), Failure> {
+    replace_only("a saved receipt", br#"{"certified":"#, path)?;
     let file = ReceiptFile::new(receipt, batch);
     let written =
         serde_json::to_vec(&file).map_err(Into::into).and_then(|json| fs::write(path, json));

@@ -17,7 +17,7 @@ use self::review::{Deadline, Review};
 use super::cycle_file::read_cycle;
 use super::desk::{Desk, Open};
 use super::submit::Fate;
-use super::{Genesis, known_venue, unreadable, write_whole};
+use super::{Genesis, known_venue, replace_only, unreadable, write_whole};
 use crate::output::{Failure, Format};
 
 #[derive(clap::Subcommand)]
@@ -43,7 +43,7 @@ pub struct DraftOptions {
     /// for each, up to 15.
     #[arg(long, value_name = "VENUE:ID", required = true)]
     cosigner: Vec<String>,
-    /// Where to write the draft.
+    /// Where to write the draft. It replaces no file but a draft.
     #[arg(long, value_name = "FILE")]
     out: PathBuf,
     /// How long the batch can commit, and so how long another signer can keep it as an option.
@@ -76,7 +76,7 @@ pub struct SignOptions {
     /// The digest that `review` showed, so that you sign just what you have read.
     #[arg(long, value_name = "DIGEST")]
     agree: String,
-    /// Where to write the draft with your signature.
+    /// Where to write the draft with your signature. It replaces no file but a draft.
     #[arg(long, value_name = "FILE")]
     out: PathBuf,
     /// Refuses a draft that its venue could keep as an option for longer than this.
@@ -148,6 +148,7 @@ fn draft(options: &DraftOptions) -> Result<Written, Failure> {
     let mut cosigners = cosigners.collect::<Result<Vec<_>, _>>()?;
     cosigners.sort_unstable();
     desk.load()?.online(async |open| {
+        check_out(&options.out)?;
         let valid_for = Duration::from_secs(options.valid_for);
         let drafted = open.venue.draft(open.id, transactions, &cosigners, valid_for);
         write(&options.out, &open.before_deadline(drafted).await?, open.venue.client().chain())
@@ -185,6 +186,7 @@ fn sign(options: &SignOptions) -> Result<Written, Failure> {
         renewal: options.allow_renewal,
     };
     desk.load()?.online(async |open| {
+        check_out(&options.out)?;
         let signed = open.before_deadline(open.venue.cosign(open.id, &draft, consent)).await?;
         write(&options.out, &signed, open.venue.client().chain())
     })
@@ -234,6 +236,11 @@ impl EndOptions {
 pub fn read(path: &Path) -> Result<Draft, Failure> {
     let bytes = fs::read(path).map_err(|why| unreadable(path, why))?;
     Draft::decode(&bytes.into()).map_err(|why| unreadable(path, why))
+}
+
+/// This comes before anything is signed, and after a missing journal has been made.
+fn check_out(path: &Path) -> Result<(), Failure> {
+    replace_only("a draft", b"tidewater draft ", path)
 }
 
 fn write(path: &Path, draft: &Draft, chain: &Chain) -> Result<Written, Failure> {
