@@ -106,7 +106,7 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 |  | [Once a quorum's clocks had been fast, one clock could always take the time there again](bug-agreed-time-stays-ahead.md) | mended | availability: if most clocks are slow for so long that the chain's time moves with them, then putting them right is a leap, and the chain waits up to 30 s |
 |  | [An id that had ended seemed open, in other ways in each language](bug-an-ended-id-seems-open.md) | mended | none |
 |  | [`tidewater nonce` seemed to say that a paid id was unused](bug-an-id-taken-for-a-nonce.md) | mended | none |
-|  | [A machine whose uptime stood still hides lost time, and an old draft settles](bug-an-image-hides-lost-time.md) | **open** | none |
+|  | [A machine whose uptime stood still hides lost time, and an old draft settles](bug-an-image-hides-lost-time.md) | **partly mended** | availability: a pause of over 4 s counts as a start of that machine, and so does a leap of its clock that a quorum bears out, so every open draft ends if a quorum's clocks leap |
 |  | [A peer on an old image, beside f liars, made a returning validator serve old reads](bug-an-old-peer-opens-reads.md) | mended | none |
 |  | [Liars kept a validator on their own checkpoint, though all the honest offered the one that it needed](bug-an-ordered-checkpoint-is-no-rival.md) | mended | none |
 |  | [A validator hung when nobody read its log](bug-an-unread-log-hangs-a-validator.md) | mended | a reader that is 1 MiB behind loses lines, a kill loses those still queued, and an exit or a panic waits up to 4 s for a stuck reader |
@@ -209,7 +209,7 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 |  | [No batch is ordered if every parcel takes seconds longer than a vertex](bug-slow-parcels-lapse.md) | **open** | none yet |
 |  | [A venue that had lately used the API's workers much got none while others kept them busy](bug-small-users-starve-a-large-venue.md) | mended | while the API's workers are all busy, one job in four goes by arrival, so a light user may wait for one more job |
 |  | [Python said that its key was refused, when the validators' clocks had only been set back](bug-stale-credential-taken-for-a-bad-key.md) | mended | none |
-|  | [A stall of weeks in which rounds go on ended the chain](bug-stall-uses-up-the-graph.md) | mended | memory: a stall of a year adds about 115 rounds to the graph, and none adds more than 352 |
+|  | [A stall of weeks in which rounds go on ended the chain](bug-stall-uses-up-the-graph.md) | **partly mended** | memory: a stall of a year adds about 115 rounds to the graph, and none adds more than 352 |
 |  | [Validators that start together end good drafts](bug-starts-end-good-drafts.md) | **partly mended** | one more file in the data folder, written with each write to the log and never synced; a process that starts again with an old note reports lost time until a standstill is recorded, and holds back drafts from before |
 |  | [While an honest validator was a suspect, a liar could keep parcels from being ordered](bug-suspects-leave-a-parcel-short.md) | mended | speed: at `n = 3f + 1`, `f` liars that are suspects can have themselves cited, by showing a parcel to just `f + 1` honest validators. That was not measured. At 150 that takes a parcel with a draft. |
 |  | [Hostile callers took a validator past its bound on memory, with under half of it in use](bug-the-heap-keeps-every-peak.md) | mended | speed: a heap of over 48 MiB, and 2 more for each validator, gives back what is freed and must touch it again; under `pests` and `standard` at 4 that took no more processor time than runs differ by, and at 150 it had under 0.01% of a profile |
