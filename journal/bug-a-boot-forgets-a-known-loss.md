@@ -22,4 +22,4 @@ More syncs would narrow that but not close it, since a draft can run out while t
 `after_a_boot_a_note_has_no_age…`, in `crates/node/src/note.rs`, demands the note that used to be thrown away.
 `nor_do_they_when_that_machine_starts_again_later…`, in `crates/validator/tests/validator/drafts/quorum.rs`, shows that the draft commits without it, and not with it.
 `nor_do_they_when_that_machine_loses_power_later…`, after it, keeps only the synced note, and `no_note_is_synced_in_ordinary_rounds…` counts the syncs. `a_torn_note_leaves…`, in `note.rs`, has the spare.
-No real machine was booted, and no test sees the calls that sync.
+No real machine was booted, and no test sees the calls that sync. Under `strace`, four real validators synced no note in 12 s, made eight such syncs in all after all were stopped for 6 s, and none followed.
