@@ -112,9 +112,7 @@ fn a_checkpoint_is_taken_whose_certificate_rests_on_a_height_that_cannot_be_comp
 
 /// One honest validator executes a height, and only the liar gets that signature. The liar has the rest pass the height by
 /// its checkpoint. The first is away meanwhile, and comes back to a later checkpoint. Until then large messages do not reach the archive. Nobody prunes.
-#[test]
-#[should_panic(expected = "known issue no-honest-validator-logs-a-height")]
-fn an_archive_gets_a_height_that_the_rest_have_passed_by_checkpoints() {
+fn passed_by_checkpoints() -> (Network, Height) {
     let protocol =
         Protocol { checkpoint_heights: 32, extra_acks_percent: 0, ..Protocol::default() };
     let (signer, other, archive, liar) = (0, 1, 2, 3);
@@ -153,8 +151,73 @@ fn an_archive_gets_a_height_that_the_rest_have_passed_by_checkpoints() {
     network.starved.clear();
     network.run_ms(300_000);
     assert!(network.height(signer) >= 100);
-    assert!(
-        network.records(signer).chain(network.records(other)).all(|it| it.height() != unlogged)
-    );
-    assert!(network.height(archive) >= 100, "known issue no-honest-validator-logs-a-height");
+    (network, unlogged)
+}
+
+#[test]
+fn an_archive_goes_on_past_a_height_that_no_honest_log_has() {
+    let (mut network, unlogged) = passed_by_checkpoints();
+    assert!((0..2).flat_map(|id| network.records(id)).all(|it| it.height() != unlogged));
+    assert!(network.height(2) >= 100);
+    let reached = network.height(0);
+    network.run_ms(5000);
+    assert!((0..3).all(|id| network.height(id) > reached));
+}
+
+#[test]
+#[should_panic(expected = "known issue no-honest-validator-logs-a-height")]
+fn some_honest_log_has_a_height_that_was_passed_by_checkpoints() {
+    let (network, unlogged) = passed_by_checkpoints();
+    let is_logged = (0..3).flat_map(|id| network.records(id)).any(|it| it.height() == unlogged);
+    assert!(is_logged, "known issue no-honest-validator-logs-a-height");
+}
+
+/// Validators 0 to 2 make some checkpoints. Then the `lacking` lose the first heights, and 3 starts as an archive.
+fn archive_joins(lacking: Range<u16>) -> Network {
+    let mut network =
+        Network::with_protocol(4, Protocol { checkpoint_heights: 32, ..Protocol::default() });
+    (0..3).for_each(|id| network.start(id));
+    network.run_ms(10_000);
+    lacking.for_each(|id| network.forget_heights(id, &(Height(1)..=Height(9))));
+    network.archive = true;
+    network.start(3);
+    network
+}
+
+#[test]
+fn liars_alone_put_no_gap_in_an_archive_that_hears_nobody_else() {
+    let mut network = archive_joins(0..1);
+    (1..3).for_each(|id| network.cut(3, id));
+    network.run_ms(150_000);
+    (1..3).for_each(|id| network.set_link(3, id, true));
+    network.run_ms(10_000);
+    assert!(!network.checkpoint_asked_for && network.height(3) > 100);
+}
+
+#[test]
+fn an_archive_waits_a_minute_for_the_only_holder_and_fills_its_gap_when_that_returns() {
+    let mut network = archive_joins(0..2);
+    network.link(2, false);
+    network.run_ms(59_000);
+    assert!(!network.checkpoint_asked_for);
+    let stopped_at = network.height(0);
+    network.run_ms(20_000);
+    assert!(network.height(3) > stopped_at + 4);
+
+    network.link(2, true);
+    for _second in 0..6 {
+        network.mend(3, Height(1)..=Height(200));
+        network.run_ms(1000);
+    }
+    assert_eq!(network.records(3).count() as u64, network.height(3));
+}
+
+/// Only one peer claims the heights, and the other archive is never asked for them.
+#[test]
+fn two_archives_go_on_beside_one_honest_validator_that_lacks_their_heights() {
+    let mut network = archive_joins(0..3);
+    network.link(1, false);
+    network.start_holding(2, &[]);
+    network.run_ms(90_000);
+    assert!((2..4).all(|id| network.height(id) >= 32));
 }
