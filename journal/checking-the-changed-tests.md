@@ -293,4 +293,5 @@ Someone who wrote none of them read every changed or removed line of a test, and
 | `a_long_overload_of_ordering…` and `nor_through_one_whose_uptime_stood_still_for_longer` are unmarked | Yes, by reading. They have the same scenes and limits. |
 | `Network` has held answers, late parcels and an uptime that stands still. Helpers in `long_stall.rs` and in the command's `history.rs` were split | Yes, by reading. What is new is off unless a test asks, and the old callers take the same steps. |
 
-Since 8c4aa1e a leap of the clock is reported, so an unchanged test of drafts that has a leap may now pass for that reason alone. One has been given a twin with no leap. The others were not gone through.
+Since 8c4aa1e a leap of the clock is reported, so an unchanged test of drafts that has a leap may now pass for that reason alone.
+Four faults were planted in the older rules for lost time, with and without that report. It hid one of them from one test, `a_draft_does_not_commit_late_if_only_liars…`, whose new twin with no leap finds it.
