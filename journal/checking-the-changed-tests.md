@@ -284,9 +284,9 @@ Someone who wrote none of them read every changed or removed line of a test, and
 | Change | Is it as strict? |
 | --- | --- |
 | In `a_quiet_venue_is_served…` and `strangers_and_busy_venues…` a step counts for 0.2 ms at most | **It was weaker.** With or without that cap they find a venue that is never quiet, always quiet or busy at first, and a stranger that is quiet. But they no longer found steps that each cost 6 ms. `two_ordinary_requests…` now does, with no cap. |
-| `a_venue_moves_to_the_quiet_thread…` spreads its requests over 11 s | **Weaker about when** the venue moves. It still fails with each of the three faults above that keep a venue off that thread. `strangers_and_busy_venues…` demands the very next request, but not on the node's own threads. |
+| `a_venue_moves_to_the_quiet_thread…` spreads its requests over 11 s | **Weaker about when** the venue moves. It still fails with each of the three faults above that keep a venue off that thread. `strangers_and_busy_venues…` demands the very next request, but not on the node's own threads. **So the change was undone.** |
 | `machines::receipts_hold…` demands that a late network commits | Stricter. **But `--linger-s=600` was weaker:** nothing then needed validators to stay up for a venues' machine that is still checking. The machines that resume have the usual 10 s again. |
-| Both `commits_agree_under_collection…` play 24 seeds, and `a_crash_in_the_middle_of_catching_up…` 12 | Stricter about the promises. **The demand for a rare case was easier,** since one seed of any number met it. It must now be met by one seed in eight, which is still less than the one in three that two of them asked. It is met by 10 and 8 of 24, and 9 of 12, and by seed 0 in each, so the old forms pass too. |
+| Both `commits_agree_under_collection…` play 24 seeds, and `a_crash_in_the_middle_of_catching_up…` 12 | Stricter about the promises. **The demand for a rare case was easier,** since one seed of any number met it. It must now be met by one seed in eight, which is still less than the one in three that two of them asked. It is met by 10 and 8 of 24, and 9 of 12, and by seed 0 in each, so the old forms pass too. **Their old demands are now back as well,** so a change of schedule can again fail them. |
 | `a_spent_credential_is_not_taken_after_a_restart…` is unmarked, and has a data folder | Yes. Its old body had none, and is word for word the expected failure `…after_a_lost_disk…`. The new one fails if a start ignores either the spent credentials or the floor. |
 | `credentials_that_were_taken_by_a_fast_clock…`, in 25f1de9 | Stricter for a clock that was an hour fast. **It lost the demand that a refusal names a time that will do,** which still matters if a start keeps a floor in the future. That is back, as `a_floor_that_a_start_keeps…`. |
 | `a_parcel_is_taken_however_long…` was dropped in a merge, with one of two fixes for the same bug | It passes with the fix that stayed, and is back. |

@@ -86,6 +86,15 @@ impl Script {
         self.keeps_its_promises_on(SEEDS, expected)
     }
 
+    /// The same on `seeds` seeds, of which the `first` must show all that is expected by themselves.
+    #[track_caller]
+    pub fn keeps_its_promises_beyond(self, first: usize, seeds: u64, expected: &[Count]) {
+        let tallies = &self.keeps_its_promises_on(seeds, expected)[..first];
+        for &count in expected {
+            assert!(tallies.iter().any(|tally| tally.of(count) > 0), "no {count:?} in {tallies:?}");
+        }
+    }
+
     /// The same on more seeds, for things that happen in only a few. Each must still happen in one seed of eight.
     #[track_caller]
     pub fn keeps_its_promises_on(self, seeds: u64, expected: &[Count]) -> Vec<Tally> {
