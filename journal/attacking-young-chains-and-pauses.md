@@ -14,11 +14,17 @@ By reading only. A twin that a root cites directly can be left out, if the walk 
 ## [A machine whose uptime stood still](bug-an-image-hides-lost-time.md)
 The argument holds for a pause that is just as long as the clocks were fast. It did not cover a longer one, which needs no coincidence, and that is now mended where the wall clock leaps.
 With it the check's run `drafts` passed once, on seven real processes with 689 drafts.
-The first form of that fix missed a process that started again while the leap was on trial. Nobody else has attacked it.
+The first form of that fix missed a process that started again while the leap was on trial. Someone else then [attacked it](#an-attack-on-the-fix-for-pauses).
 Older tests make clocks leap, so the new report could hide what they test. Five earlier fixes were switched off in turn, and one test no longer failed. `drafts/quorum.rs` now has the same case with no leap, which does.
 
+## An attack on the fix for pauses
+Someone who did not write it had 20 minutes to make honest validators report a pause that never was. The fix was kept. Nothing was run on real processes.
+
+- *By reading,* a report needs the validator's own wall clock to gain over 4 s on its uptime. Liars, a stopped process, a stall and overload cannot cause that, and each leap is reported once.
+- *In memory,* no validator took itself for paused in 105 runs of `a_liar_and_one_clock_that_leaps_make_no_validator_seem_paused`. They have stalls, cut links, slow messages, processes that start again, and one step of all clocks by up to 3 s.
+- *Steps add up.* With several such steps a run, seven of 86 runs had a standstill that they did not have without the fix. In six, the steps between two vertices came to over 4 s. Nobody signs while a step is on trial.
+- *One clock is enough beside a liar,* if it leaps and its process starts again before its next vertex. That was the seventh.
+- Seed 21 has a standstill with or without the fix. It has a liar, a clock that is a minute slow, and a step of all clocks by 1.3 s. It was not traced, and is [noted with its like](bug-skewed-clocks-end-drafts.md#what-is-left).
+
 ## Seen and left
-With `TIMES=6`, `where_clocks_are_right_no_parcel_is_refused_and_only_starts_make_a_standstill` fails at seven validators and seed 5. A validator that was booted twice never acknowledged two parcels with drafts from just before the first of those boots.
-It fails too without the fix for pauses, and without the report of a start at the first heights.
-A later trace showed the cause. A validator acknowledges no live draft for up to 16 heights after a boot. Two boots made that 29 rounds, and those drafts had under 4 s to live.
-Beside `f` liars every honest acknowledgement is needed, so this is one more way in which [a boot beside them ends good drafts](bug-starts-end-good-drafts.md#what-is-left). Nothing was paid.
+With `TIMES=6`, `where_clocks_are_right_no_parcel_is_refused_and_only_starts_make_a_standstill` fails at seven validators and seed 5, with or without these fixes. [A validator that was booted holds drafts back](bug-a-boot-holds-drafts-back.md).

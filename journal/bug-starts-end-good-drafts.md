@@ -35,6 +35,6 @@ On real processes the check's run `starts` now passes, with both seeds that show
 Drafts still end if **more than `f` machines start again,** or one does beside `f` liars. A lost disk counts, and so does a clock that was set while its process was down. So does [a pause, or a leap of a quorum's clocks](bug-an-image-hides-lost-time.md#the-fix), of over 4 s.
 No rule can mend that. Their disks and clocks are the same after a stop of a second, and after one of 101 s in which clocks that were 100 s fast were put right.
 `no_good_trade_is_refused_while_at_most_f_clocks_are_wrong` and `where_clocks_are_right_nobody_can_have_a_parcel_refused` are expected to fail.
-Beside `f` liars a draft with only seconds left can also [expire while a validator that was booted holds it back](attacking-young-chains-and-pauses.md#seen-and-left).
+Beside `f` liars a draft with only seconds left can also [expire while a validator that was booted holds it back](bug-a-boot-holds-drafts-back.md).
 
 A note misleads if a quorum's clocks were fast, and the machine's uptime stands still for just as long. That [can settle a draft late](bug-an-image-hides-lost-time.md).

@@ -294,3 +294,12 @@ Someone who wrote none of them read every changed or removed line of a test, and
 | `Network` has held answers, late parcels and an uptime that stands still. Helpers in `long_stall.rs` and in the command's `history.rs` were split | Yes, by reading. What is new is off unless a test asks, and the old callers take the same steps. |
 
 Since 8c4aa1e a leap of the clock is reported, so an unchanged test of drafts that has a leap may now pass for that reason alone. One has been given a twin with no leap. The others were not gone through.
+
+## The tests of the fix for pauses
+Someone who did not write `8c4aa1e` read these, and ran them with that fix switched off.
+
+| Change | Is it as strict? |
+| --- | --- |
+| `nor_through_one_whose_uptime_stood_still_for_longer` is unmarked | Yes. It has the same scene and both demands, and fails without the fix. |
+| Four new tests in `drafts/images.rs` | Three fail without the fix. The fourth is expected to fail, and does so either way. |
+| `a_draft_does_not_commit_late_if_only_liars_could_certify…` did not change, but its leap is now reported | Only together with `nor_if_only_liars_could_certify_a_time_that_was_ahead_from_the_start`, which by reading has no leap. Both pass without the fix. Its author's search for other tests that the report hides was not repeated. |
