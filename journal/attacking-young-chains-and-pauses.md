@@ -21,10 +21,10 @@ Older tests make clocks leap, so the new report could hide what they test. Five 
 Someone who did not write it had 20 minutes to make honest validators report a pause that never was. The fix was kept. Nothing was run on real processes.
 
 - *By reading,* a report needs the validator's own wall clock to gain over 4 s on its uptime. Liars, a stopped process, a stall and overload cannot cause that, and each leap is reported once.
-- *In memory,* no validator took itself for paused in 105 runs of `a_liar_and_one_clock_that_leaps_make_no_validator_seem_paused`. They have stalls, cut links, slow messages, processes that start again, and one step of all clocks by up to 3 s.
+- *In memory,* no validator took itself for paused in 153 runs of `a_liar_and_one_clock_that_leaps_make_no_validator_seem_paused`. They have stalls, cut links, slow messages, processes that start again, and one step of all clocks by up to 3 s.
 - *Steps add up.* With several such steps a run, seven of 86 runs had a standstill that they did not have without the fix. In six, the steps between two vertices came to over 4 s. Nobody signs while a step is on trial.
 - *One clock is enough beside a liar,* if it leaps and its process starts again before its next vertex. That was the seventh.
-- Seed 21 has a standstill with or without the fix. It has a liar, a clock that is a minute slow, and a step of all clocks by 1.3 s. It was not traced, and is [noted with its like](bug-skewed-clocks-end-drafts.md#what-is-left).
+- Two of the 153 have a standstill with or without the fix. They were not traced, and are [noted with their like](bug-skewed-clocks-end-drafts.md#what-is-left).
 
 ## Seen and left
 With `TIMES=6`, `where_clocks_are_right_no_parcel_is_refused_and_only_starts_make_a_standstill` fails at seven validators and seed 5, with or without these fixes. [A validator that was booted holds drafts back](bug-a-boot-holds-drafts-back.md).

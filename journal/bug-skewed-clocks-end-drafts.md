@@ -26,4 +26,7 @@ That is in `crates/validator/src/parcels/overdue.rs`. A smaller loss makes no dr
 ## What is left
 A liar and a fast clock still ended drafts where another clock was 1.5 s slow or more, and honest validators' messages came to take 1.4 s or more. The slow one then sees much what it would if its clock were right, and theirs had been fast and were put right.
 `a_liar_and_a_fast_clock_end_no_draft_where_another_is_slow_and_messages_take_seconds` is expected to fail.
-With `TIMES=22`, `a_liar_and_one_clock_that_leaps_make_no_validator_seem_paused` records a standstill at seed 21, beside a liar and a clock that is a minute slow, when all clocks step 1.3 s ahead. That was not traced.
+
+A liar and one wrong clock also made a standstill in 2 of 153 random runs, with the other clocks within 500 ms and some validators 500 ms away. Neither was traced.
+In one that clock was a minute slow, and all clocks stepped 1.3 s ahead. In the other it was 4 s fast, and another validator's process had just started again.
+`nor_do_they_make_a_standstill_in_any_other_way` has both, and is expected to fail.
