@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use tidewater_store::{Disk, Retention, StoreError};
+use tidewater_store::{Disk, Retention, Store, StoreError};
 use tidewater_types::{Digest, Height, HeightRecord, Nonce, Position, Round, VenueId};
 use tidewater_validator::{History, Log, Record};
 
@@ -231,7 +231,6 @@ fn an_archive_refuses_only_a_height_that_does_not_follow_whatever_the_order_and_
 
 /// Heights 1, 2, 4 and 5 are held. This height 3 follows 2, and is not the one that 4 names.
 #[test]
-#[should_panic(expected = "known issue restore-across-a-gap")]
 fn an_archive_refuses_a_height_that_closes_a_gap_and_does_not_lead_to_the_next() {
     let mut store = start(&new_disk(), Retention::Archive);
     for round in [1, 2, 4, 5] {
@@ -244,7 +243,43 @@ fn an_archive_refuses_a_height_that_closes_a_gap_and_does_not_lead_to_the_next()
 
     let record = Arc::new(record);
     _ = store.log.append(Record::Height { record: record.clone(), collected: Round(0) });
-    assert!(store.reader.height(Height(3)) != Some(record), "known issue restore-across-a-gap");
+    assert!(store.reader.height(Height(3)) != Some(record));
+}
+
+/// It follows the true height before it, and the true one after it does not follow it.
+fn parting_at(round: u64) -> Record {
+    let mut record = (*SCRIPT.scene(round).height).clone();
+    Arc::make_mut(&mut record.certified).header.timestamp.0 += 1;
+    Record::Height { record: record.into(), collected: Round(0) }
+}
+
+fn restarted_with(rounds: impl IntoIterator<Item = u64>, retention: Retention) -> Store {
+    let disk = new_disk();
+    let mut store = start(&disk, retention);
+    for scene in rounds.into_iter().map(|round| SCRIPT.scene(round)) {
+        scene.append_height(&mut store).unwrap();
+        scene.write_checkpoint(&mut store).unwrap();
+    }
+    store.log.sync().unwrap();
+    drop(store);
+    start(&disk, retention)
+}
+
+#[test]
+fn a_gap_below_a_checkpoint_takes_only_the_true_height_after_a_restart() {
+    let mut store = restarted_with((1..=14).chain([16]), Retention::Archive);
+    let error = store.log.append(parting_at(15)).unwrap_err();
+    assert_eq!(StoreError::from(error).code(), "diverged");
+    assert_eq!(store.reader.height(Height(15)), None);
+    SCRIPT.scene(15).append_height(&mut store).unwrap();
+}
+
+/// Height 3 was lost, and an override gave it up with the later ones. To stop here would be to stop at every start.
+#[test]
+fn heights_that_were_given_up_beyond_a_gap_do_not_stop_the_log() {
+    let mut store = restarted_with([1, 2, 4, 5], Retention::Archive);
+    assert_eq!(replayed(&store), 2);
+    store.log.append(parting_at(3)).unwrap();
 }
 
 /// As when `archive` is turned off after a restore.
