@@ -37,7 +37,7 @@ pub enum StoreError {
     /// The disk refused a read, a write or a sync.
     #[error("the data folder's disk failed ({0}); repair or replace it, and start again")]
     DiskFailed(io::Error),
-    /// Replaying the log gave a result that differs from a certified header, or a certified height does not follow an archive's.
+    /// Replaying the log gave a result that differs from a certified header, or a certified height does not join those in the log.
     #[error(transparent)]
     Diverged(#[from] Halt),
 }

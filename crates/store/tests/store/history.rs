@@ -284,7 +284,6 @@ fn heights_that_were_given_up_beyond_a_gap_do_not_stop_the_log() {
 
 /// As when `archive` is turned off after a restore.
 #[test]
-#[should_panic(expected = "known issue restore-across-a-gap")]
 fn a_log_that_prunes_also_refuses_a_height_that_does_not_follow() {
     let disk = new_disk();
     let mut store = start(&disk, Retention::Archive);
@@ -295,5 +294,33 @@ fn a_log_that_prunes_also_refuses_a_height_that_does_not_follow() {
     let mut store = start(&disk, ROOMY);
     _ = store.log.append(of_another_history(3));
     let serves_both = [2, 3].iter().all(|&at| store.reader.height(Height(at)).is_some());
-    assert!(!serves_both, "known issue restore-across-a-gap");
+    assert!(!serves_both);
+}
+
+/// Small segments are rolled, compacted and pruned meanwhile, and checkpoints skip heights.
+#[test]
+fn a_log_that_prunes_takes_one_history_whatever_the_order_and_the_damage() {
+    for seed in 0..30 {
+        let retention = [Retention::Bytes(0), TIGHT, ROOMY][seed as usize % 3];
+        let (disk, mut rng) = (new_disk(), ChaCha8Rng::seed_from_u64(seed));
+        for _ in 0..6 {
+            let mut store = start(&disk, retention);
+            for _ in 0..4 {
+                let first = rng.random_range(1..=80);
+                for scene in (first..first + rng.random_range(1..=12)).map(|at| SCRIPT.scene(at)) {
+                    scene.append_vertices(&mut store).unwrap();
+                    scene.append_height(&mut store).unwrap();
+                    store.log.sync().unwrap();
+                    if store.reader.newest_checkpoint() < Some(scene.height.height()) {
+                        scene.write_checkpoint(&mut store).unwrap();
+                    }
+                }
+            }
+            drop(store);
+            disk.cut_power(&mut rng);
+            if rng.random() {
+                disk.damage(&mut rng);
+            }
+        }
+    }
 }
