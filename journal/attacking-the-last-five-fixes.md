@@ -20,7 +20,7 @@ No way was found to stop one that is given a single history. `an_archive_refuses
 By reading, a stranger cannot give it a height, and a liar needs a certificate, so two histories must have been certified.
 
 Then there is a way round. A log that held heights 1, 2, 4 and 5 took a height 3 that followed 2 and did not lead to 4, and served it.
-That is left, with a test that is expected to fail. A look at the next height could only stop the archive, and might do so wrongly while it still held a height that an override gave up.
+The log now [looks at the next height too](bug-restore-across-a-gap.md#once-it-is-started), unless that may be one that an override gave up.
 An archive also serves the other history until it stops, as its page says.
 
 ## [Late answers to a fetch](bug-a-late-parcel-is-dropped.md)

@@ -274,6 +274,15 @@ fn a_gap_below_a_checkpoint_takes_only_the_true_height_after_a_restart() {
     SCRIPT.scene(15).append_height(&mut store).unwrap();
 }
 
+/// Only height 15 could show that this 14 does not lead to the checkpoint.
+#[test]
+#[should_panic(expected = "known issue restore-across-a-gap")]
+fn a_wider_gap_takes_no_height_of_another_history() {
+    let mut store = restarted_with((1..=13).chain([16]), Retention::Archive);
+    _ = store.log.append(parting_at(14));
+    assert!(store.reader.height(Height(14)).is_none(), "known issue restore-across-a-gap");
+}
+
 /// Height 3 was lost, and an override gave it up with the later ones. To stop here would be to stop at every start.
 #[test]
 fn heights_that_were_given_up_beyond_a_gap_do_not_stop_the_log() {
