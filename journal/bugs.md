@@ -64,6 +64,7 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 | S4 | [A copy of a credential from the future works after a restart](bug-S4-credential-from-the-future.md) | **partly mended** | a file in the data folder, of up to about 220 kB for each venue, and an unsynced write for each signed credential |
 | S5 | [A flood from many addresses can keep a venue's new connections out](bug-S5-floods-from-many-addresses.md) | **partly mended** | while over 256 addresses hold strangers' connections, one from a new address waits in line, about 2 ms for each address ahead of it |
 |  | [A boot made the only witness forget a loss that it had already seen](bug-a-boot-forgets-a-known-loss.md) | mended | 32 more bytes in the note; a boot no longer ends the reports of a validator whose loss was never recorded |
+|  | [Beside f liars, a draft can expire while a booted validator holds it back](bug-a-boot-holds-drafts-back.md) | **open** | none |
 |  | [A Rust reader that dropped its wait within each round trip never got the log](bug-a-busy-reader-never-gets-the-log.md) | mended | one task for each request of the log, which outlives a dropped reader by 7 s at most |
 |  | [A busy validator fetched parcels that it already had](bug-a-busy-validator-fetches-what-it-has.md) | mended | none seen; the simulator's check for spinning now ends a deep overload sooner |
 |  | [A link that went for a moment let old images fork beside the only peer with the heights](bug-a-certificate-is-asked-for-once.md) | mended | availability: a start waits its 2 s for a peer that claimed more heights and then lost its link |
@@ -192,7 +193,7 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 |  | [After minutes of lockstep, the words that a round needed waited behind all the older ones](bug-recent-words-wait-their-turn.md) | mended | in a stall the older words are repeated half as fast |
 |  | [Eight venues could keep every new address out, with connections that did nothing](bug-remembered-addresses-fill-every-place.md) | mended | once remembered addresses hold over half of the strangers' places, they lose connections among themselves |
 |  | [A restart in a stall gave the liars new stocks of twins](bug-restarts-forget-the-stocks.md) | mended | the log has a new kind of entry, of about 60 bytes, for each twin and each refund; a restart no longer empties a stock |
-|  | [`history restore` takes another history if it has nothing to hold it against](bug-restore-across-a-gap.md) | **partly mended** | files that do not join an archive's heights need `--across-gap`, so after a checkpoint a restore must wait until the export has reached it. An archive stops if a height that it logs does not follow the one before |
+|  | [`history restore` takes another history if it has nothing to hold it against](bug-restore-across-a-gap.md) | **partly mended** | files that do not join an archive's heights need `--across-gap`, so after a checkpoint a restore must wait until the export has reached it. A validator stops if a height that it logs does not join its neighbours, and may read two heights to see that |
 |  | [`history restore` took the files of another history for the archive's own](bug-restore-takes-another-history.md) | mended | a restore reads and verifies its files twice |
 |  | [One venue could keep standbys from ever carrying another's batch](bug-rests-keep-a-batch-out.md) | mended | on a crowded chain a standby may copy a batch that it has held for 32 rounds, even while it rests |
 |  | [Keys, receipts and cursors could be lost with the power, and a file that could not be looked at was replaced](bug-saved-files-not-synced.md) | mended | two syncs for each receipt that is saved, and up to three for each cursor |

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use tidewater_store::{Disk, Retention, StoreError};
+use tidewater_store::{Disk, Retention, Store, StoreError};
 use tidewater_types::{Digest, Height, HeightRecord, Nonce, Position, Round, VenueId};
 use tidewater_validator::{History, Log, Record};
 
@@ -231,7 +231,6 @@ fn an_archive_refuses_only_a_height_that_does_not_follow_whatever_the_order_and_
 
 /// Heights 1, 2, 4 and 5 are held. This height 3 follows 2, and is not the one that 4 names.
 #[test]
-#[should_panic(expected = "known issue restore-across-a-gap")]
 fn an_archive_refuses_a_height_that_closes_a_gap_and_does_not_lead_to_the_next() {
     let mut store = start(&new_disk(), Retention::Archive);
     for round in [1, 2, 4, 5] {
@@ -244,12 +243,56 @@ fn an_archive_refuses_a_height_that_closes_a_gap_and_does_not_lead_to_the_next()
 
     let record = Arc::new(record);
     _ = store.log.append(Record::Height { record: record.clone(), collected: Round(0) });
-    assert!(store.reader.height(Height(3)) != Some(record), "known issue restore-across-a-gap");
+    assert!(store.reader.height(Height(3)) != Some(record));
+}
+
+/// It follows the true height before it, and the true one after it does not follow it.
+fn parting_at(round: u64) -> Record {
+    let mut record = (*SCRIPT.scene(round).height).clone();
+    Arc::make_mut(&mut record.certified).header.timestamp.0 += 1;
+    Record::Height { record: record.into(), collected: Round(0) }
+}
+
+fn restarted_with(rounds: impl IntoIterator<Item = u64>, retention: Retention) -> Store {
+    let disk = new_disk();
+    let mut store = start(&disk, retention);
+    for scene in rounds.into_iter().map(|round| SCRIPT.scene(round)) {
+        scene.append_height(&mut store).unwrap();
+        scene.write_checkpoint(&mut store).unwrap();
+    }
+    store.log.sync().unwrap();
+    drop(store);
+    start(&disk, retention)
+}
+
+#[test]
+fn a_gap_below_a_checkpoint_takes_only_the_true_height_after_a_restart() {
+    let mut store = restarted_with((1..=14).chain([16]), Retention::Archive);
+    let error = store.log.append(parting_at(15)).unwrap_err();
+    assert_eq!(StoreError::from(error).code(), "diverged");
+    assert_eq!(store.reader.height(Height(15)), None);
+    SCRIPT.scene(15).append_height(&mut store).unwrap();
+}
+
+/// Only height 15 could show that this 14 does not lead to the checkpoint.
+#[test]
+#[should_panic(expected = "known issue restore-across-a-gap")]
+fn a_wider_gap_takes_no_height_of_another_history() {
+    let mut store = restarted_with((1..=13).chain([16]), Retention::Archive);
+    _ = store.log.append(parting_at(14));
+    assert!(store.reader.height(Height(14)).is_none(), "known issue restore-across-a-gap");
+}
+
+/// Height 3 was lost, and an override gave it up with the later ones. To stop here would be to stop at every start.
+#[test]
+fn heights_that_were_given_up_beyond_a_gap_do_not_stop_the_log() {
+    let mut store = restarted_with([1, 2, 4, 5], Retention::Archive);
+    assert_eq!(replayed(&store), 2);
+    store.log.append(parting_at(3)).unwrap();
 }
 
 /// As when `archive` is turned off after a restore.
 #[test]
-#[should_panic(expected = "known issue restore-across-a-gap")]
 fn a_log_that_prunes_also_refuses_a_height_that_does_not_follow() {
     let disk = new_disk();
     let mut store = start(&disk, Retention::Archive);
@@ -260,5 +303,33 @@ fn a_log_that_prunes_also_refuses_a_height_that_does_not_follow() {
     let mut store = start(&disk, ROOMY);
     _ = store.log.append(of_another_history(3));
     let serves_both = [2, 3].iter().all(|&at| store.reader.height(Height(at)).is_some());
-    assert!(!serves_both, "known issue restore-across-a-gap");
+    assert!(!serves_both);
+}
+
+/// Small segments are rolled, compacted and pruned meanwhile, and checkpoints skip heights.
+#[test]
+fn a_log_that_prunes_takes_one_history_whatever_the_order_and_the_damage() {
+    for seed in 0..30 {
+        let retention = [Retention::Bytes(0), TIGHT, ROOMY][seed as usize % 3];
+        let (disk, mut rng) = (new_disk(), ChaCha8Rng::seed_from_u64(seed));
+        for _ in 0..6 {
+            let mut store = start(&disk, retention);
+            for _ in 0..4 {
+                let first = rng.random_range(1..=80);
+                for scene in (first..first + rng.random_range(1..=12)).map(|at| SCRIPT.scene(at)) {
+                    scene.append_vertices(&mut store).unwrap();
+                    scene.append_height(&mut store).unwrap();
+                    store.log.sync().unwrap();
+                    if store.reader.newest_checkpoint() < Some(scene.height.height()) {
+                        scene.write_checkpoint(&mut store).unwrap();
+                    }
+                }
+            }
+            drop(store);
+            disk.cut_power(&mut rng);
+            if rng.random() {
+                disk.damage(&mut rng);
+            }
+        }
+    }
 }
