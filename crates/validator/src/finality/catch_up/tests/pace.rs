@@ -519,3 +519,39 @@ fn heights_that_a_liar_drips_do_not_put_off_a_checkpoint_that_all_offer() {
     });
     assert!(seconds <= 60, "known issue dripped-heights-put-off-a-checkpoint: {seconds} s");
 }
+
+/// The honest peers' answers are lost for the first ten seconds, so all of them owe. The liars then come, and answer
+/// together. They give old heights in full, and of the rest only enough to keep the validator 150 behind.
+/// In the second run one honest peer is behind too, and so is never asked.
+#[test]
+fn liars_are_not_asked_alone_because_all_the_honest_owe() {
+    let seconds = [0, 1].map(|behind| {
+        let (mut absentee, mut post) = (Absentee::among(64, 0), Post::default());
+        let (liars, mut reached) = (1..=21, 0);
+        while post.now_ms < 400_000 {
+            let (now_ms, network) = (post.now_ms, 240 + post.now_ms * 9 / 1000);
+            if reached + 64 >= network {
+                break;
+            }
+            for id in (1..64 - behind).filter(|id| now_ms >= 10_000 || !liars.contains(id)) {
+                absentee.peers.get_mut(ValidatorId(id)).height = Height(network);
+            }
+            post.step(&mut absentee, |absentee, (peer, Request { query, .. })| {
+                let Query::Heights { from, count } = query else { return None };
+                let last = from.0 + u64::from(count) - 1;
+                if !liars.contains(&peer) {
+                    let answer = absentee.heights(from.0..=last, 0).into();
+                    return (now_ms >= 10_000).then_some((ROUND_TRIP_MS, answer));
+                }
+                let last = if last + 64 < network { last } else { last.min(network - 150) };
+                Some((800 - now_ms % 800, absentee.heights(from.0..=last, 0).into()))
+            });
+            while absentee.catch_up.take_height(Height(reached + 1)).is_some() {
+                reached += 1;
+                absentee.reach(reached);
+            }
+        }
+        post.now_ms / 1000
+    });
+    assert!(seconds.iter().all(|&seconds| seconds <= 30), "{seconds:?}");
+}
