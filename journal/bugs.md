@@ -64,6 +64,7 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 | S4 | [A copy of a credential from the future works after a restart](bug-S4-credential-from-the-future.md) | **partly mended** | a file in the data folder, of up to about 220 kB for each venue, and an unsynced write for each signed credential |
 | S5 | [A flood from many addresses can keep a venue's new connections out](bug-S5-floods-from-many-addresses.md) | **partly mended** | while over 256 addresses hold strangers' connections, one from a new address waits in line, about 2 ms for each address ahead of it |
 |  | [A boot made the only witness forget a loss that it had already seen](bug-a-boot-forgets-a-known-loss.md) | mended | 32 more bytes in the note; a boot no longer ends the reports of a validator whose loss was never recorded |
+|  | [Beside f liars, a draft can expire while a booted validator holds it back](bug-a-boot-holds-drafts-back.md) | **open** | none |
 |  | [A Rust reader that dropped its wait within each round trip never got the log](bug-a-busy-reader-never-gets-the-log.md) | mended | one task for each request of the log, which outlives a dropped reader by 7 s at most |
 |  | [A busy validator fetched parcels that it already had](bug-a-busy-validator-fetches-what-it-has.md) | mended | none seen; the simulator's check for spinning now ends a deep overload sooner |
 |  | [A link that went for a moment let old images fork beside the only peer with the heights](bug-a-certificate-is-asked-for-once.md) | mended | availability: a start waits its 2 s for a peer that claimed more heights and then lost its link |
@@ -174,15 +175,17 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 |  | [In a stalled chain of many, the only disk was never asked for its checkpoint](bug-never-asked-for-its-checkpoint.md) | mended | in a stall, a peer that has lacked a height is asked for one part of a checkpoint, if one is being fetched, before it is asked for heights again |
 |  | [A liar could keep a start from ending, by showing each new certificate](bug-new-certificates-stretch-a-start.md) | mended | none |
 |  | [Over a narrow link, one liar or a second archive kept a height from a venue at every try](bug-no-honest-validator-has-the-link.md) | mended | `used_before` takes up to 6 s longer (now 24 s) if one validator gives the receipt and others stall over its height |
-|  | [Liars and a bad network can leave a height in no honest log, and an archive then never catches up](bug-no-honest-validator-logs-a-height.md) | **open** | none yet |
+|  | [Liars and a bad network can leave a height in no honest log, and an archive then never caught up](bug-no-honest-validator-logs-a-height.md) | **partly mended** | an archive whose next height a quorum has been without for a minute goes on with a gap, where it used to wait. A chain that needs it waits that minute |
 |  | [An answer that was out of date got convicts cited, with only `f` faulty](bug-old-answers-get-convicts-cited.md) | mended | none |
 |  | [One near liar kept a venue from hearing `too_many_runs`](bug-old-leaf-hides-a-full-one.md) | mended | `f + 1` reads every 8 s while a cycle is being dropped |
 |  | [One liar could keep a venue with a slow clock from settling](bug-old-proof-of-expiry.md) | mended | one read of `f + 1` validators before a batch is signed again |
+|  | [A venue can put honest carriers in debt by handing the same batch to all of them](bug-one-batch-indebts-every-carrier.md) | **open** | none yet |
 |  | [One hostile counterparty could stop the example venue's whole day](bug-one-deal-stops-the-example.md) | mended | none |
 |  | [One dropped connection to the only archive ended Python's log at once](bug-one-dropped-connection-ends-the-log.md) | mended | a page that nobody holds again takes the whole patience to fail, and each validator is asked for it up to once a second meanwhile |
 |  | [One dropped connection to the only archive had Python say `used_before`](bug-one-dropped-connection-hides-a-receipt.md) | mended | a read of a pruned height takes up to 5 s longer if some validator refuses connections, as it already did in Rust |
 |  | [One liar could keep a reader of the log waiting for ever](bug-one-liar-holds-a-reader-for-ever.md) | mended | none |
 |  | [One liar that held all the history kept an archive behind for ever](bug-one-liar-keeps-an-archive-behind.md) | mended | an archive that is behind may fetch a slice twice |
+|  | [A mistyped `--out` replaced the venue's key or journal](bug-output-replaces-a-key.md) | mended | a file of another kind at `--out` or `--save` must now be removed first |
 |  | [A caller that asked for more than its share of the API got nothing at all](bug-overasking-starves-the-asker.md) | mended | for as long as a caller asks for too much, its submissions and reads may take their whole rate on top of what it costs to hear it, and the connections that have waited longest are read last |
 |  | [In a large committee, a pruned id had no answer in time](bug-pruned-id-in-a-large-committee.md) | mended | each `not_held` has a part sent to two more validators and not one, but to no more than `n` in all |
 |  | [A repeated id whose height was pruned had no answer until its batch expired](bug-pruned-id-waits-for-expiry.md) | mended | one read of a venue's leaf for each request that has waited 2 s |
@@ -192,7 +195,7 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 |  | [After minutes of lockstep, the words that a round needed waited behind all the older ones](bug-recent-words-wait-their-turn.md) | mended | in a stall the older words are repeated half as fast |
 |  | [Eight venues could keep every new address out, with connections that did nothing](bug-remembered-addresses-fill-every-place.md) | mended | once remembered addresses hold over half of the strangers' places, they lose connections among themselves |
 |  | [A restart in a stall gave the liars new stocks of twins](bug-restarts-forget-the-stocks.md) | mended | the log has a new kind of entry, of about 60 bytes, for each twin and each refund; a restart no longer empties a stock |
-|  | [`history restore` takes another history if it has nothing to hold it against](bug-restore-across-a-gap.md) | **partly mended** | files that do not join an archive's heights need `--across-gap`, so after a checkpoint a restore must wait until the export has reached it. An archive stops if a height that it logs does not follow the one before |
+|  | [`history restore` takes another history if it has nothing to hold it against](bug-restore-across-a-gap.md) | **partly mended** | files that do not join an archive's heights need `--across-gap`, so after a checkpoint a restore must wait until the export has reached it. A validator stops if a height that it logs does not join its neighbours, and may read two heights to see that |
 |  | [`history restore` took the files of another history for the archive's own](bug-restore-takes-another-history.md) | mended | a restore reads and verifies its files twice |
 |  | [One venue could keep standbys from ever carrying another's batch](bug-rests-keep-a-batch-out.md) | mended | on a crowded chain a standby may copy a batch that it has held for 32 rounds, even while it rests |
 |  | [Keys, receipts and cursors could be lost with the power, and a file that could not be looked at was replaced](bug-saved-files-not-synced.md) | mended | two syncs for each receipt that is saved, and up to three for each cursor |
