@@ -30,3 +30,13 @@ A program that made the same calls from 150 threads, once in 160 ms each, kept p
 
 Neither breaks a promise. The second is the override's documented wait for a certified height, and the log names that height.
 Without the override the file holds nobody back: see `a_certificate_that_was_given_up_stops_no_later_start`.
+
+## Later: a damaged watermark, and the synced note
+Another independent check attacked [the rule for a damaged watermark](bug-A3-old-backup-forks.md#the-fix) (87752da) and [the syncs of `running-time`](bug-a-boot-forgets-a-known-loss.md) (907df3a). Both held.
+
+- On the simulated disk no intact folder forgot: not a real chain's, nor a test chain's in 480 runs of three losses of power, with times of birth or without (`nor_does_a_test_chains…`).
+- In memory, a time that stood still ahead of the clocks made at most one note a second last, and none once they had caught up. All honest validators then started from a spare that was over 60 s ahead, and a new draft committed (`a_time_that_stands_still_syncs…`).
+- The two unit tests in `crates/node` fail without the lines that they guard.
+
+By reading: while a loss is unrecorded, every round of over a second waits for those two syncs. The spare needs one more block, so a full disk can stop a validator there, with `disk_full`.
+No real machine lost power.

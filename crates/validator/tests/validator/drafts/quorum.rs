@@ -175,6 +175,42 @@ fn no_note_is_synced_in_ordinary_rounds_nor_again_for_the_same_loss() {
     assert!(synced > 0 && network.synced_notes[&0].len() == synced);
 }
 
+/// Once the clocks have caught up the syncs end. The last of them is then a stale spare, which all may read at once.
+#[test]
+fn a_time_that_stands_still_syncs_a_note_a_second_and_a_stale_one_ends_no_later_draft() {
+    let (mut network, mut liar) = (Network::of(4), Liars::new(3..4));
+    network.keeps_logs = true;
+    (0..3).for_each(|id| network.start(id));
+    liar.run_ms(&mut network, 3000, 0..3, &[]);
+    take_ahead(&mut network, &mut liar, |network| time_ms(network) >= AHEAD_MS);
+    network.fast.clear();
+    let mut syncs_in = |network: &mut Network, ms| {
+        let before = network.synced_notes[&0].len();
+        liar.run_ms(network, ms, 0..3, &[]);
+        network.synced_notes[&0].len() - before
+    };
+    let syncs = syncs_in(&mut network, 20_000);
+    assert!((1..=20).contains(&syncs), "{syncs}");
+    network.freeze_ms(AHEAD_MS);
+    syncs_in(&mut network, 10_000);
+    assert_eq!(syncs_in(&mut network, 10_000), 0);
+
+    network.flushes_notes = true;
+    for id in 0..3 {
+        let spare = *network.synced_notes[&id].last().unwrap();
+        assert!(spare.0 > Timestamp(time_ms(&network) + 60_000));
+        network.notes.insert(id, spare);
+        network.start_damaged(id, |_| ());
+        let (challenge, mine, yours) = ([1; 8], None, None);
+        network.say(3, id, Message::Answer { challenge, forgotten: false, mine, yours });
+    }
+    syncs_in(&mut network, 15_000);
+    assert_eq!(syncs_in(&mut network, 10_000), 0);
+    let new = dated(&network, 1, time_ms(&network) + 10_000);
+    carry_as_liars(&mut network, &mut liar, &new, |id| id);
+    assert_eq!(committed(&network), 1);
+}
+
 /// Only validator 0 executes the first heights that are ahead. With its signature the liar alone has their certificates.
 #[test]
 fn a_draft_does_not_commit_late_if_only_liars_could_certify_that_the_time_went_ahead() {
