@@ -36,6 +36,7 @@ Another independent check attacked [the rule for a damaged watermark](bug-A3-old
 
 - On the simulated disk no intact folder forgot: not a real chain's, nor a test chain's in 480 runs of three losses of power, with times of birth or without (`nor_does_a_test_chains…`).
 - In memory, a time that stood still ahead of the clocks made at most one note a second last, and none once they had caught up. All honest validators then started from a spare that was over 60 s ahead, and a new draft committed (`a_time_that_stands_still_syncs…`).
+- One real validator of a real chain went on from a folder that 6daeed9 had run, then with its first note garbled, and then under 6daeed9 again. A start after only 4 s down already wrote the spare.
 - The two unit tests in `crates/node` fail without the lines that they guard.
 
 By reading: while a loss is unrecorded, every round of over a second waits for those two syncs. The spare needs one more block, so a full disk can stop a validator there, with `disk_full`.
