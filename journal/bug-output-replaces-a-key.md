@@ -19,7 +19,10 @@ The operator's commands, which need not be, already refused a file that exists.
 Either may replace a file that is empty or begins with zeros, as a loss of power can leave one. Any other regular file is refused as `unwritable_file`,
 before anything is signed. This guards against a slip, and not against somebody who moves files while the command runs.
 
+A draft is renamed into place, and an independent check found that it still replaced a link or a pipe. By reading, root's `--out /dev/null` would have replaced that too.
+`--out` now refuses whatever is not a plain file. `--save` writes through a link, and to a pipe, as before.
+
 ## The test
 
 `a_draft_or_a_receipt_replaces_no_file_but_one_of_its_kind` in `crates/cli/tests/venue.rs` aims all three commands at the journal, the key, the genesis
-and the cycle. It also repeats each with its own file, whole and cut short.
+and the cycle. It also repeats each with its own file, whole and cut short, and aims the two that write drafts at a link and a pipe.

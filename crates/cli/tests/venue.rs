@@ -386,4 +386,16 @@ async fn a_draft_or_a_receipt_replaces_no_file_but_one_of_its_kind() {
         }
     }
     assert!(desk.run("nonce 0 0 --save /dev/stdout").1.starts_with('{'));
+
+    // A draft is renamed into place. Root would so replace `/dev/stdout` itself, or `/dev/null`.
+    std::os::unix::fs::symlink("/dev/null", desk.path("link")).unwrap();
+    assert!(
+        std::process::Command::new("mkfifo").arg(desk.path("pipe")).status().unwrap().success()
+    );
+    for name in ["link", "pipe"] {
+        for command in [&drafting(2), &signing] {
+            let succeeded = desk.run(&format!("{command} {name}")).0;
+            assert!(!succeeded && !desk.path(name).is_file(), "{command} has replaced a {name}");
+        }
+    }
 }

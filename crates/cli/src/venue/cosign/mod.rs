@@ -7,7 +7,7 @@ mod review;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use std::time::Duration;
-use std::{fmt, fs};
+use std::{fmt, fs, io};
 
 use serde::Serialize;
 use tidewater_client::{Consent, Draft, Error, Settled, parse_id};
@@ -17,7 +17,7 @@ use self::review::{Deadline, Review};
 use super::cycle_file::read_cycle;
 use super::desk::{Desk, Open};
 use super::submit::Fate;
-use super::{Genesis, known_venue, replace_only, unreadable, write_whole};
+use super::{Genesis, known_venue, replace_only, unreadable, unwritable, write_whole};
 use crate::output::{Failure, Format};
 
 #[derive(clap::Subcommand)]
@@ -240,6 +240,10 @@ pub fn read(path: &Path) -> Result<Draft, Failure> {
 
 /// This comes before anything is signed, and after a missing journal has been made.
 fn check_out(path: &Path) -> Result<(), Failure> {
+    // The draft is renamed into place, so it would replace a link or a device, and not be written to it.
+    if path.symlink_metadata().is_ok_and(|found| !found.is_file()) {
+        return Err(unwritable(path, io::Error::other("it is not a plain file; name another")));
+    }
     replace_only("a draft", b"tidewater draft ", path)
 }
 
