@@ -29,3 +29,13 @@ Each time everyone had executed all eight within 0.8 s beyond the delay, and no 
 
 ## [Times of birth](bug-set-up-where-no-start-can-be.md) and [the count of venues](bug-books-of-an-unknown-venue.md)
 Nothing was found. Books without the new column need no error: heights can still be entered in them, and they answer as before. The refusals of `keygen` and `setup` were only read, beyond their test.
+
+## Later: the links of every log, `--out` and the example buyer
+A second independent check looked for a false stop in `72720c2` and `3f62a6b`, and kept both. By reading, each height that a peer supplies has its certificate checked before it is logged, a damaged neighbour reads as not held, and compaction never waits for the log.
+
+Four chains of four real validators ran under load for 150 s. In each, one validator (an archive, or one that keeps 1, 8 or 64 MB) had its segments, indexes and checkpoints flipped, zeroed, overwritten, cut or removed, running or stopped.
+After some 600 such injuries, 80 starts and 4,200 mended heights, none had stopped and all were level. Nor did any stop in four runs of 45 s after two lost disks and the override. No liar took part in these runs.
+
+One stop needs no liar, and was shown on the log alone. After an override, [damage brings back a given-up height](bug-restore-across-a-gap.md#what-is-left) that the disk held beyond a gap. Without the stop, the log would go on serving it.
+
+`--out` [still replaced a link or a pipe](bug-output-replaces-a-key.md), which is mended. Nothing was found in the example buyer, which was only read, beyond its tests.

@@ -37,6 +37,7 @@ It stops, and does not just drop the height, since it cannot tell which of the t
 - Peers that start beside it may wait for it. Three that were started at the same moment on their images had not passed it a minute later. By reading, one that is behind can take its heights, or stop on them.
 - A log that prunes does not fill the gap below a checkpoint, so nothing there meets a neighbour. By reading, nothing is noticed if `archive` is turned off after the restore and the validator then takes a checkpoint. It serves those heights until it prunes them.
 - A peer that kept such heights can also serve them to a validator that is filling a gap, or mending damage. Gaps fill from below, so it takes and serves all but the last, and stops at the next height, true or false. So after a fork, a liar can stop it.
+- A disk may hold given-up heights beyond a gap of its own. They stay beneath those that are logged in their place, until they are pruned. If the new one is then damaged, the log serves the old one, and stops when it mends a neighbour that does not join it. By reading, it does so at each start, and also stops at a checkpoint that falls among them. To read only the newest copy would not do, since a rebuilt index does not name a damaged one.
 
 So after an override that gave up heights, put the older exports away.
 
@@ -45,5 +46,5 @@ In `crates/cli/tests/history.rs`, `files_that_do_not_join_the_folders_heights…
 `an_archive_that_was_restored_to_another_history_stops…` has the table's first row. `another_history_is_not_restored_into_an_empty_folder` and `…into_a_folder_from_before_they_parted` are expected to fail.
 
 In `crates/store/tests/store/history.rs`, `an_archive_refuses_a_height_that_closes_a_gap…`, `a_gap_below_a_checkpoint…` and `a_log_that_prunes_also_refuses…` fail without their fixes, and `heights_that_were_given_up_beyond_a_gap…` fails if every later height counts.
-`a_log_that_prunes_takes_one_history…` logs heights in any order across 180 starts, with checkpoints, power cuts and damage. `a_wider_gap_takes_no_height_of_another_history` is expected to fail.
+`a_log_that_prunes_takes_one_history…` logs heights in any order across 180 starts, with checkpoints, power cuts and damage. `a_wider_gap_takes_no_height_of_another_history` and `damage_does_not_bring_back_a_height_that_was_given_up` are expected to fail.
 Those give the log alone a header that was changed by hand. No test has peers that wait for such an archive.

@@ -291,6 +291,32 @@ fn heights_that_were_given_up_beyond_a_gap_do_not_stop_the_log() {
     store.log.append(parting_at(3)).unwrap();
 }
 
+/// Height 4 lay beyond a gap, was given up, and was logged again. Then the new 4 and 5 are damaged.
+#[test]
+#[should_panic(expected = "known issue restore-across-a-gap")]
+fn damage_does_not_bring_back_a_height_that_was_given_up() {
+    let disk = disk_after(2, ROOMY);
+    let mut store = start(&disk, ROOMY);
+    store.log.append(parting_at(4)).unwrap();
+    store.log.sync().unwrap();
+    drop(store);
+    let mut store = start(&disk, ROOMY);
+    (3..=5).for_each(|round| SCRIPT.scene(round).append_height(&mut store).unwrap());
+    store.log.sync().unwrap();
+    drop(store);
+    let segment = files(&disk, "log").into_iter().max().unwrap();
+    let mut store = start(&disk, ROOMY);
+    assert_eq!(replayed(&store), 5);
+
+    disk.remove(&segment).unwrap();
+    let is_served = store.reader.height(Height(4)).is_some();
+    let mended = SCRIPT.scene(5).append_height(&mut store);
+    assert!(
+        !is_served && mended.is_ok(),
+        "known issue restore-across-a-gap: served {is_served}, mended {mended:?}"
+    );
+}
+
 /// As when `archive` is turned off after a restore.
 #[test]
 fn a_log_that_prunes_also_refuses_a_height_that_does_not_follow() {
