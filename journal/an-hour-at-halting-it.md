@@ -12,7 +12,7 @@ The liars were scripts, beside real validators in memory or beside one validator
 | [Liars get the room for long answers back](bug-liars-get-the-room-back.md) | 64 and 150, for 2,024 s | Mended |
 | [Liars hand on a range of heights](bug-liars-hand-on-a-range.md) | 64, for 300 s | Mended |
 | [Liars fill the queue for history](bug-liars-fill-the-history-queue.md) | One request timed, and arithmetic | Mended |
-| [No honest validator logs a height](bug-no-honest-validator-logs-a-height.md), which stopped an archive | 4, for 400 s | The halt is mended, and the loss is **open** |
+| [No honest validator logs a height](bug-no-honest-validator-logs-a-height.md), which stops an archive | 4, for 400 s | **Open** |
 | [Dripped heights put off a checkpoint](bug-dripped-heights-put-off-a-checkpoint.md) | 150, for 305 s | **Open** |
 
 The second, the third, the last and half of the first need the honest to have pruned recent heights.

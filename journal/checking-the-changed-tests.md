@@ -305,3 +305,12 @@ Someone who did not write `8c4aa1e` read these, and ran them with that fix switc
 | Four new tests in `drafts/images.rs` | Three fail without the fix. The fourth is expected to fail, and does so either way. |
 | `a_draft_does_not_commit_late_if_only_liars_could_certify…` did not change, but its leap is now reported | Only together with `nor_if_only_liars_could_certify_a_time_that_was_ahead_from_the_start`, which by reading has no leap. Both pass without the fix. |
 | The other tests of drafts | All pass with the fix switched off, so none needs the report today. |
+
+## The tests of the archive that took a checkpoint
+Someone who did not write `81707be` read these, and ran them with that fix on and off. The fix was then [undone](bug-no-honest-validator-logs-a-height.md#the-fix-for-the-halt-which-was-undone), and its own tests went with it.
+
+| Change | Is it as strict? |
+| --- | --- |
+| The expected failure in `pruned.rs` was split into a test of the halt and an expected failure for the loss | Yes. The scene was unchanged. The first kept both old demands, added that the chain goes on, and failed without the fix. It is now the old expected failure again, and the second stays. |
+| `silent_liars_do_not_keep_an_archive…`, a new unit test | It failed without the fix. |
+| `a_long_stall_does_not_leave_an_archive…`, a new unit test | It **passed** without the fix, since it only forbids a checkpoint. It failed with the fix's first version, which it was written for. |

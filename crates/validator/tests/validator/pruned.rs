@@ -2,8 +2,8 @@
 
 use std::ops::Range;
 
-use tidewater_types::{Height, Kind, Protocol, Round, Transaction, ValidatorId};
-use tidewater_validator::{HeaderSignature, Message};
+use tidewater_types::{Height, Kind, Protocol, Round, Transaction, ValidatorId, Wire};
+use tidewater_validator::{HeaderSignature, Message, Query, Request};
 
 use crate::liars::Liars;
 use crate::network::{Network, key};
@@ -155,13 +155,11 @@ fn passed_by_checkpoints() -> (Network, Height) {
 }
 
 #[test]
-fn an_archive_goes_on_past_a_height_that_no_honest_log_has() {
-    let (mut network, unlogged) = passed_by_checkpoints();
+#[should_panic(expected = "known issue no-honest-validator-logs-a-height")]
+fn an_archive_gets_a_height_that_the_rest_have_passed_by_checkpoints() {
+    let (network, unlogged) = passed_by_checkpoints();
     assert!((0..2).flat_map(|id| network.records(id)).all(|it| it.height() != unlogged));
-    assert!(network.height(2) >= 100);
-    let reached = network.height(0);
-    network.run_ms(5000);
-    assert!((0..3).all(|id| network.height(id) > reached));
+    assert!(network.height(2) >= 100, "known issue no-honest-validator-logs-a-height");
 }
 
 #[test]
@@ -172,52 +170,51 @@ fn some_honest_log_has_a_height_that_was_passed_by_checkpoints() {
     assert!(is_logged, "known issue no-honest-validator-logs-a-height");
 }
 
-/// Validators 0 to 2 make some checkpoints. Then the `lacking` lose the first heights, and 3 starts as an archive.
-fn archive_joins(lacking: Range<u16>) -> Network {
+/// Most have pruned the archive's first heights. The one honest holder is away for 80 s, and prunes them a minute after its
+/// return. The liar serves one at a time. An archive that went on from a checkpoint meanwhile would not mend its gap in time.
+#[test]
+fn an_archive_gets_every_height_from_a_holder_that_was_away_and_then_prunes() {
+    let (holder, archive, liar) = (4, 5, 6);
     let mut network =
-        Network::with_protocol(4, Protocol { checkpoint_heights: 32, ..Protocol::default() });
-    (0..3).for_each(|id| network.start(id));
-    network.run_ms(10_000);
-    lacking.for_each(|id| network.forget_heights(id, &(Height(1)..=Height(9))));
-    network.archive = true;
-    network.start(3);
-    network
-}
-
-#[test]
-fn liars_alone_put_no_gap_in_an_archive_that_hears_nobody_else() {
-    let mut network = archive_joins(0..1);
-    (1..3).for_each(|id| network.cut(3, id));
-    network.run_ms(150_000);
-    (1..3).for_each(|id| network.set_link(3, id, true));
-    network.run_ms(10_000);
-    assert!(!network.checkpoint_asked_for && network.height(3) > 100);
-}
-
-#[test]
-fn an_archive_waits_a_minute_for_the_only_holder_and_fills_its_gap_when_that_returns() {
-    let mut network = archive_joins(0..2);
-    network.link(2, false);
-    network.run_ms(59_000);
-    assert!(!network.checkpoint_asked_for);
-    let stopped_at = network.height(0);
-    network.run_ms(20_000);
-    assert!(network.height(3) > stopped_at + 4);
-
-    network.link(2, true);
-    for _second in 0..6 {
-        network.mend(3, Height(1)..=Height(200));
-        network.run_ms(1000);
+        Network::with_protocol(7, Protocol { checkpoint_heights: 32, ..Protocol::default() });
+    (0..archive).for_each(|id| network.start(id));
+    while network.height(holder) < 240 {
+        network.run_ms(100);
     }
-    assert_eq!(network.records(3).count() as u64, network.height(3));
-}
+    let old = Height(1)..=Height(200);
+    let copies: Vec<_> = network.records(holder).map(|record| record.encode()).collect();
+    (0..holder).for_each(|id| network.forget_heights(id, &old));
+    network.archive = true;
+    network.start(archive);
+    network.link(holder, false);
 
-/// Only one peer claims the heights, and the other archive is never asked for them.
-#[test]
-fn two_archives_go_on_beside_one_honest_validator_that_lacks_their_heights() {
-    let mut network = archive_joins(0..3);
-    network.link(1, false);
-    network.start_holding(2, &[]);
-    network.run_ms(90_000);
-    assert!((2..4).all(|id| network.height(id) >= 32));
+    for second in 0..160 {
+        match second {
+            80 => network.link(holder, true),
+            140 => network.forget_heights(holder, &old),
+            _ => {}
+        }
+        // As the store does, once a second.
+        let unbroken =
+            network.records(archive).zip(1..).take_while(|(it, at)| it.height().0 == *at);
+        let first_lacking = unbroken.count() as u64 + 1;
+        if first_lacking < network.height(archive) {
+            network.mend(archive, Height(first_lacking)..=Height(first_lacking + 255));
+        }
+        network.run_ms_with(1000, |network| {
+            for (asker, _, Request { id, query, .. }) in network.history_requests() {
+                if let Query::Heights { from, .. } = query
+                    && let Some(bytes) = copies.get(from.0 as usize - 1).cloned()
+                {
+                    network.say(
+                        liar,
+                        asker,
+                        Message::Reply { id, total: bytes.len() as u64, bytes },
+                    );
+                }
+            }
+        });
+    }
+    assert!(network.height(archive) > 240);
+    assert_eq!(network.records(archive).filter(|it| old.contains(&it.height())).count(), 200);
 }

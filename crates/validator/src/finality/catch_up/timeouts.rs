@@ -27,8 +27,6 @@ pub(super) struct Timeouts {
     /// If nobody has supplied a height this long after one peer said that it lacks it, that one is
     /// believed. It may be the only honest validator that ever had the height's parcels.
     pub believed_after: Duration,
-    /// How long a quorum must be without an archive's next height before it takes a checkpoint.
-    pub archive_gives_up_after: Duration,
 }
 
 impl Timeouts {
@@ -45,7 +43,6 @@ impl Timeouts {
             turn_of_an_offer: unit * 32,
             between_surveys: unit,
             believed_after: unit * 10,
-            archive_gives_up_after: unit * 60,
         }
     }
 }
