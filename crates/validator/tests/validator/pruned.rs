@@ -2,8 +2,8 @@
 
 use std::ops::Range;
 
-use tidewater_types::{Height, Kind, Protocol, Round, Transaction, ValidatorId};
-use tidewater_validator::{HeaderSignature, Message};
+use tidewater_types::{Height, Kind, Protocol, Round, Transaction, ValidatorId, Wire};
+use tidewater_validator::{HeaderSignature, Message, Query, Request};
 
 use crate::liars::Liars;
 use crate::network::{Network, key};
@@ -112,9 +112,7 @@ fn a_checkpoint_is_taken_whose_certificate_rests_on_a_height_that_cannot_be_comp
 
 /// One honest validator executes a height, and only the liar gets that signature. The liar has the rest pass the height by
 /// its checkpoint. The first is away meanwhile, and comes back to a later checkpoint. Until then large messages do not reach the archive. Nobody prunes.
-#[test]
-#[should_panic(expected = "known issue no-honest-validator-logs-a-height")]
-fn an_archive_gets_a_height_that_the_rest_have_passed_by_checkpoints() {
+fn passed_by_checkpoints() -> (Network, Height) {
     let protocol =
         Protocol { checkpoint_heights: 32, extra_acks_percent: 0, ..Protocol::default() };
     let (signer, other, archive, liar) = (0, 1, 2, 3);
@@ -153,8 +151,70 @@ fn an_archive_gets_a_height_that_the_rest_have_passed_by_checkpoints() {
     network.starved.clear();
     network.run_ms(300_000);
     assert!(network.height(signer) >= 100);
-    assert!(
-        network.records(signer).chain(network.records(other)).all(|it| it.height() != unlogged)
-    );
-    assert!(network.height(archive) >= 100, "known issue no-honest-validator-logs-a-height");
+    (network, unlogged)
+}
+
+#[test]
+#[should_panic(expected = "known issue no-honest-validator-logs-a-height")]
+fn an_archive_gets_a_height_that_the_rest_have_passed_by_checkpoints() {
+    let (network, unlogged) = passed_by_checkpoints();
+    assert!((0..2).flat_map(|id| network.records(id)).all(|it| it.height() != unlogged));
+    assert!(network.height(2) >= 100, "known issue no-honest-validator-logs-a-height");
+}
+
+#[test]
+#[should_panic(expected = "known issue no-honest-validator-logs-a-height")]
+fn some_honest_log_has_a_height_that_was_passed_by_checkpoints() {
+    let (network, unlogged) = passed_by_checkpoints();
+    let is_logged = (0..3).flat_map(|id| network.records(id)).any(|it| it.height() == unlogged);
+    assert!(is_logged, "known issue no-honest-validator-logs-a-height");
+}
+
+/// Most have pruned the archive's first heights. The one honest holder is away for 80 s, and prunes them a minute after its
+/// return. The liar serves one at a time. An archive that went on from a checkpoint meanwhile would not mend its gap in time.
+#[test]
+fn an_archive_gets_every_height_from_a_holder_that_was_away_and_then_prunes() {
+    let (holder, archive, liar) = (4, 5, 6);
+    let mut network =
+        Network::with_protocol(7, Protocol { checkpoint_heights: 32, ..Protocol::default() });
+    (0..archive).for_each(|id| network.start(id));
+    while network.height(holder) < 240 {
+        network.run_ms(100);
+    }
+    let old = Height(1)..=Height(200);
+    let copies: Vec<_> = network.records(holder).map(|record| record.encode()).collect();
+    (0..holder).for_each(|id| network.forget_heights(id, &old));
+    network.archive = true;
+    network.start(archive);
+    network.link(holder, false);
+
+    for second in 0..160 {
+        match second {
+            80 => network.link(holder, true),
+            140 => network.forget_heights(holder, &old),
+            _ => {}
+        }
+        // As the store does, once a second.
+        let unbroken =
+            network.records(archive).zip(1..).take_while(|(it, at)| it.height().0 == *at);
+        let first_lacking = unbroken.count() as u64 + 1;
+        if first_lacking < network.height(archive) {
+            network.mend(archive, Height(first_lacking)..=Height(first_lacking + 255));
+        }
+        network.run_ms_with(1000, |network| {
+            for (asker, _, Request { id, query, .. }) in network.history_requests() {
+                if let Query::Heights { from, .. } = query
+                    && let Some(bytes) = copies.get(from.0 as usize - 1).cloned()
+                {
+                    network.say(
+                        liar,
+                        asker,
+                        Message::Reply { id, total: bytes.len() as u64, bytes },
+                    );
+                }
+            }
+        });
+    }
+    assert!(network.height(archive) > 240);
+    assert_eq!(network.records(archive).filter(|it| old.contains(&it.height())).count(), 200);
 }
