@@ -15,7 +15,7 @@ tidewater-lab generate standard w --seed 7107 --seconds 50 && tidewater-lab run 
 | As it is, two runs | 824 and 817 | 1,080 and 1,069 |
 | The same program with times of birth hidden from it, one run | 699 | 837 |
 
-Every cycle was answered. Validators with a disk each were not measured, and should pay less.
+At `22717e7` one run gave 839 and 1,152. Every cycle was answered. Validators with a disk each were not measured, and should pay less.
 
 ## The cause
 [A fix for restored copies](bug-copies-pass-for-images.md) makes the watermark anew at every sync. So a round waits for a new file and for its folder, where it waited only for a file that was written over.

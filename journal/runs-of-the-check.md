@@ -1,7 +1,29 @@
 # The independent check's runs, since `cb647f6`
 
-[The results](../docs/checks.md) are in the documents, with the last runs at 150 validators. No run is left out. These shared a machine of 32 cores with other work, at load averages of up to 280.
+[The results](../docs/checks.md) are in the documents, with the last runs at 150 validators. No run is left out. These shared a machine of 32 cores with other work, at load averages of up to 460.
 Those at `cb647f6` had the programs of the dev profile, and the rest release programs. Up to `97d446f`, at 4 to 31 validators, 63 records were judged, with 7.1 million transactions.
+
+## At `61dfa5f` and `22717e7`
+
+These are the last. `22717e7` undoes [one fix for archives](bug-no-honest-validator-logs-a-height.md), and changes which files `cosign --out` replaces. **No run had a new wrong answer or a new halt.**
+The first three rows began together, beside other work, at load averages of up to 380.
+
+| Run | Commit | Result |
+| --- | --- | --- |
+| `all.sh` from seed 32000: all 32, sixteen at a time, in 10 minutes | `61dfa5f` | 26 passed. **`lost-disks-4`, `-7` and `-10` (32005, 32007, 32009) stalled.** **`every-fault` (32004) waited 15.9 s, and `wipes` (32011) 21.5 s.** **`surface` failed one step.** `pests` (32026) passed, but its p99 was 4.6 times the usual. `operators` showed A3 and A7. In `drafts`, none of 297 late drafts committed. |
+| The mixes of `6daeed9`: drafts beside liars, seed 32101, and at four, 32102; `everything` at 7 and 4, 32104 and 32105; `mixed`, 32108; `power-in-plot` with `equivocate`, 32113, and with `spoil` at 13, 32118; descriptors, 32117 | `61dfa5f` | **Both runs of drafts failed P32:** in 7 of their 13 spells after a fault, half or more of the new drafts did not commit. None of 603 late drafts committed. The other six passed. |
+| `-schedule away-among-liars -hold 10m -validators 13 -rate 400 -delays world -liars-lead -retention-mb 1 -fast-signatures`, seed 32201 | `61dfa5f` | Passed, and all were back in 5.7 s. Its waits were not judged: the longest was **10.7 s,** and 6.0 s with no fault. |
+| To look for a slowdown, both commits side by side on new seeds: the two runs of drafts, 32301 and 32302; `every-fault`, 32304; `wipes`, 32311 | `61dfa5f`; `6daeed9` | All eight passed, and the commits did not differ. With no fault the longest wait was 0.6 s. At `61dfa5f`, none of 678 late drafts committed. |
+| `surface.sh` up to its damaged height, three times, with the logs kept | `61dfa5f` | Each time the height was found and mended. |
+| `all.sh` from seed 32400: `trade`, `lost-in-plot-4`, `surface`, `operators`; `pests` by hand, 32426 | `22717e7` | **`trade` has no verdict:** it was ended after 190 s, to clear the machine. The rest passed, at load averages of about 50. `operators` showed A3 and A7, and `pests` had 1.15 times the usual p99. |
+| The cases of `.ci/differential`, seeds 32211 to 32213, with the generator of `e43b389`; `go test ./judge ./drive` | `61dfa5f` | Passed |
+| [The runs at 150](../docs/checks.md#at-150-validators), on an idle machine | `22717e7` | **`standard` had a p99 of 1,152 ms.** All passed their own verdicts. `-full` was not run, for lack of time. |
+
+- **The stalls** are [B6](bug-B6-lost-parcel-halts.md). In each, every liar and one more validator had forgotten what they signed, and the judge found only progress broken.
+- **The long waits** came on a starved machine, where the same runs waited over 7 s with no fault at all. They count against P3. The runs side by side each had a share of the processors to itself, and the load fell meanwhile, so they do not show what `6daeed9` does when starved.
+- **The drafts** that did not commit count against P32, and nothing was paid for them. We read the log of 32102 only. In its worst spell there was one height a second, and of the drafts that we looked at, none had 2 s left when it had been signed.
+  Others were open at a start with the clocks set back, which [ends drafts](bug-starts-end-good-drafts.md).
+- **`surface.sh`** overwrites six bytes at a fixed place in a log, and looks for a line that says a height was mended. There was none, yet that validator's whole log then passed the audit. Probably the bytes were in no height. The script removes its folder, so that is not known.
 
 ## At `d310562`
 
@@ -43,7 +65,7 @@ The small runs shared the machine with other work, at load averages of 20 to 460
 
 | Run | Commit | Result |
 | --- | --- | --- |
-| [Six runs at 150](../docs/checks.md#at-150-validators), and one more to find a cause | `095f1dd` | **`standard` had a p99 of over a second, twice.** The second was run to rule out the chain of 13 beside the first. [The cause is a third sync](what-the-fixes-cost.md#a-third-sync-in-each-round). |
+| [Six runs at 150](#at-150-validators-at-095f1dd), and one more to find a cause | `095f1dd` | **`standard` had a p99 of over a second, twice.** The second was run to rule out the chain of 13 beside the first. [The cause is a third sync](what-the-fixes-cost.md#a-third-sync-in-each-round). |
 | `all.sh` from seed 23700: all 32, fourteen at a time, in 11 minutes | `095f1dd` | **`lost-disks-4`, `lost-disks-7` and `lost-in-plot-7` stalled,** with no wrong answer. In each the liars and one more had forgotten, which is [B6](bug-B6-lost-parcel-halts.md). `operators` showed A7, and missed A3: see below. The rest passed. |
 | `rest.py backups` with a true image, seed 23724 | `095f1dd` | **It showed [A3](bug-A3-old-backup-forks.md).** |
 | `standard` at 40, seed 13, a million accounts, 40,000 tx/s for 200 s, with the validators on one core that other work used too | `095f1dd` | Ended after 265 s, before the lab's verdict. **By the kernel's count one had [257 MB](bug-D6-overload-memory.md), of 235.** |
@@ -139,6 +161,19 @@ The longest that one was kept and did commit was 10.6 s, which is within the val
 
 `combined` ran as `go run . run -dir DIR -seed SEED -rate RATE` with [the flags that it had before](checks-of-the-first-fixes.md#at-150-validators).
 The silent leaders are the lab's `standard` for 110 s, with `silent-anchor` from 12 s on at the 49 validators that `-liars-lead` would pick.
+
+## At 150 validators, at `095f1dd`
+
+At `095f1dd`, with release programs, on one machine of 32 cores and one disk. Other work took about one core at most, and a chain of 13 ran beside `crash` and the first `standard`.
+All had fast signatures, which only a test chain may use, and imitated delays. All passed their own verdicts.
+
+| | Accounts | Offered, tx/s | Cycle p99 | Longest wait with at most 49 faulty | Slowest recovery | Most memory, and its bound |
+| --- | ---: | ---: | ---: | ---: | ---: | ---: |
+| The lab's `standard`, seed 7107, twice | 20 million | 40,000 | **1.08 and 1.07 s** | 1.2 s | | 437 of 800 MB |
+| `crash`, seed 7108 | 20 million | 40,000 | 1.3 s | 1.4 s | | 436 of 800 MB |
+| `pause`, seed 7103 | 20 million | 40,000 | 4.2 s | 4.9 s | 12 s | 457 of 800 MB |
+| `wipe`, seed 23502 | 20 million | 40,000 | 3.4 s | 4.0 s | 24 s | 460 of 800 MB |
+| The check's `combined`, seed 23501 | 2 million | 10,000 | | 4.9 s | 36 s | 321 of 404 MB |
 
 ## At 150 validators, at `75a5e16`
 
