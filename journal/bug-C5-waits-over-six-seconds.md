@@ -10,6 +10,8 @@ On real processes at 150 validators, the longest cycle took 7.9 s under `spoil`,
 tidewater-lab generate spoil w --seed 7106 --seconds 60
 ```
 
+On a starved machine, [two small runs](runs-of-the-check.md#at-61dfa5f-and-22717e7) waited 15.9 s with no liar and 21.5 s with one.
+
 ## The cause
 By reading: the liars delay one honest vote in every third round, and the wait grows by 340 ms a round until it outlasts that. On one loaded machine that takes several rounds. The run itself was not traced.
 

@@ -17,7 +17,7 @@ The first three rows began together, beside other work, at load averages of up t
 | `surface.sh` up to its damaged height, three times, with the logs kept | `61dfa5f` | Each time the height was found and mended. |
 | `all.sh` from seed 32400: `trade`, `lost-in-plot-4`, `surface`, `operators`; `pests` by hand, 32426 | `22717e7` | **`trade` has no verdict:** it was ended after 190 s, to clear the machine. The rest passed, at load averages of about 50. `operators` showed A3 and A7, and `pests` had 1.15 times the usual p99. |
 | The cases of `.ci/differential`, seeds 32211 to 32213, with the generator of `e43b389`; `go test ./judge ./drive` | `61dfa5f` | Passed |
-| [The runs at 150](../docs/checks.md#at-150-validators), on an idle machine | `22717e7` | **`standard` had a p99 of 1,152 ms.** All passed their own verdicts. `-full` was not run, for lack of time. |
+| [Seven runs at 150](../docs/checks.md#at-150-validators), on an idle machine | `22717e7` | **`standard` had a p99 of 1,152 ms.** All passed their own verdicts. Seed 8204 held 384 MB once all had been killed, where at `97d446f` it held 302: why is not known. `-full` was not run, for lack of time. |
 
 - **The stalls** are [B6](bug-B6-lost-parcel-halts.md). In each, every liar and one more validator had forgotten what they signed, and the judge found only progress broken.
 - **The long waits** came on a starved machine, where the same runs waited over 7 s with no fault at all. They count against P3. The runs side by side each had a share of the processors to itself, and the load fell meanwhile, so they do not show what `6daeed9` does when starved.
