@@ -36,3 +36,10 @@ None of these was seen to fail on a commit that was kept.
 | `a_crash_in_the_middle_of_catching_up_by_heights…` | Its crash fell in the catching up on 4 seeds of 7, and it played 3. | It plays 12, with the same demand of the first 3. |
 
 None of those 300 runs under collection broke a promise. So when a change of schedule made that test fail, it lacked a case, and nothing suggests a bug. Those three are deterministic for any one commit.
+
+Two tests of the API failed in one run of CI at `e43b389`, beside other work that took the load to 400 on 32 cores.
+
+| Test | Why | Now |
+| --- | --- | --- |
+| `a_venue_that_crashes_resumes_without_paying_twice` | It gave up on a cycle as soon as that was sent, and made the validators honest again. A request that was still on its way then committed, once, where the test had meant it to reach nobody. | They go on sitting on that one cycle until it is resumed. The test also demands that resuming another cycle does not send it. |
+| `an_ordered_cycle_commits_in_order_though_it_overflows_the_queue` | It ran out of its 60 s. It needs about 5 s of the processor's time, and takes 11 s. | As it was. Given a fifteenth of one core it takes 49 s, both now and at `6daeed9`, and twelve runs on a half to a fifteenth of the time all passed. So we put it down to starvation. |

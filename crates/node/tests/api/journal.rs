@@ -15,6 +15,7 @@ use crate::network::*;
 struct Crashes {
     journal: PathBuf,
     images: Mutex<Vec<Vec<u8>>>,
+    nonces: Mutex<Vec<Nonce>>,
 }
 
 impl Observer for Crashes {
@@ -29,6 +30,7 @@ impl Observer for Crashes {
                 let rest = &bytes[time_ends..bytes.len() - 64];
                 let is_it = |at: &[u8]| at.starts_with(&head) && at.ends_with(rest);
                 assert!(image.windows(time_ends + rest.len()).any(is_it), "sent unrecorded");
+                self.nonces.lock().unwrap().push(terms.first_nonce);
             }
             self.images.lock().unwrap().push(image);
         }
@@ -36,8 +38,11 @@ impl Observer for Crashes {
 }
 
 async fn open(network: &Network, name: &str, valid_for: Duration) -> (Venue, Arc<Crashes>) {
-    let crashes =
-        Arc::new(Crashes { journal: network.folder().join(name), images: <_>::default() });
+    let crashes = Arc::new(Crashes {
+        journal: network.folder().join(name),
+        images: <_>::default(),
+        nonces: <_>::default(),
+    });
     let options = Options { valid_for, observer: Some(crashes.clone()), ..Options::default() };
     let client = network.client_with(options).await;
     (Venue::open(client, VenueId(0), venue_key(0), &crashes.journal).unwrap(), crashes)
@@ -77,11 +82,15 @@ async fn a_venue_that_crashes_resumes_without_paying_twice() {
     abandon(&venue, &crashes, 2, payments(10)).await;
     abandon(&venue, &crashes, 1, payments(100)).await;
     drop(venue);
-    (0..VALIDATORS).for_each(|id| network.set_manner(id, Manner::Honest));
+    // The last request may still be on its way.
+    let lost = (network.chain.id(), (VenueId(0), Nonce(1 << 20))).encode().to_vec().leak();
+    (0..VALIDATORS).for_each(|id| network.set_manner(id, Manner::SitsOn(lost)));
     fs::copy(&crashes.journal, network.folder().join("copy")).unwrap();
-    let (twin, _) = open(&network, "copy", PATIENCE).await;
+    let (twin, sent) = open(&network, "copy", PATIENCE).await;
     twin.resume(2).await.unwrap();
     assert_eq!(credited(&twin).await, 11);
+    assert!(sent.nonces.lock().unwrap().iter().all(|&nonce| nonce == Nonce(2 << 20)));
+    (0..VALIDATORS).for_each(|id| network.set_manner(id, Manner::Honest));
 
     let (venue, crashes) = open(&network, "journal", PATIENCE).await;
     assert_eq!(settle(&venue, 0, payments(1)).await.unwrap(), first);

@@ -37,6 +37,8 @@ pub enum Manner {
     Honest,
     /// Takes batches, and does nothing with them.
     Sits,
+    /// The same, but only with a request that holds these bytes.
+    SitsOn(&'static [u8]),
     /// Says "retry later" to every batch.
     Busy,
     /// The same so many times, and is then honest.
@@ -363,6 +365,15 @@ async fn behave(
             next.run(request).await
         }
         (Manner::Sits, "/v1/batches") => std::future::pending().await,
+        (Manner::SitsOn(bytes), "/v1/batches") => {
+            let (head, body) = request.into_parts();
+            match to_bytes(body, usize::MAX).await {
+                Ok(body) if !body.windows(bytes.len()).any(|at| at == bytes) => {
+                    next.run(Request::from_parts(head, body.into())).await
+                }
+                _ => std::future::pending().await,
+            }
+        }
         (Manner::Trickles, "/v1/log") => {
             tokio::time::sleep(Duration::from_secs(2)).await;
             *request.uri_mut() = format!("{}&limit=1", request.uri()).parse().unwrap();
