@@ -218,3 +218,44 @@ fn an_archive_gets_every_height_from_a_holder_that_was_away_and_then_prunes() {
     assert!(network.height(archive) > 240);
     assert_eq!(network.records(archive).filter(|it| old.contains(&it.height())).count(), 200);
 }
+
+/// The victim's first answers are lost. Each liar claims the heights, and drops its link just before the request is overdue.
+/// The honest are asked only for later heights, which they have pruned too, and rest after saying so.
+#[test]
+#[should_panic(expected = "known issue liars-keep-the-next-height")]
+fn the_honest_are_asked_for_the_next_height_although_they_lack_later_ones() {
+    const VICTIM: u16 = 6;
+    const LIARS: Range<u16> = 7..10;
+    let (mut network, mut liars) = pruning_beside(LIARS);
+    liars.run_ms(&mut network, 1000, 0..LIARS.start, &[]);
+    network.link(VICTIM, false);
+    while network.height(0) < 2 * CHECKPOINT + 30 {
+        liars.run_ms(&mut network, 100, 0..VICTIM, &[]);
+    }
+    network.run_ms(1000);
+    let stopped_at = network.height(0);
+
+    let claim = Message::Progress { height: Height(stopped_at), round: Round(0) };
+    let mut play = |network: &mut Network| {
+        network.overhear();
+        for liar in LIARS {
+            match (network.now_ms() / 10 + 4 * u64::from(liar)) % 84 {
+                0 => network.set_link(VICTIM, liar, false),
+                1 => {
+                    network.set_link(VICTIM, liar, true);
+                    network.say(liar, VICTIM, claim.clone());
+                }
+                _ => {}
+            }
+        }
+    };
+    network.link(VICTIM, true);
+    network.starved.insert(VICTIM);
+    network.run_ms_with(8000, &mut play);
+    network.starved.clear();
+    let goes_on = (0..300).any(|_| {
+        network.run_ms_with(1000, &mut play);
+        network.height(0) > stopped_at + 4
+    });
+    assert!(goes_on, "known issue liars-keep-the-next-height");
+}
