@@ -1,7 +1,7 @@
 # An hour at halting it
 
 An independent check spent just over an hour, the mending included, trying to halt the heights at 64 validators or more with `f` liars, or to keep a returning validator from catching up. **It succeeded,** each time by way of catching up.
-The liars were scripts, beside real validators in memory or beside one validator's catching up alone. Nothing was run on real processes, and nobody else has attacked the fixes.
+The liars were scripts, beside real validators in memory or beside one validator's catching up alone. Nothing was run on real processes. [Another check](attacking-the-catching-up.md) has since done that, and attacked the fixes.
 
 ## What broke
 | Fault | Shown at | State |
