@@ -7,7 +7,7 @@ An independent check spent 40 minutes, the mending included, on the six fixes of
 | --- | --- | --- |
 | [Liars are asked alone](bug-liars-are-asked-alone.md), at 64 | `b24165e` | Mended |
 | [A second state for the log](bug-a-second-state-for-the-log.md) | `3311852` | Mended |
-| [Liars keep the next height](bug-liars-keep-the-next-height.md), at 10 to 16 | None of the six, by reading | **Open** |
+| [Liars keep the next height](bug-liars-keep-the-next-height.md), at 10 to 16 | None of the six, by reading | Mended since |
 
 ## What was run
 The random scripts were not kept. Real processes ran with debug assertions, on a machine with a load of 100 to 480.
@@ -17,7 +17,7 @@ The random scripts were not kept. Real processes ran with debug assertions, on a
 | `check run` on real processes: `wipes` with and without pruning, `storms`, `outrun` | Seeds 47001 to 47004, and after the two fixes 47101 to 47103 | Passed |
 | `wipes` with pruning, at 64 real processes among each kind of liar | Seed 47204, after the fixes | Passed, with no limit on waits. The longest was 7.4 s, and the slowest return 54 s. |
 | Real validators in memory, up to `f` of them cut off around a checkpoint's height. Liars then stopped signing, and mixed claims, dropped links, drips, false parts and the longest certificates. | 121 at 64 | Heights went on within 36 s |
-| The same | 1,400 at 7 and 10 | 7 halted, by the open bug. The rest went on. |
+| The same | 1,400 at 7 and 10 | 7 halted, by the third fault. The rest went on. |
 | Random liars against one validator among 64 whose honest peers owe | 232, after the fix | Caught up within 22 s |
 | `sim --validators 64 --rigour stalls` | 6 seeds from 940000 | No violation |
 

@@ -222,7 +222,6 @@ fn an_archive_gets_every_height_from_a_holder_that_was_away_and_then_prunes() {
 /// The victim's first answers are lost. Each liar claims the heights, and drops its link just before the request is overdue.
 /// The honest are asked only for later heights, which they have pruned too, and rest after saying so.
 #[test]
-#[should_panic(expected = "known issue liars-keep-the-next-height")]
 fn the_honest_are_asked_for_the_next_height_although_they_lack_later_ones() {
     const VICTIM: u16 = 6;
     const LIARS: Range<u16> = 7..10;
@@ -257,5 +256,5 @@ fn the_honest_are_asked_for_the_next_height_although_they_lack_later_ones() {
         network.run_ms_with(1000, &mut play);
         network.height(0) > stopped_at + 4
     });
-    assert!(goes_on, "known issue liars-keep-the-next-height");
+    assert!(goes_on);
 }
