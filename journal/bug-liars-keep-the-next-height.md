@@ -1,7 +1,7 @@
 # Liars keep the request for the next height from the honest, which halts a chain that needs the asker
 
 **State:** mended
-**Cost:** none seen
+**Cost:** later ranges wait while the next height has been asked for more times than there are peers. In scripts on a thin link, an archive in a stalled chain took up to twice as long
 
 ## How it showed
 In random scripts by [an independent check](attacking-the-catching-up.md), with real validators in memory. One came back about 100 to 200 heights behind, and the honest had pruned most of those. Its answers were lost for 8 s.
@@ -15,7 +15,11 @@ The honest were asked for later ranges, lacked those, and so rested again. Once 
 
 ## The fix
 More peers are sought for the next height before the later ranges are handed out. The wait begins anew only if somebody was found to ask, so an honest peer is asked as soon as it has rested.
-A first form of this ended all seven halts of the random scripts within 18 s. Those scripts were not kept, so the final form has met only the test's.
+A first form of this ended all seven halts of the random scripts within 18 s. Those scripts were not kept.
+
+A second check got round that. Liars that dropped their links every 1,080 ms, in step with the honest peers' rests, were the only idle peers whenever more were sought. That halted 4, 7, 10 and 16 validators.
+So later ranges now wait once the next height has been asked for more times than there are peers. With that, 59 scripts of 4 to 31 validators all went on within 11 s.
 
 ## The test
 `pruned::the_honest_are_asked_for_the_next_height_although_they_lack_later_ones`, in `crates/validator/tests`, fails without the fix.
+`pruned::the_honest_are_asked_for_the_next_height_although_liars_keep_in_step_with_their_rests` fails without its second part.

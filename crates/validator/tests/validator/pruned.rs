@@ -223,6 +223,17 @@ fn an_archive_gets_every_height_from_a_holder_that_was_away_and_then_prunes() {
 /// The honest are asked only for later heights, which they have pruned too, and rest after saying so.
 #[test]
 fn the_honest_are_asked_for_the_next_height_although_they_lack_later_ones() {
+    goes_on_beside_liars_that_drop_their_links(84, 4);
+}
+
+/// The same, in step with the honest peers' rests: more peers are sought only when none but liars are idle.
+#[test]
+fn the_honest_are_asked_for_the_next_height_although_liars_keep_in_step_with_their_rests() {
+    goes_on_beside_liars_that_drop_their_links(108, 0);
+}
+
+/// Each does so once in a `period`, and `apart` from the next. Both are in hundredths of a second.
+fn goes_on_beside_liars_that_drop_their_links(period: u64, apart: u64) {
     const VICTIM: u16 = 6;
     const LIARS: Range<u16> = 7..10;
     let (mut network, mut liars) = pruning_beside(LIARS);
@@ -238,7 +249,7 @@ fn the_honest_are_asked_for_the_next_height_although_they_lack_later_ones() {
     let mut play = |network: &mut Network| {
         network.overhear();
         for liar in LIARS {
-            match (network.now_ms() / 10 + 4 * u64::from(liar)) % 84 {
+            match (network.now_ms() / 10 + apart * u64::from(liar)) % period {
                 0 => network.set_link(VICTIM, liar, false),
                 1 => {
                     network.set_link(VICTIM, liar, true);
