@@ -14,8 +14,8 @@ A checkpoint so near is taken only once peers say that they lack the *next* heig
 The honest were asked for later ranges, lacked those, and so rested again. Once a second more peers are sought for the next height, but only after the later ranges have taken every idle one.
 
 ## The fix
-More peers are sought for the next height before the later ranges are handed out. The wait begins anew only if somebody was found to ask, so an honest peer is asked as soon as it has rested.
-A first form of this ended all seven halts of the random scripts within 18 s. Those scripts were not kept, so the final form has met only the test's.
+Once more peers have been sought for the next height, they are sought before the later ranges are handed out. The wait begins anew only if somebody was found to ask, so an honest peer is asked as soon as it has rested.
+A first form of this ended all seven halts of the random scripts within 18 s, but changed what is asked for after one late answer, which an existing test refused. Those scripts were not kept, so the final form has met only the test's.
 
 ## The test
 `pruned::the_honest_are_asked_for_the_next_height_although_they_lack_later_ones`, in `crates/validator/tests`, fails without the fix.
