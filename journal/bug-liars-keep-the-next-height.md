@@ -18,6 +18,7 @@ It needs the honest to have pruned heights among the last 256, so keep `retentio
 
 A fix was tried, too late to be tested in full or attacked. In `ask_for_heights` it calls `insist` before `ask`, and `insist` begins its wait anew only if it found somebody to ask.
 That ended all seven halts of the random scripts within 18 s, and the test's. But it began to insist one step late, which an existing test refused.
+With `insist` called after `ask` as well, that test passed and another failed, `another_peer_is_asked_after_a_second…`.
 
 ## The test
 `pruned::the_honest_are_asked_for_the_next_height_although_they_lack_later_ones` in `crates/validator/tests` is expected to fail.
