@@ -82,6 +82,7 @@ async fn a_venue_that_crashes_resumes_without_paying_twice() {
     abandon(&venue, &crashes, 2, payments(10)).await;
     abandon(&venue, &crashes, 1, payments(100)).await;
     drop(venue);
+    let sendings = crashes.images.lock().unwrap().len();
     // The last request may still be on its way.
     let lost = (network.chain.id(), (VenueId(0), Nonce(1 << 20))).encode().to_vec().leak();
     (0..VALIDATORS).for_each(|id| network.set_manner(id, Manner::SitsOn(lost)));
@@ -90,6 +91,7 @@ async fn a_venue_that_crashes_resumes_without_paying_twice() {
     twin.resume(2).await.unwrap();
     assert_eq!(credited(&twin).await, 11);
     assert!(sent.nonces.lock().unwrap().iter().all(|&nonce| nonce == Nonce(2 << 20)));
+    assert_eq!(crashes.images.lock().unwrap().len(), sendings, "a dropped venue went on sending");
     (0..VALIDATORS).for_each(|id| network.set_manner(id, Manner::Honest));
 
     let (venue, crashes) = open(&network, "journal", PATIENCE).await;
