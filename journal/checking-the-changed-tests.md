@@ -314,3 +314,20 @@ Someone who did not write `81707be` read these, and ran them with that fix on an
 | The expected failure in `pruned.rs` was split into a test of the halt and an expected failure for the loss | Yes. The scene was unchanged. The first kept both old demands, added that the chain goes on, and failed without the fix. It is now the old expected failure again, and the second stays. |
 | `silent_liars_do_not_keep_an_archive…`, a new unit test | It failed without the fix. |
 | `a_long_stall_does_not_leave_an_archive…`, a new unit test | It **passed** without the fix, since it only forbids a checkpoint. It failed with the fix's first version, which it was written for. |
+
+## The test of a venue's crash
+`a_venue_that_crashes_resumes_without_paying_twice` [failed under load](bug-E5-tests-that-fail-by-chance.md), with 111 credited and not 11, and was changed in 32e001c. Someone who did not write that checked it.
+
+| Question | What was found |
+| --- | --- |
+| Was the test wrong? | Yes. When requests were held up until the validators stopped sitting, the old test failed in the same way in 3 runs of 3, and in 1 of 3 if the API's thread was only blocked. The new one passed all six. |
+| Or the system? | No sign of that. By reading, a call makes its requests itself, so none is made once it is dropped, and `resume` reads only its own id. What was already sent may commit, once. |
+| Is it as strict? | **It was weaker in one way.** Both forms fail if resuming one cycle also sends the other. But only the old one failed if the dropped venue went on sending. That is demanded again, and the test now fails with either. Both faults were played by the test, and not planted in the client. |
+| Have others that race? | None was found. The six other tests with validators that sit pass with their requests held up until the sitting ends, and for 30 or 300 ms more. The two that give up on a cycle wait for it to expire. |
+
+Two more commits were read, and not run.
+
+| Change | Is it as strict? |
+| --- | --- |
+| ca580db gave four tests their old demands back | Yes. The three of the simulator demand what they did at 6daeed9 of the same seeds, and play more. `a_venue_moves_to_the_quiet_thread…` is as it was there, so a slow step can again fail it. |
+| 8a09118: `cosign --out` refuses whatever is not a plain file | Stricter. Its test only gained cases, and both commands refuse before they sign. A link to an earlier draft is now refused too. |
