@@ -2,7 +2,7 @@
 
 ## The question
 Does [the simulator](../docs/simulator.md) pass 10,000 fresh seeds at 4 to 31 validators, at every rigour? **Not quite.** No seed broke a promise of safety, and none halted.
-Four of 10,696 waited for longer than their bound, and those are [still open](bug-C5-waits-over-six-seconds.md). [The latest 2,677](#after-the-fixes-to-starts-drafts-and-fetching) all passed.
+Four of 10,696 waited for longer than their bound, and those are [still open](bug-C5-waits-over-six-seconds.md). So did three of [the latest 12,107](#the-last-sweep).
 
 ## The sweeps
 Fixes were still landing, so the sweep moved on twice. Its seeds ran from 500000, in blocks of 28, and each block had one rigour and one range of sizes. Large committees
@@ -86,3 +86,23 @@ Each seed from 1200000 to 1202676 drew its rigour and one of three ranges of siz
 
 Of those, 997 were `full`, 708 `cargo`, 649 `stalls` and 323 `modest`. In 9 a wait took over two thirds of its bound. The slowest recovery took 18.5 s of the 60 allowed, in seed 1201471 at 23 validators and `cargo`.
 None of those was traced. The 2,028 seeds before `57bcaa3` did not find the three halts, which were shown at 64 validators.
+
+## The last sweep
+**Three of 12,107 fresh seeds waited beyond their bound, and none broke another promise.** The seeds were 1300000 to 1312106, drawn as above: 4,556 `full`, 3,061 `cargo`, 2,970 `stalls` and 1,520 `modest`.
+Fixes were still landing, so no one commit had 10,000. One small change to catching up came after the last of them.
+
+| Commit | 4 to 31 | 4 to 17 | 4 to 10 | Failed |
+| --- | ---: | ---: | ---: | --- |
+| `6daeed9` | 1,624 | 1,561 | 1,645 | 1302706 |
+| `0a8b8a0` | 537 | 543 | 486 | |
+| `4bf586d` | 266 | 252 | 303 | |
+| `61dfa5f` | 768 | 808 | 809 | 1308497 |
+| `bf04df2` | 825 | 828 | 852 | 1311592 |
+
+All three fail alike at `6daeed9`, and are counted under [C5](bug-C5-waits-over-six-seconds.md). The simulator stops at the bound, and they were not played on without it, so their whole waits are not known.
+
+| Validators, seed, rigour | Bound | Where the time went, by one honest validator's trace or two |
+| --- | ---: | --- |
+| 10, 1302706, `stalls` | 6 s | `cordon`. Both primaries were liars, and so were three of the first six leaders in the rotation. Its rounds then grew from 0.4 s to 1.1 s. |
+| 5, 1308497, `cargo` | 1.9 s | The liar withheld a vertex that one honest leader had cited, so the rest could not cite that leader. Two of its slots were skipped, and one round took 0.9 s. Heights had just resumed. |
+| 20, 1311592, `cargo` | 2.1 s | The liars shunned the one primary, which was honest. Nothing of the waiting carrier's was ordered for 1.4 s, and the rotation took over. |
