@@ -1,7 +1,7 @@
 # Liars keep the request for the next height from the honest, which halts a chain that needs the asker
 
 **State:** mended
-**Cost:** later ranges wait while the next height has been asked for more times than there are peers. In scripts on a thin link, an archive in a stalled chain took up to twice as long
+**Cost:** later ranges wait while the next height has been asked for more times than there are peers
 
 ## How it showed
 In random scripts by [an independent check](attacking-the-catching-up.md), with real validators in memory. One came back about 100 to 200 heights behind, and the honest had pruned most of those. Its answers were lost for 8 s.
@@ -14,11 +14,11 @@ A checkpoint so near is taken only once peers say that they lack the *next* heig
 The honest were asked for later ranges, lacked those, and so rested again. Once a second more peers are sought for the next height, but only after the later ranges have taken every idle one.
 
 ## The fix
-More peers are sought for the next height before the later ranges are handed out. The wait begins anew only if somebody was found to ask, so an honest peer is asked as soon as it has rested.
-A first form of this ended all seven halts of the random scripts within 18 s. Those scripts were not kept.
+Once more peers have been sought for the next height, they are sought before the later ranges are handed out. The wait begins anew only if somebody was found to ask, so an honest peer is asked as soon as it has rested.
+A first form of this ended all seven halts of the random scripts within 18 s, but changed what is asked for after one late answer, which an existing test refused. Those scripts were not kept.
 
-A second check got round that. Liars that dropped their links every 1,080 ms, in step with the honest peers' rests, were the only idle peers whenever more were sought. That halted 4, 7, 10 and 16 validators.
-So later ranges now wait once the next height has been asked for more times than there are peers. With that, 59 scripts of 4 to 31 validators all went on within 11 s.
+A second check got round that. Liars that dropped their links every 1,080 ms, in step with the honest peers' rests, were the only idle peers whenever more were sought. That halted 4, 7, 10, 16 and 22 validators.
+So later ranges now wait once the next height has been asked for more times than there are peers. With that, 59 scripts of 4 to 31 validators all went on within 12 s.
 
 ## The test
 `pruned::the_honest_are_asked_for_the_next_height_although_they_lack_later_ones`, in `crates/validator/tests`, fails without the fix.
