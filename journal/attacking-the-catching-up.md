@@ -1,7 +1,7 @@
 # Attacking the catching up
 
 An independent check spent 40 minutes, the mending included, on the six fixes of [an hour at halting it](an-hour-at-halting-it.md), and on halting the heights with `f` liars.
-**It halted them at 10 to 16 validators, and not at 64.** There it kept a returning validator behind. Nobody else has attacked its two fixes.
+**It halted them at 10 to 16 validators, and not at 64.** There it kept a returning validator behind. Another check has read its two fixes, and ran no attack on them.
 
 | Fault | Caused by | State |
 | --- | --- | --- |

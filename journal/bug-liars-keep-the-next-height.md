@@ -1,7 +1,7 @@
 # Liars keep the request for the next height from the honest, which halts a chain that needs the asker
 
 **State:** mended
-**Cost:** later ranges wait while the next height has been asked for more times than there are peers
+**Cost:** speed: in scripts of its earlier forms, an archive on a thin link in a stalled chain took 23 s and not 12, and catching up from a lone holder up to 47% longer
 
 ## How it showed
 In random scripts by [an independent check](attacking-the-catching-up.md), with real validators in memory. One came back about 100 to 200 heights behind, and the honest had pruned most of those. Its answers were lost for 8 s.
@@ -18,7 +18,7 @@ Once more peers have been sought for the next height, they are sought before the
 A first form of this ended all seven halts of the random scripts within 18 s, but changed what is asked for after one late answer, which an existing test refused. Those scripts were not kept.
 
 A second check got round that. Liars that dropped their links every 1,080 ms, in step with the honest peers' rests, were the only idle peers whenever more were sought. That halted 4, 7, 10, 16 and 22 validators.
-So later ranges now wait once the next height has been asked for more times than there are peers. With that, 59 scripts of 4 to 31 validators all went on within 12 s.
+So later ranges now wait once the next height has been asked for more times than there are peers. With that, 59 scripts of 4 to 31 validators all went on within 12 s. Nobody else has attacked this second part.
 
 ## The test
 `pruned::the_honest_are_asked_for_the_next_height_although_they_lack_later_ones`, in `crates/validator/tests`, fails without the fix.

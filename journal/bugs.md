@@ -164,7 +164,7 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 |  | [Liars handed a range of heights to each other, and served one a second](bug-liars-hand-on-a-range.md) | mended | a peer that once failed to give old heights is asked last until it next gives some, the validator is within 64 heights, or [too many owe](bug-liars-are-asked-alone.md) |
 |  | [Liars and a hostile venue kept an honest carrier in debt, so that a batch there was never ordered](bug-liars-indebt-a-carrier.md) | mended | speed: a liar in debt can have 64 KiB of waste read in a round, where its budget is 6 kB, if a batch in that parcel stays unordered for 12 rounds. A hostile venue could always give it more. |
 |  | [Liars that served one height at a time kept an archive behind for ever](bug-liars-keep-an-archive-behind.md) | mended | none |
-|  | [Liars keep the request for the next height from the honest, which halts a chain that needs the asker](bug-liars-keep-the-next-height.md) | mended | later ranges wait while the next height has been asked for more times than there are peers |
+|  | [Liars keep the request for the next height from the honest, which halts a chain that needs the asker](bug-liars-keep-the-next-height.md) | mended | speed: in scripts of its earlier forms, an archive on a thin link in a stalled chain took 23 s and not 12, and catching up from a lone holder up to 47% longer |
 |  | [A liar that served all but the last heights cut the wait for a lone peer to 2 s](bug-liars-serve-all-but-the-last-heights.md) | mended | availability: a validator that starts over 16 heights behind waits for one certificate from each peer, however near it has come. Liars can show theirs one after another |
 |  | [Liars could take a validator from an honest peer's checkpoint to their own](bug-liars-stand-in-for-sponsors.md) | mended | none |
 |  | [Liars that hold many of a venue's batches can use up its rate limit](bug-liars-use-up-a-venues-limit.md) | **partly mended** | all carriers together may send one `venue_window_mb` of a venue's in 64 rounds although it is over its limit; for 1,024 rounds after a lapse a flood gets up to about 20% more in a model, and on a full chain it can have twice as much under way |
