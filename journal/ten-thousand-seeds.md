@@ -89,7 +89,7 @@ None of those was traced. The 2,028 seeds before `57bcaa3` did not find the thre
 
 ## The last sweep
 **Three of 12,107 fresh seeds waited beyond their bound, and none broke another promise.** The seeds were 1300000 to 1312106, drawn as above: 4,556 `full`, 3,061 `cargo`, 2,970 `stalls` and 1,520 `modest`.
-Fixes were still landing, so no one commit had 10,000. One small change to catching up came after the last of them.
+Fixes were still landing, so no one commit had 10,000. Two small changes to catching up came after the last of them.
 
 | Commit | 4 to 31 | 4 to 17 | 4 to 10 | Failed |
 | --- | ---: | ---: | ---: | --- |
