@@ -48,8 +48,16 @@ pub async fn run(options: &Options) -> Result<()> {
     );
     let (program, ledger) = (std::env::current_exe()?, usual_ledger());
     let base = NodeConfig { retention_mb: RETENTION_MB, ..NodeConfig::default() };
-    let network =
-        LocalNetwork::start_from(base, &program, &dir, VALIDATORS, &ledger, PROFILE).await?;
+    let network = LocalNetwork::start_from(
+        base,
+        Default::default(),
+        &program,
+        &dir,
+        VALIDATORS,
+        &ledger,
+        PROFILE,
+    )
+    .await?;
     let testnet = &network.testnet;
     let page = &testnet.chain().genesis().validators[0].api;
     println!("They are committing. Watch the graph at {page}\n");

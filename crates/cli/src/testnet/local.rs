@@ -30,12 +30,15 @@ impl LocalNetwork {
         ledger: &LedgerFile,
         profile: &str,
     ) -> Result<Self> {
-        Self::start_from(NodeConfig::default(), program, dir, validators, ledger, profile).await
+        let (base, protocol) = (NodeConfig::default(), Protocol::default());
+        Self::start_from(base, protocol, program, dir, validators, ledger, profile).await
     }
 
-    /// As [`Self::start`], with `base` for every setting that a local network does not decide.
+    /// As [`Self::start`], on a chain with this `protocol`, and with `base` for every setting that
+    /// a local network does not decide.
     pub async fn start_from(
         base: NodeConfig,
+        protocol: Protocol,
         program: &Path,
         dir: &Path,
         validators: usize,
@@ -69,7 +72,7 @@ impl LocalNetwork {
         };
 
         let ports = Ports::claim(validators)?;
-        let testnet = Testnet::create(dir, &name, ledger, Protocol::default(), ports.endpoints())?;
+        let testnet = Testnet::create(dir, &name, ledger, protocol, ports.endpoints())?;
         let mut fleet = Fleet::new()?;
         for id in testnet.chain().committee().members() {
             testnet.install(id, &settings)?;

@@ -75,10 +75,11 @@ pub fn fit(
     let retention_mb = (share / MB) as u64;
     let config = options.node_config(Emulation::default(), ours.len(), retention_mb)?;
     let forecast = Forecast::new(workload, trace, &config)?;
+    let usual = Protocol { preview: workload.scenario.preview, ..Protocol::default() };
     // The intervals are in the genesis, and several machines could not agree on them unaided.
     let (protocol, advice) = match options.hosts.index {
-        None => (forecast.fitted(Protocol::default(), share), "free some, or give another --data"),
-        Some(_) => (Protocol::default(), "lower checkpoint_transactions with --protocol-set"),
+        None => (forecast.fitted(usual, share), "free some, or give another --data"),
+        Some(_) => (usual, "lower checkpoint_transactions with --protocol-set"),
     };
     let protocol = options.protocol(protocol)?;
     let bytes = folders as f64 * forecast.folder_bytes(&protocol, &config);

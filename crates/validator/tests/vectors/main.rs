@@ -118,6 +118,7 @@ fn genesis(size: u16) -> Genesis {
             height_weight: 16 << 20,
             checkpoint_heights: 4096,
             checkpoint_transactions: 8_000_000,
+            preview: Default::default(),
         },
         validators: (0..size).map(entry).collect(),
         accounts: vec![

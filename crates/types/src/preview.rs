@@ -1,0 +1,77 @@
+//! The parts of the next protocol, which only a test chain may run.
+
+use std::str::FromStr;
+
+use serde::{Deserialize, Serialize};
+
+/// Which parts of the next protocol a chain runs. Each is off by default, and a real chain refuses
+/// them all, because their formats are not frozen: a later program may be unable to open what such
+/// a chain stored. Turn one on to test or measure it. See `journal/decisions/previews.md`.
+///
+/// A file lists them by name, as in `preview = ["ledger", "core"]`. A command line takes the same
+/// names with commas between them.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(try_from = "Vec<String>", into = "Vec<String>")]
+pub struct Preview {
+    /// The next protocol's transactions, outcomes and state.
+    pub ledger: bool,
+    /// The next protocol's ordering core.
+    pub core: bool,
+}
+
+/// A name that is not a part of the next protocol.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("there is no preview called `{0}`; there are {known}", known = Preview::ALL.names().join(", "))]
+pub struct UnknownPreview(String);
+
+impl Preview {
+    /// The released protocol.
+    pub const NONE: Self = Self { ledger: false, core: false };
+    /// Only [`Self::ledger`].
+    pub const LEDGER: Self = Self { ledger: true, ..Self::NONE };
+    /// Only [`Self::core`].
+    pub const CORE: Self = Self { core: true, ..Self::NONE };
+    /// Every part.
+    pub const ALL: Self = Self { ledger: true, core: true };
+
+    /// Whether this is the released protocol.
+    pub fn is_none(&self) -> bool {
+        *self == Self::NONE
+    }
+
+    /// The names of the parts that are on, in a fixed order. The chain id covers them.
+    pub fn names(mut self) -> Vec<String> {
+        self.switches().into_iter().filter(|(_, on)| **on).map(|(name, _)| name.into()).collect()
+    }
+
+    fn switches(&mut self) -> [(&'static str, &mut bool); 2] {
+        [("core", &mut self.core), ("ledger", &mut self.ledger)]
+    }
+}
+
+impl From<Preview> for Vec<String> {
+    fn from(preview: Preview) -> Self {
+        preview.names()
+    }
+}
+
+impl TryFrom<Vec<String>> for Preview {
+    type Error = UnknownPreview;
+
+    fn try_from(names: Vec<String>) -> Result<Self, UnknownPreview> {
+        let mut preview = Self::NONE;
+        for name in names {
+            let switch = preview.switches().into_iter().find(|(known, _)| *known == name);
+            *switch.ok_or(UnknownPreview(name))?.1 = true;
+        }
+        Ok(preview)
+    }
+}
+
+impl FromStr for Preview {
+    type Err = UnknownPreview;
+
+    fn from_str(list: &str) -> Result<Self, UnknownPreview> {
+        Vec::from_iter(list.split(',').map(|name| name.trim().to_owned())).try_into()
+    }
+}
