@@ -51,8 +51,14 @@ impl Client {
     /// a connection to each. Validators that are down are not an error.
     pub async fn connect(chain: Arc<Chain>, options: Options) -> Result<Self, Error> {
         let client = Self::unsurveyed(chain, options)?;
-        survey::start(&client).await;
+        client.survey().await;
         Ok(client)
+    }
+
+    /// The rest of [`Client::connect`], for a client that was made [unsurveyed](Client::unsurveyed).
+    /// Call it once.
+    pub async fn survey(&self) {
+        survey::start(self).await;
     }
 
     /// A client that measures nothing and dials only when asked: for one who names each
@@ -101,6 +107,11 @@ impl Client {
         Height(self.0.verified_height.load(Ordering::Relaxed))
     }
 
+    /// Has no read go back behind `height`, such as the verified height of an earlier client.
+    pub fn raise_verified_height(&self, height: Height) {
+        self.0.verified_height.fetch_max(height.0, Ordering::Relaxed);
+    }
+
     /// The header of one height.
     pub async fn header(&self, height: Height) -> Result<Arc<CertifiedHeader>, Error> {
         self.ask(Height(0), |remote| async move { remote.header(height).await }).await
@@ -113,7 +124,7 @@ impl Client {
 
     /// The latest of `f + 1` validators' reads, so no older than what some honest validator has.
     /// Unlike [`Client::used_nonces`] it waits for no commit, and may miss the last few.
-    pub(crate) async fn latest_nonce_read(&self, venue: VenueId) -> Result<NonceRead, Error> {
+    pub async fn latest_nonce_read(&self, venue: VenueId) -> Result<NonceRead, Error> {
         let enough = self.chain().committee().max_faulty() + 1;
         let question = |remote: Remote| async move { Ok(remote.read_nonces(venue).await?.0) };
         let reads = self.ask_several(enough, Height(0), question).await?;

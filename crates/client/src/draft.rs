@@ -130,12 +130,13 @@ impl Default for Consent {
 /// [`Wire`] gives the file that goes from one venue to another, by any way at all.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Draft {
-    pub(crate) batch: Batch,
+    /// What is to be signed.
+    pub batch: Batch,
     /// Its venue's nonces at a certified height. That proves a time which the chain has reached.
-    pub(crate) nonces: Option<NonceRead>,
+    pub nonces: Option<NonceRead>,
     /// An [`AccountRead`] of each account that it names. They stay encoded until they are verified,
     /// one at a time, since each may decode to several times its size.
-    pub(crate) accounts: Vec<(AccountId, Bytes)>,
+    pub accounts: Vec<(AccountId, Bytes)>,
 }
 
 /// A draft that proves nothing. It can carry signatures, but no cosigner will sign it.

@@ -73,5 +73,5 @@ pub use reads::Reads;
 pub use remote::{Heights, Proved, Remote, Replies};
 pub use routing::Escape;
 pub use sender::{Sender, Settlement};
-pub use statement::{Cause, Movement, Page, Statement, for_each_movement};
+pub use statement::{Cause, Movement, Page, Statement, for_each_movement, movements};
 pub use venue::Venue;

@@ -81,7 +81,7 @@ impl Client {
 
     /// A verified read of a venue's whole leaf.
     pub(crate) async fn nonce_read(&self, venue: VenueId) -> Result<NonceRead, Error> {
-        self.ask(Height(0), |remote| async move { Ok(remote.read_nonces(venue).await?.0) }).await
+        self.at_least(Height(0)).nonce_read(venue).await
     }
 
     /// A verified read of an account, to be shown to someone else.
@@ -99,6 +99,12 @@ impl Reads<'_> {
     /// The nonces that a venue had used.
     pub async fn used_nonces(self, venue: VenueId) -> Result<Proved<UsedNonces>, Error> {
         self.client.ask(self.floor, |remote| async move { remote.used_nonces(venue).await }).await
+    }
+
+    /// A venue's whole leaf, with its proof.
+    pub async fn nonce_read(self, venue: VenueId) -> Result<NonceRead, Error> {
+        let read = |remote: Remote| async move { Ok(remote.read_nonces(venue).await?.0) };
+        self.client.ask(self.floor, read).await
     }
 
     /// The receipt of the batch that used a nonce, or proof that none had.

@@ -3,6 +3,8 @@
 //! A transaction keeps its nonce for ever, however often it is sent or signed, and it is signed
 //! again only after a proof that its last batch has expired.
 
+mod by_hand;
+
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::{Arc, Mutex};
@@ -30,7 +32,11 @@ const SIGNED_TOGETHER: usize = 512;
 /// money through a [`Venue`](crate::Venue), and never give the two one key: nonce 0 is id 0's.
 /// Clones share the counter.
 #[derive(Clone)]
-pub struct Sender(Arc<Shared>);
+pub struct Sender(
+    Arc<Shared>,
+    /// How long its batches stay valid.
+    Duration,
+);
 
 struct Shared {
     client: Client,
@@ -67,7 +73,8 @@ impl Sender {
         }
         client.adopt(Identity::venue(client.chain(), key.clone()).ok_or(Error::WrongKey(id))?);
         let (cosigners, next_nonce) = (Mutex::default(), Mutex::new(next_nonce));
-        Ok(Self(Arc::new(Shared { client, id, key, cosigners, next_nonce })))
+        let life = client.options().valid_for;
+        Ok(Self(Arc::new(Shared { client, id, key, cosigners, next_nonce }), life))
     }
 
     /// Takes another venue's key, so that cycles may name it among their [`Cycle::cosigners`].
@@ -210,7 +217,7 @@ impl Sender {
 
     /// Counts from the chain's time if that is ahead, so that a slow clock cannot expire every try.
     fn valid_until(&self, chain_time: Timestamp) -> Timestamp {
-        later_by(chain_time.max(self.clock()), self.client().options().valid_for)
+        later_by(chain_time.max(self.clock()), self.1)
     }
 
     fn clock(&self) -> Timestamp {

@@ -120,7 +120,7 @@ impl Statement {
 }
 
 /// Every movement of a verified height, in order. The log does not tell their assets.
-fn movements(record: &HeightRecord) -> Vec<Movement> {
+pub fn movements(record: &HeightRecord) -> Vec<Movement> {
     let batches: HashMap<_, _> = record.batches.iter().map(|one| (one.digest(), one)).collect();
     let mut all = Vec::new();
     for result in &record.results {

@@ -95,18 +95,27 @@ impl KeyFile {
 
     /// Reads a venue's key or a read key, with which to call `chain`'s validators.
     pub fn load_identity(path: &Path, chain: &Chain) -> Result<Identity, FileError> {
-        let Self { key, delegation, .. } = Self::load_usable(path, chain)?;
-        let identity = match delegation {
-            Some(delegation) => Identity::reader(chain, key, delegation),
-            None => Identity::venue(chain, key),
-        };
+        let identity = Self::load_usable(path, chain)?.identity(chain);
         let problem = "it is neither a venue's key nor a read key on this chain; check the genesis";
         identity.ok_or_else(|| KEY.error(path, problem))
     }
 
+    /// Who the key is on `chain`, if it is a venue's key or a read key there.
+    pub fn identity(self, chain: &Chain) -> Option<Identity> {
+        match self.delegation {
+            Some(delegation) => Identity::reader(chain, self.key, delegation),
+            None => Identity::venue(chain, self.key),
+        }
+    }
+
+    /// Whether it may be used on `chain`. A test key may not on a real one.
+    pub fn suits(&self, chain: &Chain) -> bool {
+        self.usage != KeyUse::Test || chain.genesis().test
+    }
+
     fn load_usable(path: &Path, chain: &Chain) -> Result<Self, FileError> {
         let file = Self::load(path)?;
-        if file.usage == KeyUse::Test && !chain.genesis().test {
+        if !file.suits(chain) {
             let problem = "it is a test key and this is not a test chain; generate a real key";
             return Err(KEY.error(path, problem));
         }

@@ -168,6 +168,10 @@ impl Journal {
         self.append(id, answered)
     }
 
+    pub fn release(&mut self) -> Result<(), JournalError> {
+        Ok(self.file.release().map(drop)?)
+    }
+
     /// Stops listing `id` as unfinished.
     pub fn forget(&mut self, id: u64) -> Result<(), JournalError> {
         self.follow_path()?;
