@@ -6,7 +6,7 @@
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
-use tidewater_consensus::Orderer;
+use tidewater_consensus::Resume;
 use tidewater_types::{Chain, Header, Height, HeightRecord, ValidatorId};
 use tidewater_validator::{Log, Record};
 
@@ -73,8 +73,8 @@ impl Import {
         if self.reader.logged(record.height()).is_some() {
             return Ok(false);
         }
-        let after = Orderer::resume(&self.chain, &record.resume);
-        let collected = after.expect("an honest validator encoded it").collected();
+        let after = Resume::decode(&self.chain, &record.resume);
+        let collected = after.expect("an honest validator encoded it").collected;
         self.log.append(Record::Height { record: record.into(), collected })?;
         Ok(true)
     }

@@ -1,23 +1,19 @@
 //! Whom the workload `dark-regions` cuts.
 
-use tidewater_consensus::Orderer;
 use tidewater_node::DelayProfile;
-use tidewater_types::{Committee, Protocol, Round, ValidatorId};
+use tidewater_types::{Committee, ValidatorId};
 
 /// Venues are numbered by their share of the volume, and venue 0 is in region 0.
 const LARGEST_VENUES_REGION: usize = 0;
 
 /// Every validator, region by region, in the order in which their loss hurts most: the largest
-/// venue's region, then those of the first two leaders, and then whatever is nearest to that venue.
+/// venue's region, then those of the first `leaders`, and then whatever is nearest to that venue.
 /// Within a region a leader comes first, so that it is lost even if only part of its region is.
 pub fn worst_regions_first(
     committee: Committee,
-    protocol: Protocol,
+    leaders: &[ValidatorId],
     delays: &DelayProfile,
 ) -> Vec<ValidatorId> {
-    let orderer = Orderer::genesis(committee, protocol);
-    let leader = |round| orderer.leaders_of(Round(round)).first().copied();
-    let leaders: Vec<_> = [2, 3].into_iter().filter_map(leader).collect();
     let region = |id: &ValidatorId| id.index() % delays.regions();
     let mut validators: Vec<_> = committee.members().collect();
     validators.sort_by_key(|id| {

@@ -5,8 +5,10 @@
 
 mod acks;
 mod readiness;
+mod resume;
 mod round_robin;
 
 pub use acks::{Acknowledgements, ParcelId};
 pub(crate) use readiness::Readiness;
+pub use resume::{Load, Resume};
 pub(crate) use round_robin::RoundRobin;

@@ -9,9 +9,9 @@ use std::time::Duration;
 
 use tidewater_types::{Height, ValidatorId, ValidatorSet};
 
+use super::catch_up::BEHIND_HEIGHTS;
 use crate::Message;
 use crate::context::Context;
-use crate::sync::HORIZON_ROUNDS;
 
 /// It takes about 11 times `answer_within` to turn from pruned heights to a checkpoint.
 const PATIENCE_IN_ANSWERS: u32 = 30;
@@ -65,7 +65,7 @@ impl Doubts {
 
         // Liars can often show a little more than anyone serves, so only a long lead earns a long wait.
         // It is measured from the disk, since liars can echo a lone peer, and can serve all but its last heights.
-        let is_far = shown > ours && shown > self.began + HORIZON_ROUNDS;
+        let is_far = shown > ours && shown > self.began + BEHIND_HEIGHTS;
         if shown > ours {
             self.awaited.get_or_insert((shown, ours, cx.now)).0 = shown;
         }

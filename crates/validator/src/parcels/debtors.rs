@@ -9,7 +9,7 @@
 //! But liars can make any batch look like waste to some of us, and so keep an honest carrier in debt. So a parcel that has
 //! been left unread for long is read in the end, whatever else it holds, if one of its batches has still not been ordered.
 
-use tidewater_consensus::Orderer;
+use tidewater_consensus::Resume;
 use tidewater_types::{Batch, ValidatorId, ValidatorSet};
 
 use super::{Parcel, Parcels, widest_window};
@@ -21,7 +21,7 @@ impl Parcels {
     pub(super) fn check_debtors(
         &mut self,
         weights: &mut [usize],
-        orderer: &Orderer,
+        resume: &Resume,
         cx: &mut Context,
     ) {
         let (limit, floor) = (2 * widest_window(&self.config), self.config.tuning.waste.burst);
@@ -34,7 +34,7 @@ impl Parcels {
                 let is_clean = |parcel: Parcel| {
                     parcel.open().is_some_and(|it| self.waste_in(&it, cx.now).cost(floor) == 0)
                 };
-                if orderer.is_open(slot)
+                if resume.is_open(slot)
                     && !self.store.has_checked_slot(slot)
                     && is_clean(parcel.clone())
                 {

@@ -6,7 +6,7 @@
 
 use std::collections::VecDeque;
 
-use tidewater_consensus::{Orderer, Slot};
+use tidewater_consensus::{Resume, Slot};
 use tidewater_types::{Chain, Claim, Committee, Round, ValidatorId, ValidatorSet};
 
 use super::parcel::{Opened, Parcel};
@@ -106,14 +106,14 @@ impl Inbox {
         &mut self,
         may: impl Fn(ValidatorId) -> bool,
         store: &ParcelStore,
-        orderer: &Orderer,
+        resume: &Resume,
     ) -> Option<Parcel> {
         let (before, after): (Vec<_>, Vec<_>) =
             self.carriers.iter().partition(|id| *id <= self.turn);
         for carrier in after.into_iter().chain(before) {
             let waiting = &mut self.waiting[carrier.index()];
             waiting.retain(|(parcel, _)| {
-                orderer.is_open(parcel.slot()) && !store.has_checked_slot(parcel.slot())
+                resume.is_open(parcel.slot()) && !store.has_checked_slot(parcel.slot())
             });
             let parcel = waiting.pop_front_if(|_| may(carrier)).map(|(parcel, _)| parcel);
             if waiting.is_empty() {

@@ -18,7 +18,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use tidewater_consensus::Orderer;
+use tidewater_consensus::Resume;
 use tidewater_types::protocol::MAX_ACK_LEAD_MS;
 use tidewater_types::{Batch, Height, Round, Timestamp};
 
@@ -75,9 +75,9 @@ pub(crate) struct Overdue {
 
 impl Overdue {
     /// Takes a certified height's time, and the ordering state after it.
-    pub(crate) fn certified(&mut self, time: Timestamp, after: &Orderer, now: Duration) {
-        self.stood_still_at = after.stood_still_at();
-        self.reach(after.height(), time, after.round(), now);
+    pub(crate) fn certified(&mut self, time: Timestamp, after: &Resume, now: Duration) {
+        self.stood_still_at = after.stood_still_at;
+        self.reach(after.height, time, after.round, now);
         // Those dates are refused anyway, and what was lost since them needs no more reports.
         while self.carried.len() > 1 && Some(self.carried[0].0) <= self.stood_still_at {
             self.carried.pop_front();

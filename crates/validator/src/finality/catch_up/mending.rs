@@ -9,7 +9,7 @@ use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use bytes::Bytes;
-use tidewater_consensus::Orderer;
+use tidewater_consensus::Resume;
 use tidewater_types::{Chain, Height, ValidatorId, ValidatorSet};
 
 use super::FAR_BEHIND_HEIGHTS;
@@ -79,7 +79,7 @@ impl Mending {
         self.helper = Some(peer);
         tracing::info!(%from, count = records.len(), "mended heights that the disk had lost");
         for (record, _) in records {
-            let collected = Orderer::resume(chain, &record.resume).ok()?.collected();
+            let collected = Resume::decode(chain, &record.resume).ok()?.collected;
             outbox.push(Effect::Append(Record::Height { record: record.into(), collected }));
         }
         Some(())

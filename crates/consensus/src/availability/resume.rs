@@ -1,0 +1,60 @@
+//! What the rest of a validator knows of the order after one height, whichever core made it.
+
+use bytes::Bytes;
+use tidewater_types::{Chain, DecodeError, Height, Round, Timestamp, ValidatorSet, wire_struct};
+
+use super::{Readiness, RoundRobin};
+use crate::{Orderer, ParcelId, Slot};
+
+/// The weight of the parcels that have been ordered, which is at least the bytes of their batches.
+///
+/// Ordering does not depend on it. It is kept with the ordering state so that it is certified.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Load {
+    /// By the last height.
+    pub of_last_height: u64,
+    /// By all heights.
+    pub total: u64,
+}
+wire_struct!(Load { of_last_height, total });
+
+/// The part of a height's ordering state that parcels, finality and the store may read.
+#[derive(Clone, Debug)]
+pub struct Resume {
+    /// The height.
+    pub height: Height,
+    /// The round of its anchor.
+    pub round: Round,
+    /// The collection round: nothing at or below it will be ordered any more.
+    pub collected: Round,
+    /// How much has been ordered.
+    pub load: Load,
+    /// The last standstill. Co-signed batches that are dated no later are left out of heights.
+    pub stood_still_at: Option<Timestamp>,
+    pub(crate) round_robin: RoundRobin,
+    pub(crate) readiness: Readiness,
+}
+
+impl Resume {
+    /// Before the first height.
+    pub fn genesis(chain: &Chain) -> Self {
+        Orderer::genesis(chain.committee(), *chain.protocol()).summary()
+    }
+
+    /// Reads the ordering state that a header names.
+    pub fn decode(chain: &Chain, resume: &Bytes) -> Result<Self, DecodeError> {
+        Orderer::resume(chain, resume).map(|orderer| orderer.summary())
+    }
+
+    /// Whether a parcel in `slot` can still be ordered: it has not lapsed, and nor has a parcel of
+    /// that slot been ordered.
+    pub fn is_open(&self, slot: Slot) -> bool {
+        slot.round > self.collected && !self.round_robin.is_taken(slot, self.collected)
+    }
+
+    /// Whether `parcel`, with these `holders`, would have been common at this height. A scarce one
+    /// may never find room.
+    pub fn is_common(&self, parcel: &ParcelId, holders: ValidatorSet) -> bool {
+        self.readiness.is_common(parcel, holders)
+    }
+}
