@@ -68,8 +68,7 @@ fn chain() -> Chain {
         protocol: Protocol { collection_depth: 4, ..Protocol::default() },
         validators: (0..4).map(entry).collect(),
         accounts: vec![accounts(1, 1000, None), accounts(3, 10, Some(AccountId(0)))],
-        accounts_file: None,
-        signatures: Default::default(),
+        ..Genesis::default()
     };
     Chain::new(genesis).unwrap()
 }

@@ -47,8 +47,7 @@ impl Site {
             protocol: Protocol::default(),
             validators: Vec::new(),
             accounts: Vec::new(),
-            accounts_file: None,
-            signatures: Default::default(),
+            ..Genesis::default()
         };
         let role = Role::Validator { address: "127.0.0.1:1".into(), api: "https://one:2".into() };
         for (member, role) in [(&key, role), (&KeyFile::generate(KeyUse::Real), Role::Venue)] {

@@ -90,8 +90,7 @@ async fn chain() -> (Arc<Chain>, Batch, TcpListener) {
             api: format!("http://{}", listener.local_addr().unwrap()),
         }],
         accounts: Vec::new(),
-        accounts_file: None,
-        signatures: Default::default(),
+        ..Genesis::default()
     };
     let chain = Arc::new(Chain::new(genesis).unwrap());
     let terms = BatchTerms {

@@ -44,8 +44,7 @@ fn main() {
         protocol: Default::default(),
         validators: public.iter().map(entry).collect(),
         accounts: Vec::new(),
-        accounts_file: None,
-        signatures: Default::default(),
+        ..Genesis::default()
     };
     let chain = Chain::new(genesis).expect("the genesis is well-formed");
 

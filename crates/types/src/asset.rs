@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use crate::Flaw;
 
 /// Any amount below 2^63 has at most one digit before this many.
-const MAX_DECIMALS: u8 = 18;
+pub(crate) const MAX_DECIMALS: u8 = 18;
 /// Parts a name from its decimals in the chain id. No UTF-8 text has this byte.
 const DECIMALS_MARK: u8 = 0xff;
 
@@ -20,6 +20,18 @@ pub struct Asset {
     /// How many digits of an amount come after the point.
     pub decimals: u8,
 }
+crate::wire_struct!(Asset { name, decimals });
+
+/// Whether an asset is money. Statements need to know, and no rule reads it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum AssetKind {
+    /// Money.
+    Currency,
+    /// Anything else.
+    Security,
+}
+crate::wire_enum!(AssetKind { 0 => Currency, 1 => Security });
 
 #[derive(Serialize, Deserialize)]
 #[serde(untagged, deny_unknown_fields, expecting = "a name, or a table of `name` and `decimals`")]

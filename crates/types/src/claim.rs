@@ -61,6 +61,18 @@ impl<'a> Claim<'a> {
         Self { kind, key, statement, signature: *signature, accelerator: chain.accelerator() }
     }
 
+    /// The same for a signature that is as good in one epoch as in another.
+    pub(crate) fn timeless(
+        kind: Kind,
+        chain: Digest,
+        digest: Digest,
+        key: &'a PublicKey,
+        signature: &Signature,
+    ) -> Self {
+        let statement = statement(chain, digest);
+        Self { kind, key, statement, signature: *signature, accelerator: None }
+    }
+
     /// Checks this claim alone.
     pub fn holds(&self) -> bool {
         Effort::spend(Effort { alone: 1, together: 0 });

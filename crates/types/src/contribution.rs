@@ -1,4 +1,4 @@
-//! A contribution: one member's key and addresses, signed by that key.
+//! A contribution: one member's key, name and addresses, signed by that key.
 //!
 //! It shows that someone holds the key, and that the holder chose the role and the addresses. It
 //! names no chain, since it is made before there is one, so it can be checked with nothing else.
@@ -7,7 +7,8 @@ use std::net::{Ipv4Addr, Ipv6Addr};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Digest, Domain, Flaw, PublicKey, SecretKey, Signature, Wire};
+use crate::protocol::council::MAX_NAME_BYTES;
+use crate::{Digest, Domain, Flaw, Nonce, PublicKey, SecretKey, Signature, Wire};
 
 const CONTRIBUTION: Domain = Domain::new("tidewater/contribution");
 /// The hosts to which plain HTTP crosses no network.
@@ -22,9 +23,10 @@ pub enum KeyUse {
     /// It was drawn at random, and is known to its owner alone.
     Real,
 }
+crate::wire_enum!(KeyUse { 0 => Real, 1 => Test });
 
 /// What a member offers to be.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(tag = "role", rename_all = "lowercase")]
 pub enum Role {
     /// A validator, and where it is reached.
@@ -36,22 +38,26 @@ pub enum Role {
     },
     /// A venue.
     Venue,
+    /// A member of the council.
+    Councillor,
 }
-crate::wire_enum!(Role { 0 => Validator { address, api }, 1 => Venue });
+// Tag 3 is kept for an auditor.
+crate::wire_enum!(Role { 0 => Validator { address, api }, 1 => Venue, 2 => Councillor });
 
 impl Role {
-    /// `validator` or `venue`.
+    /// `validator`, `venue` or `councillor`.
     pub fn name(&self) -> &'static str {
         match self {
             Self::Validator { .. } => "validator",
             Self::Venue => "venue",
+            Self::Councillor => "councillor",
         }
     }
 }
 
 /// What one member hands over in order to join. All of it is public. [`Contribution::check`] says
 /// whether to believe it.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Contribution {
     /// What the member is.
     #[serde(flatten)]
@@ -62,11 +68,19 @@ pub struct Contribution {
     /// Its key.
     pub key: PublicKey,
     /// Zero in a member's first contribution. A validator's later ones have ever higher numbers.
-    #[serde(skip_serializing_if = "is_zero")]
+    #[serde(default, skip_serializing_if = "is_zero")]
     pub serial: u64,
+    /// What people call the member, or nothing.
+    #[serde(default, skip_serializing_if = "String::is_empty")]
+    pub name: String,
+    /// For a venue whose key was stolen: an id above all that the venue itself has paid. The
+    /// `rekey` that takes this contribution frees every id from there on.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub free_from: Option<u64>,
     /// That key's signature on all the rest.
     pub signature: Signature,
 }
+crate::wire_struct!(Contribution { role, usage, key, serial, name, free_from, signature });
 
 impl Contribution {
     /// The contribution of whoever holds `secret`.
@@ -76,18 +90,30 @@ impl Contribution {
 
     /// One that replaces those with a lower `serial`.
     pub fn sign_numbered(secret: &SecretKey, usage: KeyUse, role: Role, serial: u64) -> Self {
-        let unsigned =
-            Self { role, usage, key: secret.public(), serial, signature: Signature::BLANK };
-        Self { signature: secret.sign_contribution(unsigned.digest()), ..unsigned }
+        Self { serial, ..Self::unsigned(secret.public(), usage, role) }.signed_by(secret)
+    }
+
+    /// A first contribution with no name, and a blank in place of its signature.
+    pub fn unsigned(key: PublicKey, usage: KeyUse, role: Role) -> Self {
+        let signature = Signature::BLANK;
+        Self { role, usage, key, serial: 0, name: String::new(), free_from: None, signature }
+    }
+
+    /// The same values, signed by `secret`.
+    pub fn signed_by(self, secret: &SecretKey) -> Self {
+        Self { signature: secret.sign_contribution(self.digest()), ..self }
     }
 
     /// What the signature covers.
     pub fn digest(&self) -> Digest {
         let mut out = Vec::new();
         self.role.put(&mut out);
-        (self.usage == KeyUse::Test).put(&mut out);
+        self.usage.put(&mut out);
         self.key.put(&mut out);
-        if self.serial > 0 {
+        // What is absent from the end is left out, so older contributions keep their digests.
+        if !self.name.is_empty() || self.free_from.is_some() {
+            (self.serial, (self.name.clone(), self.free_from)).put(&mut out);
+        } else if self.serial > 0 {
             self.serial.put(&mut out);
         }
         CONTRIBUTION.hash(&out)
@@ -105,8 +131,13 @@ impl Contribution {
                 Flaw::unless(split.is_some_and(|(host, _)| can_be_dialled(host)), place, problem)?;
             }
         }
-        let is_numbered = self.role != Role::Venue || self.serial == 0;
+        let is_numbered = matches!(self.role, Role::Validator { .. }) || self.serial == 0;
         Flaw::unless(is_numbered, "serial", "is for validators only")?;
+        check_name("name", &self.name)?;
+        if let Some(id) = self.free_from {
+            Flaw::unless(self.role == Role::Venue, "free_from", "is for venues only")?;
+            Flaw::unless(Nonce::is_number(id), "free_from", "must be below 2^44")?;
+        }
         // This comes first, since anyone can make a signature that a key of small order accepts.
         self.key.check_sound("key")?;
         let problem = "is not its key's signature on these values, so someone has altered them";
@@ -116,6 +147,15 @@ impl Contribution {
     pub(crate) fn is_signed(&self) -> bool {
         self.key.signed_contribution(self.digest(), &self.signature)
     }
+}
+
+/// Refuses a member's name that could pass for another on a screen. It may be empty.
+pub fn check_name(place: &str, name: &str) -> Result<(), Flaw> {
+    let is_plain =
+        |word: &str| !word.is_empty() && word.bytes().all(|byte| byte.is_ascii_graphic());
+    let holds = name.is_empty() || name.len() <= MAX_NAME_BYTES && name.split(' ').all(is_plain);
+    let problem = "must be at most 64 printable ASCII characters, with single spaces between words";
+    Flaw::unless(holds, place, problem)
 }
 
 fn is_zero(number: &u64) -> bool {

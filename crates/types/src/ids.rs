@@ -101,6 +101,10 @@ counter! {
     Round
 }
 counter! {
+    /// A run of heights under one charter. The genesis gives the charter of epoch 0.
+    Epoch
+}
+counter! {
     /// One step of the committed order. Height 0 is the genesis, and has no header.
     Height
 }

@@ -54,8 +54,7 @@ impl LedgerFile {
             protocol: Protocol::default(),
             validators,
             accounts: self.accounts.clone(),
-            accounts_file: None,
-            signatures: Default::default(),
+            ..Genesis::default()
         }
     }
 }

@@ -6,7 +6,9 @@
 use serde::{Deserialize, Serialize};
 
 use crate::contribution::{api_host_and_port, host_and_port, is_private_api};
-use crate::{Contribution, Flaw, Genesis, KeyUse, PublicKey, Role, Signature, ValidatorEntry};
+use crate::{
+    Charter, Contribution, Flaw, Genesis, KeyUse, Member, Role, Signature, ValidatorEntry,
+};
 
 /// The signature of each member's [`Contribution`], in the members' order.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -16,6 +18,9 @@ pub struct MemberSignatures {
     pub validators: Vec<Signature>,
     /// The venues'.
     pub venues: Vec<Signature>,
+    /// The councillors'.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub councillors: Vec<Signature>,
     /// The [`Contribution::serial`] of each validator, or none if all are zero.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub serials: Vec<u64>,
@@ -24,7 +29,7 @@ pub struct MemberSignatures {
 impl MemberSignatures {
     /// Whether there are none, which only a test chain allows.
     pub fn is_empty(&self) -> bool {
-        self.validators.is_empty() && self.venues.is_empty() && self.serials.is_empty()
+        *self == Self::default()
     }
 
     /// The serial that the validator at this place has signed.
@@ -44,17 +49,29 @@ impl MemberSignatures {
 }
 
 impl Genesis {
-    /// Adds a member, with the next number of its role.
-    pub fn admit(&mut self, Contribution { role, key, serial, signature, .. }: Contribution) {
-        match role {
+    /// Adds a member, with the next number of its role. A councillor needs a `council` to join.
+    pub fn admit(&mut self, Contribution { role, key, serial, name, signature, .. }: Contribution) {
+        let (count, names) = match role {
             Role::Validator { address, api } => {
                 self.signatures.put_validator(self.validators.len(), signature, serial);
                 self.validators.push(ValidatorEntry { key, address, api });
+                (self.validators.len(), &mut self.names.validators)
             }
             Role::Venue => {
                 self.venues.push(key);
                 self.signatures.venues.push(signature);
+                (self.venues.len(), &mut self.names.venues)
             }
+            Role::Councillor => {
+                let members = &mut self.council.as_mut().expect("there is a council").members;
+                members.push(key);
+                self.signatures.councillors.push(signature);
+                (members.len(), &mut self.names.councillors)
+            }
+        };
+        if !name.is_empty() {
+            names.resize(count - 1, String::new());
+            names.push(name);
         }
     }
 
@@ -63,7 +80,10 @@ impl Genesis {
     pub fn check_members(&self) -> Result<(), Flaw> {
         let venues =
             (self.venues.iter().enumerate()).map(|(at, key)| (format!("venues.{at}"), key));
-        let keys = Vec::from_iter(venues.chain(self.of_validators("key", |entry| &entry.key)));
+        let councillors = self.councillors().iter().enumerate();
+        let councillors = councillors.map(|(at, key)| (format!("council.members.{at}"), key));
+        let validators = self.of_validators("key", |entry| &entry.key);
+        let keys = Vec::from_iter(venues.chain(validators).chain(councillors));
         // A sound key has one encoding, so keys that differ in their bytes are different keys.
         keys.iter().try_for_each(|(place, key)| key.check_sound(place))?;
         Flaw::unless_distinct(keys)?;
@@ -89,35 +109,47 @@ impl Genesis {
     }
 
     fn check_signatures(&self) -> Result<(), Flaw> {
-        let MemberSignatures { validators, venues, serials } = &self.signatures;
+        let MemberSignatures { validators, venues, councillors, serials } = &self.signatures;
         let complete =
             validators.len() == self.validators.len() && venues.len() == self.venues.len();
         Flaw::unless(complete, "signatures", "must have one for each validator and each venue")?;
+        let complete = councillors.len() == self.councillors().len();
+        Flaw::unless(complete, "signatures.councillors", "must have one for each councillor")?;
         let complete = serials.is_empty() || serials.len() == validators.len();
         Flaw::unless(complete, "signatures.serials", "must have one for each validator")?;
+        let charter = Charter::first(self);
         for (at, (entry, signature)) in self.validators.iter().zip(validators).enumerate() {
             let role = Role::Validator { address: entry.address.clone(), api: entry.api.clone() };
-            self.check_signature(at, role, &entry.key, *signature)?;
+            self.check_signature(at, role, &charter.validators[at].1, *signature)?;
         }
-        (self.venues.iter().zip(venues).enumerate()).try_for_each(|(at, (key, signature))| {
-            self.check_signature(at, Role::Venue, key, *signature)
-        })
+        for (at, (member, signature)) in charter.venues.iter().zip(venues).enumerate() {
+            self.check_signature(at, Role::Venue, member, *signature)?;
+        }
+        for (at, (member, signature)) in charter.councillors.iter().zip(councillors).enumerate() {
+            self.check_signature(at, Role::Councillor, member, *signature)?;
+        }
+        Ok(())
     }
 
     fn check_signature(
         &self,
         at: usize,
         role: Role,
-        key: &PublicKey,
+        member: &Member,
         signature: Signature,
     ) -> Result<(), Flaw> {
-        let place = format!("{}s.{at}", role.name());
-        let serial = if role == Role::Venue { 0 } else { self.signatures.serial(at) };
-        let real = Contribution { role, usage: KeyUse::Real, key: key.clone(), serial, signature };
+        let (list, serial) = match role {
+            Role::Validator { .. } => ("validators", self.signatures.serial(at)),
+            Role::Venue => ("venues", 0),
+            Role::Councillor => ("council.members", 0),
+        };
+        let Member { key, name } = member.clone();
+        let unsigned = Contribution::unsigned(key, KeyUse::Real, role);
+        let real = Contribution { serial, name, signature, ..unsigned };
         let signed = real.is_signed()
             || self.test && Contribution { usage: KeyUse::Test, ..real }.is_signed();
         let problem = "is not what that member signed, so someone has altered it. A validator \
                        that moves must sign its new addresses";
-        Flaw::unless(signed, place, problem)
+        Flaw::unless(signed, format_args!("{list}.{at}"), problem)
     }
 }

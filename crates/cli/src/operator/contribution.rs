@@ -22,6 +22,9 @@ struct Written {
     api: Option<String>,
     #[serde(default)]
     serial: u64,
+    #[serde(default)]
+    name: String,
+    free_from: Option<u64>,
     signature: Signature,
 }
 
@@ -30,23 +33,25 @@ struct Written {
 enum RoleName {
     Validator,
     Venue,
+    Councillor,
 }
 
 impl Written {
     fn check(self) -> Result<Contribution, Flaw> {
-        let Self { role, usage, key, address, api, serial, signature } = self;
+        let Self { role, usage, key, address, api, serial, name, free_from, signature } = self;
+        if !matches!(role, RoleName::Validator) {
+            Flaw::unless(address.is_none(), "address", "is for validators only")?;
+            Flaw::unless(api.is_none(), "api", "is for validators only")?;
+        }
         let role = match role {
             RoleName::Validator => Role::Validator {
                 address: address.unwrap_or_default(),
                 api: api.unwrap_or_default(),
             },
-            RoleName::Venue => {
-                Flaw::unless(address.is_none(), "address", "is for validators only")?;
-                Flaw::unless(api.is_none(), "api", "is for validators only")?;
-                Role::Venue
-            }
+            RoleName::Venue => Role::Venue,
+            RoleName::Councillor => Role::Councillor,
         };
-        let contribution = Contribution { role, usage, key, serial, signature };
+        let contribution = Contribution { role, usage, key, serial, name, free_from, signature };
         contribution.check().map(|()| contribution)
     }
 }

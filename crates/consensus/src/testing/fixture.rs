@@ -78,8 +78,7 @@ impl Fixture {
             protocol,
             validators: keys.iter().map(entry).collect(),
             accounts: Vec::new(),
-            accounts_file: None,
-            signatures: Default::default(),
+            ..Genesis::default()
         };
         Self { round_ms: 100, chain: Chain::new(genesis).unwrap(), venue, keys }
     }

@@ -161,8 +161,7 @@ impl Network {
             protocol,
             validators: (0..).zip(&configs).map(entry).collect(),
             accounts: vec![accounts(0), accounts(1)],
-            accounts_file: None,
-            signatures: Default::default(),
+            ..Genesis::default()
         };
         save_genesis(&configs[0].genesis, &genesis).unwrap();
         let mut network = Self {

@@ -53,8 +53,7 @@ pub fn chain(name: &str) -> Arc<Chain> {
         protocol: Protocol { collection_depth: COLLECTION_DEPTH, ..Protocol::default() },
         validators: (0..4).map(entry).collect(),
         accounts: vec![accounts],
-        accounts_file: None,
-        signatures: Default::default(),
+        ..Genesis::default()
     };
     Arc::new(Chain::new(genesis).unwrap())
 }

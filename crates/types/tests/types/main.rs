@@ -3,6 +3,7 @@
 mod cosigning;
 mod encoding;
 mod fixture;
+mod founding;
 mod proofs;
 mod signatures;
 mod unpacked;

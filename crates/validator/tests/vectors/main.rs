@@ -126,8 +126,7 @@ fn genesis(size: u16) -> Genesis {
             range(300, 0, 1, 1000, None, Some(AccountId(0))),
             range(300, 1, 1, 50, Some(Mandates::Venues(vec![VenueId(0)])), None),
         ],
-        accounts_file: None,
-        signatures: Default::default(),
+        ..Genesis::default()
     }
 }
 

@@ -1,0 +1,249 @@
+//! A charter: the configuration of one epoch. It holds every key, and the protocol's version and
+//! parameters. Whether a vertex, a parcel or a batch is valid depends on nothing else.
+//!
+//! The first charter follows from the genesis, and each later one from the one before and a
+//! [`Decree`]. No address is in it, so that a validator can move without a new epoch.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+
+use crate::protocol::council::{FIRST_VERSION, MAX_COUNCILLORS, MAX_PARAMETERS, MAX_SERIES};
+use crate::state::VenueSet;
+use crate::{
+    Contribution, DecodeError, Decree, Epoch, Flaw, Genesis, MAX_VALIDATORS, Order, PublicKey,
+    Reader, ValidatorId, ValidatorSet, VenueId, Wire, wire_struct,
+};
+
+/// The parameter that says how many seconds validators wait before they act on a new charter.
+pub const NOTICE_S: &str = "notice_s";
+
+/// A validator, a venue or a councillor.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Member {
+    /// Its key.
+    pub key: PublicKey,
+    /// What people call it, or nothing.
+    pub name: String,
+}
+wire_struct!(Member { key, name });
+
+impl From<&Contribution> for Member {
+    fn from(contribution: &Contribution) -> Self {
+        Self { key: contribution.key.clone(), name: contribution.name.clone() }
+    }
+}
+
+/// Numbers by name. Only a validator needs to know what they mean, so a later version of the
+/// protocol can add one and no ledger or client has to change.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(transparent)]
+pub struct Parameters(pub BTreeMap<String, u64>);
+
+/// A list of names and values, in rising order of name.
+impl Wire for Parameters {
+    fn put(&self, out: &mut Vec<u8>) {
+        crate::wire::put_list(&Vec::from_iter(self.0.clone()), out);
+    }
+
+    fn take(reader: &mut Reader<'_>) -> Result<Self, DecodeError> {
+        const WHAT: &str = "list of parameters";
+        let list: Vec<(String, u64)> = reader.list(MAX_PARAMETERS, WHAT)?;
+        let is_canonical = list.is_sorted_by(|(lower, _), (higher, _)| lower < higher);
+        is_canonical.then(|| Self(list.into_iter().collect())).ok_or(DecodeError::Invalid(WHAT))
+    }
+}
+
+/// Some of a venue's ids, which a new key has freed from whatever a thief did with them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Series {
+    /// Whose ids.
+    pub venue: VenueId,
+    /// The epoch that began with them unused.
+    pub epoch: Epoch,
+    /// The lowest of them. Every higher id was freed too.
+    pub from: u64,
+}
+wire_struct!(Series { venue, epoch, from });
+
+/// Who the members are in one epoch, and which protocol they run.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Charter {
+    /// Its epoch.
+    pub epoch: Epoch,
+    /// The version of the protocol.
+    pub version: u32,
+    /// Those of [`crate::Protocol`], and [`NOTICE_S`] if there is a council.
+    pub parameters: Parameters,
+    /// The committee, in rising order of number. The numbers may have gaps.
+    pub validators: Vec<(ValidatorId, Member)>,
+    /// Every venue that has ever been admitted, numbered from 0.
+    pub venues: Vec<Member>,
+    /// The venues whose keys sign nothing any more.
+    pub removed: VenueSet,
+    /// Each time that a venue's ids have been freed, oldest first.
+    pub series: Vec<Series>,
+    /// How many councillors must sign a decree: a majority, or 0 if there is no council.
+    pub threshold: u8,
+    /// The councillors, numbered from 0.
+    pub councillors: Vec<Member>,
+}
+wire_struct!(Charter {
+    epoch,
+    version,
+    parameters,
+    validators[MAX_VALIDATORS],
+    venues,
+    removed,
+    series[MAX_SERIES],
+    threshold,
+    councillors[MAX_COUNCILLORS],
+});
+
+impl Charter {
+    /// The charter of epoch 0.
+    pub fn first(genesis: &Genesis) -> Self {
+        fn named<'a>(keys: impl Iterator<Item = &'a PublicKey>, names: &[String]) -> Vec<Member> {
+            let names = names.iter().cloned().chain(std::iter::repeat(String::new()));
+            keys.cloned().zip(names).map(|(key, name)| Member { key, name }).collect()
+        }
+        let Genesis { validators, venues, council, names, protocol, .. } = genesis;
+        let validators = named(validators.iter().map(|entry| &entry.key), &names.validators);
+        let mut parameters = protocol.parameters();
+        parameters.0.extend(council.iter().map(|council| (NOTICE_S.into(), council.notice_s)));
+        Self {
+            epoch: Epoch(0),
+            version: FIRST_VERSION,
+            parameters,
+            validators: (0..).map(ValidatorId).zip(validators).collect(),
+            venues: named(venues.iter(), &names.venues),
+            removed: VenueSet::default(),
+            series: Vec::new(),
+            threshold: council.as_ref().map_or(0, |council| council.threshold),
+            councillors: named(genesis.councillors().iter(), &names.councillors),
+        }
+    }
+
+    /// A validator, if it sits in this epoch.
+    pub fn validator(&self, id: ValidatorId) -> Option<&Member> {
+        self.seat(id).ok().map(|at| &self.validators[at].1)
+    }
+
+    /// The validators' numbers.
+    pub fn validator_set(&self) -> ValidatorSet {
+        // A charter that was decoded, and is not yet believed, may hold any number.
+        self.validators.iter().map(|&(id, _)| id).filter(|id| id.index() < MAX_VALIDATORS).collect()
+    }
+
+    /// A venue's key, if it has been admitted and not removed.
+    pub fn venue_key(&self, id: VenueId) -> Option<&PublicKey> {
+        self.venues.get(id.index()).filter(|_| !self.removed.contains(id)).map(|venue| &venue.key)
+    }
+
+    /// The venue that signs with `key`.
+    pub fn venue_of(&self, key: &PublicKey) -> Option<VenueId> {
+        let mut numbers = (0..self.venues.len()).map(|number| VenueId(number as u16));
+        numbers.find(|&id| self.venue_key(id) == Some(key))
+    }
+
+    /// The validator that signs with `key`.
+    pub fn validator_of(&self, key: &PublicKey) -> Option<ValidatorId> {
+        self.validators.iter().find(|(_, member)| member.key == *key).map(|&(id, _)| id)
+    }
+
+    /// The number of the councillor that signs with `key`.
+    pub fn councillor_of(&self, key: &PublicKey) -> Option<u8> {
+        self.councillors.iter().position(|member| member.key == *key).map(|at| at as u8)
+    }
+
+    /// The latest series that holds a venue's id `number`, if that id has ever been freed.
+    pub fn series_of(&self, venue: VenueId, number: u64) -> Option<&Series> {
+        self.series.iter().rfind(|series| series.venue == venue && series.from <= number)
+    }
+
+    /// Whether what a header of `epoch` says of a venue's id `number` still holds. It does not if
+    /// the id was freed later: the payment was a thief's, and the venue has yet to make its own.
+    pub fn honours(&self, venue: VenueId, number: u64, epoch: Epoch) -> bool {
+        self.series_of(venue, number).is_none_or(|series| series.epoch <= epoch)
+    }
+
+    /// How long after a decree has passed validators wait before they act on its charter.
+    pub fn notice_s(&self) -> u64 {
+        self.parameters.0.get(NOTICE_S).copied().unwrap_or(0)
+    }
+
+    /// The next charter, if `decree` takes effect.
+    ///
+    /// This refuses only what cannot be carried out at all. Whether the orders are *allowed* is for
+    /// the ledger to say. A verifier must go on working if a later version allows more.
+    pub fn after(&self, decree: &Decree) -> Result<Self, Flaw> {
+        let mut next = Self { epoch: self.epoch + 1, ..self.clone() };
+        for (at, (order, joining)) in decree.orders_with_keys()?.into_iter().enumerate() {
+            next.apply(order, joining).map_err(|problem| Order::flaw(at, problem))?;
+        }
+        Flaw::unless(!next.validators.is_empty(), "orders", "leave no validator")?;
+        Ok(next)
+    }
+
+    fn apply(&mut self, order: &Order, joining: &[Contribution]) -> Result<(), String> {
+        let venues = self.venues.len();
+        match *order {
+            Order::Seat(id) if id.index() >= MAX_VALIDATORS => {
+                return Err(format!("seats validator {id}, and numbers end at 255"));
+            }
+            Order::Seat(id) => match self.seat(id) {
+                Ok(_) => return Err(format!("seats validator {id}, which already sits")),
+                Err(at) => self.validators.insert(at, (id, Member::from(&joining[0]))),
+            },
+            Order::Unseat(id) => match self.seat(id) {
+                Ok(at) => drop(self.validators.remove(at)),
+                Err(_) => return Err(format!("unseats validator {id}, which does not sit")),
+            },
+            Order::Admit(id) if id.index() != venues => {
+                return Err(format!("admits venue {id}, and the next free number is {venues}"));
+            }
+            Order::Admit(_) => self.venues.push(Member::from(&joining[0])),
+            Order::Rekey(id) | Order::Remove(id) if id.index() >= venues => {
+                return Err(format!("names venue {id}, which does not exist"));
+            }
+            Order::Rekey(id) => {
+                let (venue, new) = (&mut self.venues[id.index()], Member::from(&joining[0]));
+                let name = if new.name.is_empty() { venue.name.clone() } else { new.name };
+                *venue = Member { name, ..new };
+                self.removed = self.removed.with(id, false);
+                let (venue, epoch) = (id, self.epoch);
+                self.series.extend(joining[0].free_from.map(|from| Series { venue, epoch, from }));
+            }
+            Order::Remove(id) => self.removed = self.removed.with(id, true),
+            Order::Council { threshold, .. } => {
+                self.threshold = threshold;
+                self.councillors = joining.iter().map(Member::from).collect();
+            }
+            Order::Set(ref parameters) => self.parameters.0.extend(parameters.0.clone()),
+            Order::Version(version) => self.version = version,
+            Order::Suspend(_) | Order::Resume(_) | Order::List(_) | Order::Asset { .. } => {}
+        }
+        Ok(())
+    }
+
+    fn seat(&self, id: ValidatorId) -> Result<usize, usize> {
+        self.validators.binary_search_by_key(&id, |&(id, _)| id)
+    }
+}
+
+/// Refuses a council that is empty or too large, or whose threshold is not a majority of it.
+pub(crate) fn check_threshold(threshold: u8, size: usize) -> Result<(), String> {
+    if !(1..=MAX_COUNCILLORS).contains(&size) {
+        return Err(format!("has {size} councillors, and must have 1 to {MAX_COUNCILLORS}"));
+    }
+    let least = size / 2 + 1;
+    if !(least..=size).contains(&threshold.into()) {
+        return Err(format!(
+            "has a threshold of {threshold} of {size}, which must be a majority: {least} to {size}"
+        ));
+    }
+    Ok(())
+}

@@ -1,0 +1,110 @@
+//! What a genesis says of its council and of its members' names, and how the chain id covers both.
+//!
+//! Invariant: a genesis that has neither keeps the chain id that it had before there were councils.
+
+use serde::{Deserialize, Serialize};
+
+use crate::charter::check_threshold;
+use crate::contribution::check_name;
+use crate::protocol::council::MAX_NOTICE_S;
+use crate::{Charter, Digest, Domain, Flaw, Genesis, PublicKey, Wire, wire_struct};
+
+const FOUNDING: Domain = Domain::new("tidewater/chain-founding");
+
+/// The first council.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Council {
+    /// How many of its members must sign a decree: a majority of them.
+    pub threshold: u8,
+    /// How long a decree that changes the charter waits after it has passed. It is the time that
+    /// an operator has in which to refuse.
+    #[serde(default = "Council::default_notice_s")]
+    pub notice_s: u64,
+    /// The councillors' keys, numbered from 0.
+    pub members: Vec<PublicKey>,
+}
+wire_struct!(Council { threshold, notice_s, members });
+
+impl Council {
+    /// The `notice_s` of a genesis that names none: a day.
+    pub fn default_notice_s() -> u64 {
+        24 * 60 * 60
+    }
+}
+
+/// What people call each member, in the members' order. Those beyond a list's end have no name.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields, default)]
+pub struct MemberNames {
+    /// The validators'.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub validators: Vec<String>,
+    /// The venues'.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub venues: Vec<String>,
+    /// The councillors'.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub councillors: Vec<String>,
+}
+
+impl MemberNames {
+    /// Whether no member has a name.
+    pub fn is_empty(&self) -> bool {
+        self.validators.iter().chain(&self.venues).chain(&self.councillors).all(String::is_empty)
+    }
+}
+
+impl Genesis {
+    /// The councillors' keys, of which a chain that cannot change has none.
+    pub fn councillors(&self) -> &[PublicKey] {
+        self.council.as_ref().map_or(&[], |council| &council.members)
+    }
+
+    /// The chain id, given the digest of all but the council and the names.
+    pub(crate) fn cover_founders(&self, rest: Digest) -> Digest {
+        if self.council.is_none() && self.names.is_empty() {
+            return rest;
+        }
+        let mut out = Vec::new();
+        (rest, self.council.clone()).put(&mut out);
+        let Charter { validators, venues, councillors, .. } = Charter::first(self);
+        let members =
+            validators.iter().map(|(_, member)| member).chain(&venues).chain(&councillors);
+        members.for_each(|member| member.name.put(&mut out));
+        FOUNDING.hash(&out)
+    }
+
+    pub(crate) fn check_founders(&self) -> Result<(), Flaw> {
+        let is_allowed = self.protocol.preview.ledger;
+        let problem = "can be only on a test chain that previews `ledger`";
+        Flaw::unless(is_allowed || self.council.is_none(), "council", problem)?;
+        Flaw::unless(is_allowed || self.names.is_empty(), "names", problem)?;
+        if let Some(Council { threshold, notice_s, members }) = &self.council {
+            let flaw = |problem| Flaw { key: "council".into(), problem };
+            check_threshold(*threshold, members.len()).map_err(flaw)?;
+            Flaw::unless_within(0..=MAX_NOTICE_S, "council.notice_s", *notice_s)?;
+            let keys = members.iter().enumerate();
+            Flaw::unless_distinct(keys.map(|(at, key)| (format!("council.members.{at}"), key)))?;
+        }
+        self.check_names()
+    }
+
+    /// Refuses a name that is malformed, given twice in one role, or of no member.
+    fn check_names(&self) -> Result<(), Flaw> {
+        let MemberNames { validators, venues, councillors } = &self.names;
+        for (role, names, members) in [
+            ("validators", validators, self.validators.len()),
+            ("venues", venues, self.venues.len()),
+            ("councillors", councillors, self.councillors().len()),
+        ] {
+            let place = format!("names.{role}");
+            Flaw::unless(names.len() <= members, &place, "are more than there are members")?;
+            let named = names.iter().enumerate().filter(|(_, name)| !name.is_empty());
+            let named = named.map(|(at, name)| (format!("{place}.{at}"), name));
+            named.clone().try_for_each(|(place, name)| check_name(&place, name))?;
+            Flaw::unless_distinct(named)?;
+        }
+        Ok(())
+    }
+}
