@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Measures the executor with `tidewater-lab exec`, and draws the figures of journal/execution.md.
+"""Measures the executor with `tidewater-lab exec`, and draws the figures of journal/decisions/011-execution.md.
 
     cargo build --release
     scripts/exec_figures.py prepare [DIR]           # writes the workloads: about 1 GB
@@ -20,7 +20,7 @@ from statistics import median
 
 ROOT = Path(__file__).resolve().parent.parent
 LAB = ROOT / "target/release/tidewater-lab"
-FIGURES = ROOT / "journal/figures"
+FIGURES = ROOT / "journal/measurements/figures"
 RESULTS = FIGURES / "exec.jsonl"
 
 NAMED = ["standard", "short-maker"]

@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Measures the rate limiter on real processes, for journal/one-rate-limiter.md.
+# Measures the rate limiter on real processes, for journal/decisions/075-one-rate-limiter.md.
 #
 #   scripts/measure_limiter.sh pests VALIDATORS [OPTION...]   `standard`, and then `pests`
 #   scripts/measure_limiter.sh bell                           400,000 tx/s, timed from the first cycle on an idle chain

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Keeps the lab's published runs, prints their tables, and draws the plots of journal/runs-of-the-first-design.md.
+"""Keeps the lab's published runs, prints their tables, and draws the plots of journal/measurements/runs-of-the-first-design.md.
 
     scripts/performance_figures.py add SERIES WORKLOAD SEED OUT/report.json
     scripts/performance_figures.py table SERIES
@@ -12,7 +12,7 @@ from pathlib import Path
 
 ROOT = Path(__file__).resolve().parent.parent
 RUNS = ROOT / "docs/figures/runs.jsonl"
-FIGURES = ROOT / "journal/figures"
+FIGURES = ROOT / "journal/measurements/figures"
 KEPT = """passed validators timed_s offered_tps committed_tps cycle_ms worst_venue_p99_ms
 longest_stall_ms unanswered cpu_us_per_tx peak_rss_mb sent_kb_s vertex_overhead_bytes
 catch_up_s stages_ms result commit last_15_s_cycle_ms duplicate_share""".split()

@@ -1,5 +1,5 @@
 //! Times a venue's first cycle from a cold start, in each region of the `internet` profile, and then
-//! again with a validator that never answers. See `journal/liars-next-door.md`.
+//! again with a validator that never answers. See `journal/decisions/039-liars-next-door.md`.
 //!
 //! Its arguments are the `tidewater` program and a number of validators.
 

@@ -1,4 +1,4 @@
-//! Times cycles of 25,000 transactions with a journal and without. See `journal/never-paying-twice.md`.
+//! Times cycles of 25,000 transactions with a journal and without. See `journal/decisions/026-never-paying-twice.md`.
 //!
 //! Its argument is the folder of a new, running `tidewater localnet`.
 

@@ -3,7 +3,7 @@
 //! A real chain checks every signature with ed25519-zebra, and [`Chain::accelerate`] refuses it.
 //! Neither of the two ways here has had a security review: [`Tables`] is curve arithmetic of our
 //! own, and [`Simd`] is a library that calls itself alpha. They would save an operator about 0.03
-//! of a core, which matters only when it is multiplied by 150. See `journal/a-mature-library.md`.
+//! of a core, which matters only when it is multiplied by 150. See `journal/decisions/064-a-mature-library.md`.
 
 mod simd;
 mod tables;

@@ -1,5 +1,5 @@
 //! The cost model: how much processor time each kind of work takes.
-//! `journal/a-simulator-that-charges.md` has the sources.
+//! `journal/decisions/028-a-simulator-that-charges.md` has the sources.
 //!
 //! Work is counted as the real code does it, and priced here, so a run takes the same simulated
 //! time on any machine.

@@ -1,4 +1,4 @@
-//! Compares ways to append and sync, with 150 processes on one disk. See `journal/log-writes.md`.
+//! Compares ways to append and sync, with 150 processes on one disk. See `journal/decisions/017-log-writes.md`.
 //!
 //! `cargo run --release -p tidewater-store --example ways_to_write -- DIR [WAY...]`
 //!

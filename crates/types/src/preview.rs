@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 
 /// Which parts of the next protocol a chain runs. Each is off by default, and a real chain refuses
 /// them all, because their formats are not frozen: a later program may be unable to open what such
-/// a chain stored. Turn one on to test or measure it. See `journal/decisions/previews.md`.
+/// a chain stored. Turn one on to test or measure it. See `journal/decisions/081-previews.md`.
 ///
 /// A file lists them by name, as in `preview = ["ledger", "core"]`. A command line takes the same
 /// names with commas between them.

@@ -268,7 +268,7 @@ impl Wire for u64 {
 /// The integer that eight bytes begin with and its length, if it ends there and is not padded.
 ///
 /// Amounts come in every length, so a loop over their bytes mispredicts its end. See
-/// `journal/decoding-in-bounded-memory.md`.
+/// `journal/decisions/033-decoding-in-bounded-memory.md`.
 #[inline(always)]
 fn integer_in(word: u64) -> Option<(u64, usize)> {
     let ends = !word & 0x8080_8080_8080_8080;

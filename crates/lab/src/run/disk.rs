@@ -35,7 +35,7 @@ const SLACK: f64 = 2.0;
 /// From when a parcel is sent until its height is certified.
 const ROUNDS_IN_A_TRIP: f64 = 5.0;
 
-// What the log takes beside transactions. `journal/a-lab-that-says-what-it-knows.md` has the runs.
+// What the log takes beside transactions. `journal/decisions/030-a-lab-that-says-what-it-knows.md` has the runs.
 const BYTES_FOR_A_BATCH: f64 = 220.0;
 const BYTES_FOR_A_VERTEX: f64 = 220.0;
 /// A height's record, and the padding of a round's writes to whole blocks.

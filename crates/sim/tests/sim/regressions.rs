@@ -1,4 +1,4 @@
-//! Bugs that the simulator found, each cut down to a script. `journal/simulator.md` tells them.
+//! Bugs that the simulator found, each cut down to a script. `journal/decisions/019-simulator.md` tells them.
 
 use tidewater_sim::Count::*;
 use tidewater_sim::{Fault, Moment, Traitor};

@@ -1,37 +1,0 @@
-# S5: A flood from many addresses can keep a venue's new connections out
-
-**State:** partly mended
-**Cost:** while over 256 addresses hold strangers' connections, one from a new address waits in line, about 2 ms for each address ahead of it
-
-## How it showed
-Under `pests` on real machines, 10 of 160 newcomers with a key got no height in 3 s. An independent check could not reproduce that on one machine. By reading, two things were wrong:
-1. With `--tls`, the lab's strangers spoke plain HTTP. From another machine they were only refused, and so tested nothing.
-2. A connection is a stranger's until it shows a credential, and there are 256 places for those. If each is held from an address of its own, the oldest makes room, and that may be a venue in its handshake.
-
-## The cause
-Before its credential, only its address tells a venue's connection from a stranger's.
-
-## The fix
-The lab's strangers now shake hands. [D9](bug-D9-api-thread-and-workers.md) mends one way in which a newcomer was locked out.
-
-A validator remembers the last four addresses at which each venue, and its readers, showed a credential. Four connections from each are evicted last.
-Any other address keeps its place for 0.5 s, and new ones wait in line for that, with one place in the line each. A flood of handshakes can use up half of that time.
-
-On a real validator, each flooding address came back as soon as it was closed, and a venue showed its credential 0.3 s after its first byte. Of eight tries, so many got in:
-
-| Addresses in the flood | From where it had called before | From a new address |
-| --- | ---: | ---: |
-| 600, before the fix | 0 | 0 |
-| 600 | 8 | 8 |
-| 3,000 | 8 | 0 |
-
-## The test
-`a_stranger_shakes_hands_where_the_api_is_reached_by_tls`, in `crates/lab/tests/pests.rs`. In `crates/api/src/server/tests.rs`: `a_venues_handshake_outlasts_a_flood_from_hundreds_of_addresses`
-and `a_venue_gets_in_from_where_it_has_called_before_beside_a_flood_from_thousands`.
-
-## What is left
-Beyond about 1,500 addresses the line is longer than a dial's 3 s. That keeps out a venue at an address that the validator has not seen since it started. Hostile venues can do it with fewer,
-since their remembered addresses skip the line: by arithmetic, one venue beside 256 other addresses. [Eight could do it alone](bug-remembered-addresses-fill-every-place.md), and no longer can. So can a flood from the venue's own address.
-
-A flood can do all that a new venue does before its credential, so more places would only raise the number. Connections that have shown a credential are not touched, and a firewall that lets only venues reach
-`api_listen` prevents it. `a_venue_at_a_new_address_gets_in_beside_a_flood_from_thousands` is expected to fail.

@@ -1,21 +1,0 @@
-# A liar that alone holds certified heights can stretch a start by 30 s for each
-
-**State:** open
-**Cost:** none
-
-## How it showed
-In memory, with four validators. Three went back to images. The fourth showed a far certificate, and served one height every 20 s. After five minutes the three had signed nothing.
-
-## The cause
-[A start waits for a far certificate](bug-images-contradict-a-peer-without-vertices.md) until no height has come for 30 s.
-
-## Why no rule can mend it
-An honest peer on a bad link sends the same messages at the same times. A rule that gives up on the liar gives up on that peer too, and contradicts receipts that it was still handing over.
-A limit on the whole wait, or on the last heights, would do just that.
-
-The liar must hold heights that the honest can neither fetch nor order from their own disks. By reading that takes more than `f` faults, or is one of the last 64 heights before a crash, whose deciding vertices were never synced.
-Operators can end it by blocking that peer, and so give up those heights. That was not tried.
-
-## The test
-In `crates/validator/tests/validator/images.rs`, `a_liar_that_serves_heights_one_by_one…` is expected to fail. `a_start_waits_for_as_long_as_a_lone_peers_heights_come` is the same run, and demands the opposite.
-`heights_that_the_honest_can_order…` shows that a liar which merely holds far certificates alone delays a restart by under 3 s.

@@ -1,32 +1,0 @@
-# No batch is ordered if every parcel takes seconds longer than a vertex
-
-**State:** open
-**Cost:** none yet
-
-## How it showed
-In memory, with seven honest validators and rounds of 100 ms. Every parcel is delayed, and nothing else. One plain batch is submitted.
-
-| The delay | The batch is ordered |
-| --- | --- |
-| 2 s | in 2.4 s |
-| 3 s | in 15 s |
-| 3.3 s to 8 s | **not in 120 s** |
-
-The heights go on, empty. That breaks [the promise](../docs/promises.md#progress) that a batch is ordered. Nothing is paid, and no answer is false.
-It was not seen on a real network. By reading it takes one whose parcels are that much slower than its vertices, such as a full uplink.
-
-## The cause
-A parcel's life is counted in rounds, and no round waits for a parcel. So each copy lapses before it arrives. After a lapse its carrier names a later round, but by at most 8.
-[A far validator's acknowledgement](bug-far-validator-keeps-drafts-out.md) is late for the same reason.
-
-## What is left
-All of it. Slower rounds get past it: with `min_round_ms = 200` at every validator, a parcel of 4.2 s is ordered. By reading so does a larger `collection_depth`, which is fixed at genesis.
-
-| Option | What stands in its way |
-| --- | --- |
-| Name a round up to 64 ahead | Tried. The batch took 41 s at 4.2 s, and 92 s at 6 s. But when that second network became quick again, peers dropped the carrier's parcels as too far ahead, and its next batch was not ordered in 120 s. |
-| Slow the rounds after a lapse | A validator follows `f + 1` that are ahead, so one carrier slows nobody. If the others slowed for a parcel that came late, liars could send such parcels at will. |
-| Acknowledge the next copy from the lapsed one's bytes | It needs a new message, and memory for lapsed parcels that liars could fill. Not built. |
-
-## The test
-`a_batch_is_ordered_although_every_parcel_takes_over_4_s`, in `crates/validator/tests/validator/slow_parcels.rs`, is expected to fail. The test before it shows the slower rounds.

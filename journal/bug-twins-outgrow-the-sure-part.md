@@ -1,31 +1,0 @@
-# One vertex can cite more twins than an answer's sure part holds
-
-**State:** partly mended
-**Cost:** none was seen
-
-## How it showed
-In memory at 150 validators, with no delays. The scene is that of [the convicts that filled every answer](bug-convicts-fill-every-answer.md), and the returning validator is also shown another twin in each of the 49 liars' slots of one round.
-It stayed in that round for over 2 s, and then caught up. With the fix it took under 1 s. **No halt was shown.**
-
-By reading, it then depended on reading the later parts of some peer's answer, as it did before that fix. So a network that chooses which parts it reads could hold the chain for minutes or more. That was not run.
-
-## The cause
-The sure part holds 42 of the largest twins. A request lists only the first vertex in each slot, so it is the same once those have come, and they are sent again.
-Each server begins with the authors after itself. If the liars have neighbouring numbers, all therefore send the same 42.
-
-## The fix
-In `begin_with_the_sure`, if the request lists digests, the `k`th server that is no equivocator begins at the `k`th equivocator, counting round.
-
-An independent check got past that. A request about several vertices can list two rounds. If the asker held both twins of 49 liars in the lower one, those filled every server's sure part, and none of the 49 that it lacked came.
-So a twin that differs from the listed one now goes there only if a vertex that is asked about cites it directly. One further down is asked for once its citer has come.
-Both changes came after the last check under load, and the second was [attacked only by reading](attacking-young-chains-and-pauses.md).
-
-## The test
-`twins_that_do_not_fit_one_sure_part_come_in_another_peers` and `twins_that_are_held_in_a_lower_listed_round…`, in `crates/validator/tests/validator/resending.rs`, each fail without their change.
-They write the request themselves, and read only first parts. So does `…come_in_the_same_peers_next`, which is expected to fail.
-
-## What is left
-If only one peer has sent the citing vertex, 7 of its 49 twins are in no sure part. With three peers of neighbouring numbers it was 5. The asker then depends on later parts, as before. No wait was measured for this.
-A server that began elsewhere each time would not help against a network that chooses which answer is read. The request would have to say which twins have come, which changes its format.
-
-By reading, the same holds if the twins that one vertex cites lie in two rounds, both are listed, and those of the first are held and fill the room.

@@ -1,0 +1,285 @@
+# Bugs
+
+Every bug that has been found since `34ef07c`, with its state and what its fix cost. `scripts/check_journal.py --write` makes this page from theirs.
+
+The numbers come from a review of that commit. **A** is a wrong answer or lost data, **B** a halt or a crash, **C** a long wait, **D** one party exhausting a validator,
+and **E** the rest. Other letters, and no number at all, mark what was found elsewhere.
+
+## Open
+
+|  | What happened | State | What the fix cost |
+| --- | --- | --- | --- |
+| A3 | [Two restored backups of four undid a receipt](disks/A3-old-backup-forks.md) | partly mended | availability: a folder that is moved to another file system counts as a lost disk, as does one with a damaged watermark, and a start takes 2 s more while any peer is silent |
+| A7 | [A clock that was fast for a second left the chain's time a year ahead](time/A7-clock-jump.md) | partly mended | protocol and links change; availability: the chain waits up to 30 s after a quorum's clocks leap, and beside `f` dead for as long as the others' clocks differ at a start; a signer whose clock is over 2 s slow must reach a quorum of a moving chain to sign a draft; no draft commits while the time stands still, nor afterwards if it is from before; the ordering state grows by up to 22 bytes; a draft of over a minute must have a date |
+| B3 | [Liars that led every third round halted the chain](ordering/B3-liars-lead-every-third-round.md) | partly mended | protocol: the ordering state holds a drawn seed. The graph may hold 294 rounds at 150 validators, and not 192. In a stall every vertex is echoed. |
+| B6 | [One liar and one failed disk stopped the heights for ever](disks/B6-lost-parcel-halts.md) | partly mended | protocol change; speed: a parcel waits for one more acknowledgement below ten validators, and at `n = 3f + 1` while `f` are absent |
+| C5 | [Liars can make a cycle wait for longer than 6 s](ordering/C5-waits-over-six-seconds.md) | partly mended | none beyond that of lockstep |
+| D4 | [Liars could take a validator past 800 MB through its links](ordering/D4-link-memory.md) | partly mended | version 5 of the links; a message of over 218 KiB may wait for another lane's; an answer may be dropped when peers leave 32 MiB unread; the advice is 8 GiB for everything, and no longer 2 GB |
+| D6 | [Overload alone took validators past their bound on memory](mempool/D6-overload-memory.md) | partly mended | the heap grows by small pages after the start, which an earlier trial put at 3% of the processor time, and 14% under `pests`; beyond 8 MiB, batches that wait are decoded again, which by an earlier measure is about 20 ns a transaction |
+| H13 | [Beyond its capacity, a chain that is short of CPU commits less](mempool/H13-overload-collapses.md) | partly mended | while 4 MiB are under way, liars can add 16 rounds to the wait of a batch that they sit on, or 32 with a hostile venue; at 200,000 tx/s among 13, `smother` took p99 from 2.1 to 3.2 s, and at 40,000 nothing changed |
+| H17 | [Liars could stretch the fetching of a checkpoint, and of long heights](catching-up/H17-stretched-catching-up.md) | partly mended | with no liars, heights of 40 MiB took 440 s to fetch and not 244 (at the default limit of 16 MiB, no longer than before); one more long answer may be in memory; with no liars, a checkpoint that few peers hold took 160 s and not 132 beside other offers |
+| P13 | [More than f lost disks stop the chain, and the override could contradict receipts](disks/P13-more-than-f-lost-disks.md) | partly mended | none beyond that of A4 |
+| S2 | [Anyone can hand out the addresses that a validator has left](api/S2-old-addresses.md) | partly mended | format: a move has a `serial`, and a genesis with one has `signatures.serials` |
+| S4 | [A copy of a credential from the future works after a restart](api/S4-credential-from-the-future.md) | partly mended | a file in the data folder, of up to about 220 kB for each venue, and an unsynced write for each signed credential |
+| S5 | [A flood from many addresses can keep a venue's new connections out](api/S5-floods-from-many-addresses.md) | partly mended | while over 256 addresses hold strangers' connections, one from a new address waits in line, about 2 ms for each address ahead of it |
+|  | [Hostile venues make an honest venue's reads take many times as long](api/reads-wait-beside-hostile-venues.md) | partly mended | one more thread, which took 2 to 7 MB; the API can now take about 1.4 cores and not one, beside its workers; speed: forty venues that read as fast as they could got a third fewer answers on an overloaded machine |
+|  | [A liar that drips pruned heights puts off the checkpoint that all the honest offer](catching-up/dripped-heights-put-off-a-checkpoint.md) | open | none yet |
+|  | [Liars and a bad network can leave a height in no honest log, and an archive then never catches up](catching-up/no-honest-validator-logs-a-height.md) | open | none yet |
+|  | [With 150 validators on one disk, a cycle is no longer always final in under a second](disks/a-third-sync-slows-a-shared-disk.md) | open | none yet |
+|  | [One lost disk beside `f` convicted liars stopped the chain, though they went on signing](disks/convicts-beside-a-lost-disk.md) | partly mended | none within `f` faults. Beyond them, liars can have up to a third of a stock cited by each honest validator, and by arithmetic prolong that stall by up to 14 minutes |
+|  | [A liar that alone holds certified heights can stretch a start by 30 s for each](disks/dripped-heights.md) | open | none |
+|  | [A liar that shows lost rounds one by one delays the override by five minutes for each](disks/dripped-rounds.md) | open | none |
+|  | [`history restore` takes another history if it has nothing to hold it against](disks/restore-across-a-gap.md) | partly mended | files that do not join an archive's heights need `--across-gap`, so after a checkpoint a restore must wait until the export has reached it. A validator stops if a height that it logs does not join its neighbours, and may read two heights to see that |
+|  | [Liars that hold many of a venue's batches can use up its rate limit](mempool/liars-use-up-a-venues-limit.md) | partly mended | all carriers together may send one `venue_window_mb` of a venue's in 64 rounds although it is over its limit; for 1,024 rounds after a lapse a flood gets up to about 20% more in a model, and on a full chain it can have twice as much under way |
+|  | [A venue can put honest carriers in debt by handing the same batch to all of them](mempool/one-batch-indebts-every-carrier.md) | open | none yet |
+|  | [No batch is ordered if every parcel takes seconds longer than a vertex](mempool/slow-parcels-lapse.md) | open | none yet |
+|  | [A stall of weeks in which rounds go on ended the chain](ordering/stall-uses-up-the-graph.md) | partly mended | memory: a stall of a year adds about 115 rounds to the graph, and none adds more than 352 |
+|  | [One vertex can cite more twins than an answer's sure part holds](ordering/twins-outgrow-the-sure-part.md) | partly mended | none was seen |
+|  | [Beside f liars, a draft can expire while a booted validator holds it back](time/a-boot-holds-drafts-back.md) | open | none |
+|  | [A stopped chain waits 30 s more after the slow clock that held it up is put right](time/a-clock-put-right-is-on-trial.md) | open | none |
+|  | [A machine whose uptime stood still hides lost time, and an old draft settles](time/an-image-hides-lost-time.md) | partly mended | availability: a pause of over 4 s counts as a start of that machine, and so does a leap of its clock that a quorum bears out, so every open draft ends if a quorum's clocks leap |
+|  | [Liars and one far validator keep every draft out](time/far-validator-keeps-drafts-out.md) | open | none yet |
+|  | [A liar and a fast clock end every draft, if the other clocks differ a little](time/skewed-clocks-end-drafts.md) | partly mended | a clock that is 1 to 2 s ahead of the agreed time is stamped up to 1 s low, if `f + 1` peers say that it is no later; a loss of up to 3 s is not recorded, so validators whose machines start again forget that much |
+|  | [Validators that start together end good drafts](time/starts-end-good-drafts.md) | partly mended | one more file in the data folder, written with each write to the log and synced only when time is lost; a process that starts again with an old note reports lost time until a standstill is recorded, and holds back drafts from before |
+|  | [After a restart, co-signed batches that were signed later expired over and over](time/undated-batches-seem-old.md) | partly mended | a `Sender`'s co-signed batch that is signed again lives for a minute, so if that one is ended too, it waits that long |
+
+## Closed: api
+
+|  | What happened | State | What the fix cost |
+| --- | --- | --- | --- |
+| B11 | [A stranger took every file descriptor](api/B11-descriptors.md) | mended | under a limit of 1,024 descriptors the API keeps about 110 connections of each kind, where it kept 256; at the unit file's 8,192, about 1,850 silent ones for 2,048 |
+| D3 | [Venues could take every validator past its memory, by meters or by profiles](api/D3-quota-memory.md) | mended | protocol: a genesis that names no `open_quota` gives each venue 100,000 numbers, and not 1,000,000; a checkpoint's profiles are decoded twice, and those of single accounts are encoded again for each hash of their page |
+| D9 | [A stranger locked out a venue or took the API's thread, and three venues took its workers](api/D9-api-thread-and-workers.md) | mended | a stranger that owes over 5 s of work has each connection closed after eight requests, and a stranger's first 16 KiB take 16 ms or so; a venue pays for each index that its old nonces search, and for its connections' time, so one reader of the log got 30 to 40 MB/s where it got 52 |
+|  | [A Rust reader that dropped its wait within each round trip never got the log](api/a-busy-reader-never-gets-the-log.md) | mended | one task for each request of the log, which outlives a dropped reader by 7 s at most |
+|  | [After a fast clock, a venue's credentials stayed stale even after a restart](api/a-fast-clocks-floor-outlasts-a-restart.md) | mended | a start forgets all but each venue's last 512 credentials from over a minute ahead, so the rest can be taken once more when their time comes |
+|  | [A long wait for the other API thread could make a spent credential good again](api/a-wait-for-a-lock-revives-a-credential.md) | mended | none |
+|  | [Eight venues could keep every new address out, with connections that did nothing](api/remembered-addresses-fill-every-place.md) | mended | once remembered addresses hold over half of the strangers' places, they lose connections among themselves |
+|  | [A flood of dials that said nothing made a venue's open connection wait for seconds](api/silent-dials-stall-open-connections.md) | mended | the API accepts 16 connections between two turns of its other work, and not 128, so in a flood of 30,000 dials a second a new connection more often waits a second or two |
+|  | [A venue that had lately used the API's workers much got none while others kept them busy](api/small-users-starve-a-large-venue.md) | mended | while the API's workers are all busy, one job in four goes by arrival, so a light user may wait for one more job |
+|  | [Sixty venues took 2.5 GB by leaving large heights unread](api/unread-heights-outweigh-the-pool.md) | mended | speed: while the memory for unread responses is short, a height of over 2 MiB is read again for each piece, so 10.6 MB of JSON took 0.8 s for 0.2; the sum of memory counts 800 MB more |
+|  | [HTTP/2 streams that nobody read took a gigabyte, which no limit counted](api/unread-refusals-fill-memory.md) | mended | a party with about 3,000 HTTP/2 streams open, or 256 once others have filled the pool, has further ones reset where it got 429; a stranger is assured only one for each connection |
+|  | [Twelve venues that asked for large heights made another's cycles wait over four times as long](api/venues-crowd-the-workers.md) | mended | while the API's workers are all busy, a party that has lately used them much, such as a reader of old heights, goes last, three times in four |
+|  | [Three venues together could fill the thread that serves a validator's API](api/venues-fill-the-api-thread.md) | mended | speed: all venues and readers together get 40% of that thread, where one could have half and several all of it, so one validator answers about 8,000 small requests a second and not 20,000; a thousand new connections a second, where many addresses could have 4,000; each task of a member reads the thread's clock twice when it runs |
+
+## Closed: catching-up
+
+|  | What happened | State | What the fix cost |
+| --- | --- | --- | --- |
+| B8 | [A validator that came back could chase the chain for ever](catching-up/B8-catching-up.md) | mended | a validator that is catching up also checks and parks the broadcasts of up to 96 rounds, and signs nothing while it is 16 rounds behind; no format changes |
+| B9 | [An archive that fell behind the others' retention never caught up](catching-up/B9-archive-never-catches-up.md) | mended | none; other validators fetch as before |
+| C3 | [A restarted validator fetched rounds from each near liar in turn](catching-up/C3-slow-sources.md) | mended | every other request for whole rounds goes to a peer that may be far away |
+|  | [A busy validator fetched parcels that it already had](catching-up/a-busy-validator-fetches-what-it-has.md) | mended | none seen; the simulator's check for spinning now ends a deep overload sooner |
+|  | [A link that went for a moment let old images fork beside the only peer with the heights](catching-up/a-certificate-is-asked-for-once.md) | mended | availability: a start waits its 2 s for a peer that claimed more heights and then lost its link |
+|  | [A validator that had executed a checkpoint's height could never get past it, which halted the heights](catching-up/a-certificate-that-cannot-be-used.md) | mended | in that case it downloads a checkpoint whose state it has, and its log lacks the heights before it, as after any checkpoint |
+|  | [An honest validator's log could end inside a height, which looked like a lie](catching-up/a-cut-height-looks-like-a-lie.md) | mended | none |
+|  | [A height that took over 7 s to arrive was never read](catching-up/a-height-had-seven-seconds.md) | mended | a liar that begins a height and stalls can hold a reader for up to 28 s and not 7 s, and can put off `used_before` by 24 s |
+|  | [One liar's false offer could throw away a checkpoint that was nearly fetched, again and again](catching-up/a-late-offer-throws-away-a-download.md) | mended | a turn can now be longer, for liars too: twice the time that a download ran with no rival or no doubt, and it stays long until a checkpoint is complete |
+|  | [Liars kept a returning validator from asking honest peers for a height, and so halted the heights](catching-up/a-peer-that-once-lacked-a-height.md) | mended | while the next height does not come, a peer that has pruned it is asked again every 10 s |
+|  | [Liars kept a validator on their own checkpoint, though all the honest offered the one that it needed](catching-up/an-ordered-checkpoint-is-no-rival.md) | mended | none |
+|  | [Validators that had yet to reach a height were taken to have pruned it](catching-up/behind-is-taken-for-pruned.md) | mended | the refusal of a lookup has a new field |
+|  | [Over a narrow link, copies of a large height kept each other from arriving](catching-up/copies-of-a-height-crowd-each-other.md) | mended | none; in Rust, a call that needs another signing's batch now waits for it as it does for a receipt, and no longer ends after `read_timeout` |
+|  | [After a bad network a returning validator asked only the liars, who kept it behind](catching-up/liars-are-asked-alone.md) | mended | while at most `f` of the peers that have the next height owe nothing, peers are simply asked in turn, as they were before |
+|  | [Liars could fill the queue of the thread that serves history](catching-up/liars-fill-the-history-queue.md) | mended | a request that still waits when its peer sends the next is not answered |
+|  | [Liars that knew a validator's clock won every lot for its fetches, and so halted the heights](catching-up/liars-foresee-the-lot.md) | mended | none seen |
+|  | [Liars that answered first kept a long height from a returning validator for half an hour](catching-up/liars-get-the-room-back.md) | mended | none was seen |
+|  | [Liars handed a range of heights to each other, and served one a second](catching-up/liars-hand-on-a-range.md) | mended | a peer that once failed to give old heights is asked last until it next gives some, the validator is within 64 heights, or too many owe |
+|  | [Liars that served one height at a time kept an archive behind for ever](catching-up/liars-keep-an-archive-behind.md) | mended | none |
+|  | [Liars keep the request for the next height from the honest, which halts a chain that needs the asker](catching-up/liars-keep-the-next-height.md) | mended | speed: in scripts of its earlier forms, an archive on a thin link in a stalled chain took 23 s and not 12, and catching up from a lone holder up to 47% longer |
+|  | [A liar that served all but the last heights cut the wait for a lone peer to 2 s](catching-up/liars-serve-all-but-the-last-heights.md) | mended | availability: a validator that starts over 16 heights behind waits for one certificate from each peer, however near it has come. Liars can show theirs one after another |
+|  | [Liars could take a validator from an honest peer's checkpoint to their own](catching-up/liars-stand-in-for-sponsors.md) | mended | none |
+|  | [Liars used up a returning validator's requests, and so halted the heights](catching-up/liars-use-up-the-requests.md) | mended | 32 requests for history can be under way, and not 16, so up to 32 MiB more may be on its way to a validator that fetches both heights and a checkpoint |
+|  | [In a stalled chain of many, the only disk was never asked for its checkpoint](catching-up/never-asked-for-its-checkpoint.md) | mended | in a stall, a peer that has lacked a height is asked for one part of a checkpoint, if one is being fetched, before it is asked for heights again |
+|  | [Over a narrow link, one liar or a second archive kept a height from a venue at every try](catching-up/no-honest-validator-has-the-link.md) | mended | `used_before` takes up to 6 s longer (now 24 s) if one validator gives the receipt and others stall over its height |
+|  | [One liar that held all the history kept an archive behind for ever](catching-up/one-liar-keeps-an-archive-behind.md) | mended | an archive that is behind may fetch a slice twice |
+|  | [A caller that asked for more than its share of the API got nothing at all](catching-up/overasking-starves-the-asker.md) | mended | for as long as a caller asks for too much, its submissions and reads may take their whole rate on top of what it costs to hear it, and the connections that have waited longest are read last |
+|  | [Two liars could keep a returning validator on their checkpoint for ever](catching-up/two-liars-keep-their-turn.md) | mended | a peer whose link goes during two requests, with no good piece between, has failed that download; if all have, it begins again |
+|  | [A start or a compaction threw away sound heights that it could not read just then](catching-up/unread-heights-are-thrown-away.md) | mended | availability: a validator does not start while its disk refuses over 16 blocks of a file that the start needs |
+
+## Closed: clients
+
+|  | What happened | State | What the fix cost |
+| --- | --- | --- | --- |
+| A1 | [An id was paid twice after a rollback, with a standby, with a slow clock and on a new chain](clients/A1-paid-twice.md) | mended | formats and protocol: an id is a number and no longer text; batches, results, a venue's leaf, the journal and drafts have changed; nonces in JSON are strings |
+| A5 | [A venue's program deleted the real journal, if that was put in place after it started](clients/A5-late-journal-deleted.md) | mended | none beyond those of A1 |
+| A10 | [The books showed an asset named `USD ` as `USD`](clients/A10-books-asset-name.md) | mended | a name that is not one plain word is now in quotes in CSV and in camt.053 too |
+| B2 | [One request of 900 kB killed a validator](clients/B2-receipt-copies.md) | mended | a batch whose answer would pass its caller's share of memory is answered `pending`, and must be sent again |
+| B10 | [One validator's malformed API host made every client refuse the chain](clients/B10-bad-api-host.md) | mended | none |
+| B12 | [One liar made Python's calls fail with a raw TLS error](clients/B12-python-raw-tls-error.md) | mended | none |
+| B14 | [A `chmod` of its journal stopped a venue for as long as its longest draft lived](clients/B14-chmod-stops-venue.md) | mended | none beyond those of A1 |
+| D10 | [A venue could stop another's camt.053 statement for good](clients/D10-camt-spoiled.md) | mended | a movement of 19 digits is several entries; an asset with over 5 decimals needs `--smallest-unit` |
+| H21 | [One liar keeps a reader of the log as far behind as its clock is slow](clients/H21-reader-with-a-slow-clock.md) | no bug | none |
+|  | [A good draft that was given again was refused as postdated](clients/a-draft-given-again-is-postdated.md) | mended | none |
+|  | [One near liar had the command's withdrawal of a large cycle time out at every try](clients/a-large-id-meets-the-timeout.md) | mended | `--timeout` no longer bounds a whole run, but the wait for each receipt, height or account that it fetches. The liar can still make the run slow |
+|  | [One near liar had every draft of a net expire before it was handed over](clients/a-net-expires-as-it-is-drafted.md) | mended | `draft` takes one more round trip to `f + 1` validators, and says that an id is in use only after it has read the accounts |
+|  | [An id that had ended seemed open, in other ways in each language](clients/an-ended-id-seems-open.md) | mended | none |
+|  | [`tidewater nonce` seemed to say that a paid id was unused](clients/an-id-taken-for-a-nonce.md) | mended | none |
+|  | [Python called a trade `id_reused`, and then gave another trade's receipt for it](clients/another-trade-passes-for-ours.md) | mended | none |
+|  | [`used_before` was said while an archive's receipt was on its way](clients/archive-answers-too-late.md) | mended | `used_before` takes up to 5 s longer in Rust if some validator is silent |
+|  | [The books said that a venue which does not exist held nothing](clients/books-of-an-unknown-venue.md) | mended | one more column in the table `books`. In books that were started without it, a real venue gets the error too if neither it nor a later one has had an account |
+|  | [A journal that had been closed stayed `journal_busy` while another thread started a child process](clients/closed-journal-stays-busy.md) | mended | none |
+|  | [A draft with a damaged account number passed `cosign review`, and said less than it had](clients/damaged-draft-passes-review.md) | mended | none |
+|  | [An honest validator took batches, and answered with an empty body](clients/empty-response-to-a-submission.md) | mended | a party can pass its share of open requests by one piece of each response to a submission |
+|  | [The example venues once withdrew from a deal in a test](clients/example-deals-on-a-starved-machine.md) | no bug | none |
+|  | [The example seller said that a deal had not settled, after it was paid](clients/example-seller-denies-a-payment.md) | mended | none |
+|  | [The example seller said that a deal had settled, when another trade had its id](clients/example-seller-takes-another-trade.md) | mended | the example seller needs the chain to repeat a deal that its journal has, as the buyer always did |
+|  | [Liars' false draws kept Python from a receipt, at every new start](clients/false-draws-hold-up-python.md) | mended | Python reads each true result twice, first without its draws |
+|  | [Liars' false meters used up the patience of Python's reads, and false draws still cost seconds](clients/false-meters-hold-up-python.md) | mended | Python reads each true page of profiles twice, first without its meters |
+|  | [The Python package could not draft a trade on a machine whose clock was fast](clients/fast-clock-cannot-draft.md) | mended | none; `draft` no longer waits for a commit |
+|  | [Python never finished reading a large height on a busy machine](clients/large-height-is-never-read.md) | mended | a Python client verifies one height at a time, and a validator that is silent holds up a search of history for 5 s and not 2 s; a reader of `log` now parses a batch's transactions itself, when it first looks at them |
+|  | [Python drafted a trade that Rust refused as too large](clients/largest-trade-differs.md) | mended | a trade in Python may have 69 bytes less for each cosigner |
+|  | [Liars could make the Rust client hold gigabytes](clients/liar-bloats-the-client.md) | mended | none |
+|  | [A validator that lied in HTTP itself could take a client's thread, sockets and memory](clients/liar-in-http2.md) | mended | the Rust client reads 16 kB a second of what answers nothing, and shows 500 plain characters of a refusal; the Python package takes 4 KiB of a response's headers |
+|  | [Near liars that stalled kept Python from reading or drafting, at every try](clients/near-liars-stall-every-read.md) | mended | after one validator has failed a read, the next may be a far one |
+|  | [One near liar kept a venue from hearing `too_many_runs`](clients/old-leaf-hides-a-full-one.md) | mended | `f + 1` reads every 8 s while a cycle is being dropped |
+|  | [One liar could keep a venue with a slow clock from settling](clients/old-proof-of-expiry.md) | mended | one read of `f + 1` validators before a batch is signed again |
+|  | [One hostile counterparty could stop the example venue's whole day](clients/one-deal-stops-the-example.md) | mended | none |
+|  | [One dropped connection to the only archive ended Python's log at once](clients/one-dropped-connection-ends-the-log.md) | mended | a page that nobody holds again takes the whole patience to fail, and each validator is asked for it up to once a second meanwhile |
+|  | [One dropped connection to the only archive had Python say `used_before`](clients/one-dropped-connection-hides-a-receipt.md) | mended | a read of a pruned height takes up to 5 s longer if some validator refuses connections, as it already did in Rust |
+|  | [One liar could keep a reader of the log waiting for ever](clients/one-liar-holds-a-reader-for-ever.md) | mended | none |
+|  | [A mistyped `--out` replaced the venue's key or journal](clients/output-replaces-a-key.md) | mended | a file of another kind at `--out` or `--save` must now be removed first |
+|  | [In a large committee, a pruned id had no answer in time](clients/pruned-id-in-a-large-committee.md) | mended | each `not_held` has a part sent to two more validators and not one, but to no more than `n` in all |
+|  | [A repeated id whose height was pruned had no answer until its batch expired](clients/pruned-id-waits-for-expiry.md) | mended | one read of a venue's leaf for each request that has waited 2 s |
+|  | [Beside liars that stalled, Python's log did not find the only archive](clients/python-misses-the-only-archive.md) | mended | each page that a validator calls pruned may be asked of all the others |
+|  | [Keys, receipts and cursors could be lost with the power, and a file that could not be looked at was replaced](clients/saved-files-not-synced.md) | mended | two syncs for each receipt that is saved, and up to three for each cursor |
+|  | [`used_before` was said though an archive had the receipt, if it was slow or busy](clients/slow-archive-is-passed-over.md) | mended | a read of a pruned height takes up to 5 s longer if some validator is down, busy or silent |
+|  | [Python said that its key was refused, when the validators' clocks had only been set back](clients/stale-credential-taken-for-a-bad-key.md) | mended | none |
+|  | [The command ignored `--timeout` for an id of which its journal had only one receipt](clients/timeout-ignored-after-id-reused.md) | mended | none |
+|  | [Two machines that saved one receipt in one folder could spoil it](clients/two-machines-tear-a-receipt.md) | mended | a command that is killed while it writes can leave a small hidden file, which no later run replaces |
+|  | [`used_before` ended an ordered cycle whose last batch was still unpaid](clients/used-before-leaves-a-batch-unpaid.md) | mended | none |
+|  | [An empty cycle under a withdrawn id was called committed](clients/withdrawal-pays-an-empty-cycle.md) | mended | none |
+
+## Closed: disks
+
+|  | What happened | State | What the fix cost |
+| --- | --- | --- | --- |
+| A2 | [One wiped disk beside f liars forked the chain](disks/A2-lost-disk-forks.md) | mended | availability: when `n = 3f + 1`, a wiped validator waits for as long as `f` peers neither answer it nor sign vertices |
+| A4 | [Proof that a disk was old was ignored if it came after a quorum of answers](disks/A4-late-proof-ignored.md) | mended | availability: a start takes 2 s more while any peer is down or silent |
+| A6 | [A recovery found a second payment, hid it, and advised a third](disks/A6-hidden-conflict.md) | mended | none beyond those of A1 |
+| A8 | [Damage to restored history was never reported or mended](disks/A8-restored-heights-rot.md) | mended | none |
+| A9 | [One bad bit in an index made a sound segment `not_held` for ever](disks/A9-damaged-index.md) | mended | rebuilding reads the segment once, up to 64 MiB, on the thread that serves history to peers |
+| D11 | [An archive kept liars' junk for ever](disks/D11-archive-keeps-junk.md) | mended | an archive writes the heights of a segment a second time if they are under half of it, which at 150 validators is usual |
+| H18 | [Liars' junk pushed committed history off the disk](disks/H18-junk-shortens-history.md) | mended | a full folder rewrites the segments that are mostly not heights, as an archive does, and so keeps more files |
+| P12 | [Damage to the last write, with a loss of power, passed for an old disk](disks/P12-damaged-last-write.md) | mended | speed: each proposal waits for a second `fdatasync`, which took 0.9 ms beside the log's 1.7 on a busy virtual disk |
+| R9 | [A validator that an old disk image led to sign twins served no reads for minutes](disks/R9-convicted-serves-no-reads.md) | mended | none |
+|  | [A peer on an old image, beside f liars, made a convict serve old reads](disks/a-convict-believes-an-old-peer.md) | mended | none |
+|  | [One dropped challenge kept a validator that is never cited from serving reads](disks/a-dropped-challenge-keeps-reads-shut.md) | mended | a challenge of a few bytes each second to a linked peer that has not answered, or has forgotten |
+|  | [A start took a failed call to the disk for an answer](disks/a-failed-call-passes-for-an-answer.md) | mended | availability: a validator whose `watermark` has a bad sector does not start until that file is removed, and any start ends with `disk_failed` if a read of the last segment fails and then works |
+|  | [A start that was refused for want of times of birth made the validator forget](disks/a-refused-start-forgets.md) | mended | none |
+|  | [A restart ended the override's wait for a certified height](disks/a-restart-ends-the-wait-for-the-only-disk.md) | mended | format: one more small file in the data folder, written only under the override |
+|  | [The override gave up an honest holder whose rounds were still coming, and contradicted receipts](disks/a-slow-holder-is-contradicted.md) | mended | a liar can again delay the override by five minutes for each lost round that it holds |
+|  | [A start on a full disk could cut off the last vertex that it had signed](disks/a-start-cuts-a-large-last-vertex.md) | mended | none |
+|  | [A peer that was about to learn that its image was old led a wiped validator into a fork](disks/a-starting-peer-vouches-for-its-image.md) | mended | availability: a wiped validator waits until the peers that it needs are cleared to sign; each start answers every peer twice |
+|  | [A peer on an old image, beside f liars, made a returning validator serve old reads](disks/an-old-peer-opens-reads.md) | mended | none |
+|  | [Three kinds of copied folder passed for the validator's own](disks/copies-pass-for-images.md) | mended | speed: each sync also makes a file and syncs the folder, which added 1.4 to 10 ms in a script of those calls, on a busy virtual disk, and 24 to 44 ms to a cycle's p99 at 31 validators, and about 240 ms at 150 on one disk, which takes it past a second; availability: a real chain's validator refuses a file system with no times of birth, and a folder that is moved to another file system before its first start counts as a lost disk |
+|  | [Three more kinds of copied folder passed for the validator's own](disks/copies-without-a-birth-pass.md) | mended | availability: on a real chain, a watermark that is missing, or whose note of its birth is damaged, counts as a lost disk, and so does a crash in the first sync after hard links were made |
+|  | [Damage to both the end of the log and the watermark passed for a torn tail](disks/damaged-tail-and-watermark.md) | mended | availability: a validator whose watermark is damaged or removed just after a loss of power may count as a damaged disk |
+|  | [Old images forked beside a peer that held later heights, and none of their vertices](disks/images-contradict-a-peer-without-vertices.md) | mended | availability: a start waits up to 2 s for heights that any peer claims; a true certificate whose heights are held back delays it by 30 s, if it is over 16 heights above its own; one that far behind catches up before it is cleared to sign |
+|  | [Liars that echoed a lone peer's height cut the wait for it to 2 s](disks/liars-echo-a-lone-peer.md) | mended | availability: any validator that starts over 16 heights behind is cleared to sign only once it has the heights that it was shown, or none has come for 30 s |
+|  | [Liars could still use up the override's wait for the only disk](disks/liars-use-up-the-wait-for-the-only-disk.md) | mended | none, since a later fix has replaced this one |
+|  | [A power cut on Btrfs could pass for a restored backup](disks/lost-time-of-birth.md) | mended | a copy whose time of birth is over ten years from the original's passes for an image |
+|  | [A liar could keep a start from ending, by showing each new certificate](disks/new-certificates-stretch-a-start.md) | mended | none |
+|  | [`history restore` took the files of another history for the archive's own](disks/restore-takes-another-history.md) | mended | a restore reads and verifies its files twice |
+|  | [Each start scrubbed from the oldest segment, so most of a large archive was never read](disks/scrubbing-starts-again.md) | mended | one more file in the data folder, of 8 bytes, which may be lost |
+|  | [The override took three heights a second from the only disk](disks/the-only-disk-is-read-slowly.md) | mended | none |
+|  | [The override could contradict the only disk that was left, if that had pruned](disks/the-override-contradicts-a-pruned-disk.md) | mended | availability: an archive under the override may skip heights, and fetch them later |
+|  | [The override for lost disks often did not restart the chain](disks/the-override-stalls.md) | mended | availability: a peer that falsely claims to be further on delays the override, by five minutes at each step that waits for it |
+|  | [Time alone ended the override's wait for the only disk](disks/time-ends-the-wait-for-the-only-disk.md) | mended | availability: a liar that shows a true certificate and holds its height back stops the override until the operators set `wait_for_height`; two new messages; a validator whose override was left on signs nothing until it has each height that it is shown |
+|  | [A start that could read neither the watermark nor the end of its log cut off synced blocks](disks/unread-tail-is-cut-off.md) | mended | availability: such a start ends with `disk_failed`, or, if only a few sectors are bad, counts as a damaged disk |
+
+## Closed: mempool
+
+|  | What happened | State | What the fix cost |
+| --- | --- | --- | --- |
+| D1 | [One venue with no money made the executor keep 2.5 GB](mempool/D1-executor-memory.md) | mended | after a stretch of over 65,536 versions in one buffer, the next allocates it again |
+| D2 | [One or two venues made everyone wait for seconds, by amendments that changed nothing](mempool/D2-amendment-flood.md) | mended | protocol: amendments in random order weigh 1,046 and not 22, so 1,024 of them fill a parcel; sorted by account they weigh as before |
+| D5 | [Liars and a hostile venue filled memory with parcels that were already ordered](mempool/D5-flooded-parcels.md) | mended | ordering waits while 64 MiB of parcels await certificates; above 32 MiB, a peer that asks for a certified parcel must take its height instead |
+| D7 | [One venue denied all the others large receipts and the log](mempool/D7-full-pool.md) | mended | a pool can be exceeded by 1/128 of it, and one more answer or height, for each venue and for its readers; that for bodies by 4 MiB for each, or 250 MB for sixty |
+| D8 | [A venue could have honest carriers treated as liars](mempool/D8-expiring-batches.md) | mended | a batch that expired under 2 s ago is charged to its venue's rate limit, and no longer to its carrier's budget for waste |
+| R12 | [After a restart, a validator carried batches that had committed long ago](mempool/R12-old-batches-after-a-restart.md) | mended | a start copies the used nonces once; a batch whose nonces the genesis has used is told `not_held` after 2 s, as one at a pruned height is |
+|  | [A fetched parcel that took over 4 s could be dropped](mempool/a-late-parcel-is-dropped.md) | mended | none |
+|  | [A liar or a hostile venue could renew a standby's wait for ever](mempool/a-standbys-wait-never-ends.md) | mended | a standby may copy one batch of each venue in 64 rounds, even on an overloaded chain |
+|  | [Liars that claimed every height stopped the heights for ever](mempool/boasts-stop-the-parcels.md) | mended | none |
+|  | [Liars that filled every step kept an honest debtor's parcel unread](mempool/full-steps-leave-debtors-unread.md) | mended | speed: a step that has checked its 512 KiB of parcels now reads debtors' too, and up to as much again of their old ones |
+|  | [Liars and a hostile venue kept an honest carrier in debt, so that a batch there was never ordered](mempool/liars-indebt-a-carrier.md) | mended | speed: a liar in debt can have 64 KiB of waste read in a round, where its budget is 6 kB, if a batch in that parcel stays unordered for 12 rounds. A hostile venue could always give it more. |
+|  | [One venue could keep standbys from ever carrying another's batch](mempool/rests-keep-a-batch-out.md) | mended | on a crowded chain a standby may copy a batch that it has held for 32 rounds, even while it rests |
+|  | [Liars kept a batch from ever being ordered, by keeping f honest validators from being cited](mempool/shunning-keeps-a-batch-out.md) | mended | speed: at `n = 3f + 1` with `f` absent, echoes while a parcel has waited six rounds for one of them. Liars can bring that about. |
+|  | [An honest holder of parcels that had once been down was never asked again](mempool/slow-holders-in-one-order.md) | mended | none |
+|  | [While an honest validator was a suspect, a liar could keep parcels from being ordered](mempool/suspects-leave-a-parcel-short.md) | mended | speed: at `n = 3f + 1`, `f` liars that are suspects can have themselves cited, by showing a parcel to just `f + 1` honest validators. That was not measured. At 150 that takes a parcel with a draft. |
+
+## Closed: operations
+
+|  | What happened | State | What the fix cost |
+| --- | --- | --- | --- |
+| E1 | [`genesis.toml` was never synced](operations/E1-genesis-not-synced.md) | mended | two syncs for each file that is saved |
+| E2 | [The operator's port answered any `Host`](operations/E2-operator-host.md) | mended | `operator_listen` can no longer be called by a public DNS name |
+|  | [A genesis could name an asset so that its books could not start in PostgreSQL](operations/a-nul-in-an-assets-name.md) | mended | a genesis with a NUL in an asset's name no longer loads |
+|  | [A slow reader of the log never learnt why a validator had panicked](operations/a-panic-is-pushed-out-of-the-log.md) | mended | after a panic, other threads that log wait with it, for up to 4 s |
+|  | [A checkpoint that only the log needed was put together beside the state](operations/a-second-state-for-the-log.md) | mended | none |
+|  | [SIGTERM during a start did not end a validator with 0](operations/a-signal-during-the-start.md) | mended | none |
+|  | [SIGTERM was ignored while a SIGHUP waited for the genesis](operations/a-stuck-sighup-blocks-sigterm.md) | mended | none |
+|  | [A validator hung when nobody read its log](operations/an-unread-log-hangs-a-validator.md) | mended | a reader that is 1 MiB behind loses lines, a kill loses those still queued, and an exit or a panic waits up to 4 s for a stuck reader |
+|  | [A file's name made `audit` panic](operations/audit-panics-at-a-name.md) | mended | none |
+|  | [An export that wrote nothing said that history was exported](operations/export-claims-what-it-lacks.md) | mended | none |
+|  | [`keygen` and `setup` succeeded where the validator could never start](operations/set-up-where-no-start-can-be.md) | mended | a real validator's key cannot be made on a file system with no times of birth, even to be moved later |
+|  | [`setup --archive` succeeded, and left a validator that prunes](operations/setup-ignores-archive.md) | mended | none |
+|  | [Running `setup` again put back the addresses that a validator had left](operations/setup-undoes-a-move.md) | mended | none |
+|  | [Hostile callers took a validator past its bound on memory, with under half of it in use](operations/the-heap-keeps-every-peak.md) | mended | speed: a heap of over 48 MiB, and 2 more for each validator, gives back what is freed and must touch it again; under `pests` and `standard` at 4 that took no more processor time than runs differ by, and at 150 it had under 0.01% of a profile |
+
+## Closed: ordering
+
+|  | What happened | State | What the fix cost |
+| --- | --- | --- | --- |
+| B1 | [Whoever answered at one validator's address halted the chain](ordering/B1-relayed-dial.md) | mended | none |
+| B4 | [After one honest validator had been away for two minutes, liars kept the chain halted](ordering/B4-halt-after-an-absence.md) | mended | availability: after a stall in which rounds went on, each round takes up to 2.9 s until a height is certified. In a stall every vertex is echoed. |
+| B5 | [With `min_round_ms = 0`, a stall of 30 s ended the chain for ever](ordering/B5-a-timer-ends-the-chain.md) | mended | none |
+| B7 | [With more than `f` convicts and lost disks, a stall lasted until operators stepped in](ordering/B7-stall-outlasts-its-cause.md) | mended | in a stall of over 10 s, liars can have their hidden first vertices made public, and 184 kB of twins for each second of it |
+| C1 | [Silent leaders that were first in line made cycles wait 14.5 s, over and over](ordering/C1-silent-leaders.md) | mended | protocol: more leaders get strikes, and the line for vacancies is drawn |
+| C2 | [Lying primaries let a few honest validators order in private, and the heights stopped for 13 s](ordering/C2-private-heights.md) | mended | none beyond that of lockstep |
+| C4 | [Three seeds of the simulator waited for longer than their bound](ordering/C4-slow-seeds.md) | mended | none |
+|  | [While its proof was delayed, a liar could fill an honest peer's stock, and stop the rounds for good](ordering/a-delayed-proof-fills-an-honest-stock.md) | mended | none |
+|  | [After a bad spell of the network, liars could have honest validators suspected for 10 s](ordering/accusations-outlast-a-storm.md) | mended | on a bad network, or beside a few slow validators, a liar that withholds is trusted again after 2 s, and not 10 |
+|  | [Convicts' vertices that the asker held filled every answer, and so halted the heights](ordering/convicts-fill-every-answer.md) | mended | speed: an answer that takes several parts because of convicts is up to 448 KiB longer, and may repeat some of itself |
+|  | [Convicts cut what a returning validator gained from each round trip to a third](ordering/convicts-slow-a-return.md) | mended | speed: such an answer is searched for once more, and twins that are only guessed at go in smaller parts |
+|  | [Leaders that went dark just before their turns stalled the chain for a round each](ordering/dark-leaders-cost-a-round-each.md) | mended | protocol: a round of the rotation has `f + 1` slots, and not one |
+|  | [Liars that hide large vertices could keep a busy validator from coming back](ordering/hidden-vertices-outrun-a-return.md) | mended | a new message between validators and one byte in a fetch; a victim of hiding may fetch for longer before a peer relays to it |
+|  | [Liars had honest validators spread their twins, and so stopped the rounds for good](ordering/honest-validators-spread-liars-twins.md) | mended | none |
+|  | [Liars could grow their stocks of twins by having one honest peer charged](ordering/liars-grow-the-stocks.md) | mended | two more kinds of message. While a stock is full, up to 22 kB a second goes to each peer. Twins that outweigh the stocks come more slowly: in 20 scripts the longest wait was 34 s, where that script had taken 10 |
+|  | [An answer that was out of date got convicts cited, with only `f` faulty](ordering/old-answers-get-convicts-cited.md) | mended | none |
+|  | [Twins that liars had made public could outweigh every stock, and stop the rounds for good](ordering/public-twins-outweigh-the-stocks.md) | mended | two more kinds of message, and time: what outweighs the stocks comes a stock at a time |
+|  | [After minutes of lockstep, the words that a round needed waited behind all the older ones](ordering/recent-words-wait-their-turn.md) | mended | in a stall the older words are repeated half as fast |
+|  | [A restart in a stall gave the liars new stocks of twins](ordering/restarts-forget-the-stocks.md) | mended | the log has a new kind of entry, of about 60 bytes, for each twin and each refund; a restart no longer empties a stock |
+|  | [Liars kept a validator that had come back from ever serving reads](ordering/shunned-serves-no-reads.md) | mended | none |
+|  | [Slow validators made the waits grow to 11 s, and a lying leader then used them up](ordering/slow-leaders-earn-a-liar-long-waits.md) | mended | on a network that needs waits of over 1.4 s, 1.2 to 2.3 times as many anchors are skipped, while batches wait about as long |
+|  | [Liars kept a returning validator from asking for vertices, and so halted the heights](ordering/unread-relays-stop-the-asking.md) | mended | an answer holds back further requests for 64 steps at most, so a validator that reads one for longer may fetch some vertices twice |
+
+## Closed: time
+
+|  | What happened | State | What the fix cost |
+| --- | --- | --- | --- |
+| B13 | [A validator that started with a fast clock refused every credential](time/B13-clock-at-start.md) | mended | a credential that was taken while the clock was fast can be taken once more, when its time comes, by a later run of that validator that has lost or dropped its record of them |
+|  | [A boot made the only witness forget a loss that it had already seen](time/a-boot-forgets-a-known-loss.md) | mended | 32 more bytes in the note; a boot no longer ends the reports of a validator whose loss was never recorded; speed: two more syncs whenever the running time is over 3 s ahead of the stamps and has gained a second on them, as after any such stall, and once a second while the time stands still; the file then takes a second page |
+|  | [At a first start, validators warned that right clocks were 57 years off](time/a-false-warning-of-the-clock.md) | mended | none |
+|  | [A liar and a clock that was 1.6 s fast could end every draft](time/a-fast-clock-ends-drafts.md) | mended | a loss of up to about 2 s is not recorded, where it was 1 s, so validators that start forget that much |
+|  | [A validator that had lost its log did not report it, and a liar settled an old draft](time/a-restored-witness-reports-nothing.md) | mended | a validator that has forgotten what it signed acknowledges no draft and reports lost time for 16 heights, as after a boot, so beside `f` liars it ends the open drafts; so does one that first starts after the chain has, or whose process starts again within those heights; a failed write of the note stops the validator |
+|  | [A validator with a right clock stamped a leap that was on trial](time/a-right-clock-stamps-a-leap-on-trial.md) | mended | none |
+|  | [A liar and one slow clock stopped a running chain](time/a-slow-clock-stops-a-running-chain.md) | mended | protocol change; when fast clocks are put right, the chain's time runs on ahead until at most `f` are left, liars included, where it used to stop at about half |
+|  | [A start forgot time that was lost in a stall, so an old draft committed late](time/a-start-forgets-lost-time.md) | mended | protocol change; availability: every open draft ends if more than `f` validators' machines start together, or one does beside `f` liars, and so does one that is made in about the next second; after such a start a validator acknowledges no parcel with a draft for up to 16 heights |
+|  | [A start at a chain's first heights was not reported, and an old draft settled](time/a-young-chain-reports-no-start.md) | mended | what a start costs it now costs at heights 0 and 1 too, for a validator that has signed before or may have |
+|  | [Once a quorum's clocks had been fast, one clock could always take the time there again](time/agreed-time-stays-ahead.md) | mended | availability: if most clocks are slow for so long that the chain's time moves with them, then putting them right is a leap, and the chain waits up to 30 s |
+|  | [A clock that was put right kept its validator silent for 30 s](time/clock-put-right.md) | mended | none |
+|  | [Validators that had been cut off helped liars to settle an old draft](time/cut-off-validators-take-an-old-draft.md) | mended | protocol and format change: up to three more bytes in the acknowledgement of a draft; availability: a draft needs `n − f` validators that acknowledge it, where `f + 2` could be enough, so liars and one far validator keep it out; speed: a draft waits for those, drafts and plain batches take turns at a carrier, and liars that carry a draft can have suspects cited and echoed at any size of committee (up to 52 ms more at the median, at 7 and 13 validators; larger ones were not measured) |
+|  | [A short leap of the clocks could escape its trial](time/leap-without-trial.md) | mended | availability: after a quorum's clocks leap by less than 34 s, the chain waits up to 4 s longer |
+|  | [Liars could end every draft by making one validator skip rounds](time/liars-end-drafts-by-skipped-rounds.md) | mended | none |
+
+## Closed: tools
+
+|  | What happened | State | What the fix cost |
+| --- | --- | --- | --- |
+| E3 | [The independent check passed runs that broke promises](tools/E3-the-check-could-not-fail.md) | mended | none |
+| E4 | [Two fault tests reached their case only by luck](tools/E4-checkpoint-crash-by-luck.md) | mended | none |
+| E5 | [Two checks could fail by chance](tools/E5-tests-that-fail-by-chance.md) | mended | none |
+|  | [A test of the lab failed when its kill came half a second late](tools/a-pest-outruns-the-kill.md) | no bug | none |
+|  | [The lab's `exec` gave no report for a trace that `run` passed](tools/exec-stops-at-a-refused-line.md) | mended | none |
+|  | [The lab reported a duplicate share of `NaN` as a missed target](tools/lab-misses-a-share-of-nothing.md) | mended | none |
+|  | [On a busy machine, a run of the lab took more disk than `--disk-mb`](tools/lab-outgrows-its-disk.md) | mended | a run whose history does not fit its disk makes more checkpoints |
+|  | [A test of memory counted another test's backtrace](tools/memory-test-counts-a-backtrace.md) | mended | none |

@@ -1,0 +1,33 @@
+# A venue can put honest carriers in debt by handing the same batch to all of them
+
+**State:** open
+**Cost:** none yet
+
+## How it showed
+An independent check looked for a way round [D8](D8-expiring-batches.md). No validator lies. One venue hands every validator the same heavy batches at the same moment, and another sends a cycle each second.
+These are one run each, with the world's delays. The real processes shared a busy machine.
+
+| The other venue's cycles, median / longest, ms | Different batches for each carrier | The same for all |
+| --- | ---: | ---: |
+| 16 real validators, twelve batches every 0.5 s | 774 / 865 | **1,308** / 1,367 |
+| 31 real validators, four every 2 s | 894 / 1,477 | **1,674** / 2,804 |
+| 31 real validators in the dev profile, one every 0.3 s | 1,202 / 1,691 | 1,547 / 1,681 |
+| 16 in memory, four every 2 s | 650 / 730 | 850 / 1,770 |
+| 64 in memory, a lighter one every 0.3 s | not run | 1,020 / 2,370 |
+
+The aim is a median within 1.5 times the usual one. Every cycle committed. It was not run at 150, where each carrier's budget is smaller.
+
+## The cause
+All carry the batch before they see each other's parcels. Its fifth copy and later ones are waste, which is charged to their carriers as well as to the venue. Peers then leave those carriers' heavier parcels unread, with honest batches in them.
+With the budget for waste lifted, the fourth row's cycles took 650 / 730 ms. [The design foresaw this](../../decisions/058-a-pace-for-each-venue.md#what-a-hostile-venue-can-still-do), and nobody had measured it.
+
+## What is left
+All of it. The venue's rate limit and [the reading of debtors' parcels](liars-indebt-a-carrier.md) limit the harm. A peer cannot tell such a carrier from a liar that copies, and neither of these was built:
+
+| Option | What stands in its way |
+| --- | --- |
+| Charge no waste for a batch that we were handed too | The venue need only leave out a third of the validators. Liars could also use up an honest venue's limit at its carriers for nothing. |
+| Have a batch name its carriers | It changes what venues sign, and a venue could no longer try other carriers with the same batch. |
+
+## The test
+`copying::nor_do_the_same_batches_at_every_carrier`, in `crates/validator/tests/validator`, is the fourth row, and is expected to fail. The test before it has different batches.

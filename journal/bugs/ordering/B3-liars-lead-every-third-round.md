@@ -1,0 +1,56 @@
+# B3: Liars that led every third round halted the chain
+
+**State:** partly mended
+**Cost:** protocol: the ordering state holds a drawn seed. The graph may hold 294 rounds at 150 validators, and not 192. In a stall every vertex is echoed.
+
+## How it showed
+The liars of `cordon` were both primaries and the leaders of every third round of the rotation. They sent nothing but their anchors, each to two honest validators.
+In the simulator, at 100 validators, there was no height from 5.8 s to the end of the run at 607 s, and the last round took 102 s.
+
+## The cause
+An undecided slot waits for the one three rounds later, so `f` lying leaders cost `3f` rounds. That is inherent in the commit rule. But rounds doubled in length from the 64th
+uncertified one, and the graph took none past the 160th. Both numbers are below `3f + 12` at 150. And the rotation was the same on every chain and for all time,
+so an attacker could choose whom to corrupt years ahead.
+
+## The fix
+- **[Lockstep](../../../docs/protocol.md#advancing-rounds)** replaces the slowing of rounds. It keeps an even pace for a whole rotation, and the graph holds that many more rounds.
+- **The rotation is one cycle,** and no longer a new shuffle every `n` rounds. A cycle of `n > 3f` always has three honest leaders in a row, so `n + 2` rounds are enough.
+  With the shuffles no number was proved, and the longest stretch that was found was 198 rounds at 150.
+- **Its order is drawn** from the digest of the first anchor, and again every 1,024 rounds. Liars that are chosen before a draw lead `k` turns in a row at one place in `3ᵏ`.
+
+The liars of the first case, who were chosen before the draw, now keep a batch waiting for 3.6 s.
+
+What we weighed and left:
+- *A draw at every height* changes who leads rounds that are already played, and gives a lying leader a thousand times as many tries.
+- *A draw from the timestamp* leaves a leader few choices, but they can be worked out in advance and steered to.
+- *The chain's id* adds nothing, since every digest covers it.
+
+## Other schedules that were tried
+These were prototypes, on one seed of the simulator with `--scaled` limits. Each figure is the longest cycle, in seconds. Both primaries lie in the first three columns.
+
+| After the scheduled rounds | `cordon`, chosen after the draw, at 31 | With three such turns | Picked at random, 12 seeds: mean, worst | Silent, and about to lead, at 64 |
+| --- | ---: | ---: | ---: | ---: |
+| One leader in each round | 56 | 14.1 | 4.5, 7.9 | 26 |
+| One leader for three rounds in a row | 68 | | | 118 |
+| The same, with backups | 36 † | | 4.8, 7.5 | |
+| **A leader in each round, with backups** | 56 | 14.1 | 4.5, 7.9 | **2.3** |
+| Leaders in every third round only, with backups | 36 † | 14.3 | | |
+| The same, with a short pause before that round | 18 † | 12.8 | | 2.9 |
+
+† The attack broke off before every liar had had its turn. In the one run that we traced, the liars had become suspects. A more careful liar would get all `f` turns, so these are no gain.
+
+[Backups were kept](dark-leaders-cost-a-round-each.md). Three rounds in a row gain nothing, since a liar still costs three rounds. The short pause would save about a quarter of each turn. But step 3 of
+[the argument](../../../docs/protocol.md#why-it-is-live) needs every honest vertex to be public before the next round, so we left it.
+
+## The test
+`the_pause_does_not_double_before_every_validator_has_had_its_turn_to_lead` and `the_rotation_is_drawn_from_the_first_anchor_and_again_every_1024_rounds` fail without their fixes.
+`cordoned::liars_that_are_chosen_before_the_draw_do_not_lead_every_third_round` runs the attack at 64 validators, and guards the draw. It passes under the old pacing too, which took about 100 validators to halt.
+
+## What is left
+An attacker that can corrupt validators of its choice within two minutes of a draw still stalls the chain, for three rounds of 2.9 s for each liar. It then resumes.
+In the simulator a cycle waited 56 to 78 s at 31 validators, 166 s at 64, and 276 s at 100. By arithmetic it is about seven minutes at 150. `liars_that_are_chosen_after_the_draw_keep_no_cycle_waiting_for_long` is expected to fail.
+
+Liars that are both primaries need corrupt nobody more. They know the order for two minutes, and choose when to strike. By arithmetic, at 150 the best place in one draw gives
+about four turns, or 20 s, and the best in an hour about seven, or 45 s. A lying leader whose anchor makes a draw can also try digests, and gets one more turn for each threefold of its work. A million tries give about 12 turns, which is 85 s. No liar does that yet.
+No schedule that is known beforehand can end this: without chance, agreement takes `f + 1` rounds in the worst case (Fischer and Lynch, 1982), and a lying leader can use up a wait in each.
+It takes leaders whom nobody can foresee or grind, from a threshold coin or a verifiable random function. Either is new cryptography in the commit rule, and neither was built.

@@ -1,0 +1,50 @@
+# C5: Liars can make a cycle wait for longer than 6 s
+
+**State:** partly mended
+**Cost:** none beyond that of lockstep
+
+## How it showed
+On real processes at 150 validators, the longest cycle took 7.9 s under `spoil`, and 6.1 s under a mix of the first eight liars.
+
+```sh
+tidewater-lab generate spoil w --seed 7106 --seconds 60
+```
+
+On a starved machine, [two small runs](../../reviews/runs-of-the-check.md#at-61dfa5f-and-22717e7) waited 15.9 s with no liar and 21.5 s with one.
+
+## The cause
+By reading: the liars delay one honest vote in every third round, and the wait grows by 340 ms a round until it outlasts that. On one loaded machine that takes several rounds. The run itself was not traced.
+
+## The fix
+Skipped rounds no longer lengthen the wait, a leader that has failed is not waited for, and [lockstep](B4-halt-after-an-absence.md) ends what the growing wait does not.
+
+We also tried letting the wait grow to 1 s only, since a lying leader can use all of it. In the simulator `spoil` and `seesaw` then took at most 3.7 s at 64 to 150 validators, in runs of 9 to 12 s.
+But on 150 real processes and a busy machine `spoil` took 27 s, which is about as long as the pause of lockstep takes to grow. So that was undone.
+
+Lockstep does not make the growing wait needless. Without it, on two seeds at 64 validators, `spoil` took 6.6 and 7.1 s where it takes 3.3 and 6.7, and `seesaw` 6.5 and 5.4 s where it takes 3.1 and 3.3. Only `split` gained, by up to 0.5 s.
+[Other schedules of leaders](B3-liars-lead-every-third-round.md#other-schedules-that-were-tried) did not help either.
+
+## The test
+`heights_go_on` holds `spoil` to 5 s at 31 validators, and `seesaw` at 64 and 100.
+**Its bounds hold for its seeds' leaders, and not for every draw.** One more byte in each acknowledgement [changed the draws](../time/cut-off-validators-take-an-old-draft.md#the-fix), and two of its tests failed:
+a wait of 2.1 s where 2.04 s is allowed, and cycles of 5.4 s under `spoil`. They passed once the old bytes were back. Nothing was mended by that, and neither run was traced.
+
+## What is left
+**The first case is not mended.** On an idle machine its longest cycle [took 5.4 to 10.5 s](../../measurements/what-the-fixes-cost.md), and 5.3 to 8.2 s before. [The independent check](../../reviews/checks-of-the-first-fixes.md#at-150-validators) saw 11.0 s under a mix of liars, with the CPUs full.
+It takes no liar: at `75a5e16`, under `pause` with seed 14004, [a cycle waited 6.7 s](../../reviews/runs-of-the-check.md#at-150-validators-at-75a5e16) while 49 validators caught up on the same machine. That was not traced, and has no test of its own. `34ef07c` had done worse.
+There `check run -full -fast-signatures -seed 14001` also failed, with 7.2 s beside 9 liars and 40 other faults. It could not keep up with its load even before the faults.
+Compilers ran beside both. [Run again](../../measurements/slower-or-busier.md) with more of the machine, they waited 3.4 and 3.5 s, and on a busy machine the older `97d446f` waited 7.5 s.
+
+At 31 validators we ran 12 seeds twice, before and after other fixes had shifted them. `smother` took at most 2.4 s. `split` took at most 3.5 s in 23 runs, and 7.4 s in one, which was not traced.
+
+```sh
+tidewater-lab measure split smother --validators 31 --scaled --rate 300 --seconds 12 --fault-at-s 3 --seeds 0..12
+```
+
+Six seconds is not a bound. Once liars have left the scheduled slots undecided, the stall goes on for as long as every third leader of the rotation is a liar. A third of the validators, picked at random, lead three such turns about once in 27 times.
+A cycle then waited 14 s or more at 31 validators. `liars_that_happen_to_lead_three_turns_keep_no_cycle_waiting_for_long` is expected to fail.
+The pause cannot stay short meanwhile, since a validator cannot tell a lying leader from an honest one whose votes the liars delay.
+
+Two seeds of a sweep at `84c5047` passed the simulator's bound in these ways. With 31 validators, seed 310155 and `--rigour stalls`, the liars of `cordon` led three turns by chance. With 30, seed 311386 and `--rigour cargo`,
+the whole leader set of three signed twins, and a batch waited over 2.1 s on a quick network.
+[Later sweeps](../../measurements/ten-thousand-seeds.md) found more of both kinds, and four changes to the growing wait did not end them. A lying leader that only stays quiet can use up 3 s of that wait, so fewer than three turns can pass 6 s.

@@ -1,0 +1,31 @@
+# Slow validators made the waits grow to 11 s, and a lying leader then used them up
+
+**State:** mended
+**Cost:** on a network that needs waits of over 1.4 s, 1.2 to 2.3 times as many anchors are skipped, while batches wait about as long
+
+## How it showed
+[In the simulator](accusations-outlast-a-storm.md#what-is-left), with four validators. One played `hoard`, and two sent up to 400 ms late for 40 s. A batch waited for up to 24 s.
+
+## The cause
+The waits doubled whenever more than `f` distinct leaders had failed, which is two of four. That was taken to show that the waits were too short. But a slow validator becomes a suspect or is complained of, and then nobody waits for it,
+so its slot fails however long the waits are. In the trace they had reached their limit of 32 times 340 ms, while rounds took about 0.2 s.
+
+The liar then hid its anchor in two of its turns, and the honest waited 10.9 s for each. Both waits ended after the slow spell had, since each doubling also put off the fall.
+
+## The fix
+Failures alone make the waits at most four times as long. To double again, they must also have run out, since their last change, after the anchors of more than `f` distinct leaders.
+Waits that are really too short do run out. Liveness rests on [lockstep](../../../docs/protocol.md#advancing-rounds) in any case.
+
+| The longest wait of a batch, on 24 seeds | Least | Most | Seeds over 6 s | Over 10 s |
+| --- | ---: | ---: | ---: | ---: |
+| Before | 2.3 s | 21.9 s | 9 | 7 |
+| After | 2.9 s | 6.8 s | 2 | 0 |
+
+[An independent check](../../reviews/attacking-convicts-waits-and-drips.md#the-growth-of-waits) measured slow networks.
+
+## The test
+`slow_validators_do_not_earn_a_liar_long_waits` in `crates/sim/tests/sim/after_storms.rs`, and `failures_alone_make_the_waits_only_four_times_as_long`.
+
+## What is left
+By reading, liars can also run out the wait in an honest leader's round, by holding back a vote that it needs. While honest leaders fail they can so still make the waits grow, at the price of using up each on the way. No liar here plays that.
+It would be one more way to [a wait of over 6 s](C5-waits-over-six-seconds.md), which is open, and so are the two seeds above.

@@ -1,0 +1,144 @@
+# Decisions
+
+They are numbered in order of time. `scripts/check_journal.py --write` makes this page from theirs.
+
+## Api
+
+|  | Page | Decision | State |
+| --- | --- | --- | --- |
+| 013 | [Answers without a table of waiters](013-answers-without-a-table-of-waiters.md) | A validator finds the receipts that venues wait for without keeping a table of waiters. | in force |
+| 059 | [Knowing who calls](059-knowing-who-calls.md) | A caller shows a signed credential that is taken on one connection only, and a read key is a party of its own. | in force |
+| 060 | [Shares of the API](060-shares-of-the-api.md) | In each pool of the API a party holds no more than it leaves free, and work is charged by weight and waited for. | in force |
+
+## Catching-up
+
+|  | Page | Decision | State |
+| --- | --- | --- | --- |
+| 032 | [A certified size for every height](032-a-certified-size.md) | The ordering state certifies each height's load, which bounds an answer before it is read. | in force |
+| 036 | [Which checkpoint to fetch](036-which-checkpoint-to-fetch.md) | A validator fetches the highest checkpoint that `f + 1` peers offer, and otherwise tries each peer's in turn. | in force |
+
+## Clients
+
+|  | Page | Decision | State |
+| --- | --- | --- | --- |
+| 018 | [A client written from the documents](018-the-python-package.md) | The Python package is a second client, written from the documents alone. | in force |
+| 039 | [Liars next door](039-liars-next-door.md) | Two of a batch's standbys are drawn by lot from beyond the `f` nearest validators. | partly superseded by [076](076-quiet-validators.md) |
+| 048 | [Books that only grow](048-books-that-only-grow.md) | A venue keeps its own books in SQL from the verified log, and each entry carries its balance. | in force |
+| 057 | [Co-signing without trust](057-co-signing.md) | The drafter signs first, and a cosigner reviews and records what it signs, with no network needed. | partly superseded by [062](062-a-signed-trade-is-an-option.md) and [080](080-paying-once-by-number.md) |
+| 062 | [A signed trade is an option](062-a-signed-trade-is-an-option.md) | A co-signed batch has a bounded life, and the review says what option a signature gives away. | in force |
+| 068 | [Showing exactly what was verified](068-showing-what-was-verified.md) | `verify` passes a file only if all of it is verified, and prints all of that. | in force |
+| 069 | [What "now" means](069-what-now-means.md) | A read of the present takes the higher of `f + 1` validators' heights and a height stamped after the call. | in force |
+| 073 | [A liar that serves the truth slowly](073-a-liar-that-serves-the-truth-slowly.md) | A reader of the log does not stay with a validator that keeps it behind the chain. | in force |
+| 076 | [Quiet validators, and a cycle's first carrier](076-quiet-validators.md) | A venue stays connected to every validator, and checks them all when any is two round trips late. | in force |
+| 080 | [Paying once, by number](080-paying-once-by-number.md) | An id is a number that fixes its nonces, and its answer is the batch that took them. | in force |
+| 014 | [Escaping a validator that sits on a batch](014-escaping-a-validator.md) | A venue sends each batch to a near validator and to three near standbys. | superseded by [076](076-quiet-validators.md) |
+| 026 | [Never paying twice](026-never-paying-twice.md) | A cycle has an id, which a journal ties to its signed batches and their answers. | superseded by [080](080-paying-once-by-number.md) |
+| 065 | [Recovering a journal](065-recovering-a-journal.md) | A venue recovers a lost journal from encrypted labels on its batches. | superseded by [080](080-paying-once-by-number.md) |
+
+## Disks
+
+|  | Page | Decision | State |
+| --- | --- | --- | --- |
+| 010 | [Who may say "never signed"](010-saying-never-signed.md) | Only the first set-up of a newly made key may write that it has never signed. | in force |
+| 016 | [Laying out the log](016-log-layout.md) | The log is checksummed blocks in segments, and a height points at the batches that the segment already holds. | in force |
+| 017 | [How the log reaches the disk](017-log-writes.md) | The log is appended with `O_DIRECT`, which saves 0.65 of a core at 150 validators. | in force |
+| 034 | [Mending old heights](034-mending-old-heights.md) | A validator finds damaged heights when asked for them and by a slow endless pass, and appends a peer's copy to its log. | in force |
+| 045 | [What is logged and never ordered](045-what-is-never-ordered.md) | A segment is rewritten with its heights alone, so that what is never ordered cannot fill the disk. | in force |
+| 066 | [Two faults of a restart](066-starting-again.md) | Reads open once the state reaches the height that a start must see, by either way, and pruning spares the last segment until the next is on disk. | in force |
+| 067 | [Maintenance off the log's thread](067-maintenance-off-the-log.md) | Pruning and compaction run on a thread of their own. | in force |
+
+## Ledger
+
+|  | Page | Decision | State |
+| --- | --- | --- | --- |
+| 011 | [Parallel execution that beats a plain loop](011-execution.md) | Threads execute stretches of a block optimistically, and conflicts are repaired without coordinating for each transaction. | in force |
+| 012 | [The shape of the state and its tree](012-state-layout.md) | Balances and profiles lie under separate trees, and profiles are kept in shared pages that are copied on write. | in force |
+| 051 | [Opening accounts in a file](051-opening-accounts-in-a-file.md) | A genesis may name a CSV file of opening accounts by its BLAKE3 digest, so that no client reads them. | in force |
+| 056 | [References, cosigners and caps in the ledger](056-caps-and-cosigners.md) | References, cosigners and caps are encoded so that a batch without them keeps its bytes and digest. | in force |
+
+## Links
+
+|  | Page | Decision | State |
+| --- | --- | --- | --- |
+| 007 | [Each message as it comes, or in bulk](007-each-message-or-in-bulk.md) | A validator drains its sockets at an interval that follows its load. | in force |
+| 009 | [Links between validators](009-links.md) | Links authenticate with the validators' raw keys, the lower number dials, and a full queue ends the link. | partly superseded by [041](041-packets-of-our-own.md) |
+| 041 | [QUIC, TCP, or packets of our own](041-packets-of-our-own.md) | Links send their own UDP packets, with copies of urgent messages, and use neither TCP nor QUIC. | in force |
+
+## Memory
+
+|  | Page | Decision | State |
+| --- | --- | --- | --- |
+| 006 | [A warm heap](006-a-warm-heap.md) | A validator touches its heap at the start, so that growth under attack does not wait for fresh pages. | in force |
+| 033 | [Decoding in bounded memory](033-decoding-in-bounded-memory.md) | Transactions stay encoded and are decoded a stretch at a time, and the compiler refuses lists that could outgrow their bytes. | in force |
+
+## Mempool
+
+|  | Page | Decision | State |
+| --- | --- | --- | --- |
+| 003 | [Copies after a stall](003-copies-after-a-stall.md) | A standby starts its hold again after a stall, and the client no longer forces a late batch to be proposed. | in force |
+| 025 | [Overload](025-overload.md) | In an overload, what a validator carries follows the pace of the rounds. | partly superseded by [075](075-one-rate-limiter.md) |
+| 042 | [Taking the batches out of the vertices](042-parcels.md) | Batches travel in parcels beside the vertices, which acknowledge them, and a parcel is ordered on enough acknowledgements. | in force |
+| 046 | [Common and scarce parcels](046-common-and-scarce.md) | A parcel that few validators hold is ordered only within 2 MiB of room in each height. | in force |
+| 061 | [Acknowledging by digest, or by bitmap](061-digest-or-bitmap.md) | Vertices acknowledge parcels by digest, since a bitmap would add 90 ms to the p99. | in force |
+| 075 | [One rate limiter](075-one-rate-limiter.md) | One congestion window limits the weight that each venue has between being seen in a parcel and being certified. | in force |
+| 058 | [A pace for each venue](058-a-pace-for-each-venue.md) | Carriers pace each venue, so that its flood cannot fill the heights. | superseded by [075](075-one-rate-limiter.md) |
+
+## Operations
+
+|  | Page | Decision | State |
+| --- | --- | --- | --- |
+| 031 | [Versions, and files that ignore nothing](031-versions.md) | The protocol, the links and the data folder each have a version, and no file that people write ignores a key. | in force |
+| 049 | [History as files](049-history-as-files.md) | History is exported through the API as files of certified heights, and restored into a stopped validator's log. | in force |
+| 063 | [A ceremony that trusts nobody](063-a-ceremony-that-trusts-nobody.md) | The genesis keeps each member's signature on its own entry, and every reader checks them all. | in force |
+| 074 | [Timers in one table](074-timers-in-one-table.md) | Every timer is a key of one table in the config, under its field's name. | in force |
+| 081 | [New formats run on test chains until their migration exists](081-previews.md) | A test chain's genesis may turn on parts of the next protocol by name, and a real chain refuses them. | in force |
+
+## Ordering
+
+|  | Page | Decision | State |
+| --- | --- | --- | --- |
+| 001 | [Parents as layers](001-parents-as-layers.md) | A vertex names its parents by one bitmap and one digest for each round that it cites. | in force |
+| 002 | [The job, the target and the choice of protocol](002-the-job-and-the-protocol.md) | Order on an uncertified DAG, and judge every design by the p99 of a venue's wait, with the onset of faults counted. | in force |
+| 024 | [Getting header signatures out](024-header-signatures.md) | Signatures on headers travel on their own, and heights are not executed ahead of their commit. | in force |
+| 038 | [Doubts in place of complaints](038-doubts.md) | Vertices carry accusations of peers that hide vertices, in place of evidence, fines and sentences. | partly superseded by [077](077-bounded-history.md) |
+| 043 | [Splitting the validator by lifetime](043-rooms.md) | The validator is split by lifetime into ordering, parcels, finality and peers. | partly superseded by [072](072-the-fields-words.md) |
+| 047 | [Two leaders, and backups behind them](047-lineups.md) | Two leaders take turns, each with its own backups in the same round. | partly superseded by [078](078-complaints.md) |
+| 052 | [Forgiving: doubts that lapse, and waits that fall](052-forgiving.md) | Accusations lapse after a probation, and long waits fall again. | partly superseded by [079](079-pruning-the-defences.md) |
+| 053 | [Meeting the simulator's bounds](053-meeting-the-bounds.md) | The simulator's failing seeds were mended by small rules for fetching, dating parcels and checkpoints, and its bounds were kept. | in force |
+| 054 | [What liars may ask for, and what they may have copied](054-what-liars-may-ask-for.md) | A peer that is proved to have lied gets a sixteenth of the budgets for requests. | in force |
+| 055 | [One deadline, which nothing puts off](055-one-deadline.md) | A round has one deadline, which no missing history puts off. | partly superseded by [077](077-bounded-history.md) |
+| 071 | [A rival protocol, which we measured and did not take](071-a-rival-protocol.md) | Keep the DAG commit rule, and do not take a rival with one stable leader and late votes. | in force |
+| 072 | [Rules apart from policy, in the field's words](072-the-fields-words.md) | `consensus` holds only what decides a header, policy lives in `validator`, and names are the field's own. | in force |
+| 077 | [Bounded history](077-bounded-history.md) | Validators bound what any vertex can make them fetch, and take a slow path for the rest. | in force |
+| 078 | [Complaints in place of three judgements](078-complaints.md) | A leader is replaced when its slot is skipped, or when a majority complain of it in their vertices. | in force |
+| 079 | [Pruning the defences, and why 40 remain](079-pruning-the-defences.md) | A defence stays only if a test fails without it. | in force |
+| 021 | [How many anchors, and which](021-anchor-schedule.md) | Each round has four anchors, drawn from the best placed third of the validators. | superseded by [047](047-lineups.md) |
+| 023 | [The first second of a fault](023-the-first-second-of-a-fault.md) | Validators shun peers that make them fetch, to shorten the first second of a fault. | superseded by [038](038-doubts.md) |
+| 044 | [A bench of anchors, and one deadline](044-the-bench.md) | A small bench of anchors keeps its seats until they fail, and a round has one deadline. | superseded by [047](047-lineups.md) |
+
+## Signatures
+
+|  | Page | Decision | State |
+| --- | --- | --- | --- |
+| 015 | [Signatures at the edges](015-signatures-at-the-edges.md) | A signature must get the same verdict alone and in any batch of checks. | partly superseded by [064](064-a-mature-library.md) |
+| 022 | [Checking signatures as late as possible](022-checking-late.md) | A validator checks vertices' signatures as late as it can, so that it checks more of them together. | in force |
+| 035 | [What a false signature may cost](035-what-a-false-signature-may-cost.md) | Signatures are checked in groups that stand or fall whole, so no pattern of false ones costs more than two passes. | in force |
+| 050 | [Checking signatures from tables](050-tables-of-multiples.md) | Signatures are checked from precomputed tables, on Fiat Cryptography's field arithmetic. | partly superseded by [064](064-a-mature-library.md) |
+| 064 | [A mature library for real chains](064-a-mature-library.md) | A real chain signs and checks with ed25519-zebra alone, and only a test chain may use the quicker, unreviewed ways. | in force |
+
+## Tools
+
+|  | Page | Decision | State |
+| --- | --- | --- | --- |
+| 004 | [Generating workloads](004-generating-workloads.md) | The generator keeps each workload's stated shares of failures and of busy accounts at any length of run. | in force |
+| 005 | [Measuring a run](005-measuring-a-run.md) | The lab times and checks a run from outside the validators, and averages their costs over the time for which each was up. | in force |
+| 008 | [Liars that bite](008-liars-that-bite.md) | Each liar is written against the defence that it meets, and not in its crude form. | in force |
+| 019 | [The simulator, and what it found](019-simulator.md) | A deterministic simulator runs the real code, and makes seeds cheap by remembering signatures' verdicts behind a feature. | in force |
+| 020 | [A check that shares no code](020-independent-check.md) | A check in Go, which shares no code with the product, records the bytes that clients send and get, and judges them afterwards. | in force |
+| 027 | [Liars that write their own vertices, and pests](027-liars-that-write-their-own-vertices.md) | Liars may choose their own parents and recipients, and pests misuse the API. | in force |
+| 028 | [A simulator that charges for bytes, packets and signatures](028-a-simulator-that-charges.md) | The simulator charges a fixed price for counted work, and counts memory at the allocator. | in force |
+| 029 | [Searching for attacks](029-searching-for-attacks.md) | A search breeds attacks from a few rules, each of which changes one choice for some liars in some rounds. | in force |
+| 030 | [A lab that says what it knows](030-a-lab-that-says-what-it-knows.md) | The lab reports a violation only when two things that it saw disagree, and otherwise says that it could not check. | in force |
+| 037 | [Aiming the liars again](037-aiming-the-liars-again.md) | Someone with no part in the defences aims each liar at them again after a change of design. | in force |
+| 040 | [Model-checking the rules for parcels](040-model-checking-parcels.md) | Three small Stateright models check the rules for parcels, and call the real code. | in force |
+| 070 | [Model-checking bounded history](070-model-checking-bounded-history.md) | A model checks bounded history on the real rules, rebuilt for each move. | in force |

@@ -1,0 +1,14 @@
+# Designs from a review
+
+A review of `a7e4c72` proposed these designs, and tried them in models and sketches. **Every figure in this folder is that review's, and none is of product code.** The pages stay as they were written, losing trials included. Where the product differs, [a decision](../decisions/README.md) says why.
+
+| Page | Proposes | Its figures come from |
+| --- | --- | --- |
+| [time.md](time.md) | A time that heals, witnesses, logged heights, and callers known by key | `time_model.py`, and two patches for `a7e4c72` |
+| [core.md](core.md), [core-trials.md](core-trials.md) | A new ordering core, and the variants that lost | [A model check](core-model/README.md) and [a sketch](core-sketch/README.md) |
+| [flow.md](flow.md) | Coded cycles, fair order and catching up | `flow_model.rs`, whose output is `flow_model.txt` |
+| [epochs.md](epochs.md) | A council, epochs and the migration | `forgets_across_epochs.py` |
+| [privacy.md](privacy.md) | Each venue's own view | One measurement of the views' cost |
+| [settlement.md](settlement.md) | Netting, issuers and pledges | `net_model.py` |
+
+The models are records, and CI neither builds nor runs them. The pages also name scripts of [the review's findings](../reviews/findings/README.md), which are not in the repository.

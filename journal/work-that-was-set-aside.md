@@ -1,40 +1,0 @@
-# Work that was set aside
-
-After `34ef07c` we built epochs, a council, upgrades, a commit rule with late certificates, fences and sessions for venues, and changes for higher rates. That work failed CI, on
-the formatting of `fuzz/`, and was never reviewed. Meanwhile a review of `34ef07c` found [forks, double payments and halts](bugs.md). So we chose to mend what there was, and add nothing.
-
-**None of those features is in the tree.** Their separate commits were lost. What survived is their last state, which is in the history as one commit, `e34bab0`.
-Its journal pages tell their story: `git show e34bab0:journal/README.md`.
-
-## What was taken from it
-Only what mends a bug of `34ef07c`, and each with a test here.
-
-- Its CI, which runs its steps side by side.
-- Its findings on [catching up](bug-B8-catching-up.md), and on the memory of [links](bug-D4-link-memory.md) and of [the heap](bug-D6-overload-memory.md).
-- The liar `wedge`, and the attacks that [lockstep was held against](bug-C2-private-heights.md).
-- Its ways of making a venue pay twice. Its own cure was fences and sessions, and ours is [to number the ids](bug-A1-paid-twice.md).
-
-## Its bugs
-These are the bugs that its pages report, and that `34ef07c` might have had too. **Not yet examined** may well be a bug, and has no test.
-
-| | What it found | How that ended here |
-| --- | --- | --- |
-| R1 | `wedge`: a public vertex that is never cited halts the chain | Does not apply: it needs a rule that we do not have. [A test keeps it so](bug-C2-private-heights.md). |
-| R2 | `forerun`: a few validators order heights in private | [Mended](bug-C2-private-heights.md), as `estrange` |
-| R3 | `hush`: decoys use up the turns to fetch a slot, so an honest leader seems dead | [It cannot shorten lockstep's pause](bug-C2-private-heights.md), and can still cost a slot before that. The fetcher is **not yet examined**. |
-| R4 | A checkpoint on its way holds up a stalled chain | [Mended](bug-B8-catching-up.md) |
-| R5 | Five causes of a slow return, and of memory after a pause | [Mended](bug-B8-catching-up.md) |
-| R6 | Links hold 25 MB for each peer | [**Open**](bug-D4-link-memory.md), and partly mended |
-| R7 | Huge pages take `pests` past its bound on memory | [Mended](bug-D6-overload-memory.md) |
-| R8 | Slow holders of a parcel are always asked in the same order | [Mended](bug-slow-holders-in-one-order.md) |
-| R9 | A validator on an old disk signs twins, and serves no reads while it is convicted | [Mended](bug-R9-convicted-serves-no-reads.md) |
-| R10 | After a ragged start, a far primary stays for ever | **Not yet examined.** It was seen once, and cost only speed: rounds of 157 ms, and not 110. |
-| R11 | In overload the rate collapses, since standbys' copies feed themselves and the API takes the processor | [**Partly mended**](bug-H13-overload-collapses.md), and so is [memory in overload](bug-D6-overload-memory.md) |
-| R12 | After a restart, a validator carries batches that committed long ago | [Mended](bug-R12-old-batches-after-a-restart.md) |
-| R13 | A closed journal stays `journal_busy` while a child process starts | [Mended](bug-closed-journal-stays-busy.md) |
-| R14 | The example seller denies a payment | [Mended](bug-example-seller-denies-a-payment.md) |
-| R15 | A batch with a cycle's label and other transactions passes for that cycle's | Does not apply: labels are gone, and [a taker's instructions are compared](../docs/journal-format.md#what-a-taker-means). |
-| R16 | A venue's 4,096 runs are filled so far apart that nobody can join them | [Mended](bug-A1-paid-twice.md): a `spare` closes any gap, as `a_signer_with_no_room_can_always_close_a_gap` shows. |
-| R17 | Double payments by a slewed or fast clock, a frozen program, a return to the first machine, and two first journals | [Mended](bug-A1-paid-twice.md): no clock and no journal decides a nonce. |
-| R18 | With `--tls`, the lab's strangers never shake hands | [Mended](bug-S5-floods-from-many-addresses.md) |
-| R19 | Two fault tests reach their case only by luck | [Mended](bug-E4-checkpoint-crash-by-luck.md) |
