@@ -49,13 +49,18 @@ impl Amendments {
 #[derive(Clone, Copy)]
 pub(crate) struct ProfileVersions<'a> {
     pub latest: &'a Profiles,
+    pub is_preview: bool,
     /// `None` if the stretch has none, as nearly all have not.
     amendments: Option<&'a Amendments>,
 }
 
 impl<'a> ProfileVersions<'a> {
-    pub fn new(latest: &'a Profiles, amendments: &'a Amendments) -> Self {
-        Self { latest, amendments: (!amendments.outcomes.is_empty()).then_some(amendments) }
+    pub fn new(latest: &'a Profiles, amendments: &'a Amendments, is_preview: bool) -> Self {
+        Self {
+            latest,
+            is_preview,
+            amendments: (!amendments.outcomes.is_empty()).then_some(amendments),
+        }
     }
 
     /// The outcome of `transaction`, which is at `place`, if it is an amendment.
@@ -98,7 +103,7 @@ impl<'a> ProfileVersions<'a> {
 /// The profiles at one place.
 #[derive(Clone, Copy)]
 pub(crate) struct ProfilesAt<'a> {
-    versions: ProfileVersions<'a>,
+    pub versions: ProfileVersions<'a>,
     place: Place,
 }
 

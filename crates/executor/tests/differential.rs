@@ -41,9 +41,9 @@ impl Pair {
     }
 }
 
-fn check_seed(seed: u64) {
+fn check_seed(seed: u64, world: fn(u64, u32) -> World) {
     let threads = 1 + seed as usize % 32;
-    let mut world = World::new(seed, [0, 30, 1400][seed as usize % 3]);
+    let mut world = world(seed, [0, 30, 1400][seed as usize % 3]);
     let mut pair = Pair::new(&world.genesis, threads);
     assert_eq!(pair.state.begin_snapshot(), pair.expected.begin_snapshot());
     for number in 0..BLOCKS_A_SEED {
@@ -61,12 +61,26 @@ fn check_seed(seed: u64) {
 
 #[test]
 fn generated_blocks_agree_at_1_to_32_threads() {
-    let blocks = std::env::var("TIDEWATER_BLOCKS").map_or(4800, |blocks| blocks.parse().unwrap());
+    check_blocks(block_count(), World::new);
+}
+
+#[test]
+fn generated_blocks_with_nets_and_lists_of_short_accounts_agree_at_1_to_32_threads() {
+    check_blocks(block_count() / 3, World::previewing);
+}
+
+fn block_count() -> u64 {
+    std::env::var("TIDEWATER_BLOCKS").map_or(4800, |blocks| blocks.parse().unwrap())
+}
+
+fn check_blocks(blocks: u64, world: fn(u64, u32) -> World) {
     let testers = std::thread::available_parallelism().unwrap().get().div_ceil(4);
     std::thread::scope(|scope| {
         for first in 0..testers as u64 {
             scope.spawn(move || {
-                (first..blocks / BLOCKS_A_SEED).step_by(testers).for_each(check_seed)
+                (first..blocks / BLOCKS_A_SEED)
+                    .step_by(testers)
+                    .for_each(|seed| check_seed(seed, world))
             });
         }
     });

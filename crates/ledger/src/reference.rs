@@ -10,6 +10,9 @@ use crate::{Block, Cursor, Executed, Lookahead, Profiles, State};
 pub fn execute(state: &mut State, block: Block<'_>) -> Executed {
     state.execute_with(block, |state, stretch, outcomes| {
         let batches: Vec<_> = stretch.iter().map(|batch| batch.unpack()).collect();
+        if let Some(net) = batches[0].net() {
+            return outcomes.record(&rules::net(state, batches[0].signers(), net));
+        }
         let transactions = Cursor::new(&batches);
         let mut lookahead = Lookahead::new(transactions.clone());
         for (_, signers, transaction) in transactions {
@@ -24,14 +27,8 @@ pub fn execute(state: &mut State, block: Block<'_>) -> Executed {
 
 #[inline(always)]
 fn run(state: &mut State, signers: &Signers, transaction: TransactionRef) -> Outcome {
-    rules::amend(state, signers.venue, transaction).unwrap_or_else(|| {
-        let outcome = rules::decide(&mut &*state, signers, transaction);
-        let State { profiles, balances, .. } = state;
-        rules::for_each_movement(&*profiles, signers, transaction, &outcome, |account, delta| {
-            balances.add(account, delta);
-        });
-        outcome
-    })
+    rules::amend(state, signers.venue, transaction)
+        .unwrap_or_else(|| rules::transfer(state, signers, transaction))
 }
 
 impl<'a> Directory<'a> for &'a Profiles {
@@ -57,5 +54,9 @@ impl<'a> View<'a> for &'a State {
     #[inline]
     fn balance(&mut self, account: AccountId) -> u64 {
         self.balances.get(account)
+    }
+
+    fn is_preview(&self) -> bool {
+        State::is_preview(self)
     }
 }

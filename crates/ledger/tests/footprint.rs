@@ -19,6 +19,7 @@ const IMAGININGS: usize = 12;
 /// The true profiles, with balances that are made up as they are asked for.
 struct Imagined<'a> {
     profiles: &'a Profiles,
+    is_preview: bool,
     rng: &'a mut ChaCha8Rng,
     asked: BTreeMap<AccountId, u64>,
     named: BTreeSet<AccountId>,
@@ -31,6 +32,10 @@ impl<'a> View<'a> for Imagined<'a> {
 
     fn directory(&self) -> &'a Profiles {
         self.profiles
+    }
+
+    fn is_preview(&self) -> bool {
+        self.is_preview
     }
 
     fn balance(&mut self, account: AccountId) -> u64 {
@@ -52,13 +57,14 @@ impl<'a> View<'a> for Imagined<'a> {
 
 /// Decides a transfer on made-up balances, and gives its outcome and the balances that it named.
 fn imagine(
-    profiles: &Profiles,
+    state: &State,
     rng: &mut ChaCha8Rng,
     signers: &Signers,
     transfer: TransactionRef,
 ) -> (Outcome, BTreeSet<AccountId>) {
     let (asked, named, debits) = Default::default();
-    let mut view = Imagined { profiles, rng, asked, named, debits };
+    let (profiles, is_preview) = (state.profiles(), state.is_preview());
+    let mut view = Imagined { profiles, is_preview, rng, asked, named, debits };
     let outcome = rules::decide(&mut view, signers, transfer);
     if outcome == Outcome::Ok {
         let mut debits = Vec::new();
@@ -73,14 +79,14 @@ fn imagine(
 #[test]
 fn a_transfer_names_the_same_balances_whatever_they_hold() {
     let mut decided_by_balances = BTreeSet::new();
-    for seed in 0..200 {
-        let mut world = World::new(seed, 0);
+    for seed in 0..300 {
+        let mut world = if seed < 200 { World::new(seed, 0) } else { World::previewing(seed, 0) };
         let mut state = State::genesis(&world.genesis);
         reference::execute(&mut state, block(&world.batches(500)));
         for batch in world.batches(300).iter().map(|batch| batch.unpack()) {
-            for transfer in batch.transactions().filter(|one| !one.is_amendment()) {
-                let mut run =
-                    || imagine(state.profiles(), &mut world.rng, batch.signers(), transfer);
+            let is_transfer = |one: &TransactionRef| !one.is_amendment() && batch.net().is_none();
+            for transfer in batch.transactions().filter(is_transfer) {
+                let mut run = || imagine(&state, &mut world.rng, batch.signers(), transfer);
                 let (first_outcome, first_named) = run();
                 for (outcome, named) in (1..IMAGININGS).map(|_| run()) {
                     assert_eq!(named, first_named, "seed {seed}: {transfer:?}");

@@ -57,6 +57,15 @@ fn is_reference(text: &[u8]) -> bool {
         && text.iter().all(|byte| matches!(byte, b' '..=b'~'))
 }
 
+/// Writes the reference that comes before a transaction, if it has one.
+#[inline]
+pub(crate) fn put_reference(reference: Option<&str>, out: &mut Vec<u8>) {
+    if let Some(text) = reference {
+        out.push(REFERENCE_MARK + text.len() as u8);
+        out.extend_from_slice(text.as_bytes());
+    }
+}
+
 /// Reads the reference that comes before a transaction, if one does.
 #[inline(always)]
 pub(crate) fn take_reference<'a>(reader: &mut Reader<'a>) -> Result<Option<&'a str>, DecodeError> {
@@ -99,10 +108,7 @@ impl From<Transaction> for Instruction {
 
 impl Wire for Instruction {
     fn put(&self, out: &mut Vec<u8>) {
-        if let Some(Reference(text)) = &self.reference {
-            out.push(REFERENCE_MARK + text.len() as u8);
-            out.extend_from_slice(text.as_bytes());
-        }
+        put_reference(self.reference.as_ref().map(Reference::as_str), out);
         self.transaction.put(out);
     }
 

@@ -6,9 +6,13 @@ use serde::de::{self, Visitor};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::{
-    AccountId, AssetId, DecodeError, MAX_POSTINGS, Reader, Restriction, VenueId, Wire, wire,
+    AccountId, AssetId, DecodeError, MAX_POSTINGS, Net, Reader, Restriction, VenueId, Wire, wire,
     wire_struct,
 };
+
+pub(crate) const SETTLE_TAG: u8 = 0;
+/// What a chain says of a transaction that it does not have.
+pub(crate) const UNKNOWN_KIND: DecodeError = DecodeError::Invalid("kind of transaction");
 
 /// One change to one balance. In JSON it is `[account, delta]`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -36,10 +40,40 @@ impl From<Posting> for PostingJson {
     }
 }
 
-/// One all-or-nothing change to the ledger. `P` is how the postings are held.
+/// Reads a list of at most `max` postings onto the end of `postings`.
+#[inline(always)]
+pub(crate) fn take_postings(
+    reader: &mut Reader<'_>,
+    max: usize,
+    postings: &mut Vec<Posting>,
+) -> Result<(), DecodeError> {
+    for _ in 0..reader.length(max, "number of postings")? {
+        let (account, delta) = reader.two_integers()?;
+        postings.push(Posting { account: AccountId(account), delta });
+    }
+    Ok(())
+}
+
+/// A way to hold a transaction's postings, and its other parts of no fixed size: owned or borrowed.
+pub trait Holding {
+    /// How it holds a `net`.
+    type Net;
+}
+
+impl Holding for Vec<Posting> {
+    type Net = Box<Net>;
+}
+
+impl<'a> Holding for &'a [Posting] {
+    type Net = &'a Net;
+}
+
+/// One change to the ledger. All but a `net` are all or nothing. `P` is how the postings are held.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case", deny_unknown_fields)]
-pub enum Transaction<P = Vec<Posting>> {
+#[serde(bound(serialize = "P: Serialize, P::Net: Serialize"))]
+#[serde(bound(deserialize = "P: Deserialize<'de>, P::Net: Deserialize<'de>"))]
+pub enum Transaction<P: Holding = Vec<Posting>> {
     /// Adds each delta to its account.
     Settle(P),
     /// Moves whatever `from` holds above `keep` to `to`.
@@ -92,6 +126,8 @@ pub enum Transaction<P = Vec<Posting>> {
         /// Its new restriction.
         to: Restriction,
     },
+    /// Settles trades together, on their net positions. It is alone in its batch.
+    Net(P::Net),
 }
 
 /// What a `room` asks for. In JSON it is `{"meter": m, "set": n}` or `{"meter": m, "add": d}`.
@@ -164,7 +200,13 @@ pub type TransactionRef<'a> = Transaction<&'a [Posting]>;
 #[error("{0}")]
 pub struct Malformed(pub &'static str);
 
-impl<P> Transaction<P> {
+impl<P: Holding> Transaction<P> {
+    /// Whether only a chain that previews the ledger takes it.
+    #[inline]
+    pub fn is_preview(&self) -> bool {
+        matches!(self, Self::Net(_))
+    }
+
     /// Whether it changes what accounts there are or who may use them, and never a balance.
     #[inline]
     pub fn is_amendment(&self) -> bool {
@@ -180,13 +222,17 @@ impl<P> Transaction<P> {
             | Self::Cap { account, .. }
             | Self::Restrict { account, .. } => Some(account),
             Self::Settle(_) | Self::Sweep { .. } | Self::Room(_) => None,
-            Self::Open { .. } | Self::Noop {} => None,
+            Self::Open { .. } | Self::Noop {} | Self::Net(_) => None,
         }
     }
 
-    /// The same transaction, with its postings held another way.
+    /// The same transaction, held another way.
     #[inline]
-    pub fn map_postings<'a, Q>(&'a self, convert: impl FnOnce(&'a P) -> Q) -> Transaction<Q> {
+    pub(crate) fn map<'a, Q: Holding>(
+        &'a self,
+        convert: impl FnOnce(&'a P) -> Q,
+        convert_net: impl FnOnce(&'a P::Net) -> Q::Net,
+    ) -> Transaction<Q> {
         match *self {
             Self::Settle(ref postings) => Transaction::Settle(convert(postings)),
             Self::Sweep { from, to, keep } => Transaction::Sweep { from, to, keep },
@@ -199,17 +245,19 @@ impl<P> Transaction<P> {
             Self::Cap { account, venue } => Transaction::Cap { account, venue },
             Self::Room(change) => Transaction::Room(change),
             Self::Restrict { account, to } => Transaction::Restrict { account, to },
+            Self::Net(ref net) => Transaction::Net(convert_net(net)),
         }
     }
 
-    /// Decodes a transaction, leaving its list of postings to `take_postings`.
+    /// Decodes a transaction, leaving its postings to `take_postings`, and a net to `hold_net`.
     #[inline(always)]
     pub(crate) fn take_with(
         reader: &mut Reader<'_>,
         take_postings: impl FnOnce(&mut Reader<'_>) -> Result<P, DecodeError>,
+        hold_net: impl FnOnce(Box<Net>) -> P::Net,
     ) -> Result<Self, DecodeError> {
         Ok(match reader.take::<u8>()? {
-            0 => Self::Settle(take_postings(reader)?),
+            SETTLE_TAG => Self::Settle(take_postings(reader)?),
             1 => Self::Sweep { from: reader.take()?, to: reader.take()?, keep: reader.take()? },
             2 => Self::Open { asset: reader.take()? },
             3 => Self::Mandate {
@@ -222,15 +270,28 @@ impl<P> Transaction<P> {
             6 => Self::Cap { account: reader.take()?, venue: reader.take()? },
             7 => Self::Room(reader.take()?),
             8 => Self::Restrict { account: reader.take()?, to: reader.take()? },
-            _ => return Err(DecodeError::Invalid("kind of transaction")),
+            9 => Self::Net(hold_net(take_apart(reader)?)),
+            _ => return Err(UNKNOWN_KIND),
         })
     }
+}
+
+/// Reads a rare, large value through a copy of `reader`, which so stays in its caller's registers.
+#[inline(always)]
+fn take_apart<T: Wire>(reader: &mut Reader<'_>) -> Result<T, DecodeError> {
+    #[cold]
+    fn take<T: Wire>(mut reader: Reader<'_>) -> Result<(T, Reader<'_>), DecodeError> {
+        Ok((reader.take()?, reader))
+    }
+    let value;
+    (value, *reader) = take(reader.clone())?;
+    Ok(value)
 }
 
 impl Transaction {
     /// Borrows the transaction.
     pub fn as_ref(&self) -> TransactionRef<'_> {
-        self.map_postings(Vec::as_slice)
+        self.map(Vec::as_slice, |net| &**net)
     }
 }
 
@@ -242,6 +303,7 @@ impl TransactionRef<'_> {
             Self::Settle(postings) => postings.iter().for_each(|posting| visit(posting.account)),
             Self::Sweep { from, to, .. } => [from, to].into_iter().for_each(visit),
             Self::Room(change) => visit(change.meter),
+            Self::Net(net) => net.postings().iter().for_each(|posting| visit(posting.account)),
             _ => {}
         }
     }
@@ -278,6 +340,7 @@ impl TransactionRef<'_> {
             Self::Room(RoomChange { amount: i64::MIN, .. }) => {
                 "a change of room must be below 2^63 in size"
             }
+            Self::Net(net) => return net.check(),
             _ => return Ok(()),
         };
         Err(Malformed(problem))
@@ -312,7 +375,7 @@ impl Wire for Transaction {
     fn put(&self, out: &mut Vec<u8>) {
         match *self {
             Self::Settle(ref postings) => {
-                out.push(0);
+                out.push(SETTLE_TAG);
                 wire::put_list(postings, out);
             }
             Self::Sweep { from, to, keep } => (1u8, (from, (to, keep))).put(out),
@@ -323,11 +386,15 @@ impl Wire for Transaction {
             Self::Cap { account, venue } => (6u8, (account, venue)).put(out),
             Self::Room(change) => (7u8, change).put(out),
             Self::Restrict { account, to } => (8u8, (account, to)).put(out),
+            Self::Net(ref net) => {
+                out.push(9);
+                net.put(out);
+            }
         }
     }
 
     fn take(reader: &mut Reader<'_>) -> Result<Self, DecodeError> {
-        Self::take_with(reader, |reader| reader.list(MAX_POSTINGS, "number of postings"))
+        Self::take_with(reader, |reader| reader.list(MAX_POSTINGS, "number of postings"), |net| net)
     }
 }
 

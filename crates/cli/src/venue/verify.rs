@@ -14,8 +14,11 @@ use serde_json::Value;
 use tidewater_books::Time;
 use tidewater_client::{Draft, Error};
 use tidewater_types::api::Lookup;
-use tidewater_types::{AccountId, Batch, Instruction, Outcome, Receipt, VenueId, Wire};
+use tidewater_types::{
+    AccountId, Batch, Instruction, Outcome, Receipt, Trade, Transaction, VenueId, Wire,
+};
 
+use super::assets::Assets;
 use super::receipt::{ReceiptFile, Summary};
 use super::{Genesis, cosign, unreadable, words};
 use crate::output::{Failure, Format};
@@ -147,6 +150,39 @@ impl Wrapped {
     }
 }
 
+/// Ends the line that names a transaction or a trade, and puts what it asked for below, after `indent`.
+fn explain(
+    f: &mut fmt::Formatter<'_>,
+    assets: &Assets,
+    outcome: &Outcome,
+    instruction: Option<&Instruction>,
+    indent: &str,
+) -> fmt::Result {
+    if let Some(reference) = instruction.and_then(|one| one.reference.as_ref()) {
+        write!(f, ", ref {:?}", reference.as_str())?;
+    }
+    match (words::note(assets, outcome, instruction), outcome) {
+        (Some(why), Outcome::Failed(_)) => write!(f, ": FAILED and did nothing, {why}")?,
+        (Some(note), _) => write!(f, ": ok, {note}")?,
+        (None, _) => write!(f, ": ok")?,
+    }
+    let asked = instruction.map(|one| &one.transaction);
+    let Outcome::Netted(netted) = outcome else {
+        let lines = asked.map(|transaction| words::transaction(assets, transaction));
+        return lines.iter().flatten().try_for_each(|line| write!(f, "\n{indent}{line}"));
+    };
+    let mut trades = match asked {
+        Some(Transaction::Net(net)) => Some(net.trades().map(Trade::to_instruction)),
+        _ => None,
+    };
+    for (number, outcome) in (1..).zip(netted.trades.iter()) {
+        write!(f, "\n{indent}trade {number}")?;
+        let trade = trades.as_mut().and_then(Iterator::next);
+        explain(f, assets, &outcome, trade.as_ref(), "      ")?;
+    }
+    Ok(())
+}
+
 impl fmt::Display for Report {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Summary { assets, result, timestamp, .. } = &self.summary;
@@ -158,16 +194,7 @@ impl fmt::Display for Report {
         for (index, outcome) in result.outcomes.iter().enumerate() {
             let instruction = self.transactions.as_ref().map(|all| &all[index]);
             write!(f, "\n  nonce {}", result.first_nonce + index as u64)?;
-            if let Some(reference) = instruction.and_then(|one| one.reference.as_ref()) {
-                write!(f, ", ref {:?}", reference.as_str())?;
-            }
-            match (words::note(assets, &outcome, instruction), &outcome) {
-                (Some(why), Outcome::Failed(_)) => write!(f, ": FAILED and did nothing, {why}")?,
-                (Some(note), _) => write!(f, ": ok, {note}")?,
-                (None, _) => write!(f, ": ok")?,
-            }
-            let asked = instruction.map(|one| words::transaction(assets, &one.transaction));
-            asked.iter().flatten().try_for_each(|line| write!(f, "\n    {line}"))?;
+            explain(f, assets, &outcome, instruction, "    ")?;
         }
         if self.transactions.is_none() {
             write!(

@@ -1,6 +1,9 @@
 //! Amounts, transactions and outcomes in words, the same in every command.
 
-use tidewater_types::{AccountId, Asset, Instruction, Outcome, Posting, RoomChange, Transaction};
+use tidewater_types::{
+    AccountId, Asset, Draw, Failure, Instruction, Outcome, Posting, RoomChange, Shortfall,
+    Transaction,
+};
 
 use super::assets::Assets;
 
@@ -57,6 +60,7 @@ pub fn transaction(assets: &Assets, transaction: &Transaction) -> Vec<String> {
         Transaction::Restrict { account, to } => {
             format!("set the restriction on account {account} to {}", to.code())
         }
+        Transaction::Net(ref net) => format!("net {} trades", net.trade_count()),
     };
     vec![line]
 }
@@ -72,15 +76,20 @@ pub fn note(
         Outcome::Ok => return None,
         Outcome::Opened(account) => format!("opened account {account}"),
         Outcome::Swept(swept) => format!("swept {}", amount(asset, *swept)),
-        Outcome::Drew(draws) => (draws.iter())
-            .map(|one| {
-                let drawn = amount(assets.of(one.account), one.amount);
-                format!("account {} drew {drawn} from account {}", one.account, one.funder)
-            })
-            .collect::<Vec<_>>()
-            .join(", "),
+        Outcome::Drew(draws) => draws_in_words(assets, draws).join(", "),
+        Outcome::Netted(netted) => {
+            let (settled, all) = (netted.settled_count(), netted.trades.len());
+            let total = format!("{settled} of {all} trades settled");
+            [vec![total], draws_in_words(assets, &netted.draws)].concat().join(", ")
+        }
         Outcome::Metered(meter) => format!("meter {meter}"),
         Outcome::RoomChanged(delta) => format!("room changed by {}", change(asset, *delta)),
+        Outcome::Failed(failure @ Failure::Short(_)) => {
+            let lacked = failure.shortfalls().iter().map(|&Shortfall { account, shortfall }| {
+                format!("account {account} (short by {})", amount(assets.of(account), shortfall))
+            });
+            format!("{} in {}", failure.code(), Vec::from_iter(lacked).join(", "))
+        }
         Outcome::Failed(failure) => match failure.account() {
             Some(account) => format!("{} in account {account}", failure.code()),
             None => failure.code().into(),
@@ -88,10 +97,23 @@ pub fn note(
     })
 }
 
+fn draws_in_words(assets: &Assets, draws: &[Draw]) -> Vec<String> {
+    let in_words = |one: &Draw| {
+        let drawn = amount(assets.of(one.account), one.amount);
+        format!("account {} drew {drawn} from account {}", one.account, one.funder)
+    };
+    draws.iter().map(in_words).collect()
+}
+
 /// The accounts whose assets a [`note`] needs.
 pub fn accounts_in_note(outcome: &Outcome, instruction: Option<&Instruction>) -> Vec<AccountId> {
     match outcome {
         Outcome::Drew(draws) => draws.iter().map(|one| one.account).collect(),
+        Outcome::Failed(failure) => failure.shortfalls().iter().map(|one| one.account).collect(),
+        Outcome::Netted(netted) => {
+            let of_trades = netted.trades.iter().flat_map(|trade| accounts_in_note(&trade, None));
+            netted.draws.iter().map(|one| one.account).chain(of_trades).collect()
+        }
         Outcome::Swept(_) | Outcome::RoomChanged(_) => Vec::from_iter(instruction.and_then(source)),
         _ => Vec::new(),
     }

@@ -49,6 +49,7 @@ impl Register<'_> {
             Transaction::Settle(_)
             | Transaction::Sweep { .. }
             | Transaction::Room(_)
+            | Transaction::Net(_)
             | Transaction::Noop {} => unreachable!("it is an amendment"),
         }
     }

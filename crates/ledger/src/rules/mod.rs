@@ -7,17 +7,38 @@
 //! 1. No amendment reads a balance. It is given a `Register`, which has none.
 //! 2. Whatever the balances, a transfer names the same ones, so a first execution names all that a
 //!    second can read. `tests/footprint.rs` holds every kind of transfer to that.
+//!
+//! A `net` is neither. It is a stretch by itself, and runs in place.
 
 mod amendment;
 mod movement;
+mod net;
 mod settle;
 mod transfer;
 
 pub use amendment::amend;
 pub use movement::for_each_movement;
+pub use net::net;
 pub use transfer::{Directory, View, decide};
 
-use tidewater_types::Failure;
+use tidewater_types::{Failure, Outcome, Signers, TransactionRef};
+
+use crate::State;
+
+/// Decides a transfer or a `noop` on the true balances, and carries it out.
+#[inline(always)]
+pub(crate) fn transfer(
+    state: &mut State,
+    signers: &Signers,
+    transaction: TransactionRef,
+) -> Outcome {
+    let outcome = decide(&mut &*state, signers, transaction);
+    let State { profiles, balances, .. } = state;
+    for_each_movement(&*profiles, signers, transaction, &outcome, |account, delta| {
+        balances.add(account, delta);
+    });
+    outcome
+}
 
 #[inline(always)]
 fn require(holds: bool, otherwise: Failure) -> Result<(), Failure> {

@@ -5,7 +5,7 @@
 //! decides what it does next.
 
 use tidewater_types::state::{Profile, Restriction};
-use tidewater_types::{AccountId, Draw, Failure, Outcome, Posting, Signers};
+use tidewater_types::{AccountId, Draw, Failure, Outcome, Posting, Shortfall, Shortfalls, Signers};
 
 use super::transfer::{actors_meter, has_room};
 use super::{Directory, View, require};
@@ -123,26 +123,46 @@ fn cover_shortfalls<'a>(
 ) -> Result<Outcome, Failure> {
     // Each tentative balance and room, less the real one.
     let mut moved = None;
-    let (directory, mut draws) = (view.directory(), Vec::new());
+    let (directory, mut draws, mut short) = (view.directory(), Vec::new(), Vec::new());
     for &Posting { account, delta } in postings {
         if delta > 0 || view.holds(account, delta.unsigned_abs()) {
             continue;
         }
-        let short = Failure::InsufficientFunds(account);
-        let CreditLine { funder, meter } =
-            credit_line(directory, directory.account(account)?).ok_or(short)?;
+        let line = credit_line(directory, directory.account(account)?);
+        // Failing here reads no exact balance, which a guess would more often get wrong.
+        require(line.is_some() || view.is_preview(), Failure::InsufficientFunds(account))?;
         let amount = delta.unsigned_abs().saturating_sub(view.balance(account));
-        let moved = moved.get_or_insert_with(|| tally_postings(directory, signers, postings));
-        *moved.sum(account.0) += i128::from(amount);
-        for source in [funder].into_iter().chain(meter) {
-            let taken = moved.sum(source.0);
-            *taken -= i128::from(amount);
-            let needed = u64::try_from((-*taken).max(0)).unwrap_or(u64::MAX);
-            require(view.holds(source, needed), short)?;
+        let draw = line.filter(|line| {
+            let moved = moved.get_or_insert_with(|| tally_postings(directory, signers, postings));
+            try_to_draw(view, moved, line, account, amount)
+        });
+        match draw {
+            Some(CreditLine { funder, .. }) => draws.push(Draw { account, funder, amount }),
+            None if view.is_preview() => short.push(Shortfall { account, shortfall: amount }),
+            None => return Err(Failure::InsufficientFunds(account)),
         }
-        draws.push(Draw { account, funder, amount });
     }
-    Ok(Outcome::Drew(draws))
+    Shortfalls::new(short).map_or(Ok(Outcome::Drew(draws)), |short| Err(Failure::Short(short)))
+}
+
+/// Adds a draw to `moved` if the funder and the meter both cover it, and says whether they do.
+fn try_to_draw<'a>(
+    view: &mut impl View<'a>,
+    moved: &mut Tally,
+    line: &CreditLine,
+    account: AccountId,
+    amount: u64,
+) -> bool {
+    let (sources, amount) = ([line.funder].into_iter().chain(line.meter), i128::from(amount));
+    let is_covered = sources.clone().all(|source| {
+        let needed = (amount - *moved.sum(source.0)).max(0);
+        view.holds(source, u64::try_from(needed).unwrap_or(u64::MAX))
+    });
+    if is_covered {
+        sources.for_each(|source| *moved.sum(source.0) -= amount);
+        *moved.sum(account.0) += amount;
+    }
+    is_covered
 }
 
 /// What the postings add to each account and meter.

@@ -5,7 +5,7 @@ use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tidewater_types::protocol::CYCLE_NONCES;
 use tidewater_types::{
-    AccountId, AssetId, Batch, Digest, Genesis, Mandates, Nonce, Part, Posting, Restriction,
+    AccountId, AssetId, Batch, Digest, Genesis, Mandates, Net, Nonce, Part, Posting, Restriction,
     RoomChange, Transaction, VenueId,
 };
 
@@ -63,6 +63,13 @@ impl World {
         world
     }
 
+    /// The same on a chain that previews the ledger, where some batches are a `net`.
+    pub fn previewing(seed: u64, gap: u32) -> Self {
+        let mut world = Self::new(seed, gap);
+        world.genesis.protocol.preview.ledger = true;
+        world
+    }
+
     /// Has each keeper cap that share of the other venues on its busy accounts, in one batch.
     fn open_meters(&mut self, share: f64, scarce: i64) {
         let mut meter = AccountId(self.genesis.account_count() as u32);
@@ -99,8 +106,10 @@ impl World {
             let count = self.rng.random_range(1..=transactions.min(longest));
             transactions -= count;
             let venue = self.rng.random_range(0..VENUES);
+            let is_net = self.genesis.protocol.preview.ledger && self.rng.random_bool(0.5);
             let next = &mut self.next_nonces[usize::from(venue)];
-            let mut terms = terms(venue, std::mem::replace(next, *next + count as u64));
+            let nonces = if is_net { 1 } else { count as u64 };
+            let mut terms = terms(venue, std::mem::replace(next, *next + nonces));
             match self.rng.random_range(0..60) {
                 0 => terms.valid_until = NOW - 1,
                 1 => terms.first_nonce = Nonce(self.rng.random_range(0..*next + 5)),
@@ -110,7 +119,11 @@ impl World {
             let share = *[0.0, 0.0, 0.5].choose(&mut self.rng).unwrap();
             let others = (0..VENUES).filter(|&other| other != venue && self.rng.random_bool(share));
             let cosigners: Vec<_> = others.collect();
-            let transactions: Vec<_> = (0..count).map(|_| self.transaction(venue)).collect();
+            let transactions: Vec<_> = if is_net {
+                vec![self.net(count).into()]
+            } else {
+                (0..count).map(|_| self.transaction(venue)).collect()
+            };
             batches.push(cosigned(terms, &cosigners, &transactions));
         }
         batches
@@ -138,6 +151,24 @@ impl World {
             with_part(terms, part, &cosigners, &transactions)
         };
         (0..count).map(one).collect()
+    }
+
+    /// So many trades. Some undo or repeat an earlier one, so that even extreme amounts net.
+    pub fn net(&mut self, count: usize) -> Net {
+        let mut net = Net::default();
+        while net.trade_count() < count {
+            let trade = if net.trade_count() > 0 && self.rng.random_ratio(1, 4) {
+                let earlier = net.trade(self.rng.random_range(0..net.trade_count())).postings;
+                let sign = if self.rng.random() { 1 } else { -1 };
+                let again = |one: &Posting| Posting { delta: sign * one.delta, ..*one };
+                Transaction::Settle(earlier.iter().map(again).collect())
+            } else {
+                self.settle()
+            };
+            // Postings that cancel leave a `noop`, which is no trade.
+            net.push(&trade.into()).ok();
+        }
+        net
     }
 
     fn odd(&mut self) -> bool {

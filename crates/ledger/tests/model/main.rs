@@ -49,6 +49,32 @@ fn the_reference_follows_the_rules_and_its_root_equals_a_rebuild_with_any_simd()
 }
 
 #[test]
+fn nets_and_shortfalls_follow_the_rules_and_keep_every_supply() {
+    let mut seen = BTreeSet::new();
+    for seed in 0..400 {
+        let mut world = World::previewing(seed, [0, 10][seed as usize % 2]);
+        let (mut state, mut model) = (State::genesis(&world.genesis), Model::new(&world.genesis));
+        let supplies = state.supplies();
+        for _ in 0..8 {
+            let batches = world.batches(80);
+            let executed = reference::execute(&mut state, block(&batches));
+            assert_eq!(executed, model.execute(&batches), "seed {seed}");
+            for outcome in executed.results.iter().flat_map(|result| result.outcomes.iter()) {
+                let Outcome::Netted(netted) = outcome else { continue };
+                seen.extend((netted.draws.len() > 2).then_some("several draws"));
+                seen.extend(netted.trades.iter().map(|trade| match trade {
+                    Outcome::Drew(_) => "drew by itself",
+                    Outcome::Failed(why) if why.shortfalls().len() > 2 => "several short",
+                    trade => trade.code(),
+                }));
+            }
+        }
+        assert_eq!((state.root(), state.supplies()), (model.root(), supplies), "seed {seed}");
+    }
+    assert_eq!(seen.len(), 10, "not every outcome of a trade came up: {seen:?}");
+}
+
+#[test]
 fn numbered_batches_follow_the_rules_and_a_snapshot_keeps_their_open_cycles() {
     let (mut trades, mut other_cycles, mut open) = (0, 0, 0);
     for seed in 0..120 {

@@ -13,6 +13,7 @@ mod history;
 mod hostile;
 mod members;
 mod memory;
+mod net;
 mod peers;
 mod transcript;
 mod venues;

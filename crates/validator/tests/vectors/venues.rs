@@ -76,7 +76,11 @@ fn sign(chain: &Chain, header: &Header, signers: &[u16]) -> Vec<(ValidatorId, Si
 }
 
 pub fn first_height(chain: &Chain) -> (HeightRecord, State) {
-    let (mut state, batches) = (State::genesis(chain.genesis()), batches(chain));
+    first_height_of(chain, batches(chain))
+}
+
+pub fn first_height_of(chain: &Chain, batches: Vec<Batch>) -> (HeightRecord, State) {
+    let mut state = State::genesis(chain.genesis());
     let (timestamp, first_position) = (Timestamp(1_800_000_000_001), Position(0));
     let block = Block { timestamp, first_position, batches: &batches };
     let results = reference::execute(&mut state, block).results;

@@ -12,7 +12,7 @@ use tidewater_books::Time;
 use tidewater_client::{Draft, DraftError};
 use tidewater_types::api::BatchJson;
 use tidewater_types::{
-    AccountId, AssetId, Chain, Digest, Instruction, Posting, Signers, Transaction, VenueId,
+    AccountId, AssetId, Chain, Digest, Instruction, Posting, Signers, Trade, Transaction, VenueId,
 };
 
 use crate::venue::assets::Assets;
@@ -178,13 +178,25 @@ impl fmt::Display for Review {
             venues(cosigners),
             self.reader
         )?;
+        // A net's positions are never shown, since they are not the most that a signer can pay.
+        let trades = match &txs[0].transaction {
+            Transaction::Net(net) => Some(Vec::from_iter(net.trades().map(Trade::to_instruction))),
+            _ => None,
+        };
+        let (kind, txs) = trades.as_ref().map_or(("Transaction", txs), |trades| ("Trade", trades));
         for (number, Instruction { transaction, reference }) in (1..).zip(txs) {
             let name = reference.as_ref().map(|name| format!(" {:?}", name.as_str()));
-            writeln!(f, "\n{number}. Transaction{}, all or nothing:", name.unwrap_or_default())?;
+            writeln!(f, "\n{number}. {kind}{}, all or nothing:", name.unwrap_or_default())?;
             self.transaction(f, transaction)?;
         }
         writeln!(f)?;
-        if txs.len() > 1 {
+        if trades.is_some() {
+            writeln!(
+                f,
+                "The trades are netted, but each STANDS ALONE: those in which you are paid can be \
+                 taken out while those in which you pay settle. You can pay MORE THAN YOUR NET."
+            )?;
+        } else if txs.len() > 1 {
             writeln!(
                 f,
                 "Each transaction STANDS ALONE: one in which you pay can succeed while another fails."

@@ -1,0 +1,92 @@
+//! `net`, written as it reads. Everything is worked out afresh after each trade is taken out.
+
+use std::collections::BTreeSet;
+
+use super::*;
+
+const MOST: i128 = i64::MAX as i128;
+
+impl Model {
+    pub(super) fn net(&mut self, signers: &[VenueId], net: &Net) -> Outcome {
+        let trades: Vec<_> = net.trades().map(|trade| trade.postings).collect();
+        let refusals: Vec<_> = trades.iter().map(|one| self.allow(signers, one).err()).collect();
+        let mut remaining: Vec<_> = (0..trades.len()).filter(|&n| refusals[n].is_none()).collect();
+        let (mut tentative, posted) = loop {
+            let postings = || remaining.iter().flat_map(|&n| trades[n]);
+            let tentative = self.apply(signers, postings());
+            let posted: BTreeSet<_> = postings().map(|posting| posting.account).collect();
+            let is_short = |id: &&AccountId| self.is_short(signers, &tentative, &posted, **id);
+            let Some(&short) = posted.iter().find(is_short) else { break (tentative, posted) };
+            let debits = |&n: &usize| trades[n].iter().any(|p| p.account == short && p.delta < 0);
+            remaining.remove(remaining.iter().rposition(debits).unwrap());
+        };
+
+        let mut draws = Vec::new();
+        let needs: Vec<_> = posted.iter().map(|&id| (id, need(&tentative, id))).collect();
+        for (account, need) in needs.into_iter().filter(|&(_, need)| need > 0) {
+            let sources = self.sources(account).unwrap();
+            sources.iter().for_each(|&number| _ = self.add(&mut tentative, number, -need));
+            self.add(&mut tentative, account, need);
+            draws.push(Draw { account, funder: sources[0], amount: need.try_into().unwrap() });
+        }
+        for (number, held) in &mut tentative {
+            if self.accounts[number.index()].meter_of.is_some() {
+                *held = MOST.min(*held);
+            }
+        }
+        self.keep(tentative);
+
+        let outcome = |(n, refusal)| match refusal {
+            Some(failure) => Outcome::Failed(failure),
+            None if remaining.contains(&n) => Outcome::Ok,
+            None => self.settle(signers, trades[n]).unwrap_or_else(Outcome::Failed),
+        };
+        let trades = refusals.into_iter().enumerate().map(outcome).collect();
+        Outcome::Netted(Box::new(Netted { trades, draws }))
+    }
+
+    fn apply<'a>(
+        &self,
+        signers: &[VenueId],
+        postings: impl Iterator<Item = &'a Posting>,
+    ) -> Tentative {
+        let mut tentative = Tentative::new();
+        for &Posting { account, delta } in postings {
+            let meter = self.actors_meter(signers, account);
+            let meter = meter.filter(|_| delta < 0 || signers.len() == 1);
+            for number in [account].into_iter().chain(meter) {
+                self.add(&mut tentative, number, delta.into());
+            }
+        }
+        tentative
+    }
+
+    fn actors_meter(&self, signers: &[VenueId], id: AccountId) -> Option<AccountId> {
+        let account = &self.accounts[id.index()];
+        meter(actor(signers, account)?, account)
+    }
+
+    fn is_short(
+        &self,
+        signers: &[VenueId],
+        tentative: &Tentative,
+        posted: &BTreeSet<AccountId>,
+        id: AccountId,
+    ) -> bool {
+        let real = |number: AccountId| self.accounts[number.index()].balance.into();
+        let held = |number| tentative.get(&number).copied().unwrap_or(real(number));
+        let is_exceeded = |source: AccountId| {
+            let draws_on = |id: &&_| self.sources(**id).is_some_and(|all| all.contains(&source));
+            posted.iter().filter(draws_on).map(|&id| need(tentative, id)).sum::<i128>()
+                > held(source)
+        };
+        self.actors_meter(signers, id).is_some_and(|meter| held(meter) < 0)
+            || need(tentative, id) > MOST
+            || (need(tentative, id) > 0
+                && self.sources(id).is_none_or(|all| all.into_iter().any(is_exceeded)))
+    }
+}
+
+fn need(tentative: &Tentative, id: AccountId) -> i128 {
+    (-tentative[&id]).max(0)
+}
