@@ -12,6 +12,7 @@ import re
 import subprocess
 import sys
 
+TUNING = "crates/settings/src/tuning.rs"
 PROTOCOL = "crates/types/src/protocol.rs"
 
 
@@ -31,7 +32,7 @@ def numbers(path, source):
 
 commit, total = sys.argv[1] if len(sys.argv) > 1 else "HEAD", 0
 listing = ["ls-tree", "-r", "--full-tree", "--name-only", commit]
-for path in git(*listing, "crates/consensus/src", "crates/validator/src", PROTOCOL).split():
+for path in git(*listing, "crates/consensus/src", "crates/validator/src", TUNING, PROTOCOL).split():
     if "test" not in path and "fixture" not in path and (found := numbers(path, git("show", f"{commit}:{path}"))):
         total += len(found)
         print(path.removeprefix("crates/"), *found)

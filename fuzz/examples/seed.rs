@@ -12,7 +12,7 @@ use tidewater_store::{SimulatedDisk, initialise, open};
 use tidewater_types::api::*;
 use tidewater_types::*;
 use tidewater_validator::{
-    CheckpointWrite, Fetch, Hinted, Holdings, Log, Message, Parcel, Query, Record, Request,
+    CheckpointWrite, Execution, Fetch, Hinted, Holdings, Message, Parcel, Query, Record, Request,
     TwinCharge, Words,
 };
 
@@ -149,7 +149,7 @@ fn response(replies: &[Reply]) -> Bytes {
 fn data_folder(with_checkpoint: bool) -> Bytes {
     let disk = SimulatedDisk::default();
     initialise(&disk, &WORLD.chain, ValidatorId(0)).unwrap();
-    let start = || open(Arc::new(disk.clone()), &folder::options()).unwrap();
+    let start = || open::<Execution>(Arc::new(disk.clone()), &folder::options()).unwrap();
     let (mut store, collected) = (start(), Round(0));
     let twin = WORLD.vertices[0].vertex.citation();
     let first = [
@@ -173,7 +173,7 @@ fn data_folder(with_checkpoint: bool) -> Bytes {
         drop(start());
     }
     let input = folder::to_input(&disk);
-    let copy = open(Arc::new(folder::from_input(&input)), &folder::options()).unwrap();
+    let copy = open::<Execution>(Arc::new(folder::from_input(&input)), &folder::options()).unwrap();
     assert_eq!(copy.recovered.height.as_ref(), Some(WORLD.last()), "the layout of blocks changed");
     input
 }

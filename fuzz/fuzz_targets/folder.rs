@@ -7,12 +7,12 @@ use std::sync::Arc;
 use tidewater_fuzz::world::{VENUE, WORLD};
 use tidewater_fuzz::{bounded_beyond, folder};
 use tidewater_types::{Nonce, Position};
-use tidewater_validator::History;
+use tidewater_validator::Execution;
 
 libfuzzer_sys::fuzz_target!(|input: &[u8]| {
     let (disk, options) = (Arc::new(folder::from_input(input)), folder::options());
     bounded_beyond(4 << 20, input, || {
-        let Ok(store) = tidewater_store::open(disk, &options) else { return };
+        let Ok(store) = tidewater_store::open::<Execution>(disk, &options) else { return };
         let (reader, last) = (store.reader, WORLD.last().height());
         let _ =
             (reader.retained(), reader.disk_bytes(), reader.checkpoint(), reader.piece(last, 0));

@@ -53,10 +53,9 @@ fn start() -> Validator {
         lift_history_bound: false,
         archive: false,
     };
-    let (memory, vertices, parcels) = (Memory::NeverSigned, Vec::new(), Vec::new());
-    let (nonces, said, charges) = Default::default();
-    let recovered =
-        Recovered { memory, height: None, nonces, vertices, said, charges, parcels, awaited: None };
+    let (memory, core, parcels) = (Memory::NeverSigned, Vec::new(), Vec::new());
+    let nonces = Default::default();
+    let recovered = Recovered { memory, height: None, nonces, core, parcels, awaited: None };
     let mut validator = Validator::new(config, recovered, at(0));
     (1..4).for_each(|peer| validator.connected(ValidatorId(peer)));
     validator

@@ -13,7 +13,7 @@ So a height points at the bytes inside the vertices. It points only within its o
 copies the few batches that lie across a boundary or came by catching up. A segment can then be
 pruned, or lost, without harming another.
 
-`cargo run --release -p tidewater-store --example log_under_load -- DIR 500` (and `1`): a minute of
+`cargo run --release -p tidewater-validator --example log_under_load -- DIR 500` (and `1`): a minute of
 one validator's log at 40,000 tx/s with 150 vertices a round, on an idle machine, one run each.
 
 | Transactions in a batch | 500 | 1 |

@@ -32,7 +32,7 @@ is at least half dead. So a folder of the default size never does it without lia
 is simply too small for honest traffic does not copy its log in vain.
 
 ## Figures
-`cargo run --release -p tidewater-store --example log_under_load -- DIR 500 RETENTION_MB LAPSING_KB`: a
+`cargo run --release -p tidewater-validator --example log_under_load -- DIR 500 RETENTION_MB LAPSING_KB`: a
 minute at 40,000 tx/s, with no checkpoint. The machine's 32 cores were at a load of 40, so the times say
 only that the pause is lost in that noise.
 

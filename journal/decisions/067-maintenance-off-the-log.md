@@ -23,7 +23,7 @@ only the comparison within a pair means much.
 | **On a thread of its own** | 7, 39, 68, 50, 107 | 242 to 247 |
 
 ```sh
-INLINE=1 cargo run -p tidewater-store --example log_under_load -- /tmp 1000 256 900    # and without INLINE
+INLINE=1 cargo run -p tidewater-validator --example log_under_load -- /tmp 1000 256 900    # and without INLINE
 ```
 
 ## The choice

@@ -9,6 +9,7 @@ mod file;
 mod key_file;
 mod partition;
 mod timers;
+mod tuning;
 
 use std::path::Path;
 
@@ -24,6 +25,7 @@ pub use key_file::KeyFile;
 pub use partition::{Partition, Partitions};
 pub use tidewater_types::KeyUse;
 pub use timers::{NodeTimers, Timers};
+pub use tuning::{Allowance, Tuning, Waits};
 
 const GENESIS: FileKind =
     FileKind::new("genesis file", "bad_genesis").versioned("genesis_wrong_version");

@@ -11,8 +11,9 @@ use std::time::Duration;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tidewater_types::Flaw;
-use tidewater_validator::Tuning;
 use toml::{Table, Value};
+
+use crate::Tuning;
 
 /// The timers of a node outside its validator, whose own are in [`Tuning`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -179,14 +179,18 @@ impl Judge {
 
     fn remembers_vertices(&mut self, validator: ValidatorId, memory: &Memory) -> Verdict {
         let sent = self.last_sent[validator.index()];
+        let last = match memory {
+            Memory::LastSigned(bytes) => Some(Hinted::decode(bytes).expect("it was logged").vertex),
+            Memory::NeverSigned | Memory::Forgotten => None,
+        };
         let remembered = match memory {
             Memory::NeverSigned => Some(Round(0)),
-            Memory::LastSigned(hinted) => Some(hinted.vertex.round()),
+            Memory::LastSigned(_) => last.as_ref().map(|vertex| vertex.round()),
             Memory::Forgotten => None,
         };
         let harmed = (self.forgetful | self.rolled_back).contains(validator);
         // A backup can hold a vertex that was signed and never synced, whose round was then signed again.
-        let is_superseded = matches!(memory, Memory::LastSigned(Hinted { vertex, .. })
+        let is_superseded = matches!(&last, Some(vertex)
             if self.sent_vertices.get(&vertex.slot()).is_some_and(|sent| *sent != vertex.digest()));
         if harmed && (is_superseded || remembered.is_some_and(|round| round < sent)) {
             self.rolled_back.insert(validator);

@@ -11,7 +11,7 @@ use bytes::Bytes;
 use rand::{Rng, RngExt};
 use tidewater_node::DelayProfile;
 use tidewater_types::{ValidatorId, ValidatorSet};
-use tidewater_validator::{Lane, Urgency};
+use tidewater_validator::{Lane, Message, Urgency};
 
 use super::agenda::{Agenda, Event};
 use super::path::{Links, Map, Uplink};
@@ -44,7 +44,7 @@ pub(super) struct Letter {
 
 impl Letter {
     pub(super) fn new(message: Bytes, urgency: Urgency) -> Self {
-        Self { lane: Lane::of(&message), message, urgency }
+        Self { lane: Message::lane(&message), message, urgency }
     }
 }
 

@@ -8,8 +8,8 @@ use std::sync::Arc;
 use bytes::Bytes;
 use tidewater_types::wire::TRUSTED;
 use tidewater_types::{Height, HeightRecord, Round, Wire, wire_struct};
-use tidewater_validator::CheckpointWrite;
 
+use crate::CheckpointWrite;
 use crate::Disk;
 use crate::blocks::{BlockReader, BlockWriter, Span};
 use crate::catalogue::Shared;

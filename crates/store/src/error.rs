@@ -3,8 +3,7 @@
 use std::io;
 use std::path::PathBuf;
 
-use tidewater_types::{Digest, ValidatorId, VersionMismatch};
-use tidewater_validator::Halt;
+use tidewater_types::{Digest, Halt, ValidatorId, VersionMismatch};
 
 /// Why a validator cannot start, or must stop.
 #[derive(Debug, thiserror::Error)]

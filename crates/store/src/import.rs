@@ -8,11 +8,10 @@ use std::sync::Arc;
 
 use tidewater_consensus::Resume;
 use tidewater_types::{Chain, Header, Height, HeightRecord, ValidatorId};
-use tidewater_validator::{Log, Record};
 
 use crate::entry::Owner;
 use crate::recovery::survey;
-use crate::{Disk, LogWriter, Retention, StoreError, StoreReader};
+use crate::{Disk, LogWriter, Record, Retention, StoreError, StoreReader};
 
 /// An open data folder that takes heights. It can be cut short at any point, and begun again.
 pub struct Import {

@@ -2,12 +2,12 @@
 //!
 //! Damage is never fatal here. It only makes the result older, and peers supply the rest.
 
+use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
 
 use tidewater_ledger::{Restore, State};
-use tidewater_types::{Chain, Height, HeightRecord, Round};
-use tidewater_validator::Execution;
+use tidewater_types::{Chain, Halt, Header, Height, HeightRecord, Round, UsedNonces, VenueId};
 
 use crate::blocks::BlockReader;
 use crate::checkpoint::Checkpoint;
@@ -17,17 +17,32 @@ use crate::reader::read_height;
 use crate::recovery::discard;
 use crate::{Options, StoreError, StoreReader};
 
+/// Whatever executes the logged heights at a start.
+pub trait Replay {
+    /// Starts from `state`, which stands at `header`, or at the genesis if there is none.
+    fn start(options: &Options, state: State, header: Option<Header>) -> Self;
+
+    /// Executes the next height, and checks its results.
+    fn replay(&mut self, record: &HeightRecord) -> Result<(), Halt>;
+
+    /// Checks the state against the last header.
+    fn settle(&mut self) -> Result<(), Halt>;
+
+    /// Every venue's used nonces, as the state stands.
+    fn used_nonces(&self) -> BTreeMap<VenueId, UsedNonces>;
+}
+
 /// A height that the state stands at, and its collection round. `None` is the genesis.
 pub(crate) type Reached = Option<(Arc<HeightRecord>, Round)>;
 
 /// Executes logged heights for as long as they follow one another.
-pub(crate) fn replay(
+pub(crate) fn replay<X: Replay>(
     reader: &StoreReader,
     (state, mut reached): (State, Reached),
     options: &Options,
-) -> Result<(Execution, Reached), StoreError> {
+) -> Result<(X, Reached), StoreError> {
     let header = reached.as_ref().map(|(record, _)| *record.header());
-    let mut execution = Execution::new(options.chain.clone(), options.threads, state, header);
+    let mut execution = X::start(options, state, header);
     let mut next = header.map_or(Height(1), |header| header.height + 1);
     let mut rebuilt = None;
     while let Some((record, collected)) = find(reader, next, &mut rebuilt)? {

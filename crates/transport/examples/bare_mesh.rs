@@ -20,7 +20,7 @@ use tidewater_transport::{Emulator, Event, Greeter, Mesh};
 use tidewater_types::{
     Chain, LedgerFile, SecretKey, ValidatorEntry, ValidatorId, ValidatorSet, Versions,
 };
-use tidewater_validator::{Lane, Urgency};
+use tidewater_types::{Lane, Urgency};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;

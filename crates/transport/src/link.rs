@@ -12,7 +12,7 @@ use mio::net::TcpStream;
 use mio::{Registry, Token};
 use tidewater_settings::NodeTimers;
 use tidewater_types::ValidatorId;
-use tidewater_validator::{Budget, Lane};
+use tidewater_types::{Budget, Lane};
 
 use super::LinkError;
 use super::outlet::Outlet;

@@ -10,8 +10,8 @@ use std::time::Instant;
 
 use mio::net::UdpSocket;
 use mio::{Interest, Registry, Token};
+use tidewater_types::Budget;
 use tidewater_types::MAX_VALIDATORS;
-use tidewater_validator::Budget;
 
 use super::socket;
 

@@ -8,7 +8,7 @@ mod readiness;
 mod resume;
 mod round_robin;
 
-pub use acks::{Acknowledgements, ParcelId};
+pub use acks::Acknowledgements;
 pub(crate) use readiness::Readiness;
 pub use resume::{Load, Resume};
 pub(crate) use round_robin::RoundRobin;

@@ -24,7 +24,7 @@ use tidewater_types::{
     HeightRecord, Kind, LedgerFile, Outcome, Position, Round, SecretKey, Timestamp, Transaction,
     ValidatorEntry, ValidatorId, VenueId, Versions, Wire,
 };
-use tidewater_validator::{History, Lane, MAX_MESSAGE_BYTES, Message, Query, Request, serve};
+use tidewater_validator::{History, MAX_MESSAGE_BYTES, Message, Query, Request, serve};
 
 /// Half of what `docs/operations.md` says to allow. It limits the address space, which is more than is resident.
 const LIMIT_BYTES: u64 = 4 << 30;
@@ -267,7 +267,7 @@ impl History for Peers {
 }
 
 fn send(mesh: &mut Mesh, message: Bytes) {
-    let lane = Lane::of(&message);
+    let lane = Message::lane(&message);
     mesh.send(NODE, message, lane, Instant::now());
 }
 

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use tidewater_store::LogWriter;
 use tidewater_types::Timestamp;
-use tidewater_validator::{Log, Now, Record, Unsent};
+use tidewater_validator::{Now, Record, Unsent};
 
 use super::{Inbox, Input};
 use crate::metrics::Metrics;

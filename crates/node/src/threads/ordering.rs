@@ -219,7 +219,7 @@ impl Outlets {
     fn apply(&mut self, effect: Effect, now: Instant) -> Result<(), Halt> {
         match effect {
             Effect::Send(peer, message) => {
-                let lane = Lane::of(&message);
+                let lane = Message::lane(&message);
                 if Message::may_be_lost(&message) {
                     self.mesh.offer(peer, message, lane, now);
                 } else {
@@ -227,7 +227,7 @@ impl Outlets {
                 }
             }
             Effect::Broadcast(message, urgency) => {
-                self.mesh.broadcast(&message, Lane::of(&message), urgency, now);
+                self.mesh.broadcast(&message, Message::lane(&message), urgency, now);
             }
             Effect::Append(record) => self.log.append(record, now),
             Effect::Sync(unsent) => self.log.sync(unsent),

@@ -6,7 +6,6 @@ use serde_json::json;
 use tidewater_client::{Cause, Cycle, LogStart, Options};
 use tidewater_types::api::AccountRead;
 use tidewater_types::*;
-use tidewater_validator::History;
 
 use crate::network::*;
 

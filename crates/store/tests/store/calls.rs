@@ -8,11 +8,9 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
-use tidewater_store::{
-    Disk, File, Options, Retention, Scrubber, SimulatedDisk, Store, StoreError, open,
-};
+use tidewater_store::Record;
+use tidewater_store::{Disk, File, Options, Retention, Scrubber, SimulatedDisk, StoreError};
 use tidewater_types::{Height, ValidatorId};
-use tidewater_validator::{History, Log, Record};
 
 use crate::compaction::log_lapsing;
 use crate::faults::{BORN, newest, scratch};
@@ -231,7 +229,7 @@ fn check_start(store: &Store, synced: u64) -> Result<(), String> {
     ensure(reached >= synced, || format!("it starts at height {reached}, not {synced}"))?;
     (collected(Height(reached)).0 + 1..=synced).try_for_each(|round| {
         let (scene, held) = (SCRIPT.scene(round), &store.recovered);
-        let has_all = scene.vertices.iter().all(|one| held.vertices.contains(one))
+        let has_all = scene.vertices.iter().all(|one| held.core.contains(one))
             && scene.parcels.iter().all(|one| held.parcels.contains(one));
         ensure(has_all, || format!("it lacks some of round {round}"))
     })
@@ -388,7 +386,7 @@ fn a_start_keeps_a_large_last_vertex_that_the_watermark_does_not_cover() {
         let mut store = start(&disk, TIGHT);
         let batches = &SCRIPT.scene(1).height.batches[..1];
         let parcels = Vec::from_iter((0..150).map(|by| parcel(&SCRIPT.chain, 1, by, batches)));
-        store.log.append(Record::Signed(vertex(&SCRIPT.chain, 1, ME.0, &parcels))).unwrap();
+        store.log.append(Record::Core(vertex(&SCRIPT.chain, 1, ME.0, &parcels))).unwrap();
         store.log.sync().unwrap();
         let mut noted = [0; 24];
         disk.open("watermark").unwrap().read_at(0, &mut noted).unwrap();
@@ -419,13 +417,13 @@ fn no_power_cut_takes_a_large_vertex_that_a_start_has_returned() {
             let mut synced = 0;
             if let Ok(Store { mut log, .. }) = disk.open_store(&options(TIGHT)) {
                 let _stopped = vertices.iter().try_for_each(|own| {
-                    log.append(Record::Signed(own.clone()))?;
+                    log.append(Record::Core(own.clone()))?;
                     log.sync().map(|()| synced += 1)
                 });
             }
             disk.repair();
             disk.1.lock().full = full;
-            let held = |store: Store| (last_signed(&store), store.recovered.vertices.len());
+            let held = |store: Store| (last_signed(&store), store.recovered.core.len());
             let returned = held(disk.open_store(&options(TIGHT)).unwrap());
             disk.cut_power(seed);
             let kept = held(start(&disk.0, TIGHT));

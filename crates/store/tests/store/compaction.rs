@@ -7,9 +7,10 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use proptest::prelude::*;
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
-use tidewater_store::{Disk, Retention, Scrubber, Store, StoreReader, open};
+use tidewater_store::Record;
+use tidewater_store::{Disk, Retention, Scrubber, StoreReader};
+use tidewater_types::Parcel;
 use tidewater_types::{Height, Nonce, VenueId};
-use tidewater_validator::{History, Log, Parcel, Record};
 
 use crate::script::*;
 
@@ -29,7 +30,7 @@ pub fn log_lapsing(store: &mut Store, round: u64) -> io::Result<()> {
 }
 
 fn log_twins(store: &mut Store, round: u64) -> io::Result<()> {
-    let twin = || Record::Accepted(SCRIPT.scene(round).vertices[0].clone());
+    let twin = || Record::Core(SCRIPT.scene(round).vertices[0].clone());
     (0..1000).try_for_each(|_| store.log.append(twin()))
 }
 

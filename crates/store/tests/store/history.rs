@@ -4,9 +4,9 @@ use std::sync::Arc;
 
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use tidewater_store::{Disk, Retention, Store, StoreError};
+use tidewater_store::Record;
+use tidewater_store::{Disk, Retention, StoreError};
 use tidewater_types::{Digest, Height, HeightRecord, Nonce, Position, Round, VenueId};
-use tidewater_validator::{History, Log, Record};
 
 use crate::script::*;
 
@@ -81,7 +81,7 @@ fn a_restart_returns_the_height_the_last_vertex_and_the_uncollected_graph() {
     let store = start(&disk_after(40, TIGHT), TIGHT);
     assert_eq!((replayed(&store), last_signed(&store)), (40, Some(40)));
     let uncollected = (41 - COLLECTION_DEPTH..=40).flat_map(|at| SCRIPT.scene(at).vertices.clone());
-    assert_eq!(store.recovered.vertices, uncollected.collect::<Vec<_>>());
+    assert_eq!(store.recovered.core, uncollected.collect::<Vec<_>>());
 }
 
 #[test]
@@ -113,7 +113,7 @@ fn no_size_is_small_enough_to_prune_what_a_restart_needs() {
         start(&disk, Retention::Bytes(0));
         let store = start(&disk, Retention::Bytes(0));
         assert_eq!((replayed(&store), last_signed(&store)), (rounds, Some(rounds)));
-        assert_eq!(store.recovered.vertices.len() as u64, 4 * COLLECTION_DEPTH);
+        assert_eq!(store.recovered.core.len() as u64, 4 * COLLECTION_DEPTH);
         assert_eq!(store.recovered.parcels, parcels_of(rounds + 1 - COLLECTION_DEPTH..=rounds));
     }
 }

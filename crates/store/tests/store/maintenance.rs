@@ -7,9 +7,9 @@ use std::thread::{self, ThreadId};
 use proptest::prelude::*;
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
-use tidewater_store::{Disk, File, Retention, Scrubber, SimulatedDisk, Store, StoreError, open};
+use tidewater_store::Record;
+use tidewater_store::{Disk, File, Retention, Scrubber, SimulatedDisk, StoreError};
 use tidewater_types::Height;
-use tidewater_validator::{Log, Record};
 
 use crate::compaction::{
     CHECKPOINTED, LIMIT, LIMIT_BYTES, assert_holds, lapsing, log_lapsing, play_beside,
@@ -147,7 +147,7 @@ fn a_height_that_is_not_synced_releases_nothing() {
     let maintenance = store.log.detach_maintenance();
     let open_segment = crate::faults::newest(&disk, "log");
     while crate::faults::newest(&disk, "log") == open_segment {
-        store.log.append(Record::Accepted(SCRIPT.scene(40).vertices[0].clone())).unwrap();
+        store.log.append(Record::Core(SCRIPT.scene(40).vertices[0].clone())).unwrap();
     }
     SCRIPT.scene(2).append_height(&mut store).unwrap();
     drop(store);

@@ -3,10 +3,11 @@
 
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
-use tidewater_consensus::Citation;
-use tidewater_store::{Disk, Retention, SimulatedDisk, Store};
+use tidewater_store::{CoreKind, CoreRecord};
+use tidewater_store::{Disk, Retention, SimulatedDisk};
+use tidewater_store::{Memory, Record};
+use tidewater_types::Wire;
 use tidewater_types::{Height, Round, ValidatorId};
-use tidewater_validator::{History, Log, Memory, Record, TwinCharge};
 
 use crate::faults::{newest, scratch};
 use crate::script::*;
@@ -90,7 +91,7 @@ fn a_checkpoint_from_peers_releases_nothing_until_it_is_finished() {
         assert_eq!(replayed(&store), height + later);
         let rounds = first + later..=ROUNDS;
         assert!(store.recovered.parcels == parcels_of(rounds.clone()), "parcels are missing");
-        assert_eq!(store.recovered.vertices.len(), 4 * rounds.count());
+        assert_eq!(store.recovered.core.len(), 4 * rounds.count());
     }
 }
 
@@ -161,16 +162,20 @@ fn far_past_a_gap_only_what_the_last_logged_height_has_not_collected_is_loaded()
 }
 
 #[test]
-fn charges_for_twins_come_back_in_order_until_their_round_is_collected() {
+fn the_cores_records_come_back_in_order_until_their_round_is_collected() {
     let disk = new_disk();
     let mut store = start(&disk, NOTHING);
     play(&mut store, 1..=20);
     let peer = Some(ValidatorId(2));
-    let charges = [(1, peer), (20, peer), (20, None)]
-        .map(|(round, sender)| TwinCharge { twin: Citation::before(Round(round)), sender });
-    charges.iter().for_each(|charge| store.log.append(Record::Charge(*charge)).unwrap());
+    let charges = [(1, peer), (20, peer), (20, None)].map(|(round, sender)| CoreRecord {
+        kind: CoreKind::Charge,
+        round: Round(round),
+        bytes: sender.encode(),
+    });
+    charges.iter().for_each(|charge| store.log.append(Record::Core(charge.clone())).unwrap());
     store.log.sync().unwrap();
     let recovered = after_power_cut(&disk, 0, NOTHING).recovered;
-    assert_eq!(recovered.charges, charges[1..]);
+    let found = recovered.core.into_iter().filter(|record| record.kind == CoreKind::Charge);
+    assert_eq!(Vec::from_iter(found), charges[1..]);
     assert!(matches!(recovered.memory, Memory::LastSigned(_)));
 }

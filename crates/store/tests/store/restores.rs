@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
-use tidewater_store::{Disk, Folder, Retention, SimulatedDisk, initialise, open};
+use tidewater_store::{Disk, Folder, Retention, SimulatedDisk, initialise};
 
 use crate::faults::BORN;
 use crate::script::*;

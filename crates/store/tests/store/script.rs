@@ -1,14 +1,15 @@
 //! A made-up past for validator 0 of four, with real heights and checkpoints, to write and read
 //! back.
 
+use std::collections::BTreeMap;
 use std::io;
 use std::sync::{Arc, LazyLock};
 
-use tidewater_consensus::{Draft, Slot, Vertex};
 use tidewater_ledger::{Block, State, reference};
-use tidewater_store::{Options, Retention, SimulatedDisk, Store, initialise, open};
+use tidewater_store::{CheckpointWrite, Memory, Record};
+use tidewater_store::{CoreKind, CoreRecord, Disk, Replay, StoreError};
+use tidewater_store::{Options, Retention, SimulatedDisk, initialise};
 use tidewater_types::*;
-use tidewater_validator::{CheckpointWrite, Hinted, Log, Memory, Parcel, Record};
 
 pub const ME: ValidatorId = ValidatorId(0);
 pub const ROUNDS: u64 = 120;
@@ -30,7 +31,7 @@ pub struct Script {
 /// one ours, and height `r`, which orders them.
 pub struct Scene {
     pub parcels: Vec<Parcel>,
-    pub vertices: Vec<Hinted>,
+    pub vertices: Vec<CoreRecord>,
     pub height: Arc<HeightRecord>,
     pub checkpoint: Vec<CheckpointWrite>,
 }
@@ -82,11 +83,51 @@ pub fn parcel(chain: &Chain, round: u64, carrier: u16, batches: &[Batch]) -> Par
     Parcel::sign(chain, &key(carrier), slot, batches.iter().map(Batch::bytes))
 }
 
-pub fn vertex(chain: &Chain, round: u64, author: u16, parcels: &[Parcel]) -> Hinted {
+/// The store never reads a vertex, so this has only the size of one, and its slot first.
+pub fn vertex(chain: &Chain, round: u64, author: u16, parcels: &[Parcel]) -> CoreRecord {
     let slot = Slot { round: Round(round), author: ValidatorId(author) };
-    let acks = parcels.iter().map(|parcel| parcel.id().unwrap()).collect();
-    let vertex = Vertex::sign(chain, &key(author), Draft { slot, acks, ..Draft::default() });
-    Hinted { hints: Vec::new(), vertex }
+    let acks: Vec<_> = parcels.iter().map(|parcel| parcel.id().unwrap()).collect();
+    let signature = key(author).sign(Kind::Parcel, chain, Digest::default());
+    let kind = if slot.author == ME { CoreKind::Signed } else { CoreKind::Accepted };
+    CoreRecord { kind, round: slot.round, bytes: ((slot, acks), (signature, [0u8; 5])).encode() }
+}
+
+pub type Store = tidewater_store::Store<Serial>;
+
+pub fn open(disk: Arc<dyn Disk>, options: &Options) -> Result<Store, StoreError> {
+    tidewater_store::open(disk, options)
+}
+
+/// Replays heights with the ledger's serial reference.
+pub struct Serial {
+    state: State,
+    header: Option<Header>,
+}
+
+impl Replay for Serial {
+    fn start(_: &Options, state: State, header: Option<Header>) -> Self {
+        Self { state, header }
+    }
+
+    fn replay(&mut self, record: &HeightRecord) -> Result<(), Halt> {
+        let Header { height, previous, timestamp, first_position, .. } = *record.header();
+        let follows = self.header.is_none_or(|last| last.digest() == previous);
+        let block = Block { timestamp, first_position, batches: &record.batches };
+        let agrees =
+            follows && reference::execute(&mut self.state, block).results == record.results;
+        self.header = Some(*record.header());
+        if agrees { Ok(()) } else { Err(Halt { height, part: "list of results" }) }
+    }
+
+    fn settle(&mut self) -> Result<(), Halt> {
+        let differs = self.header.filter(|header| header.state != self.state.root());
+        differs.map_or(Ok(()), |header| Err(Halt { height: header.height, part: "state root" }))
+    }
+
+    fn used_nonces(&self) -> BTreeMap<VenueId, UsedNonces> {
+        let used = |venue| Some((venue, self.state.used_nonces(venue)?.clone()));
+        (0..2).map(VenueId).filter_map(used).collect()
+    }
 }
 
 fn execute(
@@ -162,8 +203,8 @@ impl Scene {
     pub fn append_vertices(&self, store: &mut Store) -> io::Result<()> {
         self.parcels.iter().try_for_each(|one| store.log.append(Record::Parcel(one.clone())))?;
         let (mine, others) = self.vertices.split_last().unwrap();
-        others.iter().try_for_each(|vertex| store.log.append(Record::Accepted(vertex.clone())))?;
-        store.log.append(Record::Signed(mine.clone()))
+        others.iter().try_for_each(|vertex| store.log.append(Record::Core(vertex.clone())))?;
+        store.log.append(Record::Core(mine.clone()))
     }
 
     pub fn append_height(&self, store: &mut Store) -> io::Result<()> {
@@ -224,7 +265,7 @@ pub fn disk_after(rounds: u64, retention: Retention) -> SimulatedDisk {
 pub fn last_signed(store: &Store) -> Option<u64> {
     match &store.recovered.memory {
         Memory::NeverSigned => Some(0),
-        Memory::LastSigned(hinted) => Some(hinted.vertex.round().0),
+        Memory::LastSigned(bytes) => Some(Reader::new(bytes).take::<Slot>().unwrap().round.0),
         Memory::Forgotten => None,
     }
 }

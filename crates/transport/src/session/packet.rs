@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use aws_lc_rs::aead::{Aad, CHACHA20_POLY1305, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
 use bytes::{Buf, BufMut};
+use tidewater_types::MAX_MESSAGE_BYTES;
 use tidewater_types::ValidatorId;
-use tidewater_validator::MAX_MESSAGE_BYTES;
 
 use super::{LANES, Violation};
 

@@ -9,8 +9,8 @@ use std::collections::VecDeque;
 use tidewater_consensus::{Resume, Slot};
 use tidewater_types::{Chain, Claim, Committee, Round, ValidatorId, ValidatorSet};
 
-use super::parcel::{Opened, Parcel};
 use super::store::ParcelStore;
+use tidewater_types::{Opened, Parcel};
 
 /// An honest carrier sends one parcel a round, and a few more in a burst.
 const MAX_WAITING: usize = 32;

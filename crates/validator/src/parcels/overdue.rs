@@ -22,8 +22,8 @@ use tidewater_consensus::Resume;
 use tidewater_types::protocol::MAX_ACK_LEAD_MS;
 use tidewater_types::{Batch, Height, Round, Timestamp};
 
-use super::is_draft;
 use super::lost_time::LostTime;
+use tidewater_types::is_draft;
 
 /// No rounds pass in a stall, so a time that has not moved for this long stands still whatever they say.
 const LONGEST_STILL: Duration = Duration::from_secs(60);

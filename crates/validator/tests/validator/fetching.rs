@@ -364,7 +364,8 @@ fn an_answer_of_whole_rounds_goes_behind_parcels_and_one_of_a_few_vertices_ahead
     let network = Network::of(100);
     let first = network.round(1, 0..100, &[]);
     let rounds = [network.round(2, 0..100, &first), first].concat();
-    let lane =
-        |sent: &[Vertex]| Lane::of(&Message::Fetched(sent.iter().map(plain).collect()).encode());
+    let lane = |sent: &[Vertex]| {
+        Message::lane(&Message::Fetched(sent.iter().map(plain).collect()).encode())
+    };
     assert!(lane(&rounds[..4]) < Lane::Parcel && lane(&rounds) > Lane::Parcel);
 }

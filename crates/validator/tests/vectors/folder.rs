@@ -5,9 +5,9 @@ use std::sync::Arc;
 use serde_json::{Value, json};
 use tidewater_consensus::Citation;
 use tidewater_ledger::{Block, State, reference};
-use tidewater_store::{Disk, Options, Retention, SimulatedDisk, Store, initialise, open};
+use tidewater_store::{Disk, Options, Retention, SimulatedDisk, initialise, open};
 use tidewater_types::{Domain, Header, Height, HeightRecord, Round, ValidatorId, Versioned};
-use tidewater_validator::{CheckpointWrite, Log, Memory, Record, TwinCharge, Words};
+use tidewater_validator::{CheckpointWrite, Memory, Record, Store, TwinCharge, Words};
 
 use crate::history::HISTORY;
 use crate::pin_to_version;

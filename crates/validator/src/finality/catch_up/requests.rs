@@ -13,9 +13,9 @@ use bytes::Bytes;
 use tidewater_types::{Chain, Domain, Height, ValidatorId, ValidatorSet, Wire};
 
 use super::timeouts::Timeouts;
+use crate::Budget;
 use crate::finality::history::{SLICE_BYTES, longest_answer};
 use crate::outbox::Outbox;
-use crate::peers::Budget;
 use crate::peers::{Peer, Peers};
 use crate::{Message, Query, Request};
 

@@ -1,8 +1,9 @@
 use tidewater_types::{BatchTerms, Height, Nonce, Timestamp, Transaction, ValidatorId};
 
 use super::*;
+use crate::Parcel;
 use crate::fixture::{config, key};
-use crate::parcels::{Parcel, ParcelStore, Spent};
+use crate::parcels::{ParcelStore, Spent};
 
 const MB: usize = 1 << 20;
 const AMPLE: Capacity = Capacity { weight: usize::MAX >> 8, takes_any: true, bytes: usize::MAX };

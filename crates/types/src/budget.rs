@@ -15,7 +15,8 @@ pub struct Budget<Time = Duration> {
 }
 
 impl Budget {
-    pub(crate) fn new(per_s: usize, burst: usize) -> Self {
+    /// A full budget, for a clock that starts at zero.
+    pub fn new(per_s: usize, burst: usize) -> Self {
         Self::full_at(Duration::ZERO, per_s, burst)
     }
 }
@@ -33,7 +34,7 @@ impl<Time: Copy + Ord + Add<Duration, Output = Time> + Sub<Output = Duration>> B
     }
 
     /// How much is left.
-    pub(crate) fn left(&self, now: Time) -> usize {
+    pub fn left(&self, now: Time) -> usize {
         let limit = now + self.burst;
         ((limit - self.repaid_at.clamp(now, limit)).as_micros() * u128::from(self.per_s)
             / 1_000_000) as usize
@@ -52,14 +53,14 @@ impl<Time: Copy + Ord + Add<Duration, Output = Time> + Sub<Output = Duration>> B
 
     /// Charges for a refused request, so that a peer that never stops asking is never served.
     /// The debt is capped: one that does stop is soon forgiven.
-    pub(crate) fn fine(&mut self, cost: usize, now: Time) {
+    pub fn fine(&mut self, cost: usize, now: Time) {
         if self.wait(now) < Duration::from_secs(1) {
             self.spend(cost, now);
         }
     }
 
     /// Gives back what was paid for work that has turned out to be needed.
-    pub(crate) fn refund(&mut self, cost: usize, now: Time) {
+    pub fn refund(&mut self, cost: usize, now: Time) {
         let owed = self.repaid_at.max(now) - now;
         self.repaid_at = now + owed.saturating_sub(self.time_to_earn(cost));
     }

@@ -9,9 +9,7 @@
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use tidewater_types::Committee;
-
-use crate::{Budget, Waits};
+use tidewater_types::{Budget, Committee};
 
 /// One validator's timers and budgets. The defaults suit a network that spans the world.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -92,6 +90,43 @@ pub struct Tuning {
     pub unpacked_bytes: usize,
 }
 
+/// How long a validator waits in a round, on a network where anchors commit.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Waits {
+    /// The least time between two proposals, unless others are ahead.
+    pub min_round: Duration,
+    /// The round timeout: anchors and votes are waited for until this long after our last proposal. If
+    /// it ran from the quorum instead, liars could first make the quorum late, and then use the whole
+    /// timeout. It is long enough for one fetch, or a liar could make any honest anchor fail by showing
+    /// a vertex to that anchor's author alone.
+    pub round: Duration,
+    /// They are waited for at least this long after the quorum, which matters after a stall.
+    pub grace: Duration,
+    /// Primaries are complained of if their rounds take longer than this on average. Rounds across the
+    /// world take 110 ms, and 170 with a third of the validators down. On a network that is always
+    /// slower than this, the primaries are replaced again and again, so that leaders in effect rotate.
+    pub slow_round: Duration,
+    /// How long our uplink takes over a mebibyte.
+    pub to_send_a_mib: Duration,
+}
+
+impl Default for Waits {
+    fn default() -> Self {
+        let [min_round, round, grace, slow_round, to_send_a_mib] =
+            [50, 340, 150, 210, 8].map(Duration::from_millis);
+        Self { min_round, round, grace, slow_round, to_send_a_mib }
+    }
+}
+
+impl Waits {
+    /// The round timeout, for the rules on which liveness rests. An operator can lengthen those,
+    /// and cannot shorten them: one hasty validator and the liars would end everyone's pause, and
+    /// so use up the graph.
+    pub fn at_least_usual(self) -> Duration {
+        self.round.max(Self::default().round)
+    }
+}
+
 /// How much of something peers may have.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Allowance {
@@ -102,7 +137,8 @@ pub struct Allowance {
 }
 
 impl Allowance {
-    pub(crate) fn for_one_of(self, committee: Committee) -> Budget {
+    /// One peer's share.
+    pub fn for_one_of(self, committee: Committee) -> Budget {
         Budget::new(self.total_per_s / committee.size(), self.burst)
     }
 }

@@ -4,14 +4,14 @@
 //! that is over its budget costs almost nothing.
 
 use bytes::Bytes;
-use tidewater_consensus::{ParcelId, Slot};
-use tidewater_types::protocol::{
+
+use crate::protocol::{
     MAX_PARCEL_WEIGHT, MIN_PARCEL_WEIGHT, PAGE_WEIGHT, POSTING_WEIGHT, SIGNATURE_WEIGHT,
     TRANSACTION_WEIGHT,
 };
-use tidewater_types::{
-    Batch, Chain, Claim, DecodeError, Digest, Domain, Kind, NET_ITEM_WEIGHT, Reader, SecretKey,
-    Signature, UnpackedAllowance, Wire,
+use crate::{
+    Batch, Chain, Claim, DecodeError, Digest, Domain, Kind, NET_ITEM_WEIGHT, ParcelId, Reader,
+    SecretKey, Signature, Slot, UnpackedAllowance, Wire,
 };
 
 const PARCEL: Domain = Domain::new("tidewater/parcel");
@@ -31,7 +31,7 @@ pub fn weight_of(batch: &Batch) -> usize {
 }
 
 /// Whether a batch is co-signed.
-pub(crate) fn is_draft(batch: &Batch) -> bool {
+pub fn is_draft(batch: &Batch) -> bool {
     batch.signature_count() > 1
 }
 
@@ -46,10 +46,13 @@ pub struct Parcel {
 
 /// A parcel whose batches are well-formed and within its weight. No signature has been checked.
 #[derive(Clone)]
-pub(crate) struct Opened {
-    pub(crate) id: ParcelId,
-    pub(crate) parcel: Parcel,
-    pub(crate) batches: Vec<Batch>,
+pub struct Opened {
+    /// Its name.
+    pub id: ParcelId,
+    /// Its bytes.
+    pub parcel: Parcel,
+    /// Its batches.
+    pub batches: Vec<Batch>,
 }
 
 impl Parcel {
@@ -94,13 +97,14 @@ impl Parcel {
         self.clone().open().map(|opened| opened.id)
     }
 
-    pub(crate) fn open(self) -> Option<Opened> {
+    /// Decodes its batches, unless it is malformed, empty or too heavy.
+    pub fn open(self) -> Option<Opened> {
         self.open_keeping(None)
     }
 
     /// Opens a parcel that is likely to be executed. As far as `allowance` goes, its batches keep
     /// their transactions decoded until then.
-    pub(crate) fn open_keeping(self, allowance: Option<&UnpackedAllowance>) -> Option<Opened> {
+    pub fn open_keeping(self, allowance: Option<&UnpackedAllowance>) -> Option<Opened> {
         let parse = |bytes| Batch::parse_keeping(bytes, allowance);
         let batches: Vec<_> =
             self.batches()?.into_iter().map(parse).collect::<Result<_, _>>().ok()?;
@@ -116,7 +120,7 @@ impl Parcel {
 
 impl Opened {
     /// What must hold for the parcel to be its carrier's. `None` if there is no such validator.
-    pub(crate) fn claim<'a>(&self, chain: &'a Chain) -> Option<Claim<'a>> {
+    pub fn claim<'a>(&self, chain: &'a Chain) -> Option<Claim<'a>> {
         let key = chain.validator_key(self.id.carrier())?;
         Some(Claim::new(Kind::Parcel, chain, self.id.digest, key, &self.parcel.signature))
     }

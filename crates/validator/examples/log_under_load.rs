@@ -1,7 +1,7 @@
 //! Writes a minute of one validator's log at 40,000 tx/s, as fast as it can, and then reads it
 //! back. See `journal/decisions/016-log-layout.md`.
 //!
-//! `cargo run --release -p tidewater-store --example log_under_load -- DIR TRANSACTIONS_IN_A_BATCH`
+//! `cargo run --release -p tidewater-validator --example log_under_load -- DIR TRANSACTIONS_IN_A_BATCH`
 //!
 //! Two more numbers, `RETENTION_MB LAPSING_KB`, have liars add so much each round that is never
 //! ordered. See `journal/decisions/045-what-is-never-ordered.md`. With `INLINE=1` in the environment, the log
@@ -17,7 +17,7 @@ use std::time::{Duration, Instant};
 use tidewater_consensus::{Draft, Layer, Slot, Vertex};
 use tidewater_store::{Folder, Maintenance, Options, Retention, open};
 use tidewater_types::*;
-use tidewater_validator::{Hinted, History, Log, Parcel, Record};
+use tidewater_validator::{Hinted, Parcel, Record, Store};
 
 const SECONDS: u64 = 60;
 const ROUNDS: u64 = 10 * SECONDS;
@@ -38,7 +38,7 @@ fn main() -> Result<(), Box<dyn Error>> {
     let key = SecretKey::from_seed([1; 32]);
     let chain = Arc::new(Chain::new(genesis(&key))?);
     let options = Options { chain, validator: ValidatorId(0), retention, threads: 1 };
-    let mut store = open(Arc::new(Folder::lock(&dir)?), &options)?;
+    let mut store: Store = open(Arc::new(Folder::lock(&dir)?), &options)?;
     let maintenance = std::env::var_os("INLINE").is_none().then(|| store.log.detach_maintenance());
     let maintenance = std::thread::spawn(|| maintenance.map(Maintenance::run));
 
