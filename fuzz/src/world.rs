@@ -163,6 +163,7 @@ fn heights(
             results: HeightRecord::results_tree(&results).root(),
             state: state.root(),
             resume: Header::resume_digest(&commit.resume),
+            extension: None,
         };
         let sign = |id| (ValidatorId(id), key(id).sign(Kind::Header, chain, header.digest()));
         let certificate =

@@ -55,6 +55,7 @@ They are numbered in order of time. `scripts/check_journal.py --write` makes thi
 | 012 | [The shape of the state and its tree](012-state-layout.md) | Balances and profiles lie under separate trees, and profiles are kept in shared pages that are copied on write. | in force |
 | 051 | [Opening accounts in a file](051-opening-accounts-in-a-file.md) | A genesis may name a CSV file of opening accounts by its BLAKE3 digest, so that no client reads them. | in force |
 | 056 | [References, cosigners and caps in the ledger](056-caps-and-cosigners.md) | References, cosigners and caps are encoded so that a batch without them keeps its bytes and digest. | in force |
+| 084 | [One list of epochs, which every verifier in a program shares](084-one-list-of-epochs.md) | A `Chain` is one epoch's view of a shared list of verified hand-overs, and each header names its epoch and the root of all earlier headers. | on test chains |
 
 ## Links
 

@@ -93,7 +93,7 @@ pub(crate) fn restore_newest(
 fn restore(checkpoint: &Checkpoint, chain: &Chain) -> Option<(State, Arc<HeightRecord>)> {
     let (record, manifest) = checkpoint.head()?;
     record.verify(chain).ok()?;
-    let mut restore = Restore::new(chain.genesis(), record.header().state, &manifest).ok()?;
+    let mut restore = Restore::of_checkpoint(chain, record.header(), &manifest).ok()?;
     for index in 0..restore.piece_count() {
         restore.add(index, &checkpoint.piece(index)?).ok()?;
     }

@@ -57,7 +57,7 @@ impl<'a> Claim<'a> {
         key: &'a PublicKey,
         signature: &Signature,
     ) -> Self {
-        let statement = statement(chain.id(), digest);
+        let statement = kind.statement(chain, digest);
         Self { kind, key, statement, signature: *signature, accelerator: chain.accelerator() }
     }
 

@@ -9,7 +9,7 @@ use crate::{Digest, Domain, wire_struct};
 
 const NODE: Domain = Domain::new("tidewater/merkle-node");
 
-fn parent(left: Digest, right: Digest) -> Digest {
+pub(crate) fn parent(left: Digest, right: Digest) -> Digest {
     NODE.hash([left.0, right.0].as_flattened())
 }
 

@@ -4,6 +4,9 @@ use std::str::FromStr;
 
 use serde::{Deserialize, Serialize};
 
+use crate::wire::put_list;
+use crate::{DecodeError, Reader, Wire};
+
 /// Which parts of the next protocol a chain runs. Each is off by default, and a real chain refuses
 /// them all, because their formats are not frozen: a later program may be unable to open what such
 /// a chain stored. Turn one on to test or measure it. See `journal/decisions/081-previews.md`.
@@ -17,6 +20,8 @@ pub struct Preview {
     pub ledger: bool,
     /// The next protocol's ordering core.
     pub core: bool,
+    /// The next protocol's header, which names its epoch and commits to all earlier headers.
+    pub epochs: bool,
 }
 
 /// A name that is not a part of the next protocol.
@@ -26,13 +31,15 @@ pub struct UnknownPreview(String);
 
 impl Preview {
     /// The released protocol.
-    pub const NONE: Self = Self { ledger: false, core: false };
+    pub const NONE: Self = Self { ledger: false, core: false, epochs: false };
     /// Only [`Self::ledger`].
     pub const LEDGER: Self = Self { ledger: true, ..Self::NONE };
     /// Only [`Self::core`].
     pub const CORE: Self = Self { core: true, ..Self::NONE };
+    /// Only [`Self::epochs`].
+    pub const EPOCHS: Self = Self { epochs: true, ..Self::NONE };
     /// Every part.
-    pub const ALL: Self = Self { ledger: true, core: true };
+    pub const ALL: Self = Self { ledger: true, core: true, epochs: true };
 
     /// Whether this is the released protocol.
     pub fn is_none(&self) -> bool {
@@ -44,8 +51,27 @@ impl Preview {
         self.switches().into_iter().filter(|(_, on)| **on).map(|(name, _)| name.into()).collect()
     }
 
-    fn switches(&mut self) -> [(&'static str, &mut bool); 2] {
-        [("core", &mut self.core), ("ledger", &mut self.ledger)]
+    /// Whether every part of `other` is on here too.
+    pub fn includes(self, other: Self) -> bool {
+        let names = self.names();
+        other.names().iter().all(|name| names.contains(name))
+    }
+
+    fn switches(&mut self) -> [(&'static str, &mut bool); 3] {
+        [("core", &mut self.core), ("epochs", &mut self.epochs), ("ledger", &mut self.ledger)]
+    }
+}
+
+impl Wire for Preview {
+    fn put(&self, out: &mut Vec<u8>) {
+        put_list(&self.names(), out);
+    }
+
+    fn take(reader: &mut Reader<'_>) -> Result<Self, DecodeError> {
+        const WHAT: &str = "list of previews";
+        let names: Vec<String> = reader.list(Self::ALL.names().len(), WHAT)?;
+        let preview = Self::try_from(names.clone()).ok();
+        preview.filter(|preview| preview.names() == names).ok_or(DecodeError::Invalid(WHAT))
     }
 }
 

@@ -163,6 +163,7 @@ fn height(round: u64, batches: Vec<Batch>, previous: &mut Digest) -> Record {
         results: any,
         state: any,
         resume: any,
+        extension: None,
     };
     *previous = header.digest();
     let signatures = vec![(ValidatorId(0), Signature([0; 64])); 50];

@@ -79,6 +79,7 @@ pub(crate) fn header(height: u64, resume: &Bytes, batches: &[Batch]) -> Header {
         results: HeightRecord::results_tree(&[]).root(),
         state: Digest::default(),
         resume: Header::resume_digest(resume),
+        extension: None,
     }
 }
 

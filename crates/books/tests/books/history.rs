@@ -44,6 +44,7 @@ impl History {
             results: HeightRecord::results_tree(&results).root(),
             state: self.state.root(),
             resume: Digest::default(),
+            extension: None,
         };
         let certified = Arc::new(CertifiedHeader { header, certificate: <_>::default() });
         self.records.push(HeightRecord { certified, resume: <_>::default(), batches, results });

@@ -59,6 +59,7 @@ impl Story {
             results: Digest::default(),
             state: state.root(),
             resume: Header::resume_digest(&[]),
+            extension: None,
         };
         let record = self.certify(header, batches, results);
         let held = HeldReceipt::of(record.header(), &record.results[0]);

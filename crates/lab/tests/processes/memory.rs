@@ -324,6 +324,7 @@ fn record(chain: &Chain, height: Height, state: Digest, resume: &Bytes) -> Arc<H
         results: HeightRecord::results_tree(&[]).root(),
         state,
         resume: Header::resume_digest(resume),
+        extension: None,
     };
     let sign = |id| (ValidatorId(id), key(id).sign(Kind::Header, chain, header.digest()));
     let signatures = (FIRST_UP..FIRST_LIAR).map(sign).collect();

@@ -149,6 +149,7 @@ fn execute(
         results: HeightRecord::results_tree(&results).root(),
         state: state.root(),
         resume: Header::resume_digest(b"resume"),
+        extension: None,
     };
     let sign = |id| (ValidatorId(id), key(id).sign(Kind::Header, chain, header.digest()));
     let certificate = Certificate { descendants: Vec::new(), signatures: vec![sign(0), sign(1)] };

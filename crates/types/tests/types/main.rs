@@ -4,6 +4,7 @@ mod cosigning;
 mod encoding;
 mod fixture;
 mod founding;
+mod hand_overs;
 mod proofs;
 mod signatures;
 mod unpacked;

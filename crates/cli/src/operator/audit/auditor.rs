@@ -54,13 +54,16 @@ impl<'a> Auditor<'a> {
         Ok(())
     }
 
-    fn check_link(&self, header: &Header) -> Result<(), String> {
+    fn check_link(&mut self, header: &Header) -> Result<(), String> {
         let previous = self.last.map_or(self.chain.id(), |last| last.digest());
         let position = self.last.map(|last| last.next_position()).unwrap_or_default();
         same("the height", header.height, self.next_height())?;
         same("the previous header", header.previous, previous)?;
         same("the first position", header.first_position, position)?;
-        match self.last.filter(|last| header.timestamp < last.timestamp) {
+        if !self.chain.is_frontier_before(header, self.state.leave_header(self.last.as_ref())) {
+            return Err("the root of the earlier headers is not that of the log".into());
+        }
+        match self.last.filter(|last| header.time() < last.time()) {
             Some(last) => {
                 Err(format!("the time falls from {} to {}", last.timestamp, header.timestamp))
             }

@@ -59,6 +59,7 @@ fn audit(doctor: impl Fn(&mut Header, &mut HeightRecord)) -> Option<String> {
             results: HeightRecord::results_tree(&results).root(),
             state: state.root(),
             resume: Header::resume_digest(&[]),
+            extension: None,
         };
         previous = header.digest();
         let certify = |header| Arc::new(CertifiedHeader { header, certificate: <_>::default() });

@@ -1,6 +1,11 @@
 //! A checked genesis, with the id and the thresholds that follow from it.
 
-use std::sync::OnceLock;
+mod epochs;
+
+use std::sync::{Arc, OnceLock};
+
+pub use epochs::Anchor;
+use epochs::{Known, Terms};
 
 use crate::{
     Accelerator, Digest, Flaw, Genesis, Protocol, PublicKey, ValidatorId, ValidatorSet, VenueId,
@@ -60,12 +65,14 @@ impl Committee {
 #[error("this works on a test chain only")]
 pub struct NotATestChain;
 
-/// Everything that is fixed about one chain: all that a venue needs to verify a receipt.
+/// One chain, seen from one of its epochs: all that a venue needs to verify a receipt.
 #[derive(Debug)]
 pub struct Chain {
     id: Digest,
-    genesis: Genesis,
-    accelerator: OnceLock<Box<dyn Accelerator>>,
+    genesis: Arc<Genesis>,
+    accelerator: Arc<OnceLock<Box<dyn Accelerator>>>,
+    epochs: Arc<Known>,
+    terms: Arc<Terms>,
 }
 
 impl Chain {
@@ -74,7 +81,10 @@ impl Chain {
     /// Whoever reads a test chain's genesis from a file also calls [`Genesis::check_members`].
     pub fn new(genesis: Genesis) -> Result<Self, Flaw> {
         genesis.check()?;
-        Ok(Self { id: genesis.chain_id(), genesis, accelerator: OnceLock::new() })
+        let id = genesis.chain_id();
+        let terms = Arc::new(Terms::first(id, &genesis));
+        let epochs = Arc::new(Known::new(vec![terms.clone()]));
+        Ok(Self { id, genesis: Arc::new(genesis), accelerator: Arc::default(), epochs, terms })
     }
 
     /// From now on, takes `accelerator`'s word that a signature is good. Only a test chain may: a
@@ -101,9 +111,9 @@ impl Chain {
         &self.genesis
     }
 
-    /// The protocol's parameters.
+    /// The protocol's parameters in this epoch.
     pub fn protocol(&self) -> &Protocol {
-        &self.genesis.protocol
+        &self.terms.protocol
     }
 
     /// The committee.

@@ -1,0 +1,206 @@
+//! Following hand-overs from the genesis, and placing a header among the epochs that they begin.
+//!
+//! Invariant: the list of epochs only grows, has no gap, and holds only hand-overs that have been
+//! verified. Every [`Chain`] that came from one [`Chain::new`] shares it. So once any part of a
+//! program has followed a hand-over, no other part can verify a header that it gave up.
+
+use std::sync::{Arc, RwLock, RwLockReadGuard};
+
+use serde::{Deserialize, Serialize};
+
+use super::Chain;
+use crate::{
+    Charter, Digest, Epoch, Extension, Frontier, Genesis, HandOver, Header, Height, MerklePath,
+    ProofError, Protocol, Time, protocol,
+};
+
+/// What is fixed for one epoch.
+#[derive(Debug)]
+pub(super) struct Terms {
+    /// The digest of its hand-over, or the chain id in epoch 0.
+    pub id: Digest,
+    pub charter: Charter,
+    pub protocol: Protocol,
+    hand_over: Option<Arc<HandOver>>,
+    /// The lowest height in its headers' `history`: the first whose header has an [`Extension`].
+    history_from: Height,
+}
+
+/// The terms of each known epoch, from 0.
+pub(super) type Known = RwLock<Vec<Arc<Terms>>>;
+
+impl Terms {
+    pub(super) fn first(id: Digest, genesis: &Genesis) -> Self {
+        let (charter, protocol) = (Charter::first(genesis), genesis.protocol);
+        Self { id, charter, protocol, hand_over: None, history_from: Height(1) }
+    }
+}
+
+/// Proof that a header is an ancestor of a later one. It rests on hashes alone, and on no key.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Anchor {
+    /// The path from the header's digest to the later header's `history`.
+    Path(MerklePath),
+    /// Every header between the two. A header of protocol 9 is in no `history`, and needs this.
+    Between(Vec<Header>),
+}
+
+impl Anchor {
+    /// Whether it shows that `later` descends from `header`.
+    pub fn joins(&self, header: &Header, later: &Header) -> bool {
+        match self {
+            Self::Path(path) => {
+                later.extension.is_some_and(|it| path.root(header.digest()) == Some(it.history))
+            }
+            Self::Between(between) => {
+                let parents = std::iter::once(header).chain(between);
+                let children = between.iter().chain([later]);
+                parents.zip(children).all(|(parent, child)| child.previous == parent.digest())
+            }
+        }
+    }
+}
+
+impl Chain {
+    /// The epoch that this value stands for. [`Chain::new`] gives epoch 0.
+    pub fn epoch(&self) -> Epoch {
+        self.terms.charter.epoch
+    }
+
+    /// The digest of the hand-over that began this epoch, or the chain id in epoch 0.
+    pub fn epoch_id(&self) -> Digest {
+        self.terms.id
+    }
+
+    /// This epoch's members, version and parameters.
+    pub fn charter(&self) -> &Charter {
+        &self.terms.charter
+    }
+
+    /// The header that this epoch's first header follows. Epoch 0 has none.
+    pub fn base(&self) -> Option<&Header> {
+        self.terms.hand_over.as_ref().map(|hand_over| &hand_over.plan.base)
+    }
+
+    /// The same chain in `epoch`, if that is known.
+    pub fn in_epoch(&self, epoch: Epoch) -> Option<Self> {
+        let terms = self.known().get(usize::try_from(epoch.0).ok()?)?.clone();
+        Some(self.with(terms))
+    }
+
+    /// The same chain in the latest epoch that is known.
+    pub fn latest(&self) -> Self {
+        self.with(self.known().last().expect("epoch 0 is always known").clone())
+    }
+
+    /// Every known hand-over, in order. The one at each index ends the epoch of that number.
+    pub fn hand_overs(&self) -> Vec<Arc<HandOver>> {
+        self.known().iter().filter_map(|terms| terms.hand_over.clone()).collect()
+    }
+
+    /// Verifies a hand-over and adds its epoch, and says whether that is new. A false one changes
+    /// nothing. [`ProofError::RivalHandOver`] means that the chain has forked, and is final.
+    pub fn follow(&self, hand_over: Arc<HandOver>) -> Result<bool, ProofError> {
+        let (id, epoch) = (hand_over.plan.digest(), hand_over.plan.epoch());
+        if self.in_epoch(epoch).is_some_and(|known| known.epoch_id() == id) {
+            return Ok(false);
+        }
+        let ending = self.in_epoch(epoch - 1).ok_or(ProofError::UnknownEpoch(epoch - 1))?;
+        let protocol = hand_over.verify(&ending)?;
+        let history_from = match ending.protocol().preview.epochs {
+            true => ending.terms.history_from,
+            false => hand_over.plan.base.height + 1,
+        };
+        let (charter, hand_over) = (hand_over.plan.charter.clone(), Some(hand_over));
+
+        let mut known = self.epochs.write().expect(UNPOISONED);
+        match known.get(epoch.0 as usize) {
+            Some(other) if other.id == id => Ok(false),
+            Some(_) => Err(ProofError::RivalHandOver(epoch)),
+            None => {
+                known.push(Arc::new(Terms { id, charter, protocol, hand_over, history_from }));
+                Ok(true)
+            }
+        }
+    }
+
+    /// The chain in the epoch of `header`, if the header lies inside that epoch and no known
+    /// hand-over has given it up. No signature is checked.
+    ///
+    /// A header that passed before a hand-over was followed may fail afterwards.
+    pub fn place(&self, header: &Header) -> Result<Self, ProofError> {
+        let epoch = header.epoch();
+        let chain = self.in_epoch(epoch).ok_or(ProofError::UnknownEpoch(epoch))?;
+        if !chain.holds(header) {
+            return Err(ProofError::OutsideEpoch(epoch));
+        }
+        let next = self.in_epoch(epoch + 1);
+        match next.as_ref().and_then(Self::base) {
+            Some(base) if header.height >= base.height && header != base => {
+                Err(ProofError::GivenUp { height: header.height, by: epoch + 1 })
+            }
+            _ => Ok(chain),
+        }
+    }
+
+    /// The base that `header` must be [joined](Anchor::joins) to before it is believed, if any.
+    ///
+    /// Signatures are enough unless the hand-over that ended its epoch gave heights up. Then the
+    /// epoch may have forked below its base, and certified both sides.
+    pub fn anchor_needed(&self, header: &Header) -> Option<Header> {
+        let next = self.in_epoch(header.epoch() + 1)?;
+        let plan = &next.terms.hand_over.as_ref()?.plan;
+        (plan.gives_up && *header != plan.base).then_some(plan.base)
+    }
+
+    /// The extension of this epoch's header that follows `last`, where `frontier` is of the headers
+    /// up to `last`. Protocol 9 has none.
+    pub fn extension_after(&self, last: Option<&Header>, frontier: &Frontier) -> Option<Extension> {
+        let setbacks = last.map_or(0, |last| last.time().setbacks).max(self.first_setbacks());
+        let (version, epoch, history) = (self.charter().version, self.epoch(), frontier.root());
+        self.protocol().preview.epochs.then_some(Extension { version, epoch, setbacks, history })
+    }
+
+    /// Whether `frontier` is of the headers before `header`, as its `history` says.
+    pub fn is_frontier_before(&self, header: &Header, frontier: &Frontier) -> bool {
+        match (header.extension, self.in_epoch(header.epoch())) {
+            (Some(extension), Some(chain)) => {
+                frontier.is_of(header.height.since(chain.terms.history_from), extension.history)
+            }
+            (extension, _) => extension.is_none() && *frontier == Frontier::default(),
+        }
+    }
+
+    /// Whether `header` has this epoch's format, and comes after its base.
+    pub(crate) fn holds(&self, header: &Header) -> bool {
+        let has_next_format = self.protocol().preview.epochs;
+        let version = if has_next_format { self.charter().version } else { protocol::VERSION };
+        let Time { setbacks, .. } = header.time();
+        let follows = |base: &Header| {
+            header.height > base.height
+                && header.first_position >= base.next_position()
+                && (header.height != base.height + 1 || header.previous == base.digest())
+        };
+        (header.extension.is_some(), header.version()) == (has_next_format, version)
+            && setbacks >= self.first_setbacks()
+            && self.base().is_none_or(follows)
+    }
+
+    /// A hand-over sets the time back, so that every deadline of an earlier epoch has passed.
+    fn first_setbacks(&self) -> u64 {
+        self.epoch().0 << u32::BITS
+    }
+
+    fn known(&self) -> RwLockReadGuard<'_, Vec<Arc<Terms>>> {
+        self.epochs.read().expect(UNPOISONED)
+    }
+
+    fn with(&self, terms: Arc<Terms>) -> Self {
+        let Self { id, genesis, accelerator, epochs, terms: _ } = self;
+        let (genesis, accelerator, epochs) = (genesis.clone(), accelerator.clone(), epochs.clone());
+        Self { id: *id, genesis, accelerator, epochs, terms }
+    }
+}
+
+const UNPOISONED: &str = "nothing panics while it adds an epoch";

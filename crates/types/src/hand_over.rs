@@ -1,0 +1,150 @@
+//! The offline hand-over: a quorum of validators, and the council if there is one, agree on one
+//! header from which a new epoch goes on with an empty graph.
+//!
+//! It migrates a chain to the next protocol, and restarts one after a fork or lost disks. Whatever
+//! the ended epoch certified above that header is given up, in the open: [`Chain::follow`] makes
+//! every later verification refuse it.
+
+use serde::{Deserialize, Serialize};
+
+use crate::protocol::council::{FIRST_VERSION, MAX_COUNCILLORS};
+use crate::{
+    Chain, Charter, Claim, Digest, Domain, Epoch, Header, Kind, MAX_VALIDATORS, Preview,
+    ProofError, Protocol, PublicKey, SecretKey, Signature, ValidatorId, wire_struct,
+};
+
+const PLAN: Domain = Domain::new("tidewater/hand-over");
+
+/// What the signers of a hand-over agree on.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Plan {
+    /// The digest of the hand-over that began the ending epoch, or the chain id in epoch 0.
+    pub previous: Digest,
+    /// The header that the new epoch's first header follows.
+    pub base: Header,
+    /// The new epoch's number, version, parameters and council. Its validators and venues are the
+    /// ending epoch's.
+    pub charter: Charter,
+    /// The parts of the next protocol that the new epoch runs.
+    pub preview: Preview,
+    /// Whether the signers could not rule out certified heights that conflict with `base`, or that
+    /// paid something above it. From then on an earlier header counts only with an [`Anchor`].
+    ///
+    /// [`Anchor`]: crate::Anchor
+    pub gives_up: bool,
+    /// A random number from each validator's report, in rising order of validator. A folder that
+    /// holds its own knows that the plan is newer than anything that it has signed.
+    pub tokens: Vec<(ValidatorId, Digest)>,
+}
+wire_struct!(Plan { previous, base, charter, preview, gives_up, tokens[MAX_VALIDATORS] });
+
+impl Plan {
+    /// A plan to end the latest epoch of `chain` at `base`, which changes nothing else but to turn
+    /// on [`Preview::epochs`].
+    pub fn after(chain: &Chain, base: Header) -> Self {
+        let ending = chain.latest();
+        Self {
+            previous: ending.epoch_id(),
+            base,
+            charter: Charter { epoch: ending.epoch() + 1, ..ending.charter().clone() },
+            preview: Preview { epochs: true, ..ending.protocol().preview },
+            gives_up: false,
+            tokens: Vec::new(),
+        }
+    }
+
+    /// The identity of the plan, and of the hand-over that signs it. Through `previous` it covers
+    /// the chain and every earlier hand-over.
+    pub fn digest(&self) -> Digest {
+        PLAN.hash_value(self)
+    }
+
+    /// The epoch that it begins.
+    pub fn epoch(&self) -> Epoch {
+        self.charter.epoch
+    }
+
+    /// A validator's or a councillor's signature on it.
+    pub fn sign(&self, chain: &Chain, key: &SecretKey) -> Signature {
+        key.sign_timeless(Kind::HandOver, chain.id(), self.digest())
+    }
+
+    /// Checks all but the signatures against the epoch that it ends, and gives the new epoch's
+    /// parameters.
+    pub fn check(&self, ending: &Chain) -> Result<Protocol, ProofError> {
+        let require =
+            |holds: bool, problem| holds.then_some(()).ok_or(ProofError::BadHandOver(problem));
+        let (old, new) = (ending.charter(), &self.charter);
+        let follows = (self.previous, new.epoch) == (ending.epoch_id(), old.epoch + 1);
+        require(follows, "does not follow the one before")?;
+        // An epoch that made no height hands on the base that it was given.
+        let is_inside = self.base.epoch() == ending.epoch() && ending.holds(&self.base);
+        require(is_inside || ending.base() == Some(&self.base), "has a base outside its epoch")?;
+
+        let Charter { validators, venues, removed, series, .. } = new;
+        let keeps_members = (validators, venues, removed, series)
+            == (&old.validators, &old.venues, &old.removed, &old.series);
+        require(keeps_members, "changes the validators or the venues")?;
+        let keeps_council = (new.threshold, &new.councillors) == (old.threshold, &old.councillors);
+        let is_majority = crate::charter::check_threshold(new.threshold, new.councillors.len());
+        let founds_council = old.councillors.is_empty() && is_majority.is_ok();
+        require(keeps_council || founds_council, "changes the council")?;
+        let has_order = self.tokens.is_sorted_by(|(lower, _), (higher, _)| lower < higher);
+        require(has_order, "has its tokens out of order")?;
+
+        require(new.version == FIRST_VERSION, "is for a version that this program does not have")?;
+        require(ending.genesis().test, "begins a protocol that only a test chain may run")?;
+        let keeps_parts = self.preview.epochs && self.preview.includes(ending.protocol().preview);
+        require(keeps_parts, "goes back to an earlier protocol")?;
+        let protocol = ending.protocol().with(&new.parameters);
+        let protocol = protocol.map_err(|_| ProofError::BadHandOver("has a bad parameter"))?;
+        Ok(Protocol { preview: self.preview, ..protocol })
+    }
+}
+
+/// A plan with its signatures. Anyone may relay it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct HandOver {
+    /// What was agreed.
+    pub plan: Plan,
+    /// Signatures by a quorum of the ending epoch's validators, in rising order of validator.
+    pub validators: Vec<(ValidatorId, Signature)>,
+    /// Signatures by a threshold of the ending epoch's councillors, if it has any, in rising order.
+    pub councillors: Vec<(u8, Signature)>,
+}
+wire_struct!(HandOver { plan, validators[MAX_VALIDATORS], councillors[MAX_COUNCILLORS] });
+
+impl HandOver {
+    /// Checks that it ends the epoch of `ending`, and gives the new epoch's parameters.
+    pub(crate) fn verify(&self, ending: &Chain) -> Result<Protocol, ProofError> {
+        let protocol = self.plan.check(ending)?;
+        let (charter, digest) = (ending.charter(), self.plan.digest());
+        let claim =
+            |key, signature| Claim::timeless(Kind::HandOver, ending.id(), digest, key, signature);
+        let councillor = |at: u8| charter.councillors.get(usize::from(at)).map(|one| &one.key);
+
+        let quorum = ending.committee().quorum();
+        if !are_signed(&self.validators, quorum, |id| ending.validator_key(id), claim) {
+            Err(ProofError::BadHandOver("is not signed by a quorum of the validators"))
+        } else if !are_signed(&self.councillors, charter.threshold.into(), councillor, claim) {
+            Err(ProofError::BadHandOver("is not signed by enough of the council"))
+        } else {
+            Ok(protocol)
+        }
+    }
+}
+
+/// Whether `signatures` are all true, and are by at least `needed` distinct members.
+fn are_signed<'a, Id: Copy + Ord>(
+    signatures: &'a [(Id, Signature)],
+    needed: usize,
+    key_of: impl Fn(Id) -> Option<&'a PublicKey>,
+    claim: impl Fn(&'a PublicKey, &'a Signature) -> Claim<'a>,
+) -> bool {
+    let claims = signatures.iter().map(|(id, signature)| Some(claim(key_of(*id)?, signature)));
+    signatures.len() >= needed
+        && signatures.is_sorted_by(|(lower, _), (higher, _)| lower < higher)
+        && claims.collect::<Option<Vec<_>>>().is_some_and(|claims| Claim::all_hold(&claims))
+}

@@ -1,0 +1,284 @@
+//! What a verifier believes before and after an offline hand-over.
+
+use std::sync::Arc;
+
+use proptest::prelude::*;
+use tidewater_types::*;
+
+use crate::fixture::*;
+
+const QUORUM: [u16; 3] = [0, 1, 3];
+
+/// One branch of a chain's headers.
+#[derive(Clone, Default)]
+struct Branch {
+    headers: Vec<Header>,
+    frontier: Frontier,
+}
+
+impl Branch {
+    /// Adds `count` heights in the latest epoch. Branches with another `mark` differ.
+    fn grow(mut self, chain: &Chain, count: usize, mark: u8) -> Self {
+        let blank = *height(chain, &[], &[]).header();
+        for _ in 0..count {
+            let last = self.headers.last();
+            let header = Header {
+                height: Height(self.headers.len() as u64 + 1),
+                previous: last.map_or(chain.id(), Header::digest),
+                state: Digest([mark; 32]),
+                extension: chain.latest().extension_after(last, &self.frontier),
+                ..blank
+            };
+            assert!(chain.is_frontier_before(&header, &self.frontier));
+            if header.extension.is_some() {
+                self.frontier.push(header.digest());
+            }
+            self.headers.push(header);
+        }
+        self
+    }
+
+    fn at(&self, height: usize) -> Header {
+        self.headers[height - 1]
+    }
+}
+
+fn signed(chain: &Chain, plan: Plan, validators: &[u16], councillors: &[u8]) -> Arc<HandOver> {
+    let validator = |&id: &u16| (ValidatorId(id), plan.sign(chain, &key(id)));
+    let councillor = |&at: &u8| (at, plan.sign(chain, &key(100 + u16::from(at))));
+    let validators = validators.iter().map(validator).collect();
+    let councillors = councillors.iter().map(councillor).collect();
+    Arc::new(HandOver { plan, validators, councillors })
+}
+
+fn hand_over(chain: &Chain, plan: Plan) {
+    assert_eq!(chain.follow(signed(chain, plan, &QUORUM, &[])), Ok(true));
+}
+
+/// Verifies `header` with a certificate that was signed in `epoch`.
+fn verify(chain: &Chain, header: Header, epoch: u64) -> Result<(), ProofError> {
+    certify(&chain.in_epoch(Epoch(epoch)).unwrap(), header, &[1, 2]).verify(chain)
+}
+
+#[test]
+fn a_migration_keeps_every_header_up_to_its_base_and_gives_up_the_rest() {
+    let chain = chain("migrated", 4);
+    let kept = Branch::default().grow(&chain, 5, 0);
+    let old = kept.clone().grow(&chain, 2, 0);
+    let rival_base = Branch::default().grow(&chain, 5, 1).at(5);
+    assert!(old.headers.iter().all(|&header| verify(&chain, header, 0).is_ok()));
+
+    // A part of the program that took its copy earlier learns of the hand-over too.
+    let elsewhere = chain.latest();
+    hand_over(&chain, Plan::after(&chain, kept.at(5)));
+    for header in &kept.headers {
+        assert_eq!(verify(&elsewhere, *header, 0), Ok(()));
+        assert_eq!(elsewhere.anchor_needed(header), None);
+    }
+    for header in [rival_base, old.at(6), old.at(7)] {
+        let given_up = ProofError::GivenUp { height: header.height, by: Epoch(1) };
+        assert_eq!(verify(&elsewhere, header, 0), Err(given_up));
+    }
+
+    let new = kept.grow(&chain, 2, 0);
+    assert_eq!((new.at(6).version(), new.at(6).epoch()), (10, Epoch(1)));
+    assert_eq!([6, 7].map(|at| verify(&elsewhere, new.at(at), 1)), [Ok(()), Ok(())]);
+    let unaware = crate::fixture::chain("migrated", 4);
+    let certified = certify(&chain.latest(), new.at(6), &[1, 2]);
+    assert_eq!(certified.verify(&unaware), Err(ProofError::UnknownEpoch(Epoch(1))));
+}
+
+#[test]
+fn every_deadline_of_an_earlier_epoch_has_passed_after_a_hand_over() {
+    let chain = chain("deadlines", 4);
+    let mut branch = Branch::default().grow(&chain, 1, 0);
+    for height in 1..4 {
+        let base = branch.at(height);
+        hand_over(&chain, Plan::after(&chain, base));
+        branch = branch.grow(&chain, 1, 0);
+        let latest_deadline = Time { ms: Timestamp(u64::MAX), ..base.time() };
+        assert!(branch.at(height + 1).time() > latest_deadline);
+    }
+}
+
+#[test]
+fn validators_signatures_hold_in_one_epoch_and_venues_signatures_in_all() {
+    let chain = chain("signatures", 4);
+    let branch = Branch::default().grow(&chain, 1, 0);
+    let batch = noops(&chain, terms(&chain, 0), 1);
+    hand_over(&chain, Plan::after(&chain, branch.at(1)));
+    let next = chain.latest();
+
+    assert!(Batch::verify_all(&[batch], &next).is_ok());
+    for kind in [Kind::Vertex, Kind::Parcel, Kind::Header] {
+        let (signature, public) = (key(0).sign(kind, &chain, chain.id()), key(0).public());
+        let holds =
+            |chain: &Chain| Claim::new(kind, chain, chain.id(), &public, &signature).holds();
+        assert!(holds(&chain) && !holds(&next), "{kind:?}");
+    }
+}
+
+#[test]
+fn a_new_epoch_cannot_rewrite_the_heights_up_to_its_base() {
+    let chain = chain("rewriting", 4);
+    let (kept, other) =
+        (Branch::default().grow(&chain, 3, 0), Branch::default().grow(&chain, 3, 1));
+    hand_over(&chain, Plan::after(&chain, kept.at(3)));
+    let next = kept.grow(&chain, 1, 0).at(4);
+    let extension = next.extension.unwrap();
+    for header in [
+        Header { height: Height(3), ..next },
+        Header { previous: other.at(3).digest(), ..next },
+        Header { extension: Some(Extension { setbacks: 0, ..extension }), ..next },
+        Header { extension: Some(Extension { version: 9, ..extension }), ..next },
+    ] {
+        assert_eq!(verify(&chain, header, 1), Err(ProofError::OutsideEpoch(Epoch(1))));
+    }
+    // Nor does protocol 9 take the new format, or the new epoch vouch for an old header.
+    let extension = Some(Extension { epoch: Epoch(0), ..extension });
+    let disguised = Header { extension, ..other.at(1) };
+    assert_eq!(verify(&chain, disguised, 0), Err(ProofError::OutsideEpoch(Epoch(0))));
+    let mut across = (*certify(&chain.latest(), next, &[1, 2])).clone();
+    across.certificate.descendants.push(next);
+    across.header = *chain.latest().base().unwrap();
+    assert!(across.verify(&chain).is_err());
+}
+
+#[test]
+fn only_a_quorum_can_hand_over_and_a_false_hand_over_changes_nothing() {
+    let (chain, other) = (chain("quorum", 4), chain("another", 4));
+    let branch = Branch::default().grow(&chain, 2, 0);
+    let plan = Plan::after(&chain, branch.at(2));
+    let changed = |change: fn(&mut Plan)| {
+        let mut plan = plan.clone();
+        change(&mut plan);
+        signed(&chain, plan, &QUORUM, &[])
+    };
+    let mut moved_base = (*signed(&chain, plan.clone(), &QUORUM, &[])).clone();
+    moved_base.plan.base = branch.at(1);
+    for false_one in [
+        signed(&chain, plan.clone(), &[0, 1], &[]),
+        signed(&chain, plan.clone(), &[0, 1, 1], &[]),
+        signed(&chain, plan.clone(), &[0, 1, 4], &[]),
+        signed(&other, plan.clone(), &QUORUM, &[]),
+        moved_base.into(),
+        changed(|plan| plan.previous = Digest::default()),
+        changed(|plan| plan.charter.epoch = Epoch(0)),
+        changed(|plan| plan.charter.epoch = Epoch(2)),
+        changed(|plan| plan.charter.version = 11),
+        changed(|plan| plan.charter.validators[0].1.key = key(9).public()),
+        changed(|plan| plan.charter.venues[0].key = key(9).public()),
+        changed(|plan| plan.charter.threshold = 1),
+        changed(|plan| _ = plan.charter.parameters.0.insert("height_weight".into(), 0)),
+        changed(|plan| plan.preview = Preview::NONE),
+    ] {
+        assert!(chain.follow(false_one.clone()).is_err(), "{false_one:?}");
+        assert_eq!(chain.latest().epoch(), Epoch(0));
+    }
+    let true_one = signed(&chain, plan, &QUORUM, &[]);
+    assert_eq!(HandOver::decode(&true_one.encode()).as_ref(), Ok(&*true_one));
+    let json = serde_json::to_string(&true_one).unwrap();
+    assert_eq!(chain.follow(serde_json::from_str(&json).unwrap()), Ok(true));
+    assert_eq!(chain.follow(true_one), Ok(false));
+}
+
+#[test]
+fn a_council_that_a_hand_over_founds_must_sign_the_next() {
+    let chain = chain("council", 4);
+    let branch = Branch::default().grow(&chain, 1, 0);
+    let mut founding = Plan::after(&chain, branch.at(1));
+    let councillor = |at| Member { key: key(at).public(), name: String::new() };
+    founding.charter.councillors = (100..103).map(councillor).collect();
+    founding.charter.threshold = 2;
+    hand_over(&chain, founding);
+
+    let plan = Plan::after(&chain, branch.at(1));
+    let mut usurping = plan.clone();
+    usurping.charter.councillors[0] = councillor(200);
+    assert!(chain.follow(signed(&chain, usurping, &QUORUM, &[0, 1])).is_err());
+    assert!(chain.follow(signed(&chain, plan.clone(), &[0, 1, 2, 3], &[2])).is_err());
+    assert!(chain.follow(signed(&chain, plan.clone(), &[0, 1], &[0, 1, 2])).is_err());
+    assert_eq!(chain.follow(signed(&chain, plan, &QUORUM, &[0, 2])), Ok(true));
+}
+
+#[test]
+fn two_hand_overs_from_one_epoch_are_a_fork() {
+    let chain = chain("rivals", 4);
+    let branch = Branch::default().grow(&chain, 2, 0);
+    let rival = Plan::after(&chain, branch.at(1));
+    hand_over(&chain, Plan::after(&chain, branch.at(2)));
+    let unsigned = chain.follow(signed(&chain, rival.clone(), &[0], &[]));
+    assert!(matches!(unsigned, Err(ProofError::BadHandOver(_))));
+    let truly_signed = signed(&chain, rival, &QUORUM, &[]);
+    assert_eq!(chain.follow(truly_signed), Err(ProofError::RivalHandOver(Epoch(1))));
+    assert_eq!(chain.latest().base(), Some(&branch.at(2)));
+}
+
+#[test]
+fn a_real_chain_cannot_be_handed_over_to_a_preview() {
+    let test = chain("real", 1);
+    let (validators, venues) = Default::default();
+    let mut genesis = Genesis { test: false, validators, venues, ..test.genesis().clone() };
+    let role = Role::Validator { address: "alder:1".into(), api: "https://alder:2".into() };
+    genesis.admit(Contribution::sign(&key(0), KeyUse::Real, role));
+    genesis.admit(Contribution::sign(&key(1), KeyUse::Real, Role::Venue));
+    let chain = Chain::new(genesis).unwrap();
+    let plan = Plan::after(&chain, Branch::default().grow(&chain, 1, 0).at(1));
+    let refusal = chain.follow(signed(&chain, plan, &[0], &[])).unwrap_err().to_string();
+    assert!(refusal.contains("only a test chain"), "{refusal}");
+}
+
+#[test]
+fn after_a_fork_only_the_ancestors_of_the_base_can_be_anchored() {
+    for preview in [Preview::NONE, Preview::EPOCHS] {
+        let mut genesis = chain("forked", 4).genesis().clone();
+        genesis.protocol.preview = preview;
+        let chain = Chain::new(genesis).unwrap();
+        let trunk = Branch::default().grow(&chain, 2, 0);
+        let (kept, lost) = (trunk.clone().grow(&chain, 4, 0), trunk.grow(&chain, 2, 1));
+        let base = kept.at(6);
+        hand_over(&chain, Plan { gives_up: true, ..Plan::after(&chain, base) });
+
+        let tree = MerkleTree::new(kept.headers[..5].iter().map(Header::digest).collect());
+        let anchors = |height: usize| {
+            let between = Anchor::Between(kept.headers[height..5].into());
+            let path = preview.epochs.then(|| Anchor::Path(tree.path(height - 1)));
+            path.into_iter().chain([between])
+        };
+        assert_eq!(chain.anchor_needed(&base), None);
+        for height in 1..=5 {
+            assert_eq!(chain.anchor_needed(&kept.at(height)), Some(base));
+            assert!(anchors(height).all(|anchor| anchor.joins(&kept.at(height), &base)));
+        }
+        for height in 3..=4 {
+            assert_eq!(chain.anchor_needed(&lost.at(height)), Some(base));
+            let its_own = Anchor::Between(lost.headers[height..].into());
+            let mut attempts = anchors(height).chain([its_own]);
+            assert!(!attempts.any(|anchor| anchor.joins(&lost.at(height), &base)));
+        }
+    }
+}
+
+#[test]
+fn a_frontier_that_has_only_the_right_root_is_refused() {
+    let chain = chain("frontier", 4);
+    let first = Branch::default().grow(&chain, 1, 0);
+    hand_over(&chain, Plan::after(&chain, first.at(1)));
+    let before = first.grow(&chain, 3, 0);
+    let (header, root) = (before.clone().grow(&chain, 1, 0).at(5), before.frontier.root());
+    assert!(chain.is_frontier_before(&header, &before.frontier));
+    for leaves in 1..5u64 {
+        let folded = Frontier::decode(&(leaves, vec![root]).encode()).unwrap();
+        assert!(folded.root() == root && !chain.is_frontier_before(&header, &folded));
+    }
+}
+
+proptest! {
+    #[test]
+    fn a_frontier_has_the_root_of_the_whole_tree(count in 0..300u16) {
+        let leaves = Vec::from_iter((0..count).map(|at| Domain::new("leaf").hash_value(&at)));
+        let mut frontier = Frontier::default();
+        leaves.iter().for_each(|&leaf| frontier.push(leaf));
+        prop_assert_eq!(frontier.root(), MerkleTree::new(leaves).root());
+    }
+}
