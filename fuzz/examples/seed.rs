@@ -6,6 +6,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use serde::Serialize;
 use tidewater_consensus::{Draft, Equivocation, Slot, Vertex};
+use tidewater_fuzz::council::{STORY, Step};
 use tidewater_fuzz::world::{ACCOUNT, SALT, WORLD, key};
 use tidewater_fuzz::{folder, join};
 use tidewater_store::{SimulatedDisk, initialise, open};
@@ -43,6 +44,8 @@ fn main() {
     write("folder", [false, true].map(data_folder));
     write("journal", [journal()]);
     write("draft", [draft()]);
+    let forms = |step: &Step| [step.decree.encode(), json(&step.decree), step.proof.encode()];
+    write("decree", STORY.iter().flat_map(forms));
     write("api", requests());
     write("validator", scripts());
 }

@@ -1,5 +1,6 @@
 //! What the fuzz targets share: the checks, a small true history, and the layout of their inputs.
 
+pub mod council;
 pub mod folder;
 pub mod world;
 

@@ -5,7 +5,7 @@
 
 use tidewater_ledger::rules::{self, Directory};
 use tidewater_ledger::{Place, Profiles, State};
-use tidewater_types::state::Profile;
+use tidewater_types::state::{Profile, VenueSet};
 use tidewater_types::{AccountId, Outcome, TransactionRef, Unpacked};
 
 /// What one stretch's amendments changed, and where.
@@ -119,5 +119,10 @@ impl<'a> Directory<'a> for ProfilesAt<'a> {
     #[inline]
     fn may_have_meters(&self) -> bool {
         self.versions.latest.has_meters()
+    }
+
+    #[inline]
+    fn suspended(&self) -> &'a VenueSet {
+        self.versions.latest.suspended()
     }
 }

@@ -6,6 +6,7 @@
 #[path = "../../ledger/tests/common/mod.rs"]
 mod common;
 
+use common::council::{Politics, with_council};
 use common::{World, batch, block, genesis, range, terms};
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
@@ -13,7 +14,7 @@ use rand_chacha::ChaCha8Rng;
 use tidewater_executor::{Executor, MAX_EXECUTIONS};
 use tidewater_ledger::{Block, State, reference};
 use tidewater_types::{
-    AccountId, AccountRange, Batch, Genesis, MAX_POSTINGS, Mandates, Posting, RoomChange,
+    AccountId, AccountRange, Batch, Digest, Genesis, MAX_POSTINGS, Mandates, Posting, RoomChange,
     Transaction, VenueId,
 };
 
@@ -67,6 +68,28 @@ fn generated_blocks_agree_at_1_to_32_threads() {
 #[test]
 fn generated_blocks_with_nets_and_lists_of_short_accounts_agree_at_1_to_32_threads() {
     check_blocks(block_count() / 3, World::previewing);
+}
+
+#[test]
+fn blocks_with_decrees_suspensions_and_changes_of_epoch_agree() {
+    for seed in 0..32 {
+        let (mut world, mut politics) = (World::previewing(seed, 30), Politics::new(seed));
+        let mut pair = Pair::new(&with_council(world.genesis.clone()), 1 + seed as usize % 8);
+        for number in 0..BLOCKS_A_SEED {
+            let (mut batches, council) =
+                (world.batches(1500), pair.state.council().unwrap().clone());
+            politics.meddle(&council, &mut batches);
+            assert!(pair.results_agree(&batches), "seed {seed}, block {number}");
+            let (notes, now) = politics.notes(&council);
+            for state in [&mut pair.state, &mut pair.expected] {
+                state.take_notes(&notes, now);
+                if state.closing_decree().is_some() {
+                    state.begin_epoch(Digest([number as u8; 32]));
+                }
+            }
+            assert!(pair.roots_agree(), "seed {seed}, root {number}");
+        }
+    }
 }
 
 fn block_count() -> u64 {

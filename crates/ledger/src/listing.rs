@@ -3,7 +3,7 @@
 //! Whoever wrote the file need not be trusted: it gives only a state that transactions could have.
 
 use tidewater_types::protocol::MAX_OPEN_CYCLES;
-use tidewater_types::state::{Meter, Profile, VenueState};
+use tidewater_types::state::{CouncilState, Meter, Profile, VenueState};
 use tidewater_types::{AccountId, Genesis, Nonce, VenueId};
 
 use crate::opening::Opening;
@@ -22,16 +22,21 @@ pub struct Listing {
     profiles: Profiles,
     supplies: Vec<u64>,
     venues: Vec<VenueState>,
+    /// Its assets have nothing outstanding until every account is in.
+    council: Option<CouncilState>,
 }
 
 impl Listing {
     /// Starts on a checked genesis that has an `accounts_file`.
     pub fn new(genesis: &Genesis) -> Self {
         let opening = Opening::new(genesis);
+        let supplies = vec![0; opening.assets];
         Self {
+            council: (genesis.protocol.preview.ledger)
+                .then(|| CouncilState::first(genesis, &supplies)),
             balances: Balances::reserve(opening.capacity(), opening.accounts()),
             profiles: Profiles::none(),
-            supplies: vec![0; opening.assets],
+            supplies,
             venues: vec![VenueState::default(); opening.venues],
             opening,
         }
@@ -94,7 +99,7 @@ impl Listing {
     }
 
     /// The state, with its root fresh.
-    pub fn finish(self) -> Result<State, Unfit> {
+    pub fn finish(mut self) -> Result<State, Unfit> {
         let count = self.profiles.count();
         if (count as usize) < self.opening.accounts() {
             return Err(Unfit(AccountId(count), "is missing"));
@@ -110,7 +115,9 @@ impl Listing {
                 return Err(Unfit(id, "has a funder that is not another account of its asset"));
             }
         }
+        let assets = self.council.iter_mut().flat_map(|council| &mut council.assets);
+        assets.zip(self.supplies).for_each(|(asset, supply)| asset.outstanding = supply);
         let venues = Venues::new(self.venues);
-        Ok(State::assemble(self.opening, self.balances, self.profiles, venues))
+        Ok(State::assemble(self.opening, self.balances, self.profiles, venues, self.council))
     }
 }

@@ -35,7 +35,7 @@ impl Opening {
         self.ranges.last().map_or(0, |&(end, _)| end)
     }
 
-    /// How many accounts there can ever be.
+    /// How many accounts there can be, until a decree allows more.
     pub fn capacity(&self) -> usize {
         self.accounts() + self.venues * self.open_quota as usize
     }

@@ -1,6 +1,6 @@
 //! The serial reference: one transaction at a time, in place. It defines the right answer.
 
-use tidewater_types::state::Profile;
+use tidewater_types::state::{Profile, VenueSet};
 use tidewater_types::{AccountId, Outcome, Signers, TransactionRef};
 
 use crate::rules::{self, Directory, View};
@@ -40,6 +40,11 @@ impl<'a> Directory<'a> for &'a Profiles {
     #[inline]
     fn may_have_meters(&self) -> bool {
         self.has_meters()
+    }
+
+    #[inline]
+    fn suspended(&self) -> &'a VenueSet {
+        Profiles::suspended(self)
     }
 }
 

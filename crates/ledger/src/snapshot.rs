@@ -4,11 +4,12 @@
 //! follow from the state alone, so every validator makes the same ones.
 
 use std::ops::Range;
+use std::sync::Arc;
 
 use bytes::Bytes;
-use tidewater_types::state::VenueState;
 use tidewater_types::state::layout::{ARITY, PAGE_ACCOUNTS};
-use tidewater_types::{Digest, Wire, wire_struct};
+use tidewater_types::state::{CouncilState, VenueState};
+use tidewater_types::{DecodeError, Digest, Reader, Wire};
 
 use crate::{SHARD_ACCOUNTS, State};
 
@@ -28,8 +29,25 @@ pub(crate) struct Manifest {
     pub nodes: Vec<(Digest, Digest)>,
     /// The leaves of the venue tree.
     pub venues: Vec<Digest>,
+    /// The whole of it, since it says how many venues and accounts there may be.
+    pub council: Option<Arc<CouncilState>>,
 }
-wire_struct!(Manifest { accounts, nodes, venues });
+
+/// The council's state is whatever follows the rest, so a manifest without one spends no byte on it.
+impl Wire for Manifest {
+    fn put(&self, out: &mut Vec<u8>) {
+        self.accounts.put(out);
+        self.nodes.put(out);
+        self.venues.put(out);
+        self.council.iter().for_each(|council| council.put(out));
+    }
+
+    fn take(reader: &mut Reader<'_>) -> Result<Self, DecodeError> {
+        let (accounts, (nodes, venues)) = reader.take()?;
+        let council = (!reader.is_empty()).then(|| reader.take()).transpose()?;
+        Ok(Self { accounts, nodes, venues, council })
+    }
+}
 
 /// The accounts of one piece, when there are `count` in all.
 pub(crate) fn piece_accounts(piece: usize, count: u32) -> Range<usize> {
@@ -54,7 +72,8 @@ impl State {
         let nodes = (0..(accounts as usize).div_ceil(PIECE_ACCOUNTS))
             .map(|at| (balances.node(PIECE_SHARD_LEVEL, at), profiles.node(PIECE_PAGE_LEVEL, at)))
             .collect();
-        let venues = (0..self.opening.venues).map(|at| self.venues.tree().node(0, at)).collect();
+        let venues =
+            (0..self.venues.all().len()).map(|at| self.venues.tree().node(0, at)).collect();
         self.balances.set_frozen(true);
         self.profiles.set_frozen(true);
         self.snapshot = Some(Snapshot {
@@ -64,7 +83,7 @@ impl State {
             balances: Vec::new(),
             opening_balances: Vec::new(),
         });
-        Manifest { accounts, nodes, venues }.encode()
+        Manifest { accounts, nodes, venues, council: self.council().cloned() }.encode()
     }
 
     /// Gives up any snapshot, which would otherwise go on remembering what every change overwrites.

@@ -45,7 +45,7 @@ fn a_listed_state_has_the_same_accounts_and_its_snapshot_needs_no_file() {
 
         let mut restore = Restore::new(&genesis, listed.root(), &listed.begin_snapshot()).unwrap();
         while let Some((index, piece)) = listed.next_piece() {
-            assert!((piece.len() as u64) < Restore::max_part_bytes(&genesis));
+            assert!((piece.len() as u64) < Restore::max_part_bytes(&genesis, genesis.venues.len()));
             restore.add(index, &piece).unwrap();
         }
         assert_eq!(restore.finish().unwrap().root(), listed.root());

@@ -112,7 +112,7 @@ fn the_fullest_leaves_fit_a_snapshot() {
     commit(state, (0..16).flat_map(|venue| (0..4096).rev().map(move |run| start(venue, run))));
     let mut restore = Restore::new(&chain(), state.root(), &state.begin_snapshot()).unwrap();
     while let Some((index, piece)) = state.next_piece() {
-        assert!((piece.len() as u64) < Restore::max_part_bytes(&chain()));
+        assert!((piece.len() as u64) < Restore::max_part_bytes(&chain(), chain().venues.len()));
         restore.add(index, &piece).unwrap();
     }
     assert_eq!(restore.finish().unwrap().venues(), state.venues());

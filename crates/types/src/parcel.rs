@@ -5,6 +5,7 @@
 
 use bytes::Bytes;
 
+use crate::protocol::council::COUNCIL_SIGNATURE_WEIGHT;
 use crate::protocol::{
     MAX_PARCEL_WEIGHT, MIN_PARCEL_WEIGHT, PAGE_WEIGHT, POSTING_WEIGHT, SIGNATURE_WEIGHT,
     TRANSACTION_WEIGHT,
@@ -26,6 +27,7 @@ pub fn weight_of(batch: &Batch) -> usize {
         + TRANSACTION_WEIGHT as usize * batch.count()
         + posting_weight as usize * batch.posting_count()
         + NET_ITEM_WEIGHT as usize * batch.trade_count()
+        + COUNCIL_SIGNATURE_WEIGHT as usize * batch.approval_count()
         + PAGE_WEIGHT as usize * batch.page_count();
     weight.min(MAX_PARCEL_WEIGHT as usize)
 }

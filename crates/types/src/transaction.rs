@@ -1,13 +1,14 @@
 //! Transactions, and what makes one malformed. `docs/ledger.md` says what they do.
 
 use std::fmt;
+use std::sync::Arc;
 
 use serde::de::{self, Visitor};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::{
-    AccountId, AssetId, DecodeError, MAX_POSTINGS, Net, Reader, Restriction, VenueId, Wire, wire,
-    wire_struct,
+    AccountId, AssetId, DecodeError, Decree, MAX_POSTINGS, Net, Reader, Restriction, VenueId, Wire,
+    wire, wire_struct,
 };
 
 pub(crate) const SETTLE_TAG: u8 = 0;
@@ -58,21 +59,27 @@ pub(crate) fn take_postings(
 pub trait Holding {
     /// How it holds a `net`.
     type Net;
+    /// How it holds a decree. No executor reads one, so only an owned transaction keeps it.
+    type Decree;
 }
 
 impl Holding for Vec<Posting> {
     type Net = Box<Net>;
+    type Decree = Arc<Decree>;
 }
 
 impl<'a> Holding for &'a [Posting] {
     type Net = &'a Net;
+    type Decree = ();
 }
 
 /// One change to the ledger. All but a `net` are all or nothing. `P` is how the postings are held.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case", deny_unknown_fields)]
-#[serde(bound(serialize = "P: Serialize, P::Net: Serialize"))]
-#[serde(bound(deserialize = "P: Deserialize<'de>, P::Net: Deserialize<'de>"))]
+#[serde(bound(serialize = "P: Serialize, P::Net: Serialize, P::Decree: Serialize"))]
+#[serde(bound(
+    deserialize = "P: Deserialize<'de>, P::Net: Deserialize<'de>, P::Decree: Deserialize<'de>"
+))]
 pub enum Transaction<P: Holding = Vec<Posting>> {
     /// Adds each delta to its account.
     Settle(P),
@@ -128,6 +135,8 @@ pub enum Transaction<P: Holding = Vec<Posting>> {
     },
     /// Settles trades together, on their net positions. It is alone in its batch.
     Net(P::Net),
+    /// The council's orders. It is alone in its batch.
+    Decree(P::Decree),
 }
 
 /// What a `room` asks for. In JSON it is `{"meter": m, "set": n}` or `{"meter": m, "add": d}`.
@@ -204,7 +213,7 @@ impl<P: Holding> Transaction<P> {
     /// Whether only a chain that previews the ledger takes it.
     #[inline]
     pub fn is_preview(&self) -> bool {
-        matches!(self, Self::Net(_))
+        matches!(self, Self::Net(_) | Self::Decree(_))
     }
 
     /// Whether it changes what accounts there are or who may use them, and never a balance.
@@ -222,13 +231,13 @@ impl<P: Holding> Transaction<P> {
             | Self::Cap { account, .. }
             | Self::Restrict { account, .. } => Some(account),
             Self::Settle(_) | Self::Sweep { .. } | Self::Room(_) => None,
-            Self::Open { .. } | Self::Noop {} | Self::Net(_) => None,
+            Self::Open { .. } | Self::Noop {} | Self::Net(_) | Self::Decree(_) => None,
         }
     }
 
     /// The same transaction, held another way.
     #[inline]
-    pub(crate) fn map<'a, Q: Holding>(
+    pub(crate) fn map<'a, Q: Holding<Decree = ()>>(
         &'a self,
         convert: impl FnOnce(&'a P) -> Q,
         convert_net: impl FnOnce(&'a P::Net) -> Q::Net,
@@ -246,15 +255,18 @@ impl<P: Holding> Transaction<P> {
             Self::Room(change) => Transaction::Room(change),
             Self::Restrict { account, to } => Transaction::Restrict { account, to },
             Self::Net(ref net) => Transaction::Net(convert_net(net)),
+            Self::Decree(_) => Transaction::Decree(()),
         }
     }
 
-    /// Decodes a transaction, leaving its postings to `take_postings`, and a net to `hold_net`.
+    /// Decodes a transaction, leaving its postings to `take_postings`, a net to `hold_net`, and a
+    /// decree to `hold_decree`.
     #[inline(always)]
     pub(crate) fn take_with(
         reader: &mut Reader<'_>,
         take_postings: impl FnOnce(&mut Reader<'_>) -> Result<P, DecodeError>,
         hold_net: impl FnOnce(Box<Net>) -> P::Net,
+        hold_decree: impl FnOnce(Arc<Decree>) -> P::Decree,
     ) -> Result<Self, DecodeError> {
         Ok(match reader.take::<u8>()? {
             SETTLE_TAG => Self::Settle(take_postings(reader)?),
@@ -271,6 +283,7 @@ impl<P: Holding> Transaction<P> {
             7 => Self::Room(reader.take()?),
             8 => Self::Restrict { account: reader.take()?, to: reader.take()? },
             9 => Self::Net(hold_net(take_apart(reader)?)),
+            12 => Self::Decree(hold_decree(take_apart(reader)?)),
             _ => return Err(UNKNOWN_KIND),
         })
     }
@@ -390,11 +403,14 @@ impl Wire for Transaction {
                 out.push(9);
                 net.put(out);
             }
+            Self::Decree(ref decree) => (12u8, decree.clone()).put(out),
         }
     }
 
     fn take(reader: &mut Reader<'_>) -> Result<Self, DecodeError> {
-        Self::take_with(reader, |reader| reader.list(MAX_POSTINGS, "number of postings"), |net| net)
+        let take_postings =
+            |reader: &mut Reader<'_>| reader.list(MAX_POSTINGS, "number of postings");
+        Self::take_with(reader, take_postings, |net| net, |decree| decree)
     }
 }
 

@@ -3,7 +3,7 @@
 use std::fmt;
 use std::ops::{BitAnd, BitOr, BitOrAssign, Sub};
 
-use serde::{Serialize, Serializer};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::{DecodeError, MAX_VALIDATORS, Reader, ValidatorId, Wire};
 
@@ -111,6 +111,14 @@ impl fmt::Debug for ValidatorSet {
 impl Serialize for ValidatorSet {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         serializer.collect_seq(self.iter())
+    }
+}
+
+impl<'de> Deserialize<'de> for ValidatorSet {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        // A byte holds every validator's number, and no other.
+        let numbers = Vec::<u8>::deserialize(deserializer)?;
+        Ok(numbers.into_iter().map(|number| ValidatorId(number.into())).collect())
     }
 }
 

@@ -4,9 +4,9 @@
 //! encoding.
 //!
 //! Invariant: decoding takes at most four times the memory of its input, beyond a fixed amount
-//! (under half a megabyte) for the lists that have a bound. The compiler refuses a list with no
-//! bound if its items could outgrow their bytes by more. Transactions and outcomes would, so they
-//! are checked and then kept encoded.
+//! for the lists that have a bound: under half a megabyte, or 3 MB for the council's assets. The
+//! compiler refuses a list with no bound if its items could outgrow their bytes by more.
+//! Transactions and outcomes would, so they are checked and then kept encoded.
 
 use std::sync::Arc;
 

@@ -61,6 +61,13 @@ pub fn transaction(assets: &Assets, transaction: &Transaction) -> Vec<String> {
             format!("set the restriction on account {account} to {}", to.code())
         }
         Transaction::Net(ref net) => format!("net {} trades", net.trade_count()),
+        Transaction::Decree(ref decree) if decree.changes_charter() => format!(
+            "hand in the council's decree {}, whose change of charter this program CANNOT carry out",
+            decree.serial
+        ),
+        Transaction::Decree(ref decree) => {
+            format!("hand in the council's decree {}", decree.serial)
+        }
     };
     vec![line]
 }
@@ -82,6 +89,7 @@ pub fn note(
             let total = format!("{settled} of {all} trades settled");
             [vec![total], draws_in_words(assets, &netted.draws)].concat().join(", ")
         }
+        Outcome::Listed { asset, account } => format!("listed asset {asset} in account {account}"),
         Outcome::Metered(meter) => format!("meter {meter}"),
         Outcome::RoomChanged(delta) => format!("room changed by {}", change(asset, *delta)),
         Outcome::Failed(failure @ Failure::Short(_)) => {

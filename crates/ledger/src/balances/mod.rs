@@ -1,8 +1,8 @@
 //! Every account's balance, in one dense array that is also the bottom of the balance tree.
 //!
-//! Address space for all the accounts that can ever be opened is reserved at the start, so the
-//! array grows without moving. The kernel supplies it as zeros, which is both an empty account and
-//! the digest of an empty subtree.
+//! Address space for all the accounts that the genesis allows is reserved at the start, so the
+//! array grows without moving until a decree has allowed more and they are all in use. The kernel
+//! supplies it as zeros, which is both an empty account and the digest of an empty subtree.
 
 mod partition;
 mod rehash;
@@ -42,6 +42,19 @@ pub struct Balances {
 struct Memory(MmapMut);
 
 impl Memory {
+    fn reserve(capacity: usize, expected: usize) -> Self {
+        let shards = capacity.div_ceil(SHARD_ACCOUNTS) + Partitioning::MAX;
+        let memory = (MmapOptions::new().len(shards * size_of::<Shard>()).no_reserve_swap())
+            .map_anon()
+            .expect("no address space for the accounts; raise `ulimit -v`, or allow overcommit");
+        if expected >= WORTH_HUGE_PAGES {
+            // Without huge pages everything is slower, and just as right.
+            #[cfg(target_os = "linux")]
+            let _ = memory.advise(memmap2::Advice::HugePage);
+        }
+        Self(memory)
+    }
+
     #[inline]
     fn shards(&self) -> &[Shard] {
         self.0.as_chunks().0.as_chunks().0
@@ -56,17 +69,8 @@ impl Memory {
 impl Balances {
     /// No accounts yet, and room for `capacity`. About `expected` will be in use.
     pub(crate) fn reserve(capacity: usize, expected: usize) -> Self {
-        let shards = capacity.div_ceil(SHARD_ACCOUNTS) + Partitioning::MAX;
-        let memory = (MmapOptions::new().len(shards * size_of::<Shard>()).no_reserve_swap())
-            .map_anon()
-            .expect("no address space for the accounts; raise `ulimit -v`, or allow overcommit");
-        if expected >= WORTH_HUGE_PAGES {
-            // Without huge pages everything is slower, and just as right.
-            #[cfg(target_os = "linux")]
-            let _ = memory.advise(memmap2::Advice::HugePage);
-        }
         Self {
-            memory: Memory(memory),
+            memory: Memory::reserve(capacity, expected),
             count: 0,
             changes: Vec::new(),
             top: Tree::new(BALANCE_DEPTH - shard::DEPTH),
@@ -197,8 +201,7 @@ impl Balances {
     /// Adds `count` accounts that hold `balance` each.
     pub(crate) fn extend(&mut self, count: usize, balance: u64) {
         let mut accounts = self.count..self.count + count;
-        self.count = accounts.end;
-        grow(&mut self.changes, self.count.div_ceil(SHARD_ACCOUNTS));
+        self.grow_to(accounts.end);
         while !accounts.is_empty() {
             let first = AccountId(accounts.start as u32);
             let end = accounts.end.min((accounts.start + 1).next_multiple_of(LEAF_ACCOUNTS));
@@ -208,6 +211,19 @@ impl Balances {
             self.changes[shard::number(first)].mark_if(true, first, &mut self.work[0].listed);
             accounts.start = end;
         }
+    }
+
+    /// Only a decree can allow more accounts than there is address space for.
+    fn grow_to(&mut self, count: usize) {
+        let shards = count.div_ceil(SHARD_ACCOUNTS);
+        if shards + Partitioning::MAX > self.memory.shards().len() {
+            let (mut larger, used) =
+                (Memory::reserve(2 * count, count), ..self.count.div_ceil(SHARD_ACCOUNTS));
+            larger.shards_mut()[used].copy_from_slice(&self.memory.shards()[used]);
+            self.memory = larger;
+        }
+        self.count = count;
+        grow(&mut self.changes, shards);
     }
 
     /// From now on, remembers what each account held before its first write, or forgets all of that.
@@ -234,8 +250,7 @@ impl Balances {
 
     /// Sets the accounts from `first`, which begins a shard, adding any that are not there yet.
     pub(crate) fn load(&mut self, first: usize, balances: &[u64]) {
-        self.count = self.count.max(first + balances.len());
-        grow(&mut self.changes, self.count.div_ceil(SHARD_ACCOUNTS));
+        self.grow_to(self.count.max(first + balances.len()));
         for (balances, number) in balances.chunks(SHARD_ACCOUNTS).zip(first / SHARD_ACCOUNTS..) {
             let stored = shard::balances_mut(&mut self.memory.shards_mut()[number]);
             stored.iter_mut().zip(balances).for_each(|(to, from)| *to = from.to_le_bytes());

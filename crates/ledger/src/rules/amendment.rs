@@ -18,8 +18,9 @@ pub fn amend(state: &mut State, signer: VenueId, transaction: TransactionRef) ->
     if !transaction.is_amendment() {
         return None;
     }
+    let assets = state.asset_count();
     let State { opening, profiles, venues, .. } = state;
-    let (assets, open_quota, before) = (opening.assets, opening.open_quota, profiles.count());
+    let (open_quota, before) = (opening.open_quota, profiles.count());
     let result = Register { profiles, venues, assets, open_quota }.amend(signer, transaction);
     state.balances.extend((state.profiles.count() - before) as usize, 0);
     state.summary = None;
@@ -50,6 +51,7 @@ impl Register<'_> {
             | Transaction::Sweep { .. }
             | Transaction::Room(_)
             | Transaction::Net(_)
+            | Transaction::Decree(())
             | Transaction::Noop {} => unreachable!("it is an amendment"),
         }
     }

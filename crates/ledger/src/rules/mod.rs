@@ -8,7 +8,8 @@
 //! 2. Whatever the balances, a transfer names the same ones, so a first execution names all that a
 //!    second can read. `tests/footprint.rs` holds every kind of transfer to that.
 //!
-//! A `net` is neither. It is a stretch by itself, and runs in place.
+//! A `net` is neither. It is a stretch by itself, and runs in place. A decree runs after the
+//! rest of its height, and until then is a `noop`.
 
 mod amendment;
 mod movement;

@@ -18,7 +18,7 @@ pub(super) fn settle<'a>(
     postings: &[Posting],
 ) -> Result<Outcome, Failure> {
     let directory = view.directory();
-    let (mut plain, mut covered) = (true, true);
+    let (mut plain, mut covered) = (directory.suspended().is_empty(), true);
     // Postings usually come in groups of one asset that each sum to zero, and then no table is
     // needed.
     let (mut grouped, mut group_asset, mut group_sum) = (true, None, 0i128);
@@ -69,17 +69,20 @@ fn each_asset_balances<'a>(
     Ok(sums.all_zero())
 }
 
-/// Actors, then restrictions, and then caps.
+/// Actors, then suspensions, then restrictions, and then caps.
 #[inline(never)]
 fn check_rights_and_limits<'a>(
     view: &mut impl View<'a>,
     signers: &Signers,
     postings: &[Posting],
 ) -> Result<(), Failure> {
-    let (mut restricted, mut over_limit) = (None, None);
+    let (mut suspended, mut restricted, mut over_limit) = (None, None, None);
     for &Posting { account, delta } in postings {
         let profile = view.directory().account(account)?;
         require(delta > 0 || profile.actor(signers).is_some(), Failure::NotAuthorised(account))?;
+        if delta < 0 && view.directory().suspended().contains(profile.venue) {
+            suspended.get_or_insert(Failure::Suspended(account));
+        }
         let restriction = profile.restriction;
         if !restriction.allows_credits() || delta < 0 && !restriction.allows_debits() {
             restricted.get_or_insert(Failure::Restricted(account));
@@ -90,7 +93,7 @@ fn check_rights_and_limits<'a>(
             over_limit.get_or_insert(Failure::OverLimit(account));
         }
     }
-    restricted.or(over_limit).map_or(Ok(()), Err)
+    suspended.or(restricted).or(over_limit).map_or(Ok(()), Err)
 }
 
 /// What a draw for one account takes from.
@@ -100,17 +103,31 @@ pub(super) struct CreditLine {
     pub meter: Option<AccountId>,
 }
 
-/// The funder of an account, if it has one that is not restricted and that its keeper may debit.
-/// Who signs makes no difference: a cosigner's right would let any venue name it as a funder.
+/// What an account can draw on, if anything.
 #[inline(always)]
 pub(super) fn credit_line<'a>(
     directory: impl Directory<'a>,
     short: &Profile,
 ) -> Option<CreditLine> {
-    let funder = short.funder?;
-    let profile = directory.profile(funder)?;
-    let usable = profile.may_be_debited_by(short.venue) && profile.restriction.allows_debits();
-    usable.then(|| CreditLine { funder, meter: profile.meter(short.venue) })
+    find_credit_line(directory, short).ok()?
+}
+
+/// The funder of an account, if it has one that is not restricted and that its keeper may debit.
+/// Who signs makes no difference: a cosigner's right would let any venue name it as a funder.
+///
+/// It fails if that funder's own keeper is suspended.
+#[inline(always)]
+fn find_credit_line<'a>(
+    directory: impl Directory<'a>,
+    short: &Profile,
+) -> Result<Option<CreditLine>, Failure> {
+    let found = short.funder.and_then(|funder| Some((funder, directory.profile(funder)?)));
+    let Some((funder, profile)) = found.filter(|(_, it)| it.may_be_debited_by(short.venue)) else {
+        return Ok(None);
+    };
+    require(!directory.suspended().contains(profile.venue), Failure::Suspended(funder))?;
+    let line = || CreditLine { funder, meter: profile.meter(short.venue) };
+    Ok(profile.restriction.allows_debits().then(line))
 }
 
 /// A draw never overdraws a funder, so the short accounts are exactly those short of their own
@@ -128,7 +145,7 @@ fn cover_shortfalls<'a>(
         if delta > 0 || view.holds(account, delta.unsigned_abs()) {
             continue;
         }
-        let line = credit_line(directory, directory.account(account)?);
+        let line = find_credit_line(directory, directory.account(account)?)?;
         // Failing here reads no exact balance, which a guess would more often get wrong.
         require(line.is_some() || view.is_preview(), Failure::InsufficientFunds(account))?;
         let amount = delta.unsigned_abs().saturating_sub(view.balance(account));

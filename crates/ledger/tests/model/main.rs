@@ -8,11 +8,12 @@ mod root;
 
 use std::collections::BTreeSet;
 
+use common::council::{Politics, with_council};
 use common::{World, block};
 use model::Model;
 use rand::RngExt;
-use tidewater_ledger::{Hasher, OneThread, Partitioning, Restore, State, reference};
-use tidewater_types::{AccountId, DropReason, Outcome};
+use tidewater_ledger::{Hasher, OneThread, Partitioning, State, reference};
+use tidewater_types::{AccountId, Digest, DropReason, Outcome, Wire};
 
 #[test]
 fn the_reference_follows_the_rules_and_its_root_equals_a_rebuild_with_any_simd() {
@@ -90,13 +91,54 @@ fn numbered_batches_follow_the_rules_and_a_snapshot_keeps_their_open_cycles() {
                 executed.dropped.iter().filter(|one| one.1 == DropReason::OtherCycle).count();
             open += state.venues()[0].open.len();
 
-            let (root, manifest) = (state.root(), state.begin_snapshot());
-            let mut restore = Restore::new(&world.genesis, root, &manifest).unwrap();
-            while let Some((index, piece)) = state.next_piece() {
-                restore.add(index, &piece).unwrap();
-            }
-            state = restore.finish().unwrap();
+            state = common::restored(&world.genesis, &mut state);
         }
     }
     assert!(trades.min(other_cycles).min(open) > 100, "{trades}, {other_cycles}, {open}");
+}
+
+#[test]
+fn decrees_notes_and_epochs_follow_the_rules_and_a_snapshot_keeps_them() {
+    let (mut seen, mut orders, mut series) = (BTreeSet::new(), BTreeSet::new(), 0);
+    for seed in 0..60 {
+        let (mut world, mut politics) = (World::previewing(seed, 0), Politics::new(seed));
+        let genesis = with_council(world.genesis.clone());
+        let (mut state, mut model) = (State::genesis(&genesis), Model::new(&genesis));
+        for height in 0..40 {
+            let (mut batches, council) = (world.batches(60), state.council().unwrap().clone());
+            politics.meddle(&council, &mut batches);
+            let executed = reference::execute(&mut state, block(&batches));
+            assert_eq!(executed, model.execute(&batches), "seed {seed}");
+            let (notes, now) = politics.notes(&council);
+            state.take_notes(&notes, now);
+            model.take_notes(&notes, now);
+            assert_eq!(state.council().map(|it| &**it), model.council.as_ref(), "seed {seed}");
+            assert_eq!(state.root(), model.root(), "seed {seed}");
+
+            for result in &executed.results {
+                seen.extend(result.outcomes.iter().map(|outcome| outcome.code()));
+                let batch = batches.iter().find(|batch| batch.digest() == result.batch).unwrap();
+                let has_passed = result.outcomes.get(0).unwrap().code() == "ok";
+                for decree in batch.decree().iter().filter(|_| has_passed) {
+                    orders.extend(decree.orders.iter().map(|order| order.encode()[0]));
+                }
+            }
+            if height % 4 == 0 {
+                state = common::restored(&genesis, &mut state);
+            }
+            assert_eq!(state.closing_decree().is_some(), model.has_ended());
+            // Now and then a height is ordered after the last.
+            if model.has_ended() && height % 3 != 0 {
+                state.begin_epoch(Digest([height; 32]));
+                model.begin_epoch(Digest([height; 32]));
+            }
+        }
+        let council = state.council().unwrap();
+        let outstanding = council.assets.iter().map(|asset| asset.outstanding);
+        assert_eq!(Vec::from_iter(outstanding), state.supplies(), "seed {seed}");
+        series += council.charter.series.len();
+    }
+    assert_eq!(seen.len(), 17, "not every outcome came up: {seen:?}");
+    assert_eq!(orders.len(), 12, "not every kind of order passed: {orders:?}");
+    assert!(series > 10, "ids were freed only {series} times");
 }

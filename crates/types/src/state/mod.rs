@@ -1,15 +1,18 @@
-//! The ledger's state as a venue sees it: accounts, used nonces, and proofs of both.
+//! The ledger's state as a venue sees it: accounts, used nonces, the council's part, and proofs.
 //!
 //! The hashing [`layout`] lives here, so that a venue verifies a read without the ledger's crate.
 //! `docs/state-tree.md` gives the bytes.
 
 mod account;
+mod council;
 pub mod layout;
 mod nonces;
+mod orders;
 mod proof;
 mod venue_set;
 
 pub use account::{Account, Capped, Meter, Metering, Profile, ProfileRun, Restriction};
+pub use council::{AssetState, CouncilProof, CouncilState, Pending};
 pub use nonces::{UsedNonces, VenueState};
 pub use proof::{AccountLeaves, AccountProof, NonceProof, StateSummary};
 pub use venue_set::VenueSet;

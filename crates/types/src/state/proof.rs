@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::state::layout::{self, LEAF_ACCOUNTS, PAGE_ACCOUNTS};
 use crate::state::{Account, ProfileRun, UsedNonces, VenueState};
-use crate::{AccountId, Digest, ProofError, VenueId, wire_struct};
+use crate::{AccountId, DecodeError, Digest, ProofError, Reader, VenueId, Wire, wire_struct};
 
 /// What the state root is the digest of.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -20,8 +20,34 @@ pub struct StateSummary {
     pub profiles: Digest,
     /// The root of the venue tree.
     pub venues: Digest,
+    /// The digest of the council's state, on a chain that previews the next ledger.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub council: Option<Digest>,
 }
-wire_struct!(StateSummary { accounts, balances, profiles, venues });
+
+/// Added to the count of accounts, it says that a fourth digest follows. No count is so high, so a
+/// summary without one keeps its bytes.
+const HAS_COUNCIL: u64 = 1 << 32;
+
+impl Wire for StateSummary {
+    const MIN_BYTES: usize = 1 + 3 * Digest::MIN_BYTES;
+
+    fn put(&self, out: &mut Vec<u8>) {
+        let count = u64::from(self.accounts) + self.council.map_or(0, |_| HAS_COUNCIL);
+        (count, (self.balances, (self.profiles, self.venues))).put(out);
+        self.council.iter().for_each(|council| council.put(out));
+    }
+
+    fn take(reader: &mut Reader<'_>) -> Result<Self, DecodeError> {
+        let count: u64 = reader.take()?;
+        if count >= 2 * HAS_COUNCIL {
+            return Err(DecodeError::Invalid("integer"));
+        }
+        let (balances, (profiles, venues)) = reader.take()?;
+        let council = (count >= HAS_COUNCIL).then(|| reader.take()).transpose()?;
+        Ok(Self { accounts: count as u32, balances, profiles, venues, council })
+    }
+}
 
 impl StateSummary {
     /// The state root.

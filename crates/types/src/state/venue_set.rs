@@ -52,6 +52,12 @@ impl VenueSet {
         self.bitmap().get(venue.index() / 8).is_some_and(|byte| byte >> (venue.0 % 8) & 1 == 1)
     }
 
+    /// Whether no venue is in the set.
+    #[inline]
+    pub fn is_empty(&self) -> bool {
+        matches!(self.0, Bitmap::Inline(0, _))
+    }
+
     /// The set with `venue` in it, or out of it.
     pub fn with(&self, venue: VenueId, member: bool) -> Self {
         let mut bitmap = self.bitmap().to_vec();

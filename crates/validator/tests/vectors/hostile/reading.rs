@@ -103,6 +103,7 @@ fn outcome(outcome: Outcome) -> String {
         Outcome::Swept(amount) => format!("swept {amount}"),
         Outcome::Metered(meter) => format!("metered {meter}"),
         Outcome::RoomChanged(delta) => format!("room_changed {delta}"),
+        Outcome::Listed { asset, account } => format!("listed {asset} {account}"),
         Outcome::Netted(netted) => format!("netted {}", netted.trades.len()),
         Outcome::Failed(failure) => match failure.account() {
             Some(account) => format!("{} {account}", failure.code()),

@@ -1,0 +1,88 @@
+//! Decrees, notes and the change of epoch, as they reach the accounts and the venues.
+//!
+//! [`CouncilState`] says whether a decree passes, and when an epoch ends.
+//!
+//! Invariant: all of this runs between the transfers of one height and those of the next. So a
+//! decree may credit a balance, which no amendment may, and an executor sees one set of suspended
+//! venues throughout a height.
+
+use std::sync::Arc;
+
+use tidewater_types::state::{CouncilProof, CouncilState, Profile};
+use tidewater_types::{
+    AccountId, AssetId, Decree, Digest, Failure, Note, Outcome, Time, Timestamp, ValidatorId,
+};
+
+use crate::State;
+
+/// The council's state with its digest, which is worked out only when the state changes.
+pub(crate) struct Hashed {
+    pub state: Arc<CouncilState>,
+    pub digest: Digest,
+}
+
+impl State {
+    /// What the council has decided, on a chain that previews the next ledger.
+    pub fn council(&self) -> Option<&Arc<CouncilState>> {
+        self.council.as_ref().map(|council| &council.state)
+    }
+
+    /// Proves that. No block may have run since the last root.
+    pub fn prove_council(&self) -> Option<CouncilProof> {
+        Some(CouncilProof { state: self.council()?.clone(), summary: self.fresh_summary() })
+    }
+
+    /// The decree that has ended this epoch, if one has. Nothing executes until the next begins.
+    pub fn closing_decree(&self) -> Option<&Arc<Decree>> {
+        self.council()?.closing_decree()
+    }
+
+    /// Counts the notes of a height with the timestamp `now`. They come after its batches, so no
+    /// decree can pass in an epoch that has ended.
+    pub fn take_notes(&mut self, notes: &[(ValidatorId, Note)], now: Timestamp) {
+        let Some(council) = self.council() else { return };
+        if notes.is_empty() || council.closing_decree().is_some() {
+            return;
+        }
+        let mut council = CouncilState::clone(council);
+        notes.iter().for_each(|&(author, note)| council.take_note(author, note, now));
+        self.set_council(council);
+    }
+
+    /// Begins the next epoch, after the hand-over with this digest. This one must have ended.
+    ///
+    /// It cannot be a part of the last height, since that digest covers that height's state. So a
+    /// root, a proof or a snapshot of the last height is made before this call.
+    pub fn begin_epoch(&mut self, hand_over: Digest) {
+        let ended = self.council().zip(self.closing_decree());
+        let (council, decree) = ended.expect("the epoch has ended");
+        let next = council.next_epoch(decree, hand_over).expect("it was tried when it passed");
+        for series in &next.charter.series[council.charter.series.len()..] {
+            let venue =
+                self.venues.get_mut(series.venue).expect("only a present venue is re-keyed");
+            venue.free_from(series.from);
+        }
+        self.venues.grow_to(next.charter.venues.len());
+        self.set_council(next);
+    }
+
+    /// Passes `decree` at a height with the time `now`, or changes nothing and says why not.
+    pub(crate) fn enact(&mut self, decree: &Arc<Decree>, now: Time) -> Result<Outcome, Failure> {
+        let before = self.council().ok_or(Failure::NotApproved)?;
+        let (first_asset, account) = (before.assets.len(), AccountId(self.account_count()));
+        self.set_council(before.pass(decree, now)?);
+        for (new, asset) in decree.listed().zip(first_asset..) {
+            self.profiles.extend(1, &Profile::new(AssetId(asset as u16), new.venue));
+            self.balances.extend(1, new.supply);
+        }
+        let listed = Outcome::Listed { asset: AssetId(first_asset as u16), account };
+        Ok(if decree.listed().next().is_some() { listed } else { Outcome::Ok })
+    }
+
+    pub(crate) fn set_council(&mut self, council: CouncilState) {
+        assert_eq!(council.charter.venues.len(), self.venues.all().len());
+        self.profiles.set_suspended(council.suspended.clone());
+        self.council = Some(Hashed { digest: council.digest(), state: Arc::new(council) });
+        self.summary = None;
+    }
+}

@@ -1,0 +1,243 @@
+//! Decrees, notes and epochs, written as `docs/ledger.md` reads. They use none of the product's rules.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use tidewater_types::state::{AssetState, CouncilState, Pending};
+
+use super::*;
+use crate::common::council::key;
+
+fn ensure(holds: bool) -> Option<()> {
+    holds.then_some(())
+}
+
+fn works(state: &CouncilState, venue: VenueId) -> bool {
+    !state.charter.removed.contains(venue) && !state.suspended_keys.contains(venue)
+}
+
+fn has_carrier(state: &CouncilState) -> bool {
+    (0..state.charter.venues.len() as u16).any(|venue| works(state, VenueId(venue)))
+}
+
+/// Each venue that `decree` re-keys, with the id from which it frees that venue's.
+fn rekeyed(decree: &Decree) -> Vec<(VenueId, Option<u64>)> {
+    let offers = decree.contributions.iter().filter(|one| one.role == Role::Venue);
+    let orders =
+        decree.orders.iter().filter(|one| matches!(one, Order::Admit(_) | Order::Rekey(_)));
+    let pair = |(order, offer): (&Order, &Contribution)| match order {
+        Order::Rekey(venue) => Some((*venue, offer.free_from)),
+        _ => None,
+    };
+    orders.zip(offers).filter_map(pair).collect()
+}
+
+impl Model {
+    pub(super) fn found_council(&mut self) {
+        let supply = |asset| {
+            let held = self.accounts.iter().filter(|account| account.asset.index() == asset);
+            held.map(|account| account.balance).sum()
+        };
+        let supplies = Vec::from_iter((0..self.genesis.assets.len()).map(supply));
+        let is_previewed = self.genesis.protocol.preview.ledger;
+        self.council = is_previewed.then(|| CouncilState::first(&self.genesis, &supplies));
+    }
+
+    pub(super) fn is_suspended(&self, id: AccountId) -> bool {
+        let keeper = self.accounts[id.index()].venue;
+        self.council.as_ref().is_some_and(|state| state.suspended.contains(keeper))
+    }
+
+    pub fn has_ended(&self) -> bool {
+        let Some(CouncilState { charter, pending: Some(pending), .. }) = &self.council else {
+            return false;
+        };
+        let size = charter.validators.len();
+        pending.ready.len() >= size - (size - 1) / 3
+    }
+
+    pub(super) fn decree(&mut self, decree: &Arc<Decree>) -> Result<Outcome, Failure> {
+        let state = self.council.as_ref().unwrap();
+        require(decree.serial == state.serial + 1, WrongSerial)?;
+        require(decree.chain == state.chain && decree.hand_over == state.hand_over, WrongEpoch)?;
+        require((0, NOW) <= decree.deadline.into(), DecreeExpired)?;
+        require(is_approved(&state.charter, decree), NotApproved)?;
+        let (mut asset, after) = (state.assets.len() as u16, obey(state, decree).ok_or(BadOrders)?);
+        self.council = Some(after);
+
+        let mut first = None;
+        for order in &decree.orders {
+            if let Order::List(new) = order {
+                let account = AccountId(self.accounts.len() as u32);
+                first.get_or_insert(Outcome::Listed { asset: AssetId(asset), account });
+                self.accounts
+                    .push(Account { balance: new.supply, ..empty(AssetId(asset), new.venue) });
+                asset += 1;
+            }
+        }
+        Ok(first.unwrap_or(Outcome::Ok))
+    }
+
+    pub fn take_notes(&mut self, notes: &[(ValidatorId, Note)], now: Timestamp) {
+        if self.has_ended() {
+            return;
+        }
+        let CouncilState { charter, pending, .. } = self.council.as_mut().unwrap();
+        for pending in pending.iter_mut().filter(|pending| now >= pending.due) {
+            for &(author, note) in notes {
+                let sits = charter.validators.iter().any(|(id, _)| *id == author);
+                if sits && note == Note::Ready(pending.decree.digest()) {
+                    pending.ready.insert(author);
+                }
+            }
+        }
+    }
+
+    pub fn begin_epoch(&mut self, hand_over: Digest) {
+        let state = self.council.as_ref().unwrap();
+        for (venue, from) in rekeyed(&state.pending.as_ref().unwrap().decree) {
+            let Some(from) = from else { continue };
+            let used = &mut self.used[venue.index()];
+            used.iter_mut().for_each(|nonces| nonces.end = nonces.end.min(from << 20));
+            used.retain(|nonces| !nonces.is_empty());
+            self.open[venue.index()].split_off(&from);
+        }
+        let next = CouncilState { hand_over, ..next_epoch(state).unwrap() };
+        let venues = next.charter.venues.len();
+        self.used.resize(venues, Vec::new());
+        self.open.resize(venues, BTreeMap::new());
+        self.opened.resize(venues, 0);
+        self.council = Some(next);
+    }
+}
+
+/// Ed25519 gives one signature for a key and a message, so a true one can be made again.
+fn is_approved(charter: &Charter, decree: &Decree) -> bool {
+    let is_true = |&(number, signature): &(u8, Signature)| {
+        let member = charter.councillors.get(usize::from(number));
+        let secret = member.and_then(|it| (0..).map(key).find(|one| one.public() == it.key));
+        let mut again = Decree { signatures: Vec::new(), ..decree.clone() };
+        secret.into_iter().for_each(|secret| again.sign(number, secret));
+        again.signatures == [(number, signature)]
+    };
+    decree.signatures.len() >= charter.threshold.into()
+        && decree.signatures.windows(2).all(|pair| pair[0].0 < pair[1].0)
+        && decree.signatures.iter().all(is_true)
+}
+
+/// The state that the orders leave, unless they are bad.
+fn obey(before: &CouncilState, decree: &Arc<Decree>) -> Option<CouncilState> {
+    let (now, mut state) = (&*before.charter, before.clone());
+    ensure(may_follow(now, &charter_after(now, decree)?, decree))?;
+    let exists = |venue: &VenueId| venue.index() < now.venues.len();
+    state.serial += 1;
+    for order in decree.orders.clone() {
+        match order {
+            Order::Suspend(venue) | Order::Resume(venue) => {
+                ensure(exists(&venue))?;
+                let suspends = order == Order::Suspend(venue);
+                state.suspended = state.suspended.with(venue, suspends);
+                state.suspended_keys = state.suspended_keys.with(venue, suspends);
+            }
+            Order::List(NewAsset { name, decimals, venue, supply, kind, issuer }) => {
+                ensure(state.assets.iter().all(|other| other.name != name) && decimals <= 18)?;
+                ensure(exists(&venue) && issuer.iter().all(exists) && supply < 1 << 63)?;
+                state.assets.push(AssetState { name, decimals, kind, issuer, outstanding: supply });
+                state.account_limit += 1;
+            }
+            Order::Asset { asset, kind, issuer } => {
+                ensure(issuer.iter().all(exists))?;
+                let asset = state.assets.get_mut(asset.index())?;
+                (asset.kind, asset.issuer) = (kind, issuer);
+            }
+            _ => {
+                let (due, decree) = (NOW + 1000 * now.parameters.0["notice_s"], decree.clone());
+                state.pending = Some(Pending { due, ready: ValidatorSet::default(), decree });
+            }
+        }
+    }
+    ensure(has_carrier(&state))?;
+    if let Some(pending) = &state.pending {
+        ensure(has_carrier(&next_epoch(&state)?))?;
+        for (venue, from) in rekeyed(&pending.decree) {
+            ensure(!decree.orders.contains(&Order::Resume(venue)))?;
+            ensure(from.is_none() || !works(&state, venue))?;
+        }
+    }
+    Some(state)
+}
+
+fn next_epoch(state: &CouncilState) -> Option<CouncilState> {
+    let mut next = state.clone();
+    let decree = next.pending.take()?.decree;
+    next.charter = Arc::new(charter_after(&state.charter, &decree)?);
+    for (venue, _) in rekeyed(&decree) {
+        next.suspended_keys = next.suspended_keys.with(venue, false);
+    }
+    let admitted = decree.orders.iter().filter(|order| matches!(order, Order::Admit(_))).count();
+    next.account_limit += admitted as u32 * state.open_quota as u32;
+    Some(next)
+}
+
+fn charter_after(now: &Charter, decree: &Decree) -> Option<Charter> {
+    let mut next = Charter { epoch: now.epoch + 1, ..now.clone() };
+    let mut validators = BTreeMap::from_iter(next.validators.clone());
+    let mut contributions = decree.contributions.iter();
+    let mut take = |role| contributions.next().filter(|one| one.role.name() == role);
+    let member = |one: &Contribution| Member { key: one.key.clone(), name: one.name.clone() };
+    for order in decree.orders.clone() {
+        match order {
+            Order::Seat(id) => ensure(validators.insert(id, member(take("validator")?)).is_none())?,
+            Order::Unseat(id) => drop(validators.remove(&id)?),
+            Order::Admit(id) => {
+                ensure(id.index() == next.venues.len())?;
+                next.venues.push(member(take("venue").filter(|one| one.free_from.is_none())?));
+            }
+            Order::Rekey(venue) => {
+                let offer = take("venue")?;
+                next.venues.get_mut(venue.index())?.key = offer.key.clone();
+                next.removed = next.removed.with(venue, false);
+                next.series.extend(offer.free_from.map(|from| Series {
+                    venue,
+                    epoch: next.epoch,
+                    from,
+                }));
+            }
+            Order::Remove(id) => next.removed = next.removed.with(id, true),
+            Order::Council { threshold, size } => {
+                next.threshold = threshold;
+                next.councillors =
+                    (0..size).map(|_| take("councillor").map(member)).collect::<Option<_>>()?;
+            }
+            Order::Set(set) => next.parameters.0.extend(set.0),
+            Order::Version(version) => next.version = version,
+            Order::Suspend(_) | Order::Resume(_) | Order::List(_) | Order::Asset { .. } => {}
+        }
+    }
+    next.validators = validators.into_iter().collect();
+    contributions.next().is_none().then_some(next)
+}
+
+fn may_follow(now: &Charter, next: &Charter, decree: &Decree) -> bool {
+    let numbers = |of: &Charter| BTreeSet::from_iter(of.validators.iter().map(|one| one.0));
+    let (before, after) = (numbers(now), numbers(next));
+    let orders = decree.orders.iter().all(|order| match order {
+        Order::Seat(id) => !before.contains(id),
+        Order::Unseat(id) => before.contains(id),
+        Order::Rekey(id) | Order::Remove(id) => id.index() < now.venues.len(),
+        Order::Council { threshold, size } => threshold <= size && 2 * threshold > *size,
+        Order::Version(version) => *version > now.version,
+        _ => true,
+    });
+    let keys = decree.contributions.iter().all(|one| {
+        let councillors = now.councillors.iter().filter(|_| one.role != Role::Councillor);
+        let mut members =
+            now.validators.iter().map(|it| &it.1).chain(&now.venues).chain(councillors);
+        members.all(|member| member.key != one.key)
+            && decree.contributions.iter().filter(|other| other.key == one.key).count() == 1
+            && one.check().is_ok()
+    });
+    let smaller = before.len().min(after.len());
+    let committee = after.len() >= 4 && after.difference(&before).count() <= (smaller - 1) / 3;
+    orders && keys && committee && next.parameters.0["notice_s"] <= 90 * 86_400
+}

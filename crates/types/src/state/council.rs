@@ -1,0 +1,239 @@
+//! The part of the ledger's state that decrees change, and how it passes from epoch to epoch.
+//!
+//! ```text
+//!            a decree changes the charter              a quorum's `ready` notes
+//! no pending ---------------------------->  pending  ---------------------------> ended
+//!     ^                                    |       ^                                |
+//!     |                                    +-------+ the next such decree           |
+//!     +------------------------------------ `next_epoch` ---------------------------+
+//! ```
+//!
+//! It is all under the state root, so a checkpoint loses no decree that is waiting for its epoch.
+//! The rules are here, and not in the ledger's crate, so that a councillor can try them offline.
+//!
+//! Invariant: the pending decree can be carried out on the present charter.
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+use crate::protocol::council::{
+    MAX_ASSETS, MAX_COUNCILLORS, MAX_NAME_BYTES, MAX_PARAMETERS, MAX_SERIES,
+};
+use crate::protocol::{MAX_BATCH_BYTES, MAX_VALIDATORS};
+use crate::state::{StateSummary, VenueSet};
+use crate::{
+    Asset, AssetKind, Charter, Committee, Decree, Digest, Domain, Failure, Flaw, Genesis, Note,
+    Order, ProofError, Time, Timestamp, ValidatorId, ValidatorSet, VenueId, amount, wire_struct,
+};
+
+const COUNCIL: Domain = Domain::new("tidewater/state-council");
+
+/// What the ledger holds about one asset.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct AssetState {
+    /// What people call it.
+    pub name: String,
+    /// How many digits of an amount come after the point.
+    pub decimals: u8,
+    /// What it is, if the council has said.
+    pub kind: Option<AssetKind>,
+    /// The venue that answers for it, if the council has named one.
+    pub issuer: Option<VenueId>,
+    /// The sum of its balances. Below 2^63.
+    #[serde(with = "amount")]
+    pub outstanding: u64,
+}
+wire_struct!(AssetState { name, decimals, kind, issuer, outstanding });
+
+impl AssetState {
+    /// Its name and decimals.
+    pub fn asset(&self) -> Asset {
+        Asset { name: self.name.clone(), decimals: self.decimals }
+    }
+}
+
+/// A decree that has passed, and whose charter is waiting for the validators.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Pending {
+    /// When its notice ends. This is no [`Time`], or a setback would end every notice at once.
+    pub due: Timestamp,
+    /// The validators that have said since then that they are ready.
+    pub ready: ValidatorSet,
+    /// The decree, as it was committed.
+    pub decree: Arc<Decree>,
+}
+wire_struct!(Pending { due, ready, decree });
+
+/// What the council has decided so far.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct CouncilState {
+    /// The chain id.
+    pub chain: Digest,
+    /// Whether that is a test chain.
+    pub test: bool,
+    /// How many accounts each venue may open.
+    pub open_quota: u64,
+    /// The most accounts that there can be: those of the genesis, one for each asset that has been
+    /// listed, and every venue's quota.
+    pub account_limit: u32,
+    /// The digest of the latest hand-over, or the chain id if there has been none.
+    pub hand_over: Digest,
+    /// The serial of the last decree that passed, or 0.
+    pub serial: u64,
+    /// The present epoch's charter.
+    pub charter: Arc<Charter>,
+    /// Every asset, numbered from 0: those of the genesis, and then those that have been listed.
+    pub assets: Vec<AssetState>,
+    /// The venues whose accounts may not be debited.
+    pub suspended: VenueSet,
+    /// Those of them that still have the key that they were suspended with.
+    pub suspended_keys: VenueSet,
+    /// The latest decree of this epoch that changes the charter.
+    pub pending: Option<Pending>,
+}
+wire_struct!(CouncilState {
+    chain,
+    test,
+    open_quota,
+    account_limit,
+    hand_over,
+    serial,
+    charter,
+    assets[MAX_ASSETS],
+    suspended,
+    suspended_keys,
+    pending,
+});
+
+impl CouncilState {
+    /// The state at height 0 of a checked genesis, whose accounts hold `supplies` of the assets.
+    pub fn first(genesis: &Genesis, supplies: &[u64]) -> Self {
+        assert_eq!(supplies.len(), genesis.assets.len());
+        let chain = genesis.chain_id();
+        let quotas = genesis.open_quota * genesis.venues.len() as u64;
+        let state = |(Asset { name, decimals }, &outstanding)| AssetState {
+            name,
+            decimals,
+            kind: None,
+            issuer: None,
+            outstanding,
+        };
+        Self {
+            chain,
+            test: genesis.test,
+            open_quota: genesis.open_quota,
+            account_limit: (genesis.account_count() + quotas).try_into().expect("it is checked"),
+            hand_over: chain,
+            serial: 0,
+            charter: Arc::new(Charter::first(genesis)),
+            assets: genesis.assets.iter().cloned().zip(supplies).map(state).collect(),
+            suspended: VenueSet::default(),
+            suspended_keys: VenueSet::default(),
+            pending: None,
+        }
+    }
+
+    /// The most bytes that its encoding can take, while there are no more than this many venues.
+    pub fn max_bytes(genesis: &Genesis, venues: usize) -> usize {
+        /// Enough for a member, a parameter, a series or an asset: a name, a key and some numbers.
+        const ENTRY: usize = MAX_NAME_BYTES + 48;
+        let members = MAX_VALIDATORS + MAX_COUNCILLORS + venues;
+        let entries = members + MAX_PARAMETERS + MAX_SERIES + MAX_ASSETS;
+        // Nothing bounds the name of an asset of the genesis.
+        let names: usize = genesis.assets.iter().map(|asset| asset.name.len()).sum();
+        ENTRY * entries + names + MAX_BATCH_BYTES
+    }
+
+    /// What the [`StateSummary`] holds of it.
+    pub fn digest(&self) -> Digest {
+        COUNCIL.hash_value(self)
+    }
+
+    /// Whether a batch that `venue` signs can commit.
+    pub fn has_working_key(&self, venue: VenueId) -> bool {
+        self.charter.venue_key(venue).is_some() && !self.suspended_keys.contains(venue)
+    }
+
+    /// The state that `decree` leaves at a height with the time `now`, or why it fails. The ledger
+    /// opens the accounts of the assets that it lists.
+    ///
+    /// What costs most comes last, when the council is known to have signed.
+    pub fn pass(&self, decree: &Arc<Decree>, now: Time) -> Result<Self, Failure> {
+        let require = |holds: bool, otherwise| if holds { Ok(()) } else { Err(otherwise) };
+        require(decree.serial.checked_sub(1) == Some(self.serial), Failure::WrongSerial)?;
+        let is_current = (decree.chain, decree.hand_over) == (self.chain, self.hand_over);
+        require(is_current, Failure::WrongEpoch)?;
+        require(now <= decree.deadline, Failure::DecreeExpired)?;
+        require(decree.is_approved_by(&self.charter), Failure::NotApproved)?;
+        self.carry_out(decree, now.ms).or(Err(Failure::BadOrders))
+    }
+
+    /// Counts a validator's note at a height with the timestamp `now`. A note that is early, is a
+    /// stranger's, or names any but the pending decree changes nothing.
+    pub fn take_note(&mut self, author: ValidatorId, Note::Ready(digest): Note, now: Timestamp) {
+        if let Some(pending) = &mut self.pending
+            && pending.due <= now
+            && self.charter.validator(author).is_some()
+            && pending.decree.digest() == digest
+        {
+            pending.ready.insert(author);
+        }
+    }
+
+    /// The decree that ends this epoch, once a quorum is ready for it.
+    pub fn closing_decree(&self) -> Option<&Arc<Decree>> {
+        let Pending { ready, decree, .. } = self.pending.as_ref()?;
+        Committee::of(self.charter.validators.len()).is_quorum(*ready).then_some(decree)
+    }
+
+    /// The state with which the next epoch begins, if `decree` gives it its charter in the
+    /// hand-over with this digest.
+    pub fn next_epoch(&self, decree: &Decree, hand_over: Digest) -> Result<Self, Flaw> {
+        let charter = Arc::new(self.charter.after(decree)?);
+        let admitted = (charter.venues.len() - self.charter.venues.len()) as u64;
+        let mut next = Self { hand_over, charter, pending: None, ..self.clone() };
+        next.claim_numbers(admitted * self.open_quota)?;
+        for order in &decree.orders {
+            if let Order::Rekey(venue) = *order {
+                // The accounts stay suspended while the new key undoes what a thief has done.
+                next.suspended_keys = next.suspended_keys.with(venue, false);
+            }
+        }
+        Ok(next)
+    }
+
+    pub(super) fn claim_numbers(&mut self, count: u64) -> Result<(), Flaw> {
+        let limit = u32::try_from(u64::from(self.account_limit) + count);
+        let problem = "allow more accounts than 32 bits can number".into();
+        self.account_limit = limit.or(Err(Flaw { key: "orders".into(), problem }))?;
+        Ok(())
+    }
+}
+
+/// Shows the whole [`CouncilState`] under a state root.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct CouncilProof {
+    /// What the state root is the digest of.
+    pub summary: StateSummary,
+    /// What `summary.council` is the digest of.
+    pub state: Arc<CouncilState>,
+}
+wire_struct!(CouncilProof { summary, state });
+
+impl CouncilProof {
+    /// The council's part of the state that has `state_root`.
+    pub fn verify(&self, state_root: Digest) -> Result<&Arc<CouncilState>, ProofError> {
+        if self.summary.root() != state_root {
+            Err(ProofError::Mismatch("state summary"))
+        } else if Some(self.state.digest()) != self.summary.council {
+            Err(ProofError::Mismatch("council's state"))
+        } else {
+            Ok(&self.state)
+        }
+    }
+}
