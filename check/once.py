@@ -113,7 +113,7 @@ class Desk:
             return [sys.executable, __file__, "settle", genesis, key, journal, cycle, self.payer, payee, payments, ordered]
         file = self.folder / f"cycle-{self.venue}"
         file.write_text(f'{{"settle": [[{self.payer}, -1], [{payee}, 1]]}}\n' * payments)
-        flags = ["--json", "--timeout", PATIENCE_S] + ["--ordered"] * ordered
+        flags = ["--json", "--timeout", PATIENCE_S] + ["--unordered"] * (not ordered)
         return [self.program, "submit", file, "--genesis", genesis, "--key", key, "--journal", journal, "--id", cycle, *flags]
 
     def run(self, cycle, patience_s=None, by=None):

@@ -112,7 +112,7 @@ class Machine:
         transactions, ordered = cycle(self.venue, number, version), is_ordered(number)
         if self.by_command:
             report = await self.command(
-                number, "submit", self.file_of(transactions), *["--ordered"] * ordered
+                number, "submit", self.file_of(transactions), *["--unordered"] * (not ordered)
             )
             return [one["batch"] if one["answer"] == "committed" else None for one in report["batches"]]
         try:

@@ -158,7 +158,7 @@ class Desk:
             await self.library("settle", job.number, job.payments, ordered=job.ordered)
             return
         report = await self.command(
-            "submit", self.cycle_file(job), "--id", job.number, *["--ordered"] * job.ordered
+            "submit", self.cycle_file(job), "--id", job.number, *["--unordered"] * (not job.ordered)
         )
         assert {batch["answer"] for batch in report["batches"]} == {"committed"}, report
 

@@ -336,6 +336,6 @@ pub(crate) fn later_by(time: Timestamp, life: Duration) -> Timestamp {
 }
 
 /// Whether these batches of one cycle must commit in their order.
-fn is_chained(batches: &[Batch]) -> bool {
+pub(crate) fn is_chained(batches: &[Batch]) -> bool {
     batches.iter().any(|batch| batch.terms().after.is_some())
 }

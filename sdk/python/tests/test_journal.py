@@ -191,9 +191,9 @@ async def test_an_id_belongs_to_one_cycle_in_every_journal(network: Network, tmp
             assert a == same != b
         for journal in "journal", "second":
             with Venue(client, key, tmp_path / journal) as venue:
-                for other, ordered in (cycle[1:], False), (backwards, False), (cycle, True), ([], False):
+                for other in cycle[1:], backwards, []:
                     with pytest.raises(IdReusedError) as error:
-                        await venue.settle(1, other, ordered=ordered)
+                        await venue.settle(1, other)
                     assert "new id" not in str(error.value)
                 assert await venue.unfinished() == []
                 assert await venue.settle(1, cycle) == a

@@ -31,9 +31,13 @@ pub struct Options {
     /// Saves each batch with its receipt in this folder, as VENUE-NONCE.json.
     #[arg(long, value_name = "DIR")]
     receipts: Option<PathBuf>,
-    /// Makes the batches commit in the file's order.
+    /// Runs the transactions in the file's order, which is the default.
     #[arg(long)]
     ordered: bool,
+    /// Lets batches of 1,024 transactions run in any order. A very large cycle is quicker so, but a
+    /// payment that needs the money of an earlier line may fail.
+    #[arg(long, conflicts_with = "ordered")]
+    unordered: bool,
     #[command(flatten)]
     format: Format,
 }
@@ -78,7 +82,7 @@ pub fn run(options: &Options) -> ExitCode {
 
 fn submit(options: &Options) -> Result<Report, Failure> {
     let signer = options.desk.load()?;
-    let cycle = Cycle { ordered: options.ordered, ..Cycle::new(read_cycle(&options.cycle)?) };
+    let cycle = Cycle { ordered: !options.unordered, ..Cycle::new(read_cycle(&options.cycle)?) };
     if let Some(folder) = &options.receipts {
         create_folder(folder, 0o777).map_err(|why| unwritable(folder, why))?;
     }

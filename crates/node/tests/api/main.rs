@@ -9,6 +9,7 @@ mod fairness;
 mod journal;
 mod metrics;
 mod network;
+mod order;
 mod paying_once;
 mod reads;
 mod references;

@@ -89,10 +89,10 @@ fn payment(amount: i64) -> Cycle {
     Cycle::new(vec![pay(0, 1, amount)])
 }
 
-/// One batch for each amount.
+/// One batch for each amount. They may commit in any order.
 fn batches(amounts: &[i64]) -> Cycle {
     let batch = |&amount| [vec![pay(0, 1, amount)], vec![Transaction::Noop {}; 1023]].concat();
-    Cycle::new(amounts.iter().flat_map(batch).collect())
+    Cycle { ordered: false, ..Cycle::new(amounts.iter().flat_map(batch).collect()) }
 }
 
 /// Sends batches that were kept back, and says whether they all committed.

@@ -7,7 +7,7 @@ once, so an id is paid once. Nothing here touches the network, a file or a clock
 
 import re
 from collections.abc import Iterable, Iterator, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from typing import NamedTuple, Self
 
 from . import wire
@@ -54,6 +54,11 @@ class Cycle:
         require(sum(map(len, cuts)) <= CYCLE_NONCES, "a cycle has at most 2^20 transactions")
         ordered = bool(ordered) and len(cuts) > 1
         return cls(cuts, ordered, _digest(cuts, ordered))
+
+    def under_each_digest(self) -> Iterator[Self]:
+        """First under the digest that says nothing of order, and then under the marked one, if it has one."""
+        for is_marked in [False, True][: len(self.cuts)]:
+            yield replace(self, digest=_digest(self.cuts, is_marked))
 
     def pieces(self, number: int) -> Iterator["Piece"]:
         nonces = nonces_of(number)

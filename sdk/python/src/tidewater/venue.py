@@ -86,18 +86,26 @@ class Venue:
         self._journal.close()
 
     async def settle(
-        self, cycle_id: int | str, transactions: Iterable[Transaction], *, ordered: bool = False
+        self, cycle_id: int | str, transactions: Iterable[Transaction], *, ordered: bool = True
     ) -> list[Receipt]:
         """Settles a cycle at most once for `cycle_id`, and returns a receipt for each batch.
 
         Look at the outcomes: a transaction can commit and fail. A repeated id gives the same receipts, and
-        must have the same transactions as before, as ordered. Three errors are final: `IdReusedError`,
+        must have the same transactions as before. Three errors are final: `IdReusedError`,
         `UsedBeforeError`, and `NonceTakenError` if the id was withdrawn. After any other, repeat the id.
         """
         number, given = parse_id(cycle_id), list(transactions)
+        refusals: list[IdReusedError | IdInUseError] = []
+        for cycle in (await self._on_thread(lambda: Cycle.of(given, ordered=ordered))).under_each_digest():
+            try:
+                return await self._settle(number, cycle)
+            except (IdReusedError, IdInUseError) as refusal:
+                refusals.append(refusal)
+        raise refusals[0]
 
+    async def _settle(self, number: int, cycle: Cycle) -> list[Receipt]:
         def begin() -> tuple[Sequence[Batch], _Known]:
-            batches = self._sender.sign_pieces(Cycle.of(given, ordered=ordered).pieces(number))
+            batches = self._sender.sign_pieces(cycle.pieces(number))
             known = self._known(number)
             if not (known.signed or known.takers):
                 self._write_signed(number, batches)
