@@ -108,9 +108,14 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 | B14 | [A `chmod` of its journal stopped a venue for as long as its longest draft lived](clients/B14-chmod-stops-venue.md) | mended | none beyond those of A1 |
 | D10 | [A venue could stop another's camt.053 statement for good](clients/D10-camt-spoiled.md) | mended | a movement of 19 digits is several entries; an asset with over 5 decimals needs `--smallest-unit` |
 | H21 | [One liar keeps a reader of the log as far behind as its clock is slow](clients/H21-reader-with-a-slow-clock.md) | no bug | none |
+|  | [A connection string became a file that was named after its password](clients/a-connection-string-became-a-file.md) | mended | a file whose name looks like a connection string needs `./` before it |
+|  | [A cycle of several batches did not run in its order](clients/a-cycle-ran-out-of-order.md) | mended | a very large cycle is slower, unless it is `--unordered` |
 |  | [A good draft that was given again was refused as postdated](clients/a-draft-given-again-is-postdated.md) | mended | none |
 |  | [One near liar had the command's withdrawal of a large cycle time out at every try](clients/a-large-id-meets-the-timeout.md) | mended | `--timeout` no longer bounds a whole run, but the wait for each receipt, height or account that it fetches. The liar can still make the run slow |
 |  | [One near liar had every draft of a net expire before it was handed over](clients/a-net-expires-as-it-is-drafted.md) | mended | `draft` takes one more round trip to `f + 1` validators, and says that an id is in use only after it has read the accounts |
+|  | [A payee could not prove a payment](clients/a-payee-could-not-prove-a-payment.md) | mended | `nonce --save` downloads one height, and its file shows the batch's other transactions |
+|  | [A large ordered cycle took minutes to repeat without its journal](clients/a-repeated-cycle-was-sent-over-and-over.md) | mended | one read of the venue's leaf, and a lookup for each batch that is paid |
+|  | [An empty cycle file used up its id](clients/an-empty-file-used-up-its-id.md) | mended | a script that submits empty files on purpose must write one `noop` |
 |  | [An id that had ended seemed open, in other ways in each language](clients/an-ended-id-seems-open.md) | mended | none |
 |  | [`tidewater nonce` seemed to say that a paid id was unused](clients/an-id-taken-for-a-nonce.md) | mended | none |
 |  | [Python called a trade `id_reused`, and then gave another trade's receipt for it](clients/another-trade-passes-for-ours.md) | mended | none |
@@ -143,6 +148,7 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 |  | [Keys, receipts and cursors could be lost with the power, and a file that could not be looked at was replaced](clients/saved-files-not-synced.md) | mended | two syncs for each receipt that is saved, and up to three for each cursor |
 |  | [`used_before` was said though an archive had the receipt, if it was slow or busy](clients/slow-archive-is-passed-over.md) | mended | a read of a pruned height takes up to 5 s longer if some validator is down, busy or silent |
 |  | [Python said that its key was refused, when the validators' clocks had only been set back](clients/stale-credential-taken-for-a-bad-key.md) | mended | none |
+|  | [`submit` could hide a failure, and named none by its line](clients/submit-hid-a-failure.md) | mended | the report has a line for every failure, however many there are |
 |  | [The command ignored `--timeout` for an id of which its journal had only one receipt](clients/timeout-ignored-after-id-reused.md) | mended | none |
 |  | [Two machines that saved one receipt in one folder could spoil it](clients/two-machines-tear-a-receipt.md) | mended | a command that is killed while it writes can leave a small hidden file, which no later run replaces |
 |  | [`used_before` ended an ordered cycle whose last batch was still unpaid](clients/used-before-leaves-a-batch-unpaid.md) | mended | none |

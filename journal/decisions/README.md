@@ -31,6 +31,7 @@ They are numbered in order of time. `scripts/check_journal.py --write` makes thi
 | 073 | [A liar that serves the truth slowly](073-a-liar-that-serves-the-truth-slowly.md) | A reader of the log does not stay with a validator that keeps it behind the chain. | in force |
 | 076 | [Quiet validators, and a cycle's first carrier](076-quiet-validators.md) | A venue stays connected to every validator, and checks them all when any is two round trips late. | in force |
 | 080 | [Paying once, by number](080-paying-once-by-number.md) | An id is a number that fixes its nonces, and its answer is the batch that took them. | in force |
+| 082 | [Cycles run in order](082-cycles-run-in-order.md) | A cycle's batches are chained by default, and order is no part of the cycle's digest. | in force |
 | 014 | [Escaping a validator that sits on a batch](014-escaping-a-validator.md) | A venue sends each batch to a near validator and to three near standbys. | superseded by [076](076-quiet-validators.md) |
 | 026 | [Never paying twice](026-never-paying-twice.md) | A cycle has an id, which a journal ties to its signed batches and their answers. | superseded by [080](080-paying-once-by-number.md) |
 | 065 | [Recovering a journal](065-recovering-a-journal.md) | A venue recovers a lost journal from encrypted labels on its batches. | superseded by [080](080-paying-once-by-number.md) |

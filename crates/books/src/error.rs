@@ -13,6 +13,12 @@ pub enum Error {
     /// The database cannot be reached, or has refused.
     #[error("the database failed: {0}")]
     Database(String),
+    /// It is neither a file's name nor a connection string that PostgreSQL takes.
+    #[error(
+        "the books must be a file, a URL such as postgresql://clerk@db/books, or settings such as \
+         \"host=db user=clerk dbname=books\". If that is the name of a file, put ./ before it"
+    )]
+    BadLocation,
     /// Another process is entering heights.
     #[error("another `tidewater index` is keeping these books; stop it first")]
     Locked,
@@ -71,6 +77,7 @@ impl Error {
     pub fn code(&self) -> &'static str {
         match self {
             Self::Database(_) => "database_failed",
+            Self::BadLocation => "bad_books",
             Self::Locked => "books_locked",
             Self::Missing => "no_books",
             Self::Other(_) | Self::OtherVenue(_) => "other_books",

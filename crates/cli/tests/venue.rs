@@ -1,5 +1,8 @@
 //! A venue's commands, against real validator processes.
 
+#[path = "venue/read_back.rs"]
+mod read_back;
+
 use std::io::{Read, Write};
 use std::net::{Shutdown, SocketAddr, TcpListener, TcpStream};
 use std::path::{Path, PathBuf};
@@ -116,6 +119,7 @@ async fn a_cycle_is_settled_read_back_and_verified_offline() {
     assert_eq!(desk.json("nonce 0 1048576")["answer"], "unused");
     let (_, an_id_by_mistake) = desk.run("nonce 0 27010400017");
     assert!(an_id_by_mistake.contains("NOTHING of the id 27010400017"), "{an_id_by_mistake}");
+    assert!(!desk.run("nonce 0 20971520").1.contains("NOTHING"), "it is the first nonce of id 20");
     assert_eq!(desk.json("nonce 0 1 --save one.json")["outcome"], "insufficient_funds");
     assert_eq!(desk.code("nonce 2 0"), "unknown_venue");
 
@@ -339,6 +343,68 @@ async fn a_statement_goes_on_from_its_cursor() {
         assert_eq!((&movement["position"], &movement["delta"]), (&json!(position), &json!("300")));
         assert_eq!(ending["movements"], 1);
     }
+}
+
+#[tokio::test]
+async fn an_empty_file_leaves_the_id_for_the_real_one() {
+    let desk = Desk::open().await;
+    let signer = "--key venues/venue-0.key --journal journal --id 1";
+    for empty in ["", "\u{feff}", "\r\n \n"] {
+        desk.write("empty", empty);
+        for command in ["submit empty", "submit -", "cosign draft empty --cosigner 1:1 --out draft"]
+        {
+            assert_eq!(desk.code(&format!("{command} {signer}")), "empty_cycle");
+        }
+    }
+    let mut submit = desk.command(&format!("submit - {signer}"));
+    let file = fs::File::open(desk.path("cycle.jsonl")).unwrap();
+    assert!(submit.stdin(file).output().unwrap().status.success());
+    assert_eq!(desk.json("account 2")["account"]["balance"], "300");
+}
+
+#[tokio::test]
+async fn every_failure_is_named_by_its_line_and_its_reference() {
+    let desk = Desk::open().await;
+    let short = |n| format!("{{\"settle\": [[0, -5000], [1, 5000]], \"ref\": \"P-{n}\"}}\n");
+    let opens = "{\"open\": {\"asset\": 0}}\n".repeat(1100);
+    desk.write("cycle.jsonl", &format!("\n{opens}\n{}", String::from_iter((0..30).map(short))));
+    let (_, text) = desk.run(&format!("{SUBMIT} --id 0"));
+    for n in 0..30 {
+        let named = format!("line {}, ref \"P-{n}\": FAILED, insufficient_funds", 1103 + n);
+        assert!(text.contains(&named), "{text}");
+    }
+    assert!(text.ends_with("1100 ok, 30 FAILED, first line 1103, ref \"P-0\"\n"), "{text}");
+    let report = desk.submit("0");
+    let outcome = &report["batches"][1]["outcomes"][105];
+    let last = json!({"line": 1132, "ref": "P-29", "nonce": "1129", "outcome": outcome});
+    assert_eq!(report["failures"].as_array().unwrap()[29..], [last]);
+}
+
+#[tokio::test]
+async fn a_connection_string_never_becomes_a_file_and_is_never_shown() {
+    let desk = Desk::open().await;
+    let files = || fs::read_dir(&desk.folder).unwrap().count();
+    let before = files();
+    let nowhere = desk.path("no-socket");
+    let settings = format!("host={} password=s3cret dbname=books", nowhere.display());
+    for (books, code) in [
+        (&settings[..], "database_failed"),
+        ("password=s3cret dbname=books", "bad_books"),
+        ("Host=localhost;Password=s3cret", "bad_books"),
+        ("host=localhost;password=s3cret", "bad_books"),
+        ("jdbc:postgresql://localhost/books?password=s3cret", "bad_books"),
+        ("postgresql+psycopg2://clerk:s3cret@localhost/books?a=b", "bad_books"),
+        ("clerk:s3cret@localhost", "bad_books"),
+        ("", "bad_books"),
+    ] {
+        for command in ["index --until now --json --books", "books balances 0 --json --books"] {
+            let output = desk.command(command).arg(books).output().unwrap();
+            let said = String::from_utf8([output.stdout, output.stderr].concat()).unwrap();
+            assert!(said.contains(code) && !said.contains("s3cret"), "{books}: {said}");
+            assert_eq!(files(), before, "{books}");
+        }
+    }
+    assert!(desk.run("index --until now --books ./day=1.db").0 && desk.path("day=1.db").exists());
 }
 
 #[tokio::test]

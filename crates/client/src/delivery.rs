@@ -30,6 +30,15 @@ pub(crate) struct Delivered {
     pub too_many_runs: bool,
 }
 
+/// News of a cycle's batches, for a caller who may not want to wait for all their answers.
+#[derive(Default)]
+pub(crate) struct News {
+    /// A batch is said to be dropped, or is proved expired.
+    pub dropped: Notify,
+    /// Another batch is proved to have taken a batch's nonce.
+    pub superseded: Notify,
+}
+
 /// One request to one validator.
 struct Attempt {
     validator: ValidatorId,
@@ -52,16 +61,15 @@ struct Delivery {
     unanswered: usize,
     listening: FuturesUnordered<BoxFuture<'static, (Attempt, Heard)>>,
     too_many_runs: bool,
-    dropped: Arc<Notify>,
+    news: Arc<News>,
 }
 
-/// Sends a part's batches to its first recipients, and then to whoever it takes. It tells `dropped`
-/// whenever a validator says that one was dropped.
+/// Sends a part's batches to its first recipients, and then to whoever it takes.
 pub(crate) async fn deliver(
     client: &Client,
     batches: Vec<Batch>,
     part: Part,
-    dropped: &Arc<Notify>,
+    news: &Arc<News>,
 ) -> Result<Delivered, Error> {
     let _out = client.backoff().admit(bytes_of(&batches)).await;
     let delivery = Delivery {
@@ -73,7 +81,7 @@ pub(crate) async fn deliver(
         batches,
         listening: FuturesUnordered::new(),
         too_many_runs: false,
-        dropped: dropped.clone(),
+        news: news.clone(),
     };
     delivery.run().await
 }
@@ -192,6 +200,9 @@ impl Delivery {
             self.client.verify(answer.certified_mut()).and_then(|()| answer.verify_path(batch));
         self.client.observe(Observation::Answered { validator, batch, answer: &answer, verdict });
         verdict?;
+        if matches!(answer, Answer::Superseded(_)) {
+            self.news.superseded.notify_one();
+        }
         let verified_at = std::time::Instant::now();
         self.settled[place] =
             Some(Settled { batch: batch.clone(), answer, validator: Some(validator), verified_at });
@@ -207,7 +218,7 @@ impl Delivery {
             Progress::Pending => self.set_back(attempt, Setback::LetGo),
             Progress::Dropped(reason) => {
                 self.too_many_runs |= reason == DropReason::TooManyRuns;
-                self.dropped.notify_one();
+                self.news.dropped.notify_one();
                 self.set_back(attempt, Setback::Dropped);
             }
             Progress::RetryLater => {

@@ -5,7 +5,9 @@ use std::sync::Mutex;
 use std::time::Duration;
 
 use tidewater_types::api::{AccountRead, Lookup, NonceRead};
-use tidewater_types::{Account, AccountId, Height, HeightRecord, Nonce, UsedNonces, VenueId};
+use tidewater_types::{
+    Account, AccountId, Batch, Height, HeightRecord, Nonce, Receipt, UsedNonces, VenueId,
+};
 
 use crate::keepers::Kept;
 use crate::remote::MAX_DOUBLINGS;
@@ -38,6 +40,13 @@ impl Client {
             Lookup::Unused(_) => self.now().await?.lookup(venue, nonce).await,
             committed => Ok(committed),
         }
+    }
+
+    /// The batch that a receipt is for, from the verified log. Together they show anyone what was paid.
+    pub async fn batch_of(&self, receipt: &Receipt) -> Result<Batch, Error> {
+        let record = self.record(receipt.certified.header.height).await?;
+        let batch = record.batches.into_iter().find(|it| it.digest() == receipt.result.batch);
+        batch.ok_or(Error::NotHeld)
     }
 
     /// Reads that reflect everything that was final when this was called.

@@ -17,9 +17,8 @@ use tidewater_types::{
     Batch, BatchTerms, Digest, Instruction, Nonce, SecretKey, Signers, Timestamp, ValidatorId,
     VenueId,
 };
-use tokio::sync::Notify;
 
-use crate::delivery::deliver;
+use crate::delivery::{News, deliver};
 use crate::routing::{Part, Route};
 use crate::{Client, Cycle, Error, Observation, Settled};
 
@@ -55,8 +54,7 @@ pub(crate) struct Course<'a> {
     pub via: &'a [ValidatorId],
     /// Whether the caller chose the nonces.
     pub forced: bool,
-    /// Is told whenever a batch is said to be dropped, or is proved expired.
-    pub dropped: Arc<Notify>,
+    pub news: Arc<News>,
 }
 
 impl Sender {
@@ -106,7 +104,7 @@ impl Sender {
             let cycle = Arc::new(cycle);
             let batches = sender.sign_all(cycle.clone(), cuts, first_nonce, None).await?;
             let forced = cycle.first_nonce.is_some();
-            let course = Course { via: &cycle.via, forced, dropped: Arc::default() };
+            let course = Course { via: &cycle.via, forced, news: Arc::default() };
             sender.deliver_all(&batches, &course).await
         };
         Ok(settlement.boxed())
@@ -188,7 +186,7 @@ impl Sender {
         stranded: bool,
     ) -> Result<Vec<Settled>, Error> {
         let chained = is_chained(&batches);
-        let mut delivered = deliver(self.client(), batches, part, &course.dropped).await?;
+        let mut delivered = deliver(self.client(), batches, part, &course.news).await?;
         let mut settled = std::mem::take(&mut delivered.settled);
         loop {
             let hopeless = stranded || delivered.too_many_runs && course.forced;
@@ -201,9 +199,9 @@ impl Sender {
                 return Ok(settled);
             }
             let batches = self.sign_again(&expired).await?;
-            course.dropped.notify_one();
+            course.news.dropped.notify_one();
             part = self.route(course.via, chained, &batches[..1]).swap_remove(0);
-            delivered = deliver(self.client(), batches, part, &course.dropped).await?;
+            delivered = deliver(self.client(), batches, part, &course.news).await?;
             for (old, new) in expired.iter_mut().zip(delivered.settled) {
                 **old = new;
             }

@@ -22,16 +22,21 @@ const LOCK_PATIENCE: Duration = Duration::from_secs(10);
 pub enum Location {
     /// A file.
     Sqlite(PathBuf),
-    /// A `postgresql://` URL.
+    /// A `postgresql://` URL, or settings such as `host=db dbname=books`.
     Postgresql(String),
 }
 
 impl FromStr for Location {
     type Err = Infallible;
 
+    /// What may be a connection string of any kind is never taken for a file, whose name would show
+    /// the password. It is refused only on connecting, since a parser of flags quotes what it refuses.
     fn from_str(text: &str) -> Result<Self, Infallible> {
-        let is_url = text.starts_with("postgresql://") || text.starts_with("postgres://");
-        Ok(if is_url { Self::Postgresql(text.into()) } else { Self::Sqlite(text.into()) })
+        let (start, rest) = text.split_once('/').unwrap_or((text, ""));
+        let is_url = start.ends_with(':') && rest.starts_with('/');
+        let has_login = start.contains(':') && text.contains('@');
+        let is_file = !(text.is_empty() || start.contains('=') || is_url || has_login);
+        Ok(if is_file { Self::Sqlite(text.into()) } else { Self::Postgresql(text.into()) })
     }
 }
 

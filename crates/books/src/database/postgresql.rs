@@ -25,7 +25,7 @@ pub(super) struct Postgresql {
 
 impl Postgresql {
     pub fn connect(url: &str, access: Access) -> Result<Self, Error> {
-        let mut config: Config = url.parse()?;
+        let mut config = parse(url)?;
         if let (None, Ok(password)) = (config.get_password(), env::var("PGPASSWORD")) {
             config.password(password);
         }
@@ -41,6 +41,18 @@ impl Postgresql {
         }
         Ok(Self { client, prepared: HashMap::new() })
     }
+}
+
+/// The parser's errors quote what it could not read. Only in a URL is that never a password.
+fn parse(text: &str) -> Result<Config, Error> {
+    if text.starts_with("postgresql://") || text.starts_with("postgres://") {
+        return Ok(text.parse()?);
+    }
+    let config = text.parse::<Config>().or(Err(Error::BadLocation))?;
+    // Settings with semicolons between them are read as one long value.
+    let is_one_value = text.contains(';') && !text.trim().contains(char::is_whitespace);
+    let has_server = !(config.get_hosts().is_empty() && config.get_hostaddrs().is_empty());
+    if has_server && !is_one_value { Ok(config) } else { Err(Error::BadLocation) }
 }
 
 /// Unless the URL says which, a server on another machine needs TLS. PostgreSQL's own default would

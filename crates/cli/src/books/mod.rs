@@ -39,7 +39,8 @@ pub enum Question {
 /// Which books.
 #[derive(clap::Args)]
 struct Where {
-    /// A SQLite file, or a postgresql:// URL. The password may be in PGPASSWORD.
+    /// A SQLite file, a postgresql:// URL, or settings such as "host=db dbname=books". The password
+    /// may be in PGPASSWORD.
     #[arg(long = "books", value_name = "FILE|URL", default_value = "books.db")]
     location: Location,
 }

@@ -3,8 +3,9 @@
 //! Only [`Instruction`] decides what is accepted. The rest of this module runs after it has refused
 //! a line, to find words for a person who has never seen our types.
 
-use std::fs;
+use std::io::Read;
 use std::path::Path;
+use std::{fs, io};
 
 use serde_json::{Map, Value};
 use tidewater_types::{Instruction, Reference, amount};
@@ -36,16 +37,50 @@ const KINDS: [(&str, &[(&str, Holds)]); 8] = [
 ];
 const EXAMPLE: &str = r#"{"settle": [[12, -500], [0, 500]], "ref": "T-1"}"#;
 
-/// The transactions of a file, one to a line. Blank lines are skipped, and counted.
-pub fn read_cycle(path: &Path) -> Result<Vec<Instruction>, Failure> {
-    let text = fs::read_to_string(path).map_err(|why| unreadable(path, why))?;
-    let read = |(number, line): (usize, &str)| {
-        parse(line).map_err(|why| {
-            let message = format!("line {number} of {}: {why}; nothing was sent", path.display());
-            Failure::new("malformed_transaction", message)
-        })
-    };
-    (1..).zip(text.lines()).filter(|(_, line)| !line.trim().is_empty()).map(read).collect()
+/// The transactions of a file, of which there is one at least.
+pub struct CycleFile {
+    pub transactions: Vec<Instruction>,
+    /// The line of each, counted from 1.
+    pub lines: Vec<usize>,
+}
+
+impl CycleFile {
+    /// Reads a file, or standard input for `-`.
+    pub fn read(path: &Path) -> Result<Self, Failure> {
+        let mut bytes = Vec::new();
+        let (read, name) = match path == "-" {
+            true => (io::stdin().read_to_end(&mut bytes), Path::new("standard input")),
+            false => (fs::File::open(path).and_then(|mut it| it.read_to_end(&mut bytes)), path),
+        };
+        read.map_err(|why| unreadable(name, why))?;
+        Self::parse(&bytes, &name.display().to_string())
+    }
+
+    /// Takes one transaction a line, in UTF-8, or in UTF-16 with a byte order mark. Blank lines are
+    /// skipped, and counted.
+    pub fn parse(bytes: &[u8], name: &str) -> Result<Self, Failure> {
+        let (text, ..) = encoding_rs::UTF_8.decode(bytes);
+        let (mut transactions, mut lines) = (Vec::new(), Vec::new());
+        for (number, line) in (1..).zip(text.lines().flat_map(|line| line.split('\r'))) {
+            // Files that have been joined keep a byte order mark each.
+            let line = line.trim_start_matches('\u{feff}').trim_end();
+            if !line.is_empty() {
+                transactions.push(parse(line).map_err(|why| {
+                    let message = format!("line {number} of {name}: {why}; nothing was sent");
+                    Failure::new("malformed_transaction", message)
+                })?);
+                lines.push(number);
+            }
+        }
+        if transactions.is_empty() {
+            let message = format!(
+                "{name} has no transactions, as when an export has failed; nothing was sent, and \
+                 this has not used the id. For a cycle with nothing to pay, write {{\"noop\": {{}}}}"
+            );
+            return Err(Failure::new("empty_cycle", message));
+        }
+        Ok(Self { transactions, lines })
+    }
 }
 
 fn parse(line: &str) -> Result<Instruction, String> {
@@ -53,13 +88,32 @@ fn parse(line: &str) -> Result<Instruction, String> {
         Ok(one) => return one.check().map(|()| one).map_err(|why| why.to_string()),
         Err(refusal) => refusal,
     };
-    let json = serde_json::from_str(line).map_err(|why| match why.is_eof() {
-        true => "it ends too soon: a transaction must be whole on one line".into(),
-        false => format!("it is not JSON from column {} on", why.column()),
-    })?;
+    if line.contains(['\0', char::REPLACEMENT_CHARACTER]) {
+        return Err("it is not UTF-8 text; save the file as UTF-8".into());
+    }
+    let json = serde_json::from_str(line).map_err(|why| why_not_json(line, &why))?;
     check_line(&json)?;
     // A `Value` hides a repeated key, and no other fault.
     Err(format!("the key that ends at column {} is given twice", refusal.column()))
+}
+
+fn why_not_json(line: &str, why: &serde_json::Error) -> String {
+    let stray = line.get(why.column().saturating_sub(1)..).and_then(|rest| rest.chars().next());
+    if why.is_eof() {
+        "it ends too soon: a transaction must be whole on one line".into()
+    } else if line.starts_with("\"{") {
+        "it is in quotes, as a spreadsheet saves a cell; copy the cells into a plain text file"
+            .into()
+    } else if !line.trim_start().starts_with(['{', '[']) {
+        format!(
+            "it is not JSON; a cycle has no heading, and each line is an object, such as {EXAMPLE}"
+        )
+    } else if let Some(stray) = stray.filter(|stray| !stray.is_ascii()) {
+        let (column, code) = (why.column(), u32::from(stray));
+        format!("column {column} has U+{code:04X}; type plain quotes, spaces and minus signs")
+    } else {
+        format!("it is not JSON from column {} on", why.column())
+    }
 }
 
 fn check_line(json: &Value) -> Result<(), String> {
@@ -147,6 +201,10 @@ mod tests {
 
     /// Each line, and how its explanation begins.
     const REFUSED: &str = r#"
+{“noop”: {}}                                    => column 2 has U+201C
+{"settle": [[0, −1], [1, 1]]}                   => column 17 has U+2212
+"{""noop"": {}}"                                => it is in quotes, as a spreadsheet
+from;to;amount                                  => it is not JSON; a cycle has no heading
 {"settle": [[0, -1], [1, 1]]                    => it ends too soon
 {"settle": [[0, -1], [1, 1]]},                  => it is not JSON from column 30 on
 [[0, -1], [1, 1]]                               => a line must be an object
@@ -178,6 +236,30 @@ mod tests {
             let (line, expected) = case.split_once(" => ").unwrap();
             let said = parse(line.trim_end()).unwrap_err();
             assert!(said.starts_with(expected), "{line}: {said}");
+        }
+    }
+
+    #[test]
+    fn a_file_reads_alike_however_it_was_saved() {
+        let text = "{\"noop\": {}, \"ref\": \"A\"}\n\n{\"settle\": [[0, -1], [1, 1]]}\n";
+        let (windows, marked) = (text.replace('\n', "\r\n"), format!("\u{feff}{text}"));
+        let saved: [Vec<u8>; 7] = [
+            windows.into(),
+            text.replace('\n', "\r").into(),
+            text.replace('\n', "\t\u{a0}\n").into(),
+            marked.replace("\n{", "\n\u{feff}{").into(),
+            marked.encode_utf16().flat_map(u16::to_le_bytes).collect(),
+            marked.encode_utf16().flat_map(u16::to_be_bytes).collect(),
+            marked.into(),
+        ];
+        let clean = CycleFile::parse(text.as_bytes(), "").unwrap().transactions;
+        for bytes in saved {
+            let read = CycleFile::parse(&bytes, "").unwrap();
+            assert_eq!((&read.transactions, &read.lines[..]), (&clean, &[1, 3][..]));
+        }
+        let unmarked = Vec::from_iter(text.encode_utf16().flat_map(u16::to_le_bytes));
+        for bytes in [&unmarked[..], b"{\"noop\": {}, \"ref\": \"caf\xe9\"}"] {
+            assert!(CycleFile::parse(bytes, "").err().unwrap().message.contains("not UTF-8"));
         }
     }
 

@@ -9,14 +9,15 @@ use tidewater_client::Client;
 use tidewater_settings::sync_name;
 use tidewater_types::api::BatchJson;
 use tidewater_types::{
-    Batch, BatchResult, CertifiedHeader, Chain, Height, MerklePath, Outcome, Receipt, Timestamp,
+    Batch, BatchResult, CertifiedHeader, Chain, Height, Instruction, MerklePath, Nonce, Outcome,
+    Receipt, Reference, Timestamp,
 };
 
 use super::assets::Assets;
 use super::{replace_only, unwritable, words};
 use crate::output::Failure;
 
-/// How many outcomes with something to say are spelled out for a person.
+/// How many successes with something to say are spelled out for a person. Every failure is.
 const SHOWN_OUTCOMES: usize = 10;
 
 /// A receipt names its batch by digest, so it is best kept with the batch itself.
@@ -44,9 +45,9 @@ impl ReceiptFile {
     }
 }
 
-pub fn save(path: &Path, receipt: &Receipt, batch: Option<&Batch>) -> Result<(), Failure> {
+pub fn save(path: &Path, receipt: &Receipt, batch: &Batch) -> Result<(), Failure> {
     replace_only("a saved receipt", br#"{"certified":"#, path)?;
-    let file = ReceiptFile::new(receipt, batch);
+    let file = ReceiptFile::new(receipt, Some(batch));
     let written =
         serde_json::to_vec(&file).map_err(Into::into).and_then(|json| fs::write(path, json));
     written.map_err(|why| unwritable(path, why))
@@ -76,6 +77,36 @@ pub struct Summary {
     pub assets: Assets,
     #[serde(skip)]
     batch: Option<Batch>,
+    /// Where each transaction is in the cycle's file, if there is one.
+    #[serde(skip)]
+    pub lines: Vec<usize>,
+}
+
+/// A transaction that committed and did nothing.
+#[derive(Serialize)]
+pub struct Failed {
+    #[serde(flatten)]
+    pub place: Place,
+    outcome: Outcome,
+}
+
+/// All that a person can find a transaction by.
+#[derive(Serialize)]
+pub struct Place {
+    line: Option<usize>,
+    #[serde(rename = "ref")]
+    reference: Option<Reference>,
+    nonce: Nonce,
+}
+
+impl fmt::Display for Place {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self.line {
+            Some(line) => write!(f, "line {line}")?,
+            None => write!(f, "nonce {}", self.nonce)?,
+        }
+        self.reference.iter().try_for_each(|text| write!(f, ", ref {:?}", text.as_str()))
+    }
 }
 
 impl Summary {
@@ -88,17 +119,37 @@ impl Summary {
             result: receipt.result.clone(),
             assets: Assets::new(chain),
             batch: batch.cloned(),
+            lines: Vec::new(),
         }
+    }
+
+    pub fn failures(&self) -> impl Iterator<Item = Failed> {
+        let failed = self.notable().filter(|(_, outcome, _)| matches!(outcome, Outcome::Failed(_)));
+        failed.map(|(place, outcome, _)| Failed { place, outcome })
+    }
+
+    /// The transactions whose outcome is more than "ok". A batch with none is not decoded.
+    fn notable(&self) -> impl Iterator<Item = (Place, Outcome, Option<Instruction>)> {
+        let (mut instructions, mut next) = (self.batch.iter().flat_map(Batch::instructions), 0);
+        let outcomes = self.result.outcomes.iter().enumerate();
+        outcomes.filter(|(_, outcome)| *outcome != Outcome::Ok).map(move |(at, outcome)| {
+            let instruction = instructions.nth(at - std::mem::replace(&mut next, at + 1));
+            let place = Place {
+                line: self.lines.get(at).copied(),
+                reference: instruction.as_ref().and_then(|one| one.reference.clone()),
+                nonce: self.result.first_nonce + at as u64,
+            };
+            (place, outcome, instruction)
+        })
     }
 
     /// Asks for the assets of the amounts that it spells out, where the genesis does not tell them.
     pub async fn learn_assets(&mut self, client: &Client) {
-        let wanted: Vec<_> = {
-            let mut instructions = self.batch.iter().flat_map(Batch::instructions);
-            let needed = |outcome| words::accounts_in_note(&outcome, instructions.next().as_ref());
-            let notes = self.result.outcomes.iter().map(needed).filter(|ids| !ids.is_empty());
-            notes.take(SHOWN_OUTCOMES).flatten().collect()
-        };
+        let needed = self.notable().map(|(_, outcome, instruction)| {
+            words::accounts_in_note(&outcome, instruction.as_ref())
+        });
+        let wanted: Vec<_> =
+            needed.filter(|ids| !ids.is_empty()).take(SHOWN_OUTCOMES).flatten().collect();
         self.assets.learn_from_chain(client, &wanted).await;
     }
 
@@ -121,17 +172,22 @@ impl Summary {
 impl fmt::Display for Summary {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         self.heading(f)?;
-        let mut instructions = self.batch.iter().flat_map(Batch::instructions);
-        let mut notes = (0..).zip(self.result.outcomes.iter()).filter_map(|(at, outcome)| {
-            let note = words::note(&self.assets, &outcome, instructions.next().as_ref())?;
-            Some((self.result.first_nonce + at, note))
-        });
-        for (nonce, note) in notes.by_ref().take(SHOWN_OUTCOMES) {
-            write!(f, "\n  nonce {nonce}: {note}")?;
+        let mut successes: usize = 0;
+        for (place, outcome, instruction) in self.notable() {
+            let note = words::note(&self.assets, &outcome, instruction.as_ref());
+            let note = note.unwrap_or_default();
+            if matches!(outcome, Outcome::Failed(_)) {
+                write!(f, "\n  {place}: FAILED, {note}")?;
+                continue;
+            }
+            successes += 1;
+            if successes <= SHOWN_OUTCOMES {
+                write!(f, "\n  {place}: {note}")?;
+            }
         }
-        match notes.count() {
+        match successes.saturating_sub(SHOWN_OUTCOMES) {
             0 => Ok(()),
-            more => write!(f, "\n  and {more} more, which --json lists"),
+            more => write!(f, "\n  and {more} more that succeeded, which --json lists"),
         }
     }
 }

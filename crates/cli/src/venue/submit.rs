@@ -16,15 +16,16 @@ use tidewater_settings::{create_folder, publish};
 use tidewater_types::api::Answer;
 use tidewater_types::{Batch, Chain, Nonce, Receipt, VenueId};
 
-use super::cycle_file::read_cycle;
+use super::cycle_file::CycleFile;
 use super::desk::{Desk, Open};
-use super::receipt::{ReceiptFile, Summary};
+use super::receipt::{Failed, ReceiptFile, Summary};
 use super::{unwritable, write_whole};
 use crate::output::{Failure, Format};
 
 #[derive(clap::Args)]
 pub struct Options {
     /// The cycle: one transaction a line, such as {"settle": [[12, -500], [0, 500]], "ref": "T-1"}.
+    /// `-` is standard input.
     cycle: PathBuf,
     #[command(flatten)]
     desk: Desk,
@@ -50,6 +51,8 @@ struct Report {
     transactions: usize,
     wait_ms: u128,
     batches: Vec<Fate>,
+    /// Every transaction that committed and failed.
+    failures: Vec<Failed>,
     /// The journal's other cycles that were interrupted, and have not been run again.
     unfinished: Vec<String>,
 }
@@ -82,14 +85,15 @@ pub fn run(options: &Options) -> ExitCode {
 
 fn submit(options: &Options) -> Result<Report, Failure> {
     let signer = options.desk.load()?;
-    let cycle = Cycle { ordered: !options.unordered, ..Cycle::new(read_cycle(&options.cycle)?) };
+    let file = CycleFile::read(&options.cycle)?;
     if let Some(folder) = &options.receipts {
         create_folder(folder, 0o777).map_err(|why| unwritable(folder, why))?;
     }
-    signer.online(async |open| settle(options, &open, cycle).await)
+    signer.online(async |open| settle(options, &open, file).await)
 }
 
-async fn settle(options: &Options, open: &Open, cycle: Cycle) -> Result<Report, Failure> {
+async fn settle(options: &Options, open: &Open, file: CycleFile) -> Result<Report, Failure> {
+    let cycle = Cycle { ordered: !options.unordered, ..Cycle::new(file.transactions) };
     let (venue, id) = (&open.venue, open.id);
     let started = Instant::now();
     let stage = venue.stage(id).await;
@@ -105,6 +109,14 @@ async fn settle(options: &Options, open: &Open, cycle: Cycle) -> Result<Report, 
     let keep = |one| Fate::keep(venue.client().chain(), one, options.receipts.as_deref());
     let wait_ms = started.elapsed().as_millis();
     let mut batches: Vec<_> = settled.iter().map(keep).collect::<Result<_, _>>()?;
+    let (mut lines, mut failures) = (file.lines.into_iter(), Vec::new());
+    for (fate, one) in batches.iter_mut().zip(&settled) {
+        let lines = lines.by_ref().take(one.batch.count()).collect();
+        if let Fate::Committed(summary) = fate {
+            summary.lines = lines;
+            failures.extend(summary.failures());
+        }
+    }
     if !options.format.json {
         let summaries = batches.iter_mut().filter_map(|fate| match fate {
             Fate::Committed(summary) => Some(summary.learn_assets(venue.client())),
@@ -119,6 +131,7 @@ async fn settle(options: &Options, open: &Open, cycle: Cycle) -> Result<Report, 
         transactions: settled.iter().map(|one| one.batch.count()).sum(),
         wait_ms,
         batches,
+        failures,
         unfinished: venue.unfinished().await.iter().map(u64::to_string).collect(),
     })
 }
@@ -176,7 +189,20 @@ impl fmt::Display for Report {
             )?;
         }
         self.batches.iter().try_for_each(|fate| writeln!(f, "{fate}"))?;
-        write!(f, "{} transactions answered in {} ms", self.transactions, self.wait_ms)
+        let committed = self.batches.iter().map(|fate| match fate {
+            Fate::Committed(summary) => summary.result.outcomes.len(),
+            _ => 0,
+        });
+        let (all, committed, failed) =
+            (self.transactions, committed.sum::<usize>(), self.failures.len());
+        write!(f, "{all} transactions answered in {} ms: {} ok", self.wait_ms, committed - failed)?;
+        if let Some(first) = self.failures.first() {
+            write!(f, ", {failed} FAILED, first {}", first.place)?;
+        }
+        if committed < all {
+            write!(f, ", {} NOT committed", all - committed)?;
+        }
+        Ok(())
     }
 }
 

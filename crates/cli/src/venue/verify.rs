@@ -200,7 +200,8 @@ impl fmt::Display for Report {
             write!(
                 f,
                 "\nThis file does NOT show what was paid, or to whom. It names its batch only by the \
-                 digest {}. Ask for the file that `submit --receipts` saves, or pass --draft.",
+                 digest {}. Ask for the file that `submit --receipts` or `nonce --save` writes, or \
+                 pass --draft.",
                 result.batch
             )?;
         }

@@ -3,6 +3,7 @@
 use std::fs;
 use std::panic::{AssertUnwindSafe, resume_unwind};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use futures_util::FutureExt;
 use tidewater_client::*;
@@ -113,4 +114,27 @@ async fn an_id_that_the_first_release_began_is_finished_in_order_and_paid_once()
         let payee = venue.client().account(AccountId(1)).await.unwrap().value.unwrap();
         assert_eq!(payee.balance, BALANCE + id * BATCHES as u64);
     }
+}
+
+/// Counts the batches that leave for any validator.
+#[derive(Default)]
+struct Sent(AtomicUsize);
+
+impl Observer for Sent {
+    fn observe(&self, observation: Observation<'_>) {
+        if let Observation::Sent { batches, .. } = observation {
+            self.0.fetch_add(batches.len(), Relaxed);
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_large_cycle_that_is_repeated_without_its_journal_is_not_sent_over_and_over() {
+    let network = Network::start().await;
+    let cycle = || Cycle::new(vec![pay(0, 1, 1); 100 * 1024]);
+    let paid = settle(&open(&network, "lost", Options::default()).await, 1, cycle()).await;
+    let sent = Arc::<Sent>::default();
+    let options = Options { observer: Some(sent.clone()), ..Options::default() };
+    assert!(settle(&open(&network, "new", options).await, 1, cycle()).await == paid);
+    assert!(sent.0.load(Relaxed) <= 2 * usize::from(VALIDATORS) * paid.len(), "{:?}", sent.0);
 }

@@ -14,7 +14,7 @@ use tidewater_client::{Consent, Draft, Error, Settled, parse_id};
 use tidewater_types::{Chain, Digest, Nonce, VenueId, Wire};
 
 use self::review::{Deadline, Review};
-use super::cycle_file::read_cycle;
+use super::cycle_file::CycleFile;
 use super::desk::{Desk, Open};
 use super::submit::Fate;
 use super::{Genesis, known_venue, replace_only, unreadable, unwritable, write_whole};
@@ -143,7 +143,7 @@ pub fn run(step: &Step) -> ExitCode {
 }
 
 fn draft(options: &DraftOptions) -> Result<Written, Failure> {
-    let (desk, transactions) = (&options.desk, read_cycle(&options.cycle)?);
+    let (desk, transactions) = (&options.desk, CycleFile::read(&options.cycle)?.transactions);
     let cosigners = options.cosigner.iter().map(|text| parse_cosigner(text));
     let mut cosigners = cosigners.collect::<Result<Vec<_>, _>>()?;
     cosigners.sort_unstable();
