@@ -24,8 +24,10 @@ fn main() {
     write("parcel", WORLD.parcels.iter().chain([&liars_parcel()]).map(Wire::encode));
     write("fetch", [fetch().encode()]);
     write("resume", WORLD.records.iter().map(|record| record.resume.clone()));
-    write("batch", WORLD.batches.iter().map(|batch| batch.bytes().clone()));
-    write("batch_json", WORLD.batches.iter().map(|batch| json(&BatchJson::from(batch))));
+    let batches = [&WORLD.batches[..], &[net()]].concat();
+    write("batch", batches.iter().map(|batch| batch.bytes().clone()));
+    write("batch_json", batches.iter().map(|batch| json(&BatchJson::from(batch))));
+    write("net", (0..32).map(|world| vec![world, 0, 0, 0, 1, 8, 1, 2, 8, 2, 0, 8].into()));
 
     let lookups: Vec<_> = WORLD
         .receipts()
@@ -48,6 +50,13 @@ fn main() {
     write("decree", STORY.iter().flat_map(forms));
     write("api", requests());
     write("validator", scripts());
+}
+
+fn net() -> Batch {
+    let trades =
+        r#"{"net": [{"settle": [[1, -5], [2, 5]], "ref": "T-1"}, {"settle": [[2, -5], [1, 5]]}]}"#;
+    let net: Instruction = serde_json::from_str(trades).unwrap();
+    Batch::sign(&WORLD.chain, &key(0), *WORLD.batches[0].terms(), &[net]).unwrap()
 }
 
 /// The co-signed batch, with a read of its venue's nonces and one of an account.

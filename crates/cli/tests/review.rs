@@ -6,7 +6,8 @@ use std::process::Command;
 
 use tempfile::TempDir;
 use tidewater_cli::testnet::LocalNetwork;
-use tidewater_types::{VenueId, Wire};
+use tidewater_node::NodeConfig;
+use tidewater_types::{Preview, Protocol, VenueId, Wire};
 
 const PROGRAM: &str = env!("CARGO_BIN_EXE_tidewater");
 const LEDGER: &str = "
@@ -45,16 +46,18 @@ An account that is short draws on its funder, if it has one.
 It uses up your id 27010400042.
 Venue 0 can KEEP THIS AS AN OPTION for at most "#;
 
+fn run_in(folder: &TempDir, arguments: &str) -> String {
+    let mut command = Command::new(PROGRAM);
+    let output = command.current_dir(folder).args(arguments.split(' ')).output().unwrap();
+    String::from_utf8([output.stdout, output.stderr].concat()).unwrap()
+}
+
 #[tokio::test]
 async fn every_debit_that_may_be_the_cosigners_is_named_with_no_network() {
     let (folder, ledger) = (TempDir::new().unwrap(), toml::from_str(LEDGER).unwrap());
     let network = LocalNetwork::start(Path::new(PROGRAM), folder.path(), 4, &ledger, "none");
     let network = network.await.unwrap();
-    let run = |arguments: &str| {
-        let mut command = Command::new(PROGRAM);
-        let output = command.current_dir(&folder).args(arguments.split(' ')).output().unwrap();
-        String::from_utf8([output.stdout, output.stderr].concat()).unwrap()
-    };
+    let run = |arguments: &str| run_in(&folder, arguments);
     for venue in [0, 1] {
         network.testnet.save_venue_key(VenueId(venue)).unwrap();
     }
@@ -85,4 +88,35 @@ async fn every_debit_that_may_be_the_cosigners_is_named_with_no_network() {
     let bare = run("cosign review bare --venue 1");
     assert_eq!(bare.matches("YOU MAY PAY").count(), 4);
     assert!(bare.contains("OPTION for a time that the draft DOES NOT PROVE"), "{bare}");
+}
+
+const NET: &str = r#"{"net": [{"settle": [[1, -1000], [0, 1000]], "ref": "T-1"}, {"settle": [[0, -990], [1, 990]]}]}"#;
+const NET_WORDS: &str = r#"Venue 0 asks venue 1 to co-sign. You are venue 1.
+
+1. Trade "T-1", all or nothing:
+   YOU PAY 10.00 USD from account 1
+   venue 0 gets 10.00 USD in account 0
+
+2. Trade, all or nothing:
+   venue 0 pays 9.90 USD from account 0
+   you get 9.90 USD in account 1
+
+The trades are netted, but each STANDS ALONE: those in which you are paid can be taken out while those in which you pay settle. You can pay MORE THAN YOUR NET.
+"#;
+
+#[tokio::test]
+async fn a_net_is_shown_trade_by_trade_and_never_as_a_position() {
+    let (folder, ledger) = (TempDir::new().unwrap(), toml::from_str(LEDGER).unwrap());
+    let protocol = Protocol { preview: Preview::LEDGER, ..Protocol::default() };
+    let (base, program) = (NodeConfig::default(), Path::new(PROGRAM));
+    let network =
+        LocalNetwork::start_from(base, protocol, program, folder.path(), 1, &ledger, "none");
+    let network = network.await.unwrap();
+    network.testnet.save_venue_key(VenueId(0)).unwrap();
+    fs::write(folder.path().join("cycle"), NET).unwrap();
+    let draft =
+        "cosign draft cycle --cosigner 1:7 --out draft --key venues/venue-0.key --journal 0 --id 1";
+    run_in(&folder, draft);
+    let words = run_in(&folder, "cosign review draft --venue 1");
+    assert!(words.starts_with(NET_WORDS), "{words}");
 }

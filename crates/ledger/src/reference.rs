@@ -27,8 +27,14 @@ pub fn execute(state: &mut State, block: Block<'_>) -> Executed {
 
 #[inline(always)]
 fn run(state: &mut State, signers: &Signers, transaction: TransactionRef) -> Outcome {
-    rules::amend(state, signers.venue, transaction)
-        .unwrap_or_else(|| rules::transfer(state, signers, transaction))
+    rules::amend(state, signers.venue, transaction).unwrap_or_else(|| {
+        let outcome = rules::decide(&mut &*state, signers, transaction);
+        let State { profiles, balances, .. } = state;
+        rules::for_each_movement(&*profiles, signers, transaction, &outcome, |account, delta| {
+            balances.add(account, delta);
+        });
+        outcome
+    })
 }
 
 impl<'a> Directory<'a> for &'a Profiles {

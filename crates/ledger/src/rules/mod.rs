@@ -22,24 +22,7 @@ pub use movement::for_each_movement;
 pub use net::net;
 pub use transfer::{Directory, View, decide};
 
-use tidewater_types::{Failure, Outcome, Signers, TransactionRef};
-
-use crate::State;
-
-/// Decides a transfer or a `noop` on the true balances, and carries it out.
-#[inline(always)]
-pub(crate) fn transfer(
-    state: &mut State,
-    signers: &Signers,
-    transaction: TransactionRef,
-) -> Outcome {
-    let outcome = decide(&mut &*state, signers, transaction);
-    let State { profiles, balances, .. } = state;
-    for_each_movement(&*profiles, signers, transaction, &outcome, |account, delta| {
-        balances.add(account, delta);
-    });
-    outcome
-}
+use tidewater_types::Failure;
 
 #[inline(always)]
 fn require(holds: bool, otherwise: Failure) -> Result<(), Failure> {

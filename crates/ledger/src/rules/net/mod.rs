@@ -1,73 +1,105 @@
 //! `net`: multilateral netting, with trades taken out until every net position is covered.
 //!
 //! Which balances it reads depends on what they hold, so it cannot be guessed like a transfer. It
-//! runs once, in place, against true balances.
+//! runs once, against true balances. It first copies all that it may need into `cells`, since a
+//! profile can cost seven trips to memory and the rules ask about each several times. So the rules
+//! of a `settle` appear here a second time, and `tests/model` holds both to one model.
 //!
 //! Invariant: no trade is taken out twice, so `p` postings take `O(p log p)`.
 
-mod positions;
+mod cells;
+mod unwinding;
 
-use tidewater_types::{AccountId, Failure, Net, Netted, Outcome, Posting, Signers, Transaction};
+use tidewater_types::{Draw, Failure, Net, Netted, Outcome, Shortfall, Shortfalls, Signers};
 
-use self::positions::Positions;
-use super::settle::settle;
-use super::{View, transfer};
-use crate::{Profiles, State};
+use self::cells::{Bar, Cells, Leg, MOST};
+use self::unwinding::take_out_until_covered;
+use super::require;
+use crate::State;
+use crate::tally::Tally;
 
-/// Postings between a prefetch and its use.
-const LOOKAHEAD: usize = 32;
+/// Where a trade stands.
+enum Fate {
+    Refused(Failure),
+    Remains,
+    TakenOut,
+}
 
 /// Carries out `net`, of any size, in the five steps of `docs/ledger.md`.
 pub fn net(state: &mut State, signers: &Signers, net: &Net) -> Outcome {
-    state.summary = None;
-    let refusals = refusals(state, signers, net);
-    let trades = || net.trades().map(|trade| trade.postings).zip(&refusals);
+    let (mut cells, legs) = Cells::read(state, signers, net.postings());
+    let mut rest = &legs[..];
+    let split = |count| rest.split_off(..count).expect("each posting has its leg");
+    let trades = Vec::from_iter(net.trades().map(|trade| trade.postings.len()).map(split));
 
-    let admitted = trades().filter(|(_, refusal)| refusal.is_none()).map(|(postings, _)| postings);
-    let mut positions = Positions::new(&state.profiles, &state.balances, signers, admitted);
-    positions.take_out_until_covered();
-    let draws = positions.draw();
-    let mut taken_out = positions.commit(&mut state.balances).into_iter();
+    let fate = |legs: &&[Leg]| admit(&cells, legs).map_or_else(Fate::Refused, |()| Fate::Remains);
+    let mut fates = Vec::from_iter(trades.iter().map(fate));
+    take_out_until_covered(&mut cells, &trades, &mut fates);
+    let draws = cover_needs(&mut cells);
 
-    let outcomes = trades().map(|(postings, refusal)| match refusal {
-        Some(failure) => Outcome::Failed(failure.clone()),
-        None if taken_out.next().expect("each admitted trade has a place") => {
-            transfer(state, signers, Transaction::Settle(postings))
-        }
-        None => Outcome::Ok,
+    let outcomes = fates.into_iter().zip(trades).map(|(fate, legs)| match fate {
+        Fate::Refused(failure) => Outcome::Failed(failure),
+        Fate::Remains => Outcome::Ok,
+        Fate::TakenOut => settle_alone(&mut cells, legs).unwrap_or_else(Outcome::Failed),
     });
-    Outcome::Netted(Box::new(Netted { trades: outcomes.collect(), draws }))
+    let trades = outcomes.collect();
+    cells.write(state);
+    Outcome::Netted(Box::new(Netted { trades, draws }))
 }
 
-/// For each trade, the failure that it would have as a `settle` whatever the balances were.
-fn refusals(state: &State, signers: &Signers, net: &Net) -> Vec<Option<Failure>> {
-    let mut ahead = net.postings().iter().skip(LOOKAHEAD);
-    let refusal = |postings: &[Posting]| {
-        ahead.by_ref().take(postings.len()).for_each(|one| state.profiles.prefetch(one.account));
-        let failure = settle(&mut Boundless(state), signers, postings).err();
-        failure.filter(|failure| !matches!(failure, Failure::OverLimit(_)))
-    };
-    net.trades().map(|trade| trade.postings).map(refusal).collect()
+/// Step 1: the failures of a `settle` that depend on no balance.
+fn admit(cells: &Cells, legs: &[Leg]) -> Result<(), Failure> {
+    let (mut sums, mut first) = (Tally::default(), None);
+    for leg in legs {
+        let cell = &cells[leg.cell];
+        *sums.sum(cell.asset.0.into()) += i128::from(leg.delta);
+        if let Some(bar) = if leg.delta < 0 { cell.bar_to_debit } else { cell.bar_to_credit }
+            && first.is_none_or(|(earlier, _)| bar < earlier)
+        {
+            first = Some((bar, cell.number));
+        }
+    }
+    require(sums.all_zero() || matches!(first, Some((Bar::Unknown, _))), Failure::Unbalanced)?;
+    first.map_or(Ok(()), |(bar, account)| Err(bar.failure(account)))
 }
 
-/// The true profiles, with balances that cover any debit. Its rooms are full, so a credit to one is
-/// `over_limit`, which comes after every failure that reads no balance.
-struct Boundless<'a>(&'a State);
-
-impl<'a> View<'a> for Boundless<'a> {
-    type Directory = &'a Profiles;
-
-    #[inline]
-    fn directory(&self) -> &'a Profiles {
-        self.0.directory()
+/// Step 4, once no account is short.
+fn cover_needs(cells: &mut Cells) -> Vec<Draw> {
+    let mut draws = Vec::new();
+    for index in cells.posted() {
+        if cells[index].need() > 0 {
+            draws.push(cells.draw(index).expect("an account that is not short can draw its need"));
+        }
     }
+    // Only a room can be over, since all the balances of an asset sum to less.
+    cells.all_mut().for_each(|cell| cell.held = cell.held.min(MOST));
+    draws.sort_unstable_by_key(|draw| draw.account);
+    draws
+}
 
-    #[inline]
-    fn balance(&mut self, _account: AccountId) -> u64 {
-        u64::MAX
+/// Step 5: the rest of a `settle`, for a trade that step 1 has admitted.
+fn settle_alone(cells: &mut Cells, legs: &[Leg]) -> Result<Outcome, Failure> {
+    for &leg in legs {
+        let room = cells.meter_moved_by(leg).map(|meter| cells[meter].held + i128::from(leg.delta));
+        let is_within = room.is_none_or(|room| (0..=MOST).contains(&room));
+        require(is_within, Failure::OverLimit(cells[leg.cell].number))?;
     }
-
-    fn is_preview(&self) -> bool {
-        true
+    legs.iter().for_each(|&leg| cells.post(leg, 1));
+    let (mut drawn, mut short) = (Vec::new(), Vec::new());
+    for leg in legs {
+        let (account, need) = (cells[leg.cell].number, cells[leg.cell].need());
+        if need > 0 {
+            match cells.draw(leg.cell) {
+                Some(draw) => drawn.push((leg.cell, draw)),
+                None => short.push(Shortfall { account, shortfall: need as u64 }),
+            }
+        }
     }
+    if let Some(short) = Shortfalls::new(short) {
+        drawn.iter().for_each(|(cell, draw)| cells.lend(*cell, -i128::from(draw.amount)));
+        legs.iter().for_each(|&leg| cells.post(leg, -1));
+        return Err(Failure::Short(short));
+    }
+    let draws = Vec::from_iter(drawn.into_iter().map(|(_, draw)| draw));
+    Ok(if draws.is_empty() { Outcome::Ok } else { Outcome::Drew(draws) })
 }

@@ -1,0 +1,256 @@
+//! A small copy of the ledger: every account and meter that one `net` may move, read once.
+//!
+//! Invariant: the cells of the accounts that have postings come first, in order of appearance.
+
+use std::ops::{Index, IndexMut, Range};
+
+use foldhash::{HashMap, HashMapExt};
+use tidewater_types::state::Profile;
+use tidewater_types::{AccountId, AssetId, Draw, Failure, Posting, Signers};
+
+use crate::rules::Directory;
+use crate::rules::settle::credit_line;
+use crate::rules::transfer::actors_meter;
+use crate::{State, prefetch};
+
+/// The most that a balance, a room or a draw can be.
+pub(super) const MOST: i128 = i64::MAX as i128;
+/// How many accounts are fetched from memory side by side.
+const TOGETHER: usize = 32;
+
+/// A place among the [`Cells`].
+pub(super) type CellId = u32;
+const NONE: CellId = CellId::MAX;
+
+/// Why these signers may not debit or credit an account. A trade fails for the lowest that it meets.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Bar {
+    Unknown,
+    NotAuthorised,
+    Restricted,
+}
+
+impl Bar {
+    /// The bar to a debit, and the bar to a credit.
+    fn of(profile: &Profile, signers: &Signers) -> (Option<Self>, Option<Self>) {
+        let unless = |is_allowed: bool, bar| (!is_allowed).then_some(bar);
+        let debit = unless(profile.actor(signers).is_some(), Self::NotAuthorised)
+            .or(unless(profile.restriction.allows_debits(), Self::Restricted));
+        (debit, unless(profile.restriction.allows_credits(), Self::Restricted))
+    }
+
+    pub fn failure(self, account: AccountId) -> Failure {
+        match self {
+            Self::Unknown => Failure::UnknownAccount(account),
+            Self::NotAuthorised => Failure::NotAuthorised(account),
+            Self::Restricted => Failure::Restricted(account),
+        }
+    }
+}
+
+/// One account or meter. Only an account that has a posting has more than its number and `held`.
+pub(super) struct Cell {
+    /// Its tentative balance or room. No sum of fewer than 2^64 postings overflows it.
+    pub held: i128,
+    pub number: AccountId,
+    pub asset: AssetId,
+    pub bar_to_debit: Option<Bar>,
+    pub bar_to_credit: Option<Bar>,
+    /// The meter that a debit of it moves, and the one that a credit moves.
+    meters: [CellId; 2],
+    /// Its funder and its keeper's meter on that, if it can draw.
+    line: [CellId; 2],
+}
+
+impl Cell {
+    /// How far its tentative balance is below zero.
+    #[inline]
+    pub fn need(&self) -> i128 {
+        (-self.held).max(0)
+    }
+
+    /// Its actor's meter on it.
+    #[inline]
+    pub fn meter(&self) -> Option<CellId> {
+        present(self.meters[0])
+    }
+
+    /// What a draw for it takes from: nothing if it cannot draw, or else its funder and any meter.
+    #[inline]
+    pub fn sources(&self) -> impl Iterator<Item = CellId> + Clone + use<> {
+        self.line.into_iter().take_while(|&from| from != NONE)
+    }
+}
+
+#[inline]
+fn present(cell: CellId) -> Option<CellId> {
+    (cell != NONE).then_some(cell)
+}
+
+/// A posting, by its account's cell.
+#[derive(Clone, Copy)]
+pub(super) struct Leg {
+    pub delta: i64,
+    pub cell: CellId,
+}
+
+pub(super) struct Cells {
+    list: Vec<Cell>,
+    posted: CellId,
+}
+
+impl Cells {
+    /// The cells that `postings` can reach, and a leg for each posting.
+    pub fn read(state: &State, signers: &Signers, postings: &[Posting]) -> (Self, Vec<Leg>) {
+        let (list, by_number) = (Vec::new(), HashMap::with_capacity(postings.len()));
+        let mut found = Found { list, by_number };
+        let leg = |one: &Posting| Leg { delta: one.delta, cell: found.cell(one.account) };
+        let legs = Vec::from_iter(postings.iter().map(leg));
+        let posted = found.list.len();
+        for start in (0..posted).step_by(TOGETHER) {
+            let some = start..posted.min(start + TOGETHER);
+            prefetch_profiles(&state.profiles, &found.list[some.clone()]);
+            some.for_each(|index| found.describe(index, &state.profiles, signers));
+        }
+        for some in found.list.chunks_mut(TOGETHER) {
+            some.iter().for_each(|cell| state.balances.prefetch(cell.number));
+            for cell in some.iter_mut().filter(|cell| cell.number.0 < state.account_count()) {
+                cell.held = state.balances.get(cell.number).into();
+            }
+        }
+        (Self { list: found.list, posted: posted as CellId }, legs)
+    }
+
+    /// Makes the tentative balances and rooms the true ones.
+    pub fn write(mut self, state: &mut State) {
+        self.list.retain(|cell| cell.number.0 < state.account_count());
+        let (balances, _) = state.accounts_mut();
+        for some in self.list.chunks(TOGETHER) {
+            some.iter().for_each(|cell| balances.prefetch(cell.number));
+            for &Cell { held, number, .. } in some {
+                assert!((0..=MOST).contains(&held), "every balance and room ends in range");
+                let change = held as i64 - balances.get(number) as i64;
+                if change != 0 {
+                    balances.add(number, change);
+                }
+            }
+        }
+    }
+
+    pub fn count(&self) -> usize {
+        self.list.len()
+    }
+
+    /// The cells of the accounts that have postings.
+    pub fn posted(&self) -> Range<CellId> {
+        0..self.posted
+    }
+
+    pub fn all_mut(&mut self) -> impl Iterator<Item = &mut Cell> {
+        self.list.iter_mut()
+    }
+
+    #[inline]
+    pub fn meter_moved_by(&self, leg: Leg) -> Option<CellId> {
+        present(self[leg.cell].meters[usize::from(leg.delta > 0)])
+    }
+
+    /// Applies a posting if `sign` is 1, and undoes it if that is -1.
+    #[inline]
+    pub fn post(&mut self, leg: Leg, sign: i64) {
+        let change = i128::from(leg.delta * sign);
+        self[leg.cell].held += change;
+        if let Some(meter) = self.meter_moved_by(leg) {
+            self[meter].held += change;
+        }
+    }
+
+    /// Draws an account's need, which is in range, if it can draw and its sources hold that much.
+    #[inline]
+    pub fn draw(&mut self, cell: CellId) -> Option<Draw> {
+        let (need, mut sources) = (self[cell].need(), self[cell].sources());
+        assert!(need <= MOST, "a larger need is short");
+        let funder = self[sources.clone().next()?].number;
+        sources.all(|from| self[from].held >= need).then(|| {
+            self.lend(cell, need);
+            Draw { account: self[cell].number, funder, amount: need as u64 }
+        })
+    }
+
+    /// Moves `amount` to an account from its funder, and takes it from any meter on that.
+    #[inline]
+    pub fn lend(&mut self, cell: CellId, amount: i128) {
+        self[cell].held += amount;
+        self[cell].sources().for_each(|from| self[from].held -= amount);
+    }
+}
+
+impl Index<CellId> for Cells {
+    type Output = Cell;
+
+    #[inline]
+    fn index(&self, cell: CellId) -> &Cell {
+        &self.list[cell as usize]
+    }
+}
+
+impl IndexMut<CellId> for Cells {
+    #[inline]
+    fn index_mut(&mut self, cell: CellId) -> &mut Cell {
+        &mut self.list[cell as usize]
+    }
+}
+
+/// The cells while they are being found.
+struct Found {
+    list: Vec<Cell>,
+    by_number: HashMap<AccountId, CellId>,
+}
+
+impl Found {
+    #[inline]
+    fn cell(&mut self, number: AccountId) -> CellId {
+        *self.by_number.entry(number).or_insert_with(|| {
+            self.list.push(Cell {
+                held: 0,
+                number,
+                asset: AssetId(0),
+                bar_to_debit: Some(Bar::Unknown),
+                bar_to_credit: Some(Bar::Unknown),
+                meters: [NONE; 2],
+                line: [NONE; 2],
+            });
+            self.list.len() as CellId - 1
+        })
+    }
+
+    /// Fills in the cell of an account that has a posting, and finds the others that it reaches.
+    #[inline]
+    fn describe<'a>(&mut self, index: usize, directory: impl Directory<'a>, signers: &Signers) {
+        let Cell { held, number, .. } = self.list[index];
+        let Ok(profile) = directory.account(number) else { return };
+        let (bar_to_debit, bar_to_credit) = Bar::of(profile, signers);
+        let mut cell = |number: Option<AccountId>| number.map_or(NONE, |number| self.cell(number));
+        let meters = [-1, 1].map(|delta| cell(actors_meter(profile, signers, delta)));
+        let line = credit_line(directory, profile)
+            .map_or([NONE; 2], |line| [cell(Some(line.funder)), cell(line.meter)]);
+        let asset = profile.asset;
+        self.list[index] = Cell { held, number, asset, bar_to_debit, bar_to_credit, meters, line };
+    }
+}
+
+/// Loads the profiles of some accounts and of their funders. Each pass needs only what the last
+/// has asked for, so its trips to memory overlap.
+fn prefetch_profiles(profiles: &crate::Profiles, cells: &[Cell]) {
+    let mut numbers = [None; TOGETHER];
+    numbers.iter_mut().zip(cells).for_each(|(number, cell)| *number = Some(cell.number));
+    for _ in ["accounts", "funders"] {
+        numbers.iter().flatten().for_each(|&number| profiles.prefetch(number));
+        let found = numbers.map(|number| profiles.get(number?));
+        let found_ones = || found.iter().flatten();
+        found_ones().for_each(|&profile| prefetch(profile));
+        found_ones().filter_map(|profile| profile.metering.as_deref()).for_each(prefetch);
+        found_ones().filter_map(|profile| profile.meters().first()).for_each(prefetch);
+        numbers = found.map(|profile| profile?.funder);
+    }
+}

@@ -1,0 +1,160 @@
+//! What a `net` promises to those whose money it moves, and that it holds at 131,072 trades, far
+//! more than a batch can carry. `model` covers the rules at random.
+
+mod common;
+
+use common::{World, batch, block, genesis, range, terms};
+use tidewater_ledger::{State, reference, rules};
+use tidewater_types::*;
+
+const LARGE: u32 = 131_072;
+
+fn ledger(accounts: Vec<AccountRange>) -> State {
+    let mut genesis = genesis(3, 1, 9, accounts);
+    genesis.protocol.preview = Preview::LEDGER;
+    State::genesis(&genesis)
+}
+
+fn funded(count: u32, venue: u16, funder: u32) -> AccountRange {
+    AccountRange { funder: Some(AccountId(funder)), ..range(count, 0, venue, 0) }
+}
+
+fn open_to_all(range: AccountRange) -> AccountRange {
+    AccountRange { mandates: Some(Mandates::All), ..range }
+}
+
+fn run(state: &mut State, signers: &[u16], net: &Net) -> Netted {
+    let cosigners = signers[1..].iter().copied().map(VenueId).collect();
+    match rules::net(state, &Signers { venue: VenueId(signers[0]), cosigners }, net) {
+        Outcome::Netted(netted) => *netted,
+        other => panic!("a net gave {other:?}"),
+    }
+}
+
+/// Nets payments, each from one account to another, and gives each one's outcome by name.
+fn pay(
+    state: &mut State,
+    signers: &[u16],
+    payments: impl IntoIterator<Item = (u32, u32, i64)>,
+) -> Vec<&'static str> {
+    let trade = |(from, to, amount): (u32, u32, i64)| {
+        let posting = |(account, delta)| Posting { account: AccountId(account), delta };
+        Instruction::from(Transaction::Settle([(from, -amount), (to, amount)].map(posting).into()))
+    };
+    let net = Vec::from_iter(payments.into_iter().map(trade)).try_into().unwrap();
+    run(state, signers, &net).trades.iter().map(|outcome| outcome.code()).collect()
+}
+
+/// Has the keeper, venue 1, give venue 0 this much room on account 0.
+fn cap(state: &mut State, room: i64) {
+    let room = RoomChange::set(AccountId(state.account_count()), room);
+    let cap = Transaction::Cap { account: AccountId(0), venue: VenueId(0) };
+    reference::execute(state, block(&[batch(terms(1, 0), &[cap, Transaction::Room(room)])]));
+}
+
+fn balances(state: &State) -> Vec<u64> {
+    (0..state.account_count()).map(|id| state.balance(AccountId(id))).collect()
+}
+
+#[test]
+fn a_ring_of_debts_settles_with_no_money_at_all() {
+    let state = &mut ledger(vec![range(LARGE, 0, 0, 0)]);
+    let outcomes = pay(state, &[0], (0..LARGE).map(|n| (n, (n + 1) % LARGE, i64::MAX)));
+    assert!(outcomes.iter().all(|&code| code == "ok"));
+    assert!(balances(state).iter().all(|&balance| balance == 0));
+}
+
+#[test]
+fn one_short_member_unwinds_a_whole_chain_that_rests_on_it() {
+    let state = &mut ledger(vec![range(LARGE + 1, 0, 0, 0)]);
+    let outcomes = pay(state, &[0], (0..LARGE).map(|n| (n + 1, n, 5)));
+    assert!(outcomes.iter().all(|&code| code == "insufficient_funds"));
+}
+
+/// Each trade that is taken out changes whether every other account is short.
+#[test]
+fn a_funder_that_many_share_covers_as_many_as_it_can() {
+    let state = &mut ledger(vec![range(1, 0, 0, 1000), range(1, 0, 0, 0), funded(LARGE, 0, 0)]);
+    let outcomes = pay(state, &[0], (0..LARGE).map(|n| (2 + n, 1, 1)));
+    assert_eq!(outcomes.iter().filter(|&&code| code == "ok").count(), 1000);
+    assert_eq!(balances(state)[..2], [0, 1000]);
+}
+
+#[test]
+fn a_need_that_passes_64_bits_is_never_drawn_at_once() {
+    let state = &mut ledger(vec![range(1, 0, 0, 7), funded(1, 0, 0)]);
+    assert_eq!(pay(state, &[0], [(1, 0, i64::MAX); 5]), ["ok"; 5]);
+    assert_eq!(balances(state), [7, 0]);
+}
+
+#[test]
+fn a_capped_venue_takes_no_more_than_its_room_when_its_own_payment_is_taken_out() {
+    let state = &mut ledger(vec![open_to_all(range(1, 0, 1, 5000)), range(2, 0, 0, 0)]);
+    cap(state, 100);
+    let outcomes = pay(state, &[0], [(0, 1, 1000), (2, 0, 900)]);
+    assert_eq!(outcomes, ["over_limit", "insufficient_funds"]);
+    assert_eq!(pay(state, &[0], [(0, 1, 1000), (1, 0, 900)]), ["ok", "ok"]);
+    assert_eq!(balances(state), [4900, 100, 0, 0]);
+}
+
+#[test]
+fn a_cosigners_money_gives_a_capped_venue_no_room() {
+    let accounts = vec![open_to_all(range(1, 0, 1, 0)), range(1, 0, 0, 0), range(1, 0, 2, 900)];
+    let state = &mut ledger(accounts);
+    cap(state, 100);
+    assert_eq!(pay(state, &[0, 2], [(2, 0, 900), (0, 1, 900)]), ["ok", "over_limit"]);
+    assert_eq!(balances(state), [900, 0, 0, 100]);
+}
+
+#[test]
+fn draws_for_several_accounts_share_their_keepers_room_on_the_funder() {
+    let accounts = vec![open_to_all(range(1, 0, 1, 5000)), funded(2, 0, 0), range(1, 0, 0, 0)];
+    let state = &mut ledger(accounts);
+    cap(state, 100);
+    assert_eq!(pay(state, &[0], [(1, 3, 60), (2, 3, 60)]), ["insufficient_funds", "ok"]);
+    assert_eq!(balances(state), [4940, 0, 0, 60, 40]);
+}
+
+/// So a cosigner must be shown the trades, and never its net position.
+#[test]
+fn a_cosigner_pays_its_own_trade_in_full_when_the_other_sides_is_taken_out() {
+    let state = &mut ledger(vec![range(2, 0, 0, 0), range(1, 0, 1, 1000)]);
+    assert_eq!(pay(state, &[0, 1], [(2, 0, 1000), (1, 2, 990)]), ["ok", "insufficient_funds"]);
+    assert_eq!(balances(state), [1000, 0, 0]);
+}
+
+#[test]
+fn each_account_of_a_large_hostile_net_moves_by_just_its_settled_trades_and_draws() {
+    for seed in 0..12 {
+        let mut world = World::previewing(seed, 10);
+        let mut state = State::genesis(&world.genesis);
+        reference::execute(&mut state, block(&world.batches(500)));
+        let (net, supplies) = (world.net(LARGE as usize), state.supplies());
+        let mut expected = Vec::from_iter(balances(&state).into_iter().map(i128::from));
+        let signers = &[0, 1, 2][..1 + seed as usize % 3];
+        let Netted { trades, mut draws } = run(&mut state, signers, &net);
+        for (trade, outcome) in net.trades().zip(trades.iter()) {
+            match outcome {
+                Outcome::Failed(_) => continue,
+                Outcome::Drew(own) => draws.extend(own),
+                _ => {}
+            }
+            for posting in trade.postings {
+                expected[posting.account.index()] += i128::from(posting.delta);
+            }
+        }
+        for Draw { account, funder, amount } in draws {
+            expected[account.index()] += i128::from(amount);
+            expected[funder.index()] -= i128::from(amount);
+        }
+        for (expected, id) in expected.into_iter().zip(0..) {
+            let account = state.account(AccountId(id)).unwrap();
+            assert!(account.balance < 1 << 63, "seed {seed}");
+            assert!(
+                account.meter_of.is_some() || expected == account.balance.into(),
+                "seed {seed}"
+            );
+        }
+        assert_eq!(state.supplies(), supplies, "seed {seed}");
+    }
+}
