@@ -67,7 +67,7 @@ pub fn survey_accounts(path: &Path) -> Result<AccountsFile, FileError> {
 }
 
 /// Writes every account of `state`, meters included, and then every venue's used nonces and open
-/// cycles. The file appears only when it is whole.
+/// cycles. The file appears only when it is whole, and only its owner may read it.
 pub fn save_accounts(path: &Path, state: &State) -> Result<(), FileError> {
     save(path, &COLUMNS, |out| {
         for id in (0..state.account_count()).map(AccountId) {
@@ -102,7 +102,7 @@ fn save(
 ) -> Result<(), FileError> {
     let draft = path.with_added_extension("draft");
     let write = || -> io::Result<()> {
-        let mut out = BufWriter::new(File::create(&draft)?);
+        let mut out = BufWriter::new(crate::create_private(&draft)?);
         writeln!(out, "{}", columns.join(","))?;
         write_lines(&mut out)?;
         out.flush()?;

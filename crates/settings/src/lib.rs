@@ -20,15 +20,16 @@ pub use accounts_file::{
 };
 pub use config::{Emulation, NodeConfig, Share, cores, execution_threads};
 pub use delay::DelayProfile;
-pub use file::{FileError, FileKind, create_folder, publish, sync_name};
+pub use file::{FileError, FileKind, create_folder, create_private, publish, sync_name};
 pub use key_file::KeyFile;
 pub use partition::{Partition, Partitions};
 pub use tidewater_types::KeyUse;
 pub use timers::{NodeTimers, Timers};
 pub use tuning::{Allowance, Tuning, Waits};
 
-const GENESIS: FileKind =
-    FileKind::new("genesis file", "bad_genesis").versioned("genesis_wrong_version");
+const GENESIS: FileKind = FileKind::new("genesis file", "bad_genesis")
+    .versioned("genesis_wrong_version")
+    .with_sequences(&["serials"]);
 const LEDGER: FileKind = FileKind::new("ledger file", "bad_ledger");
 
 /// Reads and checks a genesis file.

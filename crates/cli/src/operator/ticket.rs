@@ -25,7 +25,7 @@ fn text(path: &Path, key: &PublicKey) -> io::Result<String> {
 
 /// Makes a real validator's data folder, and fails where its start would. A folder that is moved later counts as a lost disk.
 pub fn demand_births(data_dir: &Path) -> Result<(), Failure> {
-    let born = create_folder(data_dir, 0o777)
+    let born = create_folder(data_dir, 0o700)
         .and_then(|()| tidewater_store::File::born(&File::open(data_dir)?))
         .map_err(|error| cannot_write(data_dir, error))?;
     born.map(drop).ok_or_else(|| StoreError::NoTimesOfBirth.into())
@@ -33,7 +33,7 @@ pub fn demand_births(data_dir: &Path) -> Result<(), Failure> {
 
 /// Only for a key that was drawn a moment ago.
 pub fn issue(data_dir: &Path, key: &PublicKey) -> Result<(), Failure> {
-    create_folder(data_dir, 0o777).map_err(|error| cannot_write(data_dir, error))?;
+    create_folder(data_dir, 0o700).map_err(|error| cannot_write(data_dir, error))?;
     let path = data_dir.join(NAME);
     write_new(&path, "")?;
     let written = File::options().write(true).open(&path).and_then(|mut file| {

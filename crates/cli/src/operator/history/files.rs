@@ -9,7 +9,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::{fmt, vec};
 
-use tidewater_settings::create_folder;
+use tidewater_settings::{create_folder, create_private};
 use tidewater_types::api::{Frames, put_frame};
 use tidewater_types::protocol::MAX_HEIGHT_WEIGHT;
 use tidewater_types::{Chain, Digest, Height, HeightRecord};
@@ -182,7 +182,7 @@ struct Draft {
 impl Writer {
     /// Goes on after the folder's last height. An empty one starts at `first`.
     pub fn open(folder: &Path, chain: &Arc<Chain>, first: Height) -> Result<Self, Failure> {
-        let handle = create_folder(folder, 0o777).and_then(|()| File::open(folder));
+        let handle = create_folder(folder, 0o700).and_then(|()| File::open(folder));
         let handle = handle.map_err(|error| cannot_write(folder, error))?;
         if handle.try_lock().is_err() {
             let message =
@@ -209,7 +209,7 @@ impl Writer {
     /// Returns how much the file now holds.
     fn append(&mut self, record: &HeightRecord) -> io::Result<usize> {
         if self.draft.is_none() {
-            let file = File::create(self.folder.join(UNFINISHED))?;
+            let file = create_private(&self.folder.join(UNFINISHED))?;
             let mut encoder = zstd::Encoder::new(file, zstd::DEFAULT_COMPRESSION_LEVEL)?;
             // So that `zstd --test` finds a damaged copy, without Tidewater.
             encoder.include_checksum(true)?;
