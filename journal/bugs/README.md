@@ -218,6 +218,7 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 | --- | --- | --- | --- |
 | E1 | [`genesis.toml` was never synced](operations/E1-genesis-not-synced.md) | mended | two syncs for each file that is saved |
 | E2 | [The operator's port answered any `Host`](operations/E2-operator-host.md) | mended | `operator_listen` can no longer be called by a public DNS name |
+|  | [`genesis update` wrote a genesis that no command could read](operations/a-move-spoils-the-genesis.md) | mended | each TOML file that is saved is parsed once more |
 |  | [A genesis could name an asset so that its books could not start in PostgreSQL](operations/a-nul-in-an-assets-name.md) | mended | a genesis with a NUL in an asset's name no longer loads |
 |  | [A slow reader of the log never learnt why a validator had panicked](operations/a-panic-is-pushed-out-of-the-log.md) | mended | after a panic, other threads that log wait with it, for up to 4 s |
 |  | [A checkpoint that only the log needed was put together beside the state](operations/a-second-state-for-the-log.md) | mended | none |
@@ -225,7 +226,9 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 |  | [SIGTERM was ignored while a SIGHUP waited for the genesis](operations/a-stuck-sighup-blocks-sigterm.md) | mended | none |
 |  | [A validator hung when nobody read its log](operations/an-unread-log-hangs-a-validator.md) | mended | a reader that is 1 MiB behind loses lines, a kill loses those still queued, and an exit or a panic waits up to 4 s for a stuck reader |
 |  | [A file's name made `audit` panic](operations/audit-panics-at-a-name.md) | mended | none |
+|  | [Balances and trades were written for any user of the machine to read](operations/balances-that-anyone-may-read.md) | mended | a backup of exported history must run as the user who exports it |
 |  | [An export that wrote nothing said that history was exported](operations/export-claims-what-it-lacks.md) | mended | none |
+|  | [A chain with the default set-up could never be exported once it had pruned](operations/no-archive-by-default.md) | mended | up to three validators of a new real chain keep all history, unless their operators say no |
 |  | [`keygen` and `setup` succeeded where the validator could never start](operations/set-up-where-no-start-can-be.md) | mended | a real validator's key cannot be made on a file system with no times of birth, even to be moved later |
 |  | [`setup --archive` succeeded, and left a validator that prunes](operations/setup-ignores-archive.md) | mended | none |
 |  | [Running `setup` again put back the addresses that a validator had left](operations/setup-undoes-a-move.md) | mended | none |

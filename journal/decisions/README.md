@@ -94,6 +94,7 @@ They are numbered in order of time. `scripts/check_journal.py --write` makes thi
 | 063 | [A ceremony that trusts nobody](063-a-ceremony-that-trusts-nobody.md) | The genesis keeps each member's signature on its own entry, and every reader checks them all. | in force |
 | 074 | [Timers in one table](074-timers-in-one-table.md) | Every timer is a key of one table in the config, under its field's name. | in force |
 | 081 | [New formats run on test chains until their migration exists](081-previews.md) | A test chain's genesis may turn on parts of the next protocol by name, and a real chain refuses them. | in force |
+| 083 | [Exports from a checkpoint, and archives by default](083-exports-from-a-checkpoint-and-archives-by-default.md) | An export starts from a validator's newest certified checkpoint, and the first `f + 1` validators of a real chain, at most three, are set up as archives. | in force |
 
 ## Ordering
 

@@ -6,6 +6,7 @@
 
 mod admit;
 mod allowance;
+mod checkpoints;
 mod extract;
 #[cfg(test)]
 mod fixture;
@@ -72,6 +73,8 @@ pub fn routes(node: Handle, config: &NodeConfig, interface: Interface) -> Router
         .route("/v1/venues/{venue}/nonces/{nonce}", get(reads::lookup))
         .route("/v1/headers/latest", get(reads::latest_header))
         .route("/v1/headers/{height}", get(log::header))
+        .route("/v1/checkpoints/latest", get(checkpoints::latest_checkpoint))
+        .route("/v1/checkpoints/{height}/pieces/{index}", get(checkpoints::checkpoint_piece))
         .route("/v1/log", get(log::log));
     let mut routes = Router::new()
         .route("/v1/batches", post(submit::submit))

@@ -7,6 +7,7 @@ use std::process::Command;
 
 use serde_json::Value;
 use tempfile::TempDir;
+use tidewater_node::NodeConfig;
 use tidewater_types::{Contribution, KeyUse, Role, SecretKey};
 
 const ASSEMBLE: &str = "genesis assemble --name harbour --ledger ledger.toml";
@@ -300,10 +301,35 @@ fn setting_up_again_undoes_no_move() {
 fn set_up_does_not_pass_a_validator_that_prunes_for_an_archive() {
     let ceremony = Ceremony::new();
     let setup = ceremony.assemble();
-    ceremony.run(&setup);
+    ceremony.run(&format!("{setup} --no-archive"));
     assert_eq!(ceremony.code(&format!("{setup} --archive")), "not_an_archive");
     fs::remove_file(ceremony.path("alder/config.toml")).unwrap();
     for _ in 0..2 {
         assert_eq!(ceremony.code(&format!("{setup} --archive")), Value::Null);
     }
+}
+
+#[test]
+fn a_real_chain_has_an_archive_unless_its_operators_say_no() {
+    let is_archive = |ceremony: &Ceremony, setup: &str, name: &str| {
+        let said = ceremony.run(&setup.replace("alder", name))["archive"].take();
+        let config = NodeConfig::load(&ceremony.path(name).join("config.toml")).unwrap();
+        assert_eq!(said, config.archive);
+        config.archive
+    };
+    let ceremony = Ceremony::new();
+    let setup = ceremony.assemble();
+    assert_eq!(ceremony.run("genesis confirm genesis.toml")["archives"], serde_json::json!([0]));
+    assert!(is_archive(&ceremony, &setup, "alder"));
+    assert!(!is_archive(&ceremony, &setup, "birch"));
+    assert_eq!(ceremony.code(&format!("{setup} --no-archive")), "an_archive");
+
+    let ceremony = Ceremony::new();
+    let setup = ceremony.assemble();
+    assert!(!is_archive(&ceremony, &format!("{setup} --no-archive"), "alder"));
+
+    // After a lost disk no peer may hold every height, and an archive would then wait for ever.
+    fs::remove_dir_all(ceremony.path("alder/data")).unwrap();
+    fs::remove_file(ceremony.path("alder/config.toml")).unwrap();
+    assert!(!is_archive(&ceremony, &setup, "alder"));
 }

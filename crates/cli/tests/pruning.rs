@@ -1,5 +1,7 @@
 //! A venue with and without its journal, when every validator has pruned the heights at which it settled.
 
+use std::io::{self, Read, Write};
+use std::net::{SocketAddr, TcpListener, TcpStream};
 use std::panic::{AssertUnwindSafe, resume_unwind};
 use std::path::Path;
 use std::process::{Command, Stdio};
@@ -15,7 +17,7 @@ use tidewater_client::{Client, Cycle, Observation, Observer, Options, Venue};
 use tidewater_node::{DelayProfile, NodeConfig};
 use tidewater_types::api::{Answer, Reply};
 use tidewater_types::{
-    AccountId, Batch, BatchTerms, Chain, Instruction, Nonce, Protocol, ValidatorId, VenueId,
+    AccountId, Batch, BatchTerms, Chain, Height, Instruction, Nonce, Protocol, ValidatorId, VenueId,
 };
 use tokio::time::timeout;
 
@@ -263,4 +265,84 @@ async fn the_end_of_a_pruned_cycle_is_paid_though_another_machine_pays_its_middl
     let venue = north(&testnet, &journal, Options { observer, ..Options::default() }).await;
     assert_eq!(venue.resume(1).await.unwrap_err().code(), "used_before");
     assert_eq!(venue.client().account(AccountId(1)).await.unwrap().value.unwrap().balance, 1222);
+}
+
+#[tokio::test]
+async fn a_chain_that_no_validator_holds_whole_is_exported_and_audited_from_a_checkpoint() {
+    let (home, ports) = (TempDir::new().unwrap(), Ports::claim(4).unwrap());
+    let (folder, (testnet, _fleet)) = (home.path(), start(home.path(), &ports).await);
+    run(folder, &format!("submit pay {NORTH} north --id 1"));
+    let height = run(folder, "account 0")["height"].take();
+    fill_disks_until_pruned(&testnet, height.as_u64().unwrap()).await;
+    // The latest heights are also served from memory.
+    let client = Client::connect(testnet.chain().clone(), Options::default()).await.unwrap();
+    while client.validator(ValidatorId(0)).header(Height(1)).await.is_ok() {
+        tokio::time::sleep(Duration::from_millis(20)).await;
+    }
+    run(folder, &format!("submit pay {NORTH} north --id 2"));
+
+    let whole = run(folder, "audit --validator 0");
+    assert_eq!(whole["error"]["code"], "not_held", "an audit never does less than it was asked");
+    let onward = run(folder, "audit --validator 0 --from checkpoint");
+    assert!(onward["from_height"].as_u64() > height.as_u64(), "{onward}");
+
+    let exported = run(folder, "export-accounts accounts.csv --validator 1");
+    assert_eq!(exported["exported"]["count"], 4, "{exported}");
+    let accounts = fs::read_to_string(folder.join("accounts.csv")).unwrap();
+    let both_ids = format!(",,0,,,,,,,{}-{},", Nonce::all_of(1).start(), Nonce::all_of(2).end());
+    for line in ["0,0,0,998,,,,,,,", "1,0,1,1002,,,,,,,", &both_ids] {
+        assert!(accounts.lines().any(|it| it == line), "{line} is not in\n{accounts}");
+    }
+}
+
+/// Forwards connections to `api`, and changes the last byte of `target` wherever an answer has it.
+fn start_forger(api: &str, target: Vec<u8>) -> SocketAddr {
+    let (listener, api) = (TcpListener::bind("127.0.0.1:0").unwrap(), api.replace("http://", ""));
+    let address = listener.local_addr().unwrap();
+    thread::spawn(move || {
+        for mut caller in listener.incoming().map(Result::unwrap) {
+            let (mut validator, target) = (TcpStream::connect(&api).unwrap(), target.clone());
+            let (mut from, mut to) = (caller.try_clone().unwrap(), validator.try_clone().unwrap());
+            thread::spawn(move || io::copy(&mut from, &mut to));
+            thread::spawn(move || {
+                let mut chunk = vec![0; 1 << 16];
+                while let Ok(count @ 1..) = validator.read(&mut chunk) {
+                    let found = chunk[..count].windows(target.len()).position(|it| it == target);
+                    if let Some(at) = found {
+                        chunk[at + target.len() - 1] ^= 2;
+                    }
+                    let _ = caller.write_all(&chunk[..count]);
+                }
+            });
+        }
+    });
+    address
+}
+
+#[tokio::test]
+async fn a_forged_checkpoint_is_never_exported() {
+    let (home, ports) = (TempDir::new().unwrap(), Ports::claim(4).unwrap());
+    let (folder, (testnet, _fleet)) = (home.path(), start(home.path(), &ports).await);
+    run(folder, &format!("submit pay {NORTH} north --id 1"));
+    let client = Client::connect(testnet.chain().clone(), Options::default()).await.unwrap();
+    let (paid, validator) =
+        (client.latest_header().await.unwrap(), client.validator(ValidatorId(0)));
+
+    // Nothing more is paid, so every later checkpoint has this manifest and this piece.
+    let (manifest, piece) = loop {
+        if let Ok(manifest) = validator.checkpoint(1 << 20).await
+            && manifest.height() >= paid.header.height
+            && let Ok(piece) = validator.checkpoint_piece(manifest.height(), 0, 1 << 20).await
+        {
+            break (manifest.value, piece);
+        }
+        tokio::time::sleep(Duration::from_millis(20)).await;
+    };
+    for target in [manifest, piece] {
+        let forger = start_forger(&testnet.chain().genesis().validators[0].api, target.into());
+        let ended =
+            run(folder, &format!("export-accounts out --validator 0 --api http://{forger}"));
+        assert_eq!(ended["error"]["code"], "false_log", "{ended}");
+        assert!(!folder.join("out").exists());
+    }
 }

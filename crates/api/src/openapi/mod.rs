@@ -8,7 +8,7 @@ use utoipa::{IntoResponses, OpenApi};
 
 use super::extract::{to_json, weighed, written_json};
 use super::party::Policy;
-use super::{Api, log, operator, reads, submit, token};
+use super::{Api, checkpoints, log, operator, reads, submit, token};
 
 #[derive(OpenApi)]
 #[openapi(
@@ -32,6 +32,8 @@ use super::{Api, log, operator, reads, submit, token};
         reads::latest_header,
         log::header,
         log::log,
+        checkpoints::latest_checkpoint,
+        checkpoints::checkpoint_piece,
         token::token,
         operator::status,
         operator::evidence,

@@ -43,13 +43,19 @@ pub fn issue(data_dir: &Path, key: &PublicKey) -> Result<(), Failure> {
     written.map_err(|error| cannot_write(&path, error))
 }
 
-/// Whether there was a ticket for `key`. It is durably gone before this says so.
-pub fn redeem(data_dir: &Path, key: &PublicKey) -> Result<bool, Failure> {
+/// Whether there is a ticket for `key`.
+pub fn is_held(data_dir: &Path, key: &PublicKey) -> Result<bool, Failure> {
     let path = data_dir.join(NAME);
     let is_true = || Ok(fs::read(&path)? == text(&path, key)?.as_bytes());
-    if !is_there(&path)? || !is_true().map_err(|error| cannot_write(&path, error))? {
+    Ok(is_there(&path)? && is_true().map_err(|error| cannot_write(&path, error))?)
+}
+
+/// Whether there was a ticket for `key`. It is durably gone before this says so.
+pub fn redeem(data_dir: &Path, key: &PublicKey) -> Result<bool, Failure> {
+    if !is_held(data_dir, key)? {
         return Ok(false);
     }
+    let path = data_dir.join(NAME);
     let removed = fs::remove_file(&path).and_then(|()| File::open(data_dir)?.sync_all());
     removed.map(|()| true).map_err(|error| cannot_write(&path, error))
 }

@@ -24,11 +24,22 @@ pub struct Auditor<'a> {
     chain: &'a Chain,
     state: State,
     last: Option<Header>,
+    first: Height,
 }
 
 impl<'a> Auditor<'a> {
     pub fn new(chain: &'a Chain, opening: State) -> Self {
-        Self { chain, state: opening, last: None }
+        Self { chain, state: opening, last: None, first: Height(1) }
+    }
+
+    /// Goes on from a certified header and the state that it names.
+    pub fn after(chain: &'a Chain, header: Header, state: State) -> Self {
+        Self { chain, state, last: Some(header), first: header.height + 1 }
+    }
+
+    /// The first height that it checks.
+    pub fn first_height(&self) -> Height {
+        self.first
     }
 
     /// The state after the last height that passed.

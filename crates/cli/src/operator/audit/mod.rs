@@ -1,10 +1,12 @@
-//! `tidewater audit`: replays the whole log on one thread, and checks all of it.
+//! `tidewater audit`: replays the log on one thread, from the genesis or from a certified
+//! checkpoint, and checks all of it.
 //!
 //! The log comes through the API, so anyone can audit a validator while it runs, or else from
 //! exported files. Either source checks each height's certificate, and its parts against its header.
 //! The [`Auditor`] checks the rest.
 
 mod auditor;
+mod checkpoint;
 #[cfg(test)]
 mod tests;
 
@@ -41,7 +43,7 @@ pub struct Options {
     /// The opening accounts, if the genesis names a file of them.
     #[arg(long, value_name = "FILE", default_value = "accounts.csv")]
     accounts: PathBuf,
-    /// The validator whose log to read. It must hold every height, as an archive validator does.
+    /// The validator whose log to read.
     #[arg(long, value_name = "NUMBER", required_unless_present = "history")]
     validator: Option<u16>,
     #[command(flatten)]
@@ -53,12 +55,25 @@ pub struct Options {
     /// Reads exported history instead, with no network.
     #[arg(long, value_name = "FOLDER", conflicts_with = "validator")]
     history: Option<PathBuf>,
+    /// Where the replay starts. By default an audit starts from the genesis, and an export from a
+    /// checkpoint.
+    #[arg(long, value_name = "START", conflicts_with = "history")]
+    from: Option<Start>,
     /// The last height to check, which a validator is waited for. By default it is the present,
     /// which other validators are asked for too, or the end of the exported history.
     #[arg(long, value_name = "HEIGHT", value_parser = clap::value_parser!(u64).range(1..))]
     to_height: Option<u64>,
     #[command(flatten)]
     format: Format,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, clap::ValueEnum)]
+enum Start {
+    /// Height 1. The validator must hold every height, as an archive does.
+    Genesis,
+    /// The validator's newest checkpoint, whose state its certificate vouches for. If it has none at
+    /// or below the last height, the genesis.
+    Checkpoint,
 }
 
 #[derive(clap::Args)]
@@ -71,6 +86,10 @@ pub struct Export {
 
 #[derive(Serialize)]
 struct Passed {
+    /// The first height that was replayed. The state before it is a certified checkpoint's, or the
+    /// genesis.
+    from_height: Height,
+    /// The last height.
     heights: Height,
     transactions: u64,
     timestamp: Timestamp,
@@ -82,7 +101,13 @@ struct Passed {
 
 impl fmt::Display for Passed {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        writeln!(f, "No difference in heights 1 to {}.", self.heights)?;
+        if self.from_height > Height(1) {
+            let checkpoint = self.from_height - 1;
+            writeln!(f, "Heights 1 to {checkpoint} were NOT replayed: their state is certified.")?;
+        }
+        if self.from_height <= self.heights {
+            writeln!(f, "No difference in heights {} to {}.", self.from_height, self.heights)?;
+        }
         writeln!(f, "Up to         {}", Time(self.timestamp))?;
         writeln!(f, "Transactions  {}", self.transactions)?;
         writeln!(f, "Last header   {}", self.header)?;
@@ -109,18 +134,21 @@ pub fn export(options: &Export) -> ExitCode {
 fn audit(options: &Options, export_to: Option<&Path>) -> Result<Passed, Failure> {
     export_to.map_or(Ok(()), refuse_to_replace)?;
     let (chain, last) = (Arc::new(load_chain(&options.genesis)?), options.to_height.map(Height));
-    let mut auditor = Auditor::new(&chain, opening_state(&chain, &options.accounts)?);
-    if let Some(folder) = &options.history {
+    let auditor = if let Some(folder) = &options.history {
+        let mut auditor = from_genesis(&chain, options)?;
         audit_files(&mut auditor, &chain, folder, last)?;
+        auditor
     } else {
+        let usual = if export_to.is_some() { Start::Checkpoint } else { Start::Genesis };
         let id = ValidatorId(options.validator.expect("one of the two is required"));
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build();
         let runtime = runtime.map_err(|error| Failure::new("system", error))?;
-        runtime.block_on(audit_validator(&mut auditor, &chain, id, options))?;
-    }
+        runtime.block_on(audit_validator(&chain, id, options.from.unwrap_or(usual), options))?
+    };
     let export = |path| save_accounts(path, auditor.state()).and_then(|()| survey_accounts(path));
     let header = auditor.last().expect("at least one height was asked for");
     Ok(Passed {
+        from_height: auditor.first_height(),
         heights: header.height,
         transactions: header.next_position().0,
         timestamp: header.timestamp,
@@ -128,6 +156,10 @@ fn audit(options: &Options, export_to: Option<&Path>) -> Result<Passed, Failure>
         state_root: header.state,
         exported: export_to.map(export).transpose()?,
     })
+}
+
+fn from_genesis<'a>(chain: &'a Chain, options: &Options) -> Result<Auditor<'a>, Failure> {
+    Ok(Auditor::new(chain, opening_state(chain, &options.accounts)?))
 }
 
 fn audit_files(
@@ -149,37 +181,48 @@ fn audit_files(
     Ok(())
 }
 
-async fn audit_validator(
-    auditor: &mut Auditor<'_>,
-    chain: &Arc<Chain>,
+async fn audit_validator<'a>(
+    chain: &'a Arc<Chain>,
     id: ValidatorId,
+    start: Start,
     options: &Options,
-) -> Result<(), Failure> {
+) -> Result<Auditor<'a>, Failure> {
     if !chain.committee().contains(id) {
         let last = chain.committee().size() - 1;
         let message = format!("there is no validator {id}; they are numbered 0 to {last}");
         return Err(Failure::new("not_in_genesis", message));
     }
+    // A wrong file of accounts is named before any validator is asked.
+    let opening = (start == Start::Genesis).then(|| from_genesis(chain, options)).transpose()?;
     let client = connect(chain, id, options)?;
     let remote = client.validator(id);
     check_chain(&remote, id, chain.id()).await?;
-    let last = match options.to_height {
-        Some(height) => Height(height),
+    let to_height = options.to_height.map(Height);
+    let mut auditor = match opening {
+        Some(auditor) => auditor,
+        None => match checkpoint::fetch(&remote, chain, to_height).await {
+            Ok(Some((header, state))) => Auditor::after(chain, header, state),
+            Ok(None) => from_genesis(chain, options)?,
+            Err(fault) => return Err(explain_checkpoint(fault, id)),
+        },
+    };
+    let last = match to_height {
+        Some(height) => height,
         None => present(&client, "--to-height").await?,
     };
 
-    let progress = progress_bar(last);
+    let progress = progress_bar(last).with_position(auditor.next_height().0 - 1);
     let mut attempts = 0;
     while auditor.next_height() <= last {
         let from = auditor.next_height();
-        let Err(fault) = follow(&remote, auditor, last, &progress).await? else { continue };
+        let Err(fault) = follow(&remote, &mut auditor, last, &progress).await? else { continue };
         attempts = if auditor.next_height() > from { 1 } else { attempts + 1 };
         if attempts == ATTEMPTS || matches!(fault, Fault::False(_) | Fault::Garbled(_)) {
             return Err(explain(fault, id, auditor.next_height()));
         }
         tokio::time::sleep(PAUSE).await;
     }
-    Ok(())
+    Ok(auditor)
 }
 
 fn connect(chain: &Arc<Chain>, id: ValidatorId, options: &Options) -> Result<Client, Failure> {
@@ -240,13 +283,28 @@ fn explain(fault: Fault, id: ValidatorId, height: Height) -> Failure {
         ),
         _ if fault.code() == Some(Code::NotHeld) => Failure::new(
             "not_held",
-            format!("validator {id} does not hold height {height}; audit an archive validator"),
+            format!(
+                "validator {id} does not hold height {height}; audit an archive validator, or pass \
+                 `--from checkpoint` to start from this one's newest checkpoint"
+            ),
         ),
         Fault::Refused(refusal) if refusal.code == Code::CredentialRequired => {
             Failure::new("credential_required", refusal)
         }
         _ => Failure::new("unanswered", format!("validator {id} gave no height {height}: {fault}")),
     }
+}
+
+fn explain_checkpoint(fault: Fault, id: ValidatorId) -> Failure {
+    let code = match &fault {
+        Fault::False(_) | Fault::Garbled(_) => "false_log",
+        Fault::Refused(refusal) if refusal.code == Code::CredentialRequired => {
+            return Failure::new("credential_required", refusal);
+        }
+        _ => "unanswered",
+    };
+    let problem = format!("validator {id} was asked for its checkpoint, and {fault}");
+    Failure::new(code, format!("{problem}; try again, or try another"))
 }
 
 /// It draws on standard error, and only if that is a terminal.

@@ -16,6 +16,7 @@ use tidewater_types::{
 };
 
 use super::holdings::Holdings;
+use crate::operator::setup::usual_archives;
 
 #[derive(Serialize)]
 pub struct Summary {
@@ -26,6 +27,8 @@ pub struct Summary {
     signed: bool,
     validators: usize,
     max_faulty: usize,
+    /// The validators that `setup` makes archives, unless their operators say no.
+    archives: Vec<usize>,
     venues: usize,
     accounts: u64,
     accounts_file: Option<AccountsFile>,
@@ -92,6 +95,7 @@ impl Summary {
             signed: !genesis.signatures.is_empty(),
             validators: chain.committee().size(),
             max_faulty: chain.committee().max_faulty(),
+            archives: (0..usual_archives(chain)).collect(),
             venues: genesis.venues.len(),
             accounts: genesis.account_count(),
             accounts_file: genesis.accounts_file,
@@ -174,6 +178,13 @@ impl fmt::Display for Summary {
             if self.test { "a TEST chain, which strangers may read" } else { "a real chain" };
         writeln!(f, "Name        {:?}, {kind}", self.name)?;
         writeln!(f, "Validators  {}, of which {} may fail", self.validators, self.max_faulty)?;
+        if !self.archives.is_empty() {
+            let archives = Vec::from_iter(self.archives.iter().map(usize::to_string)).join(", ");
+            writeln!(
+                f,
+                "Archives    {archives}, unless their operators pass --no-archive to setup"
+            )?;
+        }
         writeln!(f, "Venues      {}", self.venues)?;
         writeln!(f, "Accounts    {}", self.accounts)?;
         if let Some(file) = self.accounts_file {

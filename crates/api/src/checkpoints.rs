@@ -1,0 +1,62 @@
+//! The handlers that serve the state at a checkpoint, for an audit or an export that cannot or
+//! need not replay the log from the genesis. They answer in binary only.
+
+use axum::response::Response;
+use tidewater_types::{Height, Wire};
+
+use super::extract::{Path, binary};
+use super::history::weight_of_height;
+use super::limits::SEEK_WEIGHT;
+use super::openapi::{Refusals, schema};
+use super::{Api, Refusal};
+
+/// Read the newest checkpoint's header and manifest
+#[utoipa::path(
+    get,
+    path = "/v1/checkpoints/latest",
+    tag = "venues",
+    responses(
+        (status = OK, description = "A certified header, and the manifest of its state",
+            body = schema::Binary, content_type = "application/octet-stream"),
+        Refusals,
+    ),
+)]
+pub(super) async fn latest_checkpoint(api: Api) -> Result<Response, Refusal> {
+    let store = api.node.store().clone();
+    let read = move || {
+        let Some((record, manifest)) = store.checkpoint() else { return (None, SEEK_WEIGHT) };
+        let weight = weight_of_height(&record) + manifest.len();
+        (Some((record.certified.clone(), manifest).encode()), weight)
+    };
+    let found = api.quota.work(usize::MAX, read).await;
+    found.map(binary).ok_or_else(|| Refusal::not_held("a checkpoint"))
+}
+
+/// Read a piece of a checkpoint
+#[utoipa::path(
+    get,
+    path = "/v1/checkpoints/{height}/pieces/{index}",
+    tag = "venues",
+    params(
+        ("height" = u64, Path, maximum = 18_446_744_073_709_551_615u64),
+        ("index" = u32, Path, maximum = 4_294_967_295u32),
+    ),
+    responses(
+        (status = OK, description = "Some accounts or venues, which the manifest proves",
+            body = schema::Binary, content_type = "application/octet-stream"),
+        Refusals,
+    ),
+)]
+pub(super) async fn checkpoint_piece(
+    api: Api,
+    Path((height, index)): Path<(Height, u32)>,
+) -> Result<Response, Refusal> {
+    let store = api.node.store().clone();
+    let read = move || {
+        let piece = store.piece(height, index);
+        let weight = SEEK_WEIGHT + piece.as_ref().map_or(0, |piece| piece.len());
+        (piece, weight)
+    };
+    let missing = || Refusal::not_held(format_args!("piece {index} of a checkpoint at {height}"));
+    api.quota.work(usize::MAX, read).await.map(binary).ok_or_else(missing)
+}
