@@ -117,7 +117,7 @@ pub(super) fn credit_line<'a>(
 ///
 /// It fails if that funder's own keeper is suspended.
 #[inline(always)]
-fn find_credit_line<'a>(
+pub(super) fn find_credit_line<'a>(
     directory: impl Directory<'a>,
     short: &Profile,
 ) -> Result<Option<CreditLine>, Failure> {

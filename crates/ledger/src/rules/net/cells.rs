@@ -5,11 +5,11 @@
 use std::ops::{Index, IndexMut, Range};
 
 use foldhash::{HashMap, HashMapExt};
-use tidewater_types::state::Profile;
+use tidewater_types::state::{Profile, VenueSet};
 use tidewater_types::{AccountId, AssetId, Draw, Failure, Posting, Signers};
 
 use crate::rules::Directory;
-use crate::rules::settle::credit_line;
+use crate::rules::settle::find_credit_line;
 use crate::rules::transfer::actors_meter;
 use crate::{State, prefetch};
 
@@ -27,14 +27,20 @@ const NONE: CellId = CellId::MAX;
 pub(super) enum Bar {
     Unknown,
     NotAuthorised,
+    Suspended,
     Restricted,
 }
 
 impl Bar {
     /// The bar to a debit, and the bar to a credit.
-    fn of(profile: &Profile, signers: &Signers) -> (Option<Self>, Option<Self>) {
+    fn of(
+        profile: &Profile,
+        signers: &Signers,
+        suspended: &VenueSet,
+    ) -> (Option<Self>, Option<Self>) {
         let unless = |is_allowed: bool, bar| (!is_allowed).then_some(bar);
         let debit = unless(profile.actor(signers).is_some(), Self::NotAuthorised)
+            .or(unless(!suspended.contains(profile.venue), Self::Suspended))
             .or(unless(profile.restriction.allows_debits(), Self::Restricted));
         (debit, unless(profile.restriction.allows_credits(), Self::Restricted))
     }
@@ -43,6 +49,7 @@ impl Bar {
         match self {
             Self::Unknown => Failure::UnknownAccount(account),
             Self::NotAuthorised => Failure::NotAuthorised(account),
+            Self::Suspended => Failure::Suspended(account),
             Self::Restricted => Failure::Restricted(account),
         }
     }
@@ -56,6 +63,8 @@ pub(super) struct Cell {
     pub asset: AssetId,
     pub bar_to_debit: Option<Bar>,
     pub bar_to_credit: Option<Bar>,
+    /// The funder that it could draw on, if that funder's keeper were not suspended.
+    pub suspended_funder: Option<AccountId>,
     /// The meter that a debit of it moves, and the one that a credit moves.
     meters: [CellId; 2],
     /// Its funder and its keeper's meter on that, if it can draw.
@@ -217,6 +226,7 @@ impl Found {
                 asset: AssetId(0),
                 bar_to_debit: Some(Bar::Unknown),
                 bar_to_credit: Some(Bar::Unknown),
+                suspended_funder: None,
                 meters: [NONE; 2],
                 line: [NONE; 2],
             });
@@ -229,13 +239,25 @@ impl Found {
     fn describe<'a>(&mut self, index: usize, directory: impl Directory<'a>, signers: &Signers) {
         let Cell { held, number, .. } = self.list[index];
         let Ok(profile) = directory.account(number) else { return };
-        let (bar_to_debit, bar_to_credit) = Bar::of(profile, signers);
+        let (bar_to_debit, bar_to_credit) = Bar::of(profile, signers, directory.suspended());
         let mut cell = |number: Option<AccountId>| number.map_or(NONE, |number| self.cell(number));
         let meters = [-1, 1].map(|delta| cell(actors_meter(profile, signers, delta)));
-        let line = credit_line(directory, profile)
-            .map_or([NONE; 2], |line| [cell(Some(line.funder)), cell(line.meter)]);
+        let (line, suspended_funder) = match find_credit_line(directory, profile) {
+            Ok(Some(line)) => ([cell(Some(line.funder)), cell(line.meter)], None),
+            Ok(None) => ([NONE; 2], None),
+            Err(suspended) => ([NONE; 2], suspended.account()),
+        };
         let asset = profile.asset;
-        self.list[index] = Cell { held, number, asset, bar_to_debit, bar_to_credit, meters, line };
+        self.list[index] = Cell {
+            held,
+            number,
+            asset,
+            bar_to_debit,
+            bar_to_credit,
+            suspended_funder,
+            meters,
+            line,
+        };
     }
 }
 

@@ -85,10 +85,11 @@ fn settle_alone(cells: &mut Cells, legs: &[Leg]) -> Result<Outcome, Failure> {
         require(is_within, Failure::OverLimit(cells[leg.cell].number))?;
     }
     legs.iter().for_each(|&leg| cells.post(leg, 1));
-    let (mut drawn, mut short) = (Vec::new(), Vec::new());
+    let (mut drawn, mut short, mut suspended) = (Vec::new(), Vec::new(), None);
     for leg in legs {
         let (account, need) = (cells[leg.cell].number, cells[leg.cell].need());
         if need > 0 {
+            suspended = suspended.or(cells[leg.cell].suspended_funder);
             match cells.draw(leg.cell) {
                 Some(draw) => drawn.push((leg.cell, draw)),
                 None => short.push(Shortfall { account, shortfall: need as u64 }),
@@ -98,7 +99,7 @@ fn settle_alone(cells: &mut Cells, legs: &[Leg]) -> Result<Outcome, Failure> {
     if let Some(short) = Shortfalls::new(short) {
         drawn.iter().for_each(|(cell, draw)| cells.lend(*cell, -i128::from(draw.amount)));
         legs.iter().for_each(|&leg| cells.post(leg, -1));
-        return Err(Failure::Short(short));
+        return Err(suspended.map_or(Failure::Short(short), Failure::Suspended));
     }
     let draws = Vec::from_iter(drawn.into_iter().map(|(_, draw)| draw));
     Ok(if draws.is_empty() { Outcome::Ok } else { Outcome::Drew(draws) })
