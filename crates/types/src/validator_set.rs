@@ -17,6 +17,12 @@ impl ValidatorSet {
     /// Nobody.
     pub const EMPTY: Self = Self([0; WORDS]);
 
+    /// Every member of a committee of `size`.
+    pub fn below(size: usize) -> Self {
+        let word = |at: usize| size.saturating_sub(64 * at).min(64);
+        Self(std::array::from_fn(|at| ((1u128 << word(at)) - 1) as u64))
+    }
+
     /// Adds a member of the committee, and says whether it is new to the set.
     pub fn insert(&mut self, id: ValidatorId) -> bool {
         let new = !self.contains(id);

@@ -1,0 +1,152 @@
+//! The fetcher: whom to ask for what is missing, and when to ask again.
+//!
+//! It keeps one cost for each peer, which is its last round trips, doubled by each silence. A first
+//! try goes to the two cheapest who say that they have the vertex. The nearest may all be liars, so
+//! each later try goes to twice as many, half of them drawn at random.
+//!
+//! Invariant: it wants only what it was last given, which is at most [`MAX_WANTED`] things.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use tidewater_types::{ValidatorId, ValidatorSet};
+
+use crate::message::MAX_ASKED;
+use crate::pacemaker::Wait;
+use crate::{Config, Name, Params, Want};
+
+pub(crate) const MAX_WANTED: usize = 8 * MAX_ASKED;
+
+/// Something that is missing, and the anchor that needs it, if any.
+pub(crate) type Need = (Want, Option<Name>);
+
+struct Attempt {
+    anchor: Option<Name>,
+    due: Duration,
+    tries: u32,
+    /// Who was asked in the last try, and when.
+    asked: ValidatorSet,
+    asked_at: Duration,
+}
+
+pub(crate) struct Fetcher {
+    params: Params,
+    others: ValidatorSet,
+    wanted: BTreeMap<Want, Attempt>,
+    next: Option<Duration>,
+    costs: Vec<Duration>,
+    random: u64,
+}
+
+impl Fetcher {
+    pub(crate) fn new(config: &Config) -> Self {
+        let (epoch, mut others) = (&config.epoch, config.epoch.everyone());
+        others.remove(config.id);
+        Self {
+            params: epoch.params,
+            others,
+            wanted: BTreeMap::new(),
+            next: None,
+            costs: vec![epoch.params.wait(Wait::Lateness); epoch.committee().size()],
+            random: u64::from_le_bytes(config.salt) ^ u64::from(config.id.0),
+        }
+    }
+
+    /// Replaces what is wanted. The most urgent comes first.
+    pub(crate) fn want(&mut self, needs: impl Iterator<Item = Need>, now: Duration) {
+        let mut before = std::mem::take(&mut self.wanted);
+        // What is missing is usually on its way.
+        let due = now + self.params.beat / 8;
+        for (want, anchor) in needs.take(MAX_WANTED) {
+            let new = Attempt { anchor, due, tries: 0, asked: ValidatorSet::EMPTY, asked_at: now };
+            self.wanted.entry(want).or_insert_with(|| before.remove(&want).unwrap_or(new));
+        }
+        self.next = self.wanted.values().map(|attempt| attempt.due).min();
+    }
+
+    pub(crate) fn wants(&self, want: &Want) -> bool {
+        self.wanted.contains_key(want)
+    }
+
+    /// When [`Fetcher::ask`] next has something to do.
+    pub(crate) fn deadline(&self) -> Option<Duration> {
+        self.next
+    }
+
+    /// `peer` has sent this. Says whether it was wanted.
+    pub(crate) fn deliver(&mut self, want: &Want, peer: ValidatorId, now: Duration) -> bool {
+        let Some(attempt) = self.wanted.remove(want) else { return false };
+        if attempt.asked.contains(peer) {
+            let cost = (self.costs[peer.index()] + now.saturating_sub(attempt.asked_at)) / 2;
+            self.measure(peer, cost);
+        }
+        true
+    }
+
+    pub(crate) fn measure(&mut self, peer: ValidatorId, round_trip: Duration) {
+        self.costs[peer.index()] = round_trip.min(self.params.timeout);
+    }
+
+    /// The cheapest of `peers`.
+    pub(crate) fn nearest(&self, peers: ValidatorSet) -> Option<ValidatorId> {
+        peers.iter().min_by_key(|peer| self.costs[peer.index()])
+    }
+
+    /// One of `peers`, by SplitMix64.
+    pub(crate) fn any(&mut self, peers: ValidatorSet) -> Option<ValidatorId> {
+        self.random = self.random.wrapping_add(0x9e37_79b9_7f4a_7c15);
+        let mixed = (self.random ^ self.random >> 30).wrapping_mul(0xbf58_476d_1ce4_e5b9);
+        let mixed = (mixed ^ mixed >> 27).wrapping_mul(0x94d0_49bb_1331_11eb);
+        peers.iter().nth(((mixed ^ mixed >> 31) as usize).checked_rem(peers.len())?)
+    }
+
+    /// The requests that are due. `holders` says who claims to have a thing.
+    pub(crate) fn ask(
+        &mut self,
+        now: Duration,
+        holders: impl Fn(Need) -> ValidatorSet,
+    ) -> BTreeMap<ValidatorId, Vec<Want>> {
+        let mut wanted = std::mem::take(&mut self.wanted);
+        let overdue = wanted.values().filter(|attempt| attempt.due <= now);
+        for peer in overdue.fold(ValidatorSet::EMPTY, |all, attempt| all | attempt.asked).iter() {
+            self.measure(peer, 2 * self.costs[peer.index()] + self.params.beat);
+        }
+        let mut requests = BTreeMap::<_, Vec<_>>::new();
+        let mut loads = vec![0; self.costs.len()];
+        for (&want, attempt) in wanted.iter_mut().filter(|(_, attempt)| attempt.due <= now) {
+            let asked = self.choose(holders((want, attempt.anchor)), attempt.tries, &loads);
+            let longest = asked.iter().map(|peer| self.costs[peer.index()]).max();
+            let wait = longest.unwrap_or_default().min(self.params.wait(Wait::Lateness));
+            attempt.due = now + wait + self.params.beat / 2 * (1 << attempt.tries.min(4));
+            (attempt.tries, attempt.asked, attempt.asked_at) = (attempt.tries + 1, asked, now);
+            for peer in asked.iter() {
+                loads[peer.index()] += 1;
+                requests.entry(peer).or_default().push(want);
+            }
+        }
+        self.next = wanted.values().map(|attempt| attempt.due).min();
+        self.wanted = wanted;
+        requests
+    }
+
+    fn choose(&mut self, holders: ValidatorSet, tries: u32, loads: &[u32]) -> ValidatorSet {
+        let (holders, mut asked) = (holders & self.others, ValidatorSet::EMPTY);
+        for turn in 0..2 << tries.min(2) {
+            // Each thing that a peer is already asked for counts as a little more distance.
+            let cost = |peer: &ValidatorId| {
+                self.costs[peer.index()] + self.params.beat / 32 * loads[peer.index()]
+            };
+            let peer = if tries > 0 && turn % 2 == 1 {
+                self.any(holders - asked)
+            } else {
+                (holders - asked).iter().min_by_key(cost)
+            };
+            asked |= ValidatorSet::from_iter(peer);
+        }
+        // Claims go out of date, so a peer that makes none may have it too.
+        if tries > 0 || asked.is_empty() {
+            asked |= ValidatorSet::from_iter(self.any(self.others - holders));
+        }
+        asked
+    }
+}

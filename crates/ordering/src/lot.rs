@@ -1,0 +1,42 @@
+//! The lot (rule 16): of the validators that are known to be in a term, the lowest ticket leads.
+//!
+//! Invariant: each author's ticket is looked at once in a term, and checked only if it would win.
+
+use tidewater_types::{ValidatorId, ValidatorSet};
+
+use crate::graph::Graph;
+use crate::{Config, Lot, Ticket};
+
+pub(crate) struct Draw {
+    pub(crate) term: u64,
+    pub(crate) own: Ticket,
+    seen: ValidatorSet,
+    lowest: (Lot, ValidatorId),
+}
+
+impl Draw {
+    pub(crate) fn new(config: &Config, term: u64) -> Self {
+        let own = Ticket::draw(&config.epoch, &config.key, term);
+        let lowest = (own.lot().expect("our own ticket is true"), config.id);
+        Self { term, own, seen: ValidatorSet::from_iter([config.id]), lowest }
+    }
+
+    pub(crate) fn winner(&self) -> ValidatorId {
+        self.lowest.1
+    }
+
+    /// Takes in the tickets of the authors' latest vertices.
+    pub(crate) fn gather(&mut self, config: &Config, graph: &Graph) {
+        for vertex in graph.latest().filter(|vertex| vertex.head.marks.term == self.term) {
+            let author = vertex.head.author;
+            if let Some(ticket) = &vertex.body.ticket
+                && self.seen.insert(author)
+                && let Some(lot) = ticket.lot()
+                && (lot, author) < self.lowest
+                && ticket.is_of(&config.epoch, author, self.term)
+            {
+                self.lowest = (lot, author);
+            }
+        }
+    }
+}

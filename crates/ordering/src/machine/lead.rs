@@ -1,0 +1,185 @@
+//! What a leader pins, and whom it doubts (rules 8 and 9). Safety depends on none of it.
+//!
+//! Everyone must fetch what the leader pins and they lack. So it prefers what they probably have.
+//!
+//! Invariant: every anchor that is made here is valid.
+
+use tidewater_types::{Round, ValidatorId, ValidatorSet};
+
+use super::Core;
+use crate::certificate::majority;
+use crate::graph::in_at_least;
+use crate::history::Allowance;
+use crate::pacemaker::Wait;
+use crate::tuning::SUSPICION_ROUNDS;
+use crate::{Anchor, EDGES, Name, Pin, Resume, Vertex, Want, may_open};
+
+/// What to sign in the next round.
+pub(super) enum Turn {
+    Plain,
+    /// The anchor before it, and the anchor.
+    Anchor(Box<(Name, Anchor)>),
+    /// This validator leads, and its anchor may yet be ready in time.
+    Wait,
+}
+
+impl Core {
+    /// The anchor that this validator's next would follow, if it leads and may make one.
+    pub(super) fn anchor_to_extend(&self) -> Option<Name> {
+        if self.leader != Some(self.config.id) || self.voter.silent_through().is_some() {
+            return None;
+        }
+        let (term, last) = (self.voter.term(), self.signer.last().map(|vertex| &vertex.head));
+        if let Some(head) = last.filter(|head| head.link.is_some() && head.marks.term == term) {
+            return (head.round == self.voter.last()).then(|| head.name());
+        }
+        // Once a chain has begun and broken off, nobody who voted for it can vote for another.
+        let proved = self.certificates.proved();
+        let may_begin = self.voter.vote().is_none() && proved.term < term;
+        (may_begin && proved.round <= self.voter.last()).then_some(proved)
+    }
+
+    pub(super) fn take_turn(&mut self) -> Turn {
+        self.needs.lead.clear();
+        let (round, term) = (self.voter.last() + 1, self.voter.term());
+        let (base, quorum) = (round - self.config.epoch.params.depth, self.quorum());
+        let has_entered = |round: Round| {
+            self.graph.row(round).iter().filter(|it| it.head.marks.term == term).count() >= quorum
+        };
+        // Until a quorum is in the term no wait would end, and the rounds may need this vertex.
+        let is_hopeful = |previous: &Name| {
+            previous.term == term || (0..=EDGES).any(|back| has_entered(base - back))
+        };
+        let Some(previous) = self.anchor_to_extend().filter(is_hopeful) else { return Turn::Plain };
+        if let Some(anchor) = self.make_anchor(round, previous) {
+            return Turn::Anchor(Box::new((previous, anchor)));
+        }
+        let until =
+            *self.signer.waiting_since.get_or_insert(self.now) + self.pacemaker.wait(Wait::Grace);
+        if self.now >= until {
+            return Turn::Plain;
+        }
+        self.signer.wake_by(until);
+        // An author that has gone past a round may have sent its vertex of that round in vain.
+        let passed = self.graph.latest().map(|it| &it.head).filter(|head| head.round > base);
+        let lost = passed.filter(|head| !self.graph.row(base).slots.contains(head.author));
+        self.needs.lead.extend(lost.map(|head| (Want::Slot(base, head.author), None)));
+        self.update_wants();
+        Turn::Wait
+    }
+
+    fn quorum(&self) -> usize {
+        self.config.epoch.committee().quorum()
+    }
+
+    fn make_anchor(&mut self, round: Round, previous: Name) -> Option<Anchor> {
+        let before = match self.anchors.get(&previous).and_then(|entry| entry.commit()) {
+            _ if previous == self.committed.anchor() => self.committed.clone(),
+            Some(commit) if previous.rank() > self.committed.rank() => commit.resume.clone(),
+            _ => return None,
+        };
+        let is_first = previous.term < self.voter.term();
+        let parents = self.choose_parents(round, is_first.then_some(previous))?;
+        let proved = before.excused(round);
+        let twins = self.twins.values().filter(|twins| twins.lapses() > round);
+        let twins = Vec::from_iter(twins.filter(|it| !proved.contains(it.first.author)).cloned());
+        let excused = match is_first {
+            true => self.config.epoch.everyone(),
+            false => proved | twins.iter().map(|twins| twins.first.author).collect(),
+        };
+        let pins = self.choose_pins(round, &before, parents, excused)?;
+        let proof = self.certificates.proof.clone().filter(|_| is_first);
+        Some(Anchor { parents, pins, twins, proof })
+    }
+
+    /// All that it trusts, if they are a quorum. After a wait, others make one up.
+    fn choose_parents(&mut self, round: Round, opens_after: Option<Name>) -> Option<ValidatorSet> {
+        let (base, term) = (round - self.config.epoch.params.depth, self.voter.term());
+        let is_fit = |vertex: &&Vertex| {
+            opens_after.is_none_or(|previous| may_open(term, previous.rank(), &vertex.head.marks))
+        };
+        let fit = self.graph.row(base).iter().filter(is_fit).map(|it| it.head.author).collect();
+        let mut parents = self.trusted(base, fit);
+        if parents.len() < self.quorum() {
+            // The wait runs from when the round filled, so that waits do not add up over the rounds.
+            let until = self.pacemaker.quorum_at(base)? + self.pacemaker.wait(Wait::Patience);
+            if self.now < until {
+                self.signer.wake_by(until);
+                return None;
+            }
+            let (others, equivocators) = (fit - parents, self.equivocators());
+            let others = (others - equivocators).iter().chain((others & equivocators).iter());
+            parents |= others.take(self.quorum() - parents.len()).collect();
+        }
+        (parents.len() >= self.quorum()).then_some(parents)
+    }
+
+    /// The parents, and then what is owed or trusted, oldest first, as far as rule 5 allows.
+    fn choose_pins(
+        &mut self,
+        round: Round,
+        before: &Resume,
+        parents: ValidatorSet,
+        excused: ValidatorSet,
+    ) -> Option<Vec<Pin>> {
+        let epoch = &self.config.epoch;
+        let (mut pins, mut allowance) = (Vec::new(), Allowance::new(epoch));
+        let mut lacking = Vec::new();
+        for old in epoch.pinnable(round) {
+            let (row, owed) = (self.graph.row(old), before.owed(old) - excused);
+            let is_base = old + epoch.params.depth == round;
+            let parents = if is_base { parents } else { ValidatorSet::EMPTY };
+            let optional = self.trusted(old, row.slots - before.ordered(old) - parents - owed);
+            for author in (parents | owed | optional).iter() {
+                match row.get(author) {
+                    Some(vertex) if parents.contains(author) || allowance.spend(vertex) => {
+                        pins.push(vertex.head.pin());
+                    }
+                    None if !allowance.is_half_spent(author) => {
+                        lacking.push((Want::Slot(old, author), None));
+                    }
+                    _ => {}
+                }
+            }
+        }
+        self.needs.lead = lacking;
+        self.needs.lead.is_empty().then_some(pins)
+    }
+
+    /// Those of the held slots `among` that the others probably hold too.
+    fn trusted(&self, round: Round, among: ValidatorSet) -> ValidatorSet {
+        if among.is_empty() {
+            return among;
+        }
+        let among = among - self.equivocators();
+        let usual = (among & self.graph.row(round).timely) - self.doubted();
+        // The leader counts as citing them, since it cannot wait for its own next vertex.
+        let others = self.graph.latest().filter(|vertex| vertex.head.author != self.config.id);
+        usual | in_at_least(self.quorum() - 1, others.map(|it| it.cites(round) & (among - usual)))
+    }
+
+    pub(super) fn doubted(&self) -> ValidatorSet {
+        let is_doubted =
+            |id: &ValidatorId| self.peers[id.index()].doubted_until > self.voter.last();
+        self.others().iter().filter(is_doubted).collect()
+    }
+
+    /// Doubts each author whose vertex came here in time, or had to be fetched, while a majority
+    /// went without it. Everyone does this, so that a new leader knows. A vertex that is merely
+    /// late, as after a restart, counts against nobody.
+    pub(super) fn note_doubts(&mut self, round: Round) {
+        let later = round - 2;
+        let judged = later - (2 * self.config.epoch.params.depth + 2);
+        let row = self.graph.row(judged);
+        let shown = (row.timely | row.fetched) & row.slots;
+        let omitted = self.graph.row(later).iter().map(|vertex| shown - vertex.cites(judged));
+        for author in in_at_least(majority(self.config.epoch.committee()), omitted).iter() {
+            // A link that comes up does this once or twice, and an attack does it again and again.
+            let peer = &mut self.peers[author.index()];
+            let is_repeated = round < peer.doubted_until + SUSPICION_ROUNDS;
+            let before = if is_repeated { peer.doubt_rounds.max(EDGES) } else { EDGES };
+            peer.doubt_rounds = (4 * before).min(SUSPICION_ROUNDS);
+            peer.doubted_until = round + peer.doubt_rounds;
+        }
+    }
+}

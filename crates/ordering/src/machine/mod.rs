@@ -1,0 +1,237 @@
+//! The core's state machine, which joins the parts. Each file beside this one has one of its jobs.
+//!
+//! Inputs only store what has come. [`Core::step`] then checks signatures in a batch (`intake`),
+//! votes and commits (`commit`), signs (`sign` and `lead`), and asks for what is missing (`repair`).
+
+mod commit;
+mod intake;
+mod lead;
+mod repair;
+mod sign;
+mod start;
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use bytes::Bytes;
+use tidewater_types::{DecodeError, Height, Round, ValidatorId, ValidatorSet, Wire};
+
+use self::commit::Certificates;
+use self::intake::Inbox;
+use self::repair::{Needs, Peer};
+use self::sign::Signer;
+use crate::anchors::Anchors;
+use crate::fetcher::Fetcher;
+use crate::graph::Graph;
+use crate::lot::Draw;
+use crate::pacemaker::{Pacemaker, Wait};
+use crate::rejoin::{Rejoin, Stage};
+use crate::{
+    Commit, Config, Message, Outlook, Output, Record, Recovered, Resume, Standing, Status, Traffic,
+    Twins, Vertex, Voter,
+};
+
+/// One validator's part in ordering one epoch.
+///
+/// Times are from any clock that never runs backwards. After any other call that changes the core,
+/// call [`Core::step`].
+pub struct Core {
+    config: Config,
+    now: Duration,
+    out: Vec<Output>,
+    inbox: Inbox,
+    graph: Graph,
+    anchors: Anchors,
+    certificates: Certificates,
+    voter: Voter,
+    signer: Signer,
+    pacemaker: Pacemaker,
+    rejoin: Rejoin,
+    fetcher: Fetcher,
+    needs: Needs,
+    peers: Vec<Peer>,
+    draw: Option<Draw>,
+    leader: Option<ValidatorId>,
+    twins: BTreeMap<ValidatorId, Twins>,
+    /// The last anchor that is committed and whole.
+    committed: Resume,
+    /// Commits that the host has not yet taken.
+    ready: VecDeque<Commit>,
+    certified: Height,
+    /// The round of the last commit that ordered a payload.
+    loaded_round: Round,
+    /// Whether the graph gave a reason for more rounds when it last changed.
+    has_work: bool,
+    /// Whether anything has changed since the last [`Core::advance`].
+    is_stale: bool,
+    chores_at: Duration,
+    fetched: u64,
+}
+
+impl Core {
+    /// Starts from what the disk held. Nothing is signed until peers have answered a challenge.
+    ///
+    /// # Errors
+    /// If a record is not one that a core of this validator wrote.
+    ///
+    /// # Panics
+    /// If the parameters fail [`crate::Params::check`], or the key is not the validator's.
+    pub fn new(config: Config, recovered: Recovered, now: Duration) -> Result<Self, DecodeError> {
+        let epoch = &config.epoch;
+        assert_eq!(epoch.params.check(), Ok(()));
+        assert_eq!(epoch.chain.validator_key(config.id), Some(&config.key.public()));
+        let mut core = Self {
+            now,
+            out: Vec::new(),
+            inbox: Inbox::default(),
+            graph: Graph::new(epoch),
+            anchors: Anchors::new(epoch),
+            certificates: Certificates::default(),
+            voter: Voter::default(),
+            signer: Signer::default(),
+            pacemaker: Pacemaker::new(epoch, now),
+            rejoin: Rejoin::new(epoch.committee(), config.salt, Some(Round(0))),
+            fetcher: Fetcher::new(&config),
+            needs: Needs::default(),
+            peers: vec![Peer::default(); epoch.committee().size()],
+            draw: None,
+            leader: None,
+            twins: BTreeMap::new(),
+            committed: recovered.resume.clone(),
+            ready: VecDeque::new(),
+            certified: recovered.resume.height(),
+            loaded_round: Round(0),
+            has_work: true,
+            is_stale: true,
+            chores_at: now,
+            fetched: 0,
+            config,
+        };
+        core.recover(&recovered)?;
+        Ok(core)
+    }
+
+    /// A height is certified and has gone to the log. What lies far below it is dropped, and if it
+    /// is above the last commit, ordering goes on from there.
+    pub fn certified(&mut self, resume: &Resume) {
+        self.certified = self.certified.max(resume.height());
+        while self.ready.pop_front_if(|it| it.resume.height() <= resume.height()).is_some() {}
+        if resume.height() > self.committed.height() {
+            (self.committed, self.loaded_round) = (resume.clone(), resume.rank().round);
+            self.is_stale = true;
+        }
+        self.anchors.collect(&self.config.epoch, resume.collected());
+    }
+
+    /// Does all that can be done. Call it at [`Core::deadline`], and when the outlook changes.
+    ///
+    /// `payload` is called for each vertex that is signed, with its round. It gives at most
+    /// [`crate::Params::max_payload`] bytes, and none if it has nothing, or the chain never rests.
+    pub fn step(
+        &mut self,
+        now: Duration,
+        outlook: Outlook,
+        payload: impl FnMut(Round) -> Bytes,
+    ) -> Vec<Output> {
+        self.now = now;
+        self.certified = self.certified.max(outlook.certified);
+        let has_chores = now >= self.chores_at;
+        let must_ask = self.fetcher.deadline().is_some_and(|due| due <= now);
+        if has_chores || must_ask || self.is_inbox_due() {
+            self.empty_inbox();
+        }
+        if has_chores {
+            self.chores_at = now + self.config.epoch.params.wait(Wait::Patience);
+            self.do_chores();
+        }
+        self.advance();
+        self.try_clear();
+        self.pacemaker.set_busy(outlook.is_waiting || self.has_work, now);
+        self.propose(outlook.stamp, payload);
+        self.ask_for_vertices();
+        std::mem::take(&mut self.out)
+    }
+
+    /// When to call [`Core::step`] if nothing comes first.
+    pub fn deadline(&self) -> Duration {
+        let timers = [self.inbox_deadline(), self.signer.wake_at, self.fetcher.deadline()];
+        timers.into_iter().flatten().fold(self.chores_at, Duration::min)
+    }
+
+    /// The next height, if it is committed. A core stops committing while
+    /// [`crate::MAX_UNCERTIFIED`] of them wait to be taken.
+    pub fn next_commit(&mut self) -> Option<Commit> {
+        self.is_stale |= self.is_full();
+        self.ready.pop_front()
+    }
+
+    /// Whether a height is known to be as high as any that was committed before this start.
+    pub fn is_current(&self, resume: &Resume) -> bool {
+        self.rejoin.bound().is_some_and(|bound| resume.rank().round + 1 >= bound)
+    }
+
+    /// Whether peers have committed so far ahead that they may have dropped what is missing here.
+    /// The host should then catch up by certified heights.
+    pub fn is_left_behind(&self) -> bool {
+        let reach = self.committed.rank().round + self.config.epoch.pin_rounds();
+        self.certificates.decided().rank() > self.committed.rank()
+            && self.certificates.proved().round > reach
+    }
+
+    /// The vertices that it holds of a round, without their anchors.
+    pub fn vertices(&self, round: Round) -> impl Iterator<Item = &Vertex> {
+        self.graph.row(round).iter()
+    }
+
+    /// A snapshot.
+    pub fn status(&self) -> Status {
+        let standing = match self.rejoin.stage {
+            Stage::Starting(_) => Standing::Starting,
+            Stage::Forgotten => Standing::Forgotten,
+            Stage::Cleared if self.voter.silent_through().is_some() => Standing::Rejoining,
+            Stage::Cleared => Standing::Voting,
+        };
+        Status {
+            standing,
+            round: self.voter.last(),
+            quorum_round: self.graph.quorum_round(),
+            term: self.voter.term(),
+            leader: self.leader,
+            committed: self.committed.rank(),
+            height: self.committed.height(),
+            timeout: self.pacemaker.wait(Wait::Commit),
+            is_idle: self.pacemaker.is_idle(),
+            equivocators: self.equivocators(),
+            doubted: self.doubted(),
+            fetched: self.fetched,
+            held: self.graph.len() + self.anchors.len(),
+        }
+    }
+
+    fn equivocators(&self) -> ValidatorSet {
+        self.committed.excused(self.graph.frontier()) | self.twins.keys().copied().collect()
+    }
+
+    fn others(&self) -> ValidatorSet {
+        self.config.epoch.everyone() - ValidatorSet::from_iter([self.config.id])
+    }
+
+    /// Sends a message, and gives its size.
+    fn send(&mut self, to: ValidatorSet, traffic: Traffic, message: &Message) -> usize {
+        let (to, bytes) = (to & self.others(), message.encode());
+        let size = bytes.len();
+        if !to.is_empty() {
+            self.out.push(Output::Send { to, traffic, bytes });
+        }
+        size
+    }
+
+    fn send_to(&mut self, peer: ValidatorId, traffic: Traffic, message: &Message) -> usize {
+        self.send(ValidatorSet::from_iter([peer]), traffic, message)
+    }
+
+    fn log(&mut self, round: Round, record: &Record) {
+        let is_promise = !matches!(record, Record::Held { .. });
+        self.out.push(Output::Log { round, is_promise, bytes: record.encode() });
+    }
+}

@@ -1,0 +1,214 @@
+//! The pacemaker: when to sign, when to wish for the next term (rule 14), and how `T` grows and
+//! shrinks (rule 17). Safety depends on none of it.
+//!
+//! A leader is blamed only for what it can help. It cannot slow the rounds, since the honest make a
+//! quorum without it. So each limit on a leader is in rounds as well as in time, and neither a
+//! stall nor a slow network ends a term.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use tidewater_types::Round;
+
+use crate::tuning::{MAX_BACKOFF, MAX_UNCERTIFIED};
+use crate::{Epoch, Params};
+
+/// Every wait in the core is one of these fractions of `T`.
+#[derive(Clone, Copy)]
+pub(crate) enum Wait {
+    /// How long a leader waits for parents that it trusts, and how often claims are looked at.
+    Patience = 12,
+    /// How long a leader may be silent, and how long tickets are gathered before the first vote.
+    Silence = 6,
+    /// How late an anchor may be, and how soon what may have been lost is sent again.
+    Lateness = 4,
+    /// How long a new term is spared, and how long a leader waits for anything at all.
+    Grace = 2,
+    /// How long a round may stay uncommitted.
+    Commit = 1,
+}
+
+impl Params {
+    /// A wait before any backoff.
+    pub(crate) fn wait(&self, wait: Wait) -> Duration {
+        self.timeout / wait as u32
+    }
+
+    /// More rounds than a round takes to be committed, and for that to be known, in a sound term.
+    pub(crate) fn commit_rounds(&self) -> u64 {
+        4 * self.depth + 4
+    }
+}
+
+/// What the pacemaker is told before each vertex is signed.
+pub(crate) struct Reading {
+    /// The round that is about to be signed.
+    pub(crate) round: Round,
+    /// The round that a quorum's commit marks cover.
+    pub(crate) covered: Round,
+    /// The round up to which the leader's anchors have come, if this validator has voted.
+    pub(crate) anchored: Option<Round>,
+    /// Whether the term has committed.
+    pub(crate) is_settled: bool,
+}
+
+pub(crate) struct Pacemaker {
+    params: Params,
+    max_faulty: u32,
+    /// How many times `T` has doubled.
+    backoff: u32,
+    /// How many terms in a row lasted under `8T`.
+    brief_terms: u32,
+    /// When this validator entered its term, and the last round that it had signed then.
+    entered: (Duration, Round),
+    /// The round by which the term's first anchor is due, once a quorum is in the term.
+    first_due: Option<Round>,
+    /// No anchor of this round or below is waited for.
+    excused: Round,
+    /// The last round in which half of `T` would have been too little.
+    slow_round: Round,
+    /// When this validator signed each round that a quorum has not committed, oldest first.
+    uncommitted: VecDeque<(Round, Duration)>,
+    /// When the round that a quorum had reached last rose, and to what. The oldest is first.
+    quorums: VecDeque<(Round, Duration)>,
+    leader_heard_at: Duration,
+    /// Since when something has waited to be ordered. With `None` the chain is idle.
+    awake_since: Option<Duration>,
+    is_wishing: bool,
+}
+
+impl Pacemaker {
+    pub(crate) fn new(epoch: &Epoch, now: Duration) -> Self {
+        Self {
+            params: epoch.params,
+            max_faulty: epoch.committee().max_faulty() as u32,
+            backoff: 0,
+            brief_terms: 0,
+            entered: (now, Round(0)),
+            first_due: None,
+            excused: Round(0),
+            slow_round: Round(0),
+            uncommitted: VecDeque::new(),
+            quorums: VecDeque::new(),
+            leader_heard_at: now,
+            awake_since: Some(now),
+            is_wishing: false,
+        }
+    }
+
+    /// A wait, with the backoff.
+    pub(crate) fn wait(&self, wait: Wait) -> Duration {
+        self.params.wait(wait) * (1 << self.backoff)
+    }
+
+    /// The least time between vertices. It backs off only while commits lag, so that liars cannot
+    /// hurry the rounds away from slow votes, and yet the pace is back as soon as commits are.
+    pub(crate) fn beat(&self, is_lagging: bool) -> Duration {
+        self.params.beat * if is_lagging { 1 << self.backoff } else { 1 }
+    }
+
+    pub(crate) fn in_term(&self, now: Duration) -> Duration {
+        now.saturating_sub(self.entered.0)
+    }
+
+    pub(crate) fn is_idle(&self) -> bool {
+        self.awake_since.is_none()
+    }
+
+    /// Rests the timers, or starts them afresh. They do not rest while they have a complaint.
+    pub(crate) fn set_busy(&mut self, is_busy: bool, now: Duration) {
+        if !(is_busy || self.is_wishing || self.backoff > 0) {
+            self.awake_since = None;
+        } else if self.is_idle() {
+            self.awake_since = Some(now);
+            // The leader may be the last to hear that the chain is awake.
+            self.leader_heard_at = now + self.wait(Wait::Silence);
+        }
+    }
+
+    pub(crate) fn hear_leader(&mut self, now: Duration) {
+        self.leader_heard_at = self.leader_heard_at.max(now);
+    }
+
+    /// Times the term from now, as when this validator may first sign.
+    pub(crate) fn begin(&mut self, now: Duration, last_signed: Round) {
+        (self.entered, self.first_due, self.is_wishing) = ((now, last_signed), None, false);
+        self.hear_leader(now);
+    }
+
+    /// Leaves a term. However many terms that skips, it counts as one.
+    pub(crate) fn leave_term(&mut self, now: Duration, last_signed: Round) {
+        let was_brief = self.in_term(now) < 8 * self.wait(Wait::Commit);
+        self.brief_terms = if was_brief { self.brief_terms + 1 } else { 0 };
+        // Beyond eightfold, a run of lying leaders is likelier than a slow network.
+        let enough = if self.backoff < 3 { 2 } else { 2 * self.max_faulty + 2 };
+        if self.brief_terms >= enough {
+            (self.backoff, self.brief_terms) = ((self.backoff + 1).min(MAX_BACKOFF), 0);
+        }
+        self.begin(now, last_signed);
+    }
+
+    /// A quorum is in the term, and none of the honest is past `frontier` by more than a round.
+    pub(crate) fn see_quorum_in_term(&mut self, frontier: Round) {
+        self.first_due.get_or_insert(frontier + 1 + self.params.depth);
+    }
+
+    pub(crate) fn see_quorum(&mut self, round: Round, now: Duration) {
+        if self.quorums.back().is_none_or(|(last, _)| *last < round) {
+            push_bounded(&mut self.quorums, (round, now));
+        }
+    }
+
+    /// When a quorum reached `round`, if it has.
+    pub(crate) fn quorum_at(&self, round: Round) -> Option<Duration> {
+        let at = self.quorums.partition_point(|(reached, _)| *reached < round);
+        self.quorums.get(at).map(|(_, at)| *at)
+    }
+
+    /// Says whether the vertex that is being signed wishes for the next term.
+    pub(crate) fn sign(&mut self, reading: &Reading, now: Duration) -> bool {
+        while self.uncommitted.pop_front_if(|(round, _)| *round <= reading.covered).is_some() {}
+        let is_opening =
+            reading.anchored.is_none() && self.first_due.is_none_or(|due| reading.round <= due);
+        if is_opening || self.in_term(now) < self.wait(Wait::Grace) {
+            self.excused = self.quorums.back().map(|(round, _)| *round).unwrap_or_default();
+        }
+        // A lying leader could keep a raised `T` for good by being just slow enough.
+        let has_expired = self.backoff > 0 && self.in_term(now) > 16 * self.wait(Wait::Commit);
+        self.is_wishing = has_expired || self.is_late(reading, now, self.backoff);
+
+        if self.backoff == 0 || !reading.is_settled || self.is_late(reading, now, self.backoff - 1)
+        {
+            self.slow_round = reading.round;
+        } else if reading.round > self.slow_round + 8 * self.params.commit_rounds() {
+            (self.backoff, self.slow_round) = (self.backoff - 1, reading.round);
+        }
+        push_bounded(&mut self.uncommitted, (reading.round, now));
+        self.is_wishing
+    }
+
+    /// Whether the leader would be too late if `T` had doubled `backoff` times.
+    fn is_late(&self, reading: &Reading, now: Duration, backoff: u32) -> bool {
+        let limit = |wait| self.params.wait(wait) * (1 << backoff);
+        let awaited = self.excused.max(reading.anchored.unwrap_or_default()) + 1;
+        if self.quorum_at(awaited).is_some_and(|at| now > at + limit(Wait::Lateness)) {
+            return true;
+        }
+        let Some(awake_since) = self.awake_since else { return false };
+        let (rounds, (entered_at, entered_round)) = (self.params.commit_rounds(), self.entered);
+        let is_overdue = self.uncommitted.front().is_some_and(|&(round, signed_at)| {
+            let since = signed_at.max(awake_since).max(entered_at + limit(Wait::Grace));
+            now > since + limit(Wait::Commit)
+                && reading.round > round.max(entered_round + rounds / 2) + rounds
+        });
+        is_overdue || reading.is_settled && now > self.leader_heard_at + limit(Wait::Silence)
+    }
+}
+
+/// By the time that the oldest entry is dropped, the next oldest is long overdue as well.
+fn push_bounded(times: &mut VecDeque<(Round, Duration)>, entry: (Round, Duration)) {
+    if times.len() as u64 == MAX_UNCERTIFIED {
+        times.pop_front();
+    }
+    times.push_back(entry);
+}

@@ -1,0 +1,65 @@
+//! Every tuning number, beside the five of [`Params`] and the format's [`crate::EDGES`].
+//! Times are fractions of `T`, and are given where they are used, in `pacemaker.rs`.
+
+use std::time::Duration;
+
+use tidewater_types::{Committee, ValidatorSet};
+
+use crate::{Epoch, Fault, Params};
+
+/// Formats have room for this depth of rounds.
+pub(crate) const MAX_DEPTH: u64 = 4;
+/// An anchor pins from this many rounds, times `d`. Votes run as far past a commit, anchors are
+/// kept as far below a certified height, and the graph keeps twice as many rounds.
+pub(crate) const PIN_ROUNDS: u64 = 32;
+/// An anchor owes what the parents of the anchor this many before it cite.
+pub(crate) const OWING_LAG: usize = 3;
+/// For how many rounds an author is doubted, or left uncited after its twins.
+pub(crate) const SUSPICION_ROUNDS: u64 = 20_000;
+/// No vertex is signed while the last commit is this far past the highest certified height.
+pub const MAX_UNCERTIFIED: u64 = 256;
+/// `T` doubles at most this often. With no ceiling, validators whose `T` differ might never agree.
+pub(crate) const MAX_BACKOFF: u32 = 6;
+/// How long a start waits for the rest, once a quorum has answered its challenge.
+pub(crate) const START_PATIENCE: Duration = Duration::from_secs(2);
+/// The most bytes of a peer's unused anchors to keep, and of one answer to it. It is served four
+/// times as much in each `T`.
+pub(crate) const PEER_BYTES: usize = 512 << 10;
+
+impl Params {
+    /// Refuses parameters that the core cannot run with.
+    pub fn check(&self) -> Result<(), &'static str> {
+        if !(1..=MAX_DEPTH).contains(&self.depth) {
+            Err("the depth of rounds must be from 1 to 4")
+        } else if self.beat.is_zero() || self.beat > self.idle_beat {
+            Err("the beat must be above zero, and no longer than the idle beat")
+        } else if self.timeout < 12 * self.beat {
+            Err("the timeout must be at least 12 beats")
+        } else if self.max_payload > PEER_BYTES / 32 {
+            Err("a vertex's payload must be at most 16 KiB")
+        } else {
+            Ok(())
+        }
+    }
+}
+
+impl Epoch {
+    /// The committee's size and thresholds.
+    pub fn committee(&self) -> Committee {
+        self.chain.committee()
+    }
+
+    pub(crate) fn everyone(&self) -> ValidatorSet {
+        ValidatorSet::below(self.committee().size())
+    }
+
+    pub(crate) fn pin_rounds(&self) -> u64 {
+        PIN_ROUNDS * self.params.depth
+    }
+}
+
+impl Fault {
+    pub(crate) fn unless(holds: bool, what: &'static str) -> Result<(), Self> {
+        if holds { Ok(()) } else { Err(Self::Invalid(what)) }
+    }
+}

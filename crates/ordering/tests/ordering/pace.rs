@@ -1,0 +1,210 @@
+//! How quickly the chain goes, in simulated time.
+
+use tidewater_ordering::{MAX_UNCERTIFIED, Standing};
+
+use crate::liars::{Liar, Lie};
+use crate::world::{PAYMENT, World};
+use crate::{id, ms};
+
+/// A chain that has been running for a while, and how many heights it makes in five seconds.
+fn warm(size: usize, seed: u64) -> (World, u64) {
+    let mut world = World::new(size, seed);
+    world.run(2000);
+    let pace = world.heights_in(5000);
+    (world, pace)
+}
+
+fn idle(size: usize, seed: u64) -> World {
+    let mut world = World::new(size, seed);
+    world.nodes.iter_mut().for_each(|node| node.is_busy = false);
+    world.run(10_000);
+    world
+}
+
+/// How long it is until everyone has committed a payload that `payer` is given now.
+fn time_payment(world: &mut World, payer: usize) -> u64 {
+    let from = world.judge.chain.len();
+    world.pay(payer);
+    let is_paid = |world: &World| {
+        let commits = world.judge.chain.iter().take(world.height() as usize).skip(from);
+        commits
+            .flat_map(|(it, _)| &it.vertices)
+            .any(|it| it.author == id(payer) && it.bytes == PAYMENT)
+    };
+    world.run_until(10_000, is_paid).expect("it is ordered")
+}
+
+#[test]
+fn a_healthy_chain_keeps_its_leader_and_orders_every_vertex() {
+    for size in [1, 2, 3, 4, 7, 16] {
+        let (world, pace) = warm(size, 1);
+        assert!(pace >= 55, "{pace} heights at {size}");
+        assert_eq!(world.term(), 1);
+        let last = world.status(0).committed.round - 4;
+        let mut old = world.judge.shown.keys().filter(|(_, round)| *round < last);
+        assert_eq!(old.find(|slot| !world.judge.ordered.contains_key(slot)), None);
+        assert!(world.honest().iter().all(|&at| world.status(at).doubted.is_empty()));
+    }
+}
+
+#[test]
+fn a_current_validator_holds_a_quorum_when_it_signs_counting_equivocators() {
+    for (seed, size) in [4, 7, 13].into_iter().enumerate() {
+        let mut world = World::new(size, seed as u64);
+        for at in 1..=(size - 1) / 3 {
+            let victims = (0..size).filter(|victim| (victim + at) % 2 == 0).map(id).collect();
+            world.nodes[at].liar = Some(Liar::new([Lie::Twins, Lie::Hide][at / 2 % 2], victims));
+        }
+        world.run(8000);
+        let (signed, short) = world.judge.current;
+        assert!(signed > 100 && short == 0, "{short} of {signed} at {size}");
+        assert!(world.honest().iter().all(|&at| world.status(at).equivocators.contains(id(1))));
+        assert_eq!(world.term(), 1);
+    }
+}
+
+#[test]
+fn a_dead_leader_is_replaced_within_two_seconds() {
+    for seed in 0..6 {
+        let (mut world, _) = warm(4 + 3 * (seed as usize % 2), seed);
+        world.crash(0);
+        let took = time_payment(&mut world, 1);
+        assert!(took < 2000 && world.term() == 2, "{took} ms, term {}", world.term());
+    }
+}
+
+#[test]
+fn with_f_down_and_one_validator_two_seconds_away_the_chain_goes_on() {
+    for seed in 0..12 {
+        let size = [4, 7, 10][seed as usize % 3];
+        let (mut world, pace) = warm(size, seed);
+        // The leader is by turns among the dead, the far one, and neither.
+        let far = [size - 1, 0, size - 1, 1][seed as usize % 4];
+        let dead = (0..size).cycle().skip(seed as usize % 4).filter(|&at| at != far);
+        dead.take((size - 1) / 3).for_each(|at| world.crash(at));
+        world.nodes[far].distance = ms(2000);
+        world.run(40_000);
+        for _ in 0..4 {
+            let heights = world.heights_in(30_000);
+            assert!(heights >= 5, "seed {seed}: {heights} heights, term {}", world.term());
+        }
+        world.nodes[far].distance = ms(1);
+        world.run(10_000);
+        assert!(world.heights_in(5000) * 10 >= pace * 7, "seed {seed}");
+    }
+}
+
+#[test]
+fn after_a_stall_of_any_length_the_chain_has_its_pace_within_ten_seconds() {
+    type Stall = fn(&mut World);
+    let stalls: [Stall; 5] = [
+        |world| world.nodes.iter_mut().step_by(2).for_each(|node| node.side = 1),
+        |world| (0..3).for_each(|at| world.crash(at)),
+        |world| (0..7).for_each(|at| world.crash(at)),
+        |world| world.loss = 0.97,
+        |world| world.jitter = ms(9000),
+    ];
+    for (kind, stall) in stalls.into_iter().enumerate() {
+        for seconds in [1, 20, 600] {
+            let (mut world, pace) = warm(7, seconds);
+            stall(&mut world);
+            world.run(seconds * 1000);
+            (world.loss, world.jitter) = (0.0, ms(2));
+            world.heal();
+            (0..7).for_each(|at| world.start(at));
+            world.run(10_000);
+            let after = world.heights_in(5000);
+            assert!(after * 10 >= pace * 9, "stall {kind} of {seconds} s: {after} of {pace}");
+        }
+    }
+}
+
+#[test]
+fn an_idle_chain_of_four_slows_down_and_logs_little() {
+    let mut world = idle(4, 1);
+    let logged = world.nodes[1].logged_bytes;
+    let heights = world.heights_in(864_000);
+    assert!((300..500).contains(&heights), "{heights} heights");
+    let daily = 100 * (world.nodes[1].logged_bytes - logged);
+    assert!(daily < 200_000_000, "{daily} bytes a day");
+    assert_eq!(world.term(), 1);
+}
+
+#[test]
+fn the_first_payment_waits_no_longer_than_one_on_a_busy_chain() {
+    let [mut first, mut usual] = [0; 2];
+    for seed in 0..8 {
+        let (mut resting, (mut busy, _)) = (idle(7, seed), warm(7, seed));
+        let payer = seed as usize % 7;
+        for gap in [2900, 3333, 4100, 5017, 7919] {
+            resting.run(gap);
+            assert!(resting.status(payer).is_idle);
+            first += time_payment(&mut resting, payer);
+            busy.run(gap / 3);
+            usual += time_payment(&mut busy, payer);
+        }
+        assert_eq!(resting.term(), 1);
+    }
+    assert!(first <= usual, "{first} ms in all, against {usual}");
+}
+
+#[test]
+fn an_idle_chain_replaces_a_dead_leader_before_it_is_needed() {
+    let mut world = idle(4, 1);
+    world.crash(0);
+    world.run(8000);
+    assert!(world.term() == 2 && world.status(1).is_idle);
+    assert!(time_payment(&mut world, 1) < 600);
+}
+
+#[test]
+fn a_leader_that_omits_a_validator_is_replaced() {
+    let (mut world, _) = warm(7, 1);
+    world.nodes[0].liar = Some(Liar::new(Lie::Censor, [id(3)].into_iter().collect()));
+    world.run(300);
+    assert!(time_payment(&mut world, 3) < 5000);
+    assert!(world.term() > 1);
+}
+
+#[test]
+fn signing_stops_far_past_the_last_certified_height_and_goes_on_with_the_next() {
+    let (mut world, pace) = warm(4, 1);
+    world.certifies = false;
+    let heights = world.heights_in(60_000);
+    assert!(heights.abs_diff(MAX_UNCERTIFIED) < 8, "{heights} heights");
+    world.certifies = true;
+    assert!(world.heights_in(5000) * 10 >= pace * 9);
+    assert_eq!(world.term(), 1);
+}
+
+#[test]
+fn validators_that_restart_in_turn_are_not_doubted_for_long() {
+    let (mut world, _) = warm(7, 1);
+    for at in 1..7 {
+        world.crash(at);
+        world.run(300 * at as u64);
+        world.start(at);
+        world.run(1500);
+    }
+    world.run(20_000);
+    assert!((0..7).all(|at| world.status(at).doubted.is_empty()));
+}
+
+#[test]
+fn a_validator_on_an_old_or_an_empty_disk_signs_no_round_again_and_then_votes() {
+    for (seed, age) in [0, 70, 300, 5000].into_iter().enumerate() {
+        let (mut world, _) = warm(4, seed as u64);
+        let image = world.nodes[2].log.clone();
+        world.run(age);
+        if age == 0 {
+            world.wipe(2)
+        } else {
+            world.restore(2, image)
+        }
+        world.start(2);
+        assert!(world.run_until(2000, |it| it.status(2).standing == Standing::Rejoining).is_some());
+        assert!(world.run_until(2000, |it| it.status(2).standing == Standing::Voting).is_some());
+        world.crash(3);
+        assert!(world.heights_in(5000) > 30);
+    }
+}
