@@ -185,7 +185,7 @@ class Desk:
         """Signs a cycle, whose batches reach only a validator that keeps them."""
         async with Unlucky(self.client.genesis) as unlucky:
             with self.open(journal, unlucky) as venue, pytest.raises(UnansweredError):
-                await venue.settle(number, cycle)
+                await venue.settle(number, cycle, ordered=False)
         return unlucky.kept
 
     async def paid(self) -> int:
