@@ -110,6 +110,7 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 | H21 | [One liar keeps a reader of the log as far behind as its clock is slow](clients/H21-reader-with-a-slow-clock.md) | no bug | none |
 |  | [A connection string became a file that was named after its password](clients/a-connection-string-became-a-file.md) | mended | a file whose name looks like a connection string needs `./` before it |
 |  | [A cycle of several batches did not run in its order](clients/a-cycle-ran-out-of-order.md) | mended | a very large cycle is slower, unless it is `--unordered` |
+|  | [`--at 20270108` was taken for a height](clients/a-date-was-taken-for-a-height.md) | mended | about 365 heights for each year since 2020 must be written as `height:N` |
 |  | [A good draft that was given again was refused as postdated](clients/a-draft-given-again-is-postdated.md) | mended | none |
 |  | [One near liar had the command's withdrawal of a large cycle time out at every try](clients/a-large-id-meets-the-timeout.md) | mended | `--timeout` no longer bounds a whole run, but the wait for each receipt, height or account that it fetches. The liar can still make the run slow |
 |  | [One near liar had every draft of a net expire before it was handed over](clients/a-net-expires-as-it-is-drafted.md) | mended | `draft` takes one more round trip to `f + 1` validators, and says that an id is in use only after it has read the accounts |
@@ -120,6 +121,7 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 |  | [`tidewater nonce` seemed to say that a paid id was unused](clients/an-id-taken-for-a-nonce.md) | mended | none |
 |  | [Python called a trade `id_reused`, and then gave another trade's receipt for it](clients/another-trade-passes-for-ours.md) | mended | none |
 |  | [`used_before` was said while an archive's receipt was on its way](clients/archive-answers-too-late.md) | mended | `used_before` takes up to 5 s longer in Rust if some validator is silent |
+|  | [A day's balances carried another day's date](clients/balances-had-another-days-date.md) | mended | a statement's times are in the caller's offset, and not always in UTC |
 |  | [The books said that a venue which does not exist held nothing](clients/books-of-an-unknown-venue.md) | mended | one more column in the table `books`. In books that were started without it, a real venue gets the error too if neither it nor a later one has had an account |
 |  | [A journal that had been closed stayed `journal_busy` while another thread started a child process](clients/closed-journal-stays-busy.md) | mended | none |
 |  | [A draft with a damaged account number passed `cosign review`, and said less than it had](clients/damaged-draft-passes-review.md) | mended | none |
@@ -146,6 +148,7 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 |  | [A repeated id whose height was pruned had no answer until its batch expired](clients/pruned-id-waits-for-expiry.md) | mended | one read of a venue's leaf for each request that has waited 2 s |
 |  | [Beside liars that stalled, Python's log did not find the only archive](clients/python-misses-the-only-archive.md) | mended | each page that a validator calls pruned may be asked of all the others |
 |  | [Keys, receipts and cursors could be lost with the power, and a file that could not be looked at was replaced](clients/saved-files-not-synced.md) | mended | two syncs for each receipt that is saved, and up to three for each cursor |
+|  | [Shares called `ALL` were written as a currency](clients/shares-were-written-as-a-currency.md) | mended | a currency outside the 18 that CLS settles must be named with `--currencies` |
 |  | [`used_before` was said though an archive had the receipt, if it was slow or busy](clients/slow-archive-is-passed-over.md) | mended | a read of a pruned height takes up to 5 s longer if some validator is down, busy or silent |
 |  | [Python said that its key was refused, when the validators' clocks had only been set back](clients/stale-credential-taken-for-a-bad-key.md) | mended | none |
 |  | [`submit` could hide a failure, and named none by its line](clients/submit-hid-a-failure.md) | mended | the report has a line for every failure, however many there are |

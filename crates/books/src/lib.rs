@@ -18,5 +18,5 @@ pub use bookkeeper::{Bookkeeper, Settings};
 pub use books::{Books, Holding, Movement, Referenced};
 pub use database::Location;
 pub use error::Error;
-pub use moment::{Cut, Moment, Time};
+pub use moment::{Cut, Moment, Time, Zone, parse_height};
 pub use statement::{Line, Statement};

@@ -5,7 +5,7 @@ use tidewater_types::{AccountId, Asset, Height, Nonce, Position, Timestamp, Venu
 
 use crate::balances::balance_at;
 use crate::database::row;
-use crate::{Books, Cut, Error, Moment, Time};
+use crate::{Books, Cut, Error, Moment, Time, Zone};
 
 /// All of a statement but its lines, of which there may be more than fit in memory.
 #[derive(Clone, Debug)]
@@ -24,6 +24,12 @@ pub struct Statement {
     pub opening: u64,
     /// The balance at `to`.
     pub closing: u64,
+    /// The first instant that it covers. For the genesis, which has no time, that is the first height's.
+    pub first: Time,
+    /// The last instant that it covers. For a day that is the day's last millisecond, and not midnight.
+    pub last: Time,
+    /// The zone in which its times are to be written. It is UTC until the caller sets it.
+    pub zone: Zone,
 }
 
 /// One change to the account's balance.
@@ -61,6 +67,8 @@ impl Books {
         from: Moment,
         to: Moment,
     ) -> Result<Statement, Error> {
+        const BEGAN: &str = "SELECT MIN(timestamp) FROM heights WHERE timestamp > 0";
+        let ends_before_its_time = matches!(to, Moment::Time(_));
         let (from, to) = (self.cut(from)?, self.cut(to)?);
         if (to.height, to.time) < (from.height, from.time) {
             return Err(Error::Backwards);
@@ -69,7 +77,14 @@ impl Books {
         let opening = balance_at(&mut *self.database, account, from)?;
         let closing = balance_at(&mut *self.database, account, to)?;
         let asset = self.assets()[asset.index()].clone();
-        Ok(Statement { account, venue, asset, from, to, opening, closing })
+        let last = Time(Timestamp(to.time.0.0.saturating_sub(ends_before_its_time.into())));
+        let mut first = from.time;
+        if first == Time::default() {
+            let began = self.database.one(BEGAN, &[])?.map_or(0, |row| row[0].unsigned());
+            first = Time(Timestamp(began)).min(last);
+        }
+        let (last, zone) = (last.max(first), Zone::default());
+        Ok(Statement { account, venue, asset, from, to, opening, closing, first, last, zone })
     }
 
     /// Hands over a statement's lines, in order.

@@ -264,3 +264,48 @@ async fn dust_does_not_stop_a_camt_053_statement() {
         assert!(written.contains(part), "{written}");
     }
 }
+
+#[tokio::test]
+async fn a_statement_has_its_own_days_dates_and_writes_no_share_as_a_currency() {
+    let folder = TempDir::new().unwrap();
+    let (_network, venue) = network_of(&folder, &LEDGER.replace("'USD'", "'ALL'")).await;
+    let short = json!({"settle": [[22, -999], [21, 999]], "ref": "T-1"});
+    let open = json!({"open": {"asset": 0}, "ref": "T-1"});
+    settle(&venue, json!([{"settle": [[1, -5], [0, 5]]}, short, open])).await;
+    run(&folder, "index --until now");
+    let texts = |flags: &str, start: &str| {
+        let written = run(&folder, &format!("books statement 0 --camt053{flags}"));
+        Vec::from_iter(
+            written.split(start).skip(1).map(|it| it.split('<').next().unwrap().to_owned()),
+        )
+    };
+    assert!(texts("", "Ccy=").iter().all(|amount| amount.starts_with(r#""XXX""#)));
+    assert_eq!(texts(" --currencies USD,ALL", "<Ccy>"), ["ALL"]);
+
+    for (zone, offset) in [("", "Z"), ("T00:00+09:00", "+09:00"), ("[America/New_York]", "-05:00")]
+    {
+        let day = format!(" --from 2024-01-06{zone} --to 2024-01-07{zone}");
+        let bounds = ["00:00:00.000", "23:59:59.999"].map(|at| format!("2024-01-06T{at}{offset}"));
+        assert_eq!(texts(&day, "<DtTm>"), bounds);
+        let sheet = run(&folder, &format!("books statement 0 --csv{day}"));
+        assert!(sheet.lines().skip(1).map(|row| row.split(',').next().unwrap()).eq(&bounds));
+    }
+    assert!(
+        texts(" --from 2024-01-06T00:00+09:00", "<DtTm>").iter().all(|it| it.ends_with("+09:00"))
+    );
+    let ever = texts("", "<DtTm>");
+    assert!(!ever[0].starts_with("1970") && ever.iter().all(|time| *time >= ever[0]), "{ever:?}");
+
+    for (question, why) in [
+        ("books statement 0 --from 2024-01-06 --to 2024-01-06", "the same instant"),
+        ("books balances 0 --at 20240106", "a date or a height"),
+        ("index --until 20240106", "a date or a height"),
+        ("statement 0 --until 20240106", "a date or a height"),
+        ("books balances 0 --at height:20240106", "books_behind"),
+    ] {
+        let refusal = command(&folder, question).output().unwrap();
+        assert!(String::from_utf8(refusal.stderr).unwrap().contains(why), "{question}");
+    }
+    let found = run(&folder, "books reference T-1 --csv");
+    assert!(found.contains("insufficient_funds,,22,") && found.contains("ok,,41,"), "{found}");
+}

@@ -2,9 +2,10 @@
 
 use std::io::{self, Write};
 use std::mem;
+use std::str::FromStr;
 
 use serde_json::json;
-use tidewater_books::{Books, Cut, Error, Line, Moment, Statement, Time, camt};
+use tidewater_books::{Books, Cut, Error, Line, Moment, Statement, Time, Zone, camt};
 use tidewater_types::AccountId;
 
 use super::sheet::Column::{Number, Text};
@@ -17,15 +18,21 @@ use crate::when::When;
 pub struct Options {
     /// The account's number.
     account: u32,
-    /// When the opening balance is taken: a height, a date or a time.
+    /// When the opening balance is taken: a height, a date or a time. Times are written in its zone,
+    /// as in 2027-01-04[Asia/Tokyo], or else in that of --to.
     #[arg(long, value_name = "MOMENT", default_value = "0")]
-    from: Moment,
-    /// When the closing balance is taken, which may also be `now` [default: the end of the books]
+    from: Zoned<Moment>,
+    /// When the closing balance is taken, which may also be `now`. A date is that day's START
+    /// [default: the end of the books]
     #[arg(long, value_name = "MOMENT")]
-    to: Option<When>,
+    to: Option<Zoned<When>>,
     /// Print ISO 20022 XML: camt.053.001.08.
     #[arg(long, conflicts_with_all = ["json", "csv"])]
     camt053: bool,
+    /// In it, the assets that are currencies, such as USD,BRL. Any other is written as XXX
+    /// [default: the 18 that CLS settles]
+    #[arg(long, value_name = "CODES", requires = "camt053", value_delimiter = ',', value_parser = code)]
+    currencies: Option<Vec<String>>,
     /// In it, count in the asset's smallest unit, since camt.053 allows only 5 decimals.
     #[arg(long, requires = "camt053")]
     smallest_unit: bool,
@@ -33,20 +40,62 @@ pub struct Options {
     pub(super) asking: Asking,
 }
 
+/// A moment, and the zone that it was given in.
+#[derive(Clone)]
+struct Zoned<T>(T, Option<Zone>);
+
+impl<T: FromStr> FromStr for Zoned<T> {
+    type Err = T::Err;
+
+    fn from_str(text: &str) -> Result<Self, T::Err> {
+        Ok(Self(text.parse()?, Zone::of(text)))
+    }
+}
+
+fn code(text: &str) -> Result<String, &'static str> {
+    camt::is_code(text).then(|| text.into()).ok_or("a currency's code is three capitals")
+}
+
 impl Options {
     pub(super) fn answer(&self, books: &mut Books, out: &mut dyn Write) -> Result<(), Failure> {
-        let (to, freshness) = self.asking.moment(books, self.to)?;
-        let mut statement = books.statement(AccountId(self.account), self.from, to)?;
+        let Zoned(from, zone) = self.from.clone();
+        let (to, freshness) = self.asking.moment(books, self.to.as_ref().map(|to| to.0))?;
+        if from == to && matches!(from, Moment::Time(_)) {
+            let message = "--from and --to are the same instant, so the statement would be empty. A \
+                           date is its day's start, so for one day give the next as --to";
+            return Err(Failure::new("bad_span", message));
+        }
+        let mut statement = books.statement(AccountId(self.account), from, to)?;
+        statement.zone = zone.or_else(|| self.to.clone()?.1).unwrap_or_default();
         if self.smallest_unit {
             statement.asset = camt::smallest_unit(&statement.asset);
         }
         Ok(if self.camt053 {
-            camt::write(books, &statement, Time::now(), out)
+            self.write_camt(books, &statement, out)
         } else if self.asking.format.json {
             write_json(books, &statement, freshness, out)
         } else {
             write_sheet(books, &statement, freshness, self.asking.csv, out)
         }?)
+    }
+
+    fn write_camt(
+        &self,
+        books: &mut Books,
+        statement: &Statement,
+        out: &mut dyn Write,
+    ) -> Result<(), Error> {
+        if let Some(currencies) = &self.currencies {
+            return camt::write(books, statement, currencies, Time::now(), out);
+        }
+        let name = statement.asset.name.as_str();
+        if camt::is_code(name) && !camt::USUAL_CURRENCIES.contains(&name) {
+            _ = writeln!(
+                io::stderr(),
+                "warning: {name} is written as a security. If it is a currency, add --currencies {name}"
+            );
+        }
+        camt::write(books, statement, &camt::USUAL_CURRENCIES, Time::now(), out)
     }
 }
 
@@ -56,7 +105,7 @@ fn write_json(
     freshness: Freshness,
     out: &mut dyn Write,
 ) -> Result<(), Error> {
-    let Statement { account, venue, asset, from, to, opening, closing } = statement;
+    let Statement { account, venue, asset, from, to, opening, closing, .. } = statement;
     let mut heading = json!({
         "account": account, "venue": venue, "asset": asset.name, "decimals": asset.decimals,
         "from": from, "to": to, "opening": opening.to_string(), "closing": closing.to_string(),
@@ -83,13 +132,14 @@ fn write_sheet(
     csv: bool,
     out: &mut dyn Write,
 ) -> Result<(), Error> {
-    let Statement { account, venue, ref asset, from, to, opening, closing } = *statement;
+    let Statement { account, venue, ref asset, from, to, opening, closing, .. } = *statement;
+    let Statement { first, last, ref zone, .. } = *statement;
     if !csv {
         let (name, remark) = (asset.shown_name(), freshness.remark());
         writeln!(out, "Account {account}, {name}, kept by venue {venue}{remark}\n")?;
     }
     let columns = [
-        Text("time", 24),
+        Text("time", zone.show(first).len().max(zone.show(last).len())),
         Number("height", 8),
         Number("position", 10),
         Number("venue", 5),
@@ -100,17 +150,18 @@ fn write_sheet(
         Text("reference", 0),
     ];
     let mut sheet = Sheet::begin(out, csv, columns)?;
-    let bound = |sheet: &mut Sheet<'_, 9>, name: &str, cut: Cut, balance: u64| {
+    let bound = |sheet: &mut Sheet<'_, 9>, name: &str, time, cut: Cut, balance: u64| {
         let balance = asset.decimal(balance);
-        sheet.row([&cut.time, &cut.height, &"", &"", &"", &name, &"", &balance, &""])
+        sheet.row([&zone.show(time), &cut.height, &"", &"", &"", &name, &"", &balance, &""])
     };
-    bound(&mut sheet, "opening", from, opening)?;
+    bound(&mut sheet, "opening", first, from, opening)?;
     books.lines(statement, |line| {
-        let Line { time, height, position, venue, nonce, cause, .. } = &line;
+        let Line { height, position, venue, nonce, cause, .. } = &line;
+        let time = &zone.show(line.time);
         let (amount, balance) = (&asset.decimal(line.amount), &asset.decimal(line.balance));
         let reference = &line.reference.unwrap_or_default();
         Ok(sheet.row([time, height, position, venue, nonce, cause, amount, balance, reference])?)
     })?;
-    bound(&mut sheet, "closing", to, closing)?;
+    bound(&mut sheet, "closing", last, to, closing)?;
     Ok(sheet.end()?)
 }

@@ -63,8 +63,10 @@ impl Desk {
         let chain = self.genesis.load()?;
         let key = KeyFile::load_for(&self.key, &chain)?;
         let Some(venue) = chain.genesis().venues.iter().position(|one| *one == key.public()) else {
-            let message =
-                format!("{} is not the key of a venue in the genesis", self.key.display());
+            let message = format!(
+                "{} is not the key of a venue in the genesis; a read key cannot sign",
+                self.key.display()
+            );
             return Err(Failure::new("unknown_venue", message));
         };
         Ok(Signer { desk: self, chain, venue: VenueId(venue as u16), key, id })

@@ -22,6 +22,7 @@ use crate::output::{Failure, Format};
 const SAVE_EVERY_HEIGHTS: u64 = 256;
 
 #[derive(clap::Args)]
+#[command(mut_arg("json", |json| json.help("Print a JSON object for each movement, and then the ending or the error")))]
 pub struct Options {
     /// The venue's number.
     venue: u16,
@@ -30,19 +31,23 @@ pub struct Options {
     #[command(flatten)]
     caller: Caller,
     /// The first height, unless the cursor file says otherwise.
-    #[arg(long, value_name = "HEIGHT", default_value_t = 1)]
+    #[arg(long, value_name = "HEIGHT", default_value_t = 1, value_parser = height)]
     from: u64,
     /// Starts where this file says, and keeps it up to date.
     #[arg(long, value_name = "FILE")]
     cursor: Option<PathBuf>,
     /// Stops at this height, instead of at the present, which a stalled chain cannot show.
-    #[arg(long, value_name = "HEIGHT", conflicts_with = "follow")]
+    #[arg(long, value_name = "HEIGHT", conflicts_with = "follow", value_parser = height)]
     until: Option<u64>,
     /// Goes on for ever, instead of stopping at the present.
     #[arg(long)]
     follow: bool,
     #[command(flatten)]
     format: Format,
+}
+
+fn height(text: &str) -> Result<u64, &'static str> {
+    tidewater_books::parse_height(text).map(|height| height.0)
 }
 
 #[derive(Serialize)]
