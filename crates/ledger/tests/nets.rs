@@ -71,13 +71,20 @@ fn one_short_member_unwinds_a_whole_chain_that_rests_on_it() {
     assert!(outcomes.iter().all(|&code| code == "insufficient_funds"));
 }
 
-/// Each trade that is taken out changes whether every other account is short.
 #[test]
 fn a_funder_that_many_share_covers_as_many_as_it_can() {
     let state = &mut ledger(vec![range(1, 0, 0, 1000), range(1, 0, 0, 0), funded(LARGE, 0, 0)]);
     let outcomes = pay(state, &[0], (0..LARGE).map(|n| (2 + n, 1, 1)));
     assert_eq!(outcomes.iter().filter(|&&code| code == "ok").count(), 1000);
     assert_eq!(balances(state)[..2], [0, 1000]);
+}
+
+#[test]
+fn one_members_huge_trade_does_not_unwind_the_others_who_share_its_funder() {
+    let state = &mut ledger(vec![range(1, 0, 0, 50), funded(4, 0, 0)]);
+    let outcomes = pay(state, &[0], [(1, 2, 900), (2, 1, 870), (3, 4, 9000)]);
+    assert_eq!(outcomes, ["ok", "ok", "insufficient_funds"]);
+    assert_eq!(balances(state), [20, 0, 30, 0, 0]);
 }
 
 #[test]

@@ -75,15 +75,16 @@ impl Model {
     ) -> bool {
         let real = |number: AccountId| self.accounts[number.index()].balance.into();
         let held = |number| tentative.get(&number).copied().unwrap_or(real(number));
-        let is_exceeded = |source: AccountId| {
+        let is_overdrawn_by_it = |source: AccountId| {
             let draws_on = |id: &&_| self.sources(**id).is_some_and(|all| all.contains(&source));
-            posted.iter().filter(draws_on).map(|&id| need(tentative, id)).sum::<i128>()
-                > held(source)
+            let drawers = || posted.iter().filter(draws_on);
+            drawers().map(|&id| need(tentative, id)).sum::<i128>() > held(source)
+                && drawers().min_by_key(|&&id| (-need(tentative, id), id)) == Some(&id)
         };
         self.actors_meter(signers, id).is_some_and(|meter| held(meter) < 0)
             || need(tentative, id) > MOST
             || (need(tentative, id) > 0
-                && self.sources(id).is_none_or(|all| all.into_iter().any(is_exceeded)))
+                && self.sources(id).is_none_or(|all| all.into_iter().any(is_overdrawn_by_it)))
     }
 }
 

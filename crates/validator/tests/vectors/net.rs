@@ -39,7 +39,7 @@ fn batches(chain: &Chain) -> Vec<(&'static str, Batch)> {
         pay(1, 4000, 1),
     ]);
     let caps = json!([{"cap": {"account": 0, "venue": 1}}, {"room": {"meter": 601, "set": 500}}]);
-    let line = json!([pay(10, 12, 1300), pay(11, 12, 1300), pay(10, 12, 100)]);
+    let line = json!([pay(10, 12, 1200), pay(11, 12, 1300), pay(11, 12, 100), pay(9, 12, 1300)]);
     let room = json!([pay(0, 13, 900), pay(13, 0, 850), pay(0, 14, 600)]);
     vec![
         ("a ring that no account could pay gross", alone(0, net(ring))),
@@ -47,7 +47,10 @@ fn batches(chain: &Chain) -> Vec<(&'static str, Batch)> {
         ("a need of 2^63 or more is short", alone(2, net(json!([huge, huge, huge])))),
         ("two short accounts", alone(3, json!([{"settle": [[321, -60], [320, -70], [322, 130]]}]))),
         ("venue 1 gets 500 of room on the funder, in meter 601", of_venue_0(0, caps)),
-        ("two needs that pass the room together", alone(4, net(line))),
+        (
+            "needs that pass the room together: the largest is short, and the lowest of equals",
+            alone(4, net(line)),
+        ),
         ("a room limits the net debit", alone(5, net(room))),
         ("the room is filled", of_venue_0(2, json!([{"room": {"meter": 601, "set": MOST}}]))),
         ("a room stops at 2^63 - 1", alone(6, net(json!([pay(16, 0, 9), pay(0, 16, 4)])))),

@@ -1,8 +1,9 @@
 //! Steps 2 and 3 of a `net`, known as unwinding: taking out trades until no account is short.
 //!
-//! One funder's balance can make thousands of accounts short, or cover them all again. So a
-//! **source** (a funder, or a keeper's meter on one) keeps the sum of the needs that it would have
-//! to cover, and offers only the lowest account that has one. A posting then costs `O(log p)`.
+//! Thousands of accounts may share a **source**: a funder, or their keeper's meter on one. When it
+//! cannot cover them all, only the one with the largest need is short, so that one member's huge
+//! trade does not unwind the others'. Each source keeps the sum of its needs and a heap of them, so
+//! a posting costs `O(log p)`.
 //!
 //! Invariant: between trades, the lowest short account is among the `suspects`.
 
@@ -22,7 +23,7 @@ const NONE: u32 = u32::MAX;
 /// account, until none is short.
 pub(super) fn take_out_until_covered(cells: &mut Cells, trades: &[&[Leg]], fates: &mut [Fate]) {
     let marks = vec![Mark::default(); cells.count()];
-    let (sources, suspects, mut debits) = (Vec::new(), Queue::default(), Vec::new());
+    let (sources, suspects, mut debits) = (Vec::new(), BinaryHeap::new(), Vec::new());
     let mut unwinding = Unwinding { cells, marks, sources, suspects };
     for (trade, legs) in trades.iter().enumerate() {
         for &leg in legs.iter().filter(|_| matches!(fates[trade], Fate::Remains)) {
@@ -53,25 +54,6 @@ struct Debit {
     earlier: u32,
 }
 
-/// Accounts, lowest first, each with its cell. One stays until it reaches the top and is found not
-/// to belong.
-#[derive(Default)]
-struct Queue(BinaryHeap<Reverse<u64>>);
-
-impl Queue {
-    fn push(&mut self, account: AccountId, cell: CellId) {
-        self.0.push(Reverse(u64::from(account.0) << 32 | u64::from(cell)));
-    }
-
-    fn lowest(&self) -> Option<CellId> {
-        self.0.peek().map(|&Reverse(entry)| entry as CellId)
-    }
-
-    fn pop(&mut self) {
-        self.0.pop();
-    }
-}
-
 /// What the search notes of one cell.
 #[derive(Clone, Copy)]
 struct Mark {
@@ -79,24 +61,22 @@ struct Mark {
     last_debit: u32,
     /// Its place among the sources, once any account would draw on it.
     source: u32,
-    /// Whether it is in the `needy` of its funder, and of the meter on that.
-    is_needy: [bool; 2],
     is_suspect: bool,
 }
 
 impl Default for Mark {
     fn default() -> Self {
-        Self { last_debit: NONE, source: NONE, is_needy: [false; 2], is_suspect: false }
+        Self { last_debit: NONE, source: NONE, is_suspect: false }
     }
 }
 
 /// What accounts would draw from one funder, or against one meter.
+#[derive(Default)]
 struct Source {
     needs: i128,
-    /// Has every such account that has a need.
-    needy: Queue,
-    /// Its place in each such account's sources and `is_needy`.
-    nth: usize,
+    /// Each need, with its account, largest first. One that has since changed stays until it
+    /// reaches the top.
+    needy: BinaryHeap<(i128, Reverse<AccountId>, CellId)>,
 }
 
 struct Unwinding<'a> {
@@ -104,7 +84,9 @@ struct Unwinding<'a> {
     /// One for each cell.
     marks: Vec<Mark>,
     sources: Vec<Source>,
-    suspects: Queue,
+    /// Each an account's number above its cell, lowest first. One that is not short stays until it
+    /// reaches the top.
+    suspects: BinaryHeap<Reverse<u64>>,
 }
 
 impl Unwinding<'_> {
@@ -126,20 +108,20 @@ impl Unwinding<'_> {
     #[inline]
     fn update_need(&mut self, cell: CellId, before: i128) {
         let need = self.cells[cell].need();
-        for (nth, from) in self.cells[cell].sources().enumerate().filter(|_| need != before) {
+        for from in self.cells[cell].sources().filter(|_| need != before) {
             if self.mark(from).source == NONE {
                 self.mark(from).source = self.sources.len() as u32;
-                self.sources.push(Source { needs: 0, needy: Queue::default(), nth });
+                self.sources.push(Source::default());
             }
             let source = &mut self.sources[self.marks[from as usize].source as usize];
             source.needs += need - before;
-            if need > 0 && !replace(&mut self.marks[cell as usize].is_needy[nth], true) {
-                source.needy.push(self.cells[cell].number, cell);
+            if need > 0 {
+                source.needy.push((need, Reverse(self.cells[cell].number), cell));
             }
         }
     }
 
-    /// Suspects whichever accounts a change to this one may have made the lowest that is short.
+    /// Suspects whichever accounts a change to this one may have made short.
     #[inline]
     fn look_for_short(&mut self, cell: CellId) {
         if self.is_short_by_itself(cell) {
@@ -150,32 +132,24 @@ impl Unwinding<'_> {
         meter.into_iter().chain(sources).for_each(|from| self.look_at_source(from));
     }
 
-    /// If `from` is overdrawn, suspects the lowest account that would draw on it.
     #[inline]
     fn look_at_source(&mut self, from: CellId) {
-        if !self.is_overdrawn(from) {
-            return;
-        }
-        let source = &mut self.sources[self.marks[from as usize].source as usize];
-        while let Some(lowest) = source.needy.lowest() {
-            if self.cells[lowest].need() > 0 {
-                return self.suspect(lowest);
-            }
-            self.marks[lowest as usize].is_needy[source.nth] = false;
-            source.needy.pop();
+        if let Some(neediest) = self.overdrawer(from) {
+            self.suspect(neediest);
         }
     }
 
     #[inline]
     fn suspect(&mut self, cell: CellId) {
         if !replace(&mut self.mark(cell).is_suspect, true) {
-            self.suspects.push(self.cells[cell].number, cell);
+            self.suspects
+                .push(Reverse(u64::from(self.cells[cell].number.0) << 32 | u64::from(cell)));
         }
     }
 
     fn lowest_short(&mut self) -> Option<CellId> {
         loop {
-            let lowest = self.suspects.lowest()?;
+            let lowest = self.suspects.peek()?.0 as CellId;
             if self.is_short(lowest) {
                 return Some(lowest);
             }
@@ -184,11 +158,18 @@ impl Unwinding<'_> {
         }
     }
 
-    /// Whether `from` is a source that cannot cover all the needs on it.
+    /// The account with the largest need on `from`, if that is a source which cannot cover them all.
     #[inline]
-    fn is_overdrawn(&self, from: CellId) -> bool {
-        let source = self.sources.get(self.marks[from as usize].source as usize);
-        source.is_some_and(|source| source.needs > self.cells[from].held)
+    fn overdrawer(&mut self, from: CellId) -> Option<CellId> {
+        let source = self.sources.get_mut(self.marks[from as usize].source as usize);
+        let needy = &mut source.filter(|source| source.needs > self.cells[from].held)?.needy;
+        loop {
+            let &(need, _, cell) = needy.peek()?;
+            if self.cells[cell].need() == need {
+                return Some(cell);
+            }
+            needy.pop();
+        }
     }
 
     /// Whether an account is short whatever its funder holds.
@@ -200,8 +181,8 @@ impl Unwinding<'_> {
     }
 
     #[inline]
-    fn is_short(&self, cell: CellId) -> bool {
-        let (need, mut sources) = (self.cells[cell].need(), self.cells[cell].sources());
-        self.is_short_by_itself(cell) || (need > 0 && sources.any(|from| self.is_overdrawn(from)))
+    fn is_short(&mut self, cell: CellId) -> bool {
+        self.is_short_by_itself(cell)
+            || self.cells[cell].sources().any(|from| self.overdrawer(from) == Some(cell))
     }
 }
