@@ -55,7 +55,7 @@ impl Bookkeeper {
         opening: impl FnOnce() -> io::Result<Accounts>,
     ) -> Result<Self, Error> {
         let mut database = location.connect(Access::Write)?;
-        if !database.has_schema()? {
+        if !database.has_table("books")? {
             start(&mut *database, chain, settings, opening().map_err(Error::Opening)?)?;
         }
         let summary = Summary::read(&mut *database)?;
@@ -113,7 +113,7 @@ impl Bookkeeper {
             return Ok(());
         }
         self.database.run("BEGIN")?;
-        mem::take(&mut self.pending).write(&mut *self.database, self.summary.period)?;
+        mem::take(&mut self.pending).write(&mut *self.database, &self.summary)?;
         if self.summary.filled_rows >= self.summary.period_rows {
             self.begin_period()?;
         }
@@ -153,7 +153,10 @@ fn start(
 ) -> Result<(), Error> {
     const ZERO: Value = Value::Integer(0);
     database.run("BEGIN")?;
-    database.create_schema()?;
+    database.create_tables(include_str!("schema.sql"))?;
+    if chain.protocol().preview.ledger {
+        database.create_tables(include_str!("preview.sql"))?;
+    }
     let (id, keeper) = (chain.id().to_string(), venue.map(|venue| venue.0));
     let venues = chain.genesis().venues.len() as u64;
     let books = row![SCHEMA_VERSION, id.clone(), keeper, period_rows, ZERO, id, ZERO, ZERO, venues];

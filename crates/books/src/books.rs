@@ -32,9 +32,11 @@ pub(crate) struct Summary {
     pub header: String,
     pub period: u64,
     pub filled_rows: u64,
+    /// Whether the books have what `preview.sql` adds.
+    pub has_trades: bool,
 }
 
-/// A transaction that was found by its reference.
+/// A transaction, or one trade of a `net`, that was found by its reference.
 #[derive(Clone, Debug, Serialize)]
 pub struct Referenced {
     /// Its place in the log.
@@ -49,12 +51,33 @@ pub struct Referenced {
     pub nonce: Nonce,
     /// The other venues that signed the batch.
     pub cosigners: Vec<VenueId>,
+    /// Its place in its `net`, from 0, if it is a trade. It is then shown as a `settle`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub trade: Option<usize>,
     /// What was asked.
     pub transaction: Transaction,
     /// What became of it.
     pub outcome: Outcome,
     /// What it moved, which is nothing if it failed.
     pub movements: Vec<Movement>,
+}
+
+impl Referenced {
+    /// The trades at `indices`, if this is a `net` that has them.
+    fn trades(&self, indices: impl Iterator<Item = usize>) -> Option<Vec<Self>> {
+        let (Transaction::Net(net), Outcome::Netted(netted)) = (&self.transaction, &self.outcome)
+        else {
+            return None;
+        };
+        let all = Vec::from_iter(net.trades().zip(netted.trades.iter()));
+        let one = |index: usize| {
+            let (trade, outcome) = all.get(index)?.clone();
+            let (cosigners, movements) = (self.cosigners.clone(), Vec::new());
+            let transaction = trade.to_instruction().transaction;
+            Some(Self { cosigners, trade: Some(index), transaction, outcome, movements, ..*self })
+        };
+        indices.map(one).collect()
+    }
 }
 
 /// One change that a transaction made to one balance.
@@ -86,7 +109,7 @@ impl Books {
     /// Opens books that [`crate::Bookkeeper`] has started.
     pub fn open(location: &Location) -> Result<Self, Error> {
         let mut database = location.connect(Access::Read)?;
-        if !database.has_schema()? {
+        if !database.has_table("books")? {
             return Err(Error::Missing);
         }
         let summary = Summary::read(&mut *database)?;
@@ -123,24 +146,41 @@ impl Books {
         self.summary.cut(&mut *self.database, moment)
     }
 
-    /// Every transaction in the books that has this reference, in the log's order.
+    /// Every transaction and trade in the books that has this reference, in the log's order.
     pub fn referenced(&mut self, reference: &str) -> Result<Vec<Referenced>, Error> {
         const FIND: &str =
             "SELECT position, height, timestamp, venue, nonce, body, effects, cosigners
             FROM transactions WHERE period = $1 AND reference = $2";
+        const FIND_TRADES: &str =
+            "SELECT position, trade FROM trades WHERE period = $1 AND reference = $2
+            ORDER BY position, trade";
+        const NET: &str =
+            "SELECT position, height, timestamp, venue, nonce, body, effects, cosigners
+            FROM transactions WHERE position = $1";
         let mut found = Vec::new();
         for period in 0..=self.summary.period {
-            for row in self.database.all(FIND, &row![period, reference.to_owned()])? {
-                if Height(row[1].unsigned()) <= self.summary.height {
-                    found.push(self.explain(&row)?);
-                }
+            let wanted = row![period, reference.to_owned()];
+            for row in self.database.all(FIND, &wanted)? {
+                found.push(Self::decode(&row)?);
+            }
+            let trades = match self.summary.has_trades {
+                true => self.database.all(FIND_TRADES, &wanted)?,
+                false => Vec::new(),
+            };
+            for trades in trades.chunk_by(|one, next| one[0] == next[0]) {
+                let damaged = || Error::Damaged(format!("a trade {reference:?} is in no net"));
+                let net = self.database.one(NET, &trades[0][..1])?.ok_or_else(damaged)?;
+                let indices = trades.iter().map(|row| row[1].unsigned() as usize);
+                found.extend(Self::decode(&net)?.trades(indices).ok_or_else(damaged)?);
             }
         }
+        found.retain(|one| one.height <= self.summary.height);
         found.sort_by_key(|one| one.position);
-        Ok(found)
+        found.into_iter().map(|one| self.explain(one)).collect()
     }
 
-    fn explain(&mut self, row: &[Value]) -> Result<Referenced, Error> {
+    /// A row of `transactions`, without its movements.
+    fn decode(row: &[Value]) -> Result<Referenced, Error> {
         let position = Position(row[0].unsigned());
         let damaged = |error| Error::Damaged(format!("at position {position}, {error}"));
         let transaction: Transaction = serde_json::from_str(row[5].text()).map_err(damaged)?;
@@ -148,13 +188,6 @@ impl Books {
         let outcome = effects.transpose().map_err(damaged)?.unwrap_or(Outcome::Ok);
         let cosigners = row[7].present().map_or("[]", Value::text);
         let cosigners = serde_json::from_str(cosigners).map_err(damaged)?;
-        let (mut moved, mut movements) = (Vec::new(), Vec::new());
-        for_each_movement(transaction.as_ref(), &outcome, |account, amount, cause| {
-            moved.push((account, amount, cause));
-        });
-        for (account, amount, cause) in moved {
-            movements.push(Movement { account, asset: self.asset(account)?, amount, cause });
-        }
         Ok(Referenced {
             position,
             height: Height(row[1].unsigned()),
@@ -162,10 +195,22 @@ impl Books {
             venue: VenueId(row[3].unsigned() as u16),
             nonce: Nonce(row[4].unsigned()),
             cosigners,
+            trade: None,
             transaction,
             outcome,
-            movements,
+            movements: Vec::new(),
         })
+    }
+
+    fn explain(&mut self, mut found: Referenced) -> Result<Referenced, Error> {
+        let mut moved = Vec::new();
+        for_each_movement(found.transaction.as_ref(), &found.outcome, |account, amount, cause| {
+            moved.push((account, amount, cause));
+        });
+        for (account, amount, cause) in moved {
+            found.movements.push(Movement { account, asset: self.asset(account)?, amount, cause });
+        }
+        Ok(found)
     }
 
     /// The asset of any venue's account, which must exist.
@@ -247,6 +292,7 @@ impl Summary {
             header: row[4].text().into(),
             period: row[5].unsigned(),
             filled_rows: row[6].unsigned(),
+            has_trades: database.has_table("trades")?,
         })
     }
 

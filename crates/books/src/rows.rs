@@ -1,14 +1,16 @@
 //! Turning heights into rows, which wait in memory until they are committed together.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 
-use tidewater_client::{Cause, for_each_movement};
+use tidewater_client::{Cause, for_each_movement_by_trade};
 use tidewater_types::{
-    AccountId, BatchResult, Header, HeightRecord, Instruction, Outcome, Transaction, VenueId,
+    AccountId, BatchResult, Header, HeightRecord, Instruction, Outcome, Transaction,
+    TransactionRef, VenueId,
 };
 
 use crate::Error;
 use crate::balances::Balances;
+use crate::books::Summary;
 use crate::database::{Database, Value, row};
 
 /// How many rows are turned into values at a time, so that a large table is never held twice.
@@ -21,6 +23,7 @@ pub(crate) struct Rows {
     asset_runs: Vec<[Value; 2]>,
     heights: Vec<[Value; 4]>,
     transactions: Vec<[Value; 11]>,
+    trades: Vec<[Value; 5]>,
     entries: Vec<Entry>,
 }
 
@@ -28,6 +31,7 @@ struct Entry {
     account: AccountId,
     position: u64,
     line: u32,
+    trade: Option<u32>,
     amount: i64,
     balance: u64,
     cause: Cause,
@@ -35,7 +39,7 @@ struct Entry {
 
 impl Rows {
     pub fn len(&self) -> usize {
-        self.heights.len() + self.transactions.len() + self.entries.len()
+        self.heights.len() + self.transactions.len() + self.trades.len() + self.entries.len()
     }
 
     /// Adds a height's rows for the accounts of `venue`, or of all, and moves their balances.
@@ -72,7 +76,10 @@ impl Rows {
                     }
                 }
                 let moved = self.add_entries(position, &transaction, &outcome, balances);
-                if is_ours || is_cosigned || moved || names_any(&transaction, balances) {
+                let is_signer = is_ours || is_cosigned;
+                if is_signer || moved || names_any(transaction.as_ref(), balances) {
+                    let is_kept = |trade: TransactionRef| is_signer || names_any(trade, balances);
+                    self.add_trades(position, period, &transaction, &outcome, is_kept);
                     self.transactions.push(row![
                         position,
                         period,
@@ -91,6 +98,29 @@ impl Rows {
         }
     }
 
+    /// If the transaction is a `net`, adds those of its trades that are kept or that moved an entry.
+    fn add_trades(
+        &mut self,
+        position: u64,
+        period: u64,
+        transaction: &Transaction,
+        outcome: &Outcome,
+        is_kept: impl Fn(TransactionRef) -> bool,
+    ) {
+        let (Transaction::Net(net), Outcome::Netted(netted)) = (transaction, outcome) else {
+            return;
+        };
+        // A trade can draw on a kept funder without naming it.
+        let entries = self.entries.iter().rev().take_while(|entry| entry.position == position);
+        let moved: HashSet<_> = entries.filter_map(|entry| entry.trade).collect();
+        for (index, (trade, outcome)) in (0u32..).zip(net.trades().zip(netted.trades.iter())) {
+            if is_kept(Transaction::Settle(trade.postings)) || moved.contains(&index) {
+                let reference = trade.reference.map(String::from);
+                self.trades.push(row![position, index, period, reference, outcome.code()]);
+            }
+        }
+    }
+
     /// Says whether the transaction moved any account that is kept.
     fn add_entries(
         &mut self,
@@ -100,13 +130,27 @@ impl Rows {
         balances: &mut Balances,
     ) -> bool {
         let (first, mut lines) = (self.entries.len(), 0..);
-        for_each_movement(transaction.as_ref(), outcome, |account, delta, cause| {
-            let line = lines.next().expect("the range has no end");
-            if balances.get(account).is_some() {
-                let amount = delta.try_into().expect("no more than a posting or a balance moves");
-                self.entries.push(Entry { account, position, line, amount, balance: 0, cause });
-            }
-        });
+        for_each_movement_by_trade(
+            transaction.as_ref(),
+            outcome,
+            |trade, account, delta, cause| {
+                let line = lines.next().expect("the range has no end");
+                if balances.get(account).is_some() {
+                    let amount =
+                        delta.try_into().expect("no more than a posting or a balance moves");
+                    let trade = trade.map(|index| index as u32);
+                    self.entries.push(Entry {
+                        account,
+                        position,
+                        line,
+                        trade,
+                        amount,
+                        balance: 0,
+                        cause,
+                    });
+                }
+            },
+        );
         let entries = &mut self.entries[first..];
         // A posting can overdraw an account until its draw, so a balance is taken only after all.
         entries.iter().for_each(|entry| balances.add(entry.account, entry.amount));
@@ -117,26 +161,38 @@ impl Rows {
     }
 
     /// Writes them within the caller's transaction.
-    pub fn write(mut self, database: &mut dyn Database, period: u64) -> Result<(), Error> {
+    pub fn write(mut self, database: &mut dyn Database, summary: &Summary) -> Result<(), Error> {
         database.insert("accounts", &self.accounts)?;
         database.insert("asset_runs", &self.asset_runs)?;
         database.insert("heights", &self.heights)?;
         database.insert("transactions", &self.transactions)?;
+        database.insert("trades", &self.trades)?;
         // In the order of their key, so that the database passes over the period's pages once.
         self.entries.sort_unstable_by_key(|entry| (entry.account, entry.position, entry.line));
+        let (period, width) = (summary.period, if summary.has_trades { 8 } else { 7 });
         self.entries.chunks(CHUNK_ROWS).try_for_each(|entries| {
-            let row = |&Entry { account, position, line, amount, balance, cause }: &Entry| {
-                row![period, account.0, position, line, amount, balance, cause.name()]
-            };
-            database.insert("entries", &entries.iter().map(row).collect::<Vec<_>>())
+            let mut values = Vec::with_capacity(width * entries.len());
+            for &Entry { account, position, line, trade, amount, balance, cause } in entries {
+                values.extend(row![
+                    period,
+                    account.0,
+                    position,
+                    line,
+                    amount,
+                    balance,
+                    cause.name()
+                ]);
+                values.extend(summary.has_trades.then(|| trade.into()));
+            }
+            database.append("entries", width, &values)
         })
     }
 }
 
 /// So that a venue also sees the failures of what others meant to do with its accounts.
-fn names_any(transaction: &Transaction, balances: &Balances) -> bool {
+fn names_any(transaction: TransactionRef, balances: &Balances) -> bool {
     let mut named = false;
-    transaction.as_ref().for_each_account(|account| named |= balances.get(account).is_some());
+    transaction.for_each_account(|account| named |= balances.get(account).is_some());
     named
 }
 

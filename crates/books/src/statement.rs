@@ -47,7 +47,7 @@ pub struct Line<'a> {
     pub venue: VenueId,
     /// That venue's nonce.
     pub nonce: Nonce,
-    /// The transaction's reference.
+    /// The trade's reference, if it is of a `net` and has one, or else the transaction's.
     pub reference: Option<&'a str>,
     /// `posting`, `draw` or `sweep`.
     pub cause: &'a str,
@@ -98,11 +98,19 @@ impl Books {
             FROM entries e JOIN transactions t ON t.position = e.position
             WHERE e.period = $1 AND account = $2 AND e.position >= $3 AND e.position < $4
             ORDER BY e.position, line";
+        const LINES_WITH_TRADES: &str = "
+            SELECT timestamp, height, e.position, line, venue, nonce,
+              COALESCE(r.reference, t.reference), cause, amount, balance
+            FROM entries e JOIN transactions t ON t.position = e.position
+              LEFT JOIN trades r ON r.position = e.position AND r.trade = e.trade
+            WHERE e.period = $1 AND account = $2 AND e.position >= $3 AND e.position < $4
+            ORDER BY e.position, line";
+        let query = if self.summary.has_trades { LINES_WITH_TRADES } else { LINES };
         let Statement { account, from, to, opening, closing, .. } = *statement;
         let mut sum = i128::from(opening);
         for period in from.period..=to.period {
             let span = row![period, account.0, from.position.0, to.position.0];
-            self.database.each(LINES, &span, &mut |row| {
+            self.database.each(query, &span, &mut |row| {
                 sum += i128::from(row[8].signed());
                 visit(Line {
                     time: Time(Timestamp(row[0].unsigned())),

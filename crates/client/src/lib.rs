@@ -1,9 +1,9 @@
 //! The venue's library: hand in a cycle, and get back answers that have been verified.
 //!
 //! A [`Client`] finds the nearby validators and reads from them. A [`Venue`] adds a key and a
-//! journal, and settles each cycle at most once for the id that you give it. Neither believes
-//! anything that `f + 1` validators have not signed. To read a real chain without a `Venue`, give
-//! the client an [identity](Options::identity).
+//! journal, and settles each cycle at most once for the id that you give it, or
+//! [nets](Venue::net) it. Neither believes anything that `f + 1` validators have not signed. To
+//! read a real chain without a `Venue`, give the client an [identity](Options::identity).
 //!
 //! ```no_run
 //! # use std::sync::Arc;
@@ -73,5 +73,7 @@ pub use reads::Reads;
 pub use remote::{Heights, Proved, Remote, Replies};
 pub use routing::Escape;
 pub use sender::{Sender, Settlement};
-pub use statement::{Cause, Movement, Page, Statement, for_each_movement, movements};
-pub use venue::Venue;
+pub use statement::{
+    Cause, Movement, Page, Statement, for_each_movement, for_each_movement_by_trade, movements,
+};
+pub use venue::{Netting, Venue};

@@ -98,6 +98,7 @@ impl Sender {
     pub fn settle(&self, cycle: Cycle) -> Result<Settlement, Error> {
         let cuts = cycle.cut()?;
         self.check_via(&cycle)?;
+        cycle.check_kinds(self.client().chain())?;
         self.check_cosigners(&cycle)?;
         let (first_nonce, sender) = (self.take_nonces(&cycle)?, self.clone());
         let settlement = async move {

@@ -8,8 +8,8 @@ use std::sync::Arc;
 
 use serde::Serialize;
 use tidewater_types::{
-    AccountId, AssetId, CertifiedHeader, Height, HeightRecord, Nonce, Outcome, Position, Reference,
-    Transaction, TransactionRef, VenueId, amount,
+    AccountId, AssetId, CertifiedHeader, Draw, Height, HeightRecord, Nonce, Outcome, Position,
+    Posting, Reference, Trade, Transaction, TransactionRef, VenueId, amount,
 };
 
 use crate::keepers::Keepers;
@@ -33,7 +33,7 @@ pub struct Movement {
     pub delta: i128,
     /// What moved it.
     pub cause: Cause,
-    /// What the signer called the transaction.
+    /// What the signer called the trade, if it is of a `net` and has a name, or else the transaction.
     #[serde(rename = "ref", skip_serializing_if = "Option::is_none")]
     pub reference: Option<Reference>,
 }
@@ -42,7 +42,7 @@ pub struct Movement {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Cause {
-    /// A posting of a `settle`.
+    /// A posting of a `settle`, or of a trade in a `net`.
     Posting,
     /// A funder covered a shortfall.
     Draw,
@@ -128,22 +128,34 @@ pub fn movements(record: &HeightRecord) -> Vec<Movement> {
             batches.get(&result.batch).into_iter().flat_map(|one| one.instructions());
         for (index, (one, outcome)) in (0..).zip(transactions.zip(result.outcomes.iter())) {
             let (position, nonce) = (result.first_position + index, result.first_nonce + index);
-            for_each_movement(one.transaction.as_ref(), &outcome, |account, delta, cause| {
-                let (signer, asset, reference) = (result.venue, AssetId(0), one.reference.clone());
-                all.push(Movement {
-                    position,
-                    signer,
-                    nonce,
-                    account,
-                    asset,
-                    delta,
-                    cause,
-                    reference,
-                });
-            });
+            let references = references_of_trades(&one.transaction);
+            for_each_movement_by_trade(
+                one.transaction.as_ref(),
+                &outcome,
+                |trade, account, delta, cause| {
+                    let own = trade.and_then(|trade| references[trade].as_ref());
+                    let reference = own.or(one.reference.as_ref()).cloned();
+                    let (signer, asset) = (result.venue, AssetId(0));
+                    all.push(Movement {
+                        position,
+                        signer,
+                        nonce,
+                        account,
+                        asset,
+                        delta,
+                        cause,
+                        reference,
+                    });
+                },
+            );
         }
     }
     all
+}
+
+fn references_of_trades(transaction: &Transaction) -> Vec<Option<Reference>> {
+    let Transaction::Net(net) = transaction else { return Vec::new() };
+    net.trades().map(Trade::to_reference).collect()
 }
 
 /// Calls `moved` with each change that a transaction made to a balance, in order.
@@ -152,21 +164,56 @@ pub fn for_each_movement(
     outcome: &Outcome,
     mut moved: impl FnMut(AccountId, i128, Cause),
 ) {
+    for_each_movement_by_trade(transaction, outcome, |_, account, delta, cause| {
+        moved(account, delta, cause);
+    });
+}
+
+/// The same, and it first gives the index of the trade that made the change, if one did. A `net`
+/// has those of each settled trade, and then the draws that covered its positions.
+pub fn for_each_movement_by_trade(
+    transaction: TransactionRef<'_>,
+    outcome: &Outcome,
+    mut moved: impl FnMut(Option<usize>, AccountId, i128, Cause),
+) {
     match (transaction, outcome) {
-        (Transaction::Settle(postings), Outcome::Ok | Outcome::Drew(_)) => {
-            for posting in postings {
-                moved(posting.account, posting.delta.into(), Cause::Posting);
+        (Transaction::Settle(postings), _) => visit_settle(None, postings, outcome, &mut moved),
+        (Transaction::Net(net), Outcome::Netted(netted)) => {
+            for (index, (trade, outcome)) in net.trades().zip(netted.trades.iter()).enumerate() {
+                visit_settle(Some(index), trade.postings, &outcome, &mut moved);
             }
-            let Outcome::Drew(draws) = outcome else { return };
-            for draw in draws {
-                moved(draw.funder, -i128::from(draw.amount), Cause::Draw);
-                moved(draw.account, draw.amount.into(), Cause::Draw);
-            }
+            visit_draws(None, &netted.draws, &mut moved);
         }
         (Transaction::Sweep { from, to, .. }, &Outcome::Swept(amount @ 1..)) => {
-            moved(from, -i128::from(amount), Cause::Sweep);
-            moved(to, amount.into(), Cause::Sweep);
+            moved(None, from, -i128::from(amount), Cause::Sweep);
+            moved(None, to, amount.into(), Cause::Sweep);
         }
         _ => {}
+    }
+}
+
+fn visit_settle(
+    trade: Option<usize>,
+    postings: &[Posting],
+    outcome: &Outcome,
+    moved: &mut impl FnMut(Option<usize>, AccountId, i128, Cause),
+) {
+    let draws = match outcome {
+        Outcome::Ok => &[][..],
+        Outcome::Drew(draws) => draws,
+        _ => return,
+    };
+    postings.iter().for_each(|one| moved(trade, one.account, one.delta.into(), Cause::Posting));
+    visit_draws(trade, draws, moved);
+}
+
+fn visit_draws(
+    trade: Option<usize>,
+    draws: &[Draw],
+    moved: &mut impl FnMut(Option<usize>, AccountId, i128, Cause),
+) {
+    for draw in draws {
+        moved(trade, draw.funder, -i128::from(draw.amount), Cause::Draw);
+        moved(trade, draw.account, draw.amount.into(), Cause::Draw);
     }
 }

@@ -43,9 +43,14 @@ pub struct Trade<'a> {
 }
 
 impl Trade<'_> {
+    /// A copy of its reference.
+    pub fn to_reference(self) -> Option<Reference> {
+        self.reference.map(|text| Reference::new(text).expect("a net holds only references"))
+    }
+
     /// The same trade as a `settle` of its own.
     pub fn to_instruction(self) -> Instruction {
-        let reference = self.reference.map(|text| Reference::new(text).expect("it was checked"));
+        let reference = self.to_reference();
         Instruction { transaction: Transaction::Settle(self.postings.into()), reference }
     }
 }
@@ -182,7 +187,7 @@ pub struct Netted {
 impl Netted {
     /// How many of the trades settled.
     pub fn settled_count(&self) -> usize {
-        self.trades.iter().filter(|outcome| !matches!(outcome, Outcome::Failed(_))).count()
+        self.trades.len() - self.trades.failed_count()
     }
 }
 

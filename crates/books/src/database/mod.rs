@@ -13,7 +13,6 @@ use std::time::Duration;
 
 use crate::Error;
 
-const SCHEMA: &str = include_str!("../schema.sql");
 /// How long a writer waits for the lock. One that was just killed may hold it for a moment yet.
 const LOCK_PATIENCE: Duration = Duration::from_secs(10);
 
@@ -58,9 +57,9 @@ impl Location {
 
 /// One connection. A transaction that is open when it is dropped is rolled back.
 pub(crate) trait Database {
-    fn has_schema(&mut self) -> Result<bool, Error>;
+    fn has_table(&mut self, name: &str) -> Result<bool, Error>;
 
-    fn create_schema(&mut self) -> Result<(), Error>;
+    fn create_tables(&mut self, schema: &str) -> Result<(), Error>;
 
     /// Runs one statement, and hands over its rows as they arrive.
     fn each(&mut self, sql: &str, parameters: &[Value], visit: Visit<'_>) -> Result<(), Error>;

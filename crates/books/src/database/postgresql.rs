@@ -12,7 +12,7 @@ use postgres::types::{IsNull, ToSql, Type, to_sql_checked};
 use postgres::{Client, Config, NoTls, Statement};
 use tokio_postgres_rustls::MakeRustlsConnect;
 
-use super::{Access, Database, LOCK_PATIENCE, SCHEMA, Value, Visit};
+use super::{Access, Database, LOCK_PATIENCE, Value, Visit};
 use crate::Error;
 
 /// What a binary `COPY` begins with: its signature, no flags and no extension.
@@ -87,13 +87,13 @@ fn lock(client: &mut Client) -> Result<(), Error> {
 }
 
 impl Database for Postgresql {
-    fn has_schema(&mut self) -> Result<bool, Error> {
-        let sql = "SELECT to_regclass(quote_ident(current_schema()) || '.books') IS NOT NULL";
-        Ok(self.client.query_one(sql, &[])?.try_get(0)?)
+    fn has_table(&mut self, name: &str) -> Result<bool, Error> {
+        let sql = "SELECT to_regclass(quote_ident(current_schema()) || '.' || $1) IS NOT NULL";
+        Ok(self.client.query_one(sql, &[&name])?.try_get(0)?)
     }
 
-    fn create_schema(&mut self) -> Result<(), Error> {
-        Ok(self.client.batch_execute(SCHEMA)?)
+    fn create_tables(&mut self, schema: &str) -> Result<(), Error> {
+        Ok(self.client.batch_execute(schema)?)
     }
 
     fn each(&mut self, sql: &str, parameters: &[Value], visit: Visit<'_>) -> Result<(), Error> {

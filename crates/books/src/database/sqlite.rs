@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use rusqlite::types::{Assign, ValueRef};
 use rusqlite::{Connection, OpenFlags, ToSql, params_from_iter};
 
-use super::{Access, Database, LOCK_PATIENCE, SCHEMA, Value, Visit};
+use super::{Access, Database, LOCK_PATIENCE, Value, Visit};
 use crate::Error;
 
 /// The cache holds a whole period, so entries that land all over it are never read back from disk.
@@ -61,13 +61,13 @@ fn lock(path: &Path) -> Result<File, Error> {
 }
 
 impl Database for Sqlite {
-    fn has_schema(&mut self) -> Result<bool, Error> {
-        Ok(self.connection.table_exists(None::<&str>, "books")?)
+    fn has_table(&mut self, name: &str) -> Result<bool, Error> {
+        Ok(self.connection.table_exists(None::<&str>, name)?)
     }
 
-    fn create_schema(&mut self) -> Result<(), Error> {
+    fn create_tables(&mut self, schema: &str) -> Result<(), Error> {
         // Only a key that is spelt `INTEGER` becomes the row's own id.
-        let schema = SCHEMA.replace("BIGINT", "INTEGER");
+        let schema = schema.replace("BIGINT", "INTEGER");
         Ok(self
             .connection
             .execute_batch(&schema.replace("/* WITHOUT ROWID */", "WITHOUT ROWID"))?)

@@ -96,8 +96,9 @@ fn the_books_in_postgresql_agree_with_the_ledger_wherever_they_were_interrupted(
 fn interrupt_and_compare(server: Option<&Server>) {
     let folder = TempDir::new().unwrap();
     let mut brought_forward = 0;
-    for seed in 0..12u64 {
-        let mut world = World::new(seed, [0, 0, 30][seed as usize % 3]);
+    for seed in 0..16u64 {
+        let new_world = if seed < 12 { World::new } else { World::previewing };
+        let mut world = new_world(seed, [0, 0, 30][seed as usize % 3]);
         let history = generate(&mut world);
         let venue = (seed % 2 == 1).then_some(VenueId(seed as u16 % 3));
         let settings =

@@ -5,10 +5,11 @@
 
 use std::io::Read;
 use std::path::Path;
-use std::{fs, io};
+use std::{fs, io, iter};
 
 use serde_json::{Map, Value};
-use tidewater_types::{Instruction, Reference, amount};
+use tidewater_client::{Cycle, Error};
+use tidewater_types::{Instruction, Reference, Transaction, amount};
 
 use super::unreadable;
 use crate::output::Failure;
@@ -81,6 +82,33 @@ impl CycleFile {
         }
         Ok(Self { transactions, lines })
     }
+
+    /// The line of each transaction. One that is a `net` has its line once for each trade.
+    pub fn item_lines(&self) -> Vec<usize> {
+        let repeat = |(one, &line): (&Instruction, _)| match &one.transaction {
+            Transaction::Net(net) => iter::repeat_n(line, net.trade_count()),
+            _ => iter::repeat_n(line, 1),
+        };
+        self.transactions.iter().zip(&self.lines).flat_map(repeat).collect()
+    }
+
+    /// The cycle that runs its lines one by one, or that nets them.
+    pub fn into_cycle(self, is_netted: bool) -> Result<Cycle, Failure> {
+        let is_idle = matches!(
+            self.transactions[..],
+            [Instruction { transaction: Transaction::Noop {}, .. }]
+        );
+        if !is_netted || is_idle {
+            return Ok(Cycle::new(self.transactions));
+        }
+        Cycle::netting(&self.transactions).map_err(|error| match error {
+            Error::Malformed(index, why) => {
+                let message = format!("line {}: {why}; nothing was sent", self.lines[index]);
+                Failure::new(error.code(), message)
+            }
+            other => other.into(),
+        })
+    }
 }
 
 fn parse(line: &str) -> Result<Instruction, String> {
@@ -127,6 +155,7 @@ fn check_line(json: &Value) -> Result<(), String> {
         match KINDS.iter().find(|(name, _)| name == kind) {
             Some((_, fields)) => check_fields(kind, fields, body)?,
             None if kind == "settle" => check_postings(body)?,
+            None if kind == "net" => check_trades(body)?,
             None => {
                 let known = KINDS.map(|(name, _)| name).join(", ");
                 return Err(format!("{kind:?} is not \"ref\", nor one of settle, {known}"));
@@ -137,6 +166,15 @@ fn check_line(json: &Value) -> Result<(), String> {
         1 => Ok(()),
         count => Err(format!("it has {count} transactions, and must have one, such as {EXAMPLE}")),
     }
+}
+
+fn check_trades(body: &Value) -> Result<(), String> {
+    let trades =
+        body.as_array().ok_or(format!("a net takes a list of trades, such as {EXAMPLE}"))?;
+    trades.iter().enumerate().try_for_each(|(index, trade)| {
+        let is_settle = || trade.get("settle").map(drop).ok_or("it must be a settle".into());
+        check_line(trade).and_then(|()| is_settle()).map_err(|why| format!("trade {index}: {why}"))
+    })
 }
 
 fn check_postings(body: &Value) -> Result<(), String> {
@@ -216,6 +254,8 @@ from;to;amount                                  => it is not JSON; a cycle has n
 {"open": {"asset": 0, "asset": 1}}              => the key that ends at column 29 is given twice
 {"noop": {}, "ref": 17}                         => "ref" must be text
 {"noop": {}, "ref": "a\u001b[2J"}               => a reference must be 1 to 64 printable
+{"net": [{"noop": {}}]}                         => trade 0: it must be a settle
+{"net": [{"settle": [[0, -1], [1, 1.5]]}]}      => trade 0: the amount of posting 2 must be
 {"settle": {"0": -1}}                           => a settle takes a list
 {"settle": [[0, -1, 5], [1, 1]]}                => posting 1 must be a pair
 {"settle": [[0, -1], [1, 1.00]]}                => the amount of posting 2 must be a whole number

@@ -1,5 +1,6 @@
 //! Receipts as files, and what a command says of one that it has verified.
 
+use std::cell::LazyCell;
 use std::path::Path;
 use std::sync::Arc;
 use std::{fmt, fs, io};
@@ -10,7 +11,7 @@ use tidewater_settings::sync_name;
 use tidewater_types::api::BatchJson;
 use tidewater_types::{
     Batch, BatchResult, CertifiedHeader, Chain, Height, Instruction, MerklePath, Nonce, Outcome,
-    Receipt, Reference, Timestamp,
+    Receipt, Reference, Timestamp, Trade, Transaction,
 };
 
 use super::assets::Assets;
@@ -77,14 +78,17 @@ pub struct Summary {
     pub assets: Assets,
     #[serde(skip)]
     batch: Option<Batch>,
-    /// Where each transaction is in the cycle's file, if there is one.
+    /// Where each transaction, or each trade of a `net`, is in the cycle's file, if there is one.
     #[serde(skip)]
     pub lines: Vec<usize>,
 }
 
-/// A transaction that committed and did nothing.
+/// A transaction or a trade, with what was asked if the batch is at hand.
+type Item = (Place, Outcome, Option<Instruction>);
+
+/// A transaction or a trade that committed, and its outcome.
 #[derive(Serialize)]
-pub struct Failed {
+pub struct Placed {
     #[serde(flatten)]
     pub place: Place,
     outcome: Outcome,
@@ -97,13 +101,17 @@ pub struct Place {
     #[serde(rename = "ref")]
     reference: Option<Reference>,
     nonce: Nonce,
+    /// Its place in its `net`, from 0.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    trade: Option<usize>,
 }
 
 impl fmt::Display for Place {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        match self.line {
-            Some(line) => write!(f, "line {line}")?,
-            None => write!(f, "nonce {}", self.nonce)?,
+        match (self.line, self.trade) {
+            (Some(line), _) => write!(f, "line {line}")?,
+            (None, Some(trade)) => write!(f, "nonce {}, trade {trade}", self.nonce)?,
+            (None, None) => write!(f, "nonce {}", self.nonce)?,
         }
         self.reference.iter().try_for_each(|text| write!(f, ", ref {:?}", text.as_str()))
     }
@@ -123,24 +131,56 @@ impl Summary {
         }
     }
 
-    pub fn failures(&self) -> impl Iterator<Item = Failed> {
-        let failed = self.notable().filter(|(_, outcome, _)| matches!(outcome, Outcome::Failed(_)));
-        failed.map(|(place, outcome, _)| Failed { place, outcome })
+    fn is_net(&self) -> bool {
+        matches!(self.result.outcomes.get(0), Some(Outcome::Netted(_)))
     }
 
-    /// The transactions whose outcome is more than "ok". A batch with none is not decoded.
-    fn notable(&self) -> impl Iterator<Item = (Place, Outcome, Option<Instruction>)> {
-        let (mut instructions, mut next) = (self.batch.iter().flat_map(Batch::instructions), 0);
-        let outcomes = self.result.outcomes.iter().enumerate();
-        outcomes.filter(|(_, outcome)| *outcome != Outcome::Ok).map(move |(at, outcome)| {
-            let instruction = instructions.nth(at - std::mem::replace(&mut next, at + 1));
+    pub fn failures(&self) -> impl Iterator<Item = Placed> {
+        let failed = self.notable().filter(|(_, outcome, _)| matches!(outcome, Outcome::Failed(_)));
+        failed.map(|(place, outcome, _)| Placed { place, outcome })
+    }
+
+    /// Each trade's place and outcome, if the batch is a `net`.
+    pub fn trades(&self) -> impl Iterator<Item = Placed> {
+        let trades = self.is_net().then(|| self.items(|_| true)).into_iter().flatten();
+        trades.map(|(place, outcome, _)| Placed { place, outcome })
+    }
+
+    /// The transactions or trades whose outcome is more than "ok", and then a net's own draws.
+    fn notable(&self) -> impl Iterator<Item = Item> {
+        let draws = match self.result.outcomes.get(0) {
+            Some(Outcome::Netted(netted)) => netted.draws,
+            _ => Vec::new(),
+        };
+        let nonce = self.result.first_nonce;
+        let place = move || Place { line: None, reference: None, nonce, trade: None };
+        let draws = draws.into_iter().map(move |draw| (place(), Outcome::Drew(vec![draw]), None));
+        self.items(|outcome| *outcome != Outcome::Ok).into_iter().chain(draws)
+    }
+
+    /// The transactions, or a net's trades, that have a `wanted` outcome. A batch with none is not
+    /// decoded.
+    fn items(&self, wanted: fn(&Outcome) -> bool) -> Vec<Item> {
+        let is_net = self.is_net();
+        let asked = LazyCell::new(|| {
+            let all = Vec::from_iter(self.batch.iter().flat_map(Batch::instructions));
+            match all.first().map(|first| &first.transaction) {
+                Some(Transaction::Net(net)) => net.trades().map(Trade::to_instruction).collect(),
+                _ => all,
+            }
+        });
+        let item = |(at, outcome)| {
+            let instruction: Option<Instruction> = (*asked).get(at).cloned();
             let place = Place {
                 line: self.lines.get(at).copied(),
                 reference: instruction.as_ref().and_then(|one| one.reference.clone()),
-                nonce: self.result.first_nonce + at as u64,
+                nonce: self.result.first_nonce + if is_net { 0 } else { at as u64 },
+                trade: is_net.then_some(at),
             };
             (place, outcome, instruction)
-        })
+        };
+        let outcomes = self.result.outcomes.items();
+        outcomes.iter().enumerate().filter(|(_, outcome)| wanted(outcome)).map(item).collect()
     }
 
     /// Asks for the assets of the amounts that it spells out, where the genesis does not tell them.
@@ -156,11 +196,13 @@ impl Summary {
     /// Its first line.
     pub fn heading(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let BatchResult { venue, first_nonce, first_position, outcomes, .. } = &self.result;
-        let failed = outcomes.iter().filter(|one| matches!(one, Outcome::Failed(_))).count();
+        let is_net = self.is_net();
+        let (outcomes, kind) = (outcomes.items(), if is_net { " trades" } else { "" });
+        let failed = outcomes.failed_count();
         write!(
             f,
             "venue {venue}, nonces {first_nonce} to {}: committed at height {}, from position \
-             {first_position}; {} ok, {failed} failed (verified: {} signatures)",
+             {first_position}; {}{kind} ok, {failed} failed (verified: {} signatures)",
             self.result.nonces().end(),
             self.height,
             outcomes.len() - failed,

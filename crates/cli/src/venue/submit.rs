@@ -18,7 +18,7 @@ use tidewater_types::{Batch, Chain, Nonce, Receipt, VenueId};
 
 use super::cycle_file::CycleFile;
 use super::desk::{Desk, Open};
-use super::receipt::{Failed, ReceiptFile, Summary};
+use super::receipt::{Placed, ReceiptFile, Summary};
 use super::{unwritable, write_whole};
 use crate::output::{Failure, Format};
 
@@ -39,6 +39,10 @@ pub struct Options {
     /// payment that needs the money of an earlier line may fail.
     #[arg(long, conflicts_with = "ordered")]
     unordered: bool,
+    /// Settles the lines together, on their net positions. Each must be a settle, and has its own
+    /// outcome. Only a test chain that previews the ledger can net.
+    #[arg(long, conflicts_with = "unordered")]
+    net: bool,
     #[command(flatten)]
     format: Format,
 }
@@ -51,8 +55,16 @@ struct Report {
     transactions: usize,
     wait_ms: u128,
     batches: Vec<Fate>,
-    /// Every transaction that committed and failed.
-    failures: Vec<Failed>,
+    /// Every transaction or trade that committed and failed.
+    failures: Vec<Placed>,
+    /// Every trade of each `net` that committed.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    trades: Vec<Placed>,
+    /// How many transactions there are, with each trade of a `net` as one.
+    #[serde(skip)]
+    items: usize,
+    #[serde(skip)]
+    is_netted: bool,
     /// The journal's other cycles that were interrupted, and have not been run again.
     unfinished: Vec<String>,
 }
@@ -86,14 +98,20 @@ pub fn run(options: &Options) -> ExitCode {
 fn submit(options: &Options) -> Result<Report, Failure> {
     let signer = options.desk.load()?;
     let file = CycleFile::read(&options.cycle)?;
+    let (lines, cycle) = (file.item_lines(), file.into_cycle(options.net)?);
+    let cycle = Cycle { ordered: !options.unordered, ..cycle };
     if let Some(folder) = &options.receipts {
         create_folder(folder, 0o777).map_err(|why| unwritable(folder, why))?;
     }
-    signer.online(async |open| settle(options, &open, file).await)
+    signer.online(async |open| settle(options, &open, cycle, lines).await)
 }
 
-async fn settle(options: &Options, open: &Open, file: CycleFile) -> Result<Report, Failure> {
-    let cycle = Cycle { ordered: !options.unordered, ..Cycle::new(file.transactions) };
+async fn settle(
+    options: &Options,
+    open: &Open,
+    cycle: Cycle,
+    lines: Vec<usize>,
+) -> Result<Report, Failure> {
     let (venue, id) = (&open.venue, open.id);
     let started = Instant::now();
     let stage = venue.stage(id).await;
@@ -109,12 +127,13 @@ async fn settle(options: &Options, open: &Open, file: CycleFile) -> Result<Repor
     let keep = |one| Fate::keep(venue.client().chain(), one, options.receipts.as_deref());
     let wait_ms = started.elapsed().as_millis();
     let mut batches: Vec<_> = settled.iter().map(keep).collect::<Result<_, _>>()?;
-    let (mut lines, mut failures) = (file.lines.into_iter(), Vec::new());
+    let (mut lines, mut failures, mut trades) = (lines.into_iter(), Vec::new(), Vec::new());
     for (fate, one) in batches.iter_mut().zip(&settled) {
-        let lines = lines.by_ref().take(one.batch.count()).collect();
+        let lines = lines.by_ref().take(one.batch.item_count()).collect();
         if let Fate::Committed(summary) = fate {
             summary.lines = lines;
             failures.extend(summary.failures());
+            trades.extend(options.format.json.then(|| summary.trades()).into_iter().flatten());
         }
     }
     if !options.format.json {
@@ -132,6 +151,9 @@ async fn settle(options: &Options, open: &Open, file: CycleFile) -> Result<Repor
         wait_ms,
         batches,
         failures,
+        trades,
+        items: settled.iter().map(|one| one.batch.item_count()).sum(),
+        is_netted: options.net,
         unfinished: venue.unfinished().await.iter().map(u64::to_string).collect(),
     })
 }
@@ -190,12 +212,19 @@ impl fmt::Display for Report {
         }
         self.batches.iter().try_for_each(|fate| writeln!(f, "{fate}"))?;
         let committed = self.batches.iter().map(|fate| match fate {
-            Fate::Committed(summary) => summary.result.outcomes.len(),
+            Fate::Committed(summary) => summary.result.outcomes.items().len(),
             _ => 0,
         });
-        let (all, committed, failed) =
-            (self.transactions, committed.sum::<usize>(), self.failures.len());
-        write!(f, "{all} transactions answered in {} ms: {} ok", self.wait_ms, committed - failed)?;
+        let (all, committed, failed) = (self.items, committed.sum::<usize>(), self.failures.len());
+        let slices = self.batches.len();
+        if self.is_netted && slices > 1 {
+            writeln!(
+                f,
+                "The trades did not fit one net. Each of {slices} slices was netted by itself."
+            )?;
+        }
+        let kind = if self.is_netted { "trades" } else { "transactions" };
+        write!(f, "{all} {kind} answered in {} ms: {} ok", self.wait_ms, committed - failed)?;
         if let Some(first) = self.failures.first() {
             write!(f, ", {failed} FAILED, first {}", first.place)?;
         }

@@ -175,8 +175,8 @@ fn explain(
         Some(Transaction::Net(net)) => Some(net.trades().map(Trade::to_instruction)),
         _ => None,
     };
-    for (number, outcome) in (1..).zip(netted.trades.iter()) {
-        write!(f, "\n{indent}trade {number}")?;
+    for (index, outcome) in netted.trades.iter().enumerate() {
+        write!(f, "\n{indent}trade {index}")?;
         let trade = trades.as_mut().and_then(Iterator::next);
         explain(f, assets, &outcome, trade.as_ref(), "      ")?;
     }

@@ -7,7 +7,7 @@ use std::path::Path;
 
 use serde::Serialize;
 use tidewater_ledger::State;
-use tidewater_types::{AccountId, Height, HeightRecord, Instruction, Position, VenueId};
+use tidewater_types::{AccountId, Height, HeightRecord, Instruction, Outcome, Position, VenueId};
 
 const BUFFER_BYTES: usize = 1 << 20;
 
@@ -28,6 +28,9 @@ struct Entry<'a> {
     cosigners: &'a [VenueId],
     tx: Instruction,
     outcome: &'static str,
+    /// The outcome of each trade of a `net`.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    trades: Vec<&'static str>,
 }
 
 impl Export {
@@ -46,6 +49,10 @@ impl Export {
             let Some(batch) = batches.get(&result.batch) else { continue };
             let (transactions, cosigners) = (batch.instructions(), &batch.signers().cosigners);
             for ((tx, outcome), index) in transactions.zip(result.outcomes.iter()).zip(0..) {
+                let trades = match &outcome {
+                    Outcome::Netted(netted) => netted.trades.iter().map(|one| one.code()).collect(),
+                    _ => Vec::new(),
+                };
                 let entry = Entry {
                     height: record.height(),
                     position: result.first_position + index,
@@ -54,6 +61,7 @@ impl Export {
                     cosigners,
                     tx,
                     outcome: outcome.code(),
+                    trades,
                 };
                 serde_json::to_writer(&mut self.log, &entry)?;
                 self.log.write_all(b"\n")?;

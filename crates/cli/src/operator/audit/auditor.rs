@@ -5,7 +5,9 @@
 use std::fmt;
 
 use tidewater_ledger::{Block, State, reference};
-use tidewater_types::{Batch, BatchResult, Chain, Header, Height, HeightRecord};
+use tidewater_types::{
+    Batch, BatchResult, Chain, Header, Height, HeightRecord, Netted, Outcome, Unpacked,
+};
 
 /// The first thing in a log that is not as it should be.
 #[derive(Debug)]
@@ -90,7 +92,8 @@ impl<'a> Auditor<'a> {
         let block = Block { timestamp, first_position, batches: &record.batches };
         let results = reference::execute(&mut self.state, block).results;
 
-        record.results.iter().zip(&results).try_for_each(|(logged, ours)| compare(logged, ours))?;
+        let mut pairs = record.results.iter().zip(&results);
+        pairs.try_for_each(|(logged, ours)| compare(logged, ours, &record.batches))?;
         same("the number of committed batches", record.results.len(), results.len())?;
         let committed = results.iter().map(|result| result.outcomes.len() as u64).sum();
         same("the number of transactions", transactions, committed)?;
@@ -98,7 +101,11 @@ impl<'a> Auditor<'a> {
     }
 }
 
-fn compare(logged: &BatchResult, ours: &BatchResult) -> Result<(), String> {
+pub(super) fn compare(
+    logged: &BatchResult,
+    ours: &BatchResult,
+    batches: &[Batch],
+) -> Result<(), String> {
     if logged == ours {
         return Ok(());
     }
@@ -107,9 +114,33 @@ fn compare(logged: &BatchResult, ours: &BatchResult) -> Result<(), String> {
     for (index, (logged, ours)) in (0..).zip(logged.outcomes.iter().zip(ours.outcomes.iter())) {
         let (position, nonce) = (first_position + index, first_nonce + index);
         let what = format!("the outcome at position {position} (venue {venue}, nonce {nonce})");
+        if let (Outcome::Netted(logged), Outcome::Netted(ours)) = (&logged, &ours) {
+            let net = batches.iter().find(|one| one.digest() == batch).expect("it was replayed");
+            compare_trades(&what, &net.unpack(), logged, ours)?;
+        }
         same(&what, format!("{logged:?}"), format!("{ours:?}"))?;
     }
     Err(format!("the result of batch {batch} misstates its venue, nonces or positions"))
+}
+
+/// Names the first trade of a `net` that differs, since the whole outcome may run to megabytes.
+fn compare_trades(
+    what: &str,
+    batch: &Unpacked,
+    logged: &Netted,
+    ours: &Netted,
+) -> Result<(), String> {
+    let trades = batch.net().expect("only a net is netted").trades().enumerate();
+    for ((index, trade), (logged, ours)) in trades.zip(logged.trades.iter().zip(ours.trades.iter()))
+    {
+        let name = trade.reference.map_or(String::new(), |text| format!(", ref {text:?},"));
+        same(
+            &format!("in {what}, trade {index}{name}"),
+            format!("{logged:?}"),
+            format!("{ours:?}"),
+        )?;
+    }
+    Ok(())
 }
 
 fn same<T: PartialEq + fmt::Display>(what: &str, logged: T, ours: T) -> Result<(), String> {

@@ -4,12 +4,12 @@ use std::sync::Arc;
 
 use tidewater_ledger::{Block, State, reference};
 use tidewater_types::{
-    Batch, BatchTerms, CertifiedHeader, Chain, Digest, Failure, Header, Height, HeightRecord,
-    LedgerFile, Nonce, Outcome, Position, SecretKey, Timestamp, Transaction, ValidatorEntry,
-    VenueId,
+    Batch, BatchResult, BatchTerms, CertifiedHeader, Chain, Digest, Failure, Header, Height,
+    HeightRecord, LedgerFile, Nonce, Outcome, Position, Preview, SecretKey, Timestamp, Transaction,
+    ValidatorEntry, VenueId,
 };
 
-use super::auditor::Auditor;
+use super::auditor::{Auditor, compare};
 
 const LEDGER: &str = r#"
     venues = 1
@@ -107,6 +107,23 @@ fn a_false_result_is_named() {
     });
     assert_names("misstates", |_, record| record.results[0].first_nonce = Nonce(9));
     assert_names("the number of committed batches", |_, record| record.results.clear());
+}
+
+#[test]
+fn a_false_outcome_in_a_net_is_named_by_its_trade() {
+    let mut genesis = chain().genesis().clone();
+    genesis.protocol.preview = Preview::LEDGER;
+    let chain = Chain::new(genesis).unwrap();
+    let net = r#"{"net": [{"settle": [[0, -5], [1, 5]]}, {"settle": [[0, -500], [1, 500]], "ref": "T-2"}]}"#;
+    let (net, terms) =
+        (serde_json::from_str::<Transaction>(net), *two_payments(&chain, &key(0), 0).terms());
+    let batches = [Batch::sign(&chain, &key(0), terms, &[net.unwrap()]).unwrap()];
+    let block = Block { timestamp: Timestamp(0), first_position: Position(0), batches: &batches };
+    let ours = reference::execute(&mut State::genesis(chain.genesis()), block).results.remove(0);
+    let all_ok = serde_json::from_str(r#"[{"netted": {"trades": ["ok", "ok"], "draws": []}}]"#);
+    let logged = BatchResult { outcomes: all_ok.unwrap(), ..ours.clone() };
+    let difference = compare(&logged, &ours, &batches).unwrap_err();
+    assert!(difference.contains("trade 1, ref \"T-2\", is Ok in the log"), "{difference}");
 }
 
 #[test]

@@ -1,0 +1,160 @@
+//! Netting a cycle through the command and the library, against real validator processes.
+
+use std::fs;
+use std::path::Path;
+use std::process::Command;
+
+use serde_json::{Value, json};
+use tempfile::TempDir;
+use tidewater_cli::testnet::LocalNetwork;
+use tidewater_client::{Options, Venue};
+use tidewater_node::{DelayProfile, NodeConfig};
+use tidewater_types::{Instruction, Preview, Protocol, VenueId};
+
+const PROGRAM: &str = env!("CARGO_BIN_EXE_tidewater");
+const SUBMIT: &str = "submit cycle.jsonl --key venues/venue-0.key --journal journal";
+/// Only account 0 holds anything, and it funds account 1.
+const LEDGER: &str = "
+venues = 1
+assets = [{ name = 'USD', decimals = 2 }]
+accounts = [
+    { count = 1, asset = 0, venue = 0, balance = 1000 },
+    { count = 1, asset = 0, venue = 0, balance = 0, funder = 0 },
+    { count = 1000, asset = 0, venue = 0, balance = 0 },
+]";
+const CYCLE: &str = r#"{"settle": [[1, -130], [2, 130]], "ref": "T-1"}
+{"settle": [[2, -100], [3, 100]], "ref": "T-2"}
+
+{"settle": [[4, -70], [5, -5], [2, 75]], "ref": "T-3"}
+{"settle": [[3, -100], [1, 100]], "ref": "T-4"}
+"#;
+
+struct Desk {
+    network: LocalNetwork,
+    folder: TempDir,
+}
+
+impl Desk {
+    async fn open(preview: Preview) -> Self {
+        let (folder, ledger) = (TempDir::new().unwrap(), toml::from_str(LEDGER).unwrap());
+        let (base, protocol) = (NodeConfig::default(), Protocol { preview, ..Protocol::default() });
+        let (program, dir) = (Path::new(PROGRAM), folder.path());
+        let network = LocalNetwork::start_from(base, protocol, program, dir, 4, &ledger, "none");
+        let desk = Self { network: network.await.unwrap(), folder };
+        desk.network.testnet.save_venue_key(VenueId(0)).unwrap();
+        desk.write(CYCLE);
+        desk
+    }
+
+    fn write(&self, cycle: &str) {
+        fs::write(self.folder.path().join("cycle.jsonl"), cycle).unwrap();
+    }
+
+    fn run(&self, arguments: &str) -> String {
+        let mut command = Command::new(PROGRAM);
+        let output = command.current_dir(&self.folder).args(arguments.split(' ')).output().unwrap();
+        String::from_utf8([output.stdout, output.stderr].concat()).unwrap()
+    }
+
+    fn json(&self, arguments: &str) -> Value {
+        let text = self.run(&format!("{arguments} --json"));
+        text.lines().next().unwrap().parse().unwrap()
+    }
+}
+
+#[track_caller]
+fn assert_has(text: &str, parts: &[&str]) {
+    parts.iter().for_each(|part| assert!(text.contains(part), "no {part:?} in:\n{text}"));
+}
+
+#[tokio::test]
+async fn each_trade_is_shown_by_its_line_or_reference_wherever_a_settle_would_be() {
+    let desk = Desk::open(Preview::LEDGER).await;
+    let short =
+        "insufficient_funds in account 4 (short by 0.70 USD), account 5 (short by 0.05 USD)";
+    assert_has(
+        &desk.run(&format!("{SUBMIT} --net --id 1 --receipts receipts")),
+        &[
+            "3 trades ok, 1 failed",
+            &format!("line 4, ref \"T-3\": FAILED, {short}"),
+            "account 1 drew 0.30 USD from account 0",
+            "4 trades answered",
+        ],
+    );
+    let again = desk.json(&format!("{SUBMIT} --net --id 1"));
+    assert_eq!(
+        (&again["run"], &again["failures"]),
+        (&json!("repeated"), &json!([again["trades"][2]]))
+    );
+    let last = json!({"line": 5, "ref": "T-4", "nonce": "1048576", "trade": 3, "outcome": "ok"});
+    assert_eq!(again["trades"][3], last);
+    assert_eq!(desk.json(&format!("{SUBMIT} --id 1"))["error"]["code"], "id_reused");
+
+    assert_has(
+        &desk.run("verify receipts/0-1048576.json"),
+        &[
+            "trade 1, ref \"T-2\": ok\n      account 2: -1.00 USD\n      account 3: +1.00 USD",
+            &format!("trade 2, ref \"T-3\": FAILED and did nothing, {short}"),
+        ],
+    );
+    let statement = desk.run("statement 0");
+    assert_has(&statement, &["ref \"T-1\"", "ref \"T-2\"", "ref \"T-4\"", "8 movements"]);
+    assert!(!statement.contains("T-3"));
+
+    desk.run("index --until now");
+    assert_has(&desk.run("books statement 2 --csv"), &["T-1", "T-2"]);
+    assert_has(
+        &desk.run("books statement 3 --camt053"),
+        &[">T-2</EndToEndId>", ">T-4</EndToEndId>"],
+    );
+    assert_has(&desk.run("books reference T-3"), &["1 found", "insufficient_funds"]);
+    assert!(desk.json("audit --validator 0")["error"].is_null());
+}
+
+#[tokio::test]
+async fn a_cycle_of_100_000_trades_nets_once_through_the_library_or_the_command() {
+    const TRADES: usize = 100_000;
+    let desk = Desk::open(Preview::LEDGER).await;
+    // Of each five, one pays money that nobody has. The others undo each other in pairs.
+    let trade = |n: usize| {
+        let (member, other) = (2 + n / 5 % 400, 402 + n / 5 % 400);
+        let (from, to) = [(member, other), (other, member), (1001, 0)][[0, 1, 0, 1, 2][n % 5]];
+        json!({"settle": [[from, -900], [to, 900]], "ref": format!("T-{n}")})
+    };
+    let lines = Vec::from_iter((0..TRADES).map(trade));
+    desk.write(&String::from_iter(lines.iter().map(|line| format!("{line}\n"))));
+    let trades: Vec<Instruction> = serde_json::from_value(lines.into()).unwrap();
+
+    let (testnet, id) = (&desk.network.testnet, VenueId(0));
+    let delays = DelayProfile::named("none").unwrap();
+    let client =
+        testnet.connect_venue(id, &delays, Options::default()).await.unwrap().client().clone();
+    let venue = Venue::open(client, id, testnet.venue_key(id), &desk.folder.path().join("other"));
+    let outcomes = venue.unwrap().net(7, &trades).await.unwrap().outcomes();
+    assert_eq!(outcomes.len(), TRADES);
+    let is_ok = |n: &usize| outcomes[*n].as_ref().unwrap().code() == "ok";
+    // A slice may end between the two trades of a pair, and then neither is covered.
+    let settled = Vec::from_iter((0..TRADES).filter(is_ok));
+    assert!(settled.iter().all(|n| n % 5 < 4) && settled.len() >= TRADES * 4 / 5 - 4 * 12);
+
+    for (id, run) in [(7, "repeated"), (8, "new")] {
+        let report = desk.json(&format!("{SUBMIT} --net --id {id}"));
+        assert_eq!(report["run"], run);
+        let trades = report["trades"].as_array().unwrap();
+        assert_eq!(trades.len(), TRADES);
+        for (n, (trade, outcome)) in trades.iter().zip(&outcomes).enumerate() {
+            let expected = (&json!(n + 1), &json!(format!("T-{n}")), &json!(outcome));
+            assert_eq!((&trade["line"], &trade["ref"], &trade["outcome"]), expected);
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_net_that_cannot_be_sent_leaves_its_id_unused() {
+    let desk = Desk::open(Preview::NONE).await;
+    assert_has(&desk.run(&format!("{SUBMIT} --net --id 1")), &["error[bad_cycle]", "test chain"]);
+    desk.write(&format!("{CYCLE}{}", json!({"open": {"asset": 0}})));
+    let refusal = desk.run(&format!("{SUBMIT} --net --id 1"));
+    assert_has(&refusal, &["error[malformed_transaction]", "line 6", "must be a settle"]);
+    assert_eq!(desk.json(&format!("{SUBMIT} --id 1"))["run"], "new");
+}

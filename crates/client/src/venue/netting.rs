@@ -1,0 +1,138 @@
+//! Netting a cycle of trades: filling consecutive `net`s with them, and reading each one's outcome.
+//!
+//! Where the slices are cut is part of the cycle's digest, so it depends on nothing but the trades.
+
+use tidewater_types::{
+    Draw, Instruction, MAX_BATCH_BYTES, MAX_NET_POSTINGS, MAX_NET_TRADES, Malformed, Net, Netted,
+    Outcome, Transaction, Wire,
+};
+
+use super::Venue;
+use crate::cycle::MOST_ENVELOPE_BYTES;
+use crate::{Cycle, Error, Settled};
+
+/// The bytes that a slice's trades may take, whoever signs it. Its tag and their count take five.
+const SLICE_BYTES: usize = MAX_BATCH_BYTES - MOST_ENVELOPE_BYTES - 5;
+
+impl Cycle {
+    /// A cycle that nets `trades`, each of which must be a `settle`.
+    ///
+    /// Trades that do not fit one `net` go as **slices**, which run in order. Each slice must be
+    /// covered when it runs, so money that arrives in a later one is no help to it.
+    pub fn netting(trades: &[Instruction]) -> Result<Self, Error> {
+        let (mut slices, mut encoded, mut bytes) = (Vec::<Net>::new(), Vec::new(), 0);
+        for (index, trade) in trades.iter().enumerate() {
+            let malformed = |why: Malformed| Error::Malformed(index, why);
+            trade.check().map_err(malformed)?;
+            let mut postings = 0;
+            trade.transaction.as_ref().for_each_account(|_| postings += 1);
+            encoded.clear();
+            trade.put(&mut encoded);
+            bytes += encoded.len();
+            let has_room = |net: &Net| {
+                net.trade_count() < MAX_NET_TRADES
+                    && net.postings().len() + postings <= MAX_NET_POSTINGS
+                    && bytes <= SLICE_BYTES
+            };
+            if !slices.last().is_some_and(has_room) {
+                slices.push(Net::default());
+                bytes = encoded.len();
+            }
+            slices.last_mut().expect("there is one now").push(trade).map_err(malformed)?;
+        }
+        Ok(Self::new(slices.into_iter().map(Transaction::from).collect()))
+    }
+}
+
+impl Venue {
+    /// Nets `trades` at most once for `id`, as [`Venue::settle`] settles [`Cycle::netting`].
+    ///
+    /// A trade that fails has moved nothing, and its failure is final for this id. To try it
+    /// again, put it in a cycle with a new id. Only a chain that previews the ledger has `net`.
+    pub async fn net(&self, id: u64, trades: &[Instruction]) -> Result<Netting, Error> {
+        self.settle(id, Cycle::netting(trades)?).await.map(|slices| Netting { slices })
+    }
+}
+
+/// What became of a netted cycle.
+#[derive(Clone, Debug)]
+pub struct Netting {
+    /// Each slice's batch with its verified final answer, in order.
+    pub slices: Vec<Settled>,
+}
+
+impl Netting {
+    /// Each trade's outcome, in the cycle's order. It is `None` where the slice did not commit, as
+    /// when the id was withdrawn.
+    pub fn outcomes(&self) -> Vec<Option<Outcome>> {
+        let mut outcomes = Vec::new();
+        for slice in &self.slices {
+            let end = outcomes.len() + slice.batch.trade_count();
+            outcomes.extend(netted(slice).iter().flat_map(|netted| netted.trades.iter()).map(Some));
+            outcomes.resize(end, None);
+        }
+        outcomes
+    }
+
+    /// What funders paid to cover the net positions. A trade that settled by itself has its own
+    /// draws in its outcome.
+    pub fn draws(&self) -> Vec<Draw> {
+        self.slices.iter().filter_map(netted).flat_map(|netted| netted.draws).collect()
+    }
+}
+
+fn netted(slice: &Settled) -> Option<Netted> {
+    match slice.receipt()?.result.outcomes.get(0)? {
+        Outcome::Netted(netted) => Some(*netted),
+        _ => None,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tidewater_types::{AccountId, MAX_COSIGNERS, MAX_POSTINGS, Posting, Reference, VenueId};
+
+    use super::*;
+
+    fn trade(postings: usize, delta: i64, reference: &str) -> Instruction {
+        let posting = |n| Posting { account: AccountId(u32::MAX - n as u32), delta };
+        let transaction = Transaction::Settle((0..postings).map(posting).collect());
+        Instruction { transaction, reference: Reference::new(reference).ok() }
+    }
+
+    #[test]
+    fn slices_keep_every_trade_in_order_and_each_is_as_full_as_a_batch_allows() {
+        let long = "x".repeat(64);
+        for trades in [
+            vec![trade(2, 1, ""); 20_000],
+            vec![trade(5, 1, ""); 20_000],
+            Vec::from_iter((0..20_000).map(|n| trade(2 + n % 3, 1 << 40, &format!("T-{n}")))),
+            vec![trade(MAX_POSTINGS, i64::MAX, &long); 3],
+        ] {
+            let cosigners = Vec::from_iter((1..=MAX_COSIGNERS as u16).map(VenueId));
+            let mut cycle = Cycle { cosigners, ..Cycle::netting(&trades).unwrap() };
+            assert_eq!(cycle.cut_for_id().unwrap().0.len(), cycle.transactions.len());
+            let mut rest = &trades[..];
+            for slice in &cycle.transactions {
+                let Transaction::Net(net) = &slice.transaction else { panic!("{slice:?}") };
+                let own = rest.split_off(..net.trade_count()).unwrap();
+                assert!(net.trades().map(|one| one.to_instruction()).eq(own.iter().cloned()));
+                let fits = |net: Net| {
+                    net.check().is_ok() && Transaction::from(net).encode().len() <= SLICE_BYTES + 3
+                };
+                let mut fuller = (**net).clone();
+                assert!(fits(fuller.clone()));
+                assert!(rest.first().is_none_or(|next| fuller.push(next).is_ok() && !fits(fuller)));
+            }
+            assert!(rest.is_empty());
+        }
+    }
+
+    #[test]
+    fn a_trade_that_is_malformed_or_no_settle_is_named() {
+        for bad in [trade(1, 1, ""), Transaction::Noop {}.into()] {
+            let refused = Cycle::netting(&[trade(2, 1, ""), bad]);
+            assert!(matches!(refused, Err(Error::Malformed(1, _))));
+        }
+    }
+}
