@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Every run at small size, side by side, with a verdict for each. Needs root, Go, and what the Python package needs.
+# Every run at small size, side by side, with a verdict for each. Needs root, Go, and `pip install "sdk/python[checks]"`.
 #     all.sh PROGRAMS DIR SEED [PATTERN]    # DIR must be new. Exits with 1 if a run fails.
 # The nth run has the seed SEED + n, and a network of its own. Only runs whose names match PATTERN are made.
 # Give it a core for each run that it makes at once: JOBS limits those. PYTHON names the interpreter.
@@ -14,7 +14,7 @@ for crate in tokio tidewater_{client,settings,types}; do crates+=(--extern "$cra
 rustc --edition 2024 -C panic=abort -C strip=debuginfo -L "$programs/deps" "${crates[@]}" reads.rs -o "$dir/programs/reads"
 programs=$dir/programs
 go build -o "$programs/check" . || exit 2
-export PYTHONPATH=$PWD/../sdk/python/src PYTHONDONTWRITEBYTECODE=1
+export PYTHONDONTWRITEBYTECODE=1
 
 # run NAME COMMAND...: @DIR and @SEED in the command stand for the run's own.
 run() {

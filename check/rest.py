@@ -33,9 +33,11 @@ from decimal import Decimal
 from pathlib import Path
 from xml.etree import ElementTree
 
-from tidewater import Client, Draft, Genesis, IdInUseError, IdReusedError, JournalError, Key, Settle, Venue, wire
-from tidewater.log import Record
-from tidewater.signatures import is_valid, signed_message
+from nacl.signing import SigningKey, VerifyKey
+from tidewater import Client, Draft, Genesis, IdInUseError, IdReusedError, JournalError, Key, Settle, Record, Venue
+
+from attacks import codec as wire
+from attacks.codec import signed_message, signing_key
 
 PATIENCE_S, MARK, HUGE = 120, "A-SECRET-TRADE", 4 * 10**18
 LEDGER = f"""venues = 3
@@ -224,7 +226,7 @@ def traffic():
         for word in (MARK, "uthorization", "/v1/"):
             hold("P48 no packet shows a reference or a request", word.encode() not in capture, word)
         for frame in frames:
-            for batch, _ in Record.verify(chain.genesis, frame, lazily=True).committed:
+            for batch, _ in Record.verify(chain.genesis, frame).committed:
                 hold("P48 no packet shows a batch", batch.encoded[-64:] not in capture and batch.digest not in capture)
         hold("P48 altered and replayed packets end no link", lost() == before, lost() - before)
 
@@ -269,16 +271,16 @@ def traffic():
 def credentials():
     """P45: credentials, read keys and tokens that have expired. Each is made here, from docs/formats.md."""
     with Chain() as chain:
-        venue, reader = Key.load("w0/venue.key"), Key(rng.randbytes(32))
+        venue, reader = signing_key("w0/venue.key"), SigningKey(rng.randbytes(32))
 
         def signed(key, kind, terms):
-            return terms + key.sign(signed_message(kind, chain.genesis.chain, wire.digest(kind, terms)))
+            return terms + key.sign(signed_message(kind, chain.genesis.chain, wire.digest(kind, terms))).signature
 
         def credential(v, at_ms, valid_until=None):
             terms = wire.unsigned(v) + wire.unsigned(at_ms) + rng.randbytes(16)
             if valid_until is None:
                 return "Tidewater " + signed(venue, "credential", terms + b"\0\0").hex()
-            delegation = signed(venue, "delegation", b"\0" + reader.public + wire.unsigned(valid_until))
+            delegation = signed(venue, "delegation", b"\0" + bytes(reader.verify_key) + wire.unsigned(valid_until))
             return "Tidewater " + signed(reader, "credential", terms + b"\1" + delegation).hex()
 
         def show(v, header, path="/v1/accounts/0", link=None):
@@ -517,7 +519,7 @@ def books():
 
 def forge(chain, frames, heights, field):
     """Exports a history in which a field of some headers, or else an outcome, is false. f + 1 real keys certify it all."""
-    out, previous, keys = b"", chain.genesis.chain, [Key.load(f"v{v}/validator.key") for v in (1, 2)]
+    out, previous, keys = b"", chain.genesis.chain, [signing_key(f"v{v}/validator.key") for v in (1, 2)]
     for number, frame in enumerate(frames, 1):
         reader = wire.Reader(frame)
 
@@ -535,7 +537,7 @@ def forge(chain, frames, heights, field):
             fields[field] = fields[field] + 1 if isinstance(fields[field], int) else flipped(fields[field], 0)
         encoded = b"".join(wire.unsigned(one) if isinstance(one, int) else one for one in fields)
         previous = wire.digest("header", encoded)
-        votes = [bytes([v]) + key.sign(signed_message("header", chain.genesis.chain, previous)) for v, key in zip((1, 2), keys)]
+        votes = [bytes([v]) + key.sign(signed_message("header", chain.genesis.chain, previous)).signature for v, key in zip((1, 2), keys)]
         frame = encoded + b"\0" + wire.listed(votes) + body
         out += struct.pack("<I", len(frame)) + frame
     shutil.rmtree("forged", ignore_errors=True)
@@ -574,12 +576,12 @@ def history():
         must(*restore)
         chain.start(0)
         chain.healthy(0)
-        headers = lambda frames: [Record.verify(chain.genesis, frame, lazily=True).header for frame in frames]
+        headers = lambda frames: [Record.verify(chain.genesis, frame).header for frame in frames]
         hold("P56 a restored archive serves the whole log again", headers(chain.log()[: len(frames)]) == headers(frames))
         hold("P56 and passes the audit", not code(answer := ask("audit", "--validator", 0, "--key", "w0/venue.key")), answer)
 
     frames = frames[:100]
-    lone = [r.header.height for r in (Record.verify(chain.genesis, frame, lazily=True) for frame in frames) if len(r.committed) == 1]
+    lone = [r.header.height for r in (Record.verify(chain.genesis, frame) for frame in frames) if len(r.committed) == 1]
     forge(chain, frames, [], state)
     hold("P57 a true history that is signed again passes", not code(answer := ask("audit", "--history", "forged")), answer)
     for field in (1, 3, 4, 5, 6, 8, state, state, "outcome", "outcome"):
@@ -746,7 +748,7 @@ def drafts():
             one.result()
         with ThreadPoolExecutor(32) as clerks:
             answers = list(clerks.map(end, trades))
-        records = [Record.verify(chain.genesis, frame, lazily=True) for frame in chain.log()]
+        records = [Record.verify(chain.genesis, frame) for frame in chain.log()]
         logged = Counter(batch.digest.hex() for record in records for batch, _ in record.committed)
         for trade, told in zip(trades, answers):
             trade["commits"] = logged[trade["digest"]]
@@ -928,7 +930,7 @@ def leaders():
             reader = wire.Reader(bytes.fromhex(evidence["proof"]))
             slot = wire.unsigned(reader.unsigned()) + wire.unsigned(reader.unsigned())
             twins = {wire.digest("vertex", slot + reader.digest()): reader.take(64) for _ in range(2)}
-            signed = [is_valid(chain.genesis.validators[liar], signed_message("vertex", chain.genesis.chain, d), s) for d, s in twins.items()]
+            signed = [bool(VerifyKey(chain.genesis.validators[liar]).verify(signed_message("vertex", chain.genesis.chain, d), s)) for d, s in twins.items()]
             hold("P59 its proof verifies", signed == [True, True], evidence)
         peaks = Counter()
         for lie in ("equivocate", "flood", "far-ahead"):
@@ -958,8 +960,8 @@ def flood():
         chain.rest()
         weights = {}
         for frame in chain.log(first):
-            record = Record.verify(chain.genesis, frame, lazily=True)
-            if weight := sum(len(b.encoded) + 512 + 16 * b.count for b, _ in record.committed if b.venue == 1):
+            record = Record.verify(chain.genesis, frame)
+            if weight := sum(len(b.encoded) + 512 + 16 * len(result.outcomes) for b, result in record.committed if b.venue == 1):
                 weights[record.header.height] = weight
     start, end = min(weights), max(weights)
     meanwhile = sorted(after - before for before, after in waits if start <= before <= end)

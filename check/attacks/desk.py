@@ -2,48 +2,34 @@
 
 import asyncio
 import json
+import os
+import pickle
 import subprocess
+import sys
 import time
-from collections.abc import Iterator, Sequence
-from contextlib import contextmanager
+from collections.abc import Sequence
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
-import pytest
 from tidewater import (
-    Answer,
     Batch,
     Client,
     Draft,
-    IdInUseError,
-    IdReusedError,
-    InvalidError,
-    JournalError,
-    NonceTakenError,
     Part,
     Receipt,
     Sender,
     Settle,
     TidewaterError,
     Transaction,
-    UnansweredError,
-    UsedBeforeError,
     Venue,
     nonces_of,
 )
-from tidewater.batch import CYCLE_NONCES, dating
 
+from codec import CYCLE_NONCES, dating
+from keeper import kept_from, unlucky_client
 from workspace import Workspace
 
-CODES = {
-    IdInUseError: "id_in_use",
-    IdReusedError: "id_reused",
-    InvalidError: "bad_draft",
-    NonceTakenError: "superseded",
-    UnansweredError: "unanswered",
-    UsedBeforeError: "used_before",
-}
 WRONG_CLOCK = """
 #define _GNU_SOURCE
 #include <dlfcn.h>
@@ -55,11 +41,13 @@ int clock_gettime(clockid_t clock, struct timespec *time) {
     return result;
 }
 """
-
-
-def code_of(error: TidewaterError) -> str:
-    """What the command calls the same error."""
-    return error.code if isinstance(error, JournalError) else CODES.get(type(error), repr(error))
+SETTLE = """
+import asyncio, pickle, sys
+from tidewater import Client, Genesis, Key, Venue
+genesis, key, journal, number = sys.argv[1:]
+venue = Venue(Client(Genesis.load(genesis)), Key.load(key), journal)
+asyncio.run(venue.settle(number, pickle.load(sys.stdin.buffer)))
+"""
 
 
 def payment(payer: int, amount: int) -> Settle:
@@ -71,15 +59,6 @@ def wrong_clock(net: Workspace, ahead_s: int) -> str:
     library, source = net.folder / f"clock{ahead_s}.so", net.write("clock.c", WRONG_CLOCK)
     subprocess.run(["cc", "-shared", "-fPIC", f"-DAHEAD_S={ahead_s}", "-o", library, source], check=True)
     return str(library)
-
-
-@contextmanager
-def fast_clock(ahead_s: float) -> Iterator[None]:
-    """For this process."""
-    true_ns = time.time_ns
-    with pytest.MonkeyPatch.context() as patch:
-        patch.setattr(time, "time_ns", lambda: true_ns() + round(ahead_s * 10**9))
-        yield
 
 
 async def offer(
@@ -99,16 +78,6 @@ async def offer(
     part = Part(digest, CYCLE_NONCES - len(trade), tuple(numbers.values()))
     batch = rogue.draft(trade, list(numbers), first_nonce=nonces_of(under).start, part=part, **terms)
     return Draft(batch, read)
-
-
-class Unlucky(Client):
-    """Its batches reach a validator that keeps them for later."""
-
-    kept: list[Batch]
-
-    async def submit(self, batches: Sequence[Batch]) -> list[Answer]:
-        self.kept = list(batches)
-        raise UnansweredError
 
 
 @dataclass
@@ -146,7 +115,7 @@ class Desk:
             with self.open(journal) as venue:
                 await venue.settle(number, [payment(self.number, amount)])
         except TidewaterError as error:
-            return code_of(error)
+            return error.code
         return None
 
     async def sign(self, journal: str, number: int, draft: Draft) -> Batch | str:
@@ -160,7 +129,7 @@ class Desk:
             with self.open(journal) as venue:
                 return (await venue.cosign(number, draft, longest_s=600)).batch
         except TidewaterError as error:
-            return code_of(error)
+            return error.code
 
     async def conclude(self, journal: str, number: int) -> str:
         """What it is told of a trade."""
@@ -171,7 +140,7 @@ class Desk:
             with self.open(journal) as venue:
                 answer = await venue.conclude(number)
         except TidewaterError as error:
-            return code_of(error)
+            return error.code
         return "committed" if isinstance(answer, Receipt) else type(answer).__name__.lower()
 
     async def withdraw(self, journal: str, number: int) -> int:
@@ -182,11 +151,27 @@ class Desk:
             return len(await venue.withdraw(number))
 
     async def begin(self, journal: str, number: int, cycle: Sequence[Transaction]) -> list[Batch]:
-        """Signs a cycle, whose batches reach only a validator that keeps them."""
-        async with Unlucky(self.client.genesis) as unlucky:
-            with self.open(journal, unlucky) as venue, pytest.raises(UnansweredError):
-                await venue.settle(number, cycle, ordered=False)
-        return unlucky.kept
+        """Signs a cycle, whose batches reach only validators that keep them, and may commit in any order."""
+        async with unlucky_client(self.net.folder / "genesis.toml") as (keeper, unlucky):
+            with self.open(journal, unlucky) as venue:
+                kept = await keeper.interrupt(venue.settle(number, cycle, ordered=False), number)
+        assert kept
+        return kept
+
+    async def begin_by_clock(
+        self, ahead_s: int, journal: str, number: int, cycle: Sequence[Transaction]
+    ) -> list[Batch]:
+        """The same in a program whose clock is wrong, which is then killed."""
+        key, settings = f"net/venues/venue-{self.number}.key", {"LD_PRELOAD": wrong_clock(self.net, ahead_s)}
+        async with kept_from(self.net.folder / "genesis.toml") as (keeper, genesis):
+            words = sys.executable, "-c", SETTLE, genesis, key, self.path(journal), str(number)
+            options = {"cwd": self.net.folder, "env": os.environ | settings, "stdin": subprocess.PIPE}
+            child = await asyncio.create_subprocess_exec(*words, **options)
+            kept = await keeper.interrupt(child.communicate(pickle.dumps(cycle)), number)
+            child.kill()
+            await child.wait()
+        assert kept[0].valid_until_ms > 1000 * (time.time() + ahead_s - 60)
+        return kept
 
     async def paid(self) -> int:
         account = (await self.client.account(2000 * self.number + 1)).account

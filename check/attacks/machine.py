@@ -32,8 +32,6 @@ from tidewater import (
     Venue,
 )
 
-from desk import code_of
-
 FIRST_ID, IDS_IN_A_SECOND, LAST_ID = 270104_00000, 1, 270104_00059
 TRADE = Settle({0: -3, 2001: 3, 2000: -5, 1: 5})
 NOT_FINAL = {"unanswered", "id_in_use", "bad_draft", "unknown_id", "damaged_journal", "bad_journal"}
@@ -176,7 +174,7 @@ class Machine:
         try:
             answer = await (self.settle(number, version) if call == "settle" else getattr(self, call)(number))
         except (RefusedError, TidewaterError) as error:
-            answer = error.args[0] if isinstance(error, RefusedError) else code_of(error)
+            answer = error.args[0] if isinstance(error, RefusedError) else error.code
             if answer == "damaged_journal":  # It was copied while it was being written.
                 self.journal.unlink(missing_ok=True)
             if answer in NOT_FINAL:

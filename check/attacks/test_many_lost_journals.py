@@ -12,7 +12,7 @@ import asyncio
 import json
 import random
 from collections import Counter
-from collections.abc import Awaitable, Sequence
+from collections.abc import Awaitable
 from contextlib import suppress
 from dataclasses import dataclass, field
 from itertools import count
@@ -34,7 +34,8 @@ from tidewater import (
     nonces_of,
 )
 
-from desk import code_of, offer
+from desk import offer
+from keeper import unlucky_client
 from workspace import HANG_S, Workspace
 
 pytestmark = pytest.mark.anyio
@@ -88,22 +89,6 @@ class World:
         return job.offers[under]
 
 
-class Withholding(Client):
-    """A network that delivers the first few batches of a cycle, holds back the rest, and then fails."""
-
-    def __init__(self, world: World, rng: random.Random, delivered: int) -> None:
-        super().__init__(world.client.genesis, patience_s=HANG_S)
-        self.world, self.rng, self.delivered = world, rng, delivered
-
-    async def submit(self, batches: Sequence[Batch]) -> list[Answer]:
-        if all(batch.after is None for batch in batches):
-            batches = self.rng.sample(list(batches), len(batches))
-        await super().submit(batches[: self.delivered])
-        for batch in batches[self.delivered :]:
-            self.world.hold(batch, self.rng.uniform(0, 25))
-        raise RefusedError("withheld")
-
-
 class Desk:
     def __init__(self, world: World, number: int) -> None:
         self.world, self.number, self.rng = world, number, random.Random(number)
@@ -143,7 +128,7 @@ class Desk:
             with Venue(client or self.world.client, self.key, self.journal) as venue:
                 return await getattr(venue, call)(*args, **options)
         except TidewaterError as error:
-            raise RefusedError(code_of(error), str(error)) from error
+            raise RefusedError(error.code, str(error)) from error
 
     def uses_library(self) -> bool:
         return self.rng.random() < 0.3
@@ -254,9 +239,17 @@ class Desk:
             await task
 
     async def withheld(self, job: Job, delivered: int) -> None:
-        async with Withholding(self.world, self.rng, delivered) as client:
-            with pytest.raises(RefusedError, match="withheld"):
-                await self.library("settle", job.number, job.payments, ordered=job.ordered, client=client)
+        """The network delivers the first few batches of a cycle, holds back the rest, and then fails."""
+        genesis = self.world.workspace.folder / "genesis.toml"
+        async with unlucky_client(genesis, patience_s=HANG_S) as (keeper, client):
+            call = self.library("settle", job.number, job.payments, ordered=job.ordered, client=client)
+            batches = await keeper.interrupt(call, job.number)
+        assert batches
+        if all(batch.after is None for batch in batches):
+            batches = self.rng.sample(batches, len(batches))
+        await self.world.client.submit(batches[:delivered])
+        for batch in batches[delivered:]:
+            self.world.hold(batch, self.rng.uniform(0, 25))
 
     async def work(self) -> None:
         """A stretch of work, with a backup after each step. The last step is interrupted."""

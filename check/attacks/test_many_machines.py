@@ -22,8 +22,8 @@ from typing import Any
 
 import pytest
 from tidewater import Batch, Client, Draft, Noop, Transaction, nonces_of
-from tidewater.cycle import Cycle
 
+from codec import cycle_digest
 from desk import wrong_clock
 from machine import FIRST_ID, LAST_ID, TRADE, Machine, cycle, may_be_withdrawn
 from workspace import HANG_S, Workspace
@@ -186,7 +186,7 @@ def is_true(told: Any, paid: list[Batch]) -> bool:
     ours, first = cuts(told["venue"], told["id"], told["version"]), nonces_of(told["id"]).start
     digests = {(one.nonces.start, one.transactions[0].ref): one.digest.hex() for one in paid}
     truth = [digests.get((first + 1024 * index, cut[0].ref)) for index, cut in enumerate(ours)]
-    digest = Cycle.of(cycle(told["venue"], told["id"], told["version"])).digest
+    digest = cycle_digest(ours)
     is_ours = all(one.part and one.part.cycle == digest for one in paid)
     return told["answer"] == (truth if is_ours else "id_reused")
 

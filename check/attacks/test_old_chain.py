@@ -6,10 +6,13 @@ import socket
 import pytest
 from tidewater import Client, Key, Settle, UsedBeforeError, Venue
 
+from keeper import Keeper
+from proxy import serving
 from workspace import Workspace
 
 pytestmark = pytest.mark.anyio
 LEDGER = 'venues = 1\nassets = ["USD"]\n'
+MOVE = "genesis move --key old/validator.key --address a:1 --out moved.toml"
 
 
 def start_chain(workspace: Workspace, name: str, accounts: str) -> str:
@@ -71,18 +74,17 @@ async def test_an_id_that_was_paid_on_the_old_chain_is_repeated_on_the_new(
 async def test_a_cycle_that_the_old_chain_paid_in_part_is_finished_on_the_new(
     workspace: Workspace, old: str
 ) -> None:
-    class Dying(Client):
-        async def submit(self, batches, *args, **options):
-            await super().submit(batches[:1], *args, **options)
-            raise ConnectionAbortedError
-
-    key = Key.load(workspace.folder / "north/venue.key")
-    async with Dying(workspace.genesis("old.toml"), key=key) as client:
-        with (
-            Venue(client, key, workspace.folder / "old.journal") as north,
-            pytest.raises(ConnectionAbortedError),
-        ):
-            await north.settle(7, [Settle({0: -1, 1: 1})] * 1030)
+    # North is told that the validator has moved, to where its batches are kept. Only the first goes on.
+    key, keeper = Key.load(workspace.folder / "north/venue.key"), Keeper(())
+    async with serving(1, keeper.answer) as [api]:
+        workspace.write("kept.toml", (workspace.folder / "old.toml").read_text())
+        workspace.run(f"{MOVE} --api {api}")
+        workspace.run("genesis update kept.toml moved.toml")
+        async with Client(workspace.genesis("kept.toml")) as client:
+            with Venue(client, key, workspace.folder / "old.journal") as north:
+                kept = await keeper.interrupt(north.settle(7, [Settle({0: -1, 1: 1})] * 1030), 7)
+    async with Client(workspace.genesis("old.toml"), key=key) as client:
+        await client.submit(kept[:1])
     new = move(workspace, old)
     assert paid(workspace, new) == 1024
 

@@ -10,7 +10,7 @@ import asyncio
 import pytest
 from tidewater import Batch, Noop, Sender, Settle, nonces_of
 
-from desk import Desk, fast_clock, offer, payment
+from desk import Desk, offer, payment
 from test_liar import start_liar
 
 pytestmark = pytest.mark.anyio
@@ -62,9 +62,8 @@ async def test_a_batch_that_was_signed_by_a_fast_clock_outlives_its_journal(
 ) -> None:
     for desk in desks:
         await desk.pay("lost", BEFORE, 1)
-        with fast_clock(ahead_s):
-            await desk.begin("lost", OTHER, [payment(desk.number, 10)])
-            kept = await desk.begin("lost", RENT, [payment(desk.number, 100)])
+        await desk.begin_by_clock(ahead_s, "lost", OTHER, [payment(desk.number, 10)])
+        kept = await desk.begin_by_clock(ahead_s, "lost", RENT, [payment(desk.number, 100)])
         await desk.pay("lost", AFTER, 1)
 
         assert await desk.pay("new", RENT, 100) is None

@@ -11,10 +11,11 @@ from pathlib import Path
 
 import httpx
 import pytest
-from tidewater import Client, InvalidError, Sender, wire
+from tidewater import Client, InvalidError, Sender
 
+from codec import Reader
 from desk import Desk, offer, payment, wrong_clock
-from liar import BINARY
+from proxy import BINARY
 from workspace import HANG_S, Workspace
 
 pytestmark = [
@@ -80,7 +81,7 @@ async def test_a_liar_and_a_laggard_cannot_show_a_stuck_time_moving(workspace: W
             url = f"{client.genesis.apis[0]}/v1/headers/latest?min_height={height + 2}"
             if (got := await http.get(url, timeout=HANG_S)).status_code == 200:
                 headers.append(got.content.hex())
-                height = wire.Reader(got.content).unsigned()
+                height = Reader(got.content).unsigned()
     net.write("lying.headers", "\n".join(headers))
     fast.terminate()
     fast.wait()

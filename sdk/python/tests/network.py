@@ -1,17 +1,19 @@
 """A real network of validator processes, and a man in the middle who can make any of them lie."""
 
+import asyncio
 import json
 import os
 import subprocess
-import threading
 import time
 from collections.abc import Callable, Iterator
-from contextlib import ExitStack, contextmanager, suppress
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
 from dataclasses import dataclass
-from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
 
 import httpx
+from anyio.from_thread import start_blocking_portal
+from proxy import standing_in
 
 from tidewater import Genesis, Key
 
@@ -66,47 +68,24 @@ Doctor = Callable[[Request], bytes | int | tuple[int, bytes]]
 
 @contextmanager
 def intercepted(network: Network, doctor: Doctor) -> Iterator[Path]:
-    """A genesis file of the same chain, in which every validator's API is answered by `doctor`."""
-    text = network.genesis_file.read_text()
-    with ExitStack() as servers:
-        for api in network.genesis.apis:
-            handler = _handler(network.genesis, api, doctor)
-            server = servers.enter_context(ThreadingHTTPServer(("127.0.0.1", 0), handler))
-            threading.Thread(target=server.serve_forever, args=(0.01,)).start()
-            servers.callback(server.shutdown)
-            text = text.replace(f'"{api}"', f'"http://127.0.0.1:{server.server_port}"')
-        file = network.genesis_file.with_name("intercepted.toml")
-        file.write_text(text)
-        yield file
+    """A genesis file of the same chain, in which every validator's API is answered by `doctor`.
 
+    Each request has a thread of its own, so a doctor may block.
+    """
 
-def _handler(genesis: Genesis, api: str, doctor: Doctor) -> type[BaseHTTPRequestHandler]:
-    class Handler(BaseHTTPRequestHandler):
-        def do_GET(self) -> None:
-            with suppress(OSError, httpx.HTTPError):  # Either side may have gone.
-                body = self.rfile.read(int(self.headers["Content-Length"] or 0))
-                # A liar looks healthy, so that it is asked, and spends no lie on a health check.
-                answer = b"{}" if self.path == "/health" else doctor(Request(genesis, api, self.path, body))
-                if not isinstance(answer, tuple):
-                    answer = (answer, b"") if isinstance(answer, int) else (200, answer)
-                self.send_response_only(answer[0])
-                self.send_header("Location", "https:nowhere")
-                self.end_headers()
-                self.wfile.write(answer[1])
+    async def answer(number: int, path: str, body: bytes) -> tuple[int, bytes]:
+        if path == "/health":  # A liar looks healthy, so that it is asked, and spends no lie on a check.
+            return 200, b"{}"
+        request = Request(network.genesis, network.genesis.apis[number], path, body)
+        given = await asyncio.wrap_future(threads.submit(doctor, request))
+        return given if isinstance(given, tuple) else (given, b"") if isinstance(given, int) else (200, given)
 
-        do_POST = do_GET
-
-    return Handler
-
-
-def split_frames(response: bytes) -> list[bytes]:
-    frames = []
-    while response:
-        end = 4 + int.from_bytes(response[:4], "little")
-        frames.append(response[4:end])
-        response = response[end:]
-    return frames
-
-
-def join_frames(*frames: bytes) -> bytes:
-    return b"".join(len(frame).to_bytes(4, "little") + frame for frame in frames)
+    file, threads = network.genesis_file.with_name("intercepted.toml"), ThreadPoolExecutor(1000)
+    try:
+        with (
+            start_blocking_portal() as portal,
+            portal.wrap_async_context_manager(standing_in(network.genesis_file, file, answer)),
+        ):
+            yield file
+    finally:
+        threads.shutdown(wait=False)

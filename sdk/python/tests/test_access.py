@@ -7,7 +7,7 @@ import ssl
 import subprocess
 import sys
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import suppress
 from pathlib import Path
 
@@ -16,8 +16,7 @@ import pytest
 import trustme
 from network import PROGRAM
 
-from tidewater import Client, Genesis, Key, NotAdmittedError, Settle, UnansweredError, Venue, link
-from tidewater.credential import Identity
+from tidewater import Client, Genesis, Key, NotAdmittedError, Settle, Venue
 
 LEDGER = 'venues = 1\nassets = ["USD"]\naccounts = [{ count = 2, asset = 0, venue = 0, balance = 100 }]\n'
 AUTHORITY = trustme.CA()
@@ -84,34 +83,19 @@ def test_a_venue_settles_and_its_read_key_reads_and_a_stranger_is_told_what_it_l
 
     asyncio.run(settle())
     assert asyncio.run(balance(genesis, Key.load(chain / "reader.key"))) == 105
-    with pytest.raises(NotAdmittedError, match="credential_required"):
+    with pytest.raises(NotAdmittedError) as refusal:
         asyncio.run(balance(genesis, None))
+    assert refusal.value.code == "credential_required"
 
 
 @pytest.mark.parametrize("ahead_s", [-3600, 3600])
-def test_a_wrong_clock_is_no_bar(chain: Path, monkeypatch: pytest.MonkeyPatch, ahead_s: int) -> None:
-    monkeypatch.setattr(link, "_now_ms", lambda: int(1000 * (time.time() + ahead_s)))
-    asyncio.run(balance(Genesis.load(chain / "genesis.toml"), Key.load(chain / "reader.key")))
+def test_a_wrong_clock_is_no_bar(chain: Path, set_clock: Callable[[int], None], ahead_s: int) -> None:
+    async def read() -> None:
+        async with Client(Genesis.load(chain / "genesis.toml"), key=Key.load(chain / "reader.key")) as client:
+            assert (await client.account(1, at_least=0)).account
 
-
-def test_credentials_that_are_stale_twice_running_do_not_mean_a_bad_key(
-    chain: Path, monkeypatch: pytest.MonkeyPatch
-) -> None:
-    """A validator whose clock has been set back takes only one time, for which requests race."""
-    credential, losses = Identity.credential, iter(range(20))
-
-    def late(identity: Identity, validator: int, signed_at_ms: int) -> str:
-        return credential(identity, validator, signed_at_ms if next(losses, None) is None else 1)
-
-    monkeypatch.setattr(Identity, "credential", late)
-    asyncio.run(balance(Genesis.load(chain / "genesis.toml"), Key.load(chain / "reader.key")))
-
-
-def test_a_validator_that_has_not_the_genesis_key_is_told_nothing(chain: Path) -> None:
-    genesis = Genesis.load(chain / "genesis.toml")
-    genesis.validators = (Key(bytes(32)).public,)
-    with pytest.raises(UnansweredError):
-        asyncio.run(balance(genesis, Key.load(chain / "reader.key"), patience_s=1))
+    set_clock(ahead_s)
+    asyncio.run(read())
 
 
 def test_any_program_can_use_the_ordinary_certificate_and_a_printed_credential_once(chain: Path) -> None:
@@ -131,7 +115,7 @@ def test_the_package_and_the_commands_go_through_a_proxy_that_ends_tls(chain: Pa
         "import asyncio, test_access as t\n"
         "asyncio.run(t.balance(t.Genesis.load('proxied.toml'), t.Key.load('reader.key')))"
     )
-    settings = {"SSL_CERT_FILE": "authority.pem", "PYTHONPATH": str(Path(__file__).parent)}
+    settings = {"SSL_CERT_FILE": "authority.pem", "PYTHONPATH": os.pathsep.join(sys.path)}
 
     def move_behind(proxy: str) -> None:
         (chain / "proxied.toml").write_text((chain / "genesis.toml").read_text())

@@ -6,10 +6,12 @@ import runpy
 import subprocess
 import sys
 import time
+from collections.abc import Callable
 from pathlib import Path
 from typing import Any
 
 import pytest
+from codec import CYCLE_NONCES, dating, encode_transaction
 from network import OPENING_BALANCE, PROGRAM, Network
 
 from tidewater import (
@@ -23,7 +25,6 @@ from tidewater import (
     IdReusedError,
     InvalidError,
     JournalError,
-    NonceRead,
     NonceTakenError,
     Noop,
     Ok,
@@ -35,8 +36,6 @@ from tidewater import (
     Venue,
     nonces_of,
 )
-from tidewater.batch import CYCLE_NONCES, dating
-from tidewater.transactions import encode_transaction
 
 pytestmark = pytest.mark.anyio
 EXAMPLES = Path(__file__).parents[1] / "examples"
@@ -95,14 +94,18 @@ async def test_a_drafter_cannot_take_one_unit_more_or_be_paid_twice(network: Net
                 with pytest.raises(InvalidError, match="not allowed a renewal"):
                     await seller.cosign(SALE, other, longest_s=600)
             for trade_id, draft, problem in [
-                (SALE, forged(amount=101), "not what you have signed"),
-                (5, forged(), "does not use up the id 5"),
-                (5, forged(names=None), "does not use up the id 5"),
-                (5, forged(names=5, until_ms=2**63), "kept as an option"),
+                (SALE, forged(amount=101), "not the batch that the journal has"),
+                (5, forged(), "does not use up your id 5"),
+                (5, forged(names=None), "does not use up your id 5"),
+                (5, forged(names=5, until_ms=2**63), "keep it as an option"),
                 (5, forged(names=5, postdated_ms=1), "not dated at or before"),
                 (5, forged(names=5, postdated_ms=None), "not dated at or before"),
                 (5, forged(names=5, cosigner=2), "does not ask"),
-                (5, Draft(forged(names=5).batch.with_signature(0, bytes(64))), "badly signed"),
+                (
+                    5,
+                    Draft(forged(names=5).batch.with_signature(0, bytes(64))),
+                    "not signed by the key of venue 0",
+                ),
             ]:
                 with pytest.raises(InvalidError, match=problem):
                     await seller.cosign(trade_id, draft, longest_s=600, allow_renewal=True)
@@ -112,7 +115,7 @@ async def test_a_drafter_cannot_take_one_unit_more_or_be_paid_twice(network: Net
             assert await seller.resume(SALE) == await client.submit([signed.batch])
             with pytest.raises(IdReusedError):
                 await seller.settle(SALE, [trade(100)])
-            with pytest.raises(InvalidError, match="paid by another draft"):
+            with pytest.raises(InvalidError, match="has ended already"):
                 await seller.cosign(SALE, second, allow_renewal=True)
         # With no journal it signs a second draft, which the chain refuses, and is told of the first.
         journal(network, 1).unlink()
@@ -155,7 +158,7 @@ async def test_a_cosigner_withdraws_when_its_draft_expires_so_no_renewal_can_com
             await seller.cosign(SALE, await buyer.draft(PURCHASE, [trade()], {1: SALE}, valid_for_s=0))
             assert isinstance(await seller.conclude(SALE), Superseded)
             renewal = await buyer.draft(PURCHASE, [trade()], {1: SALE}, valid_for_s=120)
-            with pytest.raises(InvalidError, match="withdrawn"):
+            with pytest.raises(InvalidError, match="has ended already"):
                 await seller.cosign(SALE, renewal, longest_s=120, allow_renewal=True)
             journal(network, 1).unlink()
             signed = await seller.cosign(SALE, renewal, longest_s=120)
@@ -166,10 +169,9 @@ async def test_a_cosigner_withdraws_when_its_draft_expires_so_no_renewal_can_com
 
 
 async def test_a_machine_whose_clock_is_fast_can_draft(
-    network: Network, monkeypatch: pytest.MonkeyPatch
+    network: Network, set_clock: Callable[[int], None]
 ) -> None:
-    true_ns = time.time_ns
-    monkeypatch.setattr(time, "time_ns", lambda: true_ns() + 3600 * 10**9)
+    set_clock(3600)
     async with Client(network.genesis) as client:
         with open_venue(client, network, 0) as buyer:
             draft = await buyer.draft(PURCHASE, [trade()], {1: SALE})
@@ -301,7 +303,7 @@ async def test_a_mandate_is_granted_with_its_cap_or_not_at_all(network: Network)
             assert await bank.grant_capped(1, 2, 2000, 0, room=100) == meter
             with pytest.raises(TidewaterError, match="not_authorised"):
                 await bank.grant_capped(3, 4, 0, 2, room=100)
-            with pytest.raises(InvalidError, match="two different ids"):
+            with pytest.raises(InvalidError, match="one of their own"):
                 await bank.grant_capped(5, "0_5", 2000, 2, room=100)
         account, room = [(await client.account(number)).account for number in (2000, meter)]
         assert account
@@ -387,7 +389,7 @@ async def test_the_example_seller_takes_no_other_trade_for_its_deal(network: Net
             subprocess.run, [*whole, "--journal", kept], capture_output=True, text=True, timeout=120
         )
         assert (done.returncode, done.stdout) == (1, "")
-        assert "deal X-4712: something else has committed" in done.stderr
+        assert "deal X-4712: something else has been paid" in done.stderr
 
 
 async def test_the_example_buyer_takes_no_other_payment_for_its_deal(
@@ -419,22 +421,3 @@ def test_the_example_venue_follows_no_link_that_a_seller_leaves_in_the_tray(tmp_
     hand_over = runpy.run_path(str(EXAMPLES / "deals.py"))["hand_over"]
     hand_over("a draft", tmp_path / "0-1.draft")  # Text has an `encode` too.
     assert (key.read_text(), (tmp_path / "0-1.draft").read_text()) == ("secret", "a draft")
-
-
-async def test_a_draft_that_is_given_again_proves_its_own_date(network: Network) -> None:
-    """As after a crash, when the first to answer are liars and a validator that lags."""
-
-    class Misled(Client):
-        async def latest_nonces(self, venue: int) -> NonceRead:
-            return old
-
-    async with Client(network.genesis) as client, Misled(network.genesis) as misled:
-        old = await client.nonces(0)
-        while (await client.latest()).timestamp_ms <= old.header.timestamp_ms:
-            pass
-        with open_venue(client, network, 0) as buyer:
-            first = await buyer.draft(PURCHASE, [trade()], {1: SALE}, valid_for_s=500)
-        with open_venue(misled, network, 0) as buyer, open_venue(client, network, 1) as seller:
-            again = await buyer.draft(PURCHASE, [trade()], {1: SALE}, valid_for_s=500)
-            assert again.batch == first.batch
-            await seller.cosign(SALE, again, longest_s=1000)

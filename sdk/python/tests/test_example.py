@@ -10,9 +10,10 @@ from collections import Counter
 from pathlib import Path
 
 import pytest
+from codec import batches_in
 from network import OPENING_BALANCE, Network, Request, intercepted
 
-from tidewater import Batch, Client, Sender, Settle, Venue, nonces_of, wire
+from tidewater import Client, Sender, Settle, Venue, nonces_of
 
 EXAMPLES = Path(__file__).parents[1] / "examples"
 CYCLES = 16
@@ -41,14 +42,12 @@ def kill_halfway(network: Network, *, committed: bool) -> None:
     in_doubt, dead = threading.Event(), threading.Event()
 
     def swallow(request: Request) -> bytes | int:
-        if request.body:
-            reader = wire.Reader(request.body)
-            if nonces_of(FIRST_ID + HALFWAY).start in Batch.decode(reader.listed(reader.sized)[0]).nonces:
-                if committed and request.forward("/v1/batches?wait_ms=30000")[4] != 0:
-                    return 503  # A receipt would have begun with a header's frame.
-                in_doubt.set()
-                dead.wait()
-                return 503
+        if request.body and nonces_of(FIRST_ID + HALFWAY).start in batches_in(request.body)[0].nonces:
+            if committed and request.forward("/v1/batches?wait_ms=30000")[4] != 0:
+                return 503  # A receipt would have begun with a header's frame.
+            in_doubt.set()
+            dead.wait()
+            return 503
         return request.forward()
 
     with intercepted(network, swallow) as genesis, subprocess.Popen(command(network, genesis)) as venue:

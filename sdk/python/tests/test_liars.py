@@ -4,38 +4,34 @@ import asyncio
 import re
 import threading
 import time
-from collections.abc import AsyncIterator, Iterator
+from collections.abc import AsyncIterator, Callable, Iterator
 from contextlib import asynccontextmanager
 from dataclasses import replace
 from itertools import count
 from pathlib import Path
 
 import pytest
+from codec import Reader, batches_in, join_frames, split_frames, unsigned
 from network import (
     OPENING_BALANCE,
     Doctor,
     Network,
     Request,
     intercepted,
-    join_frames,
     localnet,
-    split_frames,
 )
 
 from tidewater import (
     Batch,
     Client,
     Genesis,
-    InvalidError,
     Noop,
     Receipt,
     Sender,
     Settle,
     UnansweredError,
     Venue,
-    wire,
 )
-from tidewater.header import read_certified
 
 pytestmark = pytest.mark.anyio
 LIES = 4
@@ -78,9 +74,9 @@ def claim_expiry(request: Request) -> bytes:
     """Lets the batch commit, and then offers a true proof of the venue's nonces as a proof of expiry."""
     request.forward()
     read = replace(request, path="/v1/venues/0/nonces", body=b"").forward()
-    reader = wire.Reader(read)
-    height = read_certified(reader, request.genesis).height
-    return join_frames(b"\0" + reader.since(0), b"\2\0" + wire.unsigned(height) + read[reader.offset :])
+    reader = Reader(read)
+    height = reader.certified().height
+    return join_frames(b"\0" + reader.since(0), b"\2\0" + unsigned(height) + read[reader.offset :])
 
 
 SUBMISSION_LIES: dict[str, Doctor] = {
@@ -110,11 +106,11 @@ async def test_a_payment_is_made_once_despite(network: Network, lie: str) -> Non
 
 @pytest.mark.parametrize("by", [Sender, Venue])
 async def test_an_old_proof_of_expiry_does_not_date_the_next_signing(
-    network: Network, tmp_path: Path, monkeypatch: pytest.MonkeyPatch, by: type
+    network: Network, tmp_path: Path, set_clock: Callable[[int], None], by: type
 ) -> None:
     """Or a liar could have each signing of a slow clock expire, with one old proof after another."""
     old = Request(network.genesis, network.genesis.apis[0], "/v1/venues/2/nonces?min_height=1", b"").forward()
-    then = read_certified(reader := wire.Reader(old), network.genesis)
+    then = (reader := Reader(old)).certified()
     async with Client(network.genesis) as client:
         while (now := await client.latest()).timestamp_ms <= then.timestamp_ms:
             pass
@@ -123,14 +119,12 @@ async def test_an_old_proof_of_expiry_does_not_date_the_next_signing(
     def doctor(request: Request) -> bytes:
         if not request.body:
             return request.forward(f"{request.path.partition('?')[0]}?min_height={now.height}")
-        sent.append(batch := Batch.decode((body := wire.Reader(request.body)).listed(body.sized)[0]))
+        sent.append(batch := batches_in(request.body)[0])
         if batch.valid_until_ms > then.timestamp_ms:
             return request.forward()
-        return join_frames(
-            b"\0" + reader.since(0), b"\2\0" + wire.unsigned(then.height) + old[reader.offset :]
-        )
+        return join_frames(b"\0" + reader.since(0), b"\2\0" + unsigned(then.height) + old[reader.offset :])
 
-    monkeypatch.setattr(time, "time_ns", lambda: 0)
+    set_clock(-(10**9))
     with intercepted(network, doctor) as genesis:
         async with Client(Genesis.load(genesis)) as client:
             if by is Sender:
@@ -138,7 +132,7 @@ async def test_an_old_proof_of_expiry_does_not_date_the_next_signing(
                 await sender.settle(sender.sign([Noop()], first_nonce=0))
             else:
                 with Venue(client, network.keys[2], tmp_path / "journal", lifetime_s=600) as venue:
-                    await venue.settle(1, [])
+                    await venue.settle(1, [Noop()])
     assert max(batch.valid_until_ms for batch in sent) >= now.timestamp_ms + 600_000
 
 
@@ -171,7 +165,7 @@ async def test_a_read_is_true_despite(network: Network, lie: str) -> None:
     stale = Request(
         network.genesis, network.genesis.apis[0], f"/v1/accounts/{account}?min_height=1", b""
     ).forward()
-    assert read_certified(wire.Reader(stale), network.genesis)
+    assert Reader(stale).certified()
     paid_account, receipt = await paid(network)
     assert paid_account == account
     lies: dict[str, Doctor] = {
@@ -187,7 +181,7 @@ async def test_a_read_is_true_despite(network: Network, lie: str) -> None:
 
 @pytest.mark.parametrize("beside", ["an honest validator that is behind", "a clock that is far behind"])
 async def test_the_present_has_the_last_payment_despite_a_stale_liar_and(
-    network: Network, beside: str, monkeypatch: pytest.MonkeyPatch
+    network: Network, beside: str, set_clock: Callable[[int], None]
 ) -> None:
     """The first case defeats asking f + 1 validators, and the second defeats the timestamp."""
     account = next(numbers) + 2
@@ -199,7 +193,7 @@ async def test_the_present_has_the_last_payment_despite_a_stale_liar_and(
     assert (await paid(network))[0] == account
     most_stale = 2 if beside == "an honest validator that is behind" else 1
     if most_stale == 1:
-        monkeypatch.setattr(time, "time_ns", lambda: 0)
+        set_clock(-(10**9))
     # The stale ones are whichever are asked first, and they answer sooner than the rest.
     asked: dict[str, None] = {}
 
@@ -234,8 +228,8 @@ async def test_a_statement_is_whole_despite(network: Network, lie: str) -> None:
     height = receipt.header.height
 
     def hide_the_batch(request: Request) -> bytes:
-        reader = wire.Reader(split_frames(request.forward())[0])
-        read_certified(reader, network.genesis)
+        reader = Reader(split_frames(request.forward())[0])
+        reader.certified()
         reader.sized()
         return join_frames(reader.since(0) + b"\0\0")
 
@@ -251,18 +245,18 @@ async def test_a_statement_is_whole_despite(network: Network, lie: str) -> None:
 
 
 async def test_when_everyone_lies_the_error_says_how(network: Network) -> None:
-    with intercepted(network, lambda _: 429) as genesis:
+    with intercepted(network, lambda _: (429, b'{"code":"retry_later","message":"too busy"}')) as genesis:
         async with Client(Genesis.load(genesis), patience_s=2) as client:
-            with pytest.raises(UnansweredError, match="429"):
+            with pytest.raises(UnansweredError, match="too busy"):
                 await client.latest()
 
 
 @pytest.mark.parametrize("lagging", [2, 4])
 async def test_a_lost_journal_on_a_slow_clock_pays_nothing_again_though_validators_lag(
-    network: Network, tmp_path: Path, monkeypatch: pytest.MonkeyPatch, lagging: int
+    network: Network, tmp_path: Path, set_clock: Callable[[int], None], lagging: int
 ) -> None:
     """The nearest two, or all four, tell of the chain as it was 30 s ago. The clock agrees."""
-    lag_s, key, true_ns = 30, network.keys[1], time.time_ns
+    lag_s, key = 30, network.keys[1]
     rent = [Settle({2000: -1, 2000 + lagging: 1})]
     paths, source = ("/v1/headers/latest", "/v1/venues/1/nonces"), network.genesis.apis[0]
     past: list[tuple[float, dict[str, bytes]]] = []
@@ -285,7 +279,7 @@ async def test_a_lost_journal_on_a_slow_clock_pays_nothing_again_though_validato
             return request.forward()
         for _ in range(10):
             then = next(answers for at, answers in reversed(past) if at <= time.monotonic() - lag_s)
-            height = read_certified(wire.Reader(then[path]), network.genesis).height
+            height = Reader(then[path]).certified().height
             if height >= int(query.removeprefix("min_height=")):
                 return then[path]
             time.sleep(0.1)
@@ -296,8 +290,7 @@ async def test_a_lost_journal_on_a_slow_clock_pays_nothing_again_though_validato
     async with Client(network.genesis) as client:
         with Venue(client, key, tmp_path / "lost") as venue:
             receipts = await venue.settle(lagging, rent)
-    monkeypatch.setattr(time, "time_ns", lambda: true_ns() - (lag_s + 5) * 10**9)
-    monkeypatch.setattr(time, "time", lambda: time.time_ns() / 10**9)
+    set_clock(-lag_s - 5)
     with intercepted(network, doctor) as genesis:
         async with Client(Genesis.load(genesis)) as client:
             with Venue(client, key, tmp_path / "new") as venue:
@@ -307,33 +300,3 @@ async def test_a_lost_journal_on_a_slow_clock_pays_nothing_again_though_validato
         account = (await client.account(2000 + lagging)).account
     assert account
     assert account.balance == OPENING_BALANCE + 1
-
-
-async def test_a_liar_and_a_laggard_cannot_show_a_stuck_time_moving(
-    network: Network, monkeypatch: pytest.MonkeyPatch
-) -> None:
-    """The time sticks at the last of some heights. Those two are the nearest, and give them one by one."""
-    genesis, headers = network.genesis, dict[int, bytes]()
-    while len(headers) < 5:
-        path = f"/v1/headers/latest?min_height={max(headers, default=1) + 2}"
-        if not (header := Request(genesis, genesis.apis[0], path, b"").forward()).startswith(b'{"code"'):
-            headers[wire.Reader(header).unsigned()] = header
-    dated_ms = read_certified(wire.Reader(headers[min(headers)]), genesis).timestamp_ms
-
-    asked = set[str]()
-
-    def doctor(request: Request) -> bytes | int:
-        asked.add(request.api)
-        least = int(request.path.partition("min_height=")[2] or 0)
-        held = [height for height in headers if height >= least]
-        lags = request.api in genesis.apis[:2]
-        if not lags and not asked.issuperset(genesis.apis[:2]):
-            return 503
-        time.sleep(0 if lags else 0.5)
-        return headers[held[0 if lags else -1]] if held else 404
-
-    monkeypatch.setattr(time, "time_ns", lambda: (dated_ms - 3_600_000) * 10**6)
-    with intercepted(network, doctor) as file:
-        async with Client(Genesis.load(file)) as client:
-            with pytest.raises(InvalidError, match="was not seen to move"):
-                await client.require_moving_time(dated_ms)

@@ -1,17 +1,19 @@
 """Against real validators, some of which die."""
 
+import asyncio
 import json
 import os
+import re
 import signal
 import subprocess
 import time
 from collections import Counter
-from dataclasses import replace
 from pathlib import Path
-from unittest import mock
 
 import pytest
-from network import OPENING_BALANCE, PROGRAM, Network
+from keeper import Keeper
+from network import OPENING_BALANCE, PROGRAM, Network, Request, intercepted
+from proxy import standing_in
 
 from tidewater import (
     Account,
@@ -95,10 +97,17 @@ async def test_a_statement_makes_one_read_for_a_page_of_opened_accounts(network:
         await ours.settle(ours.sign([Open(0)] * 250, first_nonce=0))
         await theirs.settle(theirs.sign([Open(0)] * 250, first_nonce=0))
         await ours.settle(ours.sign([Settle({0: -1, account: 1}) for account in opened], first_nonce=250))
-        with mock.patch.object(client, "_read", wraps=client._read) as read:
-            statement = client.statement(1, until=client.height)
+    reads = list[str]()
+
+    def count_reads(request: Request) -> bytes:
+        reads.extend(re.findall(r"/v1/accounts/\d+", request.path))
+        return request.forward()
+
+    with intercepted(network, count_reads) as genesis:
+        async with Client(Genesis.load(genesis)) as reader:
+            statement = reader.statement(1, until=client.height)
             credited = [movement.account async for _, movements in statement for movement in movements]
-    assert (credited, read.call_count) == (list(opened[250:]), 2)
+    assert (credited, len(set(reads))) == (list(opened[250:]), 2)
 
 
 def test_the_chain_id_covers_a_file_of_accounts_that_is_never_read(tmp_path: Path) -> None:
@@ -144,7 +153,7 @@ async def test_too_many_runs_is_called_by_its_name(network: Network) -> None:
         patient, hasty = (Sender(client, network.keys[0], lifetime_s=seconds) for seconds in (600, 1))
         await patient.settle([patient.sign([Noop()], first_nonce=2 * run)[0] for run in range(4096)])
         saved: list[Batch] = []
-        with pytest.raises(TooManyRunsError, match="nonce 9000"):
+        with pytest.raises(TooManyRunsError, match="4,095 gaps"):
             await hasty.settle(hasty.sign([PAYMENT], first_nonce=9000), save=saved.append)
         assert len(saved) == 1
 
@@ -162,18 +171,23 @@ def test_a_settle_takes_pairs_too() -> None:
 
 @pytest.mark.parametrize("fault", [signal.SIGKILL, signal.SIGSTOP])
 async def test_it_carries_on_when_the_validator_that_it_asks_first_stops(
-    network: Network, fault: int, monkeypatch: pytest.MonkeyPatch
+    network: Network, fault: int
 ) -> None:
-    async with Client(network.genesis) as client:
+    """The others are far away, and it seems healthy even when it has stopped."""
+
+    async def answer(number: int, path: str, body: bytes) -> tuple[int, bytes]:
+        if path == "/health":
+            await asyncio.sleep(0.1 * bool(number))
+        return await keeper.answer(number, path, body)
+
+    keeper, file = Keeper(network.genesis.apis, lambda: True), network.genesis_file.with_name("near.toml")
+    async with standing_in(network.genesis_file, file, answer), Client(Genesis.load(file)) as client:
         venue = Sender(client, network.keys[0])
         await venue.settle(venue.sign([PAYMENT], first_nonce=0))
         statement = client.statement(0)
         await anext(statement)
 
-        # Whatever it learns, it goes on asking this one first.
-        order = client._validators.order()
-        monkeypatch.setattr(client._validators, "order", lambda: replace(order, usable=1))
-        pid = network.description["validators"][order.validators[0]]["pid"]
+        pid = network.description["validators"][0]["pid"]
         os.kill(pid, fault)
         try:
             [receipt] = await venue.settle(venue.sign([PAYMENT], first_nonce=1))

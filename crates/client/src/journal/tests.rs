@@ -155,7 +155,7 @@ fn a_journal_that_is_closed_is_free_though_a_child_still_has_its_descriptor() {
     Journal::open(&path, OWNER).unwrap();
 }
 
-/// If this fails, the format has changed: give it a new version, here and in the Python package.
+/// If this fails, the format has changed: give it a new version.
 #[test]
 fn the_bytes_are_those_of_version_3() {
     let (_folder, path) = written();
@@ -163,7 +163,6 @@ fn the_bytes_are_those_of_version_3() {
     assert_eq!(&digest.to_string()[..16], "e87c3dc899f4c293");
 }
 
-/// The Python package's tests expect the same bytes.
 #[test]
 fn an_answer_has_each_receipt_and_each_batch_that_was_not_signed_here() {
     let takers = vec![(None, "c".into()), (Some("d".into()), "e".into())];

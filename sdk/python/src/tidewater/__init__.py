@@ -4,10 +4,9 @@ Start with `Client`, which reads, and `Venue`, which settles. Every header, rece
 movement that they return has been verified.
 """
 
-from .batch import Batch, Part, nonces_of
+from ._native import Genesis, Key, nonces_of, parse_id
+from .batch import Batch, Part
 from .client import Client
-from .cycle import parse_id
-from .delivery import Answer, Expired, Superseded
 from .draft import Draft
 from .errors import (
     FailedError,
@@ -24,13 +23,24 @@ from .errors import (
     UnansweredError,
     UsedBeforeError,
 )
-from .genesis import Genesis
-from .header import Header
 from .log import Movement, Record
-from .receipt import Draw, Failed, Metered, Ok, Opened, Outcome, Receipt, Result, RoomChanged, Swept
+from .receipt import (
+    Answer,
+    Draw,
+    Expired,
+    Failed,
+    Metered,
+    Ok,
+    Opened,
+    Outcome,
+    Receipt,
+    Result,
+    RoomChanged,
+    Superseded,
+    Swept,
+)
 from .sender import Sender
-from .signatures import Key
-from .state import Account, AccountRead, Capped, NonceRead
+from .state import Account, AccountRead, Capped, Header, NonceRead
 from .transactions import (
     AddRoom,
     Cap,
@@ -38,6 +48,7 @@ from .transactions import (
     Mandate,
     Noop,
     Open,
+    Other,
     Restrict,
     SetRoom,
     Settle,
@@ -80,6 +91,7 @@ __all__ = [
     "Ok",
     "Open",
     "Opened",
+    "Other",
     "Outcome",
     "Part",
     "Receipt",

@@ -4,11 +4,15 @@ from collections.abc import Sequence
 from typing import TYPE_CHECKING
 
 if TYPE_CHECKING:
-    from .delivery import Answer
+    from .receipt import Answer
 
 
 class TidewaterError(Exception):
-    """The base of this package's errors."""
+    """The base of this package's errors. `code` is what the commands call it: see docs/venues.md."""
+
+    def __init__(self, message: str = "", code: str = "") -> None:
+        super().__init__(message)
+        self.code = code
 
 
 class InvalidError(TidewaterError, ValueError):
@@ -22,24 +26,11 @@ class UnansweredError(TidewaterError):
 class NotCurrentError(UnansweredError):
     """Nothing was seen to commit after the call. `height` is the highest that f + 1 validators offered."""
 
-    def __init__(self, height: int) -> None:
-        super().__init__(
-            f"nothing has been seen to commit since this was asked, so the present is unknown. The highest "
-            f"height on offer is {height}. The chain is stalled, or this machine is cut off from it, or its "
-            f"clock is ahead"
-        )
-        self.height = height
+    height: int
 
 
 class NotHeldError(UnansweredError):
-    """n - f validators say that they have pruned the answer for a batch, for which `answers` has None."""
-
-    def __init__(self, answers: Sequence["Answer | None"]) -> None:
-        super().__init__(
-            "not_held: the validators say that a batch's nonce was used at a height that they have pruned."
-            " It may have committed: ask an archive"
-        )
-        self.answers = answers
+    """n - f validators say that they have pruned what was asked for. It may have committed."""
 
 
 class NotAdmittedError(TidewaterError):
@@ -47,13 +38,9 @@ class NotAdmittedError(TidewaterError):
 
 
 class NonceTakenError(TidewaterError):
-    """A withdrawal or another batch took a nonce. `answers` has each batch's, as some may have committed."""
+    """A withdrawal or another batch took a nonce. For a cycle, `answers` has each batch's."""
 
-    def __init__(self, answers: Sequence["Answer"]) -> None:
-        super().__init__(
-            "a withdrawal or another batch took some of these nonces: `answers` says what was paid"
-        )
-        self.answers = answers
+    answers: Sequence["Answer"] = ()
 
 
 class TooManyRunsError(TidewaterError):
@@ -67,26 +54,9 @@ class IdReusedError(TidewaterError):
 class IdInUseError(TidewaterError):
     """The journal has other transactions under this id, which may still commit. Nothing was sent."""
 
-    def __init__(self, number: int) -> None:
-        super().__init__(
-            f"id_in_use: the journal has other transactions under the id {number}, which may still commit,"
-            " so nothing was sent. Finish those, or withdraw the id"
-        )
-
 
 class UsedBeforeError(TidewaterError):
-    """The id was used at a height that n - f say they lack. That means NEITHER PAID NOR UNPAID.
-
-    For a cycle, `answers` has each batch's, and None where that is unknown.
-    """
-
-    def __init__(self, number: int, answers: Sequence["Answer | None"] = ()) -> None:
-        super().__init__(
-            f"used_before: the id {number} was used on an earlier chain, or at a height that most validators"
-            " say they no longer hold and no other sent in time. So this may have been paid or not. Your"
-            " books or an old journal can tell, or repeat this while an archive validator is up"
-        )
-        self.answers = answers
+    """The id was used at a height that n - f say they lack. That means NEITHER PAID NOR UNPAID."""
 
 
 class FailedError(TidewaterError):
@@ -94,13 +64,4 @@ class FailedError(TidewaterError):
 
 
 class JournalError(TidewaterError):
-    """The journal cannot be used. `code` is one of those in docs/venues.md."""
-
-    def __init__(self, code: str, message: str) -> None:
-        super().__init__(message)
-        self.code = code
-
-
-def require(condition: bool, problem: str) -> None:
-    if not condition:
-        raise InvalidError(problem)
+    """The journal cannot be used, or has nothing under the id."""

@@ -1,19 +1,22 @@
-"""The transactions of docs/ledger.md. Amounts are integers, in an asset's smallest unit."""
+"""The transactions of docs/ledger.md. Amounts are integers, in an asset's smallest unit.
 
+Each reaches the library in the JSON form that a cycle's file has, and the library checks it.
+"""
+
+import asyncio
+import json
+import operator
 from collections.abc import Iterable, Mapping
 from dataclasses import dataclass, field
-from typing import Literal
+from typing import Any, Literal
 
-from . import wire
-from .errors import InvalidError, require
-
-MAX_POSTINGS = 16_384
-MAX_REFERENCE_BYTES = 64
-BAD_DELTA = "a delta is zero, or 2^63 or more"
-REFERENCE_MARK = 0x80  # Plus its length. Every kind of transaction has a lower tag.
+from . import _native
+from .errors import InvalidError
 
 Restriction = Literal["none", "debits", "all"]
-RESTRICTIONS: tuple[Restriction, ...] = ("none", "debits", "all")
+
+# How many values cross between the library and Python before the event loop has its turn.
+AT_ONCE = 8192
 
 
 @dataclass(frozen=True)
@@ -32,13 +35,15 @@ class Settle(_Referenced):
     def __init__(
         self, postings: Mapping[int, int] | Iterable[tuple[int, int]], *, ref: str | None = None
     ) -> None:
-        super().__init__(ref=ref)
         try:
-            pairs = list(postings.items() if isinstance(postings, Mapping) else postings)
-            object.__setattr__(self, "postings", dict(pairs))
+            pairs = postings if isinstance(postings, (dict, Mapping)) else list(postings)
+            deltas = dict(pairs)
         except (TypeError, ValueError):
             raise InvalidError("a settle takes {account: delta}, or (account, delta) pairs") from None
-        require(len(self.postings) == len(pairs), "a settle names an account twice")
+        if len(deltas) < len(pairs):
+            raise InvalidError("a settle names an account twice")
+        object.__setattr__(self, "ref", ref)
+        object.__setattr__(self, "postings", deltas)
 
 
 @dataclass(frozen=True)
@@ -111,121 +116,87 @@ class Restrict(_Referenced):
     to: Restriction
 
 
-Transaction = Settle | Sweep | Open | Mandate | Funder | Noop | Cap | SetRoom | AddRoom | Restrict
+@dataclass(frozen=True)
+class Other:
+    """A transaction or an outcome that has no class of its own, in its JSON form."""
+
+    json: Any
+
+    @property
+    def ref(self) -> str | None:
+        return self.json.get("ref") if isinstance(self.json, dict) else None
 
 
-class Encoded(bytes):
-    """A transaction that has been checked and encoded, which is most of the work of signing a cycle."""
+Transaction = Settle | Sweep | Open | Mandate | Funder | Noop | Cap | SetRoom | AddRoom | Restrict | Other
+# A mapping is a transaction in its JSON form, such as `{"noop": {}, "ref": "T-4711"}`.
+Given = Transaction | Mapping[str, Any]
 
-    __slots__ = ()
-
-
-def encode_transaction(transaction: Transaction | Encoded) -> Encoded:
-    if isinstance(transaction, Encoded):
-        return transaction
-    _check(transaction)
-    fields, ref = _encode_fields(transaction), transaction.ref
-    return Encoded(fields if ref is None else bytes([REFERENCE_MARK + len(ref)]) + ref.encode() + fields)
-
-
-def _encode_postings(postings: Mapping[int, int]) -> bytes:
-    """This is `wire.unsigned` and `wire.signed` written out, which is twice as quick as calling them."""
-    encoded = bytearray(b"\0" + wire.unsigned(len(postings)))
-    for account, delta in postings.items():
-        if not (isinstance(account, int) and 0 <= account < 1 << 32 and isinstance(delta, int)):
-            wire.unsigned(account, 32), wire.signed(delta)  # One of these says what is wrong.
-        require(delta != 0 and -(1 << 63) < delta < 1 << 63, BAD_DELTA)
-        for value in account, delta << 1 ^ delta >> 63:
-            while value >= 0x80:
-                encoded.append(value & 0x7F | 0x80)
-                value >>= 7
-            encoded.append(value)
-    return bytes(encoded)
+# The JSON form of each class but `Settle`: its kind, and the key of each field in turn.
+_FORMS: dict[type[Any], tuple[str, tuple[str, ...]]] = {
+    Sweep: ("sweep", ("from", "to", "keep")),
+    Open: ("open", ("asset",)),
+    Mandate: ("mandate", ("account", "venue", "allow")),
+    Funder: ("funder", ("account", "from")),
+    Noop: ("noop", ()),
+    Cap: ("cap", ("account", "venue")),
+    SetRoom: ("room", ("meter", "set")),
+    AddRoom: ("room", ("meter", "add")),
+    Restrict: ("restrict", ("account", "to")),
+}
+_CLASSES = {(kind, frozenset(keys)): (cls, keys) for cls, (kind, keys) in _FORMS.items()}
+_AMOUNTS = {"keep", "set", "add"}  # The library writes these as text.
 
 
-def _encode_fields(transaction: Transaction) -> bytes:
-    match transaction:
-        case Settle(postings):
-            return _encode_postings(postings)
-        case Sweep(source, to, keep):
-            return b"\1" + wire.unsigned(source, 32) + wire.unsigned(to, 32) + wire.signed(keep)
-        case Open(asset):
-            return b"\2" + wire.unsigned(asset, 16)
-        case Mandate(account, venue, allow):
-            return b"\3" + wire.unsigned(account, 32) + wire.unsigned(venue, 16) + wire.unsigned(allow, 1)
-        case Funder(account, source):
-            return b"\4" + wire.unsigned(account, 32) + wire.optional(source, 32)
-        case Noop():
-            return b"\5"
-        case Cap(account, venue):
-            return b"\6" + wire.unsigned(account, 32) + wire.unsigned(venue, 16)
-        case SetRoom(meter, amount) | AddRoom(meter, amount):
-            adds = isinstance(transaction, AddRoom)
-            return b"\7" + wire.unsigned(meter, 32) + bytes([adds]) + wire.signed(amount)
-        case Restrict(account, to):
-            return b"\x08" + wire.unsigned(account, 32) + bytes([RESTRICTIONS.index(to)])
+def _plain(value: Any) -> object:
+    """What JSON can hold, for a value that it cannot."""
+    if isinstance(value, Other):
+        return value.json
+    if isinstance(value, Mapping):
+        return dict(value)
+    if not isinstance(value, _Referenced):
+        return operator.index(value)
+    form: dict[str, object] = {} if value.ref is None else {"ref": value.ref}
+    if isinstance(value, Settle):
+        return {"settle": list(value.postings.items())} | form
+    cls = next(cls for cls in type(value).__mro__ if cls in _FORMS)
+    (kind, keys), fields = _FORMS[cls], (getattr(value, name) for name in vars(cls)["__match_args__"])
+    return {kind: dict(zip(keys, fields, strict=True))} | form
 
 
-def read_transaction(reader: wire.Reader) -> Transaction:
-    tag, ref = reader.tag(), None
-    if tag >= REFERENCE_MARK:
-        ref, tag = reader.take(tag - REFERENCE_MARK).decode("latin-1"), reader.tag()
-    transaction = _read_fields(reader, tag, ref)
-    _check(transaction)
+_encode = json.JSONEncoder(default=_plain).encode
+
+
+def to_json(transaction: Given) -> str:
+    try:
+        return _encode(transaction)
+    except (TypeError, ValueError) as error:
+        problem = f"{error}: a transaction is made of integers, with amounts in an asset's smallest unit"
+        raise InvalidError(problem, "malformed_transaction") from None
+
+
+def from_json(form: dict[str, Any]) -> Transaction:
+    kind, ref = next(iter(form)), form.get("ref")
+    fields = form[kind]
+    if kind == "settle":
+        return Settle({account: int(delta) for account, delta in fields}, ref=ref)
+    if not (known := isinstance(fields, dict) and _CLASSES.get((kind, frozenset(fields)))):
+        return Other(form)
+    cls, keys = known
+    transaction: Transaction = cls(*(int(fields[k]) if k in _AMOUNTS else fields[k] for k in keys), ref=ref)
     return transaction
 
 
-def _read_fields(reader: wire.Reader, tag: int, ref: str | None) -> Transaction:
-    match tag:
-        case 0:
-            postings = reader.listed(lambda: (reader.unsigned(32), reader.signed()), MAX_POSTINGS)
-            require(all(0 < abs(delta) < 1 << 63 for _, delta in postings), BAD_DELTA)
-            return Settle(postings, ref=ref)
-        case 1:
-            return Sweep(reader.unsigned(32), reader.unsigned(32), reader.signed(), ref=ref)
-        case 2:
-            return Open(reader.unsigned(16), ref=ref)
-        case 3:
-            return Mandate(reader.unsigned(32), reader.unsigned(16), reader.flag(), ref=ref)
-        case 4:
-            return Funder(reader.unsigned(32), reader.optional(32), ref=ref)
-        case 5:
-            return Noop(ref=ref)
-        case 6:
-            return Cap(reader.unsigned(32), reader.unsigned(16), ref=ref)
-        case 7:
-            meter, adds, amount = reader.unsigned(32), reader.flag(), reader.signed()
-            return AddRoom(meter, amount, ref=ref) if adds else SetRoom(meter, amount, ref=ref)
-        case 8:
-            return Restrict(reader.unsigned(32), read_restriction(reader), ref=ref)
-    raise InvalidError(f"there is no transaction of kind {tag}")
+def gathered(transactions: Iterable[Given]) -> _native.Transactions:
+    whole = _native.Transactions()
+    whole.extend(list(transactions))
+    return whole
 
 
-def read_restriction(reader: wire.Reader) -> Restriction:
-    tag = reader.tag()
-    require(tag < len(RESTRICTIONS), "a restriction is of an unknown kind")
-    return RESTRICTIONS[tag]
-
-
-def _check(transaction: Transaction) -> None:
-    if not isinstance(transaction, Transaction):
-        raise InvalidError(f"{transaction!r} is not a transaction")
-    if (ref := transaction.ref) is not None:
-        fits = isinstance(ref, str) and 0 < len(ref) <= MAX_REFERENCE_BYTES
-        require(
-            fits and ref.isascii() and ref.isprintable(), "a ref must be 1 to 64 printable ASCII characters"
-        )
-    match transaction:
-        case Settle(postings):
-            require(2 <= len(postings) <= MAX_POSTINGS, "a settle needs 2 to 16,384 postings")
-        case Sweep(source, to, keep):
-            require(source != to, "a sweep needs two different accounts")
-            require(keep >= 0, "a sweep cannot keep a negative amount")
-        case Funder(account, source):
-            require(account != source, "an account cannot be its own funder")
-        case SetRoom(_, room):
-            require(room >= 0, "a room cannot be set to a negative amount")
-        case AddRoom(_, delta):
-            require(abs(delta) < 1 << 63, "a change of room is 2^63 or more")
-        case Restrict(_, to):
-            require(to in RESTRICTIONS, "a restriction is none, debits or all")
+async def gathered_in_turns(transactions: Iterable[Given]) -> _native.Transactions:
+    """The same, but a large cycle does not hold up the event loop."""
+    given, whole = list(transactions), _native.Transactions()
+    for start in range(0, len(given), AT_ONCE):
+        if start:
+            await asyncio.sleep(0)
+        whole.extend(given[start : start + AT_ONCE])
+    return whole

@@ -1,4 +1,4 @@
-//! Hostile bytes, each with what the Rust library reads in them, for Python and Go to agree with.
+//! Hostile bytes, each with what the Rust library reads in them, for Go to agree with.
 //!
 //! [`Cases::named`] gives the cases of `cases.txt`, which are `vectors/hostile.json`. `examples/hostile.rs`
 //! adds random ones, which makes a differential fuzzer.

@@ -1,0 +1,188 @@
+//! Reads and submissions.
+
+use std::pin::pin;
+use std::time::Duration;
+
+use futures_util::FutureExt;
+use futures_util::future::{BoxFuture, Shared};
+use pyo3::prelude::*;
+use tidewater_client::{Error, LogStart, Options, Reads};
+use tidewater_types::{AccountId, Batch, Height, Nonce, VenueId};
+use tokio::time::{Instant, timeout};
+
+use crate::arguments::{Decoded, Number, Seconds, all_decoded};
+use crate::calls::{Call, Scope, Unforked};
+use crate::errors::{Problem, invalid};
+use crate::files::{Genesis, Key};
+use crate::history::{History, Source};
+
+/// How often a call that may run out of patience looks for progress.
+const LOOK_EVERY: Duration = Duration::from_millis(250);
+
+/// A client that finds its validators when it is first used, since Python makes it outside any loop.
+#[derive(Clone)]
+pub struct Connection {
+    pub client: tidewater_client::Client,
+    pub patience: Duration,
+    survey: Shared<BoxFuture<'static, ()>>,
+}
+
+impl Connection {
+    pub async fn ready(&self) -> &tidewater_client::Client {
+        self.survey.clone().await;
+        &self.client
+    }
+
+    async fn reads(&self, at_least: Option<Number<u64>>) -> Result<Reads<'_>, Error> {
+        let client = self.ready().await;
+        match at_least {
+            Some(Number(height)) => Ok(client.at_least(Height(height))),
+            None => client.now().await,
+        }
+    }
+
+    /// Waits for work that the library never gives up, until neither the verified height nor
+    /// `progress` has changed for the whole of the patience.
+    pub async fn patiently<T, P: PartialEq>(
+        &self,
+        progress: impl Fn() -> P,
+        work: impl Future<Output = Result<T, Error>>,
+    ) -> Result<T, Problem> {
+        let client = self.ready().await;
+        let look = || (client.verified_height(), progress());
+        let (mut work, mut seen, mut since) = (pin!(work), look(), Instant::now());
+        loop {
+            if let Ok(result) = timeout(LOOK_EVERY, &mut work).await {
+                return Ok(result?);
+            }
+            if look() != seen {
+                (seen, since) = (look(), Instant::now());
+            } else if since.elapsed() >= self.patience {
+                return Err(Problem::OutOfPatience(self.patience));
+            }
+        }
+    }
+}
+
+#[pyclass(frozen, module = "tidewater._native")]
+pub struct Client {
+    pub scope: Scope<Connection>,
+    /// The verified height when it was closed, which a program stores for its next client.
+    last_height: Unforked<std::sync::OnceLock<u64>>,
+}
+
+#[pymethods]
+impl Client {
+    #[new]
+    fn new(genesis: &Genesis, key: Option<&Key>, patience_s: Seconds) -> PyResult<Self> {
+        let (identity, patience) =
+            (key.map(|key| key.identity(&genesis.0)).transpose()?, patience_s.0);
+        let options = Options { identity, read_timeout: patience, ..Options::default() };
+        let client = tidewater_client::Client::unsurveyed(genesis.0.clone(), options);
+        let client = client.map_err(Problem::from)?;
+        let surveyor = client.clone();
+        let survey = async move { surveyor.survey().await }.boxed().shared();
+        let scope = Scope::new(Connection { client, patience, survey });
+        Ok(Self { scope, last_height: Unforked::new(Default::default()) })
+    }
+
+    fn close(&self) {
+        if let (Some((connection, _)), Ok(last)) = (self.scope.close(), self.last_height.get()) {
+            last.get_or_init(|| connection.client.verified_height().0);
+        }
+    }
+
+    fn height(&self) -> PyResult<u64> {
+        match self.last_height.get()?.get() {
+            Some(&height) => Ok(height),
+            None => Ok(self.scope.get()?.client.verified_height().0),
+        }
+    }
+
+    fn raise_height(&self, height: Number<u64>) -> PyResult<()> {
+        self.scope.get()?.client.raise_verified_height(Height(height.0));
+        Ok(())
+    }
+
+    fn submit(&self, py: Python<'_>, batches: Vec<Decoded<Batch>>) -> PyResult<Call> {
+        let batches = all_decoded(batches);
+        self.scope
+            .call(py, |it| async move { it.patiently(|| (), it.client.submit(&batches)).await })
+    }
+
+    fn latest(&self, py: Python<'_>) -> PyResult<Call> {
+        self.scope.call(py, |it| async move { Ok(it.ready().await.latest_header().await?) })
+    }
+
+    fn account(
+        &self,
+        py: Python<'_>,
+        account: Number<u32>,
+        at_least: Option<Number<u64>>,
+    ) -> PyResult<Call> {
+        let account = AccountId(account.0);
+        self.scope
+            .call(py, |it| async move { Ok(it.reads(at_least).await?.account(account).await?) })
+    }
+
+    fn nonces(
+        &self,
+        py: Python<'_>,
+        venue: Number<u16>,
+        at_least: Option<Number<u64>>,
+    ) -> PyResult<Call> {
+        let venue = self.known(venue)?;
+        self.scope
+            .call(py, |it| async move { Ok(it.reads(at_least).await?.nonce_read(venue).await?) })
+    }
+
+    fn latest_nonces(&self, py: Python<'_>, venue: Number<u16>) -> PyResult<Call> {
+        let venue = self.known(venue)?;
+        self.scope
+            .call(py, |it| async move { Ok(it.ready().await.latest_nonce_read(venue).await?) })
+    }
+
+    fn lookup(
+        &self,
+        py: Python<'_>,
+        venue: Number<u16>,
+        nonce: Number<u64>,
+        at_least: Option<Number<u64>>,
+    ) -> PyResult<Call> {
+        let (venue, nonce) = (self.known(venue)?, Nonce(nonce.0));
+        self.scope.call(py, |it| async move {
+            Ok(match at_least {
+                Some(_) => it.reads(at_least).await?.lookup(venue, nonce).await?,
+                None => it.ready().await.lookup(venue, nonce).await?,
+            })
+        })
+    }
+
+    /// The heights above `after`: the statement of `venue`, or with none the log.
+    fn history(&self, venue: Option<Number<u16>>, after: Number<u64>) -> PyResult<History> {
+        let (client, first) = (self.scope.get()?.client, Height(after.0) + 1);
+        Ok(History::new(match venue {
+            Some(venue) => Source::Statement(Box::new(client.statement(self.known(venue)?, first))),
+            None => Source::Log(Box::new(client.log(LogStart::Height(first)))),
+        }))
+    }
+
+    /// Fetches at least one more height into `history`.
+    fn fetch(&self, py: Python<'_>, history: &History) -> PyResult<Call> {
+        let fetching = history.fetch()?;
+        self.scope.call(py, |it| async move {
+            it.ready().await;
+            let fetched = timeout(it.patience, fetching).await;
+            Ok(fetched.map_err(|_| Problem::OutOfPatience(it.patience))??)
+        })
+    }
+}
+
+impl Client {
+    fn known(&self, Number(venue): Number<u16>) -> PyResult<VenueId> {
+        match self.scope.get()?.client.chain().venue_key(VenueId(venue)) {
+            Some(_) => Ok(VenueId(venue)),
+            None => Err(invalid("unknown_venue", format!("venue {venue} is not in the genesis"))),
+        }
+    }
+}

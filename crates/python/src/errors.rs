@@ -1,0 +1,96 @@
+//! Which of the package's exceptions each error becomes.
+
+use std::fmt::Display;
+use std::time::Duration;
+
+use pyo3::prelude::*;
+use tidewater_client::Error;
+
+use crate::values::make;
+
+/// An error that is not yet an exception, so that any thread may hold it.
+pub enum Problem {
+    Library(Error),
+    /// Nothing moved for this long.
+    OutOfPatience(Duration),
+    Closed,
+    Forked,
+}
+
+impl<E: Into<Error>> From<E> for Problem {
+    fn from(error: E) -> Self {
+        Self::Library(error.into())
+    }
+}
+
+impl From<Problem> for PyErr {
+    fn from(problem: Problem) -> Self {
+        match problem {
+            Problem::Library(error) => of_library(&error),
+            Problem::OutOfPatience(patience) => exception(
+                "UnansweredError",
+                "unanswered",
+                format_args!(
+                    "no validator has given a true answer for {patience:?}. Whatever was sent may \
+                     still commit, so repeat the call, under the same id"
+                ),
+            ),
+            Problem::Closed => exception(
+                "TidewaterError",
+                "closed",
+                "this client or venue has been closed. Whatever it had sent may still commit",
+            ),
+            Problem::Forked => exception(
+                "TidewaterError",
+                "forked",
+                "this client or venue was made before a fork, and is the parent's; make another",
+            ),
+        }
+    }
+}
+
+fn of_library(error: &Error) -> PyErr {
+    let class = match error {
+        Error::Failed(..) => "FailedError",
+        Error::Superseded(_) => "NonceTakenError",
+        Error::Journal { .. } | Error::UnknownId(_) => "JournalError",
+        Error::IdReused(_) => "IdReusedError",
+        Error::IdInUse(_) => "IdInUseError",
+        Error::UsedBefore(_) => "UsedBeforeError",
+        Error::TooManyRuns(_) => "TooManyRunsError",
+        Error::NotHeld => "NotHeldError",
+        Error::NotCurrent { .. } => "NotCurrentError",
+        Error::NotAdmitted(_) => "NotAdmittedError",
+        Error::Unanswered { .. } => "UnansweredError",
+        Error::BadUrl(..)
+        | Error::WrongKey(_)
+        | Error::BadId(_)
+        | Error::BadIds(_)
+        | Error::Malformed(..)
+        | Error::BadCycle(_)
+        | Error::BadBatch(_)
+        | Error::BadDraft(_) => "InvalidError",
+        #[allow(unreachable_patterns, reason = "a new error still has its code and its words")]
+        _ => "TidewaterError",
+    };
+    let raised = exception(class, error.code(), error);
+    match error {
+        Error::NotCurrent { height, .. } => {
+            Python::attach(|py| raised.value(py).setattr("height", height.0).err())
+                .unwrap_or(raised)
+        }
+        _ => raised,
+    }
+}
+
+/// An `InvalidError`.
+pub fn invalid(code: &str, message: impl Display) -> PyErr {
+    exception("InvalidError", code, message)
+}
+
+/// Only a Python thread may call this.
+fn exception(class: &str, code: &str, message: impl Display) -> PyErr {
+    Python::attach(|py| {
+        make(py, class, (message.to_string(), code)).map_or_else(|error| error, PyErr::from_value)
+    })
+}

@@ -1,0 +1,128 @@
+//! The genesis and keys, read as the commands read them.
+
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use pyo3::prelude::*;
+use pyo3::types::PyTuple;
+use tidewater_settings::{FileError, KeyFile, KeyUse, load_chain};
+use tidewater_types::api::Identity;
+use tidewater_types::{Chain, SecretKey, VenueId};
+
+use crate::arguments::Number;
+use crate::errors::invalid;
+use crate::values::Object;
+
+/// A file that cannot be opened is an `OSError`, as Python's own `open` raises it.
+fn load<T: Send>(
+    py: Python<'_>,
+    path: &Path,
+    read: fn(&Path) -> Result<T, FileError>,
+) -> PyResult<T> {
+    py.detach(|| read(path)).or_else(|error| {
+        py.import("io")?.call_method1("FileIO", (path.as_os_str(),))?.call_method0("close")?;
+        Err(invalid(error.code(), error))
+    })
+}
+
+/// A chain's id, keys and validators. Confirm `chain.hex()` with its operators once.
+#[pyclass(frozen, module = "tidewater")]
+pub struct Genesis(pub Arc<Chain>);
+
+#[pymethods]
+impl Genesis {
+    #[staticmethod]
+    fn load(py: Python<'_>, path: PathBuf) -> PyResult<Self> {
+        load(py, &path, load_chain).map(|chain| Self(chain.into()))
+    }
+
+    #[getter]
+    fn chain(&self) -> [u8; 32] {
+        self.0.id().0
+    }
+
+    #[getter]
+    fn assets<'py>(&self, py: Python<'py>) -> PyResult<Bound<'py, PyTuple>> {
+        PyTuple::new(py, self.0.genesis().assets.iter().map(|asset| &asset.name))
+    }
+
+    #[getter]
+    fn decimals<'py>(&self, py: Python<'py>) -> PyResult<Bound<'py, PyTuple>> {
+        PyTuple::new(py, self.0.genesis().assets.iter().map(|asset| asset.decimals))
+    }
+
+    #[getter]
+    fn venues<'py>(&self, py: Python<'py>) -> PyResult<Bound<'py, PyTuple>> {
+        PyTuple::new(py, self.0.genesis().venues.iter().map(|key| key.to_bytes()))
+    }
+
+    #[getter]
+    fn validators<'py>(&self, py: Python<'py>) -> PyResult<Bound<'py, PyTuple>> {
+        PyTuple::new(py, self.0.genesis().validators.iter().map(|entry| entry.key.to_bytes()))
+    }
+
+    #[getter]
+    fn apis<'py>(&self, py: Python<'py>) -> PyResult<Bound<'py, PyTuple>> {
+        PyTuple::new(py, self.0.genesis().validators.iter().map(|entry| &entry.api))
+    }
+
+    #[getter]
+    fn max_faulty(&self) -> usize {
+        self.0.committee().max_faulty()
+    }
+
+    #[getter]
+    fn quorum(&self) -> usize {
+        self.0.committee().quorum()
+    }
+
+    /// An amount of the smallest unit, with its point put in.
+    fn decimal<'py>(&self, py: Python<'py>, asset: Number<u16>, amount: i128) -> Object<'py> {
+        let known = self.0.genesis().assets.get(usize::from(asset.0));
+        let refuse =
+            || invalid("unknown_asset", format!("asset {} is not in the genesis", asset.0));
+        py.import("decimal")?.call_method1("Decimal", (known.ok_or_else(refuse)?.decimal(amount),))
+    }
+}
+
+/// A venue's secret key, or a key that may only read.
+#[pyclass(frozen, module = "tidewater")]
+pub struct Key(KeyFile);
+
+#[pymethods]
+impl Key {
+    #[new]
+    fn new(seed: &[u8]) -> PyResult<Self> {
+        let seed = seed.try_into().map_err(|_| invalid("bad_key", "a key's seed is 32 bytes"))?;
+        Ok(Self(KeyFile { usage: KeyUse::Real, key: SecretKey::from_seed(seed), delegation: None }))
+    }
+
+    #[staticmethod]
+    fn load(py: Python<'_>, path: PathBuf) -> PyResult<Self> {
+        load(py, &path, KeyFile::load).map(Self)
+    }
+
+    #[getter]
+    fn public(&self) -> [u8; 32] {
+        self.0.key.public().to_bytes()
+    }
+}
+
+impl Key {
+    fn usable(&self, chain: &Chain) -> PyResult<KeyFile> {
+        let refuse = || invalid("bad_key", "this is a test key, and the chain is not a test chain");
+        self.0.suits(chain).then(|| self.0.clone()).ok_or_else(refuse)
+    }
+
+    pub fn identity(&self, chain: &Chain) -> PyResult<Identity> {
+        let refuse = || invalid("bad_key", "this key is neither a venue's nor a read key");
+        self.usable(chain)?.identity(chain).ok_or_else(refuse)
+    }
+
+    pub fn venue(&self, chain: &Chain) -> PyResult<(VenueId, SecretKey)> {
+        let key = self.usable(chain)?.key;
+        let number = chain.genesis().venues.iter().position(|venue| *venue == key.public());
+        let refuse = || invalid("unknown_venue", "this key is not a venue's in this genesis");
+        Ok((VenueId(number.ok_or_else(refuse)? as u16), key))
+    }
+}

@@ -1,0 +1,80 @@
+//! The log and statements, fetched a few heights at a time.
+//!
+//! Invariant: a height that has left the library is in the queue, so a cancelled call loses none.
+
+use std::collections::VecDeque;
+use std::sync::{Arc, Mutex};
+
+use futures_util::FutureExt;
+use pyo3::prelude::*;
+use tidewater_client::{Error, Log, Statement};
+
+use crate::calls::{Unforked, lock};
+use crate::errors::Problem;
+use crate::values::{Object, ToPython};
+
+/// One call fetches no more heights once it has so many, counting each transaction as another.
+/// Waking the loop costs more than verifying an empty height.
+const ENOUGH: u64 = 1024;
+
+type Item = Box<dyn ToPython + Send>;
+
+pub enum Source {
+    Log(Box<Log>),
+    Statement(Box<Statement>),
+}
+
+impl Source {
+    /// The next height, and how many transactions it has.
+    async fn next(&mut self) -> Result<(u64, Item), Error> {
+        Ok(match self {
+            Self::Log(log) => {
+                let record = log.next().await?;
+                (record.header().transactions, Box::new(record))
+            }
+            Self::Statement(statement) => {
+                let page = statement.next().await?;
+                (page.certified.header.transactions, Box::new(page))
+            }
+        })
+    }
+}
+
+struct Shared {
+    source: tokio::sync::Mutex<Source>,
+    queue: Mutex<VecDeque<Item>>,
+}
+
+#[pyclass(frozen, generic, module = "tidewater._native")]
+pub struct History(Unforked<Arc<Shared>>);
+
+impl History {
+    pub fn new(source: Source) -> Self {
+        Self(Unforked::new(Arc::new(Shared { source: source.into(), queue: Mutex::default() })))
+    }
+
+    /// Waits for one height, and adds those that have arrived behind it.
+    pub fn fetch(&self) -> Result<impl Future<Output = Result<(), Error>> + use<>, Problem> {
+        let shared = self.0.get()?.clone();
+        Ok(async move {
+            let mut source = shared.source.lock().await;
+            let (mut next, mut fetched) = (Some(source.next().await?), 0);
+            while let Some((transactions, item)) = next {
+                lock(&shared.queue).push_back(item);
+                fetched += 1 + transactions;
+                // An error comes again at the next call, if its height is wanted at all.
+                next = (fetched < ENOUGH).then(|| source.next().now_or_never()?.ok()).flatten();
+            }
+            Ok(())
+        })
+    }
+}
+
+#[pymethods]
+impl History {
+    /// The next height that has been fetched, or `None`.
+    fn pop<'py>(&self, py: Python<'py>) -> Object<'py> {
+        let item = lock(&self.0.get()?.queue).pop_front();
+        item.map_or_else(|| ().to_python(py), |item| item.to_python(py))
+    }
+}

@@ -1,0 +1,148 @@
+//! What needs no network: ids, batches, drafts, and verifying what has been saved.
+
+use pyo3::prelude::*;
+use pyo3::types::{PyBytes, PyDict};
+use tidewater_client::{Draft, movements};
+use tidewater_types::{
+    Batch, BatchTerms, Digest, HeightRecord, Nonce, Part, Receipt, Signature, Timestamp, VenueId,
+    Wire,
+};
+
+use crate::arguments::{Decoded, Id, Number, bytes_of, decode};
+use crate::errors::{Problem, invalid};
+use crate::files::{Genesis, Key};
+use crate::transactions::Transactions;
+use crate::values::{Object, ToPython, json};
+
+/// An id is a number. As text it is digits, which single underscores may group.
+#[pyfunction]
+pub fn parse_id(given: Id) -> u64 {
+    given.0
+}
+
+/// The nonces that an id owns. Transaction `i` of its cycle has the `i`th.
+#[pyfunction]
+pub fn nonces_of(py: Python<'_>, number: Id) -> Object<'_> {
+    Nonce::all_of(number.0).to_python(py)
+}
+
+/// `terms` are the first nonce, the end of its life, and its `after`.
+#[pyfunction]
+pub fn sign_batch<'py>(
+    genesis: &Genesis,
+    key: &Key,
+    transactions: &Bound<'py, Transactions>,
+    terms: (Number<u64>, Number<u64>, Option<Number<u64>>),
+    cosigners: Vec<Number<u16>>,
+    part: Option<([u8; 32], Number<u64>, Vec<u64>)>,
+) -> Object<'py> {
+    let (py, chain, transactions) =
+        (transactions.py(), &genesis.0, transactions.borrow_mut().take());
+    let ((venue, key), (first_nonce, valid_until, after)) = (key.venue(chain)?, terms);
+    let terms = BatchTerms {
+        chain: chain.id(),
+        venue,
+        first_nonce: Nonce(first_nonce.0),
+        valid_until: Timestamp(valid_until.0),
+        after: after.map(|nonce| Nonce(nonce.0)),
+    };
+    let part =
+        part.map(|(cycle, spare, numbers)| Part { cycle: Digest(cycle), spare: spare.0, numbers });
+    let cosigners = Vec::from_iter(cosigners.iter().map(|venue| VenueId(venue.0)));
+    let batch = py.detach(|| Batch::of_cycle(chain, &key, terms, part, &cosigners, &transactions));
+    batch.map_err(Problem::from)?.to_python(py)
+}
+
+#[pyfunction]
+pub fn decode_batch<'py>(encoded: &Bound<'py, PyAny>) -> Object<'py> {
+    Batch::parse(bytes_of(encoded)?).map_err(Problem::from)?.to_python(encoded.py())
+}
+
+#[pyfunction]
+pub fn check_batch(genesis: &Genesis, batch: Decoded<Batch>, blanks: bool) -> Result<(), Problem> {
+    if blanks {
+        Draft::from(batch.0).verify(&genesis.0)?;
+    } else {
+        Batch::verify_all(&[batch.0], &genesis.0).map_err(|(_, why)| why)?;
+    }
+    Ok(())
+}
+
+/// A JSON array.
+#[pyfunction]
+pub fn batch_transactions(batch: Decoded<Batch>) -> String {
+    json(&Vec::from_iter(batch.0.instructions()))
+}
+
+#[pyfunction]
+pub fn batch_signatures(batch: Decoded<Batch>) -> Vec<(u16, [u8; 64])> {
+    let signers = batch.0.signers();
+    signers.iter().zip(batch.0.signatures()).map(|(signer, it)| (signer.0, it.0)).collect()
+}
+
+#[pyfunction]
+pub fn with_signature(
+    py: Python<'_>,
+    batch: Decoded<Batch>,
+    signer: Number<u16>,
+    signature: [u8; 64],
+) -> Object<'_> {
+    let signed = batch.0.with_signature(VenueId(signer.0), Signature(signature));
+    let refuse = || invalid("unknown_venue", format!("venue {} does not sign the batch", signer.0));
+    signed.ok_or_else(refuse)?.to_python(py)
+}
+
+/// The cosigners that have yet to sign.
+#[pyfunction]
+pub fn unsigned(batch: Decoded<Batch>) -> Vec<u16> {
+    Draft::from(batch.0).unsigned().iter().map(|venue| venue.0).collect()
+}
+
+#[pyfunction]
+pub fn encode_draft(py: Python<'_>, draft: Decoded<Draft>) -> Bound<'_, PyBytes> {
+    PyBytes::new(py, &draft.0.encode())
+}
+
+#[pyfunction]
+pub fn verify_draft<'py>(genesis: &Genesis, encoded: &Bound<'py, PyAny>) -> Object<'py> {
+    let (py, draft) = (encoded.py(), decode::<Draft>(encoded, "bad_draft")?);
+    // Its life rests on the time that it proves, so asking for that verifies the proof.
+    let verified = py.detach(|| draft.verify(&genesis.0).and_then(|()| draft.life(&genesis.0)));
+    verified.map_err(Problem::from)?;
+    draft.to_python(py)
+}
+
+#[pyfunction]
+pub fn draft_accounts<'py>(
+    py: Python<'py>,
+    genesis: &Genesis,
+    draft: Decoded<Draft>,
+) -> Object<'py> {
+    let accounts = PyDict::new(py);
+    for (number, account) in py.detach(|| draft.0.accounts(&genesis.0)).map_err(Problem::from)? {
+        accounts.set_item(number.0, account.to_python(py)?)?;
+    }
+    Ok(accounts.into_any())
+}
+
+#[pyfunction]
+pub fn verify_receipt<'py>(genesis: &Genesis, encoded: &Bound<'py, PyAny>) -> Object<'py> {
+    let (py, receipt) = (encoded.py(), decode::<Receipt>(encoded, "bad_receipt")?);
+    py.detach(|| receipt.verify(&genesis.0)).map_err(|why| invalid("bad_receipt", why))?;
+    receipt.to_python(py)
+}
+
+#[pyfunction]
+pub fn verify_record<'py>(genesis: &Genesis, encoded: &Bound<'py, PyAny>) -> Object<'py> {
+    let (py, record) = (encoded.py(), decode::<HeightRecord>(encoded, "bad_record")?);
+    let verified = py.detach(|| record.verify(&genesis.0).and_then(|()| record.verify_results()));
+    verified.map_err(|why| invalid("bad_record", why))?;
+    record.to_python(py)
+}
+
+/// The fields of each movement of a record that has been verified.
+#[pyfunction]
+pub fn record_movements<'py>(encoded: &Bound<'py, PyAny>) -> Object<'py> {
+    let (py, record) = (encoded.py(), decode::<HeightRecord>(encoded, "bad_record")?);
+    py.detach(|| movements(&record)).to_python(py)
+}

@@ -1,0 +1,265 @@
+//! Makes the package's dataclasses from verified values.
+//!
+//! An outcome that has no class of its own becomes an `Other`, with its JSON form.
+
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+
+use pyo3::IntoPyObjectExt;
+use pyo3::call::PyCallArgs;
+use pyo3::prelude::*;
+use pyo3::sync::PyOnceLock;
+use pyo3::types::{PyBytes, PyDict, PyList, PyRange, PyTuple};
+use serde::Serialize;
+use tidewater_client::{Cause, Draft, Movement, Page, Proved, Settled};
+use tidewater_types::api::{Answer, Lookup, NonceRead};
+use tidewater_types::{
+    Account, AccountId, Batch, BatchResult, CertifiedHeader, Digest, Draw, HeightRecord, Nonce,
+    Outcome, Receipt, Wire,
+};
+
+pub type Object<'py> = PyResult<Bound<'py, PyAny>>;
+
+pub trait ToPython {
+    fn to_python<'py>(&self, py: Python<'py>) -> Object<'py>;
+}
+
+pub fn package(py: Python<'_>) -> PyResult<&Bound<'_, PyModule>> {
+    static PACKAGE: PyOnceLock<Py<PyModule>> = PyOnceLock::new();
+    Ok(PACKAGE.get_or_try_init(py, || py.import("tidewater").map(Bound::unbind))?.bind(py))
+}
+
+/// An instance of the package's class of this name.
+pub fn make<'py>(py: Python<'py>, class: &str, fields: impl PyCallArgs<'py>) -> Object<'py> {
+    package(py)?.getattr(class)?.call1(fields)
+}
+
+pub fn json(value: &impl Serialize) -> String {
+    serde_json::to_string(value).expect("every key is text")
+}
+
+fn tuple<'py, T: ToPython>(py: Python<'py>, items: impl IntoIterator<Item = T>) -> Object<'py> {
+    let items = items.into_iter().map(|item| item.to_python(py));
+    Ok(PyTuple::new(py, items.collect::<PyResult<Vec<_>>>()?)?.into_any())
+}
+
+macro_rules! to_python {
+    ($($name:ty: |$value:pat_param, $py:ident| $convert:expr;)*) => {$(
+        impl ToPython for $name {
+            fn to_python<'py>(&self, $py: Python<'py>) -> Object<'py> {
+                let $value = self;
+                $convert
+            }
+        }
+    )*};
+}
+
+to_python! {
+    (): |(), py| py.None().into_bound_py_any(py);
+    u64: |number, py| number.into_bound_py_any(py);
+    AccountId: |account, py| account.0.into_bound_py_any(py);
+    Digest: |digest, py| Ok(PyBytes::new(py, &digest.0).into_any());
+    RangeInclusive<Nonce>: |nonces, py| {
+        py.get_type::<PyRange>().call1((nonces.start().0, u128::from(nonces.end().0) + 1))
+    };
+    Settled: |settled, py| settled.answer.to_python(py);
+    Draw: |draw, py| make(py, "Draw", (draw.account.0, draw.funder.0, draw.amount));
+    Proved<Option<Account>>: |read, py| {
+        make(py, "AccountRead", (read.certified.to_python(py)?, read.value.to_python(py)?))
+    };
+    Page: |page, py| (page.certified.to_python(py)?, page.movements.to_python(py)?).into_bound_py_any(py);
+}
+
+impl<T: ToPython> ToPython for &T {
+    fn to_python<'py>(&self, py: Python<'py>) -> Object<'py> {
+        T::to_python(self, py)
+    }
+}
+
+impl<T: ToPython> ToPython for Option<T> {
+    fn to_python<'py>(&self, py: Python<'py>) -> Object<'py> {
+        self.as_ref().map_or_else(|| ().to_python(py), |value| value.to_python(py))
+    }
+}
+
+impl<T: ToPython> ToPython for Vec<T> {
+    fn to_python<'py>(&self, py: Python<'py>) -> Object<'py> {
+        let items = self.iter().map(|item| item.to_python(py));
+        Ok(PyList::new(py, items.collect::<PyResult<Vec<_>>>()?)?.into_any())
+    }
+}
+
+impl ToPython for Arc<CertifiedHeader> {
+    fn to_python<'py>(&self, py: Python<'py>) -> Object<'py> {
+        let header = &self.header;
+        let fields = (
+            header.height.0,
+            header.previous.to_python(py)?,
+            header.timestamp.0,
+            header.first_position.0,
+            header.transactions,
+            header.order.to_python(py)?,
+            header.results.to_python(py)?,
+            header.state.to_python(py)?,
+            header.resume.to_python(py)?,
+        );
+        make(py, "Header", fields)
+    }
+}
+
+impl ToPython for Outcome {
+    fn to_python<'py>(&self, py: Python<'py>) -> Object<'py> {
+        // Nearly every outcome is this one, and a cycle has thousands.
+        static OK: PyOnceLock<Py<PyAny>> = PyOnceLock::new();
+        match self {
+            Self::Ok => {
+                let ok = OK.get_or_try_init(py, || make(py, "Ok", ()).map(Bound::unbind))?;
+                Ok(ok.bind(py).clone())
+            }
+            Self::Drew(draws) => make(py, "Ok", (tuple(py, draws)?,)),
+            Self::Opened(account) => make(py, "Opened", (account.0,)),
+            Self::Swept(amount) => make(py, "Swept", (amount,)),
+            Self::Metered(meter) => make(py, "Metered", (meter.0,)),
+            Self::RoomChanged(delta) => make(py, "RoomChanged", (delta,)),
+            Self::Failed(failure) => {
+                make(py, "Failed", (failure.code(), failure.account().to_python(py)?))
+            }
+            #[allow(unreachable_patterns, reason = "a new outcome needs no class")]
+            other => {
+                make(py, "Other", (py.import("json")?.call_method1("loads", (json(other),))?,))
+            }
+        }
+    }
+}
+
+impl ToPython for BatchResult {
+    fn to_python<'py>(&self, py: Python<'py>) -> Object<'py> {
+        let fields = (
+            self.batch.to_python(py)?,
+            self.venue.0,
+            self.nonces().to_python(py)?,
+            self.first_position.0,
+            tuple(py, self.outcomes.iter())?,
+            PyTuple::new(py, self.numbers.iter().map(|(venue, id)| (venue.0, id)))?,
+        );
+        make(py, "Result", fields)
+    }
+}
+
+impl ToPython for Receipt {
+    fn to_python<'py>(&self, py: Python<'py>) -> Object<'py> {
+        let (header, result) = (self.certified.to_python(py)?, self.result.to_python(py)?);
+        make(py, "Receipt", (header, result, &self.encode()[..]))
+    }
+}
+
+impl ToPython for NonceRead {
+    fn to_python<'py>(&self, py: Python<'py>) -> Object<'py> {
+        let (leaf, open) = (&self.proof.leaf, PyDict::new(py));
+        for (id, digest) in &leaf.open {
+            open.set_item(id, digest.to_python(py)?)?;
+        }
+        let (header, used) = (self.certified.to_python(py)?, tuple(py, leaf.used.runs())?);
+        make(py, "NonceRead", (header, used, open, &self.encode()[..]))
+    }
+}
+
+impl ToPython for Answer {
+    fn to_python<'py>(&self, py: Python<'py>) -> Object<'py> {
+        match self {
+            Self::Committed(receipt) => receipt.to_python(py),
+            Self::Superseded(receipt) => make(py, "Superseded", (receipt.to_python(py)?,)),
+            Self::Expired(read) => make(py, "Expired", (read.to_python(py)?,)),
+        }
+    }
+}
+
+impl ToPython for Lookup {
+    fn to_python<'py>(&self, py: Python<'py>) -> Object<'py> {
+        match self {
+            Self::Committed(receipt) => receipt.to_python(py),
+            Self::Unused(read) => read.to_python(py),
+        }
+    }
+}
+
+impl ToPython for Account {
+    fn to_python<'py>(&self, py: Python<'py>) -> Object<'py> {
+        let meters = PyDict::new(py);
+        for one in &self.meters {
+            meters.set_item(one.venue.0, one.meter.0)?;
+        }
+        let capped = self.meter_of.map(|it| make(py, "Capped", (it.account.0, it.venue.0)));
+        let fields = (
+            self.balance,
+            self.asset.0,
+            self.venue.0,
+            self.funder.to_python(py)?,
+            PyTuple::new(py, self.mandates.iter().map(|venue| venue.0))?,
+            self.restriction.code(),
+            meters,
+            capped.transpose()?,
+        );
+        make(py, "Account", fields)
+    }
+}
+
+impl ToPython for Batch {
+    fn to_python<'py>(&self, py: Python<'py>) -> Object<'py> {
+        let (terms, part) = (self.terms(), self.part());
+        let part = part.map(|part| {
+            let numbers = PyTuple::new(py, part.numbers)?;
+            make(py, "Part", (part.cycle.to_python(py)?, part.spare, numbers))
+        });
+        let fields = (
+            terms.chain.to_python(py)?,
+            terms.venue.0,
+            self.nonces().to_python(py)?,
+            terms.valid_until.0,
+            terms.after.map(|nonce| nonce.0),
+            self.digest().to_python(py)?,
+            &self.bytes()[..],
+            PyTuple::new(py, self.signers().cosigners.iter().map(|venue| venue.0))?,
+            part.transpose()?,
+        );
+        make(py, "Batch", fields)
+    }
+}
+
+impl ToPython for Draft {
+    fn to_python<'py>(&self, py: Python<'py>) -> Object<'py> {
+        let reads = self.accounts.iter().map(|(account, read)| (account.0, &read[..]));
+        let (batch, nonces) = (self.batch.to_python(py)?, self.nonces.to_python(py)?);
+        make(py, "Draft", (batch, nonces, PyTuple::new(py, reads)?))
+    }
+}
+
+impl ToPython for HeightRecord {
+    fn to_python<'py>(&self, py: Python<'py>) -> Object<'py> {
+        let mut batches = self.batches.iter();
+        let committed = self.results.iter().map(|result| {
+            let batch = batches.find(|batch| batch.digest() == result.batch);
+            Ok((batch.expect("its results were verified").to_python(py)?, result.to_python(py)?))
+        });
+        let committed = PyTuple::new(py, committed.collect::<PyResult<Vec<_>>>()?)?;
+        make(py, "Record", (self.certified.to_python(py)?, committed, &self.encode()[..]))
+    }
+}
+
+/// Only its fields, since a height can have so many that Python must make them a few at a time.
+impl ToPython for Movement {
+    fn to_python<'py>(&self, py: Python<'py>) -> Object<'py> {
+        let cause = match self.cause {
+            Cause::Posting => pyo3::intern!(py, "settle").clone(),
+            other => pyo3::types::PyString::intern(py, other.name()),
+        };
+        let reference = self.reference.as_ref().map(|text| text.as_str());
+        let Self { account, delta, position, signer, nonce, .. } = *self;
+        // The stable ABI makes a wide integer in several steps.
+        let delta = match i64::try_from(delta) {
+            Ok(narrow) => narrow.into_bound_py_any(py)?,
+            Err(_) => delta.into_bound_py_any(py)?,
+        };
+        (account.0, delta, cause, position.0, signer.0, nonce.0, reference).into_bound_py_any(py)
+    }
+}

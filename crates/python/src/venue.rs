@@ -1,0 +1,146 @@
+//! A venue's key and its journal.
+
+use std::path::PathBuf;
+
+use pyo3::prelude::*;
+use tidewater_client::{Consent, Cycle, Draft, Error, Settled};
+use tidewater_types::{AccountId, VenueId};
+
+use crate::arguments::{Decoded, Id, Number, Seconds, all_decoded};
+use crate::calls::{Call, Scope, runtime};
+use crate::client::{Client, Connection};
+use crate::errors::Problem;
+use crate::sender::Sender;
+use crate::transactions::Transactions;
+use crate::values::ToPython;
+
+#[pyclass(frozen, module = "tidewater._native")]
+pub struct Venue(Scope<(tidewater_client::Venue, Connection)>);
+
+impl Venue {
+    fn call<F, R>(
+        &self,
+        py: Python<'_>,
+        job: impl FnOnce(tidewater_client::Venue) -> F,
+    ) -> PyResult<Call>
+    where
+        F: Future<Output = Result<R, Error>> + Send + 'static,
+        R: ToPython + Send + 'static,
+    {
+        self.0.call(py, |(venue, connection)| {
+            let work = job(venue.clone());
+            async move { connection.patiently(|| venue.fetched_at(), work).await }
+        })
+    }
+}
+
+#[pymethods]
+impl Venue {
+    #[new]
+    fn new(py: Python<'_>, client: &Client, sender: &Sender, journal: PathBuf) -> PyResult<Self> {
+        let (connection, sender) = (client.scope.get()?, sender.library()?.clone());
+        let venue = py.detach(|| tidewater_client::Venue::open_with(sender, &journal));
+        Ok(Self(Scope::new((venue.map_err(Problem::from)?, connection))))
+    }
+
+    /// Ends every call, and returns when the journal is free.
+    fn close(&self, py: Python<'_>) -> PyResult<()> {
+        let Some(((venue, _), calls_ended)) = self.0.close() else { return Ok(()) };
+        let runtime = runtime(py)?;
+        let release = async {
+            calls_ended.await;
+            venue.release_journal().await
+        };
+        Ok(py.detach(|| runtime.block_on(release)).map_err(Problem::from)?)
+    }
+
+    fn settle(
+        &self,
+        py: Python<'_>,
+        id: Id,
+        transactions: &mut Transactions,
+        ordered: bool,
+    ) -> PyResult<Call> {
+        let cycle = Cycle { ordered, ..Cycle::new(transactions.take()) };
+        self.call(py, |venue| async move { venue.settle(id.0, cycle).await })
+    }
+
+    /// A trade that has not committed has no answer here.
+    fn resume(&self, py: Python<'_>, id: Id) -> PyResult<Call> {
+        let counts = |one: &Settled| one.receipt().is_some() || one.batch.signature_count() == 1;
+        self.call(py, |venue| async move {
+            Ok(Vec::from_iter(venue.resume(id.0).await?.into_iter().filter(counts)))
+        })
+    }
+
+    fn unfinished(&self, py: Python<'_>) -> PyResult<Call> {
+        self.0.call(py, |(venue, _)| async move { Ok(venue.unfinished().await) })
+    }
+
+    fn grant_capped(
+        &self,
+        py: Python<'_>,
+        ids: (Id, Id),
+        account: Number<u32>,
+        holder: Number<u16>,
+        room: Number<u64>,
+    ) -> PyResult<Call> {
+        let (ids, account, holder) = ([ids.0.0, ids.1.0], AccountId(account.0), VenueId(holder.0));
+        self.call(py, |venue| async move { venue.grant_capped(ids, account, holder, room.0).await })
+    }
+
+    fn draft(
+        &self,
+        py: Python<'_>,
+        id: Id,
+        transactions: &mut Transactions,
+        cosigners: Vec<(Number<u16>, Id)>,
+        valid_for_s: Seconds,
+    ) -> PyResult<Call> {
+        let mut cosigners = Vec::from_iter(cosigners.iter().map(|(it, id)| (VenueId(it.0), id.0)));
+        cosigners.sort();
+        let trade = transactions.take();
+        self.call(
+            py,
+            |venue| async move { venue.draft(id.0, trade, &cosigners, valid_for_s.0).await },
+        )
+    }
+
+    fn cosign(
+        &self,
+        py: Python<'_>,
+        id: Id,
+        draft: Decoded<Draft>,
+        longest_s: Seconds,
+        after: bool,
+        renewal: bool,
+    ) -> PyResult<Call> {
+        let consent = Consent { longest: longest_s.0, after, renewal };
+        self.call(py, |venue| async move { venue.cosign(id.0, &draft.0, consent).await })
+    }
+
+    fn conclude(
+        &self,
+        py: Python<'_>,
+        id: Id,
+        drafts: Vec<Decoded<Draft>>,
+        allow_renewal: bool,
+    ) -> PyResult<Call> {
+        let drafts = all_decoded(drafts);
+        self.call(py, |venue| async move {
+            if allow_renewal {
+                venue.conclude_allowing_renewal(id.0, &drafts).await
+            } else {
+                venue.conclude(id.0, &drafts).await
+            }
+        })
+    }
+
+    fn withdraw(&self, py: Python<'_>, id: Id) -> PyResult<Call> {
+        self.call(py, |venue| async move { venue.withdraw(id.0).await })
+    }
+
+    fn close_ids(&self, py: Python<'_>, first: Id, last: Id) -> PyResult<Call> {
+        self.call(py, |venue| async move { venue.close(first.0..=last.0).await })
+    }
+}
