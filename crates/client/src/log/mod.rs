@@ -1,6 +1,7 @@
 //! The committed log without gaps or repeats, from whichever validator will serve it.
 
 mod rotation;
+mod sweep;
 
 use std::mem::take;
 use std::time::Duration;
@@ -11,7 +12,8 @@ use tokio::task::JoinHandle;
 use tokio::time::{Instant, sleep, timeout_at};
 
 use self::rotation::Rotation;
-use crate::denials::Denials;
+use self::sweep::{Found, sweep};
+use crate::denials::{Denials, WAIT_FOR_THE_REST};
 use crate::remote::{GRACE, MAX_DOUBLINGS};
 use crate::routing::Order;
 use crate::sender::now;
@@ -63,6 +65,19 @@ struct Search {
     doublings: u32,
     /// Whether one of the `tried` ran out of less than the longest time. It may be the only archive.
     was_hurried: bool,
+    /// When `n - f` were first found to lack the height.
+    pruned_at: Option<Instant>,
+    sweep: Sweep,
+}
+
+/// A search sweeps once, when one validator has pruned the height and another has stalled.
+#[derive(Default)]
+enum Sweep {
+    #[default]
+    NoStall,
+    Stalled,
+    Running(JoinHandle<Option<Found>>),
+    Over,
 }
 
 impl Log {
@@ -83,11 +98,17 @@ impl Log {
 
     async fn find(&mut self) -> Result<HeightRecord, Error> {
         loop {
+            if let Some((id, record, rest)) = self.sweep_if_due().await {
+                (self.source, self.next) =
+                    (Some((id, rest)), LogStart::Height(record.height() + 1));
+                return Ok(record);
+            }
             let awaited = self.search.awaited.or_else(|| Some((self.choose()?, Instant::now())));
             self.search.awaited = awaited;
             let Some((id, asked_at)) = awaited else {
+                let verdict = self.verdict();
                 if !take(&mut self.search.was_hurried) {
-                    self.search.denials.check(self.client.chain().committee())?;
+                    verdict?;
                 }
                 self.search.tried = ValidatorSet::default();
                 sleep(PAUSE).await;
@@ -106,7 +127,10 @@ impl Log {
                 }
                 Ok(None) => self.rotation.ended(id, asked_at.elapsed()),
                 Err(fault) => {
-                    let Search { denials, doublings, was_hurried, .. } = &mut self.search;
+                    let Search { denials, doublings, was_hurried, sweep, .. } = &mut self.search;
+                    if let (Fault::TimedOut, Sweep::NoStall) = (&fault, &sweep) {
+                        *sweep = Sweep::Stalled;
+                    }
                     let overran = self.source.is_some() && matches!(fault, Fault::TimedOut);
                     if overran && *doublings < MAX_DOUBLINGS {
                         (*doublings, *was_hurried) = (*doublings + 1, true);
@@ -117,6 +141,37 @@ impl Log {
                 }
             }
             self.source = None;
+        }
+    }
+
+    async fn sweep_if_due(&mut self) -> Option<Found> {
+        let (Search { sweep: state, denials, tried, .. }, client) =
+            (&mut self.search, &self.client);
+        let members = || client.chain().committee().members();
+        if matches!(state, Sweep::Stalled) && members().any(|id| denials.lacks(id)) {
+            let hopeful = members().filter(|&id| !tried.contains(id) && !self.rotation.is_over(id));
+            *state =
+                Sweep::Running(tokio::spawn(sweep(client.clone(), hopeful.collect(), self.next)));
+        }
+        let Sweep::Running(running) = state else { return None };
+        let found = running.await.ok().flatten();
+        *state = Sweep::Over;
+        found
+    }
+
+    /// Whether to give up, once all have been tried. One that has not said that it lacks the height
+    /// is asked again for a while, since it may be the only archive and have dropped a connection.
+    fn verdict(&mut self) -> Result<(), Error> {
+        let (Search { denials, pruned_at, .. }, committee) =
+            (&mut self.search, self.client.chain().committee());
+        match denials.check(committee) {
+            Err(Error::NotHeld)
+                if !committee.members().all(|id| denials.lacks(id))
+                    && pruned_at.get_or_insert_with(Instant::now).elapsed() < WAIT_FOR_THE_REST =>
+            {
+                Ok(())
+            }
+            verdict => verdict,
         }
     }
 
