@@ -1,6 +1,6 @@
 # A client written from the documents
 
-**State:** in force
+**State:** superseded by [087](087-python-is-a-binding.md)
 **Area:** clients
 **Decision:** The Python package is a second client, written from the documents alone.
 **Cost:** Every change of format is made twice.

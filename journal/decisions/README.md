@@ -21,7 +21,6 @@ They are numbered in order of time. `scripts/check_journal.py --write` makes thi
 
 |  | Page | Decision | State |
 | --- | --- | --- | --- |
-| 018 | [A client written from the documents](018-the-python-package.md) | The Python package is a second client, written from the documents alone. | in force |
 | 039 | [Liars next door](039-liars-next-door.md) | Two of a batch's standbys are drawn by lot from beyond the `f` nearest validators. | partly superseded by [076](076-quiet-validators.md) |
 | 048 | [Books that only grow](048-books-that-only-grow.md) | A venue keeps its own books in SQL from the verified log, and each entry carries its balance. | in force |
 | 057 | [Co-signing without trust](057-co-signing.md) | The drafter signs first, and a cosigner reviews and records what it signs, with no network needed. | partly superseded by [062](062-a-signed-trade-is-an-option.md) and [080](080-paying-once-by-number.md) |
@@ -32,7 +31,9 @@ They are numbered in order of time. `scripts/check_journal.py --write` makes thi
 | 076 | [Quiet validators, and a cycle's first carrier](076-quiet-validators.md) | A venue stays connected to every validator, and checks them all when any is two round trips late. | in force |
 | 080 | [Paying once, by number](080-paying-once-by-number.md) | An id is a number that fixes its nonces, and its answer is the batch that took them. | in force |
 | 082 | [Cycles run in order](082-cycles-run-in-order.md) | A cycle's batches are chained by default, and order is no part of the cycle's digest. | in force |
+| 087 | [Python is a binding](087-python-is-a-binding.md) | The Python package is the Rust client behind PyO3, and holds no codec, verification, journal or networking. | in force |
 | 014 | [Escaping a validator that sits on a batch](014-escaping-a-validator.md) | A venue sends each batch to a near validator and to three near standbys. | superseded by [076](076-quiet-validators.md) |
+| 018 | [A client written from the documents](018-the-python-package.md) | The Python package is a second client, written from the documents alone. | superseded by [087](087-python-is-a-binding.md) |
 | 026 | [Never paying twice](026-never-paying-twice.md) | A cycle has an id, which a journal ties to its signed batches and their answers. | superseded by [080](080-paying-once-by-number.md) |
 | 065 | [Recovering a journal](065-recovering-a-journal.md) | A venue recovers a lost journal from encrypted labels on its batches. | superseded by [080](080-paying-once-by-number.md) |
 

@@ -389,7 +389,7 @@ async def test_the_example_seller_takes_no_other_trade_for_its_deal(network: Net
             subprocess.run, [*whole, "--journal", kept], capture_output=True, text=True, timeout=120
         )
         assert (done.returncode, done.stdout) == (1, "")
-        assert "deal X-4712: something else has been paid" in done.stderr
+        assert "deal X-4712: something else has committed" in done.stderr
 
 
 async def test_the_example_buyer_takes_no_other_payment_for_its_deal(

@@ -56,6 +56,8 @@ def test_ctrl_c_ends_a_wait_during_which_other_threads_run_and_the_id_is_then_pa
     network: Network,
 ) -> None:
     waiting = """
+        import signal
+        signal.signal(signal.SIGINT, signal.default_int_handler)  # A shell's background jobs ignore it.
         def speak():
             while not asyncio.run(venue.unfinished()):
                 pass
