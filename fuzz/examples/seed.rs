@@ -78,7 +78,7 @@ fn write(target: &str, seeds: impl IntoIterator<Item = Bytes>) {
 /// A parcel is sent, its first packet is acknowledged beside a message, and time passes.
 fn link_script() -> Bytes {
     let preface = [&[1][..], &1u64.to_le_bytes(), &1u128.to_le_bytes(), &[0; 4]].concat();
-    let plain = [&preface[..], b"\x01\0\0\0\0\x02\0\0\0\0\0hi"].concat();
+    let plain = [&preface[..], b"\x01\0\0\0\0\x02\0\0\0\0\0\x01\0hi"].concat();
     [&[1, 2, 100, 0, 0, plain.len() as u8][..], &plain, &[2, 200, 0]].concat().into()
 }
 

@@ -96,6 +96,8 @@ pub struct Emulation {
     pub uplink_mbit: Option<u64>,
     /// How many packets in a hundred are lost, in place of the profile's figure.
     pub loss_percent: Option<f64>,
+    /// Larger packets are silently dropped, as by a tunnel.
+    pub max_packet_bytes: Option<usize>,
     /// A file of [`super::Partitions`]. It may appear or change while the validator runs.
     pub partitions: Option<PathBuf>,
 }

@@ -13,7 +13,7 @@ use tidewater_settings::{DelayProfile, Emulation, FileError, Partitions};
 use tidewater_types::{Committee, Timestamp, ValidatorId, ValidatorSet};
 
 use super::pipe::Pipe;
-use super::session::PACKET_BYTES;
+use super::session::stride;
 
 const REREAD_MS: u64 = 100;
 /// The uplink drops what would wait longer than this.
@@ -24,6 +24,7 @@ const LEAST_SLACK: Duration = Duration::from_micros(500);
 /// An imitation of the network, as one validator sees it.
 pub struct Emulator {
     profile: DelayProfile,
+    max_packet_bytes: usize,
     is_in_the_way: bool,
     uplink: Option<Pipe>,
     /// By the region that they go to.
@@ -57,7 +58,8 @@ impl Emulator {
             slack: (profile.jitter * 3 / 4)
                 .max(profile.uplink_mbit.map_or(Duration::ZERO, |_| LEAST_SLACK)),
             drawn: (Duration::ZERO, now),
-            is_in_the_way: profile != DelayProfile::none(),
+            is_in_the_way: profile != DelayProfile::none() || settings.max_packet_bytes.is_some(),
+            max_packet_bytes: settings.max_packet_bytes.unwrap_or(usize::MAX),
             profile,
             path: settings.partitions.clone(),
             modified: None,
@@ -75,7 +77,7 @@ impl Emulator {
     pub(super) fn carry(&mut self, from: ValidatorId, to: ValidatorId, burst: &[u8], now: Instant) {
         let road = &mut self.roads[to.index() % self.profile.regions()];
         let (before, mut left_at) = (road.bytes.len(), now);
-        for packet in burst.chunks(PACKET_BYTES) {
+        for packet in burst.chunks(stride(burst)) {
             if let Some(uplink) = &mut self.uplink {
                 if uplink.empty_at() > now + UPLINK_QUEUE {
                     break;
@@ -83,7 +85,9 @@ impl Emulator {
                 uplink.put(packet, now);
                 left_at = uplink.empty_at();
             }
-            if !rand::random_bool(self.profile.loss_percent / 100.0) {
+            if packet.len() <= self.max_packet_bytes
+                && !rand::random_bool(self.profile.loss_percent / 100.0)
+            {
                 road.bytes.extend_from_slice(packet);
             }
         }

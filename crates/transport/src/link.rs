@@ -16,7 +16,7 @@ use tidewater_types::{Budget, Lane};
 
 use super::LinkError;
 use super::outlet::Outlet;
-use super::session::{Head, PACKET_BYTES, Session};
+use super::session::{Head, Session};
 use super::socket::{MAX_BURST_PACKETS, Socket};
 
 pub(super) const MAX_QUEUED_BYTES: usize = 16 << 20;
@@ -144,7 +144,7 @@ impl Link {
         }
     }
 
-    /// Sends up to `most` packets in one call, and says how many. A short one ends the burst.
+    /// Sends up to `most` packets in one call, and says how many. One that is not full ends the burst.
     fn write_burst(
         &mut self,
         write: fn(&mut Session, &mut Vec<u8>, Instant) -> bool,
@@ -152,13 +152,15 @@ impl Link {
         outlet: &mut Outlet,
         now: Instant,
     ) -> usize {
-        let burst = &mut outlet.burst;
+        let (burst, full) = (&mut outlet.burst, self.session.packet_bytes());
         burst.clear();
-        while burst.len() < most * PACKET_BYTES
-            && burst.len().is_multiple_of(PACKET_BYTES)
+        let mut packets = 0;
+        while packets < most
+            && burst.len() == packets * full
             && write(&mut self.session, burst, now)
-        {}
-        let packets = burst.len().div_ceil(PACKET_BYTES);
+        {
+            packets += 1;
+        }
         if packets > 0 {
             self.wrote = now;
             outlet.send_burst(self.peer, now);

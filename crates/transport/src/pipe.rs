@@ -2,7 +2,7 @@
 
 use std::time::{Duration, Instant};
 
-use super::session::PACKET_BYTES;
+use super::session::{PACKET_BYTES, stride};
 
 /// What UDP, IP and Ethernet add to a packet.
 const ENVELOPE_BYTES: usize = 46;
@@ -28,7 +28,7 @@ impl Pipe {
 
     /// Queues a burst of packets.
     pub fn put(&mut self, burst: &[u8], now: Instant) {
-        let bytes = burst.len() + burst.len().div_ceil(PACKET_BYTES) * ENVELOPE_BYTES;
+        let bytes = burst.len() + burst.len().div_ceil(stride(burst)) * ENVELOPE_BYTES;
         let time = Duration::from_nanos(bytes as u64 * 8000 / self.mbit);
         self.empty_at = self.empty_at.max(now) + time;
     }

@@ -10,7 +10,7 @@ use mio::net::UdpSocket;
 use mio::{Interest, Registry, Token};
 use socket2::{Domain, Type};
 
-use super::session::PACKET_BYTES;
+use super::session::{PACKET_BYTES, stride};
 
 /// How many packets the kernel takes in one call: just under 64 KiB.
 pub(super) const MAX_BURST_PACKETS: usize = 48;
@@ -32,6 +32,8 @@ pub(super) struct Socket {
     socket: UdpSocket,
     /// Whether the kernel cuts a burst into packets.
     offloads: bool,
+    /// The size at which it was last asked to cut.
+    segment_bytes: usize,
 }
 
 impl Socket {
@@ -44,19 +46,23 @@ impl Socket {
         let mut socket = bind(local)?;
         socket.connect(remote)?;
         registry.register(&mut socket, token, Interest::READABLE)?;
-        Ok(Self { offloads: offload(&socket, true), socket })
+        Ok(Self { offloads: offload(&socket, PACKET_BYTES), segment_bytes: PACKET_BYTES, socket })
     }
 
-    /// Sends packets of which all but the last are full. One that cannot be sent counts as lost.
+    /// Sends packets of which all but the last are of one size. One that cannot be sent counts as lost.
     pub fn send(&mut self, burst: &[u8]) {
+        let stride = stride(burst);
+        if stride > self.segment_bytes || stride < self.segment_bytes.min(burst.len()) {
+            (self.segment_bytes, self.offloads) = (stride, offload(&self.socket, stride));
+        }
         if self.offloads {
             match self.socket.send(burst).map_err(|error| error.kind()) {
                 Ok(_) | Err(ErrorKind::WouldBlock | ErrorKind::ConnectionRefused) => return,
                 // Some drivers refuse the offload, and so does a path that must split packets.
-                Err(_) => self.offloads = offload(&self.socket, false),
+                Err(_) => self.offloads = offload(&self.socket, 0),
             }
         }
-        for packet in burst.chunks(PACKET_BYTES) {
+        for packet in burst.chunks(stride) {
             let _ = self.socket.send(packet);
         }
     }
@@ -72,16 +78,16 @@ impl Socket {
     }
 }
 
-/// Has the kernel handle a burst as one (GSO and GRO), or not, and says whether it will send so.
+/// Has the kernel handle a burst as one (GSO and GRO), unless `segment_bytes` is 0, and says
+/// whether it will send so.
 #[cfg(target_os = "linux")]
-fn offload(socket: &UdpSocket, wanted: bool) -> bool {
+fn offload(socket: &UdpSocket, segment_bytes: usize) -> bool {
     use nix::sys::socket::{setsockopt, sockopt};
     let _ = setsockopt(socket, sockopt::UdpGroSegment, &true);
-    let segment_bytes = if wanted { PACKET_BYTES as i32 } else { 0 };
-    setsockopt(socket, sockopt::UdpGsoSegment, &segment_bytes).is_ok() && wanted
+    setsockopt(socket, sockopt::UdpGsoSegment, &(segment_bytes as i32)).is_ok() && segment_bytes > 0
 }
 
 #[cfg(not(target_os = "linux"))]
-fn offload(_: &UdpSocket, _: bool) -> bool {
+fn offload(_: &UdpSocket, _: usize) -> bool {
     false
 }

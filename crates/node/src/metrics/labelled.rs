@@ -53,6 +53,9 @@ pub(super) fn register_peers(registry: &mut Registry, status: &Status, traffic: 
     gauge("peer_suspect", "1 while it is left uncited", |peer| peer.suspect.into());
     gauge("peer_strikes", "How often it has been replaced as a leader", |peer| peer.strikes.into());
     gauge("peer_convicted", "1 once it is proved to lie", |peer| peer.equivocated.into());
+    let sizes = peers().map(|peer| (peer, ConstGauge::new(traffic[peer].packet_bytes as i64)));
+    let sizes = Labelled { label: "peer", series: sizes.collect() };
+    registry.register("peer_packet_bytes", "The largest packet that is sent to it", sizes);
 
     let mut counter = |name, help, value: fn(&Traffic) -> u64| {
         let series = peers().map(|peer| (peer, ConstCounter::new(value(&traffic[peer]))));

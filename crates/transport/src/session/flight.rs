@@ -8,6 +8,7 @@ use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
 use super::arrivals::ACK_PATIENCE;
+use super::mtu::Mtu;
 use super::packet::{Ack, Piece, PieceId};
 use super::window::{RoundTrip, Window};
 
@@ -17,6 +18,9 @@ const REORDERING_PACKETS: u64 = 3;
 const HANDLING_TIME: Duration = Duration::from_millis(15);
 /// Probes grow rarer up to this, so a link that comes back is in use again within it.
 const LONGEST_PROBE_PAUSE: Duration = Duration::from_millis(500);
+/// After this many probes with no answer, the path may be dropping them for their size. The next
+/// hold only one unit.
+const FULL_PROBES: u32 = 1;
 
 /// One piece in one packet.
 #[derive(Clone, Copy)]
@@ -25,6 +29,8 @@ pub(super) struct Sent {
     pub at: Instant,
     pub piece: PieceId,
     pub bytes: u16,
+    /// The size of its whole packet.
+    pub packet_bytes: u16,
     /// Whether half the window was in use. If not, this piece's fate says little about the window.
     pub pressed: bool,
 }
@@ -45,6 +51,7 @@ pub(super) struct Flight {
     unanswered_probes: u32,
     /// What has been given up for lost since this was last taken.
     pub lost_bytes: u64,
+    pub mtu: Mtu,
     window: Window,
     round_trip: RoundTrip,
 }
@@ -71,7 +78,20 @@ impl Flight {
     pub fn insert(&mut self, packet: u64, piece: &Piece<'_>, now: Instant) {
         self.bytes += piece.encoded_len();
         let (bytes, pressed) = (piece.encoded_len() as u16, 2 * self.bytes >= self.window.bytes());
-        self.sent.push_back(Sent { packet, at: now, piece: piece.id, bytes, pressed });
+        self.sent.push_back(Sent {
+            packet,
+            at: now,
+            piece: piece.id,
+            bytes,
+            packet_bytes: 0,
+            pressed,
+        });
+    }
+
+    /// Notes the size of the packet whose pieces were just inserted.
+    pub fn finish_packet(&mut self, packet: u64, bytes: usize) {
+        let pieces = self.sent.iter_mut().rev().take_while(|sent| sent.packet == packet);
+        pieces.for_each(|sent| sent.packet_bytes = bytes as u16);
     }
 
     pub fn await_prompt_ack(&mut self, packet: u64, now: Instant) {
@@ -97,6 +117,7 @@ impl Flight {
         }
         self.ack = ack;
         self.settle(now, settle);
+        self.mtu.acknowledge(ack);
     }
 
     /// When to call [`Flight::expire`].
@@ -117,7 +138,8 @@ impl Flight {
         self.settle(now, settle);
         self.deadline().filter(|&deadline| deadline <= now)?;
         self.unanswered_probes += 1;
-        self.sent.back().map(|newest| newest.piece)
+        let most = if self.unanswered_probes > FULL_PROBES { 1 } else { self.mtu.units() };
+        self.sent.back().map(|newest| newest.piece.cut_to(most))
     }
 
     fn settle(&mut self, now: Instant, mut settle: impl FnMut(PieceId, Fate)) {
@@ -126,11 +148,13 @@ impl Flight {
         {
             if self.ack.covers(sent.packet) == Some(true) {
                 self.window.arrived(&sent, now);
+                self.mtu.arrived(&sent);
                 settle(sent.piece, Fate::Arrived);
             } else if sent.packet + REORDERING_PACKETS < self.ack.next
                 || sent.at + self.round_trip.reordering() <= now
             {
                 self.window.lost(&sent, &self.round_trip, now);
+                self.mtu.lost(&sent);
                 self.lost_bytes += u64::from(sent.bytes);
                 settle(sent.piece, Fate::Lost);
             } else {

@@ -2,6 +2,7 @@
 //!
 //! Nothing but a packet's [`Head`] is looked at before its seal has been checked.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use aws_lc_rs::aead::{Aad, CHACHA20_POLY1305, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
@@ -11,15 +12,26 @@ use tidewater_types::ValidatorId;
 
 use super::{LANES, Violation};
 
-/// With UDP and IPv6 around it, this still passes the usual tunnels whole.
-pub const PACKET_BYTES: usize = 1350;
-/// How much of a message one piece holds. A full piece fills a packet.
-pub(super) const PIECE_BYTES: usize = PACKET_BYTES - OVERHEAD_BYTES - PIECE_HEAD_BYTES;
-pub(super) const PIECE_HEAD_BYTES: usize = 11;
+/// The largest packet. With UDP and IPv6 around it, this still passes the usual tunnels whole.
+pub const PACKET_BYTES: usize = packet_bytes(MAX_PIECE_UNITS);
+/// A message is cut only at multiples of this, so that a lost piece can go again as smaller ones.
+pub(super) const UNIT_BYTES: usize = 320;
+pub(super) const MAX_PIECE_UNITS: u16 = 4;
+const PIECE_HEAD_BYTES: usize = 13;
 pub(super) const OVERHEAD_BYTES: usize = HEAD_BYTES + PREFACE_BYTES + TAG_BYTES;
 const HEAD_BYTES: usize = 12;
 const PREFACE_BYTES: usize = 29;
 const TAG_BYTES: usize = 16;
+
+/// The size of a packet that a piece of so many units fills.
+pub(super) const fn packet_bytes(units: u16) -> usize {
+    OVERHEAD_BYTES + PIECE_HEAD_BYTES + units as usize * UNIT_BYTES
+}
+
+/// The size of each packet of a burst but the last, which may be shorter.
+pub fn stride(burst: &[u8]) -> usize {
+    Head::of(burst).map_or(PACKET_BYTES, |first| first.len)
+}
 
 /// The part of a packet that is not encrypted. The seal covers it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -79,6 +91,8 @@ impl Ack {
 pub(super) struct Preface {
     /// Whether the sender wants this packet acknowledged at once.
     pub prompt: bool,
+    /// Whether the rest is only padding, and no pieces.
+    pub is_padded: bool,
     pub ack: Ack,
     /// How long ago the highest packet of `ack` arrived.
     pub ack_delay: Duration,
@@ -86,33 +100,48 @@ pub(super) struct Preface {
 
 impl Preface {
     pub fn take(plain: &mut &[u8]) -> Result<Self, Violation> {
-        let prompt = match plain.try_get_u8()? {
-            flags @ (0 | 1) => flags == 1,
+        let (prompt, is_padded) = match plain.try_get_u8()? {
+            flags @ 0..4 => (flags & 1 != 0, flags & 2 != 0),
             _ => return Err(Violation::Malformed),
         };
         let ack = Ack { next: plain.try_get_u64_le()?, arrived: plain.try_get_u128_le()? };
-        Ok(Self { prompt, ack, ack_delay: Duration::from_micros(plain.try_get_u32_le()?.into()) })
+        let ack_delay = Duration::from_micros(plain.try_get_u32_le()?.into());
+        Ok(Self { prompt, is_padded, ack, ack_delay })
     }
 
     fn put(self, mut out: &mut [u8]) {
-        out.put_u8(self.prompt.into());
+        out.put_u8(u8::from(self.prompt) | u8::from(self.is_padded) << 1);
         out.put_u64_le(self.ack.next);
         out.put_u128_le(self.ack.arrived);
         out.put_u32_le(self.ack_delay.as_micros().try_into().unwrap_or(u32::MAX));
     }
 }
 
-/// Which piece of which message.
+/// Which run of units of which message.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) struct PieceId {
     /// An index into [`LANES`].
     pub lane: u8,
     /// Counts the lane's messages from 0, and wraps.
     pub message: u32,
+    /// Its first unit.
     pub index: u16,
+    /// How many units it has, at least one.
+    pub units: u16,
 }
 
-/// Up to [`PIECE_BYTES`] of a message.
+impl PieceId {
+    pub fn indexes(self) -> Range<u16> {
+        self.index..self.index + self.units
+    }
+
+    /// Its first units, up to `most`.
+    pub fn cut_to(self, most: u16) -> Self {
+        Self { units: self.units.min(most), ..self }
+    }
+}
+
+/// Part of a message.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) struct Piece<'a> {
     pub id: PieceId,
@@ -120,29 +149,33 @@ pub(super) struct Piece<'a> {
     pub bytes: &'a [u8],
 }
 
-/// How many pieces a message has. An empty message has one.
-pub(super) fn pieces_in(message_len: usize) -> u16 {
-    message_len.div_ceil(PIECE_BYTES).max(1) as u16
+/// How many units a message has. The last may be short, and an empty message has one.
+pub(super) fn units_in(message_len: usize) -> u16 {
+    message_len.div_ceil(UNIT_BYTES).max(1) as u16
 }
 
 impl<'a> Piece<'a> {
     pub fn of(message: &'a [u8], id: PieceId) -> Self {
-        let rest = &message[usize::from(id.index) * PIECE_BYTES..];
-        Self { id, message_len: message.len(), bytes: &rest[..rest.len().min(PIECE_BYTES)] }
+        let rest = &message[usize::from(id.index) * UNIT_BYTES..];
+        let len = rest.len().min(usize::from(id.units) * UNIT_BYTES);
+        Self { id, message_len: message.len(), bytes: &rest[..len] }
     }
 
     pub fn take(plain: &mut &'a [u8]) -> Result<Self, Violation> {
         let (lane, message) = (plain.try_get_u8()?, plain.try_get_u32_le()?);
         let (message_len, index) = (plain.try_get_u32_le()? as usize, plain.try_get_u16_le()?);
+        let units = plain.try_get_u16_le()?;
         if message_len > MAX_MESSAGE_BYTES {
             return Err(Violation::Oversized);
         }
-        if usize::from(lane) >= LANES.len() || index >= pieces_in(message_len) {
+        let units_left = units_in(message_len).saturating_sub(index);
+        if usize::from(lane) >= LANES.len() || !(1..=units_left).contains(&units) {
             return Err(Violation::Malformed);
         }
-        let len = PIECE_BYTES.min(message_len - usize::from(index) * PIECE_BYTES);
+        let bytes_left = message_len - usize::from(index) * UNIT_BYTES;
+        let len = bytes_left.min(usize::from(units) * UNIT_BYTES);
         let bytes = plain.split_off(..len).ok_or(Violation::Malformed)?;
-        Ok(Self { id: PieceId { lane, message, index }, message_len, bytes })
+        Ok(Self { id: PieceId { lane, message, index, units }, message_len, bytes })
     }
 
     pub fn encoded_len(&self) -> usize {
@@ -154,6 +187,7 @@ impl<'a> Piece<'a> {
         out.put_u32_le(self.id.message);
         out.put_u32_le(self.message_len as u32);
         out.put_u16_le(self.id.index);
+        out.put_u16_le(self.id.units);
         out.put_slice(self.bytes);
     }
 }
@@ -181,22 +215,28 @@ impl Key {
 pub(super) struct Draft<'a> {
     out: &'a mut Vec<u8>,
     start: usize,
+    most_bytes: usize,
 }
 
 impl<'a> Draft<'a> {
-    pub fn new(out: &'a mut Vec<u8>) -> Self {
+    pub fn new(out: &'a mut Vec<u8>, most_bytes: usize) -> Self {
         let start = out.len();
         out.put_bytes(0, HEAD_BYTES + PREFACE_BYTES);
-        Self { out, start }
+        Self { out, start, most_bytes }
     }
 
     /// Adds a piece if it fits, and says whether it did.
     pub fn add(&mut self, piece: &Piece<'_>) -> bool {
-        let fits = self.len() + piece.encoded_len() <= PACKET_BYTES;
+        let fits = self.len() + piece.encoded_len() <= self.most_bytes;
         if fits {
             piece.put(self.out);
         }
         fits
+    }
+
+    /// Fills it with zeros.
+    pub fn pad(&mut self) {
+        self.out.put_bytes(0, self.most_bytes - self.len());
     }
 
     pub fn seal(self, key: &Key, sender: ValidatorId, number: u64, preface: Preface) {
@@ -211,7 +251,8 @@ impl<'a> Draft<'a> {
         self.out.put_slice(tag.expect("a packet is far below the cipher's limit").as_ref());
     }
 
-    fn len(&self) -> usize {
+    /// Its size once it is sealed.
+    pub fn len(&self) -> usize {
         self.out.len() - self.start + TAG_BYTES
     }
 }

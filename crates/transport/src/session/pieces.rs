@@ -1,8 +1,9 @@
-//! A bitmap of the pieces (fragments) of one message that have yet to be received or acknowledged.
+//! A bitmap of the units of one message that have yet to be received or acknowledged.
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 
-/// A set of pieces that starts full and only shrinks. Removing them in order allocates nothing.
+/// A set of units that starts full and only shrinks. Removing them in order allocates nothing.
 pub(super) struct Missing {
     /// The lowest that is missing, or `end`.
     lowest: u16,
@@ -12,15 +13,19 @@ pub(super) struct Missing {
 }
 
 impl Missing {
-    pub fn all(pieces: u16) -> Self {
-        Self { lowest: 0, end: pieces, early: BTreeSet::new() }
+    pub fn all(units: u16) -> Self {
+        Self { lowest: 0, end: units, early: BTreeSet::new() }
     }
 
     pub fn is_empty(&self) -> bool {
         self.lowest == self.end
     }
 
-    pub fn contains(&self, index: u16) -> bool {
+    pub fn contains_any(&self, mut indexes: Range<u16>) -> bool {
+        indexes.any(|index| self.contains(index))
+    }
+
+    fn contains(&self, index: u16) -> bool {
         (self.lowest..self.end).contains(&index) && !self.early.contains(&index)
     }
 

@@ -7,7 +7,7 @@ use std::mem;
 
 use bytes::Bytes;
 
-use super::packet::{PIECE_BYTES, Piece, pieces_in};
+use super::packet::{Piece, UNIT_BYTES, units_in};
 use super::pieces::Missing;
 use super::{MAX_OPEN_MESSAGES, Violation};
 
@@ -70,14 +70,15 @@ impl Receiver {
                 return Err(Violation::TooMuchOpen);
             }
             self.held_bytes += len;
-            *slot = Slot::Held(vec![0; len], Missing::all(pieces_in(len)));
+            *slot = Slot::Held(vec![0; len], Missing::all(units_in(len)));
         }
         let Slot::Held(message, missing) = slot else { return Ok(()) };
         if message.len() != len {
             return Err(Violation::Malformed);
         }
-        if missing.remove(piece.id.index) {
-            let start = usize::from(piece.id.index) * PIECE_BYTES;
+        // A piece may overlap others that were cut to another size.
+        if piece.id.indexes().filter(|&index| missing.remove(index)).count() > 0 {
+            let start = usize::from(piece.id.index) * UNIT_BYTES;
             message[start..][..piece.bytes.len()].copy_from_slice(piece.bytes);
         }
         Ok(())

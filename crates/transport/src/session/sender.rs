@@ -8,7 +8,7 @@ use std::ops::Range;
 
 use bytes::Bytes;
 
-use super::packet::{Piece, PieceId, pieces_in};
+use super::packet::{Piece, PieceId, units_in};
 use super::pieces::Missing;
 use super::{MAX_OPEN_BYTES, MAX_OPEN_MESSAGES};
 
@@ -25,9 +25,10 @@ pub(super) struct Sender {
     queue: VecDeque<Queued>,
     /// The number of the message at the front of the queue.
     first: u32,
-    /// The first piece that has never been sent.
+    /// Where the units begin that have never been sent. Its own `units` is not used.
     fresh: PieceId,
-    /// Pieces to send again, before any fresh one. The first is never one that is acknowledged.
+    /// Runs to send again, before any fresh one. They are cut to size only as they are sent. The
+    /// first is never one that is all acknowledged.
     again: VecDeque<PieceId>,
     open_bytes: usize,
     /// The most that may be open. It is [`MAX_OPEN_BYTES`] unless another lane has a large message open.
@@ -40,7 +41,7 @@ impl Sender {
         Self {
             queue: VecDeque::new(),
             first: 0,
-            fresh: PieceId { lane, message: 0, index: 0 },
+            fresh: PieceId { lane, message: 0, index: 0, units: 0 },
             again: VecDeque::new(),
             open_bytes: 0,
             limit: MAX_OPEN_BYTES,
@@ -58,7 +59,7 @@ impl Sender {
 
     pub fn push(&mut self, message: Bytes) {
         self.queued_bytes += message.len() + ENTRY_BYTES;
-        let unacknowledged = Missing::all(pieces_in(message.len()));
+        let unacknowledged = Missing::all(units_in(message.len()));
         self.queue.push_back(Queued { message, unacknowledged });
     }
 
@@ -82,31 +83,36 @@ impl Sender {
             && (place >= MAX_OPEN_MESSAGES || too_much(&self.queue[place]))
     }
 
-    /// The piece to send next.
-    pub fn peek(&self) -> Option<Piece<'_>> {
-        let id = self.again.front().copied().unwrap_or(self.fresh);
-        self.is_ready().then(|| Piece::of(&self.queue[self.place(id.message)].message, id))
+    /// The piece to send next, of at most `most` units.
+    pub fn peek(&self, most: u16) -> Option<Piece<'_>> {
+        self.is_ready().then(|| {
+            let id = self.again.front().copied().unwrap_or(self.fresh);
+            let message = &self.queue[self.place(id.message)].message;
+            let rest = PieceId { units: units_in(message.len()) - id.index, ..id };
+            Piece::of(message, self.again.front().unwrap_or(&rest).cut_to(most))
+        })
     }
 
-    /// Moves past the piece that [`Sender::peek`] gave.
-    pub fn advance(&mut self) {
-        if self.again.pop_front().is_some() {
+    /// Moves past the piece that [`Sender::peek`] gave, which had so many units.
+    pub fn advance(&mut self, units: u16) {
+        if let Some(run) = self.again.front_mut() {
+            (run.index, run.units) = (run.index + units, run.units - units);
             return self.drop_needless();
         }
         let len = self.queue[self.place(self.fresh.message)].message.len();
         if self.fresh.index == 0 {
             self.open_bytes += len;
         }
-        self.fresh.index += 1;
-        if self.fresh.index == pieces_in(len) {
+        self.fresh.index += units;
+        if self.fresh.index == units_in(len) {
             (self.fresh.message, self.fresh.index) = (self.fresh.message.wrapping_add(1), 0);
         }
     }
 
-    /// A piece that has been sent, unless it has been acknowledged.
+    /// A piece that has been sent, unless all of it has been acknowledged.
     pub fn piece(&self, id: PieceId) -> Option<Piece<'_>> {
         let queued = self.queue.get(self.place(id.message))?;
-        queued.unacknowledged.contains(id.index).then(|| Piece::of(&queued.message, id))
+        queued.unacknowledged.contains_any(id.indexes()).then(|| Piece::of(&queued.message, id))
     }
 
     /// Sends a piece again, unless a copy of it has been acknowledged.
@@ -116,12 +122,12 @@ impl Sender {
         }
     }
 
-    /// Sends a message again, if it has been sent whole and has at most `max_pieces`.
-    pub fn repeat_message(&mut self, message: u32, max_pieces: u16) {
+    /// Sends a message again, if it has been sent whole and has at most `max_units`.
+    pub fn repeat_message(&mut self, message: u32, max_units: u16) {
         if self.place(message) < self.place(self.fresh.message) {
-            let pieces = pieces_in(self.queue[self.place(message)].message.len());
-            for index in (0..pieces).filter(|_| pieces <= max_pieces) {
-                self.repeat(PieceId { message, index, ..self.fresh });
+            let units = units_in(self.queue[self.place(message)].message.len());
+            if units <= max_units {
+                self.repeat(PieceId { message, index: 0, units, ..self.fresh });
             }
         }
     }
@@ -129,7 +135,7 @@ impl Sender {
     pub fn acknowledge(&mut self, id: PieceId) {
         let place = self.place(id.message);
         if let Some(queued) = self.queue.get_mut(place) {
-            queued.unacknowledged.remove(id.index);
+            id.indexes().for_each(|index| _ = queued.unacknowledged.remove(index));
         }
         while let Some(done) = self.queue.pop_front_if(|front| front.unacknowledged.is_empty()) {
             self.first = self.first.wrapping_add(1);

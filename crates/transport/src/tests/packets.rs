@@ -19,6 +19,16 @@ fn a_fifth_of_the_packets_may_be_lost_and_no_message_is() {
 }
 
 #[test]
+fn large_messages_cross_a_path_that_drops_full_packets() {
+    let narrow = Emulation { max_packet_bytes: Some(1232), ..Emulation::default() };
+    let mut network = Network::linked(2, &narrow);
+    let message = Bytes::from_iter((0..500_000).map(|at| (at % 251) as u8));
+    network.send(A, B, message.clone(), Lane::Parcel);
+    network.expect(B, &Event::Message(A, message));
+    assert_eq!(network.mesh(A).traffic().links_lost, 0);
+}
+
+#[test]
 fn a_critical_vertex_leaves_three_times_and_another_once() {
     for (urgency, writes) in [(Urgency::Critical, 3), (Urgency::Now, 1)] {
         let mut network = Network::linked(2, &Emulation::default());

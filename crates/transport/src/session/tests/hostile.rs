@@ -1,14 +1,14 @@
 //! What a session does with packets that no honest peer sends.
 
-use super::super::packet::Ack;
+use super::super::packet::{Ack, units_in};
 use super::*;
 
 /// A packet from validator 0, under the key `[secret; 32]`.
 fn packet(secret: u8, number: u64, ack: Ack, pieces: &[Piece<'_>]) -> Vec<u8> {
     let mut packet = Vec::new();
-    let mut draft = Draft::new(&mut packet);
+    let mut draft = Draft::new(&mut packet, PACKET_BYTES);
     assert!(pieces.iter().all(|piece| draft.add(piece)));
-    let preface = Preface { prompt: false, ack, ack_delay: Duration::ZERO };
+    let preface = Preface { prompt: false, is_padded: false, ack, ack_delay: Duration::ZERO };
     draft.seal(&Key::new(&[secret; 32]), ValidatorId(0), number, preface);
     packet
 }
@@ -16,7 +16,8 @@ fn packet(secret: u8, number: u64, ack: Ack, pieces: &[Piece<'_>]) -> Vec<u8> {
 /// The first piece of a message of the control lane.
 fn piece(message: u32, message_len: usize) -> Piece<'static> {
     let bytes = &[0; PIECE_BYTES][..message_len.min(PIECE_BYTES)];
-    Piece { id: PieceId { lane: 1, message, index: 0 }, message_len, bytes }
+    let units = units_in(bytes.len());
+    Piece { id: PieceId { lane: 1, message, index: 0, units }, message_len, bytes }
 }
 
 /// Whether validator 1 took each packet for its peer's and new, up to the first violation.
@@ -76,7 +77,9 @@ fn a_piece_must_agree_with_its_message() {
     let beyond = Piece { id: PieceId { index: 1, ..piece(0, 1).id }, ..piece(0, 1) };
     let no_lane = Piece { id: PieceId { lane: 4, ..piece(0, 1).id }, ..piece(0, 1) };
     let short = Piece { bytes: &[], ..piece(0, 1) };
-    for pieces in [&[beyond][..], &[no_lane], &[short], &[piece(1, 1), piece(1, 2)]] {
+    let of_units = |units| Piece { id: PieceId { units, ..piece(0, 1).id }, ..piece(0, 1) };
+    let changed = [piece(1, 1), piece(1, 2)];
+    for pieces in [&[beyond][..], &[no_lane], &[short], &[of_units(0)], &[of_units(2)], &changed] {
         assert_eq!(read_pieces(pieces), Err(Violation::Malformed));
     }
 }

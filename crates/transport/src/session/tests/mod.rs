@@ -1,6 +1,7 @@
 //! What a session promises an honest peer. Times are in made-up milliseconds, with 50 each way.
 
 mod hostile;
+mod mtu;
 mod path;
 
 use std::cell::Cell;
@@ -11,10 +12,11 @@ use proptest::prelude::*;
 use proptest::sample::select;
 
 use self::path::{Crossing, ONE_WAY_MS, Pair, session};
-use super::packet::PIECE_BYTES;
+use super::packet::{MAX_PIECE_UNITS, UNIT_BYTES};
 use super::window::FIRST_WINDOW_BYTES;
 use super::*;
 
+const PIECE_BYTES: usize = MAX_PIECE_UNITS as usize * UNIT_BYTES;
 const VERTEX: usize = 600;
 const PARCEL: usize = 50 * PIECE_BYTES;
 
@@ -164,9 +166,9 @@ fn a_packet_is_laid_out_as_documented() {
     assert_eq!(
         hex::encode(packet),
         concat!(
-            "490001000000000000000000",
-            "00274dd1ee5216c204fb698daea45b52e98b6f0fdd046dcc3a86bb079e37f024147e4e875d59a9ef2b",
-            "4ee229dfd67d64aafb1ea7999671f03558f865fc"
+            "4b0001000000000000000000",
+            "00274dd1ee5216c204fb698daea45b52e98b6f0fdd046dcc3a86bb079e37f024147e4e875d59a9ef42",
+            "2be620dc26f753326d051e33ae76fb983a0b5d4a322d"
         )
     );
 }
@@ -181,16 +183,18 @@ fn messages() -> impl Strategy<Value = Vec<(usize, usize, Lane, bool, u64)>> {
 }
 
 proptest! {
-    #![proptest_config(ProptestConfig::with_cases(48))]
+    #![proptest_config(ProptestConfig::with_cases(96))]
 
     #[test]
     fn every_message_arrives_once_through_any_storm(
         messages in messages(),
         storm in vec(vec(0..300u64, 0..3), 1..200),
+        widths in prop_oneof![Just(vec![PACKET_BYTES]), vec(400..1500usize, 1..5)],
     ) {
         let mut pair = Pair::warm();
-        pair.weather = Box::new(move |Crossing { count, at_ms, .. }| {
-            if at_ms < 4000 { storm[count as usize % storm.len()].clone() } else { vec![1] }
+        pair.weather = Box::new(move |Crossing { count, at_ms, len, .. }| {
+            let width = widths[(at_ms as usize / 1000).min(widths.len() - 1)];
+            if len > width { vec![] } else if at_ms < 4000 { storm[count as usize % storm.len()].clone() } else { vec![1] }
         });
         let mut wanted: [Vec<Bytes>; 2] = Default::default();
         for (number, (from, len, lane, critical, pause_ms)) in messages.into_iter().enumerate() {

@@ -15,6 +15,7 @@ pub struct Crossing {
     /// How many packets that side sent before this one.
     pub count: u64,
     pub at_ms: u64,
+    pub len: usize,
 }
 
 pub struct Pair {
@@ -117,7 +118,8 @@ impl Pair {
             }
             let (count, at_ms) = (self.sent[from], self.now_ms);
             self.sent[from] += 1;
-            for (copy, ms) in (self.weather)(Crossing { from, count, at_ms }).iter().enumerate() {
+            let crossing = Crossing { from, count, at_ms, len: packet.len() };
+            for (copy, ms) in (self.weather)(crossing).iter().enumerate() {
                 self.on_the_way.insert((at_ms + ms, 1 - from, count, copy), packet.clone());
             }
         }
