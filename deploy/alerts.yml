@@ -17,6 +17,12 @@ groups:
         labels: { severity: page }
         annotations: { summary: Nothing is certified here or at its peers., runbook: A stalled chain }
 
+      # The wait starts again whenever a batch expires and its venue signs another, so take the mean.
+      - alert: BatchesNotCommitted
+        expr: avg_over_time(tidewater_queue_stalled_seconds[2m]) > 5
+        labels: { severity: page }
+        annotations: { summary: It accepts batches and none is ordered., runbook: Batches that do not commit }
+
       - alert: ValidatorBehind
         expr: tidewater_network_height - tidewater_certified_height > 64
         for: 5m

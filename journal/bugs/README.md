@@ -222,6 +222,7 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 | E1 | [`genesis.toml` was never synced](operations/E1-genesis-not-synced.md) | mended | two syncs for each file that is saved |
 | E2 | [The operator's port answered any `Host`](operations/E2-operator-host.md) | mended | `operator_listen` can no longer be called by a public DNS name |
 |  | [`genesis update` wrote a genesis that no command could read](operations/a-move-spoils-the-genesis.md) | mended | each TOML file that is saved is parsed once more |
+|  | [A path that dropped full packets stopped every payment, and nothing said so](operations/a-narrow-path-stops-payments.md) | mended | two bytes for each piece of a message, and a new version of the links |
 |  | [A genesis could name an asset so that its books could not start in PostgreSQL](operations/a-nul-in-an-assets-name.md) | mended | a genesis with a NUL in an asset's name no longer loads |
 |  | [A slow reader of the log never learnt why a validator had panicked](operations/a-panic-is-pushed-out-of-the-log.md) | mended | after a panic, other threads that log wait with it, for up to 4 s |
 |  | [A checkpoint that only the log needed was put together beside the state](operations/a-second-state-for-the-log.md) | mended | none |

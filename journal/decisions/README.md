@@ -66,6 +66,7 @@ They are numbered in order of time. `scripts/check_journal.py --write` makes thi
 | 007 | [Each message as it comes, or in bulk](007-each-message-or-in-bulk.md) | A validator drains its sockets at an interval that follows its load. | in force |
 | 009 | [Links between validators](009-links.md) | Links authenticate with the validators' raw keys, the lower number dials, and a full queue ends the link. | partly superseded by [041](041-packets-of-our-own.md) |
 | 041 | [QUIC, TCP, or packets of our own](041-packets-of-our-own.md) | Links send their own UDP packets, with copies of urgent messages, and use neither TCP nor QUIC. | in force |
+| 088 | [Finding a path's size, and noticing a stalled queue](088-finding-a-paths-size-and-noticing-a-stalled-queue.md) | A link chooses among four sizes of packet by sending one padded packet of each. A validator is unhealthy once a batch has waited 10 s with none of its queue, and none of that venue, ordered. | in force |
 
 ## Memory
 

@@ -88,7 +88,8 @@ pub(super) async fn evidence(api: Api) -> Result<Response, Refusal> {
 /// Check this validator's health
 ///
 /// Fails while it is starting, serves no reads, is behind its peers, or has certified nothing for 5 s,
-/// or whatever time its operator has set.
+/// or whatever time its operator has set. It also fails once it has held batches for twice as long
+/// with none being ordered.
 #[utoipa::path(
     get,
     path = "/health",
@@ -113,6 +114,7 @@ fn ailment(
     unhealthy_after: Duration,
 ) -> Option<String> {
     let behind = status.network_height.since(status.certified_height);
+    let stalled = Duration::from_millis(status.queue_stalled_ms);
     Some(match (status.phase, quiet_for) {
         (Phase::Starting, _) => "is waiting for a quorum to say what it last signed".into(),
         (Phase::Forgotten, _) => "has forgotten what it signed, and may not sign yet".into(),
@@ -120,6 +122,10 @@ fn ailment(
         _ if behind > BEHIND_BY => format!("is {behind} heights behind"),
         (_, Some(quiet)) if quiet > unhealthy_after => {
             format!("has certified nothing for {} s", quiet.as_secs())
+        }
+        // A parcel that is lost to a fault is carried again after some seconds, and is no ailment.
+        _ if stalled > 2 * unhealthy_after => {
+            format!("holds batches, and has had none of them ordered for {} s", stalled.as_secs())
         }
         (_, Some(_)) if status.serves_reads => return None,
         _ => "serves no reads yet, since none of its vertices has been ordered since it started"

@@ -29,6 +29,9 @@ pub struct Status {
     /// The weight of the batches that it has taken from venues and not yet seen ordered. That is
     /// somewhat more than their bytes.
     pub queued_bytes: usize,
+    /// How long a batch that it was asked to carry has waited, while none of those was ordered, and
+    /// no other of that venue's.
+    pub queue_stalled_ms: u64,
     /// Bytes of vertices that wait for their parents.
     pub parked_bytes: usize,
     /// Bytes of accepted twins that too few validators cite, and that their senders are charged for.

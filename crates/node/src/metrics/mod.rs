@@ -174,6 +174,11 @@ impl Metrics {
             ("certified_timestamp_seconds", "That height's timestamp", certified_s),
             ("network_height", "Height that f + 1 peers report", status.network_height.0 as f64),
             ("queued_bytes", "Batches waiting to be ordered", status.queued_bytes as f64),
+            (
+                "queue_stalled_seconds",
+                "Wait of batches while none is ordered",
+                status.queue_stalled_ms as f64 / 1e3,
+            ),
             ("twin_bytes", "Twins held that few cite", status.twin_bytes as f64),
             ("parked_bytes", "Vertices waiting for parents", status.parked_bytes as f64),
             ("parcel_bytes", "Parcels held or waiting for a check", status.parcel_bytes as f64),

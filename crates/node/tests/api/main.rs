@@ -6,6 +6,7 @@ mod bad_input;
 mod bounds;
 mod cosigning;
 mod fairness;
+mod health;
 mod journal;
 mod metrics;
 mod network;

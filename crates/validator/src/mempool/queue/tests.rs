@@ -292,3 +292,46 @@ fn drafts_and_plain_batches_take_turns_and_after_a_lapse_so_do_the_venues_of_dra
     again.sort();
     assert_eq!(again, [[1], [3]]);
 }
+
+fn accept(queue: &mut Queue, batch: &Batch, hold_ms: u64, at_ms: u64) {
+    assert!(submit_at(queue, batch, hold_ms, at_ms));
+    queue.begin_wait(batch, ms(at_ms));
+}
+
+#[test]
+fn a_batch_is_stalled_while_nothing_of_the_queue_or_of_its_venue_is_ordered() {
+    let mut queue = queue();
+    accept(&mut queue, &batch(0, 10), 0, 1000);
+    accept(&mut queue, &batch(1, 10), 0, 2000);
+    accept(&mut queue, &batch(0, 10), 0, 3000);
+    queue.ordered(&batch(2, 10), ms(4000));
+    assert_eq!(queue.stalled_for(ms(9000)), ms(8000), "neither a repeat nor a stranger ends it");
+    queue.ordered(&batch(1, 10), ms(9000));
+    assert_eq!(queue.stalled_for(ms(9500)), ms(500));
+    queue.ordered(&batch(0, 10), ms(9500));
+    assert_eq!(queue.stalled_for(ms(99_000)), Duration::ZERO);
+}
+
+#[test]
+fn a_venue_cannot_make_the_queue_look_stalled() {
+    // It floods through other carriers, so that the rate limiter holds back what it has left here.
+    let mut limited = queue();
+    accept(&mut limited, &batch(0, 10), 0, 0);
+    limited.ordered(&batch(0, 11), ms(59_000));
+    assert_eq!(limited.stalled_for(ms(60_000)), ms(1000));
+
+    // It asks us only to stand by, and much later to carry.
+    let mut held = queue();
+    accept(&mut held, &batch(0, 10), 5000, 0);
+    assert_eq!(held.stalled_for(ms(60_000)), Duration::ZERO);
+    accept(&mut held, &batch(0, 10), 0, 60_000);
+    assert_eq!(held.stalled_for(ms(61_000)), ms(1000));
+
+    // It keeps the queue from ever being empty, with batches that each die before they are ordered.
+    let mut dying = queue();
+    for second in 0..60 {
+        accept(&mut dying, &batch(0, 10 + second), 0, 1000 * second);
+        dying.remove_dead(|batch| batch.terms().first_nonce.0 < 10 + second);
+    }
+    assert_eq!(dying.stalled_for(ms(60_000)), ms(1000));
+}

@@ -1,0 +1,45 @@
+//! A path that drops full packets stops no payment, and `/health` notices when something else does.
+
+use std::time::{Duration, Instant};
+
+use tidewater_client::{Cycle, Options};
+use tidewater_types::ValidatorId;
+
+use crate::network::{Network, eventually, pay};
+
+/// A vertex of four validators fits, and no packet of a parcel does, of any size.
+const ONLY_VERTICES: usize = 380;
+
+async fn behind_a_path_of(bytes: usize) -> Network {
+    Network::start_with(|config| {
+        config.emulation.max_packet_bytes = Some(bytes);
+        config.timers = [("unhealthy_after_ms", 2000)].into();
+    })
+    .await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_chain_behind_a_path_that_drops_full_packets_settles() {
+    let network = behind_a_path_of(1232).await;
+    let venue = network.venue(0, Options::default()).await;
+    venue.settle(Cycle::new(vec![pay(0, 1, 1); 3000])).unwrap().await.unwrap();
+    let metrics = network.get(0, "/metrics").await.1;
+    let metrics = metrics.as_str().unwrap();
+    assert!(metrics.contains("tidewater_peer_packet_bytes{peer=\"1\"}"), "{metrics}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn health_fails_when_heights_go_on_and_an_accepted_batch_is_never_ordered() {
+    let network = behind_a_path_of(ONLY_VERTICES).await;
+    let health = async |id| network.get(id, "/health").await;
+    network.until_healthy(0).await;
+
+    let batch = network.sign(network.terms(0), &vec![pay(0, 1, 1); 1000]);
+    let carrier = network.client().await.validator(ValidatorId(0));
+    let _replies = carrier.submit(vec![batch], Duration::ZERO, Duration::ZERO).await.unwrap();
+    let accepted = Instant::now();
+    let says_so = async || health(0).await.1.to_string().contains("has had none of them ordered");
+    eventually(says_so).await;
+    assert!(accepted.elapsed() >= Duration::from_secs(2));
+    network.until_healthy(1).await;
+}
