@@ -36,7 +36,11 @@ type Certified struct {
 }
 
 func readHeader(r *Reader) Header {
-	return Header{r.u64(), r.digest(), r.u64(), r.u64(), r.u64(), r.digest(), r.digest(), r.digest(), r.digest()}
+	h := Header{r.u64(), r.digest(), r.u64(), r.u64(), r.u64(), r.digest(), r.digest(), r.digest(), r.digest()}
+	if h.Height == 0 {
+		r.fail("height 0 has no header")
+	}
+	return h
 }
 
 // ReadCertified reads a certified header.

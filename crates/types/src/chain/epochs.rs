@@ -184,7 +184,7 @@ impl Chain {
         };
         (header.extension.is_some(), header.version()) == (has_next_format, version)
             && setbacks >= self.first_setbacks()
-            && self.base().is_none_or(follows)
+            && self.base().map_or(header.height > Height(0), follows)
     }
 
     /// A hand-over sets the time back, so that every deadline of an earlier epoch has passed.

@@ -138,6 +138,8 @@ fn a_new_epoch_cannot_rewrite_the_heights_up_to_its_base() {
     let extension = Some(Extension { epoch: Epoch(0), ..extension });
     let disguised = Header { extension, ..other.at(1) };
     assert_eq!(verify(&chain, disguised, 0), Err(ProofError::OutsideEpoch(Epoch(0))));
+    let of_the_genesis = Header { height: Height(0), ..other.at(1) };
+    assert_eq!(verify(&chain, of_the_genesis, 0), Err(ProofError::OutsideEpoch(Epoch(0))));
     let mut across = (*certify(&chain.latest(), next, &[1, 2])).clone();
     across.certificate.descendants.push(next);
     across.header = *chain.latest().base().unwrap();
