@@ -9,7 +9,7 @@ use pyo3::IntoPyObjectExt;
 use pyo3::call::PyCallArgs;
 use pyo3::prelude::*;
 use pyo3::sync::PyOnceLock;
-use pyo3::types::{PyBytes, PyDict, PyList, PyRange, PyTuple};
+use pyo3::types::{IntoPyDict, PyBytes, PyDict, PyList, PyRange, PyTuple};
 use serde::Serialize;
 use tidewater_client::{Cause, Draft, Movement, Page, Proved, Settled};
 use tidewater_types::api::{Answer, Lookup, NonceRead};
@@ -122,7 +122,12 @@ impl ToPython for Outcome {
             Self::Metered(meter) => make(py, "Metered", (meter.0,)),
             Self::RoomChanged(delta) => make(py, "RoomChanged", (delta,)),
             Self::Failed(failure) => {
-                make(py, "Failed", (failure.code(), failure.account().to_python(py)?))
+                let short = failure.shortfalls().iter().map(|one| (one.account.0, one.shortfall));
+                let account = failure.account().to_python(py)?;
+                make(py, "Failed", (failure.code(), account, short.into_py_dict(py)?))
+            }
+            Self::Netted(netted) => {
+                make(py, "Netted", (tuple(py, netted.trades.iter())?, tuple(py, &netted.draws)?))
             }
             #[allow(unreachable_patterns, reason = "a new outcome needs no class")]
             other => {

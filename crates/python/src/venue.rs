@@ -65,6 +65,11 @@ impl Venue {
         self.call(py, |venue| async move { venue.settle(id.0, cycle).await })
     }
 
+    fn net(&self, py: Python<'_>, id: Id, trades: &mut Transactions) -> PyResult<Call> {
+        let trades = trades.take();
+        self.call(py, |venue| async move { Ok(venue.net(id.0, &trades).await?.slices) })
+    }
+
     /// A trade that has not committed has no answer here.
     fn resume(&self, py: Python<'_>, id: Id) -> PyResult<Call> {
         let counts = |one: &Settled| one.receipt().is_some() || one.batch.signature_count() == 1;

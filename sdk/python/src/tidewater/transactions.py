@@ -116,6 +116,17 @@ class Restrict(_Referenced):
     to: Restriction
 
 
+@dataclass(frozen=True, init=False)
+class Net(_Referenced):
+    """Settles trades by their net positions, as in docs/netting.md. `Venue.net` makes these of any number."""
+
+    trades: tuple[Settle, ...]
+
+    def __init__(self, trades: Iterable[Settle], *, ref: str | None = None) -> None:
+        super().__init__(ref=ref)
+        object.__setattr__(self, "trades", tuple(trades))
+
+
 @dataclass(frozen=True)
 class Other:
     """A transaction or an outcome that has no class of its own, in its JSON form."""
@@ -127,11 +138,13 @@ class Other:
         return self.json.get("ref") if isinstance(self.json, dict) else None
 
 
-Transaction = Settle | Sweep | Open | Mandate | Funder | Noop | Cap | SetRoom | AddRoom | Restrict | Other
+Transaction = (
+    Settle | Sweep | Open | Mandate | Funder | Noop | Cap | SetRoom | AddRoom | Restrict | Net | Other
+)
 # A mapping is a transaction in its JSON form, such as `{"noop": {}, "ref": "T-4711"}`.
 Given = Transaction | Mapping[str, Any]
 
-# The JSON form of each class but `Settle`: its kind, and the key of each field in turn.
+# The JSON form of each class but `Settle` and `Net`: its kind, and the key of each field in turn.
 _FORMS: dict[type[Any], tuple[str, tuple[str, ...]]] = {
     Sweep: ("sweep", ("from", "to", "keep")),
     Open: ("open", ("asset",)),
@@ -158,6 +171,8 @@ def _plain(value: Any) -> object:
     form: dict[str, object] = {} if value.ref is None else {"ref": value.ref}
     if isinstance(value, Settle):
         return {"settle": list(value.postings.items())} | form
+    if isinstance(value, Net):
+        return {"net": value.trades} | form
     cls = next(cls for cls in type(value).__mro__ if cls in _FORMS)
     (kind, keys), fields = _FORMS[cls], (getattr(value, name) for name in vars(cls)["__match_args__"])
     return {kind: dict(zip(keys, fields, strict=True))} | form
@@ -174,11 +189,17 @@ def to_json(transaction: Given) -> str:
         raise InvalidError(problem, "malformed_transaction") from None
 
 
+def _settle_of(form: dict[str, Any]) -> Settle:
+    return Settle({account: int(delta) for account, delta in form["settle"]}, ref=form.get("ref"))
+
+
 def from_json(form: dict[str, Any]) -> Transaction:
     kind, ref = next(iter(form)), form.get("ref")
     fields = form[kind]
     if kind == "settle":
-        return Settle({account: int(delta) for account, delta in fields}, ref=ref)
+        return _settle_of(form)
+    if kind == "net":
+        return Net(map(_settle_of, fields), ref=ref)
     if not (known := isinstance(fields, dict) and _CLASSES.get((kind, frozenset(fields)))):
         return Other(form)
     cls, keys = known

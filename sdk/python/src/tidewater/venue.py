@@ -13,7 +13,7 @@ from ._calls import wait
 from .client import Client
 from .draft import Draft
 from .errors import InvalidError
-from .receipt import Answer, Receipt, receipts_of
+from .receipt import Answer, Netting, Receipt, receipts_of
 from .transactions import Given, gathered, gathered_in_turns
 
 
@@ -54,6 +54,16 @@ class Venue:
         """
         cycle = await gathered_in_turns(transactions)
         return receipts_of(await wait(self._native.settle(cycle_id, cycle, bool(ordered))))
+
+    async def net(self, cycle_id: int | str, trades: Iterable[Given]) -> Netting:
+        """Nets trades, each of which is a `Settle`, at most once for `cycle_id`, with the errors of `settle`.
+
+        Trades that do not fit one `Net` go as slices, which run in order, and each of which must be covered
+        when it runs. A trade that fails has moved nothing: to try it again, use a new id. Only a chain that
+        previews the ledger has this.
+        """
+        cycle = await gathered_in_turns(trades)
+        return Netting(receipts_of(await wait(self._native.net(cycle_id, cycle))))
 
     async def resume(self, cycle_id: int | str) -> list[Receipt]:
         """The same for a cycle that is in the journal, for a caller who no longer has its transactions.
