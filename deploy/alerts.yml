@@ -9,6 +9,11 @@ groups:
         labels: { severity: page }
         annotations: { summary: It does not answer. Its last log line says why., runbook: Running }
 
+      - alert: ChainForked
+        expr: tidewater_forked == 1
+        labels: { severity: page }
+        annotations: { summary: It was shown a header that contradicts its own., runbook: A fork }
+
       - alert: ChainStalled
         expr: >
           changes(tidewater_certified_height[1m]) == 0

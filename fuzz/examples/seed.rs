@@ -133,6 +133,7 @@ fn messages() -> Vec<Message> {
         Message::Progress { height, round },
         Message::AskCertificate,
         Message::Certificate(WORLD.records[0].certified.clone()),
+        Message::Witness(WORLD.records[0].certified.clone()),
         Message::Challenge(SALT),
         Message::Answer { challenge: SALT, forgotten: false, mine: Some(hinted), yours: None },
         request(Query::Heights { from: height, count: 2 }),

@@ -50,12 +50,14 @@ fn start() -> Validator {
         shares: [].into(),
         trust_forgotten_peers: false,
         wait_for_height: None,
+        given_up_before: Default::default(),
         lift_history_bound: false,
         archive: false,
     };
     let (memory, core, parcels) = (Memory::NeverSigned, Vec::new(), Vec::new());
     let nonces = Default::default();
-    let recovered = Recovered { memory, height: None, nonces, core, parcels, awaited: None };
+    let recovered =
+        Recovered { memory, height: None, nonces, core, parcels, awaited: None, witness: None };
     let mut validator = Validator::new(config, recovered, at(0));
     (1..4).for_each(|peer| validator.connected(ValidatorId(peer)));
     validator

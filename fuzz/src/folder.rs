@@ -69,6 +69,7 @@ pub fn options() -> tidewater_store::Options {
         chain: WORLD.chain.clone(),
         validator: Default::default(),
         retention: tidewater_store::Retention::Bytes(100 << 10),
+        ripe_after: 0,
         threads: 1,
     }
 }

@@ -9,7 +9,6 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 
 |  | What happened | State | What the fix cost |
 | --- | --- | --- | --- |
-| A3 | [Two restored backups of four undid a receipt](disks/A3-old-backup-forks.md) | partly mended | availability: a folder that is moved to another file system counts as a lost disk, as does one with a damaged watermark, and a start takes 2 s more while any peer is silent |
 | A7 | [A clock that was fast for a second left the chain's time a year ahead](time/A7-clock-jump.md) | partly mended | protocol and links change; availability: the chain waits up to 30 s after a quorum's clocks leap, and beside `f` dead for as long as the others' clocks differ at a start; a signer whose clock is over 2 s slow must reach a quorum of a moving chain to sign a draft; no draft commits while the time stands still, nor afterwards if it is from before; the ordering state grows by up to 22 bytes; a draft of over a minute must have a date |
 | B3 | [Liars that led every third round halted the chain](ordering/B3-liars-lead-every-third-round.md) | partly mended | protocol: the ordering state holds a drawn seed. The graph may hold 294 rounds at 150 validators, and not 192. In a stall every vertex is echoed. |
 | B6 | [One liar and one failed disk stopped the heights for ever](disks/B6-lost-parcel-halts.md) | partly mended | protocol change; speed: a parcel waits for one more acknowledgement below ten validators, and at `n = 3f + 1` while `f` are absent |
@@ -24,7 +23,6 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 | S5 | [A flood from many addresses can keep a venue's new connections out](api/S5-floods-from-many-addresses.md) | partly mended | while over 256 addresses hold strangers' connections, one from a new address waits in line, about 2 ms for each address ahead of it |
 |  | [Hostile venues make an honest venue's reads take many times as long](api/reads-wait-beside-hostile-venues.md) | partly mended | one more thread, which took 2 to 7 MB; the API can now take about 1.4 cores and not one, beside its workers; speed: forty venues that read as fast as they could got a third fewer answers on an overloaded machine |
 |  | [A liar that drips pruned heights puts off the checkpoint that all the honest offer](catching-up/dripped-heights-put-off-a-checkpoint.md) | open | none yet |
-|  | [Liars and a bad network can leave a height in no honest log, and an archive then never catches up](catching-up/no-honest-validator-logs-a-height.md) | open | none yet |
 |  | [With 150 validators on one disk, a cycle is no longer always final in under a second](disks/a-third-sync-slows-a-shared-disk.md) | open | none yet |
 |  | [One lost disk beside `f` convicted liars stopped the chain, though they went on signing](disks/convicts-beside-a-lost-disk.md) | partly mended | none within `f` faults. Beyond them, liars can have up to a third of a stock cited by each honest validator, and by arithmetic prolong that stall by up to 14 minutes |
 |  | [A liar that alone holds certified heights can stretch a start by 30 s for each](disks/dripped-heights.md) | open | none |
@@ -90,6 +88,7 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 |  | [Liars used up a returning validator's requests, and so halted the heights](catching-up/liars-use-up-the-requests.md) | mended | 32 requests for history can be under way, and not 16, so up to 32 MiB more may be on its way to a validator that fetches both heights and a checkpoint |
 |  | [In a stalled chain of many, the only disk was never asked for its checkpoint](catching-up/never-asked-for-its-checkpoint.md) | mended | in a stall, a peer that has lacked a height is asked for one part of a checkpoint, if one is being fetched, before it is asked for heights again |
 |  | [Over a narrow link, one liar or a second archive kept a height from a venue at every try](catching-up/no-honest-validator-has-the-link.md) | mended | `used_before` takes up to 6 s longer (now 24 s) if one validator gives the receipt and others stall over its height |
+|  | [Liars and a bad network can leave a height in no honest log, and an archive then never catches up](catching-up/no-honest-validator-logs-a-height.md) | mended | 64 more heights on disk, and new links |
 |  | [One liar that held all the history kept an archive behind for ever](catching-up/one-liar-keeps-an-archive-behind.md) | mended | an archive that is behind may fetch a slice twice |
 |  | [A caller that asked for more than its share of the API got nothing at all](catching-up/overasking-starves-the-asker.md) | mended | for as long as a caller asks for too much, its submissions and reads may take their whole rate on top of what it costs to hear it, and the connections that have waited longest are read last |
 |  | [Two liars could keep a returning validator on their checkpoint for ever](catching-up/two-liars-keep-their-turn.md) | mended | a peer whose link goes during two requests, with no good piece between, has failed that download; if all have, it begins again |
@@ -162,6 +161,7 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 |  | What happened | State | What the fix cost |
 | --- | --- | --- | --- |
 | A2 | [One wiped disk beside f liars forked the chain](disks/A2-lost-disk-forks.md) | mended | availability: when `n = 3f + 1`, a wiped validator waits for as long as `f` peers neither answer it nor sign vertices |
+| A3 | [Two restored backups of four undid a receipt](disks/A3-old-backup-forks.md) | mended | availability: a folder that is moved to another file system counts as a lost disk, as does one with a damaged watermark, and a start takes 2 s more while any peer is silent. A receipt of a history that was given up halts the chain until its operators say so |
 | A4 | [Proof that a disk was old was ignored if it came after a quorum of answers](disks/A4-late-proof-ignored.md) | mended | availability: a start takes 2 s more while any peer is down or silent |
 | A6 | [A recovery found a second payment, hid it, and advised a third](disks/A6-hidden-conflict.md) | mended | none beyond those of A1 |
 | A8 | [Damage to restored history was never reported or mended](disks/A8-restored-heights-rot.md) | mended | none |

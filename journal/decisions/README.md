@@ -48,6 +48,7 @@ They are numbered in order of time. `scripts/check_journal.py --write` makes thi
 | 045 | [What is logged and never ordered](045-what-is-never-ordered.md) | A segment is rewritten with its heights alone, so that what is never ordered cannot fill the disk. | in force |
 | 066 | [Two faults of a restart](066-starting-again.md) | Reads open once the state reaches the height that a start must see, by either way, and pruning spares the last segment until the next is on disk. | in force |
 | 067 | [Maintenance off the log's thread](067-maintenance-off-the-log.md) | Pruning and compaction run on a thread of their own. | in force |
+| 085 | [Witnesses, and checkpoints that must ripen](085-witnesses-and-ripe-checkpoints.md) | A validator signs no header below a certified one that it is shown, halts if that contradicts its own, and orders at most 64 heights past its synced log. A checkpoint is taken or pruned to only once a header 64 heights above it is certified. | in force |
 
 ## Ledger
 

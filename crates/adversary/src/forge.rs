@@ -140,6 +140,10 @@ impl History for Doctored<'_> {
         })
     }
 
+    fn latest(&self) -> Option<Arc<tidewater_types::CertifiedHeader>> {
+        self.stage.history.latest()
+    }
+
     fn piece(&self, height: Height, index: u32) -> Option<Bytes> {
         let piece = self.stage.history.piece(height, index)?;
         Some(forgery::spoil(&piece, &mut *self.random.borrow_mut()))

@@ -9,7 +9,7 @@ use std::time::Duration;
 use tidewater_ledger::State;
 use tidewater_store::StoreReader;
 use tidewater_types::{Batch, Chain, Height, IncompatiblePeer, ValidatorId, Verified};
-use tidewater_validator::{Execution, QueueFull, Status};
+use tidewater_validator::{Execution, QueueFull, Status, Witness};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
 
 use crate::Recent;
@@ -46,6 +46,9 @@ pub trait Backend: Send + Sync {
         hold: Duration,
         reply: Reply<Vec<Result<(), QueueFull>>>,
     );
+
+    /// Shows the ordering thread a witness. It replies once the validator has acted on it.
+    fn witness(&self, witness: Witness, reply: Reply<()>);
 
     /// Asks the ordering thread for its status.
     fn status(&self, reply: Reply<Arc<Status>>);
@@ -126,6 +129,11 @@ impl Handle {
     ) -> Result<Vec<Result<(), QueueFull>>, Stopped> {
         let send = |reply| self.0.backend.submit(batches, hold, reply);
         call(&self.0.ordering_calls, send).await
+    }
+
+    /// Shows the validator a witness, and returns once it has acted on it.
+    pub async fn witness(&self, witness: Witness) -> Result<(), Stopped> {
+        call(&self.0.ordering_calls, |reply| self.0.backend.witness(witness, reply)).await
     }
 
     /// The validator's view, as of a moment ago.

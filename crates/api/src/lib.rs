@@ -27,6 +27,7 @@ mod server;
 mod submit;
 mod token;
 mod waiting;
+mod witness;
 
 use std::net::Ipv4Addr;
 use std::time::SystemTime;
@@ -67,19 +68,29 @@ pub fn routes(node: Handle, config: &NodeConfig, interface: Interface) -> Router
         strangers_may_read: config.strangers_may_read.unwrap_or(is_test),
         strangers_may_submit: config.strangers_may_submit.unwrap_or(is_test),
     };
+    let unforked = map_request_with_state(node.clone(), witness::only_unforked);
+    let mut history = Router::new()
+        .route("/v1/headers/{height}", get(log::header))
+        .route("/v1/checkpoints/latest", get(checkpoints::latest_checkpoint))
+        .route("/v1/checkpoints/{height}/pieces/{index}", get(checkpoints::checkpoint_piece))
+        .route("/v1/log", get(log::log));
+    // After a fork the operators must compare their histories.
+    if interface == Interface::Public {
+        history = history.route_layer(unforked.clone());
+    }
     let mut for_readers = Router::new()
         .route("/v1/accounts/{account}", get(reads::account))
         .route("/v1/venues/{venue}/nonces", get(reads::used_nonces))
         .route("/v1/venues/{venue}/nonces/{nonce}", get(reads::lookup))
         .route("/v1/headers/latest", get(reads::latest_header))
-        .route("/v1/headers/{height}", get(log::header))
-        .route("/v1/checkpoints/latest", get(checkpoints::latest_checkpoint))
-        .route("/v1/checkpoints/{height}/pieces/{index}", get(checkpoints::checkpoint_piece))
-        .route("/v1/log", get(log::log));
+        .route("/v1/witness", post(witness::show))
+        .route_layer(unforked.clone())
+        .merge(history);
     let mut routes = Router::new()
         .route("/v1/batches", post(submit::submit))
-        .route("/v1/token", get(token::token))
         .route("/health", get(operator::health))
+        .route_layer(unforked)
+        .route("/v1/token", get(token::token))
         .route("/openapi.json", get(openapi::description));
     if interface == Interface::Operator || config.operator_listen.is_none() {
         // Each tells how much is traded: even a vertex in evidence has the weights of its parcels.

@@ -96,7 +96,7 @@ pub(super) async fn evidence(api: Api) -> Result<Response, Refusal> {
     tag = "operators",
     responses(
         (status = OK, description = "It proposes, certifies and serves reads", body = schema::Health),
-        (status = SERVICE_UNAVAILABLE, description = "`not_ready`, and why", body = schema::Error),
+        (status = SERVICE_UNAVAILABLE, description = "`not_ready` or `forked`, and why", body = schema::Error),
     ),
 )]
 pub(super) async fn health(api: Api) -> Result<Response, Refusal> {
@@ -120,6 +120,12 @@ fn ailment(
         (Phase::Forgotten, _) => "has forgotten what it signed, and may not sign yet".into(),
         (Phase::CatchingUp, _) => format!("is catching up, {behind} heights behind"),
         _ if behind > BEHIND_BY => format!("is {behind} heights behind"),
+        (_, quiet)
+            if let Some(witness) = status.witness_height
+                && quiet.is_none_or(|quiet| quiet > unhealthy_after) =>
+        {
+            format!("was shown a certificate of height {witness}, and signs no header below it")
+        }
         (_, Some(quiet)) if quiet > unhealthy_after => {
             format!("has certified nothing for {} s", quiet.as_secs())
         }

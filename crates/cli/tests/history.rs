@@ -4,7 +4,7 @@ use std::fs;
 use std::os::unix::process::ExitStatusExt;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
@@ -13,7 +13,7 @@ use tempfile::TempDir;
 use tidewater_cli::testnet::{Fleet, Ports, Testnet, ready};
 use tidewater_client::{Cycle, Options, Sender};
 use tidewater_node::{DelayProfile, NodeConfig};
-use tidewater_types::{Instruction, Protocol, ValidatorId, VenueId};
+use tidewater_types::{Instruction, Protocol, Timestamp, ValidatorId, VenueId};
 
 const PROGRAM: &str = env!("CARGO_BIN_EXE_tidewater");
 const LEDGER: &str = "
@@ -31,6 +31,7 @@ struct Network {
     testnet: Testnet,
     venue: Sender,
     paid: u64,
+    given_up_before_ms: Option<u64>,
     folder: TempDir,
     _ports: Ports,
 }
@@ -49,7 +50,15 @@ impl Network {
         let (testnet, delays) = (testnet.unwrap(), DelayProfile::none());
         let venue = testnet.connect_venue(VenueId(0), &delays, Options::default()).await.unwrap();
         let fleet = Fleet::new().unwrap();
-        let mut network = Self { fleet, testnet, venue, paid: 0, folder, _ports: ports };
+        let mut network = Self {
+            fleet,
+            testnet,
+            venue,
+            paid: 0,
+            given_up_before_ms: None,
+            folder,
+            _ports: ports,
+        };
         network.restart(ARCHIVE, None);
         OTHERS.into_iter().for_each(|id| network.restart(id, Some(retention_mb)));
         network.until_ready().await;
@@ -59,7 +68,9 @@ impl Network {
     /// With no retention, it is an archive.
     fn configure(&self, id: ValidatorId, retention_mb: Option<u64>) {
         let (archive, retention_mb) = (retention_mb.is_none(), retention_mb.unwrap_or(1));
-        let settings = NodeConfig { archive, retention_mb, ..NodeConfig::default() };
+        let given_up_before_ms = self.given_up_before_ms;
+        let settings =
+            NodeConfig { archive, retention_mb, given_up_before_ms, ..NodeConfig::default() };
         self.testnet.install(id, &settings).unwrap();
     }
 
@@ -78,6 +89,11 @@ impl Network {
         let payment: Instruction = serde_json::from_value(payment).unwrap();
         self.venue.settle(Cycle::new(vec![payment; 1000])).unwrap().await.unwrap();
         self.paid += 1000;
+    }
+
+    /// From their next starts, no validator is halted by a header that has been certified so far.
+    fn give_up_history(&mut self) {
+        self.given_up_before_ms = Some(Timestamp::from(SystemTime::now()).0);
     }
 
     fn lose_archive(&mut self) {
@@ -226,6 +242,7 @@ async fn another_history_of_the_same_chain_is_not_restored() {
     let last = network.json(&format!("{export} first --until now"))["height"].as_u64().unwrap();
     let all = [&[ARCHIVE], &OTHERS[..]].concat();
     network.fleet.kill(&all);
+    network.give_up_history();
     for &id in &all {
         fs::remove_dir_all(network.testnet.data_dir(id)).unwrap();
         network.restart(id, (id != ARCHIVE).then_some(1000));
@@ -267,6 +284,7 @@ async fn two_histories() -> (Network, u64) {
     let export = |name| format!("history export {name} --file-seconds 86400 --until {last}");
     assert_eq!(network.json(&export("first"))["height"], last);
     network.fleet.kill(&all);
+    network.give_up_history();
     for &id in &all {
         fs::remove_dir_all(network.testnet.data_dir(id)).unwrap();
         network.restart(id, (id != ARCHIVE).then_some(1000));
@@ -347,6 +365,7 @@ async fn parted_histories() -> (Network, u64) {
         // Without its time of birth, a test chain's copy passes for an image.
         fs::File::options().write(true).open(data.join("watermark")).unwrap().set_len(24).unwrap();
     }
+    network.give_up_history();
     OTHERS.into_iter().for_each(|id| network.restart(id, Some(1000)));
     (network, last)
 }

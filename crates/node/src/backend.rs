@@ -7,7 +7,7 @@ use std::time::Duration;
 use tidewater_api::{Backend, Reply};
 use tidewater_store::StoreReader;
 use tidewater_types::{Batch, IncompatiblePeer, Verified};
-use tidewater_validator::{Execution, QueueFull, Status};
+use tidewater_validator::{Execution, QueueFull, Status, Witness};
 
 use crate::metrics::Metrics;
 use crate::threads::{Inbox, Input, Task};
@@ -27,6 +27,10 @@ impl Backend for Threads {
         reply: Reply<Vec<Result<(), QueueFull>>>,
     ) {
         self.ordering.send(Input::Submit { batches, hold, reply });
+    }
+
+    fn witness(&self, witness: Witness, reply: Reply<()>) {
+        self.ordering.send(Input::Witness(witness, Some(reply)));
     }
 
     fn status(&self, reply: Reply<Arc<Status>>) {

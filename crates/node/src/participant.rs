@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use tidewater_types::{Batch, Height, ValidatorId, Verified};
-use tidewater_validator::{Effect, Now, QueueFull, Report, Status, Synced, Validator};
+use tidewater_validator::{Effect, Now, QueueFull, Report, Status, Synced, Validator, Witness};
 
 /// What the ordering thread drives: a [`Validator`], or something wrapped around one.
 pub trait Participant {
@@ -19,6 +19,8 @@ pub trait Participant {
     fn synced(&mut self, synced: Synced);
     /// See [`Validator::executed`].
     fn executed(&mut self, report: Report);
+    /// See [`Validator::witness`].
+    fn witness(&mut self, witness: Witness);
     /// See [`Validator::submit`].
     fn submit(&mut self, batch: Verified<Batch>, hold: Duration) -> Result<(), QueueFull>;
     /// See [`Validator::mend`].
@@ -50,6 +52,10 @@ impl Participant for Validator {
 
     fn executed(&mut self, report: Report) {
         self.executed(report);
+    }
+
+    fn witness(&mut self, witness: Witness) {
+        self.witness(witness);
     }
 
     fn submit(&mut self, batch: Verified<Batch>, hold: Duration) -> Result<(), QueueFull> {

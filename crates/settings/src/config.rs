@@ -61,6 +61,9 @@ pub struct NodeConfig {
     pub trust_forgotten_peers: bool,
     /// Under that override, the height to wait for. Unless set, the highest that any peer shows to be certified.
     pub wait_for_height: Option<u64>,
+    /// Once operators have given up a history, a time after its last height, in ms since 1970.
+    /// Older receipts then halt no validator. Read "A fork" in `docs/operations.md` first.
+    pub given_up_before_ms: Option<u64>,
     /// Check signatures by quicker code that has had no review, so that many validators fit one
     /// machine. It is allowed on a test chain only.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
@@ -163,6 +166,7 @@ impl Default for NodeConfig {
             venue_window_mb: 8,
             trust_forgotten_peers: false,
             wait_for_height: None,
+            given_up_before_ms: None,
             fast_signatures: false,
             lift_history_bound: false,
             timers: Timers::default(),

@@ -136,6 +136,11 @@ impl Judge {
         Height(self.log.len() as u64)
     }
 
+    /// Whether more than `f` have started on old images. Only safety is promised then.
+    pub(super) fn has_too_many_images(&self) -> bool {
+        self.rolled_back.len() > tolerated(self.last_sent.len())
+    }
+
     pub(super) fn last_read(&self, validator: ValidatorId) -> Height {
         self.last_read[validator.index()]
     }

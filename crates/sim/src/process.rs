@@ -5,14 +5,15 @@
 
 use std::collections::VecDeque;
 use std::io;
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use tidewater_node::Participant;
 use tidewater_store::{CheckpointWriter, LogWriter, Scrubber, StoreReader};
-use tidewater_types::{AccountId, Effort, Height};
+use tidewater_types::{AccountId, CertifiedHeader, Chain, Effort, Height};
 use tidewater_validator::{
-    Effect, Execution, Job, Now, Output, Record, Report, Request, Unsent, serve,
+    Effect, Execution, Job, Now, Output, Record, Report, Request, Unsent, Witness, serve,
 };
 
 use super::cost::{self, Traffic};
@@ -119,6 +120,23 @@ impl Process {
     pub(super) fn serve(&mut self, request: Request) -> Bytes {
         let reply = self.counted(|process| serve(request, &process.reader));
         self.export(reply)
+    }
+
+    /// Takes a client's header, as the API would.
+    pub(super) fn witness(&mut self, shown: &CertifiedHeader, chain: &Chain) {
+        self.counted(|Self { validator, reader, .. }| {
+            let held = reader.height(shown.signed_header().height).map(|it| it.certified.clone());
+            if let Some(witness) = Witness::check(shown, held, chain).expect("it was certified") {
+                validator.witness(witness);
+            }
+        });
+    }
+
+    /// Compares a peer's header with the log, and says whether the validator has news.
+    pub(super) fn compare(&mut self, shown: Arc<CertifiedHeader>, chain: &Chain) -> bool {
+        self.counted(move |Self { validator, reader, .. }| {
+            Witness::compare(&shown, reader, chain).map(|it| validator.witness(it)).is_some()
+        })
     }
 
     /// Empties the log's queue, and says whether the validator has news.

@@ -32,6 +32,10 @@ pub enum Count {
     HeightsLacked,
     /// Times that an honest validator found that it had forgotten what it signed.
     Forgettings,
+    /// Starts at which the venues held a header above the validator's last.
+    WitnessesAhead,
+    /// Validators that halted, since old images had computed another header than a witness.
+    Forks,
     /// Anchor slots that were skipped, summed over honest validators like all below.
     AnchorsSkipped,
     /// Slots that were decided through a later anchor.

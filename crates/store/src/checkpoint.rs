@@ -15,7 +15,8 @@ use crate::blocks::{BlockReader, BlockWriter, Span};
 use crate::catalogue::Shared;
 use crate::name::Name;
 
-/// The older one stays so that a peer who is downloading it is not cut off.
+/// The older one stays so that a peer who is downloading it is not cut off. More stay only if
+/// they come so close together that neither of the two is ripe.
 const KEPT: usize = 2;
 const WRITE_BYTES: usize = 256 << 10;
 /// The log's syncs may have to wait for whatever else is unsynced, so that is kept small.
@@ -128,7 +129,11 @@ impl CheckpointWriter {
             checkpoints.retain(|checkpoint| checkpoint.height != height);
             checkpoints.push(Arc::new(Checkpoint { height, file, footer }));
             checkpoints.sort_by_key(|checkpoint| checkpoint.height);
-            (KEPT..checkpoints.len()).map(|_| catalogue.retire_oldest_checkpoint()).collect()
+            let retire = || {
+                let is_spare = catalogue.checkpoints.len() > KEPT && catalogue.stays_ripe(1);
+                is_spare.then(|| catalogue.retire_oldest_checkpoint())
+            };
+            std::iter::from_fn(retire).collect()
         };
         self.shared.remove(&superseded)
     }

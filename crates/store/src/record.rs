@@ -7,7 +7,9 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use tidewater_types::{CertifiedHeader, Height, HeightRecord, Parcel, Round, UsedNonces, VenueId};
+use tidewater_types::{
+    CertifiedHeader, Height, HeightRecord, Parcel, Round, UsedNonces, VenueId, wire_struct,
+};
 
 /// One entry of the log. Entries become durable in the order that they were appended.
 #[derive(Clone, Debug)]
@@ -21,6 +23,8 @@ pub enum Record {
     /// Under the operators' override, the certificate of a height that is waited for. Only the last
     /// is kept, and it is durable at once.
     Awaited(Arc<CertifiedHeader>),
+    /// It replaces the last, and is durable at once. `None` removes that.
+    Witness(Option<KeptWitness>),
     /// A certified height. Heights rise by one, except across a checkpoint taken from peers, and a
     /// restart may repeat some. One that the disk has lost is logged again, however old it is.
     Height {
@@ -29,6 +33,24 @@ pub enum Record {
         /// Vertices and parcels at or below this round are not needed to go on from this height.
         collected: Round,
     },
+}
+
+/// A certified header that the validator was shown, and either has not reached or contradicts.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct KeptWitness {
+    /// The header.
+    pub shown: Arc<CertifiedHeader>,
+    /// The validator's header of that height, if that is another. It has no signatures if it was
+    /// only computed here.
+    pub ours: Option<Arc<CertifiedHeader>>,
+}
+wire_struct!(KeptWitness { shown, ours });
+
+impl KeptWitness {
+    /// The header that was shown, unless it contradicts the validator's.
+    pub fn ahead(self) -> Option<Arc<CertifiedHeader>> {
+        self.ours.is_none().then_some(self.shown)
+    }
 }
 
 /// Bytes that the ordering core needs back after a restart.
@@ -105,4 +127,6 @@ pub struct Recovered {
     pub parcels: Vec<Parcel>,
     /// The last [`Record::Awaited`], which may be damaged.
     pub awaited: Option<Arc<CertifiedHeader>>,
+    /// The last [`Record::Witness`], which may be damaged.
+    pub witness: Option<KeptWitness>,
 }

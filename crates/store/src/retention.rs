@@ -1,7 +1,7 @@
 //! Keeping the folder within its size, by whole segments and checkpoints, oldest first.
 //!
-//! Whatever the size, nothing goes that the newest checkpoint needs: no later height, and no vertex
-//! or parcel above its collection round. Nor does the newest segment on disk, which holds the
+//! Whatever the size, nothing goes that the newest ripe checkpoint needs: no later height, and no
+//! vertex or parcel above its collection round. Nor does the newest segment on disk, which holds the
 //! last own vertex.
 
 use std::io;
@@ -15,7 +15,7 @@ pub enum Retention {
     /// All of it.
     Archive,
     /// As much as fits in a folder of this size. The folder is larger only if it must be to hold
-    /// two checkpoints, one of them unfinished, the heights since the finished one, and whatever
+    /// two checkpoints, one of them unfinished, the heights since the newest ripe one, and whatever
     /// is not yet collected.
     Bytes(u64),
 }
@@ -77,6 +77,7 @@ impl Catalogue {
     fn prune(&mut self, room: u64, newest: u64) -> Vec<Name> {
         let mut pruned = Vec::new();
         while self.exceeds(room)
+            && self.stays_ripe(0)
             && let Some(base) = self.checkpoints.first()
         {
             let unneeded = self.sealed.pop_front_if(|oldest| {
@@ -89,7 +90,7 @@ impl Catalogue {
                     self.unwritten_indexes.remove(&gone.number);
                     pruned.extend([Name::Segment(gone.number), Name::Index(gone.number)]);
                 }
-                None if self.checkpoints.len() > 1 => {
+                None if self.stays_ripe(1) => {
                     pruned.push(self.retire_oldest_checkpoint());
                 }
                 None => break,

@@ -35,6 +35,7 @@ pub(crate) fn config(size: u16) -> Config {
         shares: [].into(),
         trust_forgotten_peers: false,
         wait_for_height: None,
+        given_up_before: Default::default(),
         lift_history_bound: false,
     }
 }

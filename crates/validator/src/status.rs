@@ -5,6 +5,8 @@ use serde::Serialize;
 use tidewater_consensus::Equivocation;
 use tidewater_types::{Height, Round, Timestamp, ValidatorId, ValidatorSet};
 
+use crate::Fork;
+
 /// A snapshot of one validator's view.
 #[derive(Clone, Debug, Default, Serialize)]
 pub struct Status {
@@ -24,6 +26,10 @@ pub struct Status {
     pub certified_timestamp: Timestamp,
     /// The height that `f + 1` peers say they have reached.
     pub network_height: Height,
+    /// A higher height whose certificate it has been shown. It signs no header below that.
+    pub witness_height: Option<Height>,
+    /// Why it has halted, if the chain has forked.
+    pub fork: Option<Fork>,
     /// Whether it serves reads: it has reached a height that is known to have been decided since it started.
     pub serves_reads: bool,
     /// The weight of the batches that it has taken from venues and not yet seen ordered. That is
@@ -84,6 +90,8 @@ pub enum Phase {
     CatchingUp,
     /// Proposing and ordering.
     Running,
+    /// Halted, since it was shown a certified header that contradicts its own.
+    Forked,
 }
 
 /// One validator's standing with this one.

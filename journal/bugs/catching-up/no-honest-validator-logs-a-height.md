@@ -1,7 +1,7 @@
 # Liars and a bad network can leave a height in no honest log, and an archive then never catches up
 
-**State:** open
-**Cost:** none yet
+**State:** mended
+**Cost:** 64 more heights on disk, and new links
 
 ## How it showed
 In a script with four real validators, by [an independent check](../../reviews/an-hour-at-halting-it.md). Nobody pruned, and the genesis had a checkpoint every 32 heights and `extra_acks_percent = 0`.
@@ -36,9 +36,10 @@ An independent check showed that it lost heights which an honest validator held.
 Mending is made for a little damage. It asks one peer a second, and stays with any that gives a height. By reading, it also moves on by 256 heights however few an answer held, and `/health` shows no gap.
 So a rule for liars alone would not have been enough. Lost history is worse than a halt that an operator can see and end.
 
-## What an operator can do
-[Restore](../../../docs/operations.md#history) the heights if an export has them. Otherwise start the archive with `archive = false`, and it takes a checkpoint. In the script the chain then went on. The heights stay lost, unless a liar has them.
+## The fix
+No new record was needed. A validator signs a header only once its log is synced to 64 heights below it, and [takes a checkpoint only with a certificate 64 heights above that](../../decisions/085-witnesses-and-ripe-checkpoints.md). So the first honest validator to pass any height has logged it.
+Heights that were lost before stay lost, unless an export or a liar has them.
 
 ## The test
-In `crates/validator/tests/validator/pruned.rs`, `an_archive_gets_a_height_that_the_rest_have_passed_by_checkpoints` (the halt) and `some_honest_log_has_a_height_that_was_passed_by_checkpoints` (the loss) are expected to fail.
+In `crates/validator/tests/validator/pruned.rs`, `an_archive_gets_a_height_that_a_liar_would_have_the_rest_pass_by_checkpoints` (the halt) and `some_honest_log_has_a_height_that_a_liar_would_have_all_pass_by_checkpoints` (the loss).
 `an_archive_gets_every_height_from_a_holder_that_was_away_and_then_prunes` is the table's first row. It passes, and fails with the fix that was undone.

@@ -1,7 +1,7 @@
 # A3: Two restored backups of four undid a receipt
 
-**State:** partly mended
-**Cost:** availability: a folder that is moved to another file system counts as a lost disk, as does one with a damaged watermark, and a start takes 2 s more while any peer is silent
+**State:** mended, as far as any rule can
+**Cost:** availability: a folder that is moved to another file system counts as a lost disk, as does one with a damaged watermark, and a start takes 2 s more while any peer is silent. A receipt of a history that was given up halts the chain until its operators say so
 
 ## How it showed
 Two validators of four were restored with `cp -a`, and started beside a third that had been down. Nobody lied. One nonce got two receipts that both
@@ -19,20 +19,22 @@ The store believed any intact folder, and a validator believed the first quorum 
 - A log that was [cut short at the end of a sync](P12-damaged-last-write.md#what-is-left), beside a damaged watermark, passed for an image. So a damaged watermark now counts as a lost disk, if its note of its birth is whole.
   Such a file was synced before it got its name, and its mark is never written again, so no crash or loss of power leaves it so. One with no such note [already counted](copies-without-a-birth-pass.md) on a real chain.
   On a test chain it still does not: where files have no time of birth it is written over, and a loss of power may tear everybody's.
+- Peers and clients show their highest certified header on connecting, and the validator [signs no header below it](../../decisions/085-witnesses-and-ripe-checkpoints.md). If it has another of that height it halts, and so do its peers.
 - The guide now says to empty a restored folder whatever `/health` says.
 
 A real chain's set-up [notes a time of birth too](copies-pass-for-images.md), and its validators refuse a file system that has none.
 
 ## The test
 `a_copy_of_a_folder_has_forgotten_and_one_that_is_only_renamed_has_not` and the two after it in the store's tests, and `crates/validator/tests/validator/backups.rs`.
+`witnesses.rs`, beside that and in the simulator's tests, has old images that are shown a receipt while every current disk is out of reach.
 `a_log_that_is_cut_short_beside_a_damaged_watermark_has_forgotten` has the damage, and `a_real_chains_folder_does_not_forget_in_a_crash_at_any_step` guards the other side, on the simulated disk.
 
 ## What is left
 Three things still pass for an image. One is [hard links made at one unlucky moment](copies-without-a-birth-pass.md#what-is-left). The original folder, after a copy has run in its place, is another: nothing has touched it, so the argument below holds for it too.
 A copy whose [time of birth is ten years out](lost-time-of-birth.md) looks just like what a power cut can leave on every validator at once.
-Each of the three has a test in `crates/store/tests/store/folder.rs` that is expected to fail.
+Each of the three has a test in `crates/store/tests/store/folder.rs` which shows that. Witnesses guard them as they do any image.
 
-Old images of whole disks, together with liars more than `f`, fork the chain if no validator that knows better answers them in time. No rule can mend that.
+Old images of whole disks, together with liars more than `f`, fork the chain if no validator or venue that knows better reaches them in time. No rule can mend that.
 Take validators A, B, C and D, and two runs:
 
 1. All four lose power at time `t`, and D never comes back. The chain must go on with A, B and C, since only `f` have failed.
@@ -42,4 +44,4 @@ A, B and C have the same bytes on their disks, read the same clocks and get the 
 the receipt. Waiting longer only asks D to be away for longer, and waiting for ever lets one dead validator stop the first run. It takes something that
 an image does not roll back, such as a counter in hardware.
 
-`two_old_images_do_not_fork_while_the_only_current_disk_is_out_of_reach` is the second run, and is expected to fail.
+`a_receipt_that_is_shown_too_late_halts_the_fork_for_good` is the second run.

@@ -8,7 +8,7 @@ use utoipa::{IntoResponses, OpenApi};
 
 use super::extract::{to_json, weighed, written_json};
 use super::party::Policy;
-use super::{Api, checkpoints, log, operator, reads, submit, token};
+use super::{Api, checkpoints, log, operator, reads, submit, token, witness};
 
 #[derive(OpenApi)]
 #[openapi(
@@ -34,6 +34,7 @@ use super::{Api, checkpoints, log, operator, reads, submit, token};
         log::log,
         checkpoints::latest_checkpoint,
         checkpoints::checkpoint_piece,
+        witness::show,
         token::token,
         operator::status,
         operator::evidence,
@@ -62,7 +63,7 @@ pub(super) enum Refusals {
     /// `retry_later`
     #[response(status = TOO_MANY_REQUESTS)]
     RetryLater(schema::Error),
-    /// `not_ready`
+    /// `not_ready`, `forked`
     #[response(status = SERVICE_UNAVAILABLE)]
     NotReady(schema::Error),
 }

@@ -24,7 +24,7 @@ use tidewater_types::{
     HeightRecord, Kind, LedgerFile, Outcome, Position, Round, SecretKey, Timestamp, Transaction,
     ValidatorEntry, ValidatorId, VenueId, Versions, Wire,
 };
-use tidewater_validator::{History, MAX_MESSAGE_BYTES, Message, Query, Request, serve};
+use tidewater_validator::{History, MAX_MESSAGE_BYTES, Message, Query, RIPE_AFTER, Request, serve};
 
 /// Half of what `docs/operations.md` says to allow. It limits the address space, which is more than is resident.
 const LIMIT_BYTES: u64 = 4 << 30;
@@ -181,6 +181,8 @@ impl Drop for Over<'_> {
 #[derive(Default)]
 struct Peers {
     records: Vec<Arc<HeightRecord>>,
+    /// What shows each of those to be ripe.
+    later: Vec<Arc<HeightRecord>>,
     manifest: Bytes,
     pieces: Vec<Bytes>,
     /// Which of them is the newest.
@@ -196,10 +198,11 @@ impl Peers {
     fn new(chain: &Chain, accounts_of_a_venue: u32) -> Self {
         let mut state = costliest_state(chain.genesis(), accounts_of_a_venue);
         let (root, resume) = (state.root(), first_resume(chain));
+        let later = HEIGHTS.map(|height| record(chain, height + RIPE_AFTER, root, &resume)).into();
         let records = HEIGHTS.map(|height| record(chain, height, root, &resume)).into();
         let manifest = state.begin_snapshot();
         let pieces = std::iter::from_fn(|| Some(state.next_piece()?.1)).collect();
-        Self { records, manifest, pieces, ..Self::default() }
+        Self { records, later, manifest, pieces, ..Self::default() }
     }
 
     fn serve(&self, meshes: &mut [Mesh]) {
@@ -259,6 +262,10 @@ impl History for Peers {
 
     fn checkpoint(&self) -> Option<(Arc<HeightRecord>, Bytes)> {
         Some((self.records[self.offered.load(Relaxed)].clone(), self.manifest.clone()))
+    }
+
+    fn latest(&self) -> Option<Arc<tidewater_types::CertifiedHeader>> {
+        Some(self.later[self.offered.load(Relaxed)].certified.clone())
     }
 
     fn piece(&self, _: Height, index: u32) -> Option<Bytes> {

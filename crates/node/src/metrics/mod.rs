@@ -167,6 +167,7 @@ impl Metrics {
             ("disk_free_bytes", "Space left for the data folder", self.disk_free_bytes()),
             ("running", "1 while proposing", f64::from(status.phase == Phase::Running)),
             ("serves_reads", "1 while serving reads", f64::from(status.serves_reads)),
+            ("forked", "1 once a witness has halted it", f64::from(status.fork.is_some())),
             ("round", "Highest round with a quorum", status.round.0 as f64),
             ("proposed_round", "Last round proposed in", status.proposed_round.0 as f64),
             ("ordered_height", "Last height ordered", status.ordered_height.0 as f64),

@@ -4,35 +4,61 @@
 //! liars can keep this thread busy within their shares. Peers therefore take turns, and none has a backlog.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::sync::mpsc::{self, Receiver, RecvTimeoutError, SyncSender};
 use std::time::{Duration, Instant};
 
 use tidewater_store::{Scrubber, StoreReader};
-use tidewater_types::ValidatorId;
-use tidewater_validator::{Query, Request, serve};
+use tidewater_types::{CertifiedHeader, Chain, ValidatorId};
+use tidewater_validator::{Query, Request, Witness, serve};
 
 use super::{Inbox, Input};
 
 const QUEUED_REQUESTS: usize = 256;
 const BETWEEN_SCRUBS: Duration = Duration::from_secs(1);
 
-pub(crate) type Asked = (ValidatorId, Request);
+pub(crate) type Asked = (ValidatorId, Errand);
+
+pub(crate) enum Errand {
+    Serve(Request),
+    /// Compare a header that the peer has shown with the one in the log.
+    Compare(Arc<CertifiedHeader>),
+}
+
+/// An honest peer has no more than one errand of each kind under way.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+enum Kind {
+    #[default]
+    Request,
+    Survey,
+    Witness,
+}
+
+impl Errand {
+    fn kind(&self) -> Kind {
+        match self {
+            Self::Serve(Request { query: Query::Newest, .. }) => Kind::Survey,
+            Self::Serve(_) => Kind::Request,
+            Self::Compare(_) => Kind::Witness,
+        }
+    }
+}
 
 pub(crate) fn queue() -> (SyncSender<Asked>, Receiver<Asked>) {
     mpsc::sync_channel(QUEUED_REQUESTS)
 }
 
-/// The latest request of each peer, and its latest survey. An honest peer has no more under way.
+/// Each peer's latest errand of each kind.
 #[derive(Default)]
 struct Turns {
-    waiting: BTreeMap<(ValidatorId, bool), Request>,
-    last: (ValidatorId, bool),
+    waiting: BTreeMap<(ValidatorId, Kind), Errand>,
+    last: (ValidatorId, Kind),
 }
 
 impl Turns {
     /// Takes in what has `come`, and gives the request that is to be served now.
     fn next(&mut self, come: impl Iterator<Item = Asked>) -> Option<Asked> {
-        let place = |(peer, request): Asked| ((peer, request.query == Query::Newest), request);
+        let place = |(peer, errand): Asked| ((peer, errand.kind()), errand);
         self.waiting.extend(come.map(place));
         let places = || self.waiting.keys().copied();
         self.last = places().find(|place| *place > self.last).or_else(|| places().next())?;
@@ -43,6 +69,7 @@ impl Turns {
 /// Runs until the ordering thread has stopped.
 pub(crate) fn run(
     store: &StoreReader,
+    chain: &Chain,
     mut scrubber: Scrubber,
     asked: &Receiver<Asked>,
     ordering: &Inbox,
@@ -57,8 +84,16 @@ pub(crate) fn run(
             first => first.ok(),
         };
         let come = first.into_iter().chain(asked.try_iter().take(QUEUED_REQUESTS));
-        if let Some((peer, request)) = turns.next(come) {
-            ordering.send(Input::Served(peer, serve(request, store)));
+        match turns.next(come) {
+            Some((peer, Errand::Serve(request))) => {
+                ordering.send(Input::Served(peer, serve(request, store)));
+            }
+            Some((_, Errand::Compare(shown))) => {
+                if let Some(witness) = Witness::compare(&shown, store, chain) {
+                    ordering.send(Input::Witness(witness, None));
+                }
+            }
+            None => {}
         }
         if Instant::now() >= scrub_at {
             if let Some(heights) = scrubber.step() {
@@ -83,8 +118,10 @@ mod tests {
         let (mut served, mut longest_ms) = (0, 0);
         for now_ms in 0..120_000 {
             for peer in (0..50).map(ValidatorId) {
-                let ask =
-                    |query| _ = sender.try_send((peer, Request { id: now_ms, query, offset: 0 }));
+                let ask = |query| {
+                    _ = sender
+                        .try_send((peer, Errand::Serve(Request { id: now_ms, query, offset: 0 })))
+                };
                 if peer == honest && now_ms % 5000 == 0 {
                     [heights, Query::Newest].into_iter().for_each(ask);
                 } else if peer != honest && now_ms % 1176 == 24 * u64::from(peer.0) % 1176 {
@@ -92,7 +129,8 @@ mod tests {
                 }
             }
             if now_ms % 31 == 0
-                && let Some((_, request)) = turns.next(asked.try_iter()).filter(|it| it.0 == honest)
+                && let Some((_, Errand::Serve(request))) =
+                    turns.next(asked.try_iter()).filter(|it| it.0 == honest)
             {
                 (served, longest_ms) = (served + 1, longest_ms.max(now_ms - request.id));
             }

@@ -13,13 +13,15 @@ use bytes::Bytes;
 use mio::Waker;
 use tidewater_api::Reply;
 use tidewater_types::{Batch, Chain, Height, ValidatorId, Verified};
-use tidewater_validator::{QueueFull, Report, Status, Synced};
+use tidewater_validator::{QueueFull, Report, Status, Synced, Witness};
 
 pub(crate) enum Input {
     Synced(Synced),
     Executed(Report),
     /// An answer from the history thread, for a peer.
     Served(ValidatorId, Bytes),
+    /// From a client, who waits for the reply, or from the history thread.
+    Witness(Witness, Option<Reply<()>>),
     /// Heights that the disk has lost.
     Lacking(RangeInclusive<Height>),
     Submit {

@@ -9,14 +9,14 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::mpsc::{Sender, SyncSender};
 use std::time::{Duration, Instant};
 
-use tidewater_api::{Certified, Recent};
+use tidewater_api::{Certified, Recent, Reply};
 use tidewater_settings::NodeTimers;
 use tidewater_transport::{Event, Mesh};
 use tidewater_types::{Batch, Verified};
 use tidewater_validator::{Effect, Halt, Lane, Message, Status};
 
 use super::coalescing::Coalescing;
-use super::history::Asked;
+use super::history::{Asked, Errand};
 use super::inbox::Inputs;
 use super::log::LogQueue;
 use super::watch::Watch;
@@ -53,6 +53,8 @@ pub(crate) struct Driver<P> {
     /// When the validator must next be stepped.
     deadline: Option<Instant>,
     status: Option<(Instant, Arc<Status>)>,
+    /// The clients whose witnesses the next step takes.
+    shown_by: Vec<Reply<()>>,
 }
 
 /// How a sleep ended.
@@ -83,6 +85,7 @@ impl<P: Participant> Driver<P> {
             watch,
             deadline: Some(now),
             status: None,
+            shown_by: Vec::new(),
         }
     }
 
@@ -164,6 +167,10 @@ impl<P: Participant> Driver<P> {
             self.outlets.metrics.steps.fetch_add(1, Relaxed);
             let now = Instant::now();
             effects.into_iter().try_for_each(|effect| self.outlets.apply(effect, now))?;
+            for reply in self.shown_by.drain(..) {
+                self.status = None;
+                reply.send(());
+            }
         }
         if self.watch.is_due(now) {
             let status = self.status(now);
@@ -190,6 +197,10 @@ impl<P: Participant> Driver<P> {
             }
             Input::Served(peer, answer) => {
                 self.outlets.mesh.offer(peer, answer, Lane::History, now)
+            }
+            Input::Witness(witness, reply) => {
+                self.validator.witness(witness);
+                self.shown_by.extend(reply);
             }
             Input::Lacking(heights) => self.validator.mend(heights),
             Input::Status(reply) => reply.send(self.status(now)),
@@ -232,7 +243,16 @@ impl Outlets {
             Effect::Append(record) => self.log.append(record, now),
             Effect::Sync(unsent) => self.log.sync(unsent),
             Effect::Execute(job) => _ = self.execution.send(Task::Run(job)),
-            Effect::Serve(peer, request) => _ = self.history.try_send((peer, request)),
+            Effect::Serve(peer, request) => {
+                _ = self.history.try_send((peer, Errand::Serve(request)))
+            }
+            Effect::Compare(peer, shown) => {
+                _ = self.history.try_send((peer, Errand::Compare(shown)))
+            }
+            Effect::Forked(fork) => {
+                tracing::error!("error[forked]: {fork}");
+                self.recent.halt(fork);
+            }
             Effect::Certified { record, dropped } => {
                 self.metrics.certified(&record);
                 self.recent.push(Certified::new(record, dropped));

@@ -15,6 +15,8 @@ use crate::waits::Wait;
 
 /// How long after the calm the chain may take to answer everything, with the traitors still at it.
 const RECOVERY_LIMIT: Duration = Duration::from_secs(60);
+/// How long a chain that may have halted is watched for a false certificate.
+const WATCH_OF_A_HALT: Duration = Duration::from_secs(10);
 /// How long a validator is shunned for signing twins, the first time.
 const SENTENCE: Duration = Duration::from_secs(60);
 /// How long after a start, or a recovery, the bound on waits begins to run.
@@ -49,6 +51,11 @@ impl World<'_> {
         self.keep_bounds()?;
         match self.act {
             Act::Trouble if now > self.plan.calm => self.begin_recovery(),
+            Act::Recovery(_) if self.judge.has_too_many_images() => {
+                if now >= self.plan.calm + WATCH_OF_A_HALT {
+                    self.act = Act::Over;
+                }
+            }
             Act::Recovery(calm) if self.has_recovered(calm) => self.begin_watch(),
             Act::Recovery(calm) => {
                 let due = self.plan.calm + RECOVERY_LIMIT;
@@ -223,7 +230,9 @@ impl World<'_> {
             Promise::FinalReceipts.holds_if(!is_archive || first == Some(Height(1)), || {
                 format!("archive validator {} has a gap below height {first:?}", host.id)
             })?;
-            self.venues.audit(host.id, &process.reader, is_archive || !host.was_damaged)?;
+            if !self.judge.has_too_many_images() {
+                self.venues.audit(host.id, &process.reader, is_archive || !host.was_damaged)?;
+            }
         }
         self.venues.refuse_forgery()
     }

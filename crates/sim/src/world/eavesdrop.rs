@@ -100,7 +100,7 @@ impl World<'_> {
             | Message::Proofs(_) => {}
             // These answer no request that is followed here.
             Message::AskTime | Message::Time { .. } => {}
-            Message::AskCertificate | Message::Certificate(_) => {}
+            Message::AskCertificate | Message::Certificate(_) | Message::Witness(_) => {}
             _ => self.refusals.answered((to, from)),
         }
     }

@@ -9,4 +9,5 @@ mod maintenance;
 mod mending;
 mod parcels;
 mod restores;
+mod ripeness;
 mod script;

@@ -240,7 +240,7 @@ pub fn parcels_of(rounds: std::ops::RangeInclusive<u64>) -> Vec<Parcel> {
 }
 
 pub fn options(retention: Retention) -> Options {
-    Options { chain: SCRIPT.chain.clone(), validator: ME, retention, threads: 1 }
+    Options { chain: SCRIPT.chain.clone(), validator: ME, retention, ripe_after: 0, threads: 1 }
 }
 
 pub fn new_disk() -> SimulatedDisk {

@@ -26,7 +26,7 @@ pub enum Code {
     WrongChain,
     /// The venue is not in the genesis.
     UnknownVenue,
-    /// A batch's signature is not its venue's.
+    /// A batch's signature is not its venue's, or a header's certificate is false.
     BadSignature,
     /// The validator has no room now. Another may.
     RetryLater,
@@ -34,6 +34,8 @@ pub enum Code {
     NotHeld,
     /// The validator is starting, behind or stuck, and serves no reads.
     NotReady,
+    /// The validator has halted, since it was shown a certified header that contradicts its own.
+    Forked,
     /// The request came without TLS, to a validator whose URL is `https`.
     TlsRequired,
     /// The validator does not let strangers do this.

@@ -10,6 +10,7 @@ mod credential;
 mod error;
 mod read;
 mod stream;
+mod witness;
 
 pub use answer::{Answer, Progress, Reply};
 pub use batch_json::BatchJson;
@@ -17,6 +18,7 @@ pub use credential::{AUTH_SCHEME, Credential, CredentialTerms, Delegation, Ident
 pub use error::{ApiError, Code};
 pub use read::{AccountRead, Lookup, NonceRead};
 pub use stream::{Frames, ReplyDecoder, ReplyEncoder, put_frame};
+pub use witness::{Shown, Standing};
 
 /// The media type of every binary request and response.
 pub const BINARY: &str = "application/octet-stream";

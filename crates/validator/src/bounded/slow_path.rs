@@ -260,7 +260,7 @@ impl SlowPath {
             let (echoes, vouches) = (words.echoes.len(), words.vouches.len());
             tracing::debug!(echoes, vouches, ?holdup, "on the slow path");
             words.in_parts().for_each(|part| cx.outbox.push(Effect::Append(Record::Said(part))));
-            cx.outbox.push(Effect::Sync(Unsent(Withheld::Words(words))));
+            cx.outbox.push(Effect::Sync(Unsent::new(Withheld::Words(words))));
         }
     }
 

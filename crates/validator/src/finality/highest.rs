@@ -53,6 +53,13 @@ impl Highest {
         }
     }
 
+    /// Without the override a witness holds back no vertex.
+    pub(super) fn note_witness(&mut self, certified: &Arc<CertifiedHeader>) {
+        if self.config.trust_forgotten_peers {
+            self.note_verified(certified);
+        }
+    }
+
     pub(super) fn hear(&mut self, from: ValidatorId, it: Arc<CertifiedHeader>, cx: &mut Context) {
         if it.header.height > self.height() {
             match it.verify(&self.config.chain) {

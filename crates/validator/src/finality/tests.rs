@@ -38,6 +38,10 @@ impl History for Logged {
         None
     }
 
+    fn latest(&self) -> Option<Arc<CertifiedHeader>> {
+        self.0.last().map(|record| record.certified.clone())
+    }
+
     fn piece(&self, _: Height, _: u32) -> Option<Bytes> {
         None
     }

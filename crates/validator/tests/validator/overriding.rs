@@ -10,7 +10,7 @@ use tidewater_consensus::Vertex;
 use tidewater_types::{
     AccountId, CertifiedHeader, Header, Height, Posting, Round, Transaction, Wire,
 };
-use tidewater_validator::{Message, Query, Record, Request, Tuning};
+use tidewater_validator::{Message, Query, RIPE_AFTER, Record, Request, Tuning};
 
 use crate::lost_disk::payment;
 use crate::network::{Network, plain};
@@ -422,7 +422,7 @@ fn pruned(size: u16, wiped: Range<u16>, configure: impl Fn(&mut Network)) -> (Ne
     let mut network = Network::of(size);
     network.pruning = true;
     (0..wiped.end).for_each(|id| network.start(id));
-    while network.checkpoint(0).is_none() {
+    while network.checkpoint(0).is_none_or(|at| (at + RIPE_AFTER).0 > network.height(0)) {
         network.run_ms(1000);
     }
     network.link(0, false);
@@ -500,7 +500,8 @@ fn liars_that_take_turns_with_false_offers_do_not_use_up_the_wait_for_the_only_d
 fn an_offer_that_is_declined_does_not_use_up_the_wait_for_the_only_disk() {
     let slow = |network: &mut Network| network.tuning.answer_within = Duration::from_secs(20);
     let (mut network, last) = pruned(10, 1..7, slow);
-    let early = (network.record(0, Height(1)).clone(), Bytes::new()).encode();
+    let early = (network.record(0, Height(1)).clone(), Bytes::new());
+    let early = (early, network.record(0, Height(1) + RIPE_AFTER).certified.clone()).encode();
     let mut declined = BTreeSet::new();
     for liar in 7..10 {
         network.tell(liar, 0..7, Message::Progress { height: Height(99_999), round: Round(0) });

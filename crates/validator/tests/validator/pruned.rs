@@ -110,9 +110,11 @@ fn a_checkpoint_is_taken_whose_certificate_rests_on_a_height_that_cannot_be_comp
     assert!(network.checkpoint(VICTIM) > Some(Height(CHECKPOINT)));
 }
 
-/// One honest validator executes a height, and only the liar gets that signature. The liar has the rest pass the height by
-/// its checkpoint. The first is away meanwhile, and comes back to a later checkpoint. Until then large messages do not reach the archive. Nobody prunes.
-fn passed_by_checkpoints() -> (Network, Height) {
+/// One honest validator executes a height, and only the liar gets that signature. The liar offers its
+/// checkpoint at once, so that the rest would pass the height by that. The first is away meanwhile,
+/// and would come back to a later checkpoint. Until then large messages do not reach the archive.
+/// Nobody prunes.
+fn offered_a_way_past_a_height() -> (Network, Height) {
     let protocol =
         Protocol { checkpoint_heights: 32, extra_acks_percent: 0, ..Protocol::default() };
     let (signer, other, archive, liar) = (0, 1, 2, 3);
@@ -122,6 +124,7 @@ fn passed_by_checkpoints() -> (Network, Height) {
         network.start(id);
     }
     network.run_ms(1000);
+    network.hasty.insert(liar);
     network.starved = [other, archive].into();
     network.stuck.insert(liar);
     network.submit(liar, &network.batch(0, u64::MAX, &[Transaction::Noop {}]), 0);
@@ -140,7 +143,8 @@ fn passed_by_checkpoints() -> (Network, Height) {
     network.boasters.clear();
     network.run_ms(1000);
     network.starved.remove(&other);
-    while network.height(other) < 100 {
+    let until_ms = network.now_ms() + 120_000;
+    while network.height(other) < 100 && network.now_ms() < until_ms {
         network.run_ms(100);
     }
     network.link(liar, false);
@@ -155,19 +159,17 @@ fn passed_by_checkpoints() -> (Network, Height) {
 }
 
 #[test]
-#[should_panic(expected = "known issue no-honest-validator-logs-a-height")]
-fn an_archive_gets_a_height_that_the_rest_have_passed_by_checkpoints() {
-    let (network, unlogged) = passed_by_checkpoints();
-    assert!((0..2).flat_map(|id| network.records(id)).all(|it| it.height() != unlogged));
-    assert!(network.height(2) >= 100, "known issue no-honest-validator-logs-a-height");
+fn an_archive_gets_a_height_that_a_liar_would_have_the_rest_pass_by_checkpoints() {
+    let (network, _) = offered_a_way_past_a_height();
+    assert!(network.height(2) >= 100);
+    assert!(network.records(2).zip(1..).all(|(record, at)| record.height().0 == at));
 }
 
 #[test]
-#[should_panic(expected = "known issue no-honest-validator-logs-a-height")]
-fn some_honest_log_has_a_height_that_was_passed_by_checkpoints() {
-    let (network, unlogged) = passed_by_checkpoints();
+fn some_honest_log_has_a_height_that_a_liar_would_have_all_pass_by_checkpoints() {
+    let (network, unlogged) = offered_a_way_past_a_height();
     let is_logged = (0..3).flat_map(|id| network.records(id)).any(|it| it.height() == unlogged);
-    assert!(is_logged, "known issue no-honest-validator-logs-a-height");
+    assert!(is_logged);
 }
 
 /// Most have pruned the archive's first heights. The one honest holder is away for 80 s, and prunes them a minute after its

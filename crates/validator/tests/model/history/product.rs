@@ -154,6 +154,12 @@ pub enum Message {
 
 pub struct Unsent(pub disk::Withheld);
 
+impl Unsent {
+    pub fn new(withheld: disk::Withheld) -> Self {
+        Self(withheld)
+    }
+}
+
 pub enum Urgency {
     Critical,
 }

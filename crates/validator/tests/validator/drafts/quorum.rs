@@ -103,6 +103,7 @@ fn nor_do_they_when_that_machine_starts_again_later_and_its_note_has_reached_the
         let (mut network, old, mut liars) = with_one_witness_left(|_| ());
         network.flushes_notes = flushes_notes;
         network.start_damaged(0, |_| ());
+        (1..3).for_each(|id| network.cut(0, id));
         for id in 5..7 {
             let (challenge, mine, yours) = ([1; 8], None, None);
             network.say(id, 0, Message::Answer { challenge, forgotten: false, mine, yours });
@@ -122,6 +123,7 @@ fn cut_the_power(network: &mut Network, liars: &mut Liars) {
     network.notes.extend(network.synced_notes[&0].last().map(|&note| (0, note)));
     network.flushes_notes = true;
     network.start_damaged(0, |_| ());
+    (1..3).for_each(|id| network.cut(0, id));
     for id in 5..7 {
         let (challenge, mine, yours) = ([1; 8], None, None);
         network.say(id, 0, Message::Answer { challenge, forgotten: false, mine, yours });

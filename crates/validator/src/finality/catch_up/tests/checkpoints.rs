@@ -34,7 +34,7 @@ impl Absentee {
 
     fn send_manifest(&mut self, asked: Asked, height: u64) {
         let record = record(&self.chain, height, &self.resume, &[]);
-        self.answer(asked, (record, Bytes::from("manifest")).encode());
+        self.answer(asked, self.checkpoint(record, Bytes::from("manifest")));
     }
 
     /// Has it take a true manifest of height 1000, and returns its requests for the pieces.
@@ -161,7 +161,7 @@ fn a_checkpoint_is_restored_only_if_that_is_quicker_than_replaying() {
         let mut record = record(&absentee.chain, height, &absentee.resume, &[]);
         let header = Header { first_position: Position(position), ..*record.header() };
         record.certified = certify(&absentee.chain, header);
-        absentee.answer(asked, (record, Bytes::new()).encode());
+        absentee.answer(asked, absentee.checkpoint(record, Bytes::new()));
         assert_eq!(absentee.is_downloading(height), is_quicker);
     }
 }

@@ -8,8 +8,8 @@ use tidewater_consensus::Load;
 use tidewater_types::Wire;
 
 use super::*;
-use crate::finality::{SLICE_BYTES, Task};
-use crate::fixture::{batch, config, header, record, resume};
+use crate::finality::{RIPE_AFTER, SLICE_BYTES, Task};
+use crate::fixture::{batch, certify, config, header, record, resume};
 use crate::{Effect, Job, Message, Request};
 
 /// Validator 0.
@@ -91,6 +91,12 @@ impl Absentee {
     fn send_slice(&mut self, (peer, request): Asked, total: u64, slice: Bytes) {
         let reply = (request.id, total, slice);
         self.catch_up.reply(ValidatorId(peer), reply, self.at, &mut self.outbox, self.now);
+    }
+
+    /// The answer to a request for a ripe checkpoint.
+    fn checkpoint(&self, record: HeightRecord, manifest: Bytes) -> Bytes {
+        let later = header(record.height().0 + RIPE_AFTER, &self.resume, &[]);
+        ((record, manifest), certify(&self.chain, later)).encode()
     }
 
     fn reach(&mut self, height: u64) {

@@ -79,9 +79,8 @@ fn seconds_within(
             };
             let answer = match query {
                 Query::Newest => held.encode(),
-                Query::Checkpoint(least) if held >= least => {
-                    (record(&absentee.chain, held.0, &absentee.resume, &[]), part).encode()
-                }
+                Query::Checkpoint(least) if held >= least => absentee
+                    .checkpoint(record(&absentee.chain, held.0, &absentee.resume, &[]), part),
                 Query::Piece { height, .. } if height == held => part,
                 _ => Bytes::new(),
             };
@@ -346,7 +345,9 @@ fn requests_for_pieces_leave_room_to_ask_for_heights() {
             let record = |at| record(&absentee.chain, at, &absentee.resume, &batches);
             Some(match (peer <= LIARS, query) {
                 (true, Query::Newest) => (0, Height(BEHIND).encode()),
-                (true, Query::Checkpoint(_)) => (0, (record(BEHIND), Bytes::new()).encode()),
+                (true, Query::Checkpoint(_)) => {
+                    (0, absentee.checkpoint(record(BEHIND), Bytes::new()))
+                }
                 (true, Query::Piece { .. }) if dropped == LIARS - 16 => {
                     dropped = 0;
                     (700, Bytes::from("true"))
@@ -402,7 +403,9 @@ fn a_checkpoint_that_is_already_ordered_is_a_rival_to_the_liars_own() {
                 let record = || record(&absentee.chain, held.0, &absentee.resume, &[]);
                 Some(match query {
                     Query::Newest if is_offering => (0, held.encode()),
-                    Query::Checkpoint(_) if is_offering => (0, (record(), Bytes::new()).encode()),
+                    Query::Checkpoint(_) if is_offering => {
+                        (0, absentee.checkpoint(record(), Bytes::new()))
+                    }
                     Query::Piece { .. } if peer == 1 => (1400, Bytes::from("true")),
                     Query::Piece { .. } if peer <= 49 => return None,
                     _ => (ROUND_TRIP_MS, Bytes::new()),

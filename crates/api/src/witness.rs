@@ -1,0 +1,98 @@
+//! The handler that takes a client's highest certified header, and the guard that turns venues away
+//! from a validator which such a witness has contradicted.
+
+use std::sync::Arc;
+
+use axum::body::Body;
+use axum::extract::{Request, State};
+use axum::http::HeaderMap;
+use axum::response::{IntoResponse, Json, Response};
+use bytes::Bytes;
+use tidewater_types::api::{BINARY, Code, Shown, Standing};
+use tidewater_types::{CertifiedHeader, Wire};
+use tidewater_validator::Witness;
+
+use super::extract::JSON_EXPANSION;
+use super::limits::{CHECK_WEIGHT, SEEK_WEIGHT};
+use super::openapi::{Refusals, schema};
+use super::submit::{media_type, receive};
+use super::{Api, Handle, Refusal};
+
+/// Show a certified header
+///
+/// Show the highest that you hold on each new connection, before anything else. A validator whose
+/// disk has been rolled back then signs nothing that contradicts it, and one that already has halts.
+#[utoipa::path(
+    post,
+    path = "/v1/witness",
+    tag = "venues",
+    request_body(content((schema::CertifiedHeader = "application/json"), (schema::Binary = "application/octet-stream"))),
+    responses(
+        (status = OK, description = "What the validator makes of it", body = schema::Shown),
+        (status = PAYLOAD_TOO_LARGE, description = "`oversized_request`", body = schema::Error),
+        (status = UNSUPPORTED_MEDIA_TYPE, description = "`unsupported_media_type`", body = schema::Error),
+        Refusals,
+    ),
+)]
+pub(super) async fn show(api: Api, headers: HeaderMap, body: Body) -> Result<Response, Refusal> {
+    let (body, _reserved) = receive(&api, body).await?;
+    let estimate = body.len() * JSON_EXPANSION;
+    let read = move || (parse(&headers, &body), SEEK_WEIGHT + body.len());
+    let shown = api.quota.work(estimate, read).await?;
+    let header = *shown.signed_header();
+    let answer = |standing| Ok(Json(Shown { height: header.height, standing }).into_response());
+
+    let held = api.header(header.height).await;
+    let Some(witness) = check(&api, shown, held).await? else { return answer(Standing::Held) };
+    api.quota.interrupt();
+    api.node.witness(witness).await?;
+    refuse_if_forked(&api.node)?;
+    if api.node.status().await?.witness_height >= Some(header.height) {
+        return answer(Standing::Awaited);
+    }
+    // It may have got there meanwhile.
+    let is_held = api.header(header.height).await.is_some_and(|held| held.header == header);
+    answer(if is_held { Standing::Held } else { Standing::NotCompared })
+}
+
+fn parse(headers: &HeaderMap, body: &Bytes) -> Result<CertifiedHeader, Refusal> {
+    let parsed = match media_type(headers) {
+        Some(BINARY) => CertifiedHeader::decode(body).map_err(|why| why.to_string()),
+        Some("application/json") => serde_json::from_slice(body).map_err(|why| why.to_string()),
+        _ => {
+            let advice = format!("send `Content-Type: application/json`, or `{BINARY}`");
+            return Err(Refusal::new(Code::UnsupportedMediaType, advice));
+        }
+    };
+    parsed.map_err(|why| Refusal::new(Code::BadRequest, format!("no certified header: {why}")))
+}
+
+async fn check(
+    api: &Api,
+    shown: CertifiedHeader,
+    held: Option<Arc<CertifiedHeader>>,
+) -> Result<Option<Witness>, Refusal> {
+    let chain = api.node.chain().clone();
+    let weight = CHECK_WEIGHT * shown.certificate.signatures.len().min(chain.committee().size());
+    let check = move || {
+        let checked = Witness::check(&shown, held, &chain);
+        let weight = if checked == Ok(None) { 0 } else { weight };
+        (checked, weight)
+    };
+    api.quota.work(weight, check).await.map_err(|why| {
+        let advice = "check that it is of this validator's chain";
+        Refusal::new(Code::BadSignature, format!("the header does not verify: {why}; {advice}"))
+    })
+}
+
+/// What a forked validator holds may be of the wrong history, and it takes no more batches.
+pub(super) async fn only_unforked(
+    State(node): State<Handle>,
+    request: Request,
+) -> Result<Request, Refusal> {
+    refuse_if_forked(&node).map(|()| request)
+}
+
+fn refuse_if_forked(node: &Handle) -> Result<(), Refusal> {
+    node.recent().fork().map_or(Ok(()), |fork| Err(Refusal::new(Code::Forked, fork)))
+}

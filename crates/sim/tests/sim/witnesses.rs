@@ -1,0 +1,46 @@
+//! Venues show each validator that starts the highest header that anyone has certified. That must
+//! stop old images from contradicting it, and must stop no chain that has only lost power.
+
+use tidewater_sim::Count::*;
+use tidewater_sim::{Fault, Harm, Moment};
+use tidewater_workload::Behaviour;
+
+use crate::script::*;
+
+/// The rest have current disks, and are down until the images have had ten seconds by themselves.
+#[test]
+fn a_quorum_of_old_images_certifies_nothing_that_contradicts_a_venue() {
+    for (size, quorum) in [(4, 3), (7, 5)] {
+        let after = |ms| {
+            validators(size)
+                .during(1000..1000, 0..quorum, Fault::Backup)
+                .during(ms..ms + 500, 0..quorum, harm(Harm::OldImage))
+                .during(ms..ms + 10_000, quorum..size as u16, KILL)
+        };
+        // They compute another header of its height, or it is too far for that.
+        after(2500).keeps_its_promises_through(&[DisksHarmed, WitnessesAhead, Forks]);
+        after(8000).keeps_its_promises_through(&[DisksHarmed, WitnessesAhead]);
+    }
+}
+
+/// The venues are ahead of every disk that comes back, and the chain needs all of those.
+#[test]
+fn a_witness_stops_no_chain_that_has_lost_power_beside_f_silent_validators() {
+    for (size, faulty) in [(4, 1), (7, 2)] {
+        let cut = |script: Script, second: u64| {
+            let span = second * 2000..second * 2000 + 300;
+            script.during(span, faulty..size as u16, power_cut(Moment::Now))
+        };
+        let script = validators(size).traitors(0..faulty, liar(Behaviour::Silent));
+        (1..4).fold(script, cut).keeps_its_promises_on(8, &[PowerCuts, WitnessesAhead]);
+    }
+}
+
+#[test]
+fn a_witness_stops_no_chain_whose_slow_disks_lose_power() {
+    validators(4)
+        .pruning()
+        .during(5000..9000, 0..3, Fault::Sloth)
+        .during(8000..8500, 0..4, power_cut(Moment::Now))
+        .keeps_its_promises_on(8, &[PowerCuts, WitnessesAhead]);
+}

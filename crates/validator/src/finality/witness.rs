@@ -1,0 +1,309 @@
+//! Rollback protection. A **witness** is a certified header that a client or a peer shows to this
+//! validator, whose disk may be an old image that looks intact.
+//!
+//! ```text
+//!           shown one above its own heights
+//!   level ─────────────────────────────────▶ below: signs no new header, keeps the witness on
+//!     │   ◀─────────────────────────────────   │    disk, and passes it on
+//!     │          reaches the same header       │
+//!     │ holds another header of that height    │ reaches another header of that height
+//!     └──────────────▶ forked ◀────────────────┘
+//!                      does nothing but show both headers to its peers, also after a restart
+//! ```
+//!
+//! Invariant: no header is signed that could contradict a witness. Vertices are still signed below
+//! one, since after a loss of power the way back to it may take new rounds.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use serde::Serialize;
+use tidewater_store::KeptWitness;
+use tidewater_types::{
+    Certificate, CertifiedHeader, Chain, Digest, Header, Height, ProofError, ValidatorId,
+};
+
+use super::{History, MAX_UNCERTIFIED};
+use crate::context::Context;
+use crate::disk::Withheld;
+use crate::{Budget, Config, Effect, Message, Record, Status, Unsent, Urgency};
+
+/// How many of one peer's witnesses are checked in a second, and twice as many at once. An honest
+/// peer shows one on connecting, and then at most one in each `answer_within`.
+const CHECKS_PER_S: usize = 2;
+
+/// A verified header that this validator has been shown.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Witness(KeptWitness);
+
+impl Witness {
+    /// Verifies what was `shown`, unless it is no news. `held` is the validator's own header of
+    /// [`CertifiedHeader::signed_header`]'s height, if it has one.
+    pub fn check(
+        shown: &CertifiedHeader,
+        held: Option<Arc<CertifiedHeader>>,
+        chain: &Chain,
+    ) -> Result<Option<Self>, ProofError> {
+        let header = *shown.signed_header();
+        assert!(held.as_ref().is_none_or(|ours| ours.header.height == header.height));
+        if held.as_ref().is_some_and(|ours| ours.header == header) {
+            return Ok(None);
+        }
+        shown.verify(chain)?;
+        Ok(Some(Self(KeptWitness { shown: as_signed(shown), ours: held })))
+    }
+
+    /// The answer to an [`Effect::Compare`]: a witness, if `history` has another header.
+    pub fn compare(shown: &CertifiedHeader, history: &impl History, chain: &Chain) -> Option<Self> {
+        let held = history.height(shown.signed_header().height)?.certified.clone();
+        Self::check(shown, Some(held), chain).ok()?
+    }
+}
+
+/// Two headers of one height, of which at least the one that was shown is certified.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, thiserror::Error)]
+#[error(
+    "this validator has halted, since the chain has forked: at height {height} it has the header \
+     {ours}, and was shown a certificate for {shown}; keep its data folder, and see \"A fork\" in \
+     docs/operations.md"
+)]
+pub struct Fork {
+    /// The height. The histories may have parted earlier.
+    pub height: Height,
+    /// The digest of this validator's header.
+    pub ours: Digest,
+    /// The digest of the header that it was shown.
+    pub shown: Digest,
+}
+
+pub(super) struct Witnesses {
+    config: Config,
+    /// The last certified headers, oldest first. It has all that the log may not be able to read yet.
+    recent: VecDeque<Arc<CertifiedHeader>>,
+    /// The witnesses that are neither certified nor computed here. The lower ones are kept too, or
+    /// liars could silence a slow validator by always showing a higher one before it gets there.
+    ahead: BTreeMap<Height, Arc<CertifiedHeader>>,
+    /// Since when there have been any.
+    below_since: Duration,
+    /// The height of the one that the disk and the peers were last given.
+    spread: Height,
+    spread_at: Duration,
+    has_certified: bool,
+    checks: BTreeMap<ValidatorId, Budget>,
+    /// The two headers of a fork, of which the first is the next to be shown to peers.
+    forked: Option<(Fork, [Arc<CertifiedHeader>; 2])>,
+}
+
+impl Witnesses {
+    pub(super) fn new(
+        config: &Config,
+        tip: Option<Arc<CertifiedHeader>>,
+        stored: Option<KeptWitness>,
+        cx: &mut Context,
+    ) -> Self {
+        let mut witnesses = Self {
+            config: config.clone(),
+            recent: tip.into_iter().collect(),
+            ahead: BTreeMap::new(),
+            below_since: cx.now,
+            spread: Height(0),
+            spread_at: cx.now,
+            has_certified: false,
+            checks: BTreeMap::new(),
+            forked: None,
+        };
+        match stored.filter(|stored| stored.shown.verify(&config.chain).is_ok()) {
+            // `wait_for_height` is removed with the override, and the witness must not return then.
+            Some(stored) if witnesses.is_given_up(&stored.shown.header) => store(None, cx),
+            Some(stored) => _ = witnesses.take(Witness(stored), cx),
+            None => {}
+        }
+        witnesses
+    }
+
+    pub(super) fn fork(&self) -> Option<Fork> {
+        self.forked.as_ref().map(|(fork, _)| *fork)
+    }
+
+    /// Whether a header that no certificate bears out may be signed.
+    pub(super) fn allow_signing(&self) -> bool {
+        self.ahead.is_empty() && self.forked.is_none()
+    }
+
+    /// A height to fetch although `f + 1` peers may not claim it, since this validator has not got
+    /// there by itself.
+    pub(super) fn awaited(&self) -> Height {
+        self.spread
+    }
+
+    /// What a peer is shown when it connects.
+    pub(super) fn highest(&self) -> Option<Arc<CertifiedHeader>> {
+        self.ahead.values().next_back().or(self.recent.back()).map(|highest| as_signed(highest))
+    }
+
+    /// Checks what a peer shows, unless that is no news or is for the log to compare.
+    pub(super) fn hear(
+        &mut self,
+        from: ValidatorId,
+        shown: Arc<CertifiedHeader>,
+        cx: &mut Context,
+    ) -> Option<Witness> {
+        let header = shown.signed_header();
+        let held = self.held(header.height).cloned();
+        if self.is_given_up(header) || held.as_ref().is_some_and(|ours| ours.header == *header) {
+            return None;
+        }
+        let checks = self.checks.entry(from).or_insert(Budget::new(CHECKS_PER_S, 2 * CHECKS_PER_S));
+        if !checks.allows(cx.now) {
+            return None;
+        }
+        checks.spend(1, cx.now);
+        if held.is_none() && header.height <= self.height() {
+            cx.outbox.push(Effect::Compare(from, shown));
+            return None;
+        }
+        let checked = Witness::check(&shown, held, &self.config.chain);
+        checked.inspect_err(|_| cx.nonsense(from, "showed a false certificate")).ok()?
+    }
+
+    /// Takes a witness, and returns its header if that is above the certified heights.
+    pub(super) fn take(
+        &mut self,
+        Witness(KeptWitness { shown, ours }): Witness,
+        cx: &mut Context,
+    ) -> Option<Arc<CertifiedHeader>> {
+        let height = shown.header.height;
+        if self.is_given_up(&shown.header) {
+            return None;
+        }
+        if let Some(ours) = ours.or_else(|| self.held(height).cloned()) {
+            self.halt_unless_same(shown, ours, cx);
+            return None;
+        }
+        if height <= self.height() {
+            return None;
+        }
+        if self.ahead.is_empty() {
+            self.below_since = cx.now;
+        }
+        self.ahead.insert(height, shown.clone());
+        if self.ahead.len() as u64 > MAX_UNCERTIFIED
+            && let Some(&second_highest) = self.ahead.keys().nth_back(1)
+        {
+            self.ahead.remove(&second_highest);
+        }
+        Some(shown)
+    }
+
+    /// Compares a header that was computed from a committed height, and returns the witness that
+    /// certifies it, if there is one.
+    pub(super) fn computed(
+        &mut self,
+        header: &Header,
+        cx: &mut Context,
+    ) -> Option<Arc<CertifiedHeader>> {
+        let shown = self.ahead.remove(&header.height)?;
+        let certificate = Certificate { descendants: Vec::new(), signatures: Vec::new() };
+        let ours = Arc::new(CertifiedHeader { header: *header, certificate });
+        self.halt_unless_same(shown.clone(), ours, cx);
+        self.forked.is_none().then_some(shown)
+    }
+
+    /// Compares a header that peers have served, and says whether it may be adopted.
+    pub(super) fn admit(&mut self, fetched: &Arc<CertifiedHeader>, cx: &mut Context) -> bool {
+        if let Some(shown) = self.ahead.get(&fetched.header.height) {
+            self.halt_unless_same(shown.clone(), fetched.clone(), cx);
+        }
+        self.forked.is_none()
+    }
+
+    /// Takes the new last height, while the log is `synced` to that one.
+    pub(super) fn certified(&mut self, tip: &Arc<CertifiedHeader>, synced: Height) {
+        self.has_certified = true;
+        self.ahead = self.ahead.split_off(&(tip.header.height + 1));
+        self.recent.push_back(tip.clone());
+        // A client's witness may have been looked up in the log a moment before its height came.
+        while self.recent.pop_front_if(|it| it.header.height + MAX_UNCERTIFIED < synced).is_some() {
+        }
+    }
+
+    /// Gives the disk and the peers the highest witness, if it is not soon reached. On a running
+    /// chain most are a height or two ahead, and each would cost a sync and `n` messages.
+    pub(super) fn spread(&mut self, cx: &mut Context) {
+        let tuning = &self.config.tuning;
+        if cx.now < self.spread_at {
+            return;
+        }
+        let shown = if let Some((_, headers)) = &mut self.forked {
+            // A peer compares one header at a time, and may be on either side of the fork.
+            headers.swap(0, 1);
+            headers[1].clone()
+        } else if let Some((&height, highest)) = self.ahead.last_key_value()
+            && height > self.spread
+            && (!self.has_certified || cx.now >= self.below_since + tuning.stall)
+        {
+            self.spread = height;
+            store(Some(KeptWitness { shown: highest.clone(), ours: None }), cx);
+            highest.clone()
+        } else {
+            return;
+        };
+        self.spread_at = cx.now + tuning.answer_within;
+        cx.outbox.broadcast(&Message::Witness(shown), Urgency::Now);
+    }
+
+    pub(super) fn describe(&self, status: &mut Status) {
+        status.witness_height = self.ahead.keys().next_back().copied();
+        status.fork = self.fork();
+    }
+
+    fn height(&self) -> Height {
+        self.recent.back().map(|tip| tip.header.height).unwrap_or_default()
+    }
+
+    fn held(&self, height: Height) -> Option<&Arc<CertifiedHeader>> {
+        let recent = self.recent.binary_search_by_key(&height, |it| it.header.height);
+        recent.map(|at| &self.recent[at]).ok().or_else(|| self.ahead.get(&height))
+    }
+
+    /// Whether the operators have given up the history that this header may be of. Otherwise its
+    /// receipts would halt the chain for ever. So could the retired keys of another epoch.
+    fn is_given_up(&self, header: &Header) -> bool {
+        let Config { trust_forgotten_peers, wait_for_height, given_up_before, .. } = self.config;
+        header.epoch() != self.config.chain.epoch()
+            || header.timestamp < given_up_before
+            || trust_forgotten_peers && wait_for_height.is_some_and(|last| header.height > last)
+    }
+
+    fn halt_unless_same(
+        &mut self,
+        shown: Arc<CertifiedHeader>,
+        ours: Arc<CertifiedHeader>,
+        cx: &mut Context,
+    ) {
+        if ours.header == shown.header || self.forked.is_some() {
+            return;
+        }
+        let is_certified = !ours.certificate.signatures.is_empty();
+        let for_peers = [shown.clone(), if is_certified { ours.clone() } else { shown.clone() }];
+        let height = shown.header.height;
+        let fork = Fork { height, ours: ours.header.digest(), shown: shown.header.digest() };
+        self.forked = Some((fork, for_peers));
+        self.spread_at = cx.now;
+        store(Some(KeptWitness { shown, ours: Some(ours) }), cx);
+        cx.outbox.push(Effect::Forked(fork));
+    }
+}
+
+fn store(witness: Option<KeptWitness>, cx: &mut Context) {
+    cx.outbox.push(Effect::Append(Record::Witness(witness)));
+    cx.outbox.push(Effect::Sync(Unsent::new(Withheld::Nothing)));
+}
+
+/// The header that the signatures are on, which is the highest that they certify.
+fn as_signed(certified: &CertifiedHeader) -> Arc<CertifiedHeader> {
+    let signatures = certified.certificate.signatures.clone();
+    let certificate = Certificate { descendants: Vec::new(), signatures };
+    Arc::new(CertifiedHeader { header: *certified.signed_header(), certificate })
+}

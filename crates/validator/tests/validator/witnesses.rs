@@ -1,0 +1,283 @@
+//! Witnesses: certified headers that clients and peers show to validators whose disks may be old.
+
+use std::sync::Arc;
+
+use tidewater_types::{Batch, CertifiedHeader, Height, Timestamp};
+use tidewater_validator::{Message, Phase, RIPE_AFTER, Tuning};
+
+use crate::lost_disk::payment;
+use crate::network::Network;
+
+fn tip(network: &Network, id: u16) -> Arc<CertifiedHeader> {
+    network.records(id).next_back().unwrap().certified.clone()
+}
+
+/// Validators 0, 1 and 3 commit a payment while 2 is down, and go on for `ms`. Then 0 and 1 go back
+/// to images from before the chain began, 2 starts, and 3 is out of reach. Nobody lies. Returns the
+/// header of the receipt, and a rival for its nonce.
+fn on_old_images(ms: u64) -> (Network, Arc<CertifiedHeader>, Batch) {
+    let mut network = Network::of(4);
+    network.tuning.hear_all_within = Tuning::default().hear_all_within;
+    (network.keeps_logs, network.may_fork) = (true, true);
+    let [paid, rival] = [1, 2].map(|amount| payment(&network, amount));
+    [0, 1, 3].into_iter().for_each(|id| network.start(id));
+    network.run_ms(ms);
+    network.submit(0, &paid, 0);
+    network.run_ms(4000);
+    let receipt = network.records(3).find(|it| !it.results.is_empty()).unwrap().certified.clone();
+    network.link(3, false);
+    network.run_ms(1000);
+    (0..3).for_each(|id| network.start(id));
+    network.link(3, false);
+    network.signed.clear();
+    (network, receipt, rival)
+}
+
+fn have_certified_nothing(network: &Network) -> bool {
+    (0..3).all(|id| !network.signed.contains_key(&id) && network.height(id) == 0)
+}
+
+fn have_halted(network: &Network, mut ids: impl Iterator<Item = u16>) -> bool {
+    ids.all(|id| network.status(id).phase == Phase::Forked)
+}
+
+/// Near enough for them to compute another header of its height, or too far for that.
+#[test]
+fn old_images_that_are_shown_a_receipt_certify_nothing_else_while_the_current_disk_is_away() {
+    for (ms, is_near) in [(3000, true), (15_000, false)] {
+        let (mut network, receipt, rival) = on_old_images(ms);
+        (0..3).for_each(|id| network.witness(id, &receipt));
+        network.submit(2, &rival, 0);
+        network.run_ms(30_000);
+        assert!(have_certified_nothing(&network), "{ms}");
+        assert_eq!(have_halted(&network, 0..3), is_near);
+    }
+}
+
+#[test]
+fn a_witness_that_one_validator_is_shown_reaches_the_others() {
+    let (mut network, receipt, _) = on_old_images(15_000);
+    network.run_ms(100);
+    network.witness(0, &receipt);
+    network.run_ms(30_000);
+    assert!(have_certified_nothing(&network));
+}
+
+#[test]
+fn a_validator_that_links_later_is_shown_the_witness() {
+    let (mut network, receipt, _) = on_old_images(15_000);
+    (1..3).for_each(|id| network.link(id, false));
+    network.witness(0, &receipt);
+    network.run_ms(5000);
+    (1..3).for_each(|id| network.start(id));
+    network.link(3, false);
+    network.run_ms(30_000);
+    assert!(have_certified_nothing(&network));
+}
+
+#[test]
+fn a_witness_outlasts_a_loss_of_power_of_all_who_have_seen_it() {
+    let (mut network, receipt, _) = on_old_images(15_000);
+    network.witness(0, &receipt);
+    network.run_ms(100);
+    network.drop_in_flight();
+    (0..3).for_each(|id| network.cut_power(id));
+    network.link(3, false);
+    network.run_ms(30_000);
+    assert!(have_certified_nothing(&network));
+    assert_eq!(network.status(0).witness_height, Some(receipt.header.height));
+}
+
+/// They have ordered nothing yet, since one of them is slow to start.
+#[test]
+fn validators_below_a_witness_go_on_once_they_have_its_history() {
+    let (mut network, receipt, _) = on_old_images(15_000);
+    network.may_fork = false;
+    network.link(2, false);
+    network.witness(0, &receipt);
+    network.run_ms(5000);
+    network.link(3, true);
+    network.run_ms(10_000);
+    let height = receipt.header.height;
+    assert!((0..3).all(|id| *network.record(id, height).header() == receipt.header));
+    assert!((0..3).all(|id| network.status(id).witness_height.is_none()));
+}
+
+/// Nothing tells this start from a first one beside a dead validator, so the images fork. Only one
+/// of them is then shown the receipt, whose height is long past.
+#[test]
+fn a_receipt_that_is_shown_too_late_halts_the_fork_for_good() {
+    let (mut network, receipt, rival) = on_old_images(3000);
+    network.submit(2, &rival, 0);
+    network.run_ms(30_000);
+    let height = receipt.header.height;
+    let ours = network.record(0, height).header().digest();
+    network.witness(0, &receipt);
+    network.run_ms(100);
+    for restarts in [false, true] {
+        if restarts {
+            (0..3).for_each(|id| network.cut_power(id));
+            (0..4).for_each(|id| network.link(id, false));
+        }
+        let before = (network.height(1), network.proposed.len());
+        network.signed.clear();
+        network.run_ms(5000);
+        assert_eq!((network.height(1), network.proposed.len()), before);
+        assert!(network.signed.keys().all(|id| *id == 3) && !network.status(0).serves_reads);
+        for fork in (0..3).map(|id| network.status(id).fork.unwrap()) {
+            assert_eq!((fork.height, fork.ours), (height, ours));
+            assert_eq!(fork.shown, receipt.header.digest());
+        }
+    }
+
+    // Nor can the validator that has the receipt's history tell that it is the right one.
+    network.set_link(0, 3, true);
+    network.run_ms(5000);
+    assert!(have_halted(&network, 0..4));
+}
+
+#[test]
+fn a_peer_that_comes_back_with_the_other_history_halts_the_fork() {
+    let (mut network, ..) = on_old_images(3000);
+    network.run_ms(30_000);
+    network.starved.insert(3);
+    network.set_link(0, 3, true);
+    network.run_ms(5000);
+    assert!(have_halted(&network, 0..4));
+}
+
+/// The other two have forked already, with the help of validator 2 before it lost its disk.
+#[test]
+fn a_validator_does_not_catch_up_past_its_witness_on_another_history() {
+    let (mut network, receipt, _) = on_old_images(3000);
+    network.run_ms(15_000);
+    network.start_holding(2, &[]);
+    network.link(3, false);
+    // They must not hear of it before they have served it.
+    network.unwitnessed.extend(0..2);
+    network.witness(2, &receipt);
+    network.run_ms(5000);
+    assert!(have_halted(&network, 2..3));
+    assert_eq!(network.height(2) + 1, receipt.header.height.0);
+}
+
+#[test]
+fn a_false_certificate_stops_nobody() {
+    let mut network = Network::of(4);
+    (0..3).for_each(|id| network.start(id));
+    network.run_ms(10_000);
+    for height in [1, network.height(0), 99_999] {
+        let mut forged = tip(&network, 0);
+        let header = &mut Arc::make_mut(&mut forged).header;
+        (header.height, header.timestamp) = (Height(height), Timestamp(1));
+        let before = network.height(0);
+        network.tell(3, 0..3, Message::Witness(forged));
+        network.run_ms(6000);
+        assert!(network.height(0) > before + 20, "{height}");
+    }
+}
+
+/// Validators 1 and 2 execute a second later than 0. Validator 3 is a liar: it makes certificates
+/// of 0's signatures, gives those to nobody else, and shows the newest to the slow two.
+#[test]
+fn a_liar_that_always_shows_a_higher_witness_does_not_hold_receipts_back() {
+    let mut network = Network::of(4);
+    (0..4).for_each(|id| network.start(id));
+    network.run_ms(1000);
+    network.muffled.insert(3);
+    network.lagging.extend(1..3);
+    network.starved.extend(1..3);
+    let mut longest = 0;
+    network.run_ms_with(30_000, |network| {
+        if network.now_ms() % 500 == 0 {
+            network.tell(3, 1..3, Message::Witness(tip(network, 3)));
+        }
+        longest = longest.max(network.status(0).ordered_height.0 - network.height(0));
+    });
+    assert!(network.height(0) > 100 && longest <= 25, "{longest}");
+}
+
+/// All lose power, validator 3 never comes back, and a venue shows the last header that anyone had
+/// certified. The way back to it may take new rounds.
+#[test]
+fn a_witness_stops_no_chain_that_has_only_lost_power() {
+    let mut ahead_of_all = 0;
+    for (far_ms, ms) in [0, 40, 70, 120]
+        .into_iter()
+        .flat_map(|far_ms| (1500..1800).step_by(10).map(move |ms| (far_ms, ms)))
+    {
+        let mut network = Network::of(4);
+        (network.keeps_logs, network.world) = (true, far_ms == 120);
+        network.far.insert(2, far_ms % 120);
+        (0..4).for_each(|id| network.start(id));
+        network.run_ms(ms);
+        let held = (0..4).map(|id| tip(&network, id)).max_by_key(|it| it.header.height).unwrap();
+        network.drop_in_flight();
+        (0..3).for_each(|id| network.cut_power(id));
+        network.link(3, false);
+        ahead_of_all += usize::from((0..3).all(|id| network.height(id) < held.header.height.0));
+        (0..3).for_each(|id| network.witness(id, &held));
+        network.run_ms(6000);
+        assert!(network.height(0) >= held.header.height.0 + 5, "{far_ms} ms away, at {ms} ms");
+    }
+    assert!(ahead_of_all > 20, "{ahead_of_all}");
+}
+
+/// Validator 0's disk does nothing, while its peers' signatures go on certifying heights for it.
+#[test]
+fn no_header_is_signed_far_above_what_the_log_has_synced() {
+    let mut network = Network::of(4);
+    (0..4).for_each(|id| network.start(id));
+    network.run_ms(1000);
+    network.slow_disks.insert(0);
+    network.run_ms(20_000);
+    let (synced, last_signed) = (Height(network.height(0)), network.signed[&0].last().copied());
+    assert!(network.height(1) > synced.0 + 2 * RIPE_AFTER);
+    assert!(last_signed > Some(synced) && last_signed <= Some(synced + RIPE_AFTER));
+
+    network.slow_disks.clear();
+    network.run_ms(5000);
+    assert!(network.signed[&0].last() >= Some(&Height(network.height(1) - 2)));
+}
+
+/// It is never cleared to sign a vertex, so no vertex brings a sync.
+#[test]
+fn a_validator_that_signs_no_vertices_goes_on_signing_headers() {
+    let mut network = Network::of(4);
+    (0..3).for_each(|id| network.start(id));
+    network.start_holding(3, &[]);
+    network.cut(2, 3);
+    network.cut(1, 3);
+    network.run_ms(30_000);
+    assert_eq!(network.status(3).proposals, 0);
+    assert!(network.signed[&3].last() > Some(&Height(3 * RIPE_AFTER)));
+}
+
+/// Three disks are lost, the fourth is out of reach, and only a venue knows how far the chain was.
+#[test]
+fn the_override_waits_for_a_venues_receipt_until_the_operators_give_it_up() {
+    let (mut network, receipt, _) = on_old_images(3000);
+    network.trust_forgotten_peers = true;
+    (0..3).for_each(|id| network.start_holding(id, &[]));
+    network.link(3, false);
+    network.witness(0, &receipt);
+    network.run_ms(60_000);
+    assert!(have_certified_nothing(&network) && !have_halted(&network, 0..1));
+
+    let restart = |network: &mut Network| {
+        (0..3).for_each(|id| network.start_damaged(id, |_| ()));
+        network.link(3, false);
+        (0..3).for_each(|id| network.witness(id, &receipt));
+        network.run_ms(20_000);
+        network.height(0)
+    };
+    network.wait_for_height = Some(Height(0));
+    let overridden = restart(&mut network);
+    assert!(overridden > receipt.header.height.0);
+
+    // Without the override, the receipt halts the chain until its history is given up for good.
+    (network.trust_forgotten_peers, network.wait_for_height) = (false, None);
+    assert!(restart(&mut network) == overridden && have_halted(&network, 0..3));
+    network.given_up_before = Timestamp(receipt.header.timestamp.0 + 1);
+    assert!(restart(&mut network) > overridden + 100);
+}

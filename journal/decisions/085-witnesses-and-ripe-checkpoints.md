@@ -1,0 +1,56 @@
+# Witnesses, and checkpoints that must ripen
+
+**State:** in force
+**Area:** disks
+**Decision:** A validator signs no header below a certified one that it is shown, halts if that contradicts its own, and orders at most 64 heights past its synced log. A checkpoint is taken or pruned to only once a header 64 heights above it is certified.
+**Cost:** New links. 64 more heights on disk, up to 1 GiB. A receipt of a history that operators gave up halts the chain until they set `given_up_before_ms`.
+
+## The problem
+Two known issues were both about what a certificate fails to show.
+
+- [Old images of whole disks](../bugs/disks/A3-old-backup-forks.md) forked the chain when no current peer answered in time. The venue that held the receipt was often connected to them throughout, and had no way to say so.
+- A certificate showed that an honest validator had *computed* a height, and [not that any had logged it](../bugs/catching-up/no-honest-validator-logs-a-height.md).
+
+[The design](../designs/time.md#witnesses) had rules for both, and a prototype. This page is what changed when they were built.
+
+## Where the design was changed
+
+| The design | What was built, and why |
+| --- | --- |
+| Keep the highest witness, and take one for each connection, or liars delay signatures | Liars can connect again at will, so that is no limit. We keep up to 64 witnesses, and sign a header that one of them bears out, which is final already. A liar that always shows a higher one then delays a slow validator's signatures only by its own lag. The limit for each peer is left only to bound the checks. |
+| Store it and pass it on | On a running chain nearly every connection brings a witness that is a height or two ahead. Each would cost two syncs and 149 messages of 3.5 kB, from every validator that is as far behind. So a witness is stored and passed on only at a start, or after 600 ms below one, and then at most once a second. |
+| Halt | `diverged` ends the process. A forked validator stays up and shows both headers to its peers, since otherwise one venue's receipt would stop one validator, and the other `n − 1` would go on with the fork. The two headers are on its disk, so a restart ends nothing. |
+| The witness is the header | It is the last of the certificate's descendants, which is what was signed. Otherwise heights between the two could be contradicted. |
+| Nothing about the override | See below. |
+| A header names a checkpoint once it is 64 heights old | That needs a new header. The answer to a request for a checkpoint carries a later certified header instead, and the taker keeps that as a witness. So it can offer the checkpoint in its turn, before its own log is 64 heights longer. |
+
+A peer's old header is compared with the log on the thread that serves history, since that may read a whole height. A client's is compared by the API, at that client's cost.
+
+## Counting from the synced log
+A validator did not know which heights were synced. Three ways were weighed:
+
+| Way | Why not, or why |
+| --- | --- |
+| A sync of its own every 16 heights | 6% more syncs, each of which can delay a vertex |
+| Count syncs as they are asked for and come back | We began with this. The lab's liars drop syncs of the validator that they wrap, and it would have lagged for ever. Any driver that did so by mistake would too. |
+| Each sync carries the last height before it | Built. Heights ride on the syncs of vertices, and one is added only when ordering is waiting for it. |
+
+The limits of 64 heights and 64 MiB were in two modules, and are now one rule in `finality/logged.rs`, which no ordering core can pass by. The limit on rounds needed no change: a vertex is synced with the heights that allowed its round.
+
+## When to make a checkpoint
+Finishing a checkpoint only once it is ripe would have left the store as it was. But a checkpoint that falls due meanwhile must then be skipped, and which ones are skipped depends on when a validator started. Peers would offer different ones, which is the case that [liars can stretch](../bugs/catching-up/H17-stretched-catching-up.md). So checkpoints are written as before, and the store offers the newest ripe one. It keeps a third only where they come less than 64 heights apart. For pruning, only synced heights count towards ripeness.
+
+## Beside the override for lost disks
+The override can give up certified heights. Their receipts still verify, so each is a witness that halts the chain, for ever. With epochs the rule will be that only the newest epoch's certificates count. Until then nothing in a header says that an override happened.
+
+| Option | Why not, or why |
+| --- | --- |
+| A validator that runs the override remembers it | The others do not run it, and would halt. |
+| Ignore witnesses up to a height | Nobody knows the highest height that was given up, and the new history may be far below it. |
+| Ignore witnesses from before a time | Built, as `given_up_before_ms`. Everyone knows when the disks were lost. |
+
+The override also gained something: a venue's receipt now counts as a peer's certificate does, so it is waited for. Before, the override contradicted any receipt that no validator in reach knew of.
+
+## Wrong guesses
+- We expected the scripts for late drafts to be untouched. Two changed their outcome, for the better: a restart in the script linked two validators that were meant to be cut off, and a witness now made them catch up in time to report the lost time. The scripts now cut those links again.
+- The simulator's scenarios fetched checkpoints after 5 s. At 60 ms a height, none is ripe by then, and two scenarios had to begin 4 s later.
