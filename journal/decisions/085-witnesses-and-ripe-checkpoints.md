@@ -26,6 +26,12 @@ Two known issues were both about what a certificate fails to show.
 
 A peer's old header is compared with the log on the thread that serves history, since that may read a whole height. A client's is compared by the API, at that client's cost.
 
+## Callers
+A client posts its header beside the first request on each connection, and takes no answer until both are in. Sending it first would add a round trip to every `submit`.
+It shows the header of its journal even if it has since verified a higher one, which may be of the fork. Its first check of each validator's health shows nothing, since at 150 validators that would be 500 kB for each command. A validator that is unhealthy, or whose connection has been made again, is shown it at once.
+
+The books held only a digest, which proves nothing. They gain a table with one row, and their version stays.
+
 ## Counting from the synced log
 A validator did not know which heights were synced. Three ways were weighed:
 

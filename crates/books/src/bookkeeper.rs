@@ -3,16 +3,19 @@
 //! The rows follow from the log and the settings alone. Where commits fall, and so where crashes
 //! do, makes no difference to them.
 
+use std::sync::Arc;
 use std::{io, mem};
 
 use tidewater_types::state::Profile;
-use tidewater_types::{AccountId, Chain, Height, HeightRecord, Timestamp, VenueId};
+use tidewater_types::{
+    AccountId, CertifiedHeader, Chain, Height, HeightRecord, Timestamp, VenueId,
+};
 
 use crate::balances::{Balances, last_brought_forward};
 use crate::books::{SCHEMA_VERSION, Summary};
 use crate::database::{Access, Database, Value, row};
 use crate::rows::{CHUNK_ROWS, Rows};
-use crate::{Error, Location, Moment};
+use crate::{Error, Location, Moment, last_certified};
 
 /// Balances are brought forward once there have been this many rows for each account. That bounds
 /// both what they add to the books, and the entries that must be read to find a balance.
@@ -41,6 +44,7 @@ pub struct Bookkeeper {
     summary: Summary,
     committed: Height,
     timestamp: Timestamp,
+    last_certified: Option<Arc<CertifiedHeader>>,
     balances: Balances,
     pending: Rows,
 }
@@ -69,6 +73,7 @@ impl Bookkeeper {
         let end = summary.cut(&mut *database, Moment::Height(summary.height))?;
         balances.load(&mut *database, end)?;
         Ok(Self {
+            last_certified: last_certified::open(&mut *database)?,
             database,
             committed: summary.height,
             timestamp: end.time.0,
@@ -83,6 +88,11 @@ impl Bookkeeper {
         self.summary.height
     }
 
+    /// The header of the last height that was entered with its certificate. It is not verified again.
+    pub fn last_certified(&self) -> Option<&Arc<CertifiedHeader>> {
+        self.last_certified.as_ref()
+    }
+
     /// Whether the heights that have been entered are all that come before `moment`.
     pub fn has_passed(&self, moment: Moment) -> bool {
         moment.is_passed_by(self.summary.height, self.timestamp)
@@ -95,6 +105,7 @@ impl Bookkeeper {
             return Err(Error::Forked(record.height()));
         }
         self.timestamp = record.header().timestamp;
+        self.last_certified = Some(record.certified.clone());
         let before = self.pending.len();
         self.pending.add(record, summary.period, summary.venue, &mut self.balances);
         summary.filled_rows += (self.pending.len() - before) as u64;
@@ -121,6 +132,9 @@ impl Bookkeeper {
         let advance = row![height.0, header.clone(), period, filled_rows, self.committed.0];
         // Fails if the books were put back from a backup, or a replica took over, under our feet.
         self.database.one(ADVANCE, &advance)?.ok_or(Error::Locked)?;
+        if let Some(certified) = &self.last_certified {
+            last_certified::write(&mut *self.database, certified)?;
+        }
         self.database.run("COMMIT")?;
         self.committed = height;
         Ok(())

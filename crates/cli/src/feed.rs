@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 use tidewater_books::{Moment, Time};
 use tidewater_client::{Client, Error, LogStart};
 use tidewater_types::api::Identity;
-use tidewater_types::{Chain, Height, HeightRecord};
+use tidewater_types::{CertifiedHeader, Chain, Height, HeightRecord};
 use tokio::signal::unix::{SignalKind, signal};
 
 use crate::operator::history::Reader;
@@ -26,6 +26,9 @@ const REPORT_EVERY: Duration = Duration::from_secs(10);
 pub trait Sink {
     /// Takes the next height.
     fn take(&mut self, record: &HeightRecord) -> Result<(), Failure>;
+
+    /// The header of the last height that it had from earlier runs, for validators to be shown.
+    fn witness(&self) -> Option<Arc<CertifiedHeader>>;
 
     /// Makes all that it has taken durable.
     fn commit(&mut self) -> Result<(), Failure>;
@@ -50,15 +53,24 @@ impl Feed {
             return Ok(());
         }
         let (sender, heights) = mpsc::sync_channel(HEIGHTS_AHEAD);
-        let fetcher = thread::Builder::new().name("feed".into()).spawn(move || self.fetch(&sender));
+        let witness = sink.witness();
+        let fetch = move || self.fetch(witness, &sender);
+        let fetcher = thread::Builder::new().name("feed".into()).spawn(fetch);
         let fetcher = fetcher.map_err(|error| Failure::new("system", error))?;
         drain(&heights, sink, patience)?;
         fetcher.join().expect("it does not panic")
     }
 
-    fn fetch(&self, out: &SyncSender<HeightRecord>) -> Result<(), Failure> {
-        let Some(first) = self.read_history(out)? else { return Ok(()) };
+    fn fetch(
+        &self,
+        mut witness: Option<Arc<CertifiedHeader>>,
+        out: &SyncSender<HeightRecord>,
+    ) -> Result<(), Failure> {
+        let Some(first) = self.read_history(&mut witness, out)? else { return Ok(()) };
         with_client(self.chain.clone(), self.identity.clone(), async |client| {
+            if let Some(Err(why)) = witness.map(|last| client.keep_witness(&last)) {
+                tracing::warn!("the last stored header is shown to no validator, since {why}");
+            }
             let listen = |kind| signal(kind).map_err(|error| Failure::new("system", error));
             let mut terminate = listen(SignalKind::terminate())?;
             let mut interrupt = listen(SignalKind::interrupt())?;
@@ -74,10 +86,15 @@ impl Feed {
     }
 
     /// Returns the height to ask validators for, unless no more are wanted.
-    fn read_history(&self, out: &SyncSender<HeightRecord>) -> Result<Option<Height>, Failure> {
+    fn read_history(
+        &self,
+        last: &mut Option<Arc<CertifiedHeader>>,
+        out: &SyncSender<HeightRecord>,
+    ) -> Result<Option<Height>, Failure> {
         let Some(folder) = &self.history else { return Ok(Some(self.first)) };
         let mut reader = Reader::open(folder, self.chain.clone(), Some(self.first))?;
         while let Some(record) = reader.next()? {
+            *last = Some(record.certified.clone());
             if !hand_over(record, self.until, out) {
                 return Ok(None);
             }

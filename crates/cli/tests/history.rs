@@ -11,8 +11,9 @@ use rand::{RngExt, SeedableRng};
 use serde_json::{Value, json};
 use tempfile::TempDir;
 use tidewater_cli::testnet::{Fleet, Ports, Testnet, ready};
-use tidewater_client::{Cycle, Options, Sender};
+use tidewater_client::{Cycle, Fault, Options, Sender};
 use tidewater_node::{DelayProfile, NodeConfig};
+use tidewater_types::api::Code;
 use tidewater_types::{Instruction, Protocol, Timestamp, ValidatorId, VenueId};
 
 const PROGRAM: &str = env!("CARGO_BIN_EXE_tidewater");
@@ -381,13 +382,19 @@ async fn until_others_pass(network: &Network, height: u64) {
     }
 }
 
-/// Starts the archive, and returns its last words, unless it goes on for two minutes.
+/// Starts the archive, and returns the words with which it stops or halts, unless it goes on for two minutes.
 async fn archives_last_words(network: &mut Network) -> String {
     network.restart(ARCHIVE, None);
     for _ in 0..1200 {
         if let Some(exit) = network.fleet.exits().pop() {
             assert_eq!(exit.validator, ARCHIVE, "{}", exit.last_words);
             return exit.last_words.lines().last().unwrap().into();
+        }
+        if let Err(Fault::Refused(why)) = network.venue.client().validator(ARCHIVE).health().await
+            && why.code == Code::Forked
+        {
+            network.fleet.kill(&[ARCHIVE]);
+            return why.message;
         }
         tokio::time::sleep(Duration::from_millis(100)).await;
     }
@@ -409,7 +416,11 @@ async fn an_archive_that_was_restored_to_another_history_stops_at_its_peers_next
     until_others_pass(&network, last).await;
     for _ in 0..2 {
         let last_words = archives_last_words(&mut network).await;
-        assert!(last_words.contains("A divergence"), "{last_words}");
+        // It may fetch the next height first, or compute its way to a peer's witness.
+        assert!(
+            ["A divergence", "A fork"].iter().any(|it| last_words.contains(it)),
+            "{last_words}"
+        );
     }
 }
 

@@ -17,6 +17,7 @@ use crate::certificates::Certificates;
 use crate::denials::{Denials, WAIT_FOR_THE_REST};
 use crate::link::Link;
 use crate::routing::{Order, Ranking};
+use crate::witness::Witnesses;
 use crate::{Distance, Error, Fault, Log, LogStart, Observation, Options, Remote, survey};
 
 /// A read that has had no answer for this long is put to as many validators again.
@@ -43,6 +44,7 @@ pub(crate) struct Shared {
     pub(crate) health_news: watch::Sender<()>,
     backoff: Backoff,
     certificates: Certificates,
+    witnesses: Witnesses,
     verified_height: AtomicU64,
 }
 
@@ -82,6 +84,7 @@ impl Client {
             links,
             backoff: Backoff::default(),
             certificates: Certificates::default(),
+            witnesses: Witnesses::default(),
             verified_height: AtomicU64::new(0),
         })))
     }
@@ -110,6 +113,23 @@ impl Client {
     /// Has no read go back behind `height`, such as the verified height of an earlier client.
     pub fn raise_verified_height(&self, height: Height) {
         self.0.verified_height.fetch_max(height.0, Ordering::Relaxed);
+    }
+
+    /// Takes a header from an earlier run, such as that of a saved receipt. Validators are shown
+    /// the highest of those on each connection, as they are the highest that this client has
+    /// verified. One whose disk was rolled back then signs nothing that contradicts it, and one that
+    /// already has halts. A [`Venue`](crate::Venue) does this with its journal's highest.
+    pub fn keep_witness(&self, certified: &Arc<CertifiedHeader>) -> Result<(), ProofError> {
+        certified.verify(self.chain())?;
+        self.witnesses().keep(certified);
+        Ok(())
+    }
+
+    /// Fails if `f + 1` validators have last said that they halted at a fork. Reads and the log
+    /// then fail too. Cycles wait for the operators, as in any stall.
+    pub fn check_unforked(&self) -> Result<(), Error> {
+        let mut forks = self.0.links.iter().filter_map(Link::fork);
+        forks.nth(self.chain().committee().max_faulty()).map_or(Ok(()), |it| Err(Error::Forked(it)))
     }
 
     /// The header of one height.
@@ -186,6 +206,7 @@ impl Client {
                         Err(fault) => fault,
                     };
                     self.ranking().failed(id, &fault, Instant::now());
+                    self.check_unforked()?;
                     denials.note(id, &fault);
                     match denials.check(self.chain().committee()) {
                         Err(Error::NotHeld) if asked >= order.len() => {
@@ -211,6 +232,7 @@ impl Client {
     /// Checks that a header is final. See [`Certificates::verify`].
     pub(crate) fn verify(&self, certified: &mut Arc<CertifiedHeader>) -> Result<(), ProofError> {
         self.0.certificates.verify(self.chain(), certified)?;
+        self.witnesses().note_verified(certified);
         self.0.verified_height.fetch_max(certified.header.height.0, Ordering::Relaxed);
         Ok(())
     }
@@ -243,6 +265,10 @@ impl Client {
     /// Has a client that is a stranger prove this identity from now on.
     pub(crate) fn adopt(&self, identity: Identity) {
         self.0.identity.get_or_init(|| identity);
+    }
+
+    pub(crate) fn witnesses(&self) -> &Witnesses {
+        &self.0.witnesses
     }
 
     pub(crate) fn backoff(&self) -> &Backoff {

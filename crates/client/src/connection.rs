@@ -23,6 +23,7 @@ use tokio::sync::watch;
 use tokio::time::Instant;
 
 use crate::Fault;
+use crate::witness::Shown;
 
 /// Enough that no response of ordinary size waits a round trip for permission to go on.
 const STREAM_WINDOW_BYTES: u32 = 4 << 20;
@@ -36,6 +37,7 @@ const MAX_UNFINISHED_BYTES: usize = 16 << 20;
 pub(crate) struct Connection {
     requests: SendRequest<Full<Bytes>>,
     pub credential: Arc<Mutex<Option<HeaderValue>>>,
+    pub shown: Arc<Shown>,
     shared: Arc<Shared>,
 }
 
@@ -61,7 +63,10 @@ impl Connection {
             .handshake(TokioIo::new(socket))
             .await?;
         // Whatever ends it is reported to the requests that are on it.
-        Ok((Self { requests, credential: Arc::default(), shared }, Box::pin(tasks.run(driver))))
+        Ok((
+            Self { requests, credential: Arc::default(), shown: Arc::default(), shared },
+            Box::pin(tasks.run(driver)),
+        ))
     }
 
     /// Whether the validator has long left a request untaken, by a window or a limit on streams.

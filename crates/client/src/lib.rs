@@ -57,6 +57,7 @@ mod survey;
 mod throttle;
 mod tls;
 mod venue;
+mod witness;
 
 pub use client::Client;
 pub use cycle::{Cycle, Settled};

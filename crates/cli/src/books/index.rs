@@ -2,13 +2,14 @@
 
 use std::path::PathBuf;
 use std::process::ExitCode;
+use std::sync::Arc;
 use std::time::Duration;
 use std::{fmt, io};
 
 use serde::Serialize;
 use tidewater_books::{Bookkeeper, Settings};
 use tidewater_node::{Accounts, start_logging};
-use tidewater_types::{Height, HeightRecord};
+use tidewater_types::{CertifiedHeader, Height, HeightRecord};
 
 use super::Where;
 use crate::feed::{Feed, Sink};
@@ -87,6 +88,10 @@ fn index(options: &Options) -> Result<Ending, Failure> {
 impl Sink for Bookkeeper {
     fn take(&mut self, record: &HeightRecord) -> Result<(), Failure> {
         Ok(self.enter(record)?)
+    }
+
+    fn witness(&self) -> Option<Arc<CertifiedHeader>> {
+        self.last_certified().cloned()
     }
 
     fn commit(&mut self) -> Result<(), Failure> {

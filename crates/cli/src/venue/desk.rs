@@ -128,7 +128,10 @@ impl Open {
             }
             match self.venue.fetched_at().map(|at| Instant::from_std(at) + self.timeout) {
                 Some(later) if later > deadline => deadline = later,
-                _ => return Err(Failure::new("unanswered", message)),
+                _ => {
+                    self.venue.client().check_unforked()?;
+                    return Err(Failure::new("unanswered", message));
+                }
             }
         }
     }

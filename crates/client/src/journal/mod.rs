@@ -13,8 +13,10 @@ mod tests;
 use std::collections::BTreeMap;
 use std::io;
 use std::path::Path;
+use std::sync::Arc;
 
-use tidewater_types::{Batch, Digest, VenueId, Wire};
+use bytes::Bytes;
+use tidewater_types::{Batch, CertifiedHeader, Digest, Height, Receipt, VenueId, Wire};
 
 use self::entry::Event;
 pub(crate) use self::entry::{Recorded, Taker};
@@ -117,18 +119,31 @@ impl Index {
 pub(crate) struct Journal {
     file: JournalFile,
     index: Index,
+    /// The highest receipt that it had when it was opened.
+    highest: Option<Receipt>,
 }
 
 impl Journal {
     /// Opens the file, or creates it.
     pub fn open(path: &Path, owner: Owner) -> Result<Self, JournalError> {
-        let mut index = Index::default();
+        let (mut index, mut highest) = (Index::default(), None::<(Height, Bytes)>);
         let file = JournalFile::open(path, owner, |offset, entry| {
             let (id, event) = Wire::decode(&entry).or(Err(JournalError::Damaged { offset }))?;
             index.add(id, &event, offset);
+            for (height, receipt) in event.receipts() {
+                if highest.as_ref().is_none_or(|(highest, _)| height > *highest) {
+                    highest = Some((height, receipt.clone()));
+                }
+            }
             Ok(())
         })?;
-        Ok(Self { file, index })
+        let highest = highest.and_then(|(_, receipt)| Receipt::decode(&receipt).ok());
+        Ok(Self { file, index, highest })
+    }
+
+    /// The highest certified header that it had when it was opened, unverified.
+    pub fn highest(&self) -> Option<&Arc<CertifiedHeader>> {
+        self.highest.as_ref().map(|receipt| &receipt.certified)
     }
 
     pub fn stage(&self, id: u64) -> Stage {

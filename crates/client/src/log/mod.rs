@@ -106,6 +106,7 @@ impl Log {
             let awaited = self.search.awaited.or_else(|| Some((self.choose()?, Instant::now())));
             self.search.awaited = awaited;
             let Some((id, asked_at)) = awaited else {
+                self.client.check_unforked()?;
                 let verdict = self.verdict();
                 if !take(&mut self.search.was_hurried) {
                     verdict?;

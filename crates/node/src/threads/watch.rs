@@ -88,10 +88,14 @@ impl Watch {
             && self.stall_reported.is_none_or(|reported| now - reported >= REPEAT_EVERY)
         {
             self.stall_reported = Some(now);
+            if let Some(fork) = status.fork {
+                return tracing::error!("error[forked]: {fork}");
+            }
+            let witness = status.witness_height.map(|height| height.0);
             let Status { phase, round, ordered_height: ordered, network_height: network, .. } =
                 status;
             tracing::warn!(
-                seconds, %height, %ordered, %network, %round, ?phase, linked, quorum,
+                seconds, %height, %ordered, %network, %round, ?phase, linked, quorum, witness,
                 "certifying nothing; see \"A stalled chain\" in docs/operations.md"
             );
         }

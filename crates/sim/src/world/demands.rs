@@ -51,10 +51,10 @@ impl World<'_> {
         self.keep_bounds()?;
         match self.act {
             Act::Trouble if now > self.plan.calm => self.begin_recovery(),
-            Act::Recovery(_) if self.judge.has_too_many_images() => {
-                if now >= self.plan.calm + WATCH_OF_A_HALT {
-                    self.act = Act::Over;
-                }
+            Act::Recovery(_)
+                if self.judge.has_too_many_images() && now >= self.plan.calm + WATCH_OF_A_HALT =>
+            {
+                self.act = Act::Over;
             }
             Act::Recovery(calm) if self.has_recovered(calm) => self.begin_watch(),
             Act::Recovery(calm) => {

@@ -18,7 +18,7 @@ fn a_quorum_of_old_images_certifies_nothing_that_contradicts_a_venue() {
                 .during(ms..ms + 10_000, quorum..size as u16, KILL)
         };
         // They compute another header of its height, or it is too far for that.
-        after(2500).keeps_its_promises_through(&[DisksHarmed, WitnessesAhead, Forks]);
+        after(1500).keeps_its_promises_through(&[DisksHarmed, WitnessesAhead, Forks]);
         after(8000).keeps_its_promises_through(&[DisksHarmed, WitnessesAhead]);
     }
 }
@@ -27,8 +27,9 @@ fn a_quorum_of_old_images_certifies_nothing_that_contradicts_a_venue() {
 #[test]
 fn a_witness_stops_no_chain_that_has_lost_power_beside_f_silent_validators() {
     for (size, faulty) in [(4, 1), (7, 2)] {
-        let cut = |script: Script, second: u64| {
-            let span = second * 2000..second * 2000 + 300;
+        // Each start waits 2 s for the silent.
+        let cut = |script: Script, nth: u64| {
+            let span = nth * 3500..nth * 3500 + 300;
             script.during(span, faulty..size as u16, power_cut(Moment::Now))
         };
         let script = validators(size).traitors(0..faulty, liar(Behaviour::Silent));

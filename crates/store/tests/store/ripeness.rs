@@ -19,8 +19,9 @@ fn ripening(disk: &SimulatedDisk, retention: Retention) -> Store {
 fn serves_any_peer(store: &Store) -> bool {
     let offered = store.reader.ripe_checkpoint().map_or(0, |(record, _)| record.height().0);
     let last = store.reader.latest().map_or(0, |latest| latest.header.height.0);
+    let logged = store.reader.retained().map_or(0, |held| held.end().0);
     (offered == 0 || offered + RIPE_AFTER <= last)
-        && (offered + 1..=last).all(|height| store.reader.height(Height(height)).is_some())
+        && (offered + 1..=logged).all(|height| store.reader.height(Height(height)).is_some())
 }
 
 #[test]

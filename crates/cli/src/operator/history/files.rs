@@ -12,7 +12,7 @@ use std::{fmt, vec};
 use tidewater_settings::{create_folder, create_private};
 use tidewater_types::api::{Frames, put_frame};
 use tidewater_types::protocol::MAX_HEIGHT_WEIGHT;
-use tidewater_types::{Chain, Digest, Height, HeightRecord};
+use tidewater_types::{CertifiedHeader, Chain, Digest, Height, HeightRecord};
 
 use crate::feed::Sink;
 use crate::operator::cannot_write;
@@ -170,6 +170,8 @@ pub struct Writer {
     next: Height,
     /// The digest that the next height must name, if the height before is known.
     previous: Option<Digest>,
+    /// The last header that the folder had when it was opened.
+    opened_at: Option<Arc<CertifiedHeader>>,
     draft: Option<Draft>,
 }
 
@@ -191,9 +193,10 @@ impl Writer {
         }
         let last = list(folder)?.iter().map(|file| file.last).max();
         let read = |last| Reader::open(folder, chain.clone(), Some(last))?.next();
-        let previous = last.map(read).transpose()?.flatten().map(|last| last.header().digest());
+        let opened_at = last.map(read).transpose()?.flatten().map(|last| last.certified);
+        let previous = opened_at.as_ref().map(|last| last.header.digest());
         let next = last.map_or(first, |last| last + 1);
-        Ok(Self { folder: folder.into(), handle, next, previous, draft: None })
+        Ok(Self { folder: folder.into(), handle, next, previous, opened_at, draft: None })
     }
 
     /// The height that it needs next.
@@ -234,6 +237,10 @@ impl Writer {
 }
 
 impl Sink for Writer {
+    fn witness(&self) -> Option<Arc<CertifiedHeader>> {
+        self.opened_at.clone()
+    }
+
     fn take(&mut self, record: &HeightRecord) -> Result<(), Failure> {
         assert_eq!(record.height(), self.next, "heights come in order");
         if self.previous.is_some_and(|previous| previous != record.header().previous) {

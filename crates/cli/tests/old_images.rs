@@ -1,0 +1,210 @@
+//! Three of four validators go back to old images of their disks, and the fourth stays away.
+
+use std::fs;
+use std::path::Path;
+use std::process::{Command, Stdio};
+use std::time::{Duration, Instant, SystemTime};
+
+use serde_json::{Value, json};
+use tempfile::TempDir;
+use tidewater_cli::testnet::{Fleet, Ports, Testnet, ready};
+use tidewater_client::{Client, Fault, Options, Remote};
+use tidewater_node::NodeConfig;
+use tidewater_types::api::Code;
+use tidewater_types::{Height, Protocol, Timestamp, ValidatorId, VenueId};
+
+const PROGRAM: &str = env!("CARGO_BIN_EXE_tidewater");
+const LEDGER: &str = "
+venues = 1
+assets = ['USD']
+accounts = [{ count = 2, asset = 0, venue = 0, balance = 1000 }]";
+const CURRENT: ValidatorId = ValidatorId(0);
+const IMAGES: [ValidatorId; 3] = [ValidatorId(1), ValidatorId(2), ValidatorId(3)];
+const PATIENCE: Duration = Duration::from_secs(60);
+
+struct Network {
+    fleet: Fleet,
+    testnet: Testnet,
+    settings: NodeConfig,
+    folder: TempDir,
+    _ports: Ports,
+}
+
+impl Network {
+    /// The chain has begun, the images are made, and all four are running again.
+    async fn with_images() -> Self {
+        let (folder, ports) = (TempDir::new().unwrap(), Ports::claim(4).unwrap());
+        let (ledger, protocol) = (toml::from_str(LEDGER).unwrap(), Protocol::default());
+        let testnet =
+            Testnet::create(folder.path(), "images", &ledger, protocol, ports.endpoints()).unwrap();
+        testnet.save_venue_key(VenueId(0)).unwrap();
+        let (fleet, settings) = (Fleet::new().unwrap(), NodeConfig::default());
+        let mut network = Self { fleet, testnet, settings, folder, _ports: ports };
+        network.start(&[CURRENT]);
+        network.start(&IMAGES);
+        network.until_ready().await;
+        network.fleet.kill(&IMAGES);
+        for data in IMAGES.map(|id| network.testnet.data_dir(id)) {
+            let image = data.with_extension("old");
+            assert!(Command::new("cp").arg("-a").args([data, image]).status().unwrap().success());
+        }
+        network.start(&IMAGES);
+        network.until_ready().await;
+        network
+    }
+
+    /// Stops all four, and starts none.
+    fn restore_images(&mut self) {
+        self.fleet.kill(&[&[CURRENT], &IMAGES[..]].concat());
+        for data in IMAGES.map(|id| self.testnet.data_dir(id)) {
+            fs::remove_dir_all(&data).unwrap();
+            fs::rename(data.with_extension("old"), &data).unwrap();
+            // Without its time of birth, a test chain's copy passes for an image.
+            let watermark = fs::File::options().write(true).open(data.join("watermark"));
+            watermark.unwrap().set_len(24).unwrap();
+        }
+    }
+
+    fn start(&mut self, ids: &[ValidatorId]) {
+        for &id in ids {
+            self.testnet.install(id, &self.settings).unwrap();
+            let command = self.testnet.node_command(Path::new(PROGRAM), id);
+            self.fleet.start(id, &command, &self.testnet.home(id).join("log.txt")).unwrap();
+        }
+    }
+
+    async fn until_ready(&mut self) {
+        self.fleet.until_ready(ready(self.testnet.chain())).await.unwrap();
+    }
+
+    /// Through a new client, which has no header to show.
+    fn validator(&self, id: ValidatorId) -> Remote {
+        Client::unsurveyed(self.testnet.chain().clone(), Options::default()).unwrap().validator(id)
+    }
+
+    async fn until_status(&self, id: ValidatorId, holds: impl Fn(&Value) -> bool) -> Value {
+        let started = Instant::now();
+        loop {
+            match self.validator(id).status().await {
+                Ok(status) if holds(&status) => return status,
+                other => assert!(started.elapsed() < PATIENCE, "validator {id}: {other:?}"),
+            }
+            tokio::time::sleep(Duration::from_millis(50)).await;
+        }
+    }
+
+    fn command(&self, arguments: &str) -> Command {
+        let mut command = Command::new(PROGRAM);
+        command.current_dir(&self.folder).args(arguments.split(' ')).arg("--json");
+        command.stderr(Stdio::null());
+        command
+    }
+
+    fn json(&self, arguments: &str) -> Value {
+        serde_json::from_slice(&self.command(arguments).output().unwrap().stdout).unwrap()
+    }
+
+    /// The arguments with which venue 0 pays `amount` under `id`.
+    fn payment(&self, id: u64, amount: i64, journal: &str) -> String {
+        let cycle = json!({"settle": [[0, -amount], [1, amount]]}).to_string();
+        fs::write(self.folder.path().join(format!("{amount}.jsonl")), cycle).unwrap();
+        format!("submit {amount}.jsonl --key venues/venue-0.key --id {id} --journal {journal}")
+    }
+
+    /// Pays 1 under id 1, and gives the header of its receipt.
+    fn pay(&self) -> Value {
+        let paid = self.json(&format!("{} --receipts receipts", self.payment(1, 1, "journal")));
+        let saved = fs::read(self.folder.path().join("receipts/0-1048576.json"));
+        let saved = saved.unwrap_or_else(|_| panic!("{paid}"));
+        serde_json::from_slice::<Value>(&saved).unwrap()["certified"]["header"].take()
+    }
+}
+
+#[tokio::test]
+async fn old_images_do_not_contradict_what_a_venue_an_indexer_or_an_exporter_holds() {
+    let mut network = Network::with_images().await;
+    let receipt = network.pay()["height"].as_u64().unwrap();
+    // Far enough apart that no certificate's last header is the next one's.
+    let (indexed, exported) = (receipt + 10, receipt + 20);
+    assert_eq!(network.json(&format!("index --until {indexed}"))["height"], indexed);
+    let export = format!("history export history --until {exported}");
+    assert_eq!(network.json(&export)["height"], exported);
+    network.restore_images();
+
+    // Each finds one validator, which is still waiting for a quorum.
+    network.start(&IMAGES[..1]);
+    let next_payment = network.payment(2, 2, "journal");
+    for (caller, height) in
+        [(&*next_payment, receipt), ("index", indexed), ("history export history", exported)]
+    {
+        let mut caller = network.command(caller).stdout(Stdio::null()).spawn().unwrap();
+        let is_shown = |status: &Value| status["witness_height"].as_u64() >= Some(height);
+        let status = network.until_status(IMAGES[0], is_shown).await;
+        caller.kill().and_then(|()| caller.wait()).unwrap();
+        assert_eq!(status["phase"], "starting");
+    }
+
+    network.fleet.kill(&IMAGES[..1]);
+    network.start(&IMAGES);
+    let rival = network.json(&format!("{} --timeout 8", network.payment(1, 3, "other-journal")));
+    assert!(rival["error"].is_object(), "id 1 has two receipts: {rival}");
+    for id in IMAGES {
+        let status = network.until_status(id, |status| status["phase"] == "forked").await;
+        assert!(status["certified_height"].as_u64() < Some(receipt), "{status}");
+    }
+
+    // The way on that the guide gives: the one current disk has the only history.
+    network.fleet.kill(&IMAGES);
+    for data in IMAGES.map(|id| network.testnet.data_dir(id)) {
+        fs::remove_dir_all(&data).and_then(|()| fs::create_dir(&data)).unwrap();
+    }
+    network.start(&[CURRENT]);
+    network.settings.trust_forgotten_peers = true;
+    network.start(&IMAGES);
+    network.until_ready().await;
+    let rival = network.json(&network.payment(1, 3, "third-journal"));
+    assert_eq!(rival["error"]["code"], "id_reused", "{rival}");
+}
+
+#[tokio::test]
+async fn a_receipt_that_comes_too_late_halts_the_fork_until_its_history_is_given_up() {
+    let mut network = Network::with_images().await;
+    let height = network.pay()["height"].as_u64().unwrap();
+    network.restore_images();
+    let given_up_before_ms = Some(Timestamp::from(SystemTime::now()).0);
+    network.start(&IMAGES);
+    let has_passed = |status: &Value| status["certified_height"].as_u64() > Some(height + 10);
+    for id in IMAGES {
+        network.until_status(id, has_passed).await;
+    }
+    let ours = network.validator(IMAGES[0]).header(Height(height)).await.unwrap().header.digest();
+
+    let next_payment = network.payment(2, 2, "journal");
+    let refused = network.json(&format!("{next_payment} --timeout 5"));
+    assert_eq!(refused["error"]["code"], "forked", "{refused}");
+    for restarts in [false, true] {
+        if restarts {
+            network.fleet.kill(&IMAGES);
+            network.start(&IMAGES);
+        }
+        for id in IMAGES {
+            let status = network.until_status(id, |status| status["phase"] == "forked").await;
+            let Err(Fault::Refused(health)) = network.validator(id).health().await else {
+                panic!("validator {id} passes for healthy");
+            };
+            let log = fs::read_to_string(network.testnet.home(id).join("log.txt")).unwrap();
+            assert!(health.code == Code::Forked && log.contains("error[forked]"), "{health}");
+            let names =
+                |side: &str| health.message.contains(status["fork"][side].as_str().unwrap());
+            assert!(names("ours") && names("shown"), "{health}");
+            // A certificate may be on a later header than the receipt's own.
+            assert!(status["fork"]["height"] != height || status["fork"]["ours"] == json!(ours));
+        }
+    }
+
+    network.fleet.kill(&IMAGES);
+    network.settings.given_up_before_ms = given_up_before_ms;
+    network.start(&IMAGES);
+    let paid = network.json(&next_payment);
+    assert!(paid["error"].is_null(), "{paid}");
+}
