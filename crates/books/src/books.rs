@@ -204,7 +204,7 @@ impl Books {
 
     fn explain(&mut self, mut found: Referenced) -> Result<Referenced, Error> {
         let mut moved = Vec::new();
-        for_each_movement(found.transaction.as_ref(), &found.outcome, |account, amount, cause| {
+        for_each_movement(&found.transaction, &found.outcome, |account, amount, cause| {
             moved.push((account, amount, cause));
         });
         for (account, amount, cause) in moved {

@@ -4,7 +4,7 @@ use std::collections::{HashMap, HashSet};
 
 use tidewater_client::{Cause, for_each_movement_by_trade};
 use tidewater_types::{
-    AccountId, BatchResult, Header, HeightRecord, Instruction, Outcome, Transaction,
+    AccountId, AssetId, BatchResult, Header, HeightRecord, Instruction, Outcome, Transaction,
     TransactionRef, VenueId,
 };
 
@@ -19,6 +19,7 @@ pub(crate) const CHUNK_ROWS: usize = 1 << 16;
 /// Rows that have not been written. They are all of one period.
 #[derive(Default)]
 pub(crate) struct Rows {
+    assets: Vec<[Value; 3]>,
     accounts: Vec<[Value; 4]>,
     asset_runs: Vec<[Value; 2]>,
     heights: Vec<[Value; 4]>,
@@ -65,15 +66,23 @@ impl Rows {
             {
                 let Instruction { transaction, reference } = instruction;
                 let position = (first_position + index).0;
-                if let (Transaction::Open { asset }, &Outcome::Opened(account)) =
-                    (&transaction, &outcome)
-                {
-                    if is_ours {
+                let mut open = |account: AccountId, keeper: VenueId, asset: AssetId| {
+                    if venue.is_none_or(|venue| venue == keeper) {
                         balances.keep(account, 0);
-                        self.accounts.push(row![account.0, signer.0, asset.0, height.0]);
+                        self.accounts.push(row![account.0, keeper.0, asset.0, height.0]);
                     } else {
                         self.asset_runs.push(row![account.0, asset.0]);
                     }
+                };
+                match (&transaction, &outcome) {
+                    (&Transaction::Open { asset }, &Outcome::Opened(id)) => open(id, signer, asset),
+                    (Transaction::Decree(decree), _) => {
+                        for (asset, account, new) in decree.listings(&outcome) {
+                            self.assets.push(row![asset.0, new.name.clone(), new.decimals]);
+                            open(account, new.venue, asset);
+                        }
+                    }
+                    _ => {}
                 }
                 let moved = self.add_entries(position, &transaction, &outcome, balances);
                 let is_signer = is_ours || is_cosigned;
@@ -130,27 +139,22 @@ impl Rows {
         balances: &mut Balances,
     ) -> bool {
         let (first, mut lines) = (self.entries.len(), 0..);
-        for_each_movement_by_trade(
-            transaction.as_ref(),
-            outcome,
-            |trade, account, delta, cause| {
-                let line = lines.next().expect("the range has no end");
-                if balances.get(account).is_some() {
-                    let amount =
-                        delta.try_into().expect("no more than a posting or a balance moves");
-                    let trade = trade.map(|index| index as u32);
-                    self.entries.push(Entry {
-                        account,
-                        position,
-                        line,
-                        trade,
-                        amount,
-                        balance: 0,
-                        cause,
-                    });
-                }
-            },
-        );
+        for_each_movement_by_trade(transaction, outcome, |trade, account, delta, cause| {
+            let line = lines.next().expect("the range has no end");
+            if balances.get(account).is_some() {
+                let amount = delta.try_into().expect("no more than a posting or a balance moves");
+                let trade = trade.map(|index| index as u32);
+                self.entries.push(Entry {
+                    account,
+                    position,
+                    line,
+                    trade,
+                    amount,
+                    balance: 0,
+                    cause,
+                });
+            }
+        });
         let entries = &mut self.entries[first..];
         // A posting can overdraw an account until its draw, so a balance is taken only after all.
         entries.iter().for_each(|entry| balances.add(entry.account, entry.amount));
@@ -162,6 +166,7 @@ impl Rows {
 
     /// Writes them within the caller's transaction.
     pub fn write(mut self, database: &mut dyn Database, summary: &Summary) -> Result<(), Error> {
+        database.insert("assets", &self.assets)?;
         database.insert("accounts", &self.accounts)?;
         database.insert("asset_runs", &self.asset_runs)?;
         database.insert("heights", &self.heights)?;

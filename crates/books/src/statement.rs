@@ -49,7 +49,7 @@ pub struct Line<'a> {
     pub nonce: Nonce,
     /// The trade's reference, if it is of a `net` and has one, or else the transaction's.
     pub reference: Option<&'a str>,
-    /// `posting`, `draw` or `sweep`.
+    /// `posting`, `draw`, `sweep` or `listing`.
     pub cause: &'a str,
     /// Negative for a debit.
     #[serde(serialize_with = "amount::serialize")]

@@ -7,7 +7,7 @@ use std::io::{IsTerminal, stdout};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
-use tidewater_cli::testnet::{LocalNetwork, Scratch};
+use tidewater_cli::testnet::{Founding, LocalNetwork, Scratch};
 use tidewater_client::{Cycle, Sender};
 use tidewater_node::{DelayProfile, NodeConfig};
 use tidewater_types::{AccountId, Outcome, Posting, Transaction, VenueId};
@@ -50,7 +50,7 @@ pub async fn run(options: &Options) -> Result<()> {
     let base = NodeConfig { retention_mb: RETENTION_MB, ..NodeConfig::default() };
     let network = LocalNetwork::start_from(
         base,
-        Default::default(),
+        Founding::default(),
         &program,
         &dir,
         VALIDATORS,

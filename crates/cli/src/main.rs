@@ -1,6 +1,7 @@
 //! `tidewater`: what operators and venues run. It holds no code that lies.
 
 mod books;
+mod council;
 mod demo;
 mod feed;
 mod localnet;
@@ -70,7 +71,10 @@ enum Command {
     Certificate(venue::access::ValidatorOptions),
     /// Runs one validator, until SIGTERM or SIGINT. SIGHUP has it read its peers' addresses again.
     Node(node::Options),
-    /// Makes a validator's or a venue's key.
+    /// Lists assets, and suspends or resumes venues, on a test chain that has a council.
+    #[command(subcommand)]
+    Council(council::Step),
+    /// Makes a validator's, a venue's or a councillor's key.
     #[command(subcommand)]
     Keygen(operator::keygen::Role),
     /// Assembles or confirms a genesis file.
@@ -105,6 +109,7 @@ fn main() -> ExitCode {
         Command::Credential(options) => venue::access::credential(&options),
         Command::Certificate(options) => venue::access::certificate(&options),
         Command::Node(options) => node::run(&options),
+        Command::Council(step) => council::run(&step),
         Command::Keygen(role) => operator::keygen::run(role),
         Command::Genesis(step) => operator::genesis::run(&step),
         Command::Setup(options) => operator::setup::run(&options),

@@ -1,5 +1,7 @@
 //! A venue's commands, against real validator processes.
 
+#[path = "venue/council.rs"]
+mod council;
 #[path = "venue/read_back.rs"]
 mod read_back;
 

@@ -11,7 +11,7 @@ use futures_util::future::BoxFuture;
 use futures_util::stream::FuturesUnordered;
 use futures_util::{FutureExt, StreamExt};
 use tidewater_types::api::{Answer, ApiError, Code, Progress, Reply};
-use tidewater_types::{Batch, DropReason, ValidatorId, ValidatorSet};
+use tidewater_types::{Batch, DropReason, ValidatorId, ValidatorSet, VenueId};
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep_until};
 
@@ -61,6 +61,8 @@ struct Delivery {
     unanswered: usize,
     listening: FuturesUnordered<BoxFuture<'static, (Attempt, Heard)>>,
     too_many_runs: bool,
+    /// The check of a validator's word that a signer is suspended. At most one is under way.
+    inquiry: FuturesUnordered<BoxFuture<'static, Option<VenueId>>>,
     news: Arc<News>,
 }
 
@@ -81,6 +83,7 @@ pub(crate) async fn deliver(
         batches,
         listening: FuturesUnordered::new(),
         too_many_runs: false,
+        inquiry: FuturesUnordered::new(),
         news: news.clone(),
     };
     delivery.run().await
@@ -108,6 +111,7 @@ impl Delivery {
             tokio::select! {
                 biased;
                 Some((attempt, heard)) = self.listening.next() => self.hear(attempt, heard),
+                Some(Some(signer)) = self.inquiry.next() => return Err(Error::Suspended(signer)),
                 _ = health_news.changed() => {}
                 () = sleep_until(deadline) => {}
             }
@@ -218,6 +222,10 @@ impl Delivery {
             Progress::Pending => self.set_back(attempt, Setback::LetGo),
             Progress::Dropped(reason) => {
                 self.too_many_runs |= reason == DropReason::TooManyRuns;
+                if reason == DropReason::Suspended && self.inquiry.is_empty() {
+                    let batch = self.batches[place].clone();
+                    self.inquiry.push(self.client.clone().suspended_signer(batch).boxed());
+                }
                 self.news.dropped.notify_one();
                 self.set_back(attempt, Setback::Dropped);
             }

@@ -33,6 +33,7 @@ mod backoff;
 mod certificates;
 mod client;
 mod connection;
+mod council;
 mod cycle;
 mod delay;
 mod delivery;

@@ -16,8 +16,8 @@ use crate::{Client, Error, Fault, LogStart, Proved, Remote};
 /// Reads that may be of any height from a floor upwards. See [`Client::at_least`].
 #[derive(Clone, Copy)]
 pub struct Reads<'a> {
-    client: &'a Client,
-    floor: Height,
+    pub(crate) client: &'a Client,
+    pub(crate) floor: Height,
 }
 
 impl Client {

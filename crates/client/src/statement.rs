@@ -9,7 +9,7 @@ use std::sync::Arc;
 use serde::Serialize;
 use tidewater_types::{
     AccountId, AssetId, CertifiedHeader, Draw, Height, HeightRecord, Nonce, Outcome, Position,
-    Posting, Reference, Trade, Transaction, TransactionRef, VenueId, amount,
+    Posting, Reference, Trade, Transaction, VenueId, amount,
 };
 
 use crate::keepers::Keepers;
@@ -48,6 +48,8 @@ pub enum Cause {
     Draw,
     /// A `sweep`.
     Sweep,
+    /// The council listed an asset, and this is its supply.
+    Listing,
 }
 
 impl Cause {
@@ -57,6 +59,7 @@ impl Cause {
             Self::Posting => "posting",
             Self::Draw => "draw",
             Self::Sweep => "sweep",
+            Self::Listing => "listing",
         }
     }
 }
@@ -130,7 +133,7 @@ pub fn movements(record: &HeightRecord) -> Vec<Movement> {
             let (position, nonce) = (result.first_position + index, result.first_nonce + index);
             let references = references_of_trades(&one.transaction);
             for_each_movement_by_trade(
-                one.transaction.as_ref(),
+                &one.transaction,
                 &outcome,
                 |trade, account, delta, cause| {
                     let own = trade.and_then(|trade| references[trade].as_ref());
@@ -160,7 +163,7 @@ fn references_of_trades(transaction: &Transaction) -> Vec<Option<Reference>> {
 
 /// Calls `moved` with each change that a transaction made to a balance, in order.
 pub fn for_each_movement(
-    transaction: TransactionRef<'_>,
+    transaction: &Transaction,
     outcome: &Outcome,
     mut moved: impl FnMut(AccountId, i128, Cause),
 ) {
@@ -172,7 +175,7 @@ pub fn for_each_movement(
 /// The same, and it first gives the index of the trade that made the change, if one did. A `net`
 /// has those of each settled trade, and then the draws that covered its positions.
 pub fn for_each_movement_by_trade(
-    transaction: TransactionRef<'_>,
+    transaction: &Transaction,
     outcome: &Outcome,
     mut moved: impl FnMut(Option<usize>, AccountId, i128, Cause),
 ) {
@@ -184,9 +187,16 @@ pub fn for_each_movement_by_trade(
             }
             visit_draws(None, &netted.draws, &mut moved);
         }
-        (Transaction::Sweep { from, to, .. }, &Outcome::Swept(amount @ 1..)) => {
+        (&Transaction::Sweep { from, to, .. }, &Outcome::Swept(amount @ 1..)) => {
             moved(None, from, -i128::from(amount), Cause::Sweep);
             moved(None, to, amount.into(), Cause::Sweep);
+        }
+        (Transaction::Decree(decree), _) => {
+            for (_, account, new) in decree.listings(outcome) {
+                if new.supply > 0 {
+                    moved(None, account, new.supply.into(), Cause::Listing);
+                }
+            }
         }
         _ => {}
     }

@@ -7,9 +7,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::protocol::council::{MAX_COUNCILLORS, MAX_ORDERS, MAX_PARAMETERS};
 use crate::{
-    Asset, AssetId, AssetKind, Charter, Claim, Contribution, DecodeError, Digest, Domain, Flaw,
-    Kind, Parameters, Reader, SecretKey, Signature, Time, ValidatorId, VenueId, Wire, amount, wire,
-    wire_enum, wire_struct,
+    AccountId, Asset, AssetId, AssetKind, Charter, Claim, Contribution, DecodeError, Digest,
+    Domain, Flaw, Kind, Outcome, Parameters, Reader, SecretKey, Signature, Time, ValidatorId,
+    VenueId, Wire, amount, wire, wire_enum, wire_struct,
 };
 
 const DECREE: Domain = Domain::new("tidewater/decree");
@@ -161,6 +161,14 @@ impl Decree {
             Order::List(new) => Some(new),
             _ => None,
         })
+    }
+
+    /// Each asset that it listed if it had `outcome`, with that asset's number and first account.
+    pub fn listings(&self, outcome: &Outcome) -> Vec<(AssetId, AccountId, &NewAsset)> {
+        let &Outcome::Listed { asset, account } = outcome else { return Vec::new() };
+        let numbers = (asset.0..=u16::MAX).zip(account.0..=u32::MAX);
+        let numbered = |((asset, account), new)| (AssetId(asset), AccountId(account), new);
+        numbers.zip(self.listed()).map(numbered).collect()
     }
 
     /// Adds the signature of councillor number `councillor`, in place of any that it had.

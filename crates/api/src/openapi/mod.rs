@@ -29,6 +29,7 @@ use super::{Api, checkpoints, log, operator, reads, submit, token, witness};
         reads::lookup,
         reads::account,
         reads::used_nonces,
+        reads::council,
         reads::latest_header,
         log::header,
         log::log,

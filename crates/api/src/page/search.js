@@ -12,19 +12,27 @@ function amountOf(asset, amount) {
   return `${count(BigInt(amount) / unit)}${fraction} ${name}`;
 }
 
+// The page knows the genesis's assets. A name that the council has listed may be any text.
+async function assetOf(chain, number) {
+  if (number < chain.assets.length) return chain.assets[number];
+  const { name, decimals } = (await askJson("v1/council")).council.assets[number];
+  return { name: /^[A-Za-z]([\w./-]*[A-Za-z0-9])?$/.test(name) ? name : JSON.stringify(name), decimals };
+}
+
 async function account(chain, id) {
   const { account, height } = await askJson(`v1/accounts/${id}`);
   if (!account) return [`Account ${id} has not been opened`, { "As of height": count(height) }];
+  const asset = await assetOf(chain, account.asset);
   if (account.meter_of) {
     return [`Meter ${id}`, {
-      Room: amountOf(chain.assets[account.asset], account.balance),
+      Room: amountOf(asset, account.balance),
       Caps: `venue ${account.meter_of.venue} on account ${account.meter_of.account}`,
       "As of height": count(height),
     }];
   }
   const meters = account.meters.map(({ venue, meter }) => `${meter} for venue ${venue}`);
   return [`Account ${id}`, {
-    Balance: amountOf(chain.assets[account.asset], account.balance),
+    Balance: amountOf(asset, account.balance),
     "Kept by": `venue ${account.venue}`,
     Funder: account.funder === null ? "none" : `account ${account.funder}`,
     Mandates: account.mandates.length ? `venues ${account.mandates.join(", ")}` : "none",
@@ -34,13 +42,14 @@ async function account(chain, id) {
   }];
 }
 
-function describe({ opened, swept, drew, metered, room_changed, failed }) {
+function describe({ opened, swept, drew, metered, room_changed, listed, failed }) {
   const draw = ({ account, funder, amount }) => `account ${account} drew ${count(amount)} from ${funder}`;
   if (opened !== undefined) return `ok: opened account ${opened}`;
   if (swept !== undefined) return `ok: moved ${count(swept)}`;
   if (drew) return `ok: ${drew.map(draw).join(", ")}`;
   if (metered !== undefined) return `ok: meter ${metered}`;
   if (room_changed !== undefined) return `ok: room changed by ${count(room_changed)}`;
+  if (listed) return `ok: listed asset ${listed.asset} in account ${listed.account}`;
   if (typeof failed === "object") return `${Object.keys(failed)[0]} in account ${Object.values(failed)[0].account}`;
   return failed ?? "ok";
 }

@@ -7,6 +7,7 @@ use std::process::ExitCode;
 use serde::Serialize;
 use tidewater_node::{KeyFile, KeyUse, NodeConfig};
 use tidewater_settings::create_folder;
+use tidewater_types::contribution::check_name;
 use tidewater_types::{Contribution, PublicKey, Role as Offer};
 
 use super::contribution::{self, Addresses};
@@ -24,6 +25,14 @@ pub enum Role {
     },
     /// Makes a venue's folder, with its key and its contribution to the genesis.
     Venue(Options),
+    /// Makes a councillor's folder, with its key and its contribution to the genesis.
+    Councillor {
+        /// What the other members will see you called.
+        #[arg(long, default_value = "", hide_default_value = true)]
+        name: String,
+        #[command(flatten)]
+        options: Options,
+    },
 }
 
 #[derive(clap::Args)]
@@ -59,16 +68,25 @@ impl fmt::Display for Generated {
 pub fn run(role: Role) -> ExitCode {
     match role {
         Role::Validator { addresses, options } => {
-            options.format.finish(generate(&options, addresses.role()))
+            options.format.finish(generate(&options, addresses.role(), ""))
         }
-        Role::Venue(options) => options.format.finish(generate(&options, Offer::Venue)),
+        Role::Venue(options) => options.format.finish(generate(&options, Offer::Venue, "")),
+        Role::Councillor { name, options } => {
+            options.format.finish(generate(&options, Offer::Councillor, &name))
+        }
     }
 }
 
-fn generate(Options { dir, test, .. }: &Options, offer: Offer) -> Result<Generated, Failure> {
+fn generate(
+    Options { dir, test, .. }: &Options,
+    offer: Offer,
+    name: &str,
+) -> Result<Generated, Failure> {
+    check_name("--name", name).map_err(|flaw| Failure::new("bad_name", flaw))?;
     let secret = KeyFile::generate(if *test { KeyUse::Test } else { KeyUse::Real });
     let public_key = secret.key.public();
-    let public = Contribution::sign(&secret.key, secret.usage, offer);
+    let unsigned = Contribution::unsigned(public_key.clone(), secret.usage, offer);
+    let public = Contribution { name: name.into(), ..unsigned }.signed_by(&secret.key);
     let key_file = dir.join(public.role.name()).with_extension("key");
     let contribution = key_file.with_extension("toml");
     refuse_to_replace(&key_file)?;

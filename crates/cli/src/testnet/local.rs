@@ -8,7 +8,7 @@ use anyhow::{Context, Result, bail, ensure};
 use tidewater_node::{Emulation, NodeConfig, load_chain};
 use tidewater_types::{LedgerFile, MAX_VALIDATORS, Protocol};
 
-use super::{Fleet, Ports, Testnet, local_uplink_mbit, portable_profile, ready};
+use super::{Fleet, Founding, Ports, Testnet, local_uplink_mbit, portable_profile, ready};
 
 /// Validators that have all committed. Dropping this kills them.
 #[derive(Debug)]
@@ -34,11 +34,11 @@ impl LocalNetwork {
         Self::start_from(base, protocol, program, dir, validators, ledger, profile).await
     }
 
-    /// As [`Self::start`], on a chain with this `protocol`, and with `base` for every setting that
+    /// As [`Self::start`], on a chain with this `founding`, and with `base` for every setting that
     /// a local network does not decide.
     pub async fn start_from(
         base: NodeConfig,
-        protocol: Protocol,
+        founding: impl Into<Founding>,
         program: &Path,
         dir: &Path,
         validators: usize,
@@ -72,7 +72,7 @@ impl LocalNetwork {
         };
 
         let ports = Ports::claim(validators)?;
-        let testnet = Testnet::create(dir, &name, ledger, protocol, ports.endpoints())?;
+        let testnet = Testnet::create(dir, &name, ledger, founding, ports.endpoints())?;
         let mut fleet = Fleet::new()?;
         for id in testnet.chain().committee().members() {
             testnet.install(id, &settings)?;

@@ -3,6 +3,7 @@
 //! Every key follows from the network's name, so machines that are told the same name, ledger and
 //! endpoints arrive at the same chain without copying a file. Such keys work on test chains only.
 
+mod council;
 mod fleet;
 mod local;
 mod ports;
@@ -21,11 +22,11 @@ use tidewater_node::{DelayProfile, KeyFile, NodeConfig, load_chain, save_genesis
 use tidewater_store::Folder;
 use tidewater_types::api::{Delegation, Identity};
 use tidewater_types::{
-    Chain, Domain, LedgerFile, Nonce, Protocol, SecretKey, Timestamp, ValidatorEntry, ValidatorId,
-    VenueId,
+    Chain, Domain, LedgerFile, Nonce, SecretKey, Timestamp, ValidatorEntry, ValidatorId, VenueId,
 };
 use tokio::task::JoinSet;
 
+pub use council::{CouncilSize, Founding};
 pub use fleet::{Exit, Fleet, Signal, until_interrupted};
 pub use local::LocalNetwork;
 pub use ports::Ports;
@@ -58,7 +59,7 @@ impl Testnet {
         dir: &Path,
         name: &str,
         ledger: &LedgerFile,
-        protocol: Protocol,
+        founding: impl Into<Founding>,
         endpoints: Vec<Endpoint>,
     ) -> Result<Self> {
         let entry = |(number, Endpoint { host, port, .. }): (usize, &Endpoint)| ValidatorEntry {
@@ -69,7 +70,7 @@ impl Testnet {
         let validators = endpoints.iter().enumerate().map(entry).collect();
         let venues = (0..ledger.venues).map(|number| test_key(name, "venue", number).public());
         let mut genesis = ledger.test_genesis(name, venues.collect(), validators);
-        genesis.protocol = protocol;
+        founding.into().write_into(&mut genesis);
         let chain = Arc::new(Chain::new(genesis)?);
 
         let dir = (fs::create_dir_all(dir).and_then(|()| dir.canonicalize()))
@@ -79,7 +80,7 @@ impl Testnet {
             load_chain(&testnet.genesis_file())
                 .ok()
                 .is_none_or(|old| old.id() == testnet.chain.id()),
-            "{} holds a network with other validators or another ledger; choose another folder",
+            "{} holds a network with other validators, or another ledger or council; choose another folder",
             testnet.dir.display()
         );
         save_genesis(&testnet.genesis_file(), testnet.chain.genesis())?;

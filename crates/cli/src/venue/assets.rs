@@ -19,6 +19,8 @@ const ASK_FOR: Duration = Duration::from_secs(2);
 
 pub struct Assets {
     chain: Arc<Chain>,
+    /// Those that the council has listed, as far as they have been proved.
+    listed: Vec<Asset>,
     /// Of accounts beyond the genesis's ranges.
     proved: BTreeMap<AccountId, AssetId>,
 }
@@ -26,16 +28,17 @@ pub struct Assets {
 impl Assets {
     /// What the genesis alone tells.
     pub fn new(chain: &Arc<Chain>) -> Self {
-        Self { chain: chain.clone(), proved: BTreeMap::new() }
+        Self { chain: chain.clone(), listed: Vec::new(), proved: BTreeMap::new() }
     }
 
     pub fn get(&self, asset: AssetId) -> Option<&Asset> {
-        self.chain.genesis().assets.get(asset.index())
+        self.chain.genesis().assets.iter().chain(&self.listed).nth(asset.index())
     }
 
-    /// The asset of every account, on a chain that has only one.
+    /// The asset of every account, on a chain that can have only one.
     pub fn only(&self) -> Option<&Asset> {
-        if let [only] = &self.chain.genesis().assets[..] { Some(only) } else { None }
+        let [only] = &self.chain.genesis().assets[..] else { return None };
+        (!self.chain.has_council()).then_some(only)
     }
 
     pub fn of(&self, account: AccountId) -> Option<&Asset> {
@@ -79,10 +82,14 @@ impl Assets {
     pub async fn learn_from_chain(&mut self, client: &Client, wanted: &[AccountId]) {
         let ask = async {
             for &id in wanted {
-                if self.of(id).is_none() {
+                if self.of(id).is_none() && !self.proved.contains_key(&id) {
                     let read = client.at_least(Height(0)).account(id).await.ok()?;
                     self.proved.extend(read.value.map(|account| (id, account.asset)));
                 }
+            }
+            if self.proved.values().any(|&asset| self.get(asset).is_none()) {
+                let founded = self.chain.genesis().assets.len();
+                self.listed = client.assets().await.ok()?.split_off(founded);
             }
             Some(())
         };

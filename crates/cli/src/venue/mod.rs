@@ -4,7 +4,7 @@ pub mod access;
 mod assets;
 pub mod cosign;
 mod cycle_file;
-mod desk;
+pub mod desk;
 pub mod mandate;
 pub mod read;
 pub mod receipt;
@@ -88,7 +88,7 @@ pub fn known_venue(chain: &Chain, venue: u16) -> Result<VenueId, Failure> {
 
 /// A command that is repeated replaces its own file, which begins with `start`, but never a key or a
 /// journal. A loss of power may have left its own cut short, or as zeros.
-fn replace_only(what: &str, start: &[u8], path: &Path) -> Result<(), Failure> {
+pub fn replace_only(what: &str, start: &[u8], path: &Path) -> Result<(), Failure> {
     let mut found = Vec::new();
     let read = path.metadata().and_then(|metadata| match metadata.is_file() {
         true => fs::File::open(path)?.take(start.len() as u64).read_to_end(&mut found),
@@ -105,7 +105,7 @@ fn replace_only(what: &str, start: &[u8], path: &Path) -> Result<(), Failure> {
 }
 
 /// Nobody reads a part of the file, though this run is killed, or another writes it at the same time.
-fn write_whole(
+pub fn write_whole(
     path: &Path,
     bytes: &[u8],
     rename: fn(&Path, &Path) -> io::Result<()>,
@@ -115,7 +115,7 @@ fn write_whole(
     written.inspect_err(|_| _ = fs::remove_file(&fresh)).map_err(|why| unwritable(path, why))
 }
 
-fn unreadable(path: &Path, why: impl fmt::Display) -> Failure {
+pub fn unreadable(path: &Path, why: impl fmt::Display) -> Failure {
     Failure::new("unreadable_file", format!("cannot read {}: {why}", path.display()))
 }
 

@@ -84,9 +84,13 @@ async fn print_all(options: &Options, client: Client, venue: VenueId) -> Result<
     let mut ending = Ending { movements: 0, from, cursor: from };
     let last = last_height(options, &client, from).await?;
     let mut statement = client.statement(venue, from);
+    let mut assets = client.chain().genesis().assets.clone();
     while last.is_none_or(|last| ending.cursor <= last) {
         let page = statement.next().await?;
-        let printed = print(&page, &client.chain().genesis().assets, options.format);
+        if page.movements.iter().any(|moved| moved.asset.index() >= assets.len()) {
+            assets = client.assets().await?;
+        }
+        let printed = print(&page, &assets, options.format);
         printed.map_err(|why| unwritable("standard output".as_ref(), why))?;
         ending.movements += page.movements.len();
         ending.cursor = page.cursor();

@@ -80,6 +80,7 @@ enum Run {
 
 #[derive(Serialize)]
 #[serde(tag = "answer", rename_all = "snake_case")]
+#[allow(clippy::large_enum_variant, reason = "nearly every batch commits")]
 pub enum Fate {
     Committed(Summary),
     Superseded { first_nonce: Nonce, last_nonce: Nonce },

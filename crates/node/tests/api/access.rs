@@ -40,7 +40,8 @@ async fn a_closed_chain_over_tls_serves_venues_and_their_readers_and_no_stranger
     refused(stranger.account(AccountId(10)).await.unwrap_err());
     refused(stranger.log(LogStart::Height(Height(1))).next().await.unwrap_err());
     let paths = ["venues/0/nonces", "venues/0/nonces/0", "headers/latest", "headers/1", "log"];
-    for path in paths.into_iter().chain(["checkpoints/latest", "checkpoints/1/pieces/0"]) {
+    for path in paths.into_iter().chain(["checkpoints/latest", "checkpoints/1/pieces/0", "council"])
+    {
         let (status, refusal) = network.get(0, &format!("/v1/{path}")).await;
         assert_eq!((status, &refusal["code"]), (401, &"credential_required".into()), "{path}");
     }

@@ -16,7 +16,7 @@ pub use answer::{Answer, Progress, Reply};
 pub use batch_json::BatchJson;
 pub use credential::{AUTH_SCHEME, Credential, CredentialTerms, Delegation, Identity, Signer};
 pub use error::{ApiError, Code};
-pub use read::{AccountRead, Lookup, NonceRead};
+pub use read::{AccountRead, CouncilRead, Lookup, NonceRead};
 pub use stream::{Frames, ReplyDecoder, ReplyEncoder, put_frame};
 pub use witness::{Shown, Standing};
 

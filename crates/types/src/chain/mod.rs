@@ -116,6 +116,11 @@ impl Chain {
         &self.terms.protocol
     }
 
+    /// Whether a council can add assets and suspend venues, so that the genesis does not tell all.
+    pub fn has_council(&self) -> bool {
+        !self.latest().charter().councillors.is_empty()
+    }
+
     /// The committee.
     pub fn committee(&self) -> Committee {
         Committee::of(self.genesis.validators.len())

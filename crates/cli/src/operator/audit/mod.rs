@@ -28,6 +28,7 @@ use self::auditor::{Auditor, Difference};
 use super::contribution::api_url;
 use super::history::Reader;
 use super::refuse_to_replace;
+use crate::council::Decided;
 use crate::output::{Failure, Format};
 use crate::venue::{Caller, present};
 
@@ -97,6 +98,8 @@ struct Passed {
     state_root: Digest,
     #[serde(skip_serializing_if = "Option::is_none")]
     exported: Option<AccountsFile>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    council: Option<Decided>,
 }
 
 impl fmt::Display for Passed {
@@ -112,6 +115,7 @@ impl fmt::Display for Passed {
         writeln!(f, "Transactions  {}", self.transactions)?;
         writeln!(f, "Last header   {}", self.header)?;
         write!(f, "State root    {}", self.state_root)?;
+        self.council.iter().try_for_each(|decided| write!(f, "\n{decided}"))?;
         self.exported.iter().try_for_each(|file| write!(f, "\nExported      {file}"))
     }
 }
@@ -154,6 +158,7 @@ fn audit(options: &Options, export_to: Option<&Path>) -> Result<Passed, Failure>
         timestamp: header.timestamp,
         header: header.digest(),
         state_root: header.state,
+        council: Decided::of(&chain, auditor.state()),
         exported: export_to.map(export).transpose()?,
     })
 }

@@ -11,11 +11,12 @@ use tidewater_ledger::State;
 use tidewater_types::contribution::is_private_api;
 use tidewater_types::state::VenueState;
 use tidewater_types::{
-    AccountId, AccountsFile, Asset, AssetId, Chain, Digest, Genesis, Protocol, PublicKey,
-    UsedNonces, ValidatorEntry, amount,
+    AccountId, AccountsFile, Asset, AssetId, Chain, Council, Digest, Genesis, MemberNames,
+    Protocol, PublicKey, UsedNonces, ValidatorEntry, amount,
 };
 
 use super::holdings::Holdings;
+use crate::council::member;
 use crate::operator::setup::usual_archives;
 
 #[derive(Serialize)]
@@ -37,6 +38,10 @@ pub struct Summary {
     /// Empty if they are in a file of accounts that was not given.
     assets: Vec<Supply>,
     members: Members,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    council: Option<Council>,
+    #[serde(skip_serializing_if = "MemberNames::is_empty")]
+    names: MemberNames,
     pub you: Option<Member>,
 }
 
@@ -103,6 +108,8 @@ impl Summary {
             protocol: genesis.protocol,
             assets: genesis.assets.iter().cloned().zip(supplies).map(supply).collect(),
             members,
+            council: genesis.council.clone(),
+            names: genesis.names.clone(),
             you: None,
         }
     }
@@ -148,7 +155,16 @@ impl Summary {
             }
             writeln!(f)?;
         }
-        Ok(())
+        let Some(Council { threshold, notice_s, members }) = &self.council else { return Ok(()) };
+        for (number, key) in members.iter().enumerate() {
+            let name = self.names.councillors.get(number).map_or("", String::as_str);
+            writeln!(f, "  {}  {key}", member("councillor", number, name))?;
+        }
+        writeln!(
+            f,
+            "Any {threshold} of the councillors can list assets and suspend venues at once. The rules \
+             also let them\nREPLACE ANY KEY after {notice_s} s of notice, which this program cannot yet do."
+        )
     }
 }
 

@@ -1,0 +1,97 @@
+//! `tidewater council draft`: from a file of orders to an unsigned decree.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::time::SystemTime;
+
+use serde_json::{Map, Value};
+use tidewater_types::{Decree, Flaw, Order, Time};
+
+use super::file::{NEEDS_AN_EPOCH, Proposal};
+use super::review::Review;
+use super::show::present;
+use crate::output::{Failure, Format};
+use crate::venue::{Caller, Genesis, unreadable};
+
+const WEEK_S: u64 = 7 * 24 * 60 * 60;
+const EXAMPLES: &str = r#"{"suspend": 7}, {"resume": 7}, {"asset": {"asset": 1, "kind": "security", "issuer": 0}} or {"list": {"name": "EUR", "decimals": 2, "venue": 0, "supply": 1000}}"#;
+
+#[derive(clap::Args)]
+pub struct Options {
+    /// The orders, one a line, such as {"suspend": 7}.
+    orders: PathBuf,
+    /// Where to write the decree.
+    #[arg(long, value_name = "FILE")]
+    out: PathBuf,
+    /// How long there is to sign the decree and hand it in [default: a week].
+    #[arg(long, value_name = "SECONDS", default_value_t = WEEK_S, hide_default_value = true)]
+    valid_for: u64,
+    #[command(flatten)]
+    genesis: Genesis,
+    #[command(flatten)]
+    caller: Caller,
+    #[command(flatten)]
+    pub format: Format,
+}
+
+pub fn draft(options: &Options) -> Result<Review, Failure> {
+    let (lines, orders): (Vec<_>, _) = read_orders(&options.orders)?.into_iter().unzip();
+    let (chain, proof) = present(&options.genesis, &options.caller)?;
+    let (state, Time { setbacks, ms }) = (&proof.proof.state, proof.certified.header.time());
+    let ms = ms.max(SystemTime::now().into()) + options.valid_for.saturating_mul(1000);
+    let decree = Decree {
+        chain: state.chain,
+        serial: state.serial + 1,
+        hand_over: state.hand_over,
+        deadline: Time { setbacks, ms },
+        orders,
+        contributions: Vec::new(),
+        signatures: Vec::new(),
+    };
+    let proposal = Proposal::new(chain, decree, proof).map_err(|Flaw { key, problem }| {
+        let file = options.orders.display();
+        let line = key.strip_prefix("orders.").and_then(|at| lines.get(at.parse::<usize>().ok()?));
+        bad_orders(match line {
+            Some(line) => format!("line {line} of {file} {problem}"),
+            None => format!("the {key} in {file} {problem}"),
+        })
+    })?;
+    proposal.save(&options.out)?;
+    Ok(Review::of(&proposal))
+}
+
+fn bad_orders(why: String) -> Failure {
+    Failure::new("bad_orders", format!("{why}. Nothing was drafted"))
+}
+
+/// Each order, with the number of its line.
+fn read_orders(path: &Path) -> Result<Vec<(usize, Order)>, Failure> {
+    let bytes = fs::read(path).map_err(|why| unreadable(path, why))?;
+    let (text, _, is_garbled) = encoding_rs::UTF_8.decode(&bytes);
+    if is_garbled {
+        return Err(bad_orders(format!("{} is not UTF-8 text; save it as that", path.display())));
+    }
+    let read = |(number, line)| {
+        let refuse = |why| bad_orders(format!("line {number} of {} {why}", path.display()));
+        Ok((number, parse(line).map_err(refuse)?))
+    };
+    let lines = text.lines().flat_map(|line| line.split('\r'));
+    let lines = lines.map(|line| line.trim_start_matches('\u{feff}').trim());
+    (1..).zip(lines).filter(|(_, line)| !line.is_empty()).map(read).collect()
+}
+
+fn parse(line: &str) -> Result<Order, String> {
+    let object: Map<String, Value> = serde_json::from_str(line)
+        .map_err(|_| format!("is not a JSON object, whole on one line, such as {EXAMPLES}"))?;
+    // Only an order that brings in a key has `files`. The line is read again, since a map hides a
+    // key that is given twice.
+    match serde_json::from_str::<Order>(line) {
+        _ if object.contains_key("files") => Err(NEEDS_AN_EPOCH.into()),
+        Ok(order) if order.changes_charter() => Err(NEEDS_AN_EPOCH.into()),
+        Ok(order) => Ok(order),
+        Err(_) if object.len() != 1 => Err(format!("must have one order, such as {EXAMPLES}")),
+        Err(why) => {
+            Err(format!("is no order ({}). Write {EXAMPLES}", why.to_string().escape_debug()))
+        }
+    }
+}

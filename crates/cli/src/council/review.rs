@@ -1,0 +1,99 @@
+//! `tidewater council review`: what a councillor agrees to by signing.
+
+use std::fmt;
+use std::time::SystemTime;
+
+use serde::Serialize;
+use tidewater_types::{Digest, Epoch, Order, Time};
+
+use super::file::Proposal;
+use super::words;
+
+#[derive(Serialize)]
+pub struct Review {
+    digest: Digest,
+    chain_id: Digest,
+    chain_name: String,
+    test: bool,
+    epoch: Epoch,
+    serial: u64,
+    deadline: Time,
+    orders: Vec<Order>,
+    /// What each order does.
+    in_words: Vec<String>,
+    warnings: Vec<String>,
+    threshold: u8,
+    signed_by: Vec<String>,
+}
+
+impl Review {
+    pub fn of(proposal: &Proposal) -> Self {
+        let (Proposal { chain, decree, .. }, state) = (proposal, proposal.state());
+        let charter = &state.charter;
+        let signer = |&(number, _): &(u8, _)| {
+            words::member("councillor", number, &charter.councillors[usize::from(number)].name)
+        };
+        Self {
+            digest: decree.digest(),
+            chain_id: chain.id(),
+            chain_name: chain.genesis().name.clone(),
+            test: chain.genesis().test,
+            epoch: charter.epoch,
+            serial: decree.serial,
+            deadline: decree.deadline,
+            orders: decree.orders.clone(),
+            in_words: words::orders(decree, state),
+            warnings: warnings(proposal),
+            threshold: charter.threshold,
+            signed_by: decree.signatures.iter().map(signer).collect(),
+        }
+    }
+}
+
+/// What is allowed, and is more often a mistake or a trick than meant.
+fn warnings(proposal: &Proposal) -> Vec<String> {
+    let (decree, state, mut warnings) = (&proposal.decree, proposal.state(), Vec::new());
+    if decree.deadline.ms < SystemTime::now().into() {
+        warnings.push("By this machine's clock it has expired.".into());
+    }
+    for order in &decree.orders {
+        let (&Order::Suspend(id) | &Order::Resume(id)) = order else { continue };
+        let venue = words::venue(&state.charter, id);
+        match (order, state.suspended.contains(id)) {
+            (Order::Suspend(_), true) => warnings.push(format!("{venue} is suspended already.")),
+            (Order::Resume(_), false) => warnings.push(format!("{venue} is not suspended.")),
+            _ => {}
+        }
+    }
+    for new in decree.listed().filter(|new| !new.name.is_ascii()) {
+        warnings.push(format!("The name {} is NOT ASCII.", new.asset().shown_name()));
+    }
+    warnings
+}
+
+impl fmt::Display for Review {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { serial, chain_name, epoch, threshold, digest, .. } = self;
+        let kind = if self.test { "TEST chain" } else { "chain" };
+        writeln!(f, "Decree {serial} of the {kind} {chain_name:?}, in epoch {epoch}.")?;
+        if self.orders.is_empty() {
+            writeln!(f, "It orders nothing. It uses up its serial, so that no other decree can.")?;
+        } else {
+            writeln!(
+                f,
+                "By signing it you agree to these orders, which act from the next height:\n"
+            )?;
+            for (number, order) in (1..).zip(&self.in_words) {
+                writeln!(f, "{number:>2}. {}", order.replace('\n', "\n    "))?;
+            }
+            writeln!(f)?;
+        }
+        self.warnings.iter().try_for_each(|warning| writeln!(f, "WARNING: {warning}"))?;
+        let until = tidewater_books::Time(self.deadline.ms);
+        writeln!(f, "Once it is signed, any venue can hand it in, until {until}.")?;
+        let signers =
+            if self.signed_by.is_empty() { "nobody".into() } else { self.signed_by.join(", ") };
+        writeln!(f, "It needs {threshold} signatures, and is signed by {signers}.\n")?;
+        write!(f, "Digest: {digest}")
+    }
+}

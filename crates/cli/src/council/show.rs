@@ -1,0 +1,74 @@
+//! `tidewater council show`: one verified read of the council's present state.
+
+use std::fmt;
+use std::sync::Arc;
+
+use serde::Serialize;
+use tidewater_client::Error;
+use tidewater_types::api::CouncilRead;
+use tidewater_types::state::CouncilState;
+use tidewater_types::{Chain, Height};
+
+use super::words;
+use crate::output::{Failure, Format};
+use crate::venue::{Caller, Genesis, with_client};
+
+#[derive(clap::Args)]
+pub struct Options {
+    #[command(flatten)]
+    genesis: Genesis,
+    #[command(flatten)]
+    caller: Caller,
+    #[command(flatten)]
+    pub format: Format,
+}
+
+#[derive(Serialize)]
+pub struct Shown {
+    height: Height,
+    council: Arc<CouncilState>,
+}
+
+pub fn show(options: &Options) -> Result<Shown, Failure> {
+    let (_, CouncilRead { certified, proof }) = present(&options.genesis, &options.caller)?;
+    Ok(Shown { height: certified.header.height, council: proof.state })
+}
+
+/// The chain, and a verified read of its council's state now.
+pub fn present(genesis: &Genesis, caller: &Caller) -> Result<(Arc<Chain>, CouncilRead), Failure> {
+    let chain = genesis.load()?;
+    if !chain.has_council() {
+        return Err(Error::NoCouncil.into());
+    }
+    with_client(chain.clone(), caller.identity(&chain)?, async |client| {
+        Ok((chain, client.now().await?.council_read().await?))
+    })
+}
+
+impl fmt::Display for Shown {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let CouncilState { serial, charter, assets, suspended, pending, .. } = &*self.council;
+        writeln!(f, "At height {} (verified), in epoch {}.", self.height, charter.epoch)?;
+        writeln!(f, "Decrees    {serial} passed, and the next needs {} of:", charter.threshold)?;
+        for (number, one) in charter.councillors.iter().enumerate() {
+            writeln!(f, "  {}  {}", words::member("councillor", number, &one.name), one.key)?;
+        }
+        for (number, one) in assets.iter().enumerate() {
+            let nature = words::nature(charter, one.kind, one.issuer);
+            writeln!(f, "Asset {number:<4} {}, {nature}", one.asset().display(one.outstanding))?;
+        }
+        if let Some(pending) = pending {
+            let serial = pending.decree.serial;
+            writeln!(
+                f,
+                "Pending    decree {serial}, which will NOT take effect with this program"
+            )?;
+        }
+        let venues = Vec::from_iter(suspended.iter().map(|id| words::venue(charter, id)));
+        write!(
+            f,
+            "Suspended  {}",
+            if venues.is_empty() { "nobody".into() } else { venues.join(", ") }
+        )
+    }
+}

@@ -1,0 +1,65 @@
+//! Members, assets and orders in plain words.
+//!
+//! A member's name is printable ASCII, so none can draw a false line on a terminal. An asset's name
+//! need not be, and is escaped.
+
+use std::fmt::Display;
+
+use tidewater_types::state::CouncilState;
+use tidewater_types::{AssetKind, Charter, Decree, Order, VenueId};
+
+/// `venue 7 "Alder Bank"`, or without the name if it has none.
+pub fn member(role: &str, number: impl Display, name: &str) -> String {
+    if name.is_empty() { format!("{role} {number}") } else { format!("{role} {number} {name:?}") }
+}
+
+pub fn venue(charter: &Charter, id: VenueId) -> String {
+    member("venue", id, charter.venues.get(id.index()).map_or("", |venue| &venue.name))
+}
+
+/// `a currency, with no issuer`, and the like.
+pub fn nature(charter: &Charter, kind: Option<AssetKind>, issuer: Option<VenueId>) -> String {
+    let kind = match kind {
+        Some(AssetKind::Currency) => "a currency",
+        Some(AssetKind::Security) => "a security",
+        None => "of no stated kind",
+    };
+    match issuer {
+        Some(issuer) => format!("{kind}, issued by {}", venue(charter, issuer)),
+        None => format!("{kind}, with no issuer"),
+    }
+}
+
+/// What each order of a decree that has been checked would do to `state`.
+pub fn orders(decree: &Decree, state: &CouncilState) -> Vec<String> {
+    let charter = &state.charter;
+    let listed = decree.listed().map(|new| new.asset());
+    let assets = Vec::from_iter(state.assets.iter().map(|one| one.asset()).chain(listed));
+    let in_words = |order: &Order| match *order {
+        Order::Suspend(id) => format!(
+            "SUSPEND {}. Nothing that it signs will commit, and nobody will be able to debit\n\
+             its accounts. Credits will still reach them.",
+            venue(charter, id)
+        ),
+        Order::Resume(id) => format!(
+            "RESUME {}, with the key that it has now and every mandate that this key has given.",
+            venue(charter, id)
+        ),
+        Order::List(ref new) => format!(
+            "LIST the asset {}, with {} decimals. It is {}.\n\
+             Its whole supply, {}, goes to a new account of {}.",
+            new.asset().shown_name(),
+            new.decimals,
+            nature(charter, new.kind, new.issuer),
+            new.asset().display(new.supply),
+            venue(charter, new.venue)
+        ),
+        Order::Asset { asset, kind, issuer } => format!(
+            "DECLARE that {} (asset {asset}) is {}.",
+            assets[asset.index()].shown_name(),
+            nature(charter, kind, issuer)
+        ),
+        _ => unreachable!("a proposal has no order that changes the charter"),
+    };
+    decree.orders.iter().map(in_words).collect()
+}

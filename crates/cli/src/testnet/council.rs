@@ -1,0 +1,65 @@
+//! A test network's council. Like every other key there, its keys follow from the network's name.
+
+use std::path::PathBuf;
+use std::str::FromStr;
+
+use anyhow::Result;
+use tidewater_types::{Council, Genesis, Protocol};
+
+use super::{Testnet, replace_key, test_key};
+
+/// What a test chain has beside its members and its accounts.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Founding {
+    /// Its parameters.
+    pub protocol: Protocol,
+    /// Its council, which gives no notice. With one, the chain previews the next ledger.
+    pub council: Option<CouncilSize>,
+}
+
+impl From<Protocol> for Founding {
+    fn from(protocol: Protocol) -> Self {
+        Self { protocol, council: None }
+    }
+}
+
+impl Founding {
+    pub(super) fn write_into(self, genesis: &mut Genesis) {
+        genesis.protocol = self.protocol;
+        if let Some(CouncilSize { threshold, size }) = self.council {
+            let key = |number| test_key(&genesis.name, "councillor", number).public();
+            let members = (0..size.into()).map(key).collect();
+            genesis.council = Some(Council { threshold, notice_s: 0, members });
+            genesis.protocol.preview.ledger = true;
+        }
+    }
+}
+
+/// How many councillors there are, and how many must sign. As text it is `3/5`.
+#[derive(Clone, Copy, Debug)]
+pub struct CouncilSize {
+    /// How many must sign.
+    pub threshold: u8,
+    /// How many there are.
+    pub size: u8,
+}
+
+impl FromStr for CouncilSize {
+    type Err = &'static str;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        let parse = |(threshold, size): (&str, &str)| {
+            Some(Self { threshold: threshold.parse().ok()?, size: size.parse().ok()? })
+        };
+        text.split_once('/').and_then(parse).ok_or("it must be two numbers, such as 3/5")
+    }
+}
+
+impl Testnet {
+    /// Writes a councillor's key file, and says where.
+    pub fn save_councillor_key(&self, number: usize) -> Result<PathBuf> {
+        let path = self.dir.join("council").join(format!("councillor-{number}.key"));
+        replace_key(&path, test_key(&self.chain.genesis().name, "councillor", number))?;
+        Ok(path)
+    }
+}

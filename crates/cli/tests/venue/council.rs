@@ -1,0 +1,248 @@
+//! A council's ceremony, and what every command makes of a listed asset and a suspended venue.
+
+use std::fs;
+use std::path::Path;
+
+use serde_json::{Value, json};
+use tempfile::TempDir;
+use tidewater_cli::testnet::{Founding, LocalNetwork};
+use tidewater_client::{Client, Cycle, Options, Sender};
+use tidewater_node::NodeConfig;
+use tidewater_types::api::{CouncilRead, Progress, Reply, ReplyEncoder};
+use tidewater_types::{Chain, DropReason, Nonce, Protocol, Transaction, ValidatorId, VenueId};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::{TcpListener, TcpStream};
+
+use super::{Desk, LEDGER, PROGRAM};
+
+const EURO: &str = r#"{"list": {"name": "EUR", "decimals": 2, "venue": 1, "supply": 100000}}"#;
+
+fn signer(venue: u16, id: u64) -> String {
+    format!("--key venues/venue-{venue}.key --journal {venue}.journal --id {id}")
+}
+
+impl Desk {
+    /// A chain with two venues, and a council of two out of three.
+    async fn with_council() -> Self {
+        let (folder, ledger) = (TempDir::new().unwrap(), toml::from_str(LEDGER).unwrap());
+        // Checkpoints come often, so that restarts and exports go through the council's state.
+        let protocol = Protocol { checkpoint_heights: 8, ..Protocol::default() };
+        let founding = Founding { protocol, council: "2/3".parse().ok() };
+        let (base, program) = (NodeConfig::default(), Path::new(PROGRAM));
+        let network =
+            LocalNetwork::start_from(base, founding, program, folder.path(), 4, &ledger, "none");
+        let desk = Self { network: network.await.unwrap(), folder };
+        let testnet = &desk.network.testnet;
+        (0..2).for_each(|venue| drop(testnet.save_venue_key(VenueId(venue)).unwrap()));
+        (0..3).for_each(|number| drop(testnet.save_councillor_key(number).unwrap()));
+        desk
+    }
+
+    /// Drafts `name`, and has councillors 0 and 2 sign a copy each.
+    fn approve(&self, name: &str, orders: &str) {
+        self.write("orders.jsonl", orders);
+        self.json(&format!("council draft orders.jsonl --out {name}"));
+        let digest = self.json(&format!("council review {name}"))["digest"].take();
+        for number in [0, 2] {
+            let (key, digest) =
+                (format!("council/councillor-{number}.key"), digest.as_str().unwrap());
+            let sign = format!("council sign {name} --key {key} --agree {digest}");
+            assert_eq!(self.json(&format!("{sign} --out {name}.{number}"))["councillor"], number);
+        }
+    }
+
+    /// The report of a command that fails unless its decree has passed.
+    fn hand_in(&self, files: &str, id: u64) -> Value {
+        let (succeeded, text) =
+            self.run(&format!("council submit {files} {} --json", signer(0, id)));
+        let report: Value = text.parse().unwrap();
+        assert_eq!(succeeded, report["outcome"] == "ok", "{report}");
+        report
+    }
+
+    fn pass(&self, orders: &str, id: u64) -> Value {
+        self.approve("decree", orders);
+        let report = self.hand_in("decree.0 decree.2", id);
+        assert_eq!(report["outcome"], "ok");
+        report
+    }
+
+    /// What `submit` says of one transaction.
+    fn send(&self, venue: u16, id: u64, transaction: Value) -> Value {
+        self.write("one.jsonl", &transaction.to_string());
+        self.run(&format!("submit one.jsonl {} --json", signer(venue, id))).1.parse().unwrap()
+    }
+
+    fn outcome(&self, venue: u16, id: u64, transaction: Value) -> Value {
+        self.send(venue, id, transaction)["batches"][0]["outcomes"][0].take()
+    }
+
+    fn says(&self, arguments: &str, expected: &str) {
+        let (succeeded, text) = self.run(arguments);
+        assert!(succeeded && text.contains(expected), "{arguments}: {text}");
+    }
+}
+
+#[tokio::test]
+async fn a_listed_asset_is_paid_in_and_every_command_knows_it() {
+    let mut desk = Desk::with_council().await;
+    let listed = desk.pass(EURO, 1)["listed"].take();
+    assert_eq!(listed, json!([{"name": "EUR", "asset": 1, "account": 4}]));
+    assert_eq!(desk.outcome(0, 2, json!({"open": {"asset": 1}})), json!({"opened": 5}));
+    assert_eq!(desk.outcome(1, 1, json!({"settle": [[4, -1250], [5, 1250]], "ref": "T-1"})), "ok");
+    desk.write("one.jsonl", r#"{"sweep": {"from": 5, "to": 4, "keep": 1000}}"#);
+    desk.says(&format!("submit one.jsonl {} --receipts receipts", signer(0, 3)), "swept 2.50 EUR");
+    // With no network the asset is unknown, and must not pass for the genesis's only one.
+    desk.says("verify receipts/0-3145728.json", "swept 250 of its asset's smallest unit");
+
+    desk.says("account 5", "10.00 EUR, kept by venue 0");
+    desk.says("council show", "1000.00 EUR");
+    desk.says("statement 1", "+1000.00 EUR  listing");
+    for (books, only) in [("all.db", ""), ("own.db", " --venue 0")] {
+        desk.says(&format!("index --until now --books {books}{only}"), "");
+        desk.says(&format!("books reference T-1 --books {books}"), "-12.50  EUR");
+    }
+    desk.says("books balances 1 --books all.db", "990.00");
+    desk.says("books statement 4 --books all.db", "listing");
+
+    let height = desk.json("council show")["height"].as_u64().unwrap();
+    desk.until_everyone_has(height + 24).await;
+    let (testnet, id) = (desk.network.testnet.clone(), ValidatorId(0));
+    desk.network.fleet.kill(&[id]);
+    let (command, log) = (testnet.node_command(Path::new(PROGRAM), id), desk.path("again.txt"));
+    desk.network.fleet.start(id, &command, &log).unwrap();
+    desk.until_everyone_has(height + 24).await;
+    for command in ["audit", "export-accounts accounts.csv"] {
+        desk.says(&format!("{command} --validator 0"), "1000.00 EUR, as asset 1");
+    }
+    assert!(fs::read_to_string(desk.path("accounts.csv")).unwrap().contains("\n4,1,1,99000"));
+}
+
+#[tokio::test]
+async fn a_suspended_venue_pays_nothing_and_loses_no_id_until_it_is_resumed() {
+    let desk = Desk::with_council().await;
+    let mandate = json!({"mandate": {"account": 2, "venue": 0, "allow": true}});
+    let debit = json!({"settle": [[2, -10], [0, 10]]});
+    assert_eq!(desk.outcome(0, 10, json!({"settle": [[0, -100], [2, 100]]})), "ok");
+    assert_eq!(desk.outcome(1, 1, mandate.clone()), "ok");
+    desk.pass(r#"{"suspend": 1}"#, 1);
+
+    assert_eq!(desk.send(1, 2, debit.clone())["error"]["code"], "suspended");
+    assert_eq!(desk.code(&format!("withdraw {}", signer(1, 3))), "suspended");
+    let refused = json!({"failed": {"suspended": {"account": 2}}});
+    assert_eq!(desk.outcome(0, 11, debit.clone()), refused);
+    assert_eq!(desk.json("account 2")["suspended"], true);
+    assert_eq!(desk.json("account 0")["suspended"], false);
+    assert_eq!(desk.json("audit --validator 1")["council"]["suspended"], json!([1]));
+    let height = desk.json("council show")["height"].take();
+    let answer = desk.ask(&format!("GET /v1/council?proof=true&min_height={height}"), "json", "");
+    let answer: Value = serde_json::from_slice(&answer).unwrap();
+    let read = json!({"certified": answer["certified"], "proof": answer["proof"]});
+    let read: CouncilRead = serde_json::from_value(read).unwrap();
+    assert_eq!(json!(read.verify(desk.network.testnet.chain()).unwrap()), answer["council"]);
+    assert_eq!(answer["council"]["suspended"], json!([1]));
+    fs::remove_file(desk.path("1.journal")).unwrap();
+    assert_eq!(desk.outcome(1, 1, mandate), "ok", "what it paid before still has its receipt");
+
+    desk.pass(r#"{"resume": 1}"#, 2);
+    assert_eq!([desk.outcome(1, 2, debit.clone()), desk.outcome(0, 12, debit)], ["ok"; 2]);
+    assert_eq!(desk.json("account 2")["account"]["balance"], "80");
+}
+
+#[tokio::test]
+async fn a_decree_is_signed_only_as_it_was_read_and_passes_once() {
+    let desk = Desk::with_council().await;
+    desk.approve("first", &format!("\u{feff}{EURO}\r\n\r\n"));
+    desk.approve("rival", r#"{"suspend": 1}"#);
+    let digest = desk.json("council review first")["digest"].take();
+    let sign = |file: &str, key: &str, out: &str| {
+        let digest = digest.as_str().unwrap();
+        desk.code(&format!("council sign {file} --key {key} --agree {digest} --out {out}"))
+    };
+    let councillor = "council/councillor-1.key";
+    assert_eq!(sign("rival", councillor, "out"), "not_agreed");
+    assert_eq!(sign("first", "venues/venue-0.key", "out"), "not_a_councillor");
+    assert_eq!(sign("first", councillor, councillor), "unwritable_file");
+    for (file, truth, lie) in [
+        ("first.0", r#""supply":"100000""#, r#""supply":"900000""#),
+        ("first", r#""name":"USD""#, r#""name":"GBP""#),
+        ("first", r#""deadline":[0,"#, r#""deadline":[1,"#),
+        ("first", r#""orders":["#, r#""orders":[{"version":11},"#),
+    ] {
+        desk.write("altered", &fs::read_to_string(desk.path(file)).unwrap().replace(truth, lie));
+        assert_eq!(desk.code("council review altered"), "bad_decree", "{lie}");
+    }
+    assert_eq!(desk.hand_in("first.0 rival.2", 1)["error"]["code"], "bad_decree");
+    assert_eq!(desk.hand_in("first.0 first.0", 1)["outcome"], "not_approved");
+
+    let passed = desk.hand_in("first.2 first.0", 1);
+    assert_eq!((&passed["serial"], &passed["outcome"]), (&json!(1), &json!("ok")));
+    assert_eq!(desk.hand_in("first.0 first.2", 1), passed);
+    assert_eq!(desk.hand_in("first.0 first.2", 2)["outcome"], "wrong_serial");
+    assert_eq!(desk.hand_in("rival.0 rival.2", 3)["outcome"], "wrong_serial");
+}
+
+#[tokio::test]
+async fn orders_that_would_not_take_effect_are_refused_by_their_line() {
+    let desk = Desk::with_council().await;
+    for (order, why) in [
+        (r#"{"seat": 4, "files": ["validator.toml"]}"#, "line 3 of orders.jsonl needs a new epoch"),
+        (r#"{"set": {}}"#, "line 3 of orders.jsonl needs a new epoch"),
+        (r#"{"resume": 2}"#, "line 3 of orders.jsonl names venue 2"),
+        (r#"{"resume": 0, "resume": 1}"#, "line 3 of orders.jsonl is no order"),
+        ("resume 0", "line 3 of orders.jsonl is not a JSON object"),
+        (r#"{"suspend": 1}"#, "no venue with a working key"),
+    ] {
+        desk.write("orders.jsonl", &format!("{{\"suspend\": 0}}\n\n{order}"));
+        let error = desk.json("council draft orders.jsonl --out decree")["error"].take();
+        assert!(error["message"].as_str().unwrap().contains(why), "{error}");
+        assert!(!desk.path("decree").exists());
+    }
+    desk.approve("decree", "");
+    let mut file: Value = fs::read_to_string(desk.path("decree")).unwrap().parse().unwrap();
+    file["decree"]["orders"] = json!([{"remove": 1}]);
+    let by_hand = desk.send(0, 1, json!({"decree": file["decree"]}));
+    assert_eq!(by_hand["error"]["code"], "bad_cycle");
+}
+
+/// Speaks just enough HTTP/2 to say of every request's first batch that its signer is suspended.
+async fn cry_suspended(mut client: TcpStream) -> std::io::Result<()> {
+    const HEADERS: u8 = 1;
+    let frame = |kind, flags, stream: &[u8], payload: &[u8]| {
+        [&(payload.len() as u32).to_be_bytes()[1..], &[kind, flags], stream, payload].concat()
+    };
+    let mut reply = Vec::new();
+    let dropped = Reply::NotFinal(Progress::Dropped(DropReason::Suspended));
+    ReplyEncoder::default().put(0, dropped, &mut reply);
+    client.read_exact(&mut [0; 24]).await?;
+    client.write_all(&[frame(4, 0, &[0; 4], &[]), frame(4, 1, &[0; 4], &[])].concat()).await?;
+    loop {
+        let mut head = [0; 9];
+        client.read_exact(&mut head).await?;
+        let length = u32::from_be_bytes([0, head[0], head[1], head[2]]);
+        client.read_exact(&mut vec![0; length as usize]).await?;
+        if head[3] == HEADERS {
+            let (ok, body) =
+                (frame(HEADERS, 4, &head[5..], b"\x88"), frame(0, 1, &head[5..], &reply));
+            client.write_all(&[ok, body].concat()).await?;
+        }
+    }
+}
+
+#[tokio::test]
+async fn one_validators_word_that_a_venue_is_suspended_stops_no_payment() {
+    let desk = Desk::with_council().await;
+    let (testnet, liar) = (&desk.network.testnet, TcpListener::bind("127.0.0.1:0").await.unwrap());
+    let mut genesis = testnet.chain().genesis().clone();
+    genesis.validators[0].api = format!("http://{}", liar.local_addr().unwrap());
+    tokio::spawn(async move {
+        while let Ok((client, _)) = liar.accept().await {
+            tokio::spawn(cry_suspended(client));
+        }
+    });
+    let client = Client::unsurveyed(Chain::new(genesis).unwrap().into(), Options::default());
+    let sender = Sender::new(client.unwrap(), VenueId(0), testnet.venue_key(VenueId(0)), Nonce(0));
+    let cycle = Cycle { via: vec![ValidatorId(0)], ..Cycle::new(vec![Transaction::Noop {}]) };
+    let settled = sender.unwrap().settle(cycle).unwrap().await.unwrap();
+    assert!(settled[0].receipt().is_some());
+}

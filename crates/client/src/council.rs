@@ -1,0 +1,54 @@
+//! What the council has decided, as a venue needs it: the assets, and whose key is suspended.
+
+use std::sync::Arc;
+
+use tidewater_types::api::CouncilRead;
+use tidewater_types::state::{AssetState, CouncilState};
+use tidewater_types::{Asset, Batch, Height, VenueId};
+
+use crate::{Client, Error, Proved, Reads, Remote};
+
+impl Reads<'_> {
+    /// The council's state. It is [`Error::NoCouncil`] on a chain that has none.
+    pub async fn council(self) -> Result<Proved<Arc<CouncilState>>, Error> {
+        let CouncilRead { certified, proof } = self.council_read().await?;
+        Ok(Proved { value: proof.state, certified })
+    }
+
+    /// The same with its proof, to be shown to someone else.
+    pub async fn council_read(self) -> Result<CouncilRead, Error> {
+        if !self.client.chain().has_council() {
+            return Err(Error::NoCouncil);
+        }
+        self.client
+            .ask(self.floor, |remote: Remote| async move { remote.read_council().await })
+            .await
+    }
+}
+
+impl Client {
+    /// The assets by number, with every one that was listed by a height that this client has
+    /// verified. An asset's name and decimals never change.
+    pub async fn assets(&self) -> Result<Vec<Asset>, Error> {
+        if !self.chain().has_council() {
+            return Ok(self.chain().genesis().assets.clone());
+        }
+        let council = self.at_least(Height(0)).council().await?.value;
+        Ok(council.assets.iter().map(AssetState::asset).collect())
+    }
+
+    /// A signer whose key is proved to be suspended now, if `batch` is also proved to be unpaid.
+    /// One validator's word is not enough, or a liar could make a venue give up on any cycle.
+    pub(crate) async fn suspended_signer(self, batch: Batch) -> Option<VenueId> {
+        // This first read spares the wait for the present whenever the word was false.
+        let find = async |reads: Reads<'_>| {
+            let council = reads.council().await.ok()?.value;
+            batch.signers().iter().find(|&signer| council.suspended_keys.contains(signer))
+        };
+        find(self.at_least(Height(0))).await?;
+        let now = self.now().await.ok()?;
+        let signer = find(now).await?;
+        let used = now.used_nonces(batch.terms().venue).await.ok()?.value;
+        (!used.overlaps(batch.nonces())).then_some(signer)
+    }
+}
