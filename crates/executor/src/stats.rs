@@ -2,7 +2,7 @@
 
 use tidewater_ledger::Place;
 
-/// Counts over every block that an executor has run.
+/// Counts over every block that an executor has run. Each trade of a `net` is a transaction.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Stats {
     /// Transactions that committed.

@@ -8,6 +8,7 @@ use std::ops::{AddAssign, Range};
 
 use serde::{Deserialize, Serialize};
 use tidewater_types::{Digest, Height, Protocol, ValidatorId, VenueId};
+use tidewater_workload::netting::Netting;
 use tidewater_workload::{Behaviour, PestKind, Scenario, to_ms};
 
 use crate::check::Violation;
@@ -173,6 +174,10 @@ pub struct VenuesRecord {
     pub tx_unanswered: u64,
     /// How many transactions had their receipts verified in each millisecond.
     pub committed: BTreeMap<u64, u64>,
+    /// How many trades the nets of ordinary lines had.
+    pub trades_submitted: u64,
+    /// How the trades in the log fared, whoever sent them.
+    pub netting: Netting,
     /// For each stage of a timed batch's wait, how many took each number of milliseconds.
     pub stages: BTreeMap<String, BTreeMap<u64, u64>>,
     /// What the clients counted, by name.
@@ -204,7 +209,7 @@ pub struct LineRecord {
     pub venue: VenueId,
     /// When it was due.
     pub due_ms: u64,
-    /// How many transactions it has.
+    /// How many transactions it has, with each trade of a `net` as one.
     pub txs: u64,
     /// How its nonces were chosen, if it got any.
     pub kind: LineKind,

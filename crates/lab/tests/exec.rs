@@ -1,18 +1,20 @@
 //! `tidewater-lab exec` on a generated workload, as a script would call it.
 
+use std::path::Path;
 use std::process::Command;
+
+fn lab(dir: &Path, words: &str) -> Vec<u8> {
+    let mut command = Command::new(env!("CARGO_BIN_EXE_tidewater-lab"));
+    let output = command.args(words.split(' ')).current_dir(dir).output().unwrap();
+    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+    output.stdout
+}
 
 #[test]
 fn exec_reports_that_both_sides_agree() {
     let dir = tempfile::tempdir().unwrap();
-    let lab = |words: &str| {
-        let mut command = Command::new(env!("CARGO_BIN_EXE_tidewater-lab"));
-        let output = command.args(words.split(' ')).current_dir(&dir).output().unwrap();
-        assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
-        output.stdout
-    };
-    lab("generate short-maker load --accounts 100000 --rate 5000 --seconds 6");
-    let report = lab("exec load --threads 3 --block 700");
+    lab(dir.path(), "generate short-maker load --accounts 100000 --rate 5000 --seconds 6");
+    let report = lab(dir.path(), "exec load --threads 3 --block 700");
     let report: serde_json::Value = serde_json::from_slice(&report).unwrap();
     assert_eq!((&report["equal"], &report["max_executions"]), (&true.into(), &2.into()));
     for side in ["serial", "parallel"] {
@@ -20,6 +22,18 @@ fn exec_reports_that_both_sides_agree() {
             assert!(report[side][key].is_number(), "{side}.{key}");
         }
     }
+}
+
+#[test]
+fn exec_counts_trades_and_finds_that_more_settle_netted_than_gross() {
+    let dir = tempfile::tempdir().unwrap();
+    lab(dir.path(), "generate netting load --accounts 100000 --rate 5000 --seconds 6");
+    let report = lab(dir.path(), "exec load --threads 3 --block 700");
+    let report: serde_json::Value = serde_json::from_slice(&report).unwrap();
+    let number = |key: &str| report[key].as_f64().unwrap();
+    assert!(report["equal"] == true && number("transactions") > 20_000.0, "{report}");
+    assert!(number("gross_settled_share") + 0.1 < number("settled_share"), "{report}");
+    assert!(number("settled_share") < 1.0, "{report}");
 }
 
 #[test]

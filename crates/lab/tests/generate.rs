@@ -1,6 +1,6 @@
 //! The named workloads are what `docs/lab.md` says they are, as the serial reference sees them.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::path::Path;
 
 use clap::ValueEnum;
@@ -37,7 +37,8 @@ fn executed(workload: &Workload) -> Vec<(Transaction, Outcome)> {
     let (mut state, mut log) = (State::genesis(chain.genesis()), Vec::new());
     let mut nonces = HashMap::<VenueId, Nonce>::new();
     for line in workload.trace().unwrap().lines {
-        for transactions in line.transactions().unwrap().chunks(MAX_BATCH_TRANSACTIONS) {
+        let most = if line.trades > 0 { 1 } else { MAX_BATCH_TRANSACTIONS };
+        for transactions in line.transactions().unwrap().chunks(most) {
             let (venue, timestamp) = (line.venue, Timestamp(0));
             let first_nonce = nonces.get(&venue).copied().unwrap_or_default();
             nonces.insert(venue, first_nonce + transactions.len() as u64);
@@ -220,6 +221,33 @@ fn the_liars_of_each_workload_are_those_that_its_name_says() {
 }
 
 #[test]
+fn in_netting_members_hold_just_their_net_and_one_in_fifty_has_no_cash() {
+    let dir = tempfile::tempdir().unwrap();
+    let workload = generated(&Options { seconds: Some(20), ..options(Name::Netting, dir.path()) });
+    assert!(workload.scenario.preview.ledger && workload.ledger.account_count() == 200_000);
+    let (mut trades, mut seen, mut debtors) = (0, BTreeSet::new(), Vec::new());
+    for (transaction, _) in executed(&workload) {
+        let Transaction::Net(net) = transaction else { panic!("{transaction:?}") };
+        let mut positions = BTreeMap::<AccountId, i64>::new();
+        for posting in net.trades().skip(1).flat_map(|trade| trade.postings) {
+            *positions.entry(posting.account).or_default() += posting.delta;
+        }
+        let cash = BTreeSet::from_iter(net.trades().skip(1).map(|it| it.postings[0].account));
+        let paid_in = net.trade(0).postings.iter().map(|one| (one.account, one.delta));
+        let paid_in = BTreeMap::from_iter(paid_in);
+        for (account, position) in positions {
+            assert!(seen.insert(account), "account {account} is in two cycles");
+            let held = paid_in.get(&account).copied().unwrap_or(0);
+            assert!(held == (-position).max(0) || held == 0 && cash.contains(&account));
+            debtors.extend((position < 0 && cash.contains(&account)).then_some(held == 0));
+        }
+        trades += net.trade_count();
+    }
+    assert_near("the rate", trades as f64 / 20.0, 5000.0, 400.0);
+    assert_near("the short members", percent(&debtors, |&is_short| is_short), 2.0, 0.5);
+}
+
+#[test]
 fn every_workload_can_be_as_small_as_its_venues_allow() {
     for &name in Name::value_variants() {
         let dir = tempfile::tempdir().unwrap();
@@ -230,6 +258,11 @@ fn every_workload_can_be_as_small_as_its_venues_allow() {
             seconds: Some(1),
             ..options(name, dir.path())
         };
+        if name == Name::Netting {
+            let workload = generated(&tiny);
+            assert_eq!(executed(&workload).len(), workload.trace().unwrap().lines.len());
+            continue;
+        }
         // The keeper begins with a cap and its room for each of the other venues.
         let grants = if name == Name::Capped { 2 * 59 } else { 0 };
         assert_eq!(executed(&generated(&tiny)).len(), 50 + grants);

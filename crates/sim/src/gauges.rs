@@ -24,7 +24,7 @@ pub(super) struct Gauges {
     pub rounds: Vec<(Duration, Duration)>,
     /// How long each validator that started again took to propose in its current round and serve reads.
     pub catch_ups: BTreeMap<ValidatorId, Duration>,
-    /// Transactions.
+    /// Transactions, with each trade of a `net` as one.
     pub ordered: u64,
     pub committed: u64,
     /// When each height was first certified, and how many transactions it committed.
@@ -46,16 +46,18 @@ impl Gauges {
             let key = *bytes.last_chunk().expect("a batch ends with its signature");
             let carriers = self.carriers.entry(key).or_default();
             if carriers.insert(by) && carriers.len() > 1 {
-                self.duplicated += Batch::parse(bytes.clone()).map_or(0, |it| it.count() as u64);
+                self.duplicated +=
+                    Batch::parse(bytes.clone()).map_or(0, |it| it.item_count() as u64);
             }
         }
     }
 
     /// Takes a new height of the one log.
     pub(super) fn commit(&mut self, record: &HeightRecord, now: Duration) {
-        self.heights.push((now, record.header().transactions));
-        self.ordered += record.batches.iter().map(|batch| batch.count() as u64).sum::<u64>();
+        let committed = record.results.iter().map(|it| it.outcomes.items().len() as u64).sum();
+        self.heights.push((now, committed));
+        self.ordered += record.batches.iter().map(|batch| batch.item_count() as u64).sum::<u64>();
         self.ordered_bytes += record.batches.iter().map(|it| it.bytes().len() as u64).sum::<u64>();
-        self.committed += record.header().transactions;
+        self.committed += committed;
     }
 }

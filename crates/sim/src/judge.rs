@@ -17,6 +17,7 @@ use tidewater_types::{
     ValidatorSet, VenueId, Wire,
 };
 use tidewater_validator::{HeaderSignature, Hinted, Memory, Parcel, Recovered};
+use tidewater_workload::netting::Netting;
 
 /// What must hold in every run. The first five are those of `docs/promises.md`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
@@ -82,6 +83,8 @@ pub(super) struct Judge {
     chain: Arc<Chain>,
     log: Vec<Arc<HeightRecord>>,
     reference: State,
+    /// How the trades of the log's nets fared.
+    pub(super) netting: Netting,
     /// The last nonce of each run that a batch used, by its venue and first nonce.
     used_nonces: BTreeMap<(VenueId, Nonce), Nonce>,
     /// When each batch left its venue for the first time.
@@ -111,6 +114,7 @@ impl Judge {
     pub(super) fn new(chain: Arc<Chain>) -> Self {
         let size = chain.committee().size();
         Self {
+            netting: Netting::default(),
             reference: State::genesis(chain.genesis()),
             chain,
             log: Vec::new(),
@@ -283,6 +287,7 @@ impl Judge {
             first_position: header.first_position,
             batches: &record.batches,
         };
+        self.netting.add(&self.reference, &record.batches, &record.results);
         let results = reference::execute(&mut self.reference, block).results;
         let same = results == record.results && self.reference.root() == header.state;
         Promise::SerialState

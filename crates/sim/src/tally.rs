@@ -16,6 +16,10 @@ pub enum Count {
     Receipts,
     /// Ordered batches that took no position.
     DroppedBatches,
+    /// Trades of committed nets that settled.
+    TradesSettled,
+    /// Trades of committed nets that failed.
+    TradesFailed,
     /// Account reads that were answered.
     Reads,
     /// Lies that were told.

@@ -1,5 +1,6 @@
 //! Workloads: a ledger, a trace of what venues send, and a scenario. `docs/lab.md` gives the files.
 
+pub mod netting;
 mod pest;
 mod regions;
 mod scenario;
@@ -55,6 +56,9 @@ impl Workload {
             Flaw::unless_distinct(line.via.iter().map(|id| (format!("via {id}"), id)))
         })?;
         trace.lines.iter_mut().for_each(|line| line.refuse_unknown_cosigners(venues));
+        if !self.scenario.preview.ledger {
+            trace.lines.iter_mut().for_each(Line::refuse_nets);
+        }
         Ok(trace)
     }
 
@@ -79,6 +83,9 @@ impl Workload {
     /// A genesis for executing the trace without a network: `key` is every member's.
     pub fn offline_genesis(&self, key: &SecretKey) -> Genesis {
         let only = ValidatorEntry { key: key.public(), address: String::new(), api: String::new() };
-        self.ledger.test_genesis("offline", vec![key.public(); self.ledger.venues], vec![only])
+        let keys = vec![key.public(); self.ledger.venues];
+        let mut genesis = self.ledger.test_genesis("offline", keys, vec![only]);
+        genesis.protocol.preview = self.scenario.preview;
+        genesis
     }
 }

@@ -12,7 +12,9 @@ use rayon::prelude::*;
 use serde::Deserialize;
 use serde::de::IgnoredAny;
 use tidewater_node::{FileError, FileKind};
-use tidewater_types::{Flaw, Instruction, Nonce, Reader, Signers, ValidatorId, VenueId, Wire};
+use tidewater_types::{
+    Flaw, Instruction, Nonce, Reader, Signers, Transaction, ValidatorId, VenueId, Wire,
+};
 
 const TRACE: FileKind = FileKind::new("trace", "bad_trace");
 /// How much of the file is in memory at once, unless one line is longer.
@@ -44,6 +46,10 @@ pub struct Line {
     pub cosigners: Vec<VenueId>,
     /// How many transactions it has.
     pub count: usize,
+    /// The same, with each trade of a `net` in place of the net.
+    pub items: usize,
+    /// How many of those are trades.
+    pub trades: usize,
     /// The transactions end to end, or why no batch of the line could commit.
     encoded: Result<Bytes, String>,
 }
@@ -83,6 +89,8 @@ impl<T> LineJson<T> {
             via: self.via.unwrap_or_default(),
             cosigners,
             count: self.txs.len(),
+            items: self.txs.len(),
+            trades: 0,
             encoded,
         }
     }
@@ -94,7 +102,13 @@ impl Line {
         match serde_json::from_slice::<LineJson<Instruction>>(json) {
             Ok(line) => {
                 let encoded = encode(&line.txs);
-                Ok(line.into_line(encoded))
+                let nets = line.txs.iter().filter_map(|one| match &one.transaction {
+                    Transaction::Net(net) => Some(net.trade_count()),
+                    _ => None,
+                });
+                let trades = nets.clone().sum();
+                let items = line.txs.len() - nets.count() + trades;
+                Ok(Self { items, trades, ..line.into_line(encoded) })
             }
             Err(malformed) => serde_json::from_slice::<LineJson<IgnoredAny>>(json)
                 .map(|line| line.into_line(Err(malformed.to_string()))),
@@ -105,6 +119,13 @@ impl Line {
     pub(super) fn refuse_unknown_cosigners(&mut self, venues: usize) {
         if let Some(stranger) = self.cosigners.iter().find(|id| id.index() >= venues) {
             self.encoded = Err(format!("its cosigner {stranger} is not in the ledger"));
+        }
+    }
+
+    /// Has the line refused if it has a `net`, for a chain that does not preview the ledger.
+    pub(super) fn refuse_nets(&mut self) {
+        if self.trades > 0 {
+            self.encoded = Err("a net needs `preview = [\"ledger\"]` in the scenario".into());
         }
     }
 

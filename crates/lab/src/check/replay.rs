@@ -9,6 +9,8 @@ use tidewater_types::{
     Position, VenueId,
 };
 
+use tidewater_workload::netting::Netting;
+
 use super::{HeldReceipt, Promise, Violations};
 
 /// The log as far as it has been replayed, with what later checks need from it.
@@ -19,6 +21,7 @@ pub struct Replay {
     headers: Vec<Digest>,
     last: Option<Header>,
     ordered: u64,
+    netting: Netting,
     committed: HashMap<Digest, HeldReceipt>,
     /// The last nonce and the position of each committed batch, by its venue and first nonce. This
     /// is kept apart from the ledger's own account of nonces, which is what it checks.
@@ -41,6 +44,7 @@ impl Replay {
             headers: Vec::new(),
             last: None,
             ordered: 0,
+            netting: Netting::default(),
             committed: HashMap::new(),
             nonces: BTreeMap::new(),
             diverged: false,
@@ -113,6 +117,7 @@ impl Replay {
     fn execute(&mut self, record: &HeightRecord) {
         let Header { height, timestamp, first_position, state: certified, .. } = *record.header();
         let block = Block { timestamp, first_position, batches: &record.batches };
+        self.netting.add(&self.state, &record.batches, &record.results);
         let results = reference::execute(&mut self.state, block).results;
         let root = self.state.root();
         let difference = first_difference(&record.results, &results).or_else(|| {
@@ -143,6 +148,11 @@ impl Replay {
     /// How many were ordered and took no position. Most are second copies, and all are waste.
     pub fn dropped(&self) -> u64 {
         self.ordered.saturating_sub(self.transactions().0)
+    }
+
+    /// How the trades of its nets fared.
+    pub fn netting(&self) -> Netting {
+        self.netting
     }
 
     /// The digest of a replayed header.

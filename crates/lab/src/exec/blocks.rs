@@ -9,6 +9,7 @@ use tidewater_types::{
 use tidewater_workload::{Line, Trace};
 
 /// The trace's well-formed lines, in blocks of `block_size` transactions. The last may be smaller.
+/// Each trade counts as one, and a `net` goes whole into the block in which it begins.
 pub fn cut(
     trace: &Trace,
     block_size: usize,
@@ -24,13 +25,14 @@ pub fn cut(
             .first_nonce
             .unwrap_or_else(|| std::mem::replace(next_nonce, *next_nonce + line.count as u64));
         cutters.push(Cutter { line, first_nonce, offset: total, block_size, chain, key });
-        total += line.count;
+        total += line.items;
     }
     let lines = cutters.par_iter().map(Cutter::batches).collect::<Result<Vec<_>>>()?;
     let mut blocks = vec![Vec::new(); total.div_ceil(block_size)];
     for (block, batch) in lines.into_iter().flatten() {
         blocks[block].push(batch);
     }
+    blocks.retain(|block| !block.is_empty());
     Ok(blocks)
 }
 
@@ -49,14 +51,16 @@ impl Cutter<'_> {
     fn batches(&self) -> Result<Vec<(usize, Batch)>> {
         let transactions = self.line.transactions().unwrap_or_default();
         let cap = self.line.max_batch.unwrap_or(usize::MAX).clamp(1, MAX_BATCH_TRANSACTIONS);
-        let (mut batches, mut done) = (Vec::new(), 0);
+        let (mut batches, mut done, mut items) = (Vec::new(), 0, self.offset);
         while done < transactions.len() {
-            let room = self.block_size - (self.offset + done) % self.block_size;
+            let room = self.block_size - items % self.block_size;
             let end = transactions.len().min(done + cap.min(room));
+            let alone = transactions[done..end].iter().position(|one| one.transaction.is_preview());
+            let end = alone.map_or(end, |at| done + at.max(1));
             let batch = self.sign_what_fits(done, &transactions[done..end])?;
-            let count = batch.count();
-            batches.push(((self.offset + done) / self.block_size, batch));
-            done += count;
+            let block = items / self.block_size;
+            (done, items) = (done + batch.count(), items + batch.item_count());
+            batches.push((block, batch));
         }
         Ok(batches)
     }

@@ -15,6 +15,7 @@ use tidewater_executor::Executor;
 use tidewater_ledger::{Block, Executed, State, reference};
 use tidewater_types::{Batch, Chain, Digest, Position, SecretKey, Timestamp, UnpackedAllowance};
 use tidewater_workload::Workload;
+use tidewater_workload::netting::{Netting, Shares};
 
 /// Which workload to execute, and how.
 #[derive(Clone, Debug, clap::Args)]
@@ -46,8 +47,11 @@ pub struct Cost {
 /// The result of a comparison.
 #[derive(Clone, Copy, Debug, Serialize)]
 pub struct Report {
-    /// How many transactions committed.
+    /// How many transactions committed, with each trade of a `net` as one.
     pub transactions: u64,
+    /// How many of the trades settled.
+    #[serde(flatten)]
+    pub shares: Shares,
     /// The serial reference.
     pub serial: Cost,
     /// The parallel executor.
@@ -96,6 +100,7 @@ pub fn compare(options: &Options) -> Result<Report> {
     let share = |count: u64| round(count as f64 / stats.transactions.max(1) as f64, 4);
     Ok(Report {
         transactions: stats.transactions,
+        shares: run.netting().shares(0),
         serial,
         parallel,
         executions_per_tx: share(stats.executions),
@@ -139,11 +144,25 @@ struct Run<'a> {
 }
 
 impl Run<'_> {
+    /// Runs every block once more, if any has a `net`, to compare that with gross settlement.
+    fn netting(&self) -> Netting {
+        let mut netting = Netting::default();
+        if self.blocks.iter().flatten().any(Batch::is_net) {
+            let [mut before, mut after] = [(); 2].map(|()| State::genesis(self.chain.genesis()));
+            for batches in self.blocks {
+                let block = Block { timestamp: Timestamp(0), first_position: Position(0), batches };
+                netting.add(&before, batches, &reference::execute(&mut after, block).results);
+                reference::execute(&mut before, block);
+            }
+        }
+        netting
+    }
+
     /// Runs every block. What `inspect` does with each result is not counted.
     fn time(&self, side: &mut impl Side, mut inspect: impl FnMut(&Executed, Digest)) -> Cost {
         let mut state = State::genesis(self.chain.genesis());
         let [mut execution, mut hashing, mut uncounted] = [Duration::ZERO; 3];
-        let mut position = Position(0);
+        let (mut position, mut items) = (Position(0), 0);
         let cpu = ProcessTime::now();
         let mut arrived = VecDeque::new();
         for number in 0..self.blocks.len() {
@@ -163,11 +182,12 @@ impl Run<'_> {
 
             let aside = ThreadTime::now();
             position = executed.results.iter().fold(position, |at, r| at + r.outcomes.len() as u64);
+            items += executed.results.iter().map(|one| one.outcomes.items().len()).sum::<usize>();
             inspect(&executed, root);
             std::thread::sleep(self.pause);
             uncounted += aside.elapsed();
         }
-        let each = |time: Duration| round(time.as_nanos() as f64 / position.0.max(1) as f64, 1);
+        let each = |time: Duration| round(time.as_nanos() as f64 / items.max(1) as f64, 1);
         let cpu_ns = each(cpu.elapsed().saturating_sub(uncounted));
         Cost { execute_ns: each(execution), root_ns: each(hashing), cpu_ns }
     }
@@ -183,7 +203,7 @@ fn arrive(blocks: &[Vec<Batch>]) -> VecDeque<Vec<Batch>> {
     };
     let few = blocks.iter().take_while(|block| {
         let has_room = arrived < TRANSACTIONS;
-        arrived += block.iter().map(Batch::count).sum::<usize>();
+        arrived += block.iter().map(Batch::item_count).sum::<usize>();
         has_room
     });
     few.map(|block| block.iter().map(check).collect()).collect()

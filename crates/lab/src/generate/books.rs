@@ -39,14 +39,11 @@ pub struct Pool {
 impl Pool {
     fn new(first: u32, count: u32, rng: &mut impl Rng) -> Self {
         let count = u64::from(count);
-        // A stride near the golden section keeps neighbouring ranks far apart, and one that shares
-        // no factor with the count reaches every account.
-        let stride = ((count as f64 * 0.618) as u64..).find(|&stride| gcd(stride, count) == 1);
         Self {
             first,
             count,
             ranks: Zipf::new(count as f64, ZIPF_EXPONENT).expect("a pool is not empty"),
-            stride: stride.expect("some number is coprime to the count"),
+            stride: golden_stride(count),
             offset: rng.random_range(0..count),
         }
     }
@@ -59,6 +56,13 @@ impl Pool {
         let rank = self.ranks.sample(rng) as u64;
         AccountId(self.first + ((rank * self.stride + self.offset) % self.count) as u32)
     }
+}
+
+/// A stride near the golden section keeps neighbouring ranks far apart, and one that shares no
+/// factor with `count` reaches every account.
+pub fn golden_stride(count: u64) -> u64 {
+    let stride = ((count as f64 * 0.618) as u64..).find(|&stride| gcd(stride, count) == 1);
+    stride.expect("some number is coprime to the count")
 }
 
 fn gcd(a: u64, b: u64) -> u64 {

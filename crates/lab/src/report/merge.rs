@@ -108,6 +108,9 @@ impl Merged {
         let all = &mut self.venues;
         all.lines.extend(record.lines);
         all.tx_unanswered += record.tx_unanswered;
+        all.trades_submitted += record.trades_submitted;
+        // Every machine replays the one log, each as far as it needs.
+        all.netting = all.netting.max(record.netting);
         add_all(&mut all.tx_waits, record.tx_waits);
         add_all(&mut all.committed, record.committed);
         add_all(&mut all.client, record.client);

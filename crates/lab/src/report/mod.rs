@@ -14,6 +14,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, ensure};
 use serde::Serialize;
 use tidewater_types::VenueId;
+use tidewater_workload::netting::Shares;
 use tidewater_workload::{Action, Behaviour, PestKind, Scenario};
 
 use crate::check::Violation;
@@ -114,6 +115,8 @@ struct Report {
     cores: usize,
     offered_tps: f64,
     committed_tps: f64,
+    #[serde(flatten)]
+    shares: Shares,
     cycle_ms: Waits,
     last_15_s_cycle_ms: Waits,
     tx_ms: Waits,
@@ -195,6 +198,7 @@ impl Report {
             cores: merged.cores,
             offered_tps: round(per_timed_s(due().map(|line| line.txs).sum()), 1),
             committed_tps: round(committed_tps, 1),
+            shares: venues.netting.shares(venues.trades_submitted),
             cycle_ms: cycle_waits(&timed),
             last_15_s_cycle_ms: Waits::of(last.map(|line| line.cycle_ms)),
             tx_ms: Waits::of_counts(&venues.tx_waits, venues.tx_unanswered),

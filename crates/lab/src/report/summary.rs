@@ -35,6 +35,12 @@ impl Report {
             ("Overhead of a vertex", format!("{:.0} bytes", self.vertex_overhead_bytes)),
             ("Duplicates", self.duplicate_share.map_or("not measured".into(), for_each)),
         ]);
+        if let Some((netted, gross)) =
+            self.shares.settled_share.zip(self.shares.gross_settled_share)
+        {
+            let [netted, gross] = [netted, gross].map(|share| 100.0 * share);
+            headlines.push(("Trades settled", format!("{netted:.1}%, and {gross:.1}% if gross")));
+        }
         if !self.catch_up_s.is_empty() {
             let Waits { p50, max, .. } = Waits::of(self.catch_up_s.iter().copied());
             headlines.push(("Catching up", format!("p50 {p50}, max {max} s")));

@@ -128,7 +128,7 @@ impl Forecast {
     fn new(workload: &Workload, trace: &Trace, config: &NodeConfig) -> Result<Self> {
         let (scenario, delays) = (&workload.scenario, DelayProfile::named(&workload.network())?);
         let sum = |of: fn(&Line) -> usize| trace.lines.iter().map(of).sum::<usize>() as f64;
-        let (transactions, encoded) = (sum(|line| line.count), sum(Line::encoded_bytes));
+        let (transactions, encoded) = (sum(|line| line.items), sum(Line::encoded_bytes));
         let batches = sum(|line| {
             line.count.div_ceil(line.max_batch.unwrap_or(MAX_BATCH_TRANSACTIONS).max(1))
         });
@@ -217,7 +217,7 @@ fn export_bytes(ledger: &LedgerFile, trace: &Trace, trace_bytes: u64) -> f64 {
     let number_bytes = digits(ledger.account_count());
     let balances = (ledger.accounts.iter())
         .map(|range| u64::from(range.count) * (number_bytes + digits(range.balance) + 3));
-    let log = trace.lines.iter().map(|line| (line.count * AROUND_A_TRANSACTION) as u64);
+    let log = trace.lines.iter().map(|line| (line.items * AROUND_A_TRANSACTION) as u64);
     (trace_bytes + log.chain(balances).sum::<u64>()) as f64
 }
 

@@ -250,6 +250,7 @@ fn add_findings(findings: Vec<Findings>, record: &mut VenuesRecord, evidence: &m
 fn judge(evidence: &Evidence, replay: &Replay, record: &mut VenuesRecord) {
     record.violations = check::check(evidence, replay).into_vec();
     record.unchecked.extend(check::unchecked(evidence, replay));
+    record.netting = replay.netting();
     let replayed = replay.height();
     let milestones = (1..=replayed.0).step_by(MILESTONE_EVERY).map(Height);
     record.milestones =

@@ -31,12 +31,13 @@ pub fn add_line(
     record.lines.push(LineRecord {
         venue: line.venue,
         due_ms: line.at_ms,
-        txs: line.count as u64,
+        txs: line.items as u64,
         kind,
         first_commit_ms: log.receipts.iter().map(known_ms).min(),
         cycle_ms: log.finished.map(|at| ((clock.ms_at(at) - due_ms) * 10.0).ceil() / 10.0),
     });
 
+    record.trades_submitted += if kind == LineKind::Ordinary { line.trades as u64 } else { 0 };
     let is_timed = kind == LineKind::Ordinary && outlook.run.timed().contains(&line.at_ms);
     let signed_ms = log.signed.map_or(due_ms, |at| clock.ms_at(at));
     for receipt in &log.receipts {
@@ -56,7 +57,7 @@ pub fn add_line(
     }
     if is_timed && log.finished.is_none() {
         let answered: u64 = log.receipts.iter().map(|receipt| receipt.txs).sum();
-        record.tx_unanswered += (line.count as u64).saturating_sub(answered);
+        record.tx_unanswered += (line.items as u64).saturating_sub(answered);
     }
 
     // A hostile venue is rightly told to retry, and that must not read as harm to the others.

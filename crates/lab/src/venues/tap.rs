@@ -110,7 +110,7 @@ fn note_answer(batch: &Batch, answer: &Answer, log: &mut LineLog) -> &'static st
     let header = &receipt.certified.header;
     log.receipts.push(Received {
         held: HeldReceipt::of(header, &receipt.result),
-        txs: batch.count() as u64,
+        txs: batch.item_count() as u64,
         timestamp: header.timestamp,
         verified: Instant::now(),
     });

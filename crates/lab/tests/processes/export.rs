@@ -21,6 +21,8 @@ struct Entry {
     cosigners: Vec<VenueId>,
     tx: Instruction,
     outcome: String,
+    #[serde(default)]
+    trades: Vec<String>,
 }
 
 #[test]
@@ -30,14 +32,25 @@ fn the_exported_log_replays_to_the_exported_balances() {
 
 #[test]
 fn the_export_has_cosigners_references_and_rooms() {
-    let log = replay_export("capped", 20_059);
+    let (log, _) = replay_export("capped", 20_059);
     assert!(log.contains(r#""cosigners":["#) && log.contains(r#""ref":"T-"#));
 }
 
-/// Gives the text of the log.
-fn replay_export(name: &str, numbers: u32) -> String {
+#[test]
+fn the_export_has_each_trades_outcome_and_the_report_the_share_that_settled() {
+    let (log, report) = replay_export("netting", 20_000);
+    let entries = log.lines().map(|line| serde_json::from_str::<Entry>(line).unwrap());
+    let trades = Vec::from_iter(entries.flat_map(|entry| entry.trades));
+    let settled = trades.iter().filter(|&code| code == "ok").count() as f64 / trades.len() as f64;
+    let number = |key: &str| report[key].as_f64().unwrap();
+    assert!((number("settled_share") - settled).abs() < 0.001, "{settled}");
+    assert!(number("gross_settled_share") < settled && number("offered_tps") > 900.0);
+}
+
+/// Gives the text of the log, and the report.
+fn replay_export(name: &str, numbers: u32) -> (String, serde_json::Value) {
     let bench = Bench::generated(name, 4);
-    bench.passes(&["--export"]);
+    let report = bench.passes(&["--export"]);
 
     let (workload, key) =
         (Workload::open(&bench.workload()).unwrap(), SecretKey::from_seed([1; 32]));
@@ -51,7 +64,7 @@ fn replay_export(name: &str, numbers: u32) -> String {
     );
     assert!(log.is_sorted_by_key(|entry| entry.height));
 
-    for (Entry { position, venue, nonce, cosigners, tx, outcome, .. }, expected) in
+    for (Entry { position, venue, nonce, cosigners, tx, outcome, trades, .. }, expected) in
         log.into_iter().zip(0..)
     {
         assert_eq!(position, Position(expected));
@@ -65,10 +78,11 @@ fn replay_export(name: &str, numbers: u32) -> String {
         };
         let batches = [Batch::draft(&chain, &key, terms, &cosigners, &[tx]).unwrap()];
         let block = Block { timestamp, first_position: position, batches: &batches };
-        assert_eq!(
-            reference::execute(&mut state, block).results[0].outcomes.get(0).unwrap().code(),
-            outcome
-        );
+        let outcomes = reference::execute(&mut state, block).results.remove(0).outcomes;
+        assert_eq!(outcomes.get(0).unwrap().code(), outcome);
+        if batches[0].is_net() {
+            assert_eq!(Vec::from_iter(outcomes.items().iter().map(|one| one.code())), trades);
+        }
     }
     let mut balances = String::from("account,balance\n");
     for number in 0..numbers {
@@ -76,5 +90,5 @@ fn replay_export(name: &str, numbers: u32) -> String {
             .unwrap();
     }
     assert!(fs::read_to_string(bench.out().join("balances.csv")).unwrap() == balances);
-    text
+    (text, report)
 }

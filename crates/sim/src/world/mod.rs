@@ -70,7 +70,7 @@ pub(super) struct World<'a> {
     current: Vec<usize>,
     venues: Venues,
     pub cycles: Cycles,
-    judge: Judge,
+    pub judge: Judge,
     act: Act,
     /// Since when waits are bounded.
     calm_since: Option<Duration>,
