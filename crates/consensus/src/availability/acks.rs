@@ -6,7 +6,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use tidewater_types::{Committee, ParcelId, Round, ValidatorSet};
+use tidewater_types::{Committee, ParcelId, Round, Slot, ValidatorSet};
 
 use crate::Vertex;
 
@@ -29,6 +29,11 @@ impl Acknowledgements {
     /// The authors of accepted vertices that acknowledge `parcel`.
     pub fn of(&self, parcel: &ParcelId) -> ValidatorSet {
         self.authors.get(parcel).map(|(authors, _)| *authors).unwrap_or_default()
+    }
+
+    /// The parcels above round `floor` that an honest validator acknowledges.
+    pub(crate) fn attested_above(&self, floor: Round) -> impl Iterator<Item = ParcelId> {
+        self.attested.range(ParcelId::after(floor)..).copied()
     }
 
     /// No vertex below this round acknowledges `parcel`.
@@ -60,13 +65,24 @@ impl Acknowledgements {
     /// round.
     pub fn add(&mut self, vertex: &Vertex, collected: Round) {
         for parcel in vertex.acks().iter().filter(|parcel| parcel.slot.round > collected) {
-            let (authors, first) =
-                self.authors.entry(*parcel).or_insert((ValidatorSet::default(), vertex.round()));
-            *first = vertex.round().min(*first);
-            if authors.insert(vertex.author()) && authors.len() == self.committee.one_honest() {
-                self.attested.insert(*parcel);
-            }
+            self.add_one(*parcel, vertex.slot());
         }
+    }
+
+    /// Counts one acknowledgement, by the vertex of the slot `by`.
+    pub fn add_one(&mut self, parcel: ParcelId, by: Slot) {
+        let (authors, first) =
+            self.authors.entry(parcel).or_insert((ValidatorSet::default(), by.round));
+        *first = by.round.min(*first);
+        if authors.insert(by.author) && authors.len() == self.committee.one_honest() {
+            self.attested.insert(parcel);
+        }
+    }
+
+    /// Forgets the parcels at or below `round` that only liars may have acknowledged.
+    pub fn forget_unattested(&mut self, round: Round) {
+        let is_junk = |id: &ParcelId, _: &mut _| !self.attested.contains(id);
+        self.authors.extract_if(..ParcelId::after(round), is_junk).for_each(drop);
     }
 
     /// Forgets the parcels at or below `round`.

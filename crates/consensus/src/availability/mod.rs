@@ -7,8 +7,15 @@ mod acks;
 mod readiness;
 mod resume;
 mod round_robin;
+mod selector;
+mod standstill;
+mod statement;
+mod tallies;
 
 pub use acks::Acknowledgements;
 pub(crate) use readiness::Readiness;
 pub use resume::{Load, Resume};
 pub(crate) use round_robin::RoundRobin;
+pub use selector::{Anchored, Selected, Selector, Stated};
+pub(crate) use standstill::Standstill;
+pub use statement::Statement;

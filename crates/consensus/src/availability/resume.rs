@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use tidewater_types::{Chain, DecodeError, Height, Round, Timestamp, ValidatorSet, wire_struct};
 
-use super::{Readiness, RoundRobin};
+use super::{Acknowledgements, Readiness, RoundRobin, Selector};
 use crate::{Orderer, ParcelId, Slot};
 
 /// The weight of the parcels that have been ordered, which is at least the bytes of their batches.
@@ -38,18 +38,31 @@ pub struct Resume {
 impl Resume {
     /// Before the first height.
     pub fn genesis(chain: &Chain) -> Self {
+        if chain.protocol().preview.core {
+            return Selector::genesis(chain).summary();
+        }
         Orderer::genesis(chain.committee(), *chain.protocol()).summary()
     }
 
     /// Reads the ordering state that a header names.
     pub fn decode(chain: &Chain, resume: &Bytes) -> Result<Self, DecodeError> {
+        if chain.protocol().preview.core {
+            return Selector::resume(chain, resume).map(|selector| selector.summary());
+        }
         Orderer::resume(chain, resume).map(|orderer| orderer.summary())
     }
 
     /// Whether a parcel in `slot` can still be ordered: it has not lapsed, and nor has a parcel of
     /// that slot been ordered.
     pub fn is_open(&self, slot: Slot) -> bool {
-        slot.round > self.collected && !self.round_robin.is_taken(slot, self.collected)
+        self.round_robin.is_open(slot, self.collected)
+    }
+
+    /// The parcels that the next heights would order if they counted all of `acks`. They are the
+    /// ones worth fetching early.
+    pub fn expected(&self, acks: &Acknowledgements) -> Vec<ParcelId> {
+        let open = acks.attested_above(self.collected).filter(|id| self.is_open(id.slot));
+        self.readiness.select(open.map(|id| (id, acks.of(&id))))
     }
 
     /// Whether `parcel`, with these `holders`, would have been common at this height. A scarce one

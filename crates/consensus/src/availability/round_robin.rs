@@ -31,6 +31,11 @@ impl RoundRobin {
         carriers.is_some_and(|carriers| carriers.contains(slot.author))
     }
 
+    /// Whether a parcel of `slot` can still be ordered, given the collection round `floor`.
+    pub(crate) fn is_open(&self, slot: Slot, floor: Round) -> bool {
+        slot.round > floor && !self.is_taken(slot, floor)
+    }
+
     /// Fills a height from `ready`, which are in rising order and whose slots are not taken.
     pub(crate) fn take(
         &mut self,

@@ -13,18 +13,18 @@ use tidewater_types::protocol::{MAX_ACK_LEAD_MS, STANDSTILL_HEIGHTS};
 use tidewater_types::{DecodeError, Reader, Timestamp, Wire};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub(super) struct Standstill {
+pub(crate) struct Standstill {
     /// How many heights have had a median over 2 s behind the chain's time, and that time at the first of them. The
     /// count ends when the time has moved by 2 s, so liars cannot end it by making the time creep.
     behind: u8,
     since: Timestamp,
     /// The last time at which the count was full, or lost time was reported.
-    pub(super) at: Option<Timestamp>,
+    pub(crate) at: Option<Timestamp>,
 }
 
 impl Standstill {
     /// Takes a height's time, and the median of the clocks that it was made from.
-    pub(super) fn advance(&mut self, time: Timestamp, median: Timestamp) {
+    pub(crate) fn advance(&mut self, time: Timestamp, median: Timestamp) {
         if time.since(self.since) > MAX_ACK_LEAD_MS {
             *self = Self { at: self.at, ..Self::default() };
         }

@@ -1,0 +1,212 @@
+//! What a height of the next core holds: its time and its parcels.
+//!
+//! That core commits anchors, and says which vertices each one orders. This counts the
+//! acknowledgements in those vertices, and applies the same [readiness](super::readiness) and
+//! [round robin](super::round_robin) as the released protocol.
+//!
+//! Invariant: a height follows from its anchor and the encoded state before it, and nothing else.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use tidewater_types::protocol::MAX_ACK_LEAD_MS;
+use tidewater_types::{
+    Chain, Committee, DecodeError, Height, ParcelId, Protocol, Round, Slot, Timestamp, ValidatorId,
+    ValidatorSet, Wire, wire_struct,
+};
+
+use super::tallies::Tallies;
+use super::{Load, Readiness, Resume, RoundRobin, Standstill, Statement};
+
+/// An author is present if the anchor orders a vertex of its from this many rounds back, or later.
+/// A leader may leave an honest vertex out for three anchors.
+const PRESENT_ROUNDS: u64 = 4;
+
+/// A vertex that an anchor orders.
+#[derive(Clone, Debug)]
+pub struct Stated {
+    /// Its round and author.
+    pub slot: Slot,
+    /// Its author's clock.
+    pub stamp: Timestamp,
+    /// What it says.
+    pub statement: Statement,
+}
+
+/// A committed anchor.
+#[derive(Clone, Debug)]
+pub struct Anchored {
+    /// Its round.
+    pub round: Round,
+    /// No later anchor orders a vertex of this round or below. Parcels lapse at the same round.
+    pub collected: Round,
+    /// The stamps of its parents, which are a quorum or more.
+    pub parents: BTreeMap<ValidatorId, Timestamp>,
+    /// The vertices that it newly orders, by round.
+    pub vertices: Vec<Stated>,
+    /// The core's own state after it, which only the core reads.
+    pub core: Bytes,
+}
+
+/// What a height holds.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Selected {
+    /// Its time.
+    pub timestamp: Timestamp,
+    /// Its parcels in the order in which their batches run, each with those who hold it.
+    pub parcels: Vec<(ParcelId, ValidatorSet)>,
+    /// The state after it, for [`Selector::resume`].
+    pub resume: Bytes,
+}
+
+#[derive(Clone, Debug, Default)]
+struct State {
+    height: Height,
+    timestamp: Timestamp,
+    round: Round,
+    collected: Round,
+    load: Load,
+    round_robin: RoundRobin,
+    tallies: Tallies,
+    core: Bytes,
+    standstill: Standstill,
+}
+wire_struct!(State {
+    height,
+    timestamp,
+    round,
+    collected,
+    load,
+    round_robin,
+    tallies,
+    core,
+    standstill
+});
+
+/// Turns committed anchors into heights.
+#[derive(Clone, Debug)]
+pub struct Selector {
+    committee: Committee,
+    protocol: Protocol,
+    state: State,
+    /// As at the last height. It only predicts what the next will order.
+    readiness: Readiness,
+}
+
+impl Selector {
+    /// Starts before the first height.
+    pub fn genesis(chain: &Chain) -> Self {
+        Self::at(chain, State::default())
+    }
+
+    /// Goes on from the [`Selected::resume`] of some height.
+    pub fn resume(chain: &Chain, resume: &Bytes) -> Result<Self, DecodeError> {
+        let (state, committee) = (State::decode(resume)?, chain.committee());
+        let fits = state.round_robin.fits(committee, state.round.since(state.collected))
+            && state.tallies.fits(committee);
+        if fits { Ok(Self::at(chain, state)) } else { Err(DecodeError::Invalid("ordering state")) }
+    }
+
+    fn at(chain: &Chain, state: State) -> Self {
+        let (committee, protocol) = (chain.committee(), *chain.protocol());
+        let readiness = Readiness::new(committee, &protocol, committee.members().collect());
+        Self { committee, protocol, state, readiness }
+    }
+
+    /// The last [`Anchored::core`], or `None` before the first height.
+    pub fn core(&self) -> Option<&Bytes> {
+        (self.state.height > Height(0)).then_some(&self.state.core)
+    }
+
+    /// Whose acknowledgements of an open parcel have been counted.
+    pub fn holders(&self, parcel: &ParcelId) -> ValidatorSet {
+        self.state.tallies.of(parcel)
+    }
+
+    /// What the rest of a validator may know of the last height.
+    pub fn summary(&self) -> Resume {
+        let State { height, round, collected, load, standstill, .. } = self.state;
+        let (round_robin, readiness) = (self.state.round_robin.clone(), self.readiness);
+        let stood_still_at = standstill.at;
+        Resume { height, round, collected, load, stood_still_at, round_robin, readiness }
+    }
+
+    /// Makes the next height.
+    pub fn next(&mut self, anchored: Anchored) -> Selected {
+        let Anchored { round, collected, parents, vertices, core } = anchored;
+        let floor = self.state.collected;
+        assert!(round > self.state.round && collected >= floor, "anchors rise");
+        assert!(vertices.iter().all(|vertex| vertex.slot.round <= round));
+
+        let recent = vertices.iter().filter(|vertex| vertex.slot.round + PRESENT_ROUNDS >= round);
+        let mut present = BTreeMap::from_iter(recent.clone().map(|it| (it.slot.author, it.stamp)));
+        present.extend(&parents);
+        let reporters = recent.filter(|vertex| vertex.statement.reports_lost_time);
+        self.tell_time(&parents, &present, reporters.map(|vertex| vertex.slot.author).collect());
+        self.count(&vertices);
+        self.readiness =
+            Readiness::new(self.committee, &self.protocol, present.into_keys().collect());
+
+        let State { round_robin, tallies, .. } = &mut self.state;
+        let ready = self.readiness.select(tallies.iter());
+        let taken = round_robin.take(ready, floor, self.protocol.height_weight);
+        let parcels = Vec::from_iter(taken.iter().map(|id| (*id, tallies.of(id))));
+        round_robin.lapse(collected.since(floor));
+        tallies.trim(self.committee, |id| round_robin.is_open(id.slot, collected));
+
+        let (state, weight) = (&mut self.state, taken.iter().map(|id| u64::from(id.weight)).sum());
+        state.load = Load { of_last_height: weight, total: state.load.total + weight };
+        state.height = state.height + 1;
+        (state.round, state.collected, state.core) = (round, collected, core);
+        Selected { timestamp: state.timestamp, parcels, resume: state.encode() }
+    }
+
+    /// Moves the time to the median of the parents' stamps, if that is later.
+    fn tell_time(
+        &mut self,
+        parents: &BTreeMap<ValidatorId, Timestamp>,
+        present: &BTreeMap<ValidatorId, Timestamp>,
+        reporters: ValidatorSet,
+    ) {
+        // Liars and one slow clock can be most of the parents, but not of all who are present.
+        let (of_parents, of_present) = (median(parents), median(present));
+        let lags = of_present.since(of_parents) > MAX_ACK_LEAD_MS / 2;
+        let median = if lags { of_present } else { of_parents };
+        let State { timestamp, standstill, .. } = &mut self.state;
+        *timestamp = median.max(*timestamp);
+        standstill.advance(*timestamp, median);
+        if reporters.len() >= self.committee.one_honest() {
+            standstill.at = Some(*timestamp);
+        }
+    }
+
+    /// Counts the acknowledgements of open parcels.
+    ///
+    /// A height may have a time from before a stall, and must not order what came during it. So a
+    /// vertex that is stamped well after the height counts only for parcels that others have
+    /// already attested in time.
+    fn count(&mut self, vertices: &[Stated]) {
+        let State { timestamp, collected, round_robin, tallies, .. } = &mut self.state;
+        let (timely, late): (Vec<_>, Vec<_>) =
+            vertices.iter().partition(|vertex| vertex.stamp.since(*timestamp) <= MAX_ACK_LEAD_MS);
+        for (vertices, least_holders) in [(timely, 0), (late, self.committee.one_honest())] {
+            for Stated { slot, statement, .. } in vertices {
+                for parcel in &statement.acks {
+                    if self.committee.contains(parcel.carrier())
+                        && round_robin.is_open(parcel.slot, *collected)
+                        && tallies.of(parcel).len() >= least_holders
+                    {
+                        tallies.add(*parcel, slot.author);
+                    }
+                }
+            }
+        }
+    }
+}
+
+/// Most of a quorum is honest, so the median of its clocks lies between two honest ones.
+fn median(stamps: &BTreeMap<ValidatorId, Timestamp>) -> Timestamp {
+    let mut stamps = Vec::from_iter(stamps.values().copied());
+    let middle = stamps.len() / 2;
+    *stamps.select_nth_unstable(middle).1
+}
