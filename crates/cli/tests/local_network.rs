@@ -36,7 +36,12 @@ fn localnet_command(dir: &Path, validators: &str) -> Command {
 }
 
 fn localnet(dir: &Path) -> (Running, Value) {
-    let mut running = Running(localnet_command(dir, "4").stdout(Stdio::null()).spawn().unwrap());
+    localnet_with(dir, &[])
+}
+
+fn localnet_with(dir: &Path, arguments: &[&str]) -> (Running, Value) {
+    let mut running =
+        Running(localnet_command(dir, "4").args(arguments).stdout(Stdio::null()).spawn().unwrap());
     loop {
         assert_eq!(running.0.try_wait().unwrap(), None);
         if let Ok(manifest) = std::fs::read(dir.join("localnet.json")) {
@@ -57,11 +62,15 @@ fn pid(validator: &Value) -> Pid {
 
 /// Venue 0, from its own place in the world.
 async fn venue(manifest: &Value) -> Sender {
+    venue_from(manifest, Nonce(0)).await
+}
+
+async fn venue_from(manifest: &Value, nonce: Nonce) -> Sender {
     let file = |key: &str| Path::new(manifest["venues"][0][key].as_str().unwrap());
     let chain = Arc::new(load_chain(file("genesis")).unwrap());
     let key = KeyFile::load_for(file("key_file"), &chain).unwrap();
     let client = Client::connect(chain, Default::default()).await.unwrap();
-    Sender::new(client, VenueId(0), key, Nonce(0)).unwrap()
+    Sender::new(client, VenueId(0), key, nonce).unwrap()
 }
 
 #[test]
@@ -161,4 +170,34 @@ fn an_audit_blames_the_chain_for_nothing_but_its_heights() {
     assert_eq!(audit("other.toml")["error"]["code"], "wrong_chain");
     stop(running);
     assert_eq!(audit("genesis.toml")["error"]["code"], "unanswered");
+}
+
+#[tokio::test]
+async fn a_localnet_on_the_next_core_settles_through_a_killed_leader_and_a_restart_of_all() {
+    let (dir, preview) = (tempfile::tempdir().unwrap(), ["--preview", "core"]);
+    let (first, manifest) = localnet_with(dir.path(), &preview);
+    let settling = venue(&manifest).await;
+    let settle = || settling.settle(Cycle::new(vec![Transaction::Noop {}])).unwrap();
+    let status = async |id: usize| -> Value {
+        settling.client().validator(ValidatorId(id as u16)).status().await.unwrap()
+    };
+    settle().await.unwrap();
+
+    let before = status(0).await;
+    let is_leader = |peer: &Value| peer["in_leader_set"] == true;
+    let leader = before["peers"].as_array().unwrap().iter().position(is_leader).unwrap();
+    kill_process(pid(&manifest["validators"][leader]), Signal::KILL).unwrap();
+    // The second cannot rest on an anchor that the leader had already signed.
+    settle().await.unwrap();
+    settle().await.unwrap();
+    let after = status((leader + 1) % 4).await;
+    assert!(after["term"].as_u64().unwrap() > before["term"].as_u64().unwrap());
+
+    stop(first);
+    let (second, manifest) = localnet_with(dir.path(), &preview);
+    let settling = venue_from(&manifest, Nonce(3)).await;
+    settling.settle(Cycle::new(vec![Transaction::Noop {}])).unwrap().await.unwrap();
+    let found = settling.client().lookup(VenueId(0), Nonce(2)).await.unwrap();
+    assert!(matches!(found, Lookup::Committed(_)));
+    stop(second);
 }

@@ -10,13 +10,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use serde::Serialize;
-use tidewater_consensus::{Orderer, ParcelId, Slot, Vertex};
+use tidewater_consensus::{ParcelId, Resume, Slot};
 use tidewater_ledger::{Block, State, reference};
 use tidewater_types::{
     AccountId, AccountProof, Batch, Chain, Digest, Height, HeightRecord, Nonce, Round, ValidatorId,
     ValidatorSet, VenueId, Wire,
 };
-use tidewater_validator::{HeaderSignature, Hinted, Memory, Parcel, Recovered};
+use tidewater_validator::{HeaderSignature, Memory, Parcel, Recovered, SignedVertex, core_params};
 use tidewater_workload::netting::Netting;
 
 /// What must hold in every run. The first five are those of `docs/promises.md`.
@@ -37,6 +37,8 @@ pub enum Promise {
     NoTwins,
     /// A parcel that an honest validator has acknowledged is on its disk until it lapses.
     KeptParcels,
+    /// An honest validator that is current holds a quorum's vertices of the round before when it signs.
+    CitesAQuorum,
     /// No validator halts, panics or spins.
     NoHalt,
     /// Once the faults end, every batch is answered and every honest validator takes part.
@@ -94,6 +96,8 @@ pub(super) struct Judge {
     signed_headers: BTreeMap<Height, (ValidatorId, Digest)>,
     sent_vertices: BTreeMap<Slot, Digest>,
     last_sent: Vec<Round>,
+    /// The highest round that each has shown anyone, liars included.
+    reached: Vec<Round>,
     last_read: Vec<Height>,
     /// What each has acknowledged since its disk was last harmed.
     acknowledged: Vec<BTreeSet<ParcelId>>,
@@ -124,6 +128,7 @@ impl Judge {
             signed_headers: BTreeMap::new(),
             sent_vertices: BTreeMap::new(),
             last_sent: vec![Round(0); size],
+            reached: vec![Round(0); size],
             last_read: vec![Height(0); size],
             acknowledged: vec![BTreeSet::new(); size],
             forgetful: ValidatorSet::default(),
@@ -176,7 +181,7 @@ impl Judge {
     pub(super) fn started(&mut self, validator: ValidatorId, recovered: &Recovered) -> Verdict {
         self.remembers_vertices(validator, &recovered.memory)?;
         let collected = recovered.height.as_ref().map_or(Round(0), |record| {
-            Orderer::resume(&self.chain, &record.resume).expect("it was certified").collected()
+            Resume::decode(&self.chain, &record.resume).expect("it was certified").collected
         });
         let held: BTreeSet<_> = recovered.parcels.iter().filter_map(Parcel::id).collect();
         let mut owed = self.acknowledged[validator.index()].range(ParcelId::after(collected)..);
@@ -189,18 +194,18 @@ impl Judge {
     fn remembers_vertices(&mut self, validator: ValidatorId, memory: &Memory) -> Verdict {
         let sent = self.last_sent[validator.index()];
         let last = match memory {
-            Memory::LastSigned(bytes) => Some(Hinted::decode(bytes).expect("it was logged").vertex),
+            Memory::LastSigned(bytes) => SignedVertex::remembered(&self.chain, bytes),
             Memory::NeverSigned | Memory::Forgotten => None,
         };
         let remembered = match memory {
             Memory::NeverSigned => Some(Round(0)),
-            Memory::LastSigned(_) => last.as_ref().map(|vertex| vertex.round()),
+            Memory::LastSigned(_) => last.as_ref().map(|vertex| vertex.slot.round),
             Memory::Forgotten => None,
         };
         let harmed = (self.forgetful | self.rolled_back).contains(validator);
         // A backup can hold a vertex that was signed and never synced, whose round was then signed again.
         let is_superseded = matches!(&last, Some(vertex)
-            if self.sent_vertices.get(&vertex.slot()).is_some_and(|sent| *sent != vertex.digest()));
+            if self.sent_vertices.get(&vertex.slot).is_some_and(|sent| *sent != vertex.digest));
         if harmed && (is_superseded || remembered.is_some_and(|round| round < sent)) {
             self.rolled_back.insert(validator);
         }
@@ -211,26 +216,52 @@ impl Judge {
         })
     }
 
-    /// An honest validator has let a vertex of its own out. `is_new` if it has just signed it.
-    pub(super) fn sent_vertex(&mut self, vertex: &Vertex, is_new: bool) -> Verdict {
-        let Slot { round, author } = vertex.slot();
-        if is_new {
-            self.forgetful.remove(author);
-            self.acknowledged[author.index()].extend(vertex.acks());
+    /// An honest validator has let a vertex of its own out.
+    pub(super) fn sent_vertex(&mut self, vertex: &SignedVertex) -> Verdict {
+        let Slot { round, author } = vertex.slot;
+        if vertex.is_new {
+            self.acknowledged[author.index()].extend(&vertex.acks);
         }
         let last = self.last_sent[author.index()];
         self.last_sent[author.index()] = last.max(round);
-        let is_safe = match self.sent_vertices.insert(vertex.slot(), vertex.digest()) {
-            Some(earlier) if earlier != vertex.digest() => {
+        let is_safe = match self.sent_vertices.insert(vertex.slot, vertex.digest) {
+            Some(earlier) if earlier != vertex.digest => {
                 self.signed_twins.insert(author);
                 false
             }
             Some(_) => true,
-            None => !is_new || round > last,
+            None => !vertex.is_new || round > last,
         };
         Promise::NoTwins.holds_if(is_safe || self.rolled_back.contains(author), || {
             format!("honest validator {author} sent round {last}, and then a new vertex in {round}")
         })
+    }
+
+    /// A vertex of this slot has been sent, by anyone.
+    pub(super) fn reached(&mut self, Slot { round, author }: Slot) {
+        if let Some(reached) = self.reached.get_mut(author.index()) {
+            *reached = round.max(*reached);
+        }
+    }
+
+    pub(super) fn is_quorum(&self, set: ValidatorSet) -> bool {
+        set.len() >= self.reached.len() - tolerated(self.reached.len())
+    }
+
+    /// An honest validator has signed `slot` while it `held` these vertices of the round before, or
+    /// proof of their twins.
+    ///
+    /// It is not current if more than `f` others are at that round already, and it must then sign at
+    /// once. Each of fewer may stand for its own earlier vertex, which it has overtaken or never sent.
+    pub(super) fn held(&self, Slot { round, author }: Slot, held: ValidatorSet) -> Verdict {
+        let is_ahead = |id: &ValidatorId| *id != author && self.reached[id.index()] >= round;
+        let ahead: ValidatorSet = self.chain.committee().members().filter(is_ahead).collect();
+        let is_current = ahead.len() <= tolerated(self.reached.len());
+        let has_parents = round > Round(core_params().depth);
+        Promise::CitesAQuorum
+            .holds_if(!(is_current && has_parents) || self.is_quorum(held | ahead), || {
+                format!("validator {author} signed round {round} on {held:?}, with {ahead:?} ahead")
+            })
     }
 
     /// An honest validator has signed a header. That is final, certified or not.

@@ -18,6 +18,9 @@ pub struct Status {
     pub round: Round,
     /// The last round in which it proposed since it started, or 0.
     pub proposed_round: Round,
+    /// Its term, on a chain that previews the next core. Each term has one leader.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub term: Option<u64>,
     /// The last height that it has ordered.
     pub ordered_height: Height,
     /// The last height that it knows to be certified, and holds.

@@ -1,11 +1,12 @@
 //! The simulator's main loop, which takes events from the queue and applies them to the hosts.
 
+mod cargo;
 mod demands;
-mod eavesdrop;
 mod flood;
 mod hosts;
 mod incidents;
 mod load;
+mod overhear;
 mod threads;
 mod wiring;
 

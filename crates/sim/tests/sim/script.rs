@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use tidewater_sim::{Count, Crash, Fault, Harm, Map, Moment, Plan, Tally, Traitor, simulate};
 use tidewater_store::Retention;
-use tidewater_types::{Protocol, ValidatorId};
+use tidewater_types::{Preview, Protocol, ValidatorId};
 use tidewater_workload::Behaviour;
 
 /// Each scenario is played with this many different networks and loads.
@@ -51,6 +51,10 @@ impl Script {
     pub fn protocol(mut self, change: impl FnOnce(&mut Protocol)) -> Self {
         change(&mut self.0.protocol);
         self
+    }
+
+    pub fn on_the_next_core(self) -> Self {
+        Self(self.0.previewing(Preview::CORE))
     }
 
     pub fn in_one_room(mut self) -> Self {

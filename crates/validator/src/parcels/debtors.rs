@@ -12,7 +12,7 @@
 use tidewater_consensus::Resume;
 use tidewater_types::{Batch, ValidatorId, ValidatorSet};
 
-use super::{Parcel, Parcels, widest_window};
+use super::{Parcel, Parcels, life_rounds, widest_window};
 use crate::context::Context;
 use crate::mempool::NARROWEST;
 
@@ -47,7 +47,7 @@ impl Parcels {
     /// Reads those parcels, at a narrowest window's weight in a round. They have waited for over a third of their lives,
     /// by when a batch that liars have sat on is usually ordered. So liars seldom get their copies read this way.
     pub(super) fn check_stale(&mut self, weights: &[usize], cx: &mut Context) {
-        let rounds = 3 * self.config.chain.protocol().collection_depth / 8;
+        let rounds = 3 * life_rounds(&self.config) / 8;
         let (limit, top) = (2 * widest_window(&self.config), self.clock.round);
         let is_unread = |id: &ValidatorId| {
             weights[id.index()] < limit && !cx.peers.get(*id).waste.allows(cx.now)

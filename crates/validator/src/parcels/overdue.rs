@@ -16,6 +16,7 @@
 //! state's last standstill is **ended**. It is not carried, and a height leaves it out, so no parcel is refused for it.
 
 use std::collections::VecDeque;
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use tidewater_consensus::Resume;
@@ -71,6 +72,8 @@ pub(crate) struct Overdue {
     /// The least that the running time has been ahead of the stamps since the last note that had to last.
     least_lost_ms: u64,
     pub(super) lost_time: LostTime,
+    /// If set, the running time covers only these dates, and a draft of any other is held back.
+    known_dates: Option<RangeInclusive<Timestamp>>,
 }
 
 impl Overdue {
@@ -160,6 +163,10 @@ impl Overdue {
         self.recalled = Some((seen, (carry(&(running.max(seen), Duration::ZERO), age), now)));
     }
 
+    pub(crate) fn know_only(&mut self, dates: RangeInclusive<Timestamp>) {
+        self.known_dates = Some(dates);
+    }
+
     /// This validator has forgotten what it signed. Others may hold a height that it helped to commit, even if it has none.
     pub(crate) fn forgot(&mut self) {
         self.lost_time.forgot();
@@ -202,8 +209,11 @@ impl Overdue {
     /// time is past the batch, or a standstill has ended it.
     pub(crate) fn is_held_back(&self, batch: &Batch) -> bool {
         let until = batch.terms().valid_until;
+        let is_unknown = |known: &RangeInclusive<_>| !known.contains(&batch.date());
         is_draft(batch)
-            && (self.lost_time.is_unsure() || self.is_past(batch.date(), until, TO_ACKNOWLEDGE))
+            && (self.lost_time.is_unsure()
+                || self.known_dates.as_ref().is_some_and(is_unknown)
+                || self.is_past(batch.date(), until, TO_ACKNOWLEDGE))
             && until >= self.of_chain
             && !is_ended(batch, self.stood_still_at)
     }

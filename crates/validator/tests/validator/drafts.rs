@@ -43,7 +43,7 @@ pub fn draft(network: &Network, nonce: u64, valid_until: u64) -> Batch {
     signed(network, nonce, valid_until, None)
 }
 
-fn dated(network: &Network, nonce: u64, valid_until: u64) -> Batch {
+pub fn dated(network: &Network, nonce: u64, valid_until: u64) -> Batch {
     dated_at(network, nonce, time_ms(network), valid_until)
 }
 
@@ -60,11 +60,11 @@ fn signed(network: &Network, nonce: u64, valid_until: u64, part: Option<Part>) -
     draft.unwrap().cosigned(chain, cosigner, &cosigner_key()).unwrap()
 }
 
-fn time_ms(network: &Network) -> u64 {
+pub fn time_ms(network: &Network) -> u64 {
     network.records(0).next_back().unwrap().header().timestamp.0
 }
 
-fn committed(network: &Network) -> usize {
+pub fn committed(network: &Network) -> usize {
     network.records(0).map(|record| record.results.len()).sum()
 }
 

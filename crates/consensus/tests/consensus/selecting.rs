@@ -1,0 +1,137 @@
+//! Which parcels the heights of the next core take, and when.
+
+use tidewater_consensus::testing::Fixture;
+use tidewater_consensus::{Anchored, ParcelId, Selected, Selector, Slot, Stated, Statement};
+use tidewater_types::{Chain, Digest, Protocol, Round, Timestamp, ValidatorId, Wire};
+
+/// Seven validators, of whom two may lie. A parcel needs four, or five if it has a draft.
+const SIZE: u16 = 7;
+
+/// Makes each height twice: from memory, and from nothing but the last height's bytes.
+struct Heights {
+    chain: Chain,
+    selector: Selector,
+    last: Option<Selected>,
+    round: Round,
+}
+
+impl Heights {
+    fn new() -> Self {
+        let chain = Fixture::new(SIZE.into(), Protocol::default()).chain;
+        Self { selector: Selector::genesis(&chain), chain, last: None, round: Round(1) }
+    }
+
+    /// The next anchor, whose parents are all stamped `time_ms` and which orders these `vertices`.
+    fn next(&mut self, time_ms: u64, vertices: Vec<(u16, u64, Statement)>) -> Vec<ParcelId> {
+        let stated = |(author, stamp, statement)| Stated {
+            slot: Slot { round: self.round, author: ValidatorId(author) },
+            stamp: Timestamp(stamp),
+            statement,
+        };
+        let anchored = Anchored {
+            round: self.round + 1,
+            collected: self.round + 1 - 32,
+            parents: (0..SIZE).map(|id| (ValidatorId(id), Timestamp(time_ms))).collect(),
+            vertices: vertices.into_iter().map(stated).collect(),
+            core: self.round.encode(),
+        };
+        let selected = self.selector.next(anchored.clone());
+        if let Some(last) = self.last.replace(selected.clone()) {
+            let mut resumed = Selector::resume(&self.chain, &last.resume).unwrap();
+            assert_eq!(resumed.next(anchored), selected);
+        }
+        self.round = self.round + 1;
+        selected.parcels.iter().map(|(id, _)| *id).collect()
+    }
+
+    fn acknowledge(&mut self, authors: std::ops::Range<u16>, id: ParcelId) -> Vec<ParcelId> {
+        self.next(0, authors.map(|author| (author, 0, acks([id]))).collect())
+    }
+}
+
+fn parcel(carrier: u16, twin: u8) -> ParcelId {
+    let slot = Slot { round: Round(1), author: ValidatorId(carrier) };
+    ParcelId { slot, weight: 4096, has_draft: false, digest: Digest([twin; 32]) }
+}
+
+fn acks(ids: impl IntoIterator<Item = ParcelId>) -> Statement {
+    Statement { reports_lost_time: false, acks: ids.into_iter().collect() }
+}
+
+#[test]
+fn acknowledgements_add_up_across_heights_and_a_slot_is_ordered_once() {
+    let (mut heights, id) = (Heights::new(), parcel(0, 0));
+    assert_eq!(heights.acknowledge(0..2, id), []);
+    assert_eq!(heights.acknowledge(0..3, id), [], "an author counts once");
+    assert_eq!(heights.acknowledge(3..4, id), [id]);
+    assert_eq!(heights.acknowledge(0..SIZE, id), []);
+    assert_eq!(heights.acknowledge(0..SIZE, parcel(0, 1)), []);
+}
+
+#[test]
+fn a_draft_needs_a_quorum() {
+    let (mut heights, draft) = (Heights::new(), ParcelId { has_draft: true, ..parcel(0, 0) });
+    assert_eq!(heights.acknowledge(0..4, draft), []);
+    assert_eq!(heights.acknowledge(4..5, draft), [draft]);
+}
+
+#[test]
+fn a_parcel_lapses_with_its_round() {
+    let (mut heights, id) = (Heights::new(), parcel(0, 0));
+    heights.acknowledge(0..3, id);
+    (0..32).for_each(|_| _ = heights.next(0, Vec::new()));
+    assert_eq!(heights.acknowledge(0..SIZE, id), []);
+}
+
+#[test]
+fn a_height_with_a_time_from_before_a_stall_orders_nothing_that_came_during_it() {
+    let (mut heights, id, day_ms) = (Heights::new(), parcel(0, 0), 86_400_000);
+    let stamp = |author| if author < 2 { 0 } else { day_ms };
+    let vertices = || Vec::from_iter((0..SIZE).map(|author| (author, stamp(author), acks([id]))));
+    assert_eq!(heights.next(0, vertices()), [], "two liars gave it an early stamp");
+    assert_eq!(heights.next(day_ms, vertices()), [id]);
+}
+
+#[test]
+fn lost_time_is_recorded_only_once_an_honest_validator_reports_it() {
+    let mut heights = Heights::new();
+    let report = Statement { reports_lost_time: true, acks: Vec::new() };
+    for (reporters, recorded) in [(2, None), (3, Some(Timestamp(900)))] {
+        heights.next(900, (0..reporters).map(|author| (author, 900, report.clone())).collect());
+        assert_eq!(heights.selector.summary().stood_still_at, recorded);
+    }
+}
+
+#[test]
+fn liars_inventions_neither_grow_the_state_for_ever_nor_displace_an_honest_count() {
+    let (mut heights, id) = (Heights::new(), ParcelId { weight: u32::MAX >> 12, ..parcel(4, 0) });
+    let mut sizes = Vec::new();
+    heights.acknowledge(2..3, id);
+    for round in 0..20 {
+        let invent = |liar: u16| {
+            let fake = |at: u8| ParcelId {
+                weight: round,
+                ..parcel(liar + SIZE * u16::from(at.is_multiple_of(9)), at)
+            };
+            (liar, 0, acks((0..Statement::MAX_ACKS as u8).map(fake)))
+        };
+        assert_eq!(heights.next(0, vec![invent(0), invent(1)]), []);
+        sizes.push(heights.last.as_ref().unwrap().resume.len());
+    }
+    assert_eq!(sizes[5], sizes[19]);
+    assert_eq!(heights.acknowledge(3..6, id), [id]);
+}
+
+#[test]
+fn a_payload_that_is_malformed_or_names_a_later_round_acknowledges_nothing() {
+    let statement = acks([parcel(0, 0)]);
+    let payload = statement.payload();
+    assert_eq!(Statement::read(&payload, Round(1)), statement);
+    assert_eq!(Statement::read(&payload, Round(0)), Statement::default());
+    assert_eq!(Statement::read(&payload.slice(1..), Round(1)), Statement::default());
+    assert!(Statement::default().payload().is_empty());
+
+    let slot = Slot { round: Round(u64::MAX), author: ValidatorId(255) };
+    let longest = ParcelId { slot, has_draft: true, ..parcel(0, 0) };
+    assert!(acks([longest; Statement::MAX_ACKS]).payload().len() <= Statement::MAX_BYTES);
+}

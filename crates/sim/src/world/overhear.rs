@@ -1,0 +1,114 @@
+//! Shows the checks what honest validators send. What a message signs comes from one hook,
+//! [`SignedVertex`], so the judge is the same for every ordering core.
+
+use bytes::Bytes;
+use tidewater_types::{ValidatorId, Wire};
+use tidewater_validator::{Message, Phase, SignedVertex};
+
+use super::World;
+use crate::judge::{Promise, Verdict};
+use crate::network::HostId;
+use crate::tally::Count;
+
+impl World<'_> {
+    /// Takes a message to one peer, or to all.
+    pub(super) fn overhear(
+        &mut self,
+        host: HostId,
+        to: Option<ValidatorId>,
+        message: &Bytes,
+    ) -> Verdict {
+        tracing::trace!(?to, "sends {:.400}", format!("{:?}", Message::decode(message)));
+        if !self.hosts[host].is_honest() {
+            if self.plan.protocol.preview.core
+                && let Ok(message) = Message::decode(message)
+            {
+                let vertices = SignedVertex::all_in(&message, false, [0; 8]);
+                vertices.iter().for_each(|vertex| self.judge.reached(vertex.slot));
+            }
+            return Ok(());
+        }
+        let nonsense =
+            |error| Promise::NoHalt.broken(format!("host {host} sends nonsense: {error}"));
+        let message = Message::decode(message).map_err(nonsense)?;
+        let id = self.hosts[host].id;
+        if let Some(peer) = to {
+            self.follow_requests(id, peer, &message);
+        }
+        if let Message::Parcel(parcel) = &message
+            && self.network.dark_until(host) <= self.agenda.now()
+        {
+            let batches = parcel.batches().unwrap_or_default();
+            self.gauges.carried(id, &batches);
+            self.cycles.carried(id, &batches, self.agenda.now());
+        }
+        self.count_cargo(to, &message);
+        self.judge_signed(host, &message, to.is_none())
+    }
+
+    /// Shows the judge whatever the validator says in its own name.
+    fn judge_signed(&mut self, host: HostId, message: &Message, is_broadcast: bool) -> Verdict {
+        let (id, salt) = (self.hosts[host].id, self.process(host).salt);
+        if let Message::Signature(signature) = message {
+            return self.judge.signed_header(id, signature);
+        }
+        for vertex in SignedVertex::all_in(message, is_broadcast, salt)
+            .iter()
+            .filter(|it| it.slot.author == id)
+        {
+            // The next core signs again before it may vote again, and counts among the `f` until then.
+            if vertex.is_new
+                && self.judge.forgetful.contains(id)
+                && !(self.plan.protocol.preview.core
+                    && self.process(host).validator.status().phase != Phase::Running)
+            {
+                self.judge.forgetful.remove(id);
+            }
+            self.judge.sent_vertex(vertex)?;
+            if vertex.is_new && self.plan.protocol.preview.core {
+                self.judge_parents(host, vertex)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// The next core lets a vertex cite less than a quorum, so that no round waits for a fetch.
+    fn judge_parents(&mut self, host: HostId, vertex: &SignedVertex) -> Verdict {
+        self.judge.reached(vertex.slot);
+        self.tally.add(Count::Vertices, 1);
+        if self.judge.is_quorum(vertex.parents) {
+            return Ok(());
+        }
+        let peers = self.process(host).validator.status().peers;
+        let convicts = peers.iter().filter(|peer| peer.equivocated).map(|peer| peer.validator);
+        let held = vertex.parents | convicts.collect();
+        self.tally.add(Count::ThinVertices, (!self.judge.is_quorum(held)).into());
+        self.judge.held(vertex.slot, held)
+    }
+
+    fn follow_requests(&mut self, from: ValidatorId, to: ValidatorId, message: &Message) {
+        match message {
+            Message::Fetch(_) | Message::FetchParcels(_) => {
+                self.fetches.push(self.agenda.now());
+                self.asked(from, to);
+            }
+            Message::Request(_) | Message::Challenge(_) => self.asked(from, to),
+            // These go unasked.
+            Message::Signature(_)
+            | Message::Proposal(_)
+            | Message::Parcel(_)
+            | Message::Relay(_)
+            | Message::StopRelays
+            | Message::AskTwins(_)
+            | Message::Endorsed(_)
+            | Message::Words(_)
+            | Message::Proofs(_) => {}
+            // The next core does its own asking, which its own tests follow.
+            Message::CoreVertex(_) | Message::Core(_) => {}
+            // These answer no request that is followed here.
+            Message::AskTime | Message::Time { .. } => {}
+            Message::AskCertificate | Message::Certificate(_) | Message::Witness(_) => {}
+            _ => self.refusals.answered((to, from)),
+        }
+    }
+}

@@ -1,0 +1,418 @@
+//! Hosts the next ordering core, `tidewater-ordering`, on a chain that previews it.
+//!
+//! That core moves opaque payloads and commits anchors. This module fills each vertex with
+//! acknowledgements, has a [`Selector`] make a height of each anchor, and carries out what the core
+//! asks of the links and the log.
+//!
+//! Invariants: the selector has taken exactly the anchors that the core has handed over or jumped.
+//! A parcel is in the log before the vertex that acknowledges it. An acknowledgement is repeated
+//! until a height has counted it, or its parcel's slot is closed.
+
+mod dates;
+mod status;
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use bytes::Bytes;
+use tidewater_consensus::{Acknowledgements, Anchored, Resume, Selector, Stated, Statement};
+use tidewater_ordering::{
+    self as ordering, Commit, Epoch, Outlook, Output, Params, Payload, Standing, Traffic,
+};
+use tidewater_store::{CoreKind, CoreRecord};
+use tidewater_types::{
+    Height, HeightRecord, ParcelId, Round, Slot, Timestamp, ValidatorId, ValidatorSet, Wire,
+};
+
+use self::dates::Dates;
+use self::status::Shown;
+use crate::context::Context;
+use crate::disk::Withheld;
+use crate::finality::{Doubt, Extent};
+use crate::parcels::{Progress, life_rounds};
+use crate::peers::Peers;
+use crate::seam::{Core, Decided, Parts};
+use crate::{Config, Effect, Halt, Memory, Message, Now, Record, Status, Unsent, Urgency};
+
+/// A vertex is ordered by the next anchor, and that commits two rounds later. An acknowledgement
+/// that has had this long is overdue: standbys stop waiting for it, and its author repeats it.
+const ROUNDS_TO_COUNT: u32 = 3;
+/// A parcel is dropped if it names a round this far past what a quorum, or an honest peer, has
+/// reached. It is twice a carrier's longest lead.
+const HORIZON_ROUNDS: u64 = 16;
+
+/// The parameters of the next core. Every validator must have the same.
+pub fn core_params() -> Params {
+    Params { max_payload: Statement::MAX_BYTES, ..Params::default() }
+}
+
+pub(crate) struct Host {
+    config: Config,
+    params: Params,
+    core: ordering::Core,
+    /// The core's status after its last step.
+    standing: ordering::Status,
+    selector: Selector,
+    resume: Resume,
+    /// Who acknowledges each parcel in any vertex that has come, ordered or not.
+    acks: Acknowledgements,
+    /// The open parcels that we have acknowledged, each with the first round in which we did.
+    acknowledged: BTreeMap<ParcelId, Round>,
+    dates: Dates,
+    /// The round of our last vertex since this start, or 0.
+    proposed: Round,
+    /// Until when a peer's bare claim to be ahead holds back our first vertex.
+    doubts_until: Duration,
+    /// When a quorum last reached a new round, and when the next one is overdue.
+    rose_at: Duration,
+    stalls_at: Duration,
+    shown: Shown,
+}
+
+impl Host {
+    pub(crate) fn new(
+        config: &Config,
+        last: Option<&HeightRecord>,
+        memory: Memory,
+        logged: &[CoreRecord],
+        cx: &Context,
+    ) -> Self {
+        let (chain, params) = (&config.chain, core_params());
+        // The mempool tells time in rounds, and parcels lapse at the core's collection round. With
+        // deeper rounds, its numbers and `ROUNDS_TO_COUNT` must be multiplied by the depth.
+        assert_eq!(params.depth, 1, "parcels are timed for one round in each network delay");
+        let selector =
+            last.map_or_else(|| Selector::genesis(chain), |it| selector_after(it, config));
+        let resume = selector.summary();
+        let time = last.map(|last| last.header().timestamp).unwrap_or_default();
+
+        let mut records = Vec::from_iter(logged.iter().map(|record| record.bytes.clone()));
+        // The last promise outlives its round, and then is not among the others.
+        let last_logged = logged.iter().rfind(|record| record.kind == CoreKind::Signed);
+        if let Memory::LastSigned(promise) = &memory
+            && last_logged.is_none_or(|record| record.bytes != promise)
+        {
+            records.push(promise.clone());
+        }
+        let is_lost = matches!(memory, Memory::Forgotten);
+        let recovered = ordering::Recovered { resume: core_state(&selector), records, is_lost };
+        let epoch = Epoch { chain: chain.clone(), first_leader: None, params };
+        let Config { id, key, salt, .. } = config.clone();
+        let core =
+            ordering::Core::new(ordering::Config { epoch, id, key, salt }, recovered, cx.now)
+                .expect("the log's checksums cover what the core wrote");
+        if core.status().standing == Standing::Forgotten {
+            warn_of_forgetting();
+        }
+        Self {
+            config: config.clone(),
+            params,
+            standing: core.status(),
+            core,
+            selector,
+            acks: Acknowledgements::new(chain.committee()),
+            acknowledged: BTreeMap::new(),
+            dates: Dates::new(resume.height, time, matches!(memory, Memory::NeverSigned)),
+            resume,
+            proposed: Round(0),
+            doubts_until: cx.now + config.tuning.hear_all_within,
+            rose_at: cx.now,
+            stalls_at: cx.now + config.tuning.stall,
+            shown: Shown::new(chain.committee()),
+        }
+    }
+
+    /// The time for a vertex, or `None` if none may be signed now.
+    fn stamp(&mut self, now: Now, parts: &mut Parts) -> Option<Timestamp> {
+        let Parts { cx, clock, finality, .. } = parts;
+        clock.see_certified(finality.timestamp(), now.elapsed);
+        let stamp = clock.step(now, self.is_chain_stalled(cx), cx);
+        // A peer that was catching up may hold heights that an old image of our disk lacks, and no
+        // vertex of ours to show for them.
+        let may_sign = self.proposed > Round(0)
+            || match finality.doubt(cx) {
+                Doubt::None => true,
+                Doubt::Claimed => cx.now >= self.doubts_until,
+                Doubt::Proved => false,
+            };
+        stamp.filter(|_| may_sign)
+    }
+
+    /// Steps the core, and fills each vertex that it signs.
+    fn step_core(&mut self, stamp: Option<Timestamp>, parts: &mut Parts) -> Vec<Output> {
+        let Parts { cx, parcels, finality, .. } = parts;
+        let outlook = Outlook {
+            stamp,
+            is_waiting: parcels.need_rounds() || !finality.serves_reads(),
+            certified: finality.highest_certified(),
+        };
+        let Self { config, core, selector, resume, acknowledged, dates, proposed, .. } = self;
+        core.step(cx.now, outlook, |round| {
+            let stamp = stamp.expect("no vertex is signed without a stamp");
+            // Once overdue it goes in every vertex, so that all who repeat it do so in one height.
+            for (id, since) in acknowledged.iter() {
+                let is_overdue = *since + u64::from(ROUNDS_TO_COUNT) <= resume.round;
+                if is_overdue && !selector.holders(id).contains(config.id) {
+                    parcels.acknowledge_again(id);
+                }
+            }
+            let reports_lost_time = parcels.overdue.reports_lost_time(stamp);
+            let acks =
+                parcels.acknowledge((round, Statement::MAX_ACKS), stamp, Timestamp(0), resume);
+            for id in &acks {
+                acknowledged.entry(*id).or_insert(round);
+            }
+            dates.signs(round, cx.now);
+            *proposed = round;
+            Statement { reports_lost_time, acks }.payload()
+        })
+    }
+
+    fn carry_out(&mut self, output: Output, cx: &mut Context) -> Result<(), Halt> {
+        match output {
+            Output::Send { to, traffic, bytes } => self.send(to, traffic, bytes, cx),
+            Output::Log { round, is_promise, bytes } => {
+                let kind = if is_promise { CoreKind::Signed } else { CoreKind::Accepted };
+                cx.outbox.push(Effect::Append(Record::Core(CoreRecord { kind, round, bytes })));
+            }
+            Output::Sync(token) => cx.outbox.push(Effect::Sync(Unsent::new(Withheld::Core(token)))),
+            Output::Seen(payload) => {
+                let Stated { slot, statement, .. } = stated(&payload);
+                let committee = self.config.chain.committee();
+                let is_of_use = |id: &ParcelId| {
+                    committee.contains(id.carrier()) && self.resume.is_open(id.slot)
+                };
+                for id in statement.acks.into_iter().filter(is_of_use) {
+                    self.acks.add_one(id, slot);
+                }
+            }
+            Output::Misbehaved(peer, fault) => {
+                tracing::debug!(%peer, "the core refused a message: {fault}");
+                cx.nonsense(peer, "broke a rule of ordering");
+            }
+            Output::Forked(_) => {
+                return Err(Halt { height: self.resume.height, part: "committed anchor" });
+            }
+        }
+        Ok(())
+    }
+
+    fn send(&mut self, to: ValidatorSet, traffic: Traffic, bytes: Bytes, cx: &mut Context) {
+        let (message, urgency) = match traffic {
+            Traffic::Vertex => (Message::CoreVertex(bytes).encode(), Urgency::Critical),
+            Traffic::Control | Traffic::Repair => (Message::Core(bytes).encode(), Urgency::Now),
+        };
+        // Header signatures ride with a vertex's broadcast, or leave by themselves if none comes.
+        if traffic == Traffic::Vertex && to.len() + 1 == self.config.chain.committee().size() {
+            self.shown.proposals += 1;
+            self.shown.proposal_bytes += message.len() as u64;
+            cx.outbox.push(Effect::Broadcast(message, urgency));
+        } else {
+            for peer in (to & cx.peers.connected()).iter() {
+                cx.outbox.push(Effect::Send(peer, message.clone()));
+            }
+        }
+    }
+
+    /// Reads the core's status after a step.
+    fn follow(&mut self, parts: &mut Parts) {
+        let Parts { cx, parcels, .. } = parts;
+        let before = std::mem::replace(&mut self.standing, self.core.status());
+        if self.standing.standing == Standing::Forgotten {
+            if before.standing != Standing::Forgotten {
+                warn_of_forgetting();
+            }
+            parcels.overdue.forgot();
+            self.dates.forgot();
+        }
+        if self.standing.term > before.term {
+            tracing::debug!(term = self.standing.term, "entered a term");
+        }
+        if self.top() > before.quorum_round {
+            tracing::debug!(round = %self.top(), "quorum");
+            self.rose_at = cx.now;
+            // Rounds go on while heights wait, so liars' inventions cannot wait for a height to go.
+            self.acks.forget_unattested(self.top() - HORIZON_ROUNDS);
+            parcels.expect(&self.resume.expected(&self.acks), &self.resume, cx.now);
+        }
+        let rested = if self.is_idle() { self.params.idle_beat } else { Duration::ZERO };
+        let due = cx.now.min(self.rose_at + rested) + self.config.tuning.stall;
+        self.stalls_at = self.stalls_at.max(due);
+    }
+
+    /// Makes a height of a committed anchor.
+    fn decide(&mut self, commit: Commit, parts: &mut Parts) {
+        let (height, rank) = (commit.resume.height(), commit.resume.rank());
+        self.shown.count(&commit, self.resume.round);
+        let selected = self.selector.next(Anchored {
+            round: rank.round,
+            collected: commit.resume.collected(),
+            parents: commit.parents.iter().map(|parent| (parent.author, parent.stamp)).collect(),
+            vertices: commit.vertices.iter().map(stated).collect(),
+            core: commit.resume.encode(),
+        });
+        self.take_summary();
+        assert_eq!(self.resume.height, height, "the selector takes every anchor once");
+        assert_eq!(self.resume.collected, rank.round - life_rounds(&self.config));
+        tracing::debug!(%height, ?rank, parcels = selected.parcels.len(), "ordered");
+
+        // The vertices that were seen may lack some of those that the anchor orders.
+        for (id, holders) in &selected.parcels {
+            for author in holders.iter() {
+                self.acks.add_one(*id, Slot { round: rank.round, author });
+            }
+        }
+        let parcels = Vec::from_iter(selected.parcels.iter().map(|(id, _)| *id));
+        parts.parcels.ordered(&parcels, &self.resume, &mut parts.cx);
+        if self.core.is_current(&commit.resume) {
+            parts.finality.open_reads_from(height);
+        }
+        let (timestamp, resume) = (selected.timestamp, selected.resume);
+        let stood_still_at = self.resume.stood_still_at;
+        parts.ordered.push_back(Decided { height, timestamp, parcels, stood_still_at, resume });
+    }
+
+    fn take_summary(&mut self) {
+        self.resume = self.selector.summary();
+        self.acknowledged.retain(|id, _| self.resume.is_open(id.slot));
+    }
+}
+
+impl Core for Host {
+    fn greet(&mut self, peer: ValidatorId, cx: &mut Context) {
+        self.core.linked(peer, cx.now);
+    }
+
+    fn hear(&mut self, from: ValidatorId, message: Message, cx: &mut Context) {
+        match message {
+            Message::CoreVertex(bytes) | Message::Core(bytes) => {
+                self.core.receive(from, &bytes, cx.now);
+            }
+            _ => cx.nonsense(from, "sent a message of another ordering core"),
+        }
+    }
+
+    fn synced(&mut self, withheld: Withheld, cx: &mut Context) {
+        let Withheld::Core(token) = withheld else {
+            unreachable!("this core did not withhold {withheld:?}");
+        };
+        self.core.synced(token, cx.now);
+    }
+
+    fn certified(&mut self, record: &HeightRecord, after: &Resume, parts: &mut Parts) {
+        let time = record.header().timestamp;
+        let seen_at = self.dates.certified((after.height, after.round), time, parts.cx.now);
+        parts.parcels.overdue.certified(time, after, seen_at);
+
+        let selector = selector_after(record, &self.config);
+        let state = core_state(&selector);
+        self.core.certified(&state);
+        self.acks.collect(after.collected);
+        // A validator that is short of CPU may take every height from peers, and order none.
+        if self.core.is_current(&state) {
+            parts.finality.open_reads_from(after.height);
+        }
+        if after.height > self.resume.height {
+            self.selector = selector;
+            self.take_summary();
+        }
+    }
+
+    fn step(&mut self, now: Now, parts: &mut Parts) -> Result<(), Halt> {
+        let progress = Progress {
+            resume: &self.resume,
+            acks: &self.acks,
+            // Only a commit shows that a vertex counts.
+            cited_acks: None,
+            rounds_to_count: ROUNDS_TO_COUNT,
+            top: self.top(),
+            proposed: self.proposed,
+        };
+        parts.parcels.step(progress, &mut parts.cx);
+        parts.parcels.overdue.step(self.top(), now.timestamp, now.elapsed);
+        parts.parcels.overdue.know_only(self.dates.known());
+
+        let stamp = self.stamp(now, parts);
+        for output in self.step_core(stamp, parts) {
+            self.carry_out(output, &mut parts.cx)?;
+        }
+        self.follow(parts);
+        while parts.finality.make_room_after(Extent::of(&self.resume), &mut parts.cx)
+            && let Some(commit) = self.core.next_commit()
+        {
+            self.decide(commit, parts);
+        }
+        parts.execute(Round(0));
+        Ok(())
+    }
+
+    fn deadline(&self, _: &Context) -> Option<Duration> {
+        Some(self.core.deadline())
+    }
+
+    fn resume(&self) -> &Resume {
+        &self.resume
+    }
+
+    fn acks(&self) -> &Acknowledgements {
+        &self.acks
+    }
+
+    fn top(&self) -> Round {
+        self.standing.quorum_round
+    }
+
+    /// It cannot tell, so [`Dates`] knows no date from before this start.
+    fn reached_time(&self) -> Timestamp {
+        Timestamp(0)
+    }
+
+    fn is_beyond_horizon(&self, round: Round, peers: &Peers) -> bool {
+        round > self.top() + HORIZON_ROUNDS && round > peers.round() + HORIZON_ROUNDS
+    }
+
+    fn is_idle(&self) -> bool {
+        self.standing.is_idle
+    }
+
+    fn is_stalled(&self, now: Duration) -> bool {
+        now >= self.stalls_at
+    }
+
+    fn is_chain_stalled(&self, cx: &Context) -> bool {
+        self.is_stalled(cx.now) && cx.peers.round() <= self.top() + 1
+    }
+
+    fn is_left_behind(&self, _: &Peers) -> bool {
+        self.core.is_left_behind()
+    }
+
+    fn leaders_of(&self, _: Round) -> Vec<ValidatorId> {
+        self.standing.leader.into_iter().collect()
+    }
+
+    fn describe(&self, peers: &Peers, status: &mut Status) {
+        self.shown.describe(&self.standing, peers, status);
+        (status.proposed_round, status.ordered_height) = (self.proposed, self.resume.height);
+    }
+}
+
+fn selector_after(record: &HeightRecord, config: &Config) -> Selector {
+    Selector::resume(&config.chain, &record.resume).expect("an honest validator encoded it")
+}
+
+fn core_state(selector: &Selector) -> ordering::Resume {
+    match selector.core() {
+        Some(state) => ordering::Resume::decode(state).expect("an honest validator encoded it"),
+        None => ordering::Resume::genesis(Height(0)),
+    }
+}
+
+fn stated(Payload { author, round, stamp, bytes }: &Payload) -> Stated {
+    let slot = Slot { round: *round, author: *author };
+    Stated { slot, stamp: *stamp, statement: Statement::read(bytes, *round) }
+}
+
+fn warn_of_forgetting() {
+    tracing::warn!("this validator has forgotten what it signed, and waits until it is safe");
+}

@@ -1,0 +1,207 @@
+//! How the released protocol's core is stepped, and what it asks of the validator's other parts.
+
+use std::time::Duration;
+
+use tidewater_consensus::{Acknowledgements, Commit, Orderer, Resume};
+use tidewater_store::CoreRecord;
+use tidewater_types::{HeightRecord, Round, Timestamp, ValidatorId, ValidatorSet};
+
+use super::Ordering;
+use crate::context::Context;
+use crate::disk::Withheld;
+use crate::finality::{Doubt, Extent};
+use crate::parcels::Progress;
+use crate::peers::Peers;
+use crate::seam::{Core, Decided, Parts};
+use crate::{Config, Halt, Memory, Message, Now, Status, Urgency};
+
+impl Ordering {
+    pub(crate) fn start(
+        config: &Config,
+        last: Option<&HeightRecord>,
+        memory: Memory,
+        logged: &[CoreRecord],
+        cx: &mut Context,
+    ) -> Self {
+        let chain = &config.chain;
+        let orderer = match last {
+            Some(record) => {
+                Orderer::resume(chain, &record.resume).expect("an honest validator encoded it")
+            }
+            None => Orderer::genesis(chain.committee(), *chain.protocol()),
+        };
+        Self::new(config, orderer, memory, logged, cx)
+    }
+
+    /// Grows the graph, reads off it every height that it decides, and takes in parcels.
+    fn order(&mut self, parts: &mut Parts) {
+        let Parts { cx, parcels, finality, ordered, .. } = parts;
+        let has_risen = self.grow_graph(cx);
+        while finality.make_room_after(Extent::of(&self.resume), cx)
+            && let Some((commit, opens_reads)) = self.next_commit(&cx.peers)
+        {
+            parcels.ordered(&commit.parcels, &self.resume, cx);
+            if opens_reads {
+                finality.open_reads_from(commit.height);
+            }
+            let Commit { height, timestamp, parcels, stood_still_at, resume, .. } = commit;
+            ordered.push_back(Decided { height, timestamp, parcels, stood_still_at, resume });
+        }
+        let progress = Progress {
+            resume: &self.resume,
+            acks: self.acks(),
+            cited_acks: self.cited_acks(),
+            rounds_to_count: 1,
+            top: self.top(),
+            proposed: self.proposed(),
+        };
+        parcels.step(progress, cx);
+        if has_risen {
+            parcels.expect(&self.expected(), &self.resume, cx.now);
+        }
+    }
+
+    /// One that has forgotten signs nothing while it `is_led`. Under the override none signs below a certified height.
+    fn sign(&mut self, now: Now, is_led: bool, parts: &mut Parts) {
+        let Parts { cx, clock, parcels, finality, .. } = parts;
+        if finality.is_outdone() {
+            self.renew_wait_for_rounds(cx);
+        }
+        let is_stalled = self.is_chain_stalled(cx);
+        clock.see_certified(finality.timestamp(), now.elapsed);
+        let now = clock
+            .step(now, is_stalled, cx)
+            .filter(|_| !(is_led && self.is_overridden() || finality.is_outdone()))
+            .map(|timestamp| Now { timestamp, ..now });
+        let doubt = if self.may_clear() { finality.doubt(cx) } else { Doubt::None };
+        self.try_clear(doubt, cx);
+        if self.has_forgotten() {
+            parcels.overdue.forgot();
+        }
+        let reports = now.is_some_and(|now| parcels.overdue.reports_lost_time(now.timestamp));
+        let stamp = now.map(|now| now.timestamp).unwrap_or_default();
+        let most = self.config.chain.committee().size();
+        let acks =
+            |round, reached, resume: &_| parcels.acknowledge((round, most), stamp, reached, resume);
+        self.propose(acks, now, reports, cx);
+    }
+}
+
+impl Core for Ordering {
+    fn greet(&mut self, peer: ValidatorId, cx: &mut Context) {
+        let proofs = Some(cx.peers.convictions.in_force()).filter(|all| !all.is_empty());
+        let messages = self.last_proposal().into_iter().chain(proofs.map(Message::Proofs));
+        // Ahead of the challenge, so that the certificate is here before the answer lets us sign.
+        let messages =
+            messages.chain(self.config.trust_forgotten_peers.then_some(Message::AskCertificate));
+        messages.for_each(|message| cx.outbox.send(peer, &message));
+        self.challenge_on_link(peer, cx);
+        self.repeat_words_to(peer, cx);
+    }
+
+    fn disconnected(&mut self, peer: ValidatorId, now: Duration) {
+        self.disconnected(peer, now);
+    }
+
+    fn hear(&mut self, from: ValidatorId, message: Message, cx: &mut Context) {
+        match message {
+            Message::Proposal(hinted) => self.hear_proposal(from, hinted, cx),
+            Message::Relay(hinted) => self.hear_relay(from, hinted, cx),
+            Message::StopRelays => self.hear_stop_relays(from),
+            Message::AskTwins(twins) => self.endorse(from, twins, cx),
+            Message::Endorsed(twins) => self.hear_endorsed(from, &twins, cx),
+            Message::Words(words) => self.hear_words(from, &words),
+            Message::Proofs(proofs) => self.hear_proofs(from, proofs, cx),
+            Message::Fetch(fetch) => self.hear_fetch(from, fetch),
+            Message::Fetched(vertices) => self.hear_fetched(from, vertices, cx),
+            Message::Challenge(challenge) => self.hear_challenge(from, challenge, cx),
+            Message::Answer { challenge, forgotten, mine, yours } => {
+                self.hear_answer(from, challenge, forgotten, mine, yours, cx);
+            }
+
+            _ => cx.nonsense(from, "sent a message of another ordering core"),
+        }
+    }
+
+    fn synced(&mut self, withheld: Withheld, cx: &mut Context) {
+        match withheld {
+            Withheld::Vertex(vertex) => self.synced(vertex, cx),
+            Withheld::Words(words) => self.synced_words(words, cx),
+            other => unreachable!("this core did not withhold {other:?}"),
+        }
+    }
+
+    fn certified(&mut self, record: &HeightRecord, after: &Resume, parts: &mut Parts) {
+        parts.parcels.overdue.certified(record.header().timestamp, after, parts.cx.now);
+        self.certified(after, &record.resume);
+    }
+
+    fn step(&mut self, now: Now, parts: &mut Parts) -> Result<(), Halt> {
+        self.order(parts);
+        parts.parcels.overdue.step(self.top(), now.timestamp, now.elapsed);
+        // No parcel is given up while a peer may have certified more.
+        let is_led = self.config.trust_forgotten_peers && parts.finality.is_led(&parts.cx);
+        parts.execute(self.lost_until().filter(|_| !is_led).unwrap_or_default());
+        self.sign(now, is_led, parts);
+        Ok(())
+    }
+
+    fn repair(&mut self, behind: bool, cx: &mut Context) -> ValidatorSet {
+        self.repair(behind, cx)
+    }
+
+    fn ask_again(&mut self, cx: &mut Context) {
+        self.challenge_again(cx);
+    }
+
+    fn repeat(&mut self, cx: &mut Context) {
+        if let Some(proposal) = self.last_proposal() {
+            cx.outbox.broadcast(&proposal, Urgency::Enclosed);
+        }
+        self.repeat_words(cx);
+    }
+
+    fn deadline(&self, cx: &Context) -> Option<Duration> {
+        self.deadline(cx)
+    }
+
+    fn resume(&self) -> &Resume {
+        &self.resume
+    }
+
+    fn acks(&self) -> &Acknowledgements {
+        self.acks()
+    }
+
+    fn top(&self) -> Round {
+        self.top()
+    }
+
+    fn reached_time(&self) -> Timestamp {
+        self.reached_time()
+    }
+
+    fn is_beyond_horizon(&self, round: Round, peers: &Peers) -> bool {
+        self.is_beyond_horizon(round, peers)
+    }
+
+    fn is_stalled(&self, now: Duration) -> bool {
+        self.is_stalled(now)
+    }
+
+    fn is_chain_stalled(&self, cx: &Context) -> bool {
+        self.is_chain_stalled(cx)
+    }
+
+    fn is_left_behind(&self, peers: &Peers) -> bool {
+        self.is_left_behind(peers)
+    }
+
+    fn leaders_of(&self, round: Round) -> Vec<ValidatorId> {
+        self.orderer.leaders_of(round)
+    }
+
+    fn describe(&self, peers: &Peers, status: &mut Status) {
+        self.describe(peers, status);
+    }
+}

@@ -1,0 +1,149 @@
+//! The seam between an ordering core and the rest of a validator.
+//!
+//! There are two cores: [`crate::ordering`] for the released protocol, and [`crate::host`] for a
+//! chain that previews the next. Nothing else knows which one runs.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use bytes::Bytes;
+use tidewater_consensus::{Acknowledgements, Resume};
+use tidewater_store::CoreRecord;
+use tidewater_types::{
+    Height, HeightRecord, ParcelId, Round, Timestamp, ValidatorId, ValidatorSet,
+};
+
+use crate::clock::Clock;
+use crate::context::Context;
+use crate::disk::Withheld;
+use crate::finality::{Finality, Ordered};
+use crate::host::Host;
+use crate::ordering::Ordering;
+use crate::parcels::Parcels;
+use crate::peers::Peers;
+use crate::{Config, Halt, Memory, Message, Now, Status};
+
+/// Missing parcels are fetched at once for this many of the ordered heights that wait to be
+/// executed, oldest first.
+const HEIGHTS_FETCHED_FOR: usize = 8;
+
+/// Starts the chain's core after the `last` certified height, with what it had logged.
+pub(crate) fn start(
+    config: &Config,
+    last: Option<&HeightRecord>,
+    (memory, logged): (Memory, &[CoreRecord]),
+    cx: &mut Context,
+) -> Box<dyn Core> {
+    if config.chain.protocol().preview.core {
+        Box::new(Host::new(config, last, memory, logged, cx))
+    } else {
+        Box::new(Ordering::start(config, last, memory, logged, cx))
+    }
+}
+
+/// An ordering core, as its validator sees it.
+pub(crate) trait Core: Send {
+    /// Tells a peer that has just connected all that it may have missed.
+    fn greet(&mut self, peer: ValidatorId, cx: &mut Context);
+
+    fn disconnected(&mut self, _peer: ValidatorId, _now: Duration) {}
+
+    /// Takes a message that is not for parcels, finality or the clock.
+    fn hear(&mut self, from: ValidatorId, message: Message, cx: &mut Context);
+
+    /// Takes what it had withheld until the log was synced.
+    fn synced(&mut self, withheld: Withheld, cx: &mut Context);
+
+    /// Takes a height that is certified and has gone to the log, and tells the drafts its time.
+    fn certified(&mut self, record: &HeightRecord, after: &Resume, parts: &mut Parts);
+
+    /// Steps the parcels, signs what is due, and hands over every height that there is room for.
+    fn step(&mut self, now: Now, parts: &mut Parts) -> Result<(), Halt>;
+
+    /// Fetches what it lacks, and answers others who do. Returns the peers that may be behind.
+    fn repair(&mut self, _behind: bool, _cx: &mut Context) -> ValidatorSet {
+        ValidatorSet::EMPTY
+    }
+
+    /// Repeats the questions that have had no answer.
+    fn ask_again(&mut self, _cx: &mut Context) {}
+
+    /// In a stall, retransmits what peers may lack.
+    fn repeat(&mut self, _cx: &mut Context) {}
+
+    fn deadline(&self, cx: &Context) -> Option<Duration>;
+
+    /// The last height that it has ordered.
+    fn resume(&self) -> &Resume;
+
+    /// Who is known to hold each parcel.
+    fn acks(&self) -> &Acknowledgements;
+
+    /// The highest round that a quorum has reached.
+    fn top(&self) -> Round;
+
+    /// The latest time of any height that its logged vertices can have helped to commit. A core
+    /// that cannot tell must hold back the drafts from before its start.
+    fn reached_time(&self) -> Timestamp;
+
+    /// Whether a parcel of `round` is too far ahead to keep.
+    fn is_beyond_horizon(&self, round: Round, peers: &Peers) -> bool;
+
+    /// Whether heights are slow only because nothing waits to be ordered.
+    fn is_idle(&self) -> bool {
+        false
+    }
+
+    /// Whether its next round is overdue.
+    fn is_stalled(&self, now: Duration) -> bool;
+
+    /// Whether rounds have stalled for the peers too, and not only here.
+    fn is_chain_stalled(&self, cx: &Context) -> bool;
+
+    /// Whether it cannot order the next heights itself, and needs them from peers.
+    fn is_left_behind(&self, peers: &Peers) -> bool;
+
+    /// Those who may anchor `round`, the likeliest first.
+    fn leaders_of(&self, round: Round) -> Vec<ValidatorId>;
+
+    fn describe(&self, peers: &Peers, status: &mut Status);
+}
+
+/// A height that is ordered, and waits for its parcels or for room in execution.
+pub(crate) struct Decided {
+    pub(crate) height: Height,
+    pub(crate) timestamp: Timestamp,
+    /// In the order in which their batches run.
+    pub(crate) parcels: Vec<ParcelId>,
+    /// The last standstill. Co-signed batches that are dated no later are left out.
+    pub(crate) stood_still_at: Option<Timestamp>,
+    pub(crate) resume: Bytes,
+}
+
+/// All of a validator but its core.
+pub(crate) struct Parts {
+    pub(crate) cx: Context,
+    pub(crate) clock: Clock,
+    pub(crate) parcels: Parcels,
+    pub(crate) finality: Finality,
+    pub(crate) ordered: VecDeque<Decided>,
+}
+
+impl Parts {
+    /// Hands execution every ordered height whose parcels are here, and fetches for the others.
+    /// Parcels from before the round `lost_until` are left out if nobody holds them.
+    pub(crate) fn execute(&mut self, lost_until: Round) {
+        let Self { cx, parcels, finality, ordered, .. } = self;
+        while finality.can_execute()
+            && let Some(next) = ordered.front()
+            && let Some((batches, carriers)) =
+                parcels.unpack((&next.parcels, next.stood_still_at), lost_until, cx.now)
+            && let Some(Decided { height, timestamp, resume, .. }) = ordered.pop_front()
+        {
+            finality.execute(Ordered { height, timestamp, batches, resume, carriers }, cx);
+        }
+        for waiting in ordered.iter().take(HEIGHTS_FETCHED_FOR) {
+            parcels.need(&waiting.parcels, cx.now);
+        }
+    }
+}

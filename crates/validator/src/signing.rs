@@ -1,0 +1,89 @@
+//! What a message or a logged record signs, and for which slot, whichever core made it.
+//!
+//! A validator has no use for this. It lets a checker hold validators to their promises without
+//! knowing a core's formats.
+
+use bytes::Bytes;
+use tidewater_consensus::{Statement, Vertex};
+use tidewater_ordering as ordering;
+use tidewater_types::{Chain, Digest, ParcelId, Slot, ValidatorSet, Wire};
+
+use crate::{Hinted, Message, core_params};
+
+/// A vertex, or its signed head.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct SignedVertex {
+    /// Its round and author. An honest author signs one digest for a slot.
+    pub slot: Slot,
+    /// What the signature covers.
+    pub digest: Digest,
+    /// The parcels that it acknowledges. A bare head shows none.
+    pub acks: Vec<ParcelId>,
+    /// Whom it cites in the round that a quorum had to reach first. A bare head shows nobody.
+    pub parents: ValidatorSet,
+    /// True if its author is proposing it, and signed it since it started with the given salt.
+    pub is_new: bool,
+}
+
+impl SignedVertex {
+    /// Every vertex in a message whose sender started with `salt`. The next core broadcasts a vertex
+    /// only when it is new. No signature is checked.
+    pub fn all_in(message: &Message, is_broadcast: bool, salt: [u8; 8]) -> Vec<Self> {
+        match message {
+            Message::Proposal(hinted) | Message::Answer { mine: Some(hinted), .. } => {
+                vec![Self::released(&hinted.vertex, hinted.vertex.salt() == salt)]
+            }
+            Message::Relay(hinted) => vec![Self::released(&hinted.vertex, false)],
+            Message::Fetched(all) => {
+                all.iter().map(|it| Self::released(&it.vertex, false)).collect()
+            }
+            Message::CoreVertex(bytes) => Self::all_next(bytes, is_broadcast),
+            Message::Core(bytes) => Self::all_next(bytes, false),
+            _ => Vec::new(),
+        }
+    }
+
+    /// The vertex in a [`crate::Memory::LastSigned`], unless that says that all is forgotten.
+    pub fn remembered(chain: &Chain, record: &Bytes) -> Option<Self> {
+        if chain.protocol().preview.core {
+            let Ok(ordering::Record::Signed { vertices, .. }) = Wire::decode(record) else {
+                return None;
+            };
+            return vertices.last().map(|vertex| Self::next(vertex, false));
+        }
+        Hinted::decode(record).ok().map(|hinted| Self::released(&hinted.vertex, false))
+    }
+
+    fn released(vertex: &Vertex, is_new: bool) -> Self {
+        Self {
+            slot: vertex.slot(),
+            digest: vertex.digest(),
+            acks: vertex.acks().to_vec(),
+            parents: vertex.previous_round(),
+            is_new,
+        }
+    }
+
+    fn next(vertex: &ordering::Vertex, is_new: bool) -> Self {
+        let ordering::Head { round, author, .. } = *vertex.head;
+        Self {
+            slot: Slot { round, author },
+            digest: vertex.head.digest(),
+            acks: Statement::read(&vertex.body.payload, round).acks,
+            parents: vertex.cites(round - core_params().depth),
+            is_new,
+        }
+    }
+
+    fn all_next(bytes: &Bytes, is_new: bool) -> Vec<Self> {
+        if let Ok(ordering::Message::Vertex(vertex)) = Wire::decode(bytes) {
+            return vec![Self::next(&vertex, is_new)];
+        }
+        let head = |(author, round, digest)| Self {
+            slot: Slot { round, author },
+            digest,
+            ..Self::default()
+        };
+        ordering::Message::signed_slots(bytes).into_iter().map(head).collect()
+    }
+}

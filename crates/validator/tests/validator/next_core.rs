@@ -1,0 +1,120 @@
+//! What the next core's host promises beyond the simulator's judge: drafts, reads and an idle chain.
+
+use tidewater_types::{Preview, Protocol, Transaction};
+
+use crate::drafts::{committed, dated, time_ms};
+use crate::network::Network;
+
+const AHEAD_MS: u64 = 100_000;
+
+/// Four validators, of which the first `running` have run for a while with clocks that are fast.
+fn network(running: u16) -> Network {
+    let protocol = Protocol { preview: Preview::CORE, ..Protocol::default() };
+    let mut network = Network::with_protocol(4, protocol);
+    network.keeps_logs = true;
+    network.fast.extend((0..4).map(|id| (id, AHEAD_MS)));
+    (0..running).for_each(|id| network.start(id));
+    network.run_ms(5000);
+    network
+}
+
+fn pay(network: &mut Network, carrier: u16, nonce: u64, hold_ms: u64) {
+    let batch = network.batch((1 << 40) + nonce, u64::MAX, &[Transaction::Noop {}]);
+    network.submit(carrier, &batch, hold_ms);
+}
+
+#[test]
+fn an_idle_chain_slows_down_and_wakes_for_a_carrier_or_a_standby() {
+    for (hold_ms, within_ms) in [(0, 600), (500, 1500)] {
+        for phase_ms in [0, 700, 1400] {
+            let mut network = network(4);
+            let before = network.height(0);
+            network.run_ms(20_000 + phase_ms);
+            assert!((5..=20).contains(&(network.height(0) - before)));
+            pay(&mut network, 2, 0, hold_ms);
+            network.run_ms(within_ms);
+            assert_eq!(committed(&network), 1, "held for {hold_ms} ms, {phase_ms} ms on");
+        }
+    }
+}
+
+#[test]
+fn after_a_start_in_an_idle_chain_reads_soon_open_and_never_fall() {
+    let mut network = network(4);
+    network.run_ms(10_000);
+    let before = network.read_height(1).unwrap();
+    network.start_damaged(1, |log| log.truncate(log.len() / 2));
+    network.run_ms_with(3000, |network| {
+        assert!(network.read_height(1).is_none_or(|height| height >= before));
+    });
+    assert!(network.read_height(1).is_some());
+}
+
+#[test]
+fn a_draft_commits_beside_f_dead_and_again_after_a_start_of_all() {
+    let mut network = network(3);
+    for nonce in 0..2 {
+        network.submit(0, &dated(&network, nonce, time_ms(&network) + 10_000), 0);
+        network.run_ms(2000);
+        assert_eq!(committed(&network), nonce as usize + 1);
+        (0..3).for_each(|id| network.start_damaged(id, |_| ()));
+        network.run_ms(10_000);
+    }
+}
+
+/// The clocks are put right just after the draft's date, so the chain's time cannot expire it.
+#[test]
+fn no_stall_or_start_lets_a_draft_commit_after_its_true_life() {
+    type Event = fn(&mut Network);
+    let events: [(&str, Event); 5] = [
+        ("nothing", |network| network.run_ms(15_000)),
+        ("a stall", |network| network.freeze_ms(15_000)),
+        ("a stall until the time moves", |network| network.freeze_ms(AHEAD_MS + 1000)),
+        ("a stop until the time moves", |network| {
+            network.freeze_ms(AHEAD_MS + 1000);
+            (0..3).for_each(|id| network.start_damaged(id, |_| ()));
+        }),
+        ("starts in turn", |network| {
+            network.freeze_ms(AHEAD_MS + 1000);
+            for id in 0..3 {
+                network.start_damaged(id, |_| ());
+                network.run_ms(1500);
+            }
+        }),
+    ];
+    for (name, event) in events {
+        let mut network = network(3);
+        let draft = dated(&network, 0, time_ms(&network) + 10_000);
+        network.fast.clear();
+        event(&mut network);
+        network.submit(0, &draft, 0);
+        pay(&mut network, 0, 0, 0);
+        network.run_ms(8000);
+        assert_eq!(committed(&network), 1, "only the payment may commit after {name}");
+    }
+}
+
+/// Only validator 0 has executed the height of the draft's date when the stall begins.
+#[test]
+fn a_draft_is_as_old_as_the_votes_for_its_date_however_late_that_height_is_learnt() {
+    let mut network = network(4);
+    network.stuck.extend([1, 2]);
+    pay(&mut network, 0, 0, 0);
+    network.run_ms(4000);
+    let draft = dated(&network, 0, time_ms(&network) + 10_000);
+    assert!(network.height(0) > network.height(1) && committed(&network) == 1);
+    network.link(3, false);
+    network.link(0, false);
+    network.fast.clear();
+    network.freeze_ms(AHEAD_MS);
+    network.stuck.clear();
+    // Validator 3 stands for a liar that has lost its memory of the time, and acknowledges anything.
+    network.stood_still.insert(3, AHEAD_MS);
+    network.link(3, true);
+    network.cut(0, 3);
+    network.run_ms(1500);
+    network.submit(3, &draft, 0);
+    network.run_ms(6000);
+    let results = |id| network.records(id).map(|record| record.results.len()).sum::<usize>();
+    assert_eq!(results(1), 1);
+}
