@@ -41,6 +41,7 @@ pub use host::{
 };
 pub use machine::Core;
 pub use message::{Message, Progress, Record, Want};
+pub use rejoin::answered_round;
 pub use ticket::{Lot, Ticket};
 pub use tuning::MAX_UNCERTIFIED;
 pub use vertex::{

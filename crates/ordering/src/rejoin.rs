@@ -8,6 +8,7 @@
 //!                        └── 2f + 1 others answer, and the rounds pass them ──> Cleared
 //! ```
 
+use std::cmp::Reverse;
 use std::time::Duration;
 
 use tidewater_types::{Committee, Domain, Round, ValidatorId, ValidatorSet};
@@ -16,6 +17,11 @@ use crate::certificate::kth_highest;
 use crate::tuning::START_PATIENCE;
 
 const CHALLENGE: Domain = Domain::new("tidewater/ordering-challenge");
+
+/// Rule 19's `M`: the lowest round such that `2f + 1` others have answered with it or less.
+pub fn answered_round(committee: Committee, answers: impl Iterator<Item = Round>) -> Option<Round> {
+    kth_highest(2 * committee.max_faulty() + 1, answers.map(Reverse)).map(|Reverse(round)| round)
+}
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Stage {
@@ -64,13 +70,10 @@ impl Rejoin {
     /// `M`: a round that an honest member of every quorum had not passed at this start. More
     /// answers can only lower it.
     pub(crate) fn bound(&self) -> Option<Round> {
-        let (n, f) = (self.committee.size(), self.committee.max_faulty());
-        let needed = if self.own.is_some() { n - f - 1 } else { (2 * f + 1).min(n - 1) };
-        if needed == 0 {
-            return Some(self.own.unwrap_or_default());
-        }
-        let lowest_first = self.rounds.iter().flatten().copied().map(std::cmp::Reverse);
-        Some(kth_highest(needed, lowest_first)?.0.max(self.own.unwrap_or_default()))
+        let answers = self.rounds.iter().flatten().copied();
+        let Some(own) = self.own else { return answered_round(self.committee, answers) };
+        let answers = answers.chain([own]).map(Reverse);
+        Some(kth_highest(self.committee.quorum(), answers)?.0.max(own))
     }
 
     /// Clears a validator whose disk looks sound. An old image looks sound too, and the quickest

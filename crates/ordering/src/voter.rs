@@ -1,5 +1,5 @@
 //! The voter: which marks a validator may sign. It is a pure state machine, and
-//! `tests/model.rs` checks it against every order of events.
+//! `tests/ordering/model.rs` checks it against every order of events.
 //!
 //! Invariants:
 //! - A round is signed once, and its marks name only earlier rounds.

@@ -23,6 +23,8 @@ pub(super) struct Signer {
     /// What waits for the sync whose number is `syncs`.
     pub(super) unsent: Vec<Vertex>,
     syncs: u64,
+    /// What the voter had when the last of those was signed.
+    silent_through: Option<Round>,
     /// The last vertices that were sent, oldest first, for a peer whose link comes up.
     pub(super) sent: VecDeque<Vertex>,
     signed_at: Option<Duration>,
@@ -158,6 +160,7 @@ impl Core {
             self.anchors.admit(epoch, vertex.clone());
         }
         self.signer.unsent.push(vertex);
+        self.signer.silent_through = self.voter.silent_through();
         (self.signer.signed_at, self.signer.waiting_since) = (Some(self.now), None);
         self.needs.lead.clear();
         self.note_doubts(round);
@@ -184,7 +187,7 @@ impl Core {
         let Some(last) = self.signer.unsent.last() else { return };
         let record = Record::Signed {
             vertices: self.signer.unsent.clone(),
-            silent_through: self.voter.silent_through().filter(|_| last.head.marks.term == 0),
+            silent_through: self.signer.silent_through,
             wishes: self.certificates.wishes.clone(),
             proof: self.certificates.proof.clone(),
         };

@@ -2,8 +2,11 @@
 
 mod judge;
 mod liars;
+mod model;
 mod pace;
+mod puppets;
 mod seeds;
+mod validity;
 mod world;
 
 use std::sync::Arc;

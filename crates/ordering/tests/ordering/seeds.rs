@@ -25,7 +25,10 @@ fn sweep(usual: std::ops::Range<u64>, sizes: &[usize]) {
 
 fn run(size: usize, seed: u64) {
     let depth = [1, 1, 1, 2, 3][(seed / 7 % 5) as usize];
-    let mut world = World::with(size, seed, Params { depth, ..Params::default() });
+    // Timeouts that are too short for the network make many terms.
+    let timeout = ms([1500, 1500, 240, 96][(seed / 35 % 4) as usize]);
+    let params = Params { depth, timeout, beat: timeout / 24, ..Params::default() };
+    let mut world = World::with(size, seed, params);
     let mut everyone = Vec::from_iter(0..size);
     everyone.shuffle(&mut world.rng);
 
@@ -111,7 +114,7 @@ fn assert_recovers(world: &mut World, seed: u64) {
 
 #[test]
 fn small_committees_agree_through_any_trouble_and_go_on_after_it() {
-    sweep(0..60, &[4, 4, 4, 5, 6, 7]);
+    sweep(0..140, &[4, 4, 4, 5, 6, 7]);
 }
 
 #[test]
