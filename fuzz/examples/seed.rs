@@ -50,6 +50,43 @@ fn main() {
     write("decree", STORY.iter().flat_map(forms));
     write("api", requests());
     write("validator", scripts());
+    write("ordering", ordering_scripts());
+}
+
+/// The true run with the leader's vertices open to change, every other message, and the log.
+fn ordering_scripts() -> [Bytes; 3] {
+    use tidewater_fuzz::ordering::{LIAR, RUN, Unsigned};
+    use tidewater_ordering::{Message, Progress, Rank, Record, Twins, Want};
+
+    let (mut run, mut others) = (Vec::new(), Vec::new());
+    for (tag, (from, bytes)) in (0..).zip(&RUN.messages) {
+        match Message::decode(bytes).unwrap() {
+            Message::Vertex(vertex) if *from == LIAR => {
+                let head = &vertex.head;
+                let anchor = head.previous().zip(vertex.anchor.as_deref().cloned());
+                let unsigned: Unsigned = (((**head).clone(), (*vertex.body).clone()), anchor);
+                run.extend([(131, unsigned.encode()), (67, Bytes::new())]);
+                let wants = vec![Want::Anchor(head.name()), Want::Slot(head.round, LIAR)];
+                others.push(Message::Fetch { wants, above: Rank::default() });
+                others.push(Message::Twins(Twins { first: head.clone(), second: head.clone() }));
+            }
+            Message::Vertex(_) => run.push((tag, Bytes::new())),
+            _ => {}
+        }
+    }
+    for record in &RUN.records {
+        others.push(match Record::decode(record).unwrap() {
+            Record::Held { pinned, .. } => Message::Fetched(pinned),
+            Record::Signed { proof, .. } => {
+                Message::Certificates { wishes: None, proof, decision: None }
+            }
+            Record::Forgotten => continue,
+        });
+    }
+    others.extend([Message::AskAbove(Progress::default()), Message::Challenge(SALT)]);
+    let others = run[..16].iter().cloned().chain(others.iter().map(|it| (192, it.encode())));
+    let stored = RUN.records.iter().cloned().chain(RUN.states.iter().map(Wire::encode));
+    [join(others), join(stored.map(|bytes| (130, bytes))), join(run)]
 }
 
 fn net() -> Batch {

@@ -2,6 +2,7 @@
 
 pub mod council;
 pub mod folder;
+pub mod ordering;
 pub mod world;
 
 use std::fmt::Debug;
