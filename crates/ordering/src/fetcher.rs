@@ -114,12 +114,15 @@ impl Fetcher {
         let mut requests = BTreeMap::<_, Vec<_>>::new();
         let mut loads = vec![0; self.costs.len()];
         for (&want, attempt) in wanted.iter_mut().filter(|(_, attempt)| attempt.due <= now) {
-            let asked = self.choose(holders((want, attempt.anchor)), attempt.tries, &loads);
+            let holders = holders((want, attempt.anchor)) & self.others;
+            let asked = self.choose(holders, attempt.tries, &loads);
             let longest = asked.iter().map(|peer| self.costs[peer.index()]).max();
             let wait = longest.unwrap_or_default().min(self.params.wait(Wait::Lateness));
             attempt.due = now + wait + self.params.beat / 2 * (1 << attempt.tries.min(4));
             (attempt.tries, attempt.asked, attempt.asked_at) = (attempt.tries + 1, asked, now);
-            for peer in asked.iter() {
+            // Claims go out of date, so a peer that makes none may have it. It is not blamed if not.
+            let must_guess = attempt.tries > 1 || asked.is_empty();
+            for peer in asked.iter().chain(self.any(self.others - holders).filter(|_| must_guess)) {
                 loads[peer.index()] += 1;
                 requests.entry(peer).or_default().push(want);
             }
@@ -130,7 +133,7 @@ impl Fetcher {
     }
 
     fn choose(&mut self, holders: ValidatorSet, tries: u32, loads: &[u32]) -> ValidatorSet {
-        let (holders, mut asked) = (holders & self.others, ValidatorSet::EMPTY);
+        let mut asked = ValidatorSet::EMPTY;
         for turn in 0..2 << tries.min(2) {
             // Each thing that a peer is already asked for counts as a little more distance.
             let cost = |peer: &ValidatorId| {
@@ -142,10 +145,6 @@ impl Fetcher {
                 (holders - asked).iter().min_by_key(cost)
             };
             asked |= ValidatorSet::from_iter(peer);
-        }
-        // Claims go out of date, so a peer that makes none may have it too.
-        if tries > 0 || asked.is_empty() {
-            asked |= ValidatorSet::from_iter(self.any(self.others - holders));
         }
         asked
     }

@@ -12,7 +12,7 @@ use tidewater_types::{
 
 use crate::graph::in_at_least;
 use crate::tuning::{MAX_DEPTH, OWING_LAG, PIN_ROUNDS};
-use crate::{Anchor, Commit, EDGES, Epoch, Fault, Name, Parent, Rank, Vertex, may_open};
+use crate::{Anchor, Commit, EDGES, Epoch, Fault, Name, Parent, Rank, Rounds, Vertex, may_open};
 
 /// The state of the order after one anchor. It is the same on every validator, has one encoding,
 /// and is cheap to clone. A validator that is given it can go on from that height.
@@ -23,7 +23,8 @@ pub struct Resume(Arc<State>);
 struct State {
     height: Height,
     anchor: Name,
-    ordered: Ordered,
+    /// The ordered slots of each round that the next anchor may pin.
+    ordered: Rounds<{ (PIN_ROUNDS * MAX_DEPTH) as usize }>,
     /// For each of the term's last few anchors, oldest first, the unordered slots that all but `f`
     /// of its parents cite.
     cited: Vec<Cited>,
@@ -37,33 +38,6 @@ struct Cited {
     slots: Vec<(Round, ValidatorSet)>,
 }
 wire_struct!(Cited { slots[EDGES as usize] });
-
-/// The ordered slots of each round that the next anchor may pin, the latest round first.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
-struct Ordered(Vec<ValidatorSet>);
-
-/// Each round is written as its difference from the one above, which is usually one byte.
-impl Wire for Ordered {
-    fn put(&self, out: &mut Vec<u8>) {
-        self.0.len().put(out);
-        let mut above = ValidatorSet::EMPTY;
-        for &slots in &self.0 {
-            difference(std::mem::replace(&mut above, slots), slots).put(out);
-        }
-    }
-
-    fn take(reader: &mut Reader<'_>) -> Result<Self, DecodeError> {
-        let mut rounds = reader.list((PIN_ROUNDS * MAX_DEPTH) as usize, "number of rounds")?;
-        for at in 1..rounds.len() {
-            rounds[at] = difference(rounds[at - 1], rounds[at]);
-        }
-        Ok(Self(rounds))
-    }
-}
-
-fn difference(a: ValidatorSet, b: ValidatorSet) -> ValidatorSet {
-    (a - b) | (b - a)
-}
 
 impl Wire for Resume {
     fn put(&self, out: &mut Vec<u8>) {
@@ -107,8 +81,7 @@ impl Resume {
 
     /// The slots of `round` that are ordered, if it is above [`Resume::collected`].
     pub fn ordered(&self, round: Round) -> ValidatorSet {
-        let back = self.0.anchor.round.since(round).checked_sub(1);
-        back.and_then(|back| self.0.ordered.0.get(back as usize)).copied().unwrap_or_default()
+        self.0.ordered.get(self.0.anchor.round, round)
     }
 
     /// The authors whose twins the chain has proved, if that has not lapsed by `round`.
@@ -182,7 +155,7 @@ impl Resume {
         let kept = if is_first { 0 } else { self.0.cited.len().min(OWING_LAG - 1) };
         let mut cited = self.0.cited[self.0.cited.len() - kept..].to_vec();
         cited.push(widely_cited(epoch, name.round, &ordered, &parents));
-        let (height, ordered) = (self.height() + 1, Ordered(ordered));
+        let (height, ordered) = (self.height() + 1, Rounds(ordered));
         let resume = Self(Arc::new(State { height, anchor: name, ordered, cited, excused }));
         let parent = |it: &&Vertex| Parent {
             author: it.head.author,

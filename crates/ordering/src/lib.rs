@@ -28,7 +28,6 @@ mod machine;
 mod message;
 mod pacemaker;
 mod rejoin;
-mod ticket;
 mod tuning;
 mod vertex;
 mod voter;
@@ -42,9 +41,8 @@ pub use host::{
 pub use machine::Core;
 pub use message::{Message, Progress, Record, Want};
 pub use rejoin::answered_round;
-pub use ticket::{Lot, Ticket};
 pub use tuning::MAX_UNCERTIFIED;
 pub use vertex::{
-    Anchor, Body, EDGES, Head, Link, Marks, Name, Pin, Rank, SignedHead, Twins, Vertex,
+    Anchor, Body, EDGES, Head, Link, Marks, Name, Pin, Rank, Rounds, SignedHead, Twins, Vertex,
 };
 pub use voter::Voter;

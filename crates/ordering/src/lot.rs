@@ -2,10 +2,17 @@
 //!
 //! Invariant: each author's ticket is looked at once in a term, and checked only if it would win.
 
-use tidewater_types::{ValidatorId, ValidatorSet};
+use tidewater_types::{Digest, Domain, Lot, Ticket, ValidatorId, ValidatorSet};
 
 use crate::graph::Graph;
-use crate::{Config, Lot, Ticket};
+use crate::{Config, Epoch};
+
+impl Epoch {
+    /// The input of a term's tickets. The epoch's id covers the keys, so no key can suit a term.
+    pub fn lot_of(&self, term: u64) -> Digest {
+        Domain::new("tidewater/ordering-lot").hash_value(&(self.chain.epoch_id(), term))
+    }
+}
 
 pub(crate) struct Draw {
     pub(crate) term: u64,
@@ -16,7 +23,7 @@ pub(crate) struct Draw {
 
 impl Draw {
     pub(crate) fn new(config: &Config, term: u64) -> Self {
-        let own = Ticket::draw(&config.epoch, &config.key, term);
+        let own = Ticket::draw(&config.key, config.epoch.lot_of(term));
         let lowest = (own.lot().expect("our own ticket is true"), config.id);
         Self { term, own, seen: ValidatorSet::from_iter([config.id]), lowest }
     }
@@ -33,7 +40,8 @@ impl Draw {
                 && self.seen.insert(author)
                 && let Some(lot) = ticket.lot()
                 && (lot, author) < self.lowest
-                && ticket.is_of(&config.epoch, author, self.term)
+                && let Some(key) = config.epoch.chain.validator_key(author)
+                && ticket.is_of(key, config.epoch.lot_of(self.term))
             {
                 self.lowest = (lot, author);
             }

@@ -13,11 +13,11 @@ use std::sync::Arc;
 use bytes::Bytes;
 use tidewater_types::{
     Claim, DecodeError, Digest, Domain, Kind, MAX_VALIDATORS, Reader, Round, SecretKey, Signature,
-    Timestamp, ValidatorId, ValidatorSet, Wire, wire_struct,
+    Ticket, Timestamp, ValidatorId, ValidatorSet, Wire, wire_struct,
 };
 
 use crate::tuning::SUSPICION_ROUNDS;
-use crate::{Epoch, Fault, Payload, Proof, Ticket};
+use crate::{Epoch, Fault, Payload, Proof};
 
 const HEAD: Domain = Domain::new("tidewater/ordering-head");
 const BODY: Domain = Domain::new("tidewater/ordering-body");
@@ -219,6 +219,32 @@ fn take_hashed<T: Wire>(
     Ok((value, domain.hash(reader.slice(unshared.offset())?)))
 }
 
+/// Slots of up to `MAX` rounds, from the round before their owner's downwards. Each is written as
+/// its difference from the one above, which is usually one byte.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Rounds<const MAX: usize>(pub Vec<ValidatorSet>);
+
+impl<const MAX: usize> Rounds<MAX> {
+    pub(crate) fn get(&self, own: Round, round: Round) -> ValidatorSet {
+        let back = own.since(round).checked_sub(1);
+        back.and_then(|back| self.0.get(back as usize)).copied().unwrap_or_default()
+    }
+}
+
+impl<const MAX: usize> Wire for Rounds<MAX> {
+    fn put(&self, out: &mut Vec<u8>) {
+        self.0.len().put(out);
+        let above = [&ValidatorSet::EMPTY].into_iter().chain(&self.0);
+        above.zip(&self.0).for_each(|(&above, &slots)| (above ^ slots).put(out));
+    }
+
+    fn take(reader: &mut Reader<'_>) -> Result<Self, DecodeError> {
+        let mut rounds: Vec<ValidatorSet> = reader.list(MAX, "number of rounds")?;
+        (1..rounds.len()).for_each(|at| rounds[at] = rounds[at] ^ rounds[at - 1]);
+        Ok(Self(rounds))
+    }
+}
+
 /// The part of a vertex that an anchor orders.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Body {
@@ -228,10 +254,10 @@ pub struct Body {
     pub ticket: Option<Ticket>,
     /// The host's bytes.
     pub payload: Bytes,
-    /// `edges[k]` cites the slots that the author holds of the round `k + 1` before its own.
-    pub edges: Vec<ValidatorSet>,
+    /// They cite the slots that the author holds.
+    pub edges: Rounds<{ EDGES as usize }>,
 }
-wire_struct!(Body { stamp, ticket, payload, edges[EDGES as usize] });
+wire_struct!(Body { stamp, ticket, payload, edges });
 
 /// Two heads that one author signed for one round.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -304,8 +330,7 @@ impl Vertex {
 
     /// The slots of `round` that it cites.
     pub fn cites(&self, round: Round) -> ValidatorSet {
-        let back = self.head.round.since(round).checked_sub(1);
-        back.and_then(|back| self.body.edges.get(back as usize)).copied().unwrap_or_default()
+        self.body.edges.get(self.head.round, round)
     }
 
     /// The same vertex without its anchor.
@@ -353,7 +378,7 @@ impl Epoch {
         self.check_head(&vertex.head)?;
         let Body { payload, edges, .. } = &*vertex.body;
         Fault::unless(payload.len() <= self.params.max_payload, "too large a payload")?;
-        let cited = edges.iter().fold(ValidatorSet::EMPTY, |all, edge| all | *edge);
+        let cited = edges.0.iter().fold(ValidatorSet::EMPTY, |all, edge| all | *edge);
         Fault::unless((cited - self.everyone()).is_empty(), "an edge to a stranger")
     }
 

@@ -1,7 +1,7 @@
 //! Sets of validators as bitmaps. Counting one always counts distinct validators.
 
 use std::fmt;
-use std::ops::{BitAnd, BitOr, BitOrAssign, Sub};
+use std::ops::{BitAnd, BitOr, BitOrAssign, BitXor, Sub};
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
@@ -87,6 +87,14 @@ impl BitOr for ValidatorSet {
 impl BitOrAssign for ValidatorSet {
     fn bitor_assign(&mut self, other: Self) {
         *self = *self | other;
+    }
+}
+
+impl BitXor for ValidatorSet {
+    type Output = Self;
+
+    fn bitxor(self, other: Self) -> Self {
+        self.combine(other, |a, b| a ^ b)
     }
 }
 

@@ -89,6 +89,7 @@ impl Core {
         }
         self.needs.chain.clear();
         self.pacemaker.see_quorum(self.graph.quorum_round(), self.now);
+        self.claimed_round = self.covered(self.config.epoch.committee().one_honest());
         self.see_proof();
         self.leader = self.find_leader();
         if !self.is_left_behind() {
@@ -347,10 +348,10 @@ impl Core {
         Some(valid)
     }
 
-    /// The round that a quorum's commit marks cover.
-    pub(super) fn covered(&self) -> Round {
+    /// The round that this many validators' commit marks cover.
+    pub(super) fn covered(&self, by: usize) -> Round {
         let marks = self.graph.latest().map(|vertex| vertex.head.marks.commit.round);
-        kth_highest(self.config.epoch.committee().quorum(), marks).unwrap_or_default()
+        kth_highest(by, marks).unwrap_or_default()
     }
 
     /// Whether the rounds have run further past the last commit than they do in a sound term.
@@ -371,7 +372,7 @@ impl Core {
         committed.rank().term < self.voter.term()
             || self.voter.silent_through().is_some()
             || self.is_lagging()
-            || self.covered().min(own.unwrap_or_default()) < self.loaded_round
+            || self.covered(self.quorum()).min(own.unwrap_or_default()) < self.loaded_round
             || !self.is_current(committed)
             || rounds.map(Round).any(is_unordered)
     }

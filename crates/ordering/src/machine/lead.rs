@@ -68,7 +68,7 @@ impl Core {
         Turn::Wait
     }
 
-    fn quorum(&self) -> usize {
+    pub(super) fn quorum(&self) -> usize {
         self.config.epoch.committee().quorum()
     }
 

@@ -58,6 +58,8 @@ pub struct Core {
     /// Commits that the host has not yet taken.
     ready: VecDeque<Commit>,
     certified: Height,
+    /// The round that `f + 1` claim to have committed. After a restart none can show it.
+    claimed_round: Round,
     /// The round of the last commit that ordered a payload.
     loaded_round: Round,
     /// Whether the graph gave a reason for more rounds when it last changed.
@@ -100,6 +102,7 @@ impl Core {
             committed: recovered.resume.clone(),
             ready: VecDeque::new(),
             certified: recovered.resume.height(),
+            claimed_round: Round(0),
             loaded_round: Round(0),
             has_work: true,
             is_stale: true,
@@ -173,9 +176,8 @@ impl Core {
     /// Whether peers have committed so far ahead that they may have dropped what is missing here.
     /// The host should then catch up by certified heights.
     pub fn is_left_behind(&self) -> bool {
-        let reach = self.committed.rank().round + self.config.epoch.pin_rounds();
-        self.certificates.decided().rank() > self.committed.rank()
-            && self.certificates.proved().round > reach
+        let ahead = self.certificates.decided().round.max(self.claimed_round);
+        ahead > self.committed.rank().round + self.config.epoch.pin_rounds()
     }
 
     /// The vertices that it holds of a round, without their anchors.

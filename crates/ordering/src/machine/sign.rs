@@ -14,8 +14,8 @@ use super::lead::Turn;
 use crate::pacemaker::{Reading, Wait};
 use crate::rejoin::Stage;
 use crate::{
-    Anchor, Body, EDGES, Head, MAX_UNCERTIFIED, Marks, Message, Name, Output, Record, SyncToken,
-    Traffic, Vertex,
+    Anchor, Body, EDGES, Head, MAX_UNCERTIFIED, Marks, Message, Name, Output, Record, Rounds,
+    SyncToken, Traffic, Vertex,
 };
 
 #[derive(Default)]
@@ -150,7 +150,7 @@ impl Core {
         let draw =
             self.draw.as_ref().filter(|it| it.term == marks.term && marks.lock.term < it.term);
         let ticket = draw.map(|draw| draw.own);
-        let edges = (1..=EDGES).map(cited).collect();
+        let edges = Rounds((1..=EDGES).map(cited).collect());
         let body = Body { stamp, ticket, payload: payload(round), edges };
         let head = Head { author: self.config.id, round, marks, ..Head::default() };
         let vertex = Vertex::sign(epoch, &self.config.key, head, body, anchor);
@@ -178,7 +178,7 @@ impl Core {
             std::iter::successors(Some(vote.round), |&it| Some(it + 1).filter(has_come)).last()
         });
         let (round, is_settled) = (self.voter.last() + 1, self.committed.rank().term == term);
-        Reading { round, covered: self.covered(), anchored, is_settled }
+        Reading { round, covered: self.covered(self.quorum()), anchored, is_settled }
     }
 
     /// Rule 4: logs what has just been signed, with the certificates behind its marks. The anchors

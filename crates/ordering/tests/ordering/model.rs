@@ -11,7 +11,7 @@ use std::collections::BTreeSet;
 use rand::SeedableRng;
 use rand::seq::IndexedRandom;
 use rand_chacha::ChaCha8Rng;
-use stateright::{Checker, Model, Property};
+use stateright::{Checker, HasDiscoveries, Model, Property};
 use tidewater_ordering::{
     Marks, Name, Voter, answered_round, locked_round, may_open, proved_round,
 };
@@ -314,8 +314,12 @@ const FOUR: Bounds =
     Bounds { size: 4, depth: 1, anchors: &[2, 2], rounds: None, lost_disks: 0, has_twins: true };
 
 fn check_every_state(bounds: Bounds) {
-    let checker = bounds.checker().threads(2).spawn_dfs().join();
+    let checker = bounds.checker().finish_when(HasDiscoveries::AnyFailures);
+    let checker = checker.threads(2).spawn_dfs().join();
     println!("{} states", checker.unique_state_count());
+    for Property { name, .. } in &bounds.properties()[..3] {
+        assert_eq!(checker.discovery(name).map(|path| path.into_actions()), None, "not so: {name}");
+    }
     checker.assert_properties();
 }
 

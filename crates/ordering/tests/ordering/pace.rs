@@ -208,3 +208,18 @@ fn a_validator_on_an_old_or_an_empty_disk_signs_no_round_again_and_then_votes() 
         assert!(world.heights_in(5000) > 30);
     }
 }
+
+#[test]
+fn a_laggard_is_told_to_take_heights_although_nobody_can_show_it_a_commit() {
+    let (mut world, _) = warm(4, 1);
+    world.crash(3);
+    world.run(10_000);
+    // In the old term, its own lock would complete a commit.
+    world.nodes[0].liar = Some(Liar::new(Lie::Censor, [id(1)].into_iter().collect()));
+    world.run_until(10_000, |world| (0..3).all(|at| world.status(at).term == 2)).unwrap();
+    world.run(150);
+    (0..3).for_each(|at| world.crash(at));
+    (1..4).for_each(|at| world.start(at));
+    let top = world.judge.chain.len() as u64;
+    assert!(world.run_until(10_000, |world| world.height() > top + 10).is_some());
+}

@@ -5,10 +5,10 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use tidewater_ordering::{
-    Anchor, Config, Core, Decision, Fault, Marks, Message, Name, Outlook, Output, Pin, Progress,
-    Proof, Rank, Recovered, Resume, SignedHead, Standing, Ticket, Vertex, Want, Wishes,
+    Anchor, Body, Config, Core, Decision, Fault, Marks, Message, Name, Outlook, Output, Pin,
+    Progress, Proof, Rank, Recovered, Resume, SignedHead, Standing, Vertex, Want, Wishes,
 };
-use tidewater_types::{Digest, Effort, Height, Round, Signature, Timestamp, Wire};
+use tidewater_types::{Digest, Effort, Height, Round, Signature, Ticket, Timestamp, Wire};
 
 use crate::validity::*;
 use crate::{id, key, ms};
@@ -177,16 +177,20 @@ fn locks_commit_nothing_without_a_proof_and_a_proof_nothing_without_locks() {
 #[test]
 fn a_restart_keeps_the_vote_and_the_lock_and_can_show_what_is_behind_them() {
     let twin = anchor(1, 4, Name::default(), &quorum(3, in_term(1)), Anchor::default());
-    let (before, a) = voting();
+    let (mut before, (a, parents)) = (Subject::cleared(Vec::new()), first());
+    before.show(&parents[..2]);
+    before.show(&[a.clone(), vertex(1, 2, in_term(1))]);
     let mut subject = Subject::cleared(before.log);
     subject.show(&quorum(3, in_term(1)));
     subject.show(&[twin, vertex(1, 4, in_term(1))]);
     assert_eq!((subject.last().unwrap().round, subject.marks().vote), (Round(5), holding(&a).vote));
 
-    let mut subject = Subject::cleared(locked().0.log);
-    subject.show(&quorum(4, Marks { wish: true, ..in_term(1) }));
+    let (mut before, _) = locked();
+    before.show(&quorum(4, Marks { wish: true, ..in_term(1) }));
+    let mut subject = Subject::cleared(before.log);
+    subject.show(&quorum(5, in_term(1)));
+    assert_eq!(subject.last().unwrap().round, Round(6));
     assert_eq!(subject.marks(), Marks { lock: locking(&a).lock, ..in_term(2) });
-    let (_, parents) = first();
     let wants = vec![Want::Anchor(a.head.name()), Want::Pin(parents[1].head.pin())];
     subject.hear(2, Message::Fetch { wants, above: Rank::default() });
     assert!(subject.sent.contains(&(2, Message::Fetched(vec![a.clone(), parents[1].clone()]))));
@@ -282,13 +286,14 @@ fn a_forged_vertex_counts_for_nothing_and_spoils_none_that_came_with_it() {
 #[test]
 fn only_a_true_ticket_wins_the_lot() {
     let lot = |ticket: &Ticket| ticket.lot().unwrap();
-    let own = |term| lot(&Ticket::draw(&EPOCH, &key(3), term));
-    let term = (2..).find(|&term| lot(&Ticket::draw(&EPOCH, &key(1), term)) < own(term)).unwrap();
+    let own = |term| lot(&Ticket::draw(&key(3), EPOCH.lot_of(term)));
+    let term =
+        (2..).find(|&term| lot(&Ticket::draw(&key(1), EPOCH.lot_of(term))) < own(term)).unwrap();
     let mut subject = Subject::cleared(Vec::new());
     subject.show(&quorum(1, Marks { wish: true, ..in_term(term - 1) }));
-    let ticket = Some(Ticket::draw(&EPOCH, &key(1), term));
+    let ticket = Some(Ticket::draw(&key(1), EPOCH.lot_of(term)));
     for (author, leader) in [(2, 3), (1, 1)] {
-        let body = tidewater_ordering::Body { ticket, ..Default::default() };
+        let body = Body { ticket, ..Default::default() };
         subject.show(&[vertex_with(author, 2, in_term(term), body)]);
         assert_eq!(subject.core.status().leader, Some(id(leader)));
     }

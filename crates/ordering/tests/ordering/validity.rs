@@ -5,7 +5,7 @@ use std::sync::LazyLock;
 use bytes::Bytes;
 use tidewater_ordering::{
     Anchor, Body, Commit, Decision, Epoch, Fault, Head, Marks, Name, Params, Proof, Rank, Resume,
-    SignedHead, Twins, Vertex, Wishes,
+    Rounds, SignedHead, Twins, Vertex, Wishes,
 };
 use tidewater_types::{Round, Signature, ValidatorSet, Wire};
 
@@ -81,7 +81,8 @@ fn extend(before: &Resume, term: u64, pinned: &[Vertex], rest: Anchor) -> Result
 fn chain(top: u64, cited: &[usize]) -> Resume {
     let edges = vec![cited.iter().map(|&author| id(author)).collect::<ValidatorSet>(); 16];
     (1..top).fold(Resume::default(), |before, round| {
-        let body = Body { edges: edges[..16.min(round as usize - 1)].to_vec(), ..Body::default() };
+        let body =
+            Body { edges: Rounds(edges[..16.min(round as usize - 1)].to_vec()), ..Body::default() };
         let parents =
             Vec::from_iter((0..3).map(|it| vertex_with(it, round, in_term(1), body.clone())));
         extend(&before, 1, &parents, Anchor::default()).unwrap().resume

@@ -1,22 +1,20 @@
-//! Tickets for the lot that chooses a leader: a verifiable random function.
+//! A verifiable random function over the same keys that sign.
 //!
-//! This is ECVRF-EDWARDS25519-SHA512-TAI of [RFC 9381](https://www.rfc-editor.org/rfc/rfc9381),
-//! over the validators' Ed25519 keys. A signature would not do, since a liar can make many good
-//! signatures of one message and show the lowest. It can make many tickets too, but all draw one lot.
+//! This is ECVRF-EDWARDS25519-SHA512-TAI of [RFC 9381](https://www.rfc-editor.org/rfc/rfc9381). A
+//! signature would not do for a lot, since a liar can make many good signatures of one message and
+//! show the lowest. It can make many tickets too, but all of them draw the same lot.
 
 use curve25519_dalek::edwards::CompressedEdwardsY;
 use curve25519_dalek::scalar::clamp_integer;
 use curve25519_dalek::traits::IsIdentity;
 use curve25519_dalek::{EdwardsPoint, Scalar};
-use sha2::{Digest, Sha512};
-use tidewater_types::{Domain, PublicKey, SecretKey, ValidatorId, wire_struct};
+use sha2::{Digest as _, Sha512};
 
-use crate::Epoch;
+use crate::{Digest, PublicKey, SecretKey, wire_struct};
 
-const INPUT: Domain = Domain::new("tidewater/ordering-lot");
 const SUITE: u8 = 3;
 
-/// What a ticket draws. The lowest leads.
+/// What a ticket draws: the RFC's `beta_string`.
 pub type Lot = [u8; 64];
 
 /// A VRF proof, which may be false. Its encoding is the RFC's `pi_string`.
@@ -32,18 +30,17 @@ pub struct Ticket {
 wire_struct!(Ticket { gamma, c, s });
 
 impl Ticket {
-    /// The ticket of `key` for a term.
-    pub fn draw(epoch: &Epoch, key: &SecretKey, term: u64) -> Self {
-        Self::prove(key, &input(epoch, term))
+    /// The ticket of `key` for an input.
+    pub fn draw(key: &SecretKey, input: Digest) -> Self {
+        Self::prove(key, &input.0)
     }
 
-    /// Whether it is the ticket of `author` for a term.
-    pub fn is_of(&self, epoch: &Epoch, author: ValidatorId, term: u64) -> bool {
-        let key = epoch.chain.validator_key(author);
-        key.and_then(|key| self.verify(key, &input(epoch, term))).is_some()
+    /// Whether it is the ticket of `key` for an input.
+    pub fn is_of(&self, key: &PublicKey, input: Digest) -> bool {
+        self.verify(key, &input.0).is_some()
     }
 
-    /// What it draws, if it is true. That takes a twentieth of the time of checking it.
+    /// What it draws, if it is true. That is much quicker than checking it.
     pub fn lot(&self) -> Option<Lot> {
         Some(hash(3, &[point(self.gamma)?.mul_by_cofactor().compress().as_bytes()]))
     }
@@ -54,8 +51,8 @@ impl Ticket {
         let y = EdwardsPoint::mul_base(&x);
         let h = encode_to_curve(&y, alpha);
         let gamma = h * x;
-        // Ed25519 derives its nonces from the same secret and its message. No message that a
-        // validator signs has 32 bytes, so no signature shares a nonce with a ticket.
+        // Ed25519 derives its nonces from the same secret and its message. Neither this crate nor
+        // TLS signs a message of 32 bytes, so no signature shares a nonce with a ticket.
         let k = Sha512::new().chain_update(&expanded[32..]).chain_update(h.compress().as_bytes());
         let k = Scalar::from_bytes_mod_order_wide(&k.finalize().into());
         let c = challenge([y, h, gamma, EdwardsPoint::mul_base(&k), h * k]);
@@ -70,11 +67,6 @@ impl Ticket {
         let (u, v) = (EdwardsPoint::mul_base(&s) - y * c, h * s - gamma * c);
         self.lot().filter(|_| challenge([y, h, gamma, u, v]) == self.c)
     }
-}
-
-/// The epoch's id covers the keys, so nobody can choose a key to suit a term.
-fn input(epoch: &Epoch, term: u64) -> [u8; 32] {
-    INPUT.hash_value(&(epoch.chain.epoch_id(), term)).0
 }
 
 fn hash(purpose: u8, parts: &[&[u8]]) -> [u8; 64] {
@@ -107,9 +99,8 @@ fn challenge(points: [EdwardsPoint; 5]) -> [u8; 16] {
 
 #[cfg(test)]
 mod tests {
-    use tidewater_types::Wire;
-
     use super::*;
+    use crate::Wire;
 
     /// RFC 9381, appendix B.3: the secret key, the input, the proof, and how the output begins.
     const VECTORS: [[&str; 4]; 2] = [
