@@ -70,9 +70,9 @@ fn measure(size: usize, case: &str) {
     let [p50, p99] = [50, 99].map(|percent| waits[waits.len() * percent / 100]);
     let running = world.nodes.iter().filter(|node| node.core.is_some()).count() as u64 * SECONDS;
     println!(
-        "{case}: p50 {p50} ms, p99 {p99} ms, term {}; for a validator in a second: {heights} heights, \
-         {sent} kB sent, {logged} kB logged, {} signatures checked alone and {} together, \
-         {:.1} ms of this program's time",
+        "{case}: p50 {p50} ms, p99 {p99} ms, term {}; for a validator in a second: \
+         {heights} heights, {sent} kB sent, {logged} kB logged, {} signatures checked alone and \
+         {} together, {:.1} ms of this program's time",
         world.term(),
         effort.alone / running,
         effort.together / running,

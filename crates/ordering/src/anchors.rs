@@ -4,7 +4,7 @@
 //! stock. An anchor is admitted once this validator votes for it or signs it, or it is an ancestor
 //! of such an anchor or of a proved one.
 //!
-//! Invariant: an anchor is valid only if it and all before it, back to a commit, are whole and valid.
+//! Invariant: an anchor is valid only if it is whole, and follows a commit or a valid anchor.
 
 use std::collections::{BTreeMap, VecDeque};
 
@@ -55,7 +55,7 @@ pub(crate) enum Path {
 pub(crate) struct Anchors {
     entries: BTreeMap<Name, Entry>,
     /// The vertices that entries pin. They outlive the graph's window, and may be twins of its own.
-    pinned: BTreeMap<Pin, Vertex>,
+    pub(crate) pinned: BTreeMap<Pin, Vertex>,
     /// Each author's last few anchors, with their sizes.
     offers: Vec<VecDeque<(Vertex, usize)>>,
 }
@@ -68,10 +68,6 @@ impl Anchors {
 
     pub(crate) fn get(&self, name: &Name) -> Option<&Entry> {
         self.entries.get(name)
-    }
-
-    pub(crate) fn pinned(&self, pin: &Pin) -> Option<&Vertex> {
-        self.pinned.get(pin)
     }
 
     /// The rank of the highest entry below `name`.
@@ -144,8 +140,8 @@ impl Anchors {
         Path::Whole(names)
     }
 
-    /// Gathers an entry's pins from the graph. If it is then whole, and `before` is the state that it
-    /// follows, judges it. Returns an error once, when it finds the entry invalid.
+    /// Gathers an entry's pins from the graph. If it is then whole, and `before` is the state that
+    /// it follows, judges it. Returns an error once, when it finds the entry invalid.
     pub(crate) fn judge(
         &mut self,
         epoch: &Epoch,

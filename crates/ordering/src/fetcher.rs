@@ -33,18 +33,18 @@ pub(crate) struct Fetcher {
     params: Params,
     others: ValidatorSet,
     wanted: BTreeMap<Want, Attempt>,
-    next: Option<Duration>,
+    /// When [`Fetcher::ask`] next has something to do.
+    pub(crate) next: Option<Duration>,
     costs: Vec<Duration>,
     random: u64,
 }
 
 impl Fetcher {
     pub(crate) fn new(config: &Config) -> Self {
-        let (epoch, mut others) = (&config.epoch, config.epoch.everyone());
-        others.remove(config.id);
+        let epoch = &config.epoch;
         Self {
             params: epoch.params,
-            others,
+            others: config.others(),
             wanted: BTreeMap::new(),
             next: None,
             costs: vec![epoch.params.wait(Wait::Lateness); epoch.committee().size()],
@@ -68,11 +68,6 @@ impl Fetcher {
         self.wanted.contains_key(want)
     }
 
-    /// When [`Fetcher::ask`] next has something to do.
-    pub(crate) fn deadline(&self) -> Option<Duration> {
-        self.next
-    }
-
     /// `peer` has sent this. Says whether it was wanted.
     pub(crate) fn deliver(&mut self, want: &Want, peer: ValidatorId, now: Duration) -> bool {
         let Some(attempt) = self.wanted.remove(want) else { return false };
@@ -88,8 +83,8 @@ impl Fetcher {
     }
 
     /// The cheapest of `peers`.
-    pub(crate) fn nearest(&self, peers: ValidatorSet) -> Option<ValidatorId> {
-        peers.iter().min_by_key(|peer| self.costs[peer.index()])
+    pub(crate) fn nearest(&self, peers: impl Iterator<Item = ValidatorId>) -> Option<ValidatorId> {
+        peers.min_by_key(|peer| self.costs[peer.index()])
     }
 
     /// One of `peers`, by SplitMix64.
@@ -120,7 +115,7 @@ impl Fetcher {
             let wait = longest.unwrap_or_default().min(self.params.wait(Wait::Lateness));
             attempt.due = now + wait + self.params.beat / 2 * (1 << attempt.tries.min(4));
             (attempt.tries, attempt.asked, attempt.asked_at) = (attempt.tries + 1, asked, now);
-            // Claims go out of date, so a peer that makes none may have it. It is not blamed if not.
+            // Claims go out of date, so a peer that makes none is tried too, but never blamed.
             let must_guess = attempt.tries > 1 || asked.is_empty();
             for peer in asked.iter().chain(self.any(self.others - holders).filter(|_| must_guess)) {
                 loads[peer.index()] += 1;

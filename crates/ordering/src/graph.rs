@@ -55,9 +55,10 @@ pub(crate) struct Graph {
     rows: VecDeque<Row>,
     empty: Row,
     latest: Vec<Option<Vertex>>,
-    /// The highest rounds that a quorum, and `f + 1`, had reached at the last [`Graph::slide`].
-    quorum_round: Round,
-    frontier: Round,
+    /// The highest round that a quorum had reached at the last [`Graph::slide`].
+    pub(crate) quorum_round: Round,
+    /// The same for `f + 1`, and so for an honest validator.
+    pub(crate) frontier: Round,
 }
 
 impl Graph {
@@ -73,16 +74,6 @@ impl Graph {
             quorum_round: Round(0),
             frontier: Round(0),
         }
-    }
-
-    /// The highest round that a quorum has reached.
-    pub(crate) fn quorum_round(&self) -> Round {
-        self.quorum_round
-    }
-
-    /// The highest round that `f + 1`, and so an honest validator, have reached.
-    pub(crate) fn frontier(&self) -> Round {
-        self.frontier
     }
 
     fn index(&self, round: Round) -> Option<usize> {

@@ -62,10 +62,10 @@ pub struct Config {
 pub struct Recovered {
     /// The last certified height that the host has, or [`Resume::genesis`].
     pub resume: Resume,
-    /// The surviving [`Output::Log`] records of this epoch, in the order in which they were written.
+    /// The surviving [`Output::Log`] records of this epoch, oldest first.
     pub records: Vec<Bytes>,
-    /// True if the disk was empty, or is damaged where the last promise may have been. It is false if
-    /// set-up wrote that this validator has never signed.
+    /// True if the disk was empty, or is damaged where the last promise may have been. It is false
+    /// if set-up wrote that this validator has never signed.
     pub is_lost: bool,
 }
 

@@ -18,7 +18,7 @@ pub(crate) struct Draw {
     pub(crate) term: u64,
     pub(crate) own: Ticket,
     seen: ValidatorSet,
-    lowest: (Lot, ValidatorId),
+    pub(crate) lowest: (Lot, ValidatorId),
 }
 
 impl Draw {
@@ -26,10 +26,6 @@ impl Draw {
         let own = Ticket::draw(&config.key, config.epoch.lot_of(term));
         let lowest = (own.lot().expect("our own ticket is true"), config.id);
         Self { term, own, seen: ValidatorSet::from_iter([config.id]), lowest }
-    }
-
-    pub(crate) fn winner(&self) -> ValidatorId {
-        self.lowest.1
     }
 
     /// Takes in the tickets of the authors' latest vertices.

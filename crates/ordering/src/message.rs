@@ -34,13 +34,6 @@ pub struct Progress {
 }
 wire_struct!(Progress { term, proved, decided });
 
-impl Progress {
-    /// Whether it is ahead of `other` in any respect.
-    pub(crate) fn exceeds(&self, other: &Self) -> bool {
-        self.term > other.term || self.proved > other.proved || self.decided > other.decided
-    }
-}
-
 /// A message between two cores. The link authenticates its sender.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Message {

@@ -39,7 +39,7 @@ pub(crate) struct Rejoin {
     own: Option<Round>,
     answered: ValidatorSet,
     /// The lowest round that each peer has answered with, while sure of it.
-    rounds: Vec<Option<Round>>,
+    pub(crate) rounds: Vec<Option<Round>>,
 }
 
 impl Rejoin {
@@ -60,11 +60,6 @@ impl Rejoin {
         let known = &mut self.rounds[peer.index()];
         *known = known.iter().copied().chain(round).min();
         self.answered.insert(peer)
-    }
-
-    /// Who has given a round.
-    pub(crate) fn sure(&self) -> ValidatorSet {
-        self.committee.members().filter(|peer| self.rounds[peer.index()].is_some()).collect()
     }
 
     /// `M`: a round that an honest member of every quorum had not passed at this start. More

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use tidewater_types::{Committee, ValidatorSet};
 
-use crate::{Epoch, Fault, Params};
+use crate::{Config, Epoch, Fault, Params};
 
 /// Formats have room for this depth of rounds.
 pub(crate) const MAX_DEPTH: u64 = 4;
@@ -55,6 +55,12 @@ impl Epoch {
 
     pub(crate) fn pin_rounds(&self) -> u64 {
         PIN_ROUNDS * self.params.depth
+    }
+}
+
+impl Config {
+    pub(crate) fn others(&self) -> ValidatorSet {
+        self.epoch.everyone() - ValidatorSet::from_iter([self.id])
     }
 }
 

@@ -93,7 +93,7 @@ impl Voter {
         self.vote = Some(anchor);
     }
 
-    /// Holds the vote or one of its ancestors, which is on disk, whole and valid with all before it.
+    /// Holds the vote or one of its ancestors, which is logged and valid with all before it.
     pub fn hold(&mut self, anchor: Name) {
         assert!(Some(anchor) <= self.vote, "a hold is never above the vote");
         if anchor.term == self.term {

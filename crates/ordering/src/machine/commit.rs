@@ -1,9 +1,9 @@
-//! From the graph to commits: whom to follow, what is proved, and what is committed (rules 10 to 16).
+//! Whom to follow, what is proved, and what is committed (rules 10 to 16).
 //!
 //! Votes are counted only along the chain that this validator follows. If the quorum is on another,
 //! it learns that from their certificates.
 //!
-//! Invariant: each commit extends the last, and is an ancestor of an anchor with a sound [`Decision`].
+//! Invariant: each commit extends the last, and is at or below an anchor with a [`Decision`].
 
 use std::sync::Arc;
 
@@ -77,7 +77,7 @@ impl Core {
     fn enter(&mut self, term: u64) {
         if term > self.voter.term() {
             self.voter.enter(term);
-            self.pacemaker.leave_term(self.now, self.voter.last().max(self.graph.frontier()));
+            self.pacemaker.leave_term(self.now, self.voter.last().max(self.graph.frontier));
             self.is_stale = true;
         }
     }
@@ -88,16 +88,16 @@ impl Core {
             return;
         }
         self.needs.chain.clear();
-        self.pacemaker.see_quorum(self.graph.quorum_round(), self.now);
-        self.claimed_round = self.covered(self.config.epoch.committee().one_honest());
-        self.see_proof();
+        self.pacemaker.see_quorum(self.graph.quorum_round, self.now);
+        self.claimed_round = self.covered(self.committee().one_honest());
+        self.voter.see_proof(self.certificates.proved());
         self.leader = self.find_leader();
         if !self.is_left_behind() {
             self.follow();
         }
         if let Some(proof) = self.count_votes() {
             self.take_proof(proof);
-            self.see_proof();
+            self.voter.see_proof(self.certificates.proved());
         }
         if let Some(decision) = self.count_locks() {
             self.take_decision(Arc::new(decision));
@@ -115,18 +115,6 @@ impl Core {
         self.is_stale = false;
     }
 
-    fn see_proof(&mut self) {
-        if let Some(proof) = &self.certificates.proof {
-            self.voter.see_proof(proof.anchor);
-        }
-    }
-
-    /// The leader of a term that was not drawn by lot.
-    pub(super) fn appointed_leader(&self) -> Option<ValidatorId> {
-        let epoch = &self.config.epoch;
-        epoch.first_leader.filter(|&id| self.voter.term() == 1 && epoch.committee().contains(id))
-    }
-
     /// Rule 16.
     fn find_leader(&mut self) -> Option<ValidatorId> {
         let (term, proved) = (self.voter.term(), self.certificates.proved());
@@ -137,23 +125,24 @@ impl Core {
             return Some(vote.author);
         }
         let entered = self.graph.latest().filter(|vertex| vertex.head.marks.term == term);
-        if entered.count() >= self.config.epoch.committee().quorum() {
-            self.pacemaker.see_quorum_in_term(self.graph.frontier());
+        if entered.count() >= self.committee().quorum() {
+            self.pacemaker.see_quorum_in_term(self.graph.frontier);
         }
-        if let Some(appointed) = self.appointed_leader() {
-            return Some(appointed);
+        if term == 1 && self.config.epoch.first_leader.is_some() {
+            return self.config.epoch.first_leader;
         }
         self.draw.take_if(|draw| draw.term != term);
         let draw = self.draw.get_or_insert_with(|| Draw::new(&self.config, term));
         draw.gather(&self.config, &self.graph);
-        Some(draw.winner())
+        Some(draw.lowest.1)
     }
 
     /// Rule 10: votes for the leader's anchors, one after another.
     fn follow(&mut self) {
         let (Some(leader), term) = (self.leader, self.voter.term()) else { return };
-        let is_drawn = self.appointed_leader().is_some()
+        let is_drawn = term == 1 && self.config.epoch.first_leader.is_some()
             || self.pacemaker.in_term(self.now) >= self.pacemaker.wait(Wait::Silence);
+        let reach = self.config.epoch.pin_rounds();
         loop {
             let may_follow = |head: &&SignedHead| {
                 head.previous().is_some_and(|it| self.voter.may_follow(head.name(), it))
@@ -173,15 +162,13 @@ impl Core {
                 }
                 None => None,
             };
-            let Some((name, Some(previous))) = next.map(|it| (it.name(), it.previous())) else {
-                return;
-            };
+            let next = next.and_then(|head| Some((head.name(), head.previous()?)));
+            let Some((name, previous)) = next else { return };
             let first = &mut self.certificates.first_followed;
             if first.term != term {
                 *first = name.rank();
             }
-            if name.round > self.committed.rank().max(*first).round + self.config.epoch.pin_rounds()
-            {
+            if name.round.since(self.committed.rank().max(*first).round) > reach {
                 return;
             }
             self.voter.follow(name, previous);
@@ -204,7 +191,7 @@ impl Core {
 
     /// Rule 11: a higher proof than the one that is held, if the graph has one.
     fn count_votes(&self) -> Option<Proof> {
-        let (committee, proved) = (self.config.epoch.committee(), self.certificates.proved());
+        let (committee, proved) = (self.committee(), self.certificates.proved());
         let vote = self.voter.vote()?;
         let floor = if proved.term == vote.term { proved.round } else { Round(0) };
         let chain = self.heads_down_from(vote, floor);
@@ -233,18 +220,18 @@ impl Core {
 
     /// Rule 13: a higher decision than the one that is held, if the graph has one.
     fn count_locks(&self) -> Option<Decision> {
-        let (committee, proof) = (self.config.epoch.committee(), self.certificates.proof.as_ref()?);
+        let (committee, proof) = (self.committee(), self.certificates.proof.as_ref()?);
         let term = proof.anchor.term;
         let marks = Vec::from_iter(self.graph.latest().map(|vertex| vertex.head.marks));
         let round = locked_round(committee, term, &marks)?.min(proof.anchor.round);
-        if (Rank { term, round }) <= self.progress().decided {
+        let rank = Rank { term, round };
+        if rank <= self.progress().decided {
             return None;
         }
         // The locks may be below the proof, whose votes count for the ancestors too.
         let between = self.heads_down_from(proof.anchor, round);
         let anchor = between.first().map_or(Some(proof.anchor), |lowest| lowest.previous())?;
-        if anchor.rank() != (Rank { term, round }) || between.len() + proof.links.len() > MAX_LINKS
-        {
+        if anchor.rank() != rank || between.len() + proof.links.len() > MAX_LINKS {
             return None;
         }
         let links = between.into_iter().map(|head| (**head).clone()).chain(proof.links.clone());
@@ -304,7 +291,7 @@ impl Core {
     }
 
     /// Judges the anchors from the last commit up to `top`, logs the valid ones, and notes what is
-    /// missing for all the rest at once. Gives those that are valid, or `None` if `top` never can be.
+    /// missing for all the rest at once. Gives the valid ones, or `None` if `top` never can be.
     fn validate(&mut self, top: Name) -> Option<Vec<Name>> {
         let names = match self.anchors.path(&self.config.epoch, self.committed.anchor(), top) {
             Path::Whole(names) => names,
@@ -338,7 +325,7 @@ impl Core {
                 Verdict::Valid(commit) => {
                     before = Some(commit.resume.clone());
                     valid.push(name);
-                    // After a crash the log must not have an anchor of ours that was never promised.
+                    // An anchor of ours must not reach the log before its promise does.
                     if !is_unsent && let Some(record) = self.anchors.record(name) {
                         self.log(name.round, &record);
                     }
@@ -356,23 +343,24 @@ impl Core {
 
     /// Whether the rounds have run further past the last commit than they do in a sound term.
     pub(super) fn is_lagging(&self) -> bool {
-        let top = self.voter.last().max(self.graph.frontier());
+        let top = self.voter.last().max(self.graph.frontier);
         top > self.committed.rank().round + self.config.epoch.params.commit_rounds()
     }
 
-    /// Whether more rounds are needed: to order a payload, to tell the others that it is ordered, or
-    /// to find a working leader.
+    /// Whether more rounds are needed: to order a payload, to tell the others that it is ordered,
+    /// or to find a working leader.
     fn find_work(&self) -> bool {
         let (committed, equivocators) = (&self.committed, self.equivocators());
         let own = self.graph.latest_of(self.config.id).map(|vertex| vertex.head.marks.commit.round);
         let is_unordered = |round| {
             !(self.graph.row(round).loaded - committed.ordered(round) - equivocators).is_empty()
         };
-        let rounds = (committed.collected() + 1).0..=(self.graph.frontier() + EDGES).0;
+        let rounds = (committed.collected() + 1).0..=(self.graph.frontier + EDGES).0;
         committed.rank().term < self.voter.term()
             || self.voter.silent_through().is_some()
             || self.is_lagging()
-            || self.covered(self.quorum()).min(own.unwrap_or_default()) < self.loaded_round
+            || self.covered(self.committee().quorum()).min(own.unwrap_or_default())
+                < self.loaded_round
             || !self.is_current(committed)
             || rounds.map(Round).any(is_unordered)
     }

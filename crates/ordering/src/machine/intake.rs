@@ -3,7 +3,7 @@
 //! Signatures cost half as much in a batch. So vertices wait in an inbox until they could complete
 //! a quorum, or for a quarter of a beat.
 //!
-//! Invariant: nothing outside the inbox has a false signature or fails [`crate::Epoch::check_head`].
+//! Invariant: nothing outside the inbox has a false signature or is ill-formed.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -31,7 +31,7 @@ impl Core {
     /// # Panics
     /// If `peer` is not another member of the committee.
     pub fn receive(&mut self, peer: ValidatorId, bytes: &Bytes, now: Duration) {
-        assert!(peer != self.config.id && self.config.epoch.committee().contains(peer));
+        assert!(peer != self.config.id && self.committee().contains(peer));
         self.now = now;
         if self.leader == Some(peer) {
             self.pacemaker.hear_leader(now);
@@ -110,8 +110,8 @@ impl Core {
 
     /// Works out how many more vertices could let this validator sign, or commit.
     pub(super) fn size_up_inbox(&mut self) {
-        let committee = self.config.epoch.committee();
-        let (open, decided) = (self.graph.quorum_round() + 1, self.certificates.decided().rank());
+        let committee = self.committee();
+        let (open, decided) = (self.graph.quorum_round + 1, self.certificates.decided().rank());
         let heads = || self.graph.latest().map(|vertex| &vertex.head);
         let reached = heads().filter(|head| head.round >= open).count();
         let locked = heads().filter(|head| head.marks.lock > decided).count();
@@ -141,7 +141,7 @@ impl Core {
         });
         self.accept(&vertices);
         // Whoever has signed `2d + 2` rounds later without citing a vertex may never get it.
-        let oldest = self.graph.frontier() - (2 * self.config.epoch.params.depth + 1);
+        let oldest = self.graph.frontier - (2 * self.config.epoch.params.depth + 1);
         for head in vertices.iter().map(|it| &it.head).filter(|head| head.round >= oldest) {
             if self.graph.find(&head.pin()).is_some()
                 && let Some(row) = self.graph.row_mut(head.round)
@@ -159,12 +159,17 @@ impl Core {
         let mut wishes = Vec::new();
         for vertex in vertices {
             let head = &vertex.head;
-            self.notice_own(head);
+            if self.is_unknown_own(head) {
+                self.forget();
+            }
             self.anchors.offer(vertex);
             self.graph.insert(vertex);
             match self.graph.row(head.round).get(head.author).map(|first| first.head.clone()) {
                 Some(first) if first.digest() != head.digest() => {
-                    self.convict(Twins { first, second: head.clone() });
+                    let twins = Twins { first, second: head.clone() };
+                    if self.is_new_conviction(&twins) {
+                        self.twins.insert(head.author, twins);
+                    }
                 }
                 Some(_) if !vertex.body.payload.is_empty() => {
                     self.out.push(Output::Seen(vertex.payload()));
@@ -178,7 +183,7 @@ impl Core {
         for rank in wishes {
             let heads = self.graph.row(rank.round).iter().map(|vertex| &vertex.head);
             let heads = heads.filter(|head| head.marks.wish && head.marks.term == rank.term);
-            let enough = majority(self.config.epoch.committee());
+            let enough = majority(self.committee());
             let heads = Vec::from_iter(heads.take(enough).cloned());
             if heads.len() == enough {
                 self.take_wishes(Wishes { heads });
@@ -230,7 +235,7 @@ impl Core {
         proof: Option<Proof>,
         decision: Option<Arc<Decision>>,
     ) -> Result<(), Fault> {
-        let (committee, mine) = (self.config.epoch.committee(), self.progress());
+        let (committee, mine) = (self.committee(), self.progress());
         if let Some(decision) = decision.filter(|it| it.proof.anchor.rank() > mine.decided) {
             Fault::unless(decision.is_sound(committee), "a false commit")?;
             self.verify(decision.proof.heads.iter().chain(&decision.locks))?;
@@ -253,7 +258,7 @@ impl Core {
         Fault::unless(twins.is_sound(), "a false proof of twins")?;
         if self.is_new_conviction(&twins) {
             self.verify([&twins.first, &twins.second].into_iter())?;
-            self.convict(twins);
+            self.twins.insert(twins.first.author, twins);
         }
         Ok(())
     }
@@ -261,15 +266,8 @@ impl Core {
     fn is_new_conviction(&self, twins: &Twins) -> bool {
         let author = twins.first.author;
         author != self.config.id
-            && twins.lapses() > self.graph.frontier()
+            && twins.lapses() > self.graph.frontier
             && !self.equivocators().contains(author)
-    }
-
-    /// Rule 8: the author is cited no more.
-    fn convict(&mut self, twins: Twins) {
-        if self.is_new_conviction(&twins) {
-            self.twins.insert(twins.first.author, twins);
-        }
     }
 
     /// Checks those heads that the graph does not have already.

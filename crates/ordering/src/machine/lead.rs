@@ -16,9 +16,8 @@ use crate::{Anchor, EDGES, Name, Pin, Resume, Vertex, Want, may_open};
 
 /// What to sign in the next round.
 pub(super) enum Turn {
-    Plain,
-    /// The anchor before it, and the anchor.
-    Anchor(Box<(Name, Anchor)>),
+    /// An anchor, with the name of the one before it, or else a plain vertex.
+    Sign(Option<Box<(Name, Anchor)>>),
     /// This validator leads, and its anchor may yet be ready in time.
     Wait,
 }
@@ -42,7 +41,7 @@ impl Core {
     pub(super) fn take_turn(&mut self) -> Turn {
         self.needs.lead.clear();
         let (round, term) = (self.voter.last() + 1, self.voter.term());
-        let (base, quorum) = (round - self.config.epoch.params.depth, self.quorum());
+        let (base, quorum) = (round - self.config.epoch.params.depth, self.committee().quorum());
         let has_entered = |round: Round| {
             self.graph.row(round).iter().filter(|it| it.head.marks.term == term).count() >= quorum
         };
@@ -50,14 +49,16 @@ impl Core {
         let is_hopeful = |previous: &Name| {
             previous.term == term || (0..=EDGES).any(|back| has_entered(base - back))
         };
-        let Some(previous) = self.anchor_to_extend().filter(is_hopeful) else { return Turn::Plain };
+        let Some(previous) = self.anchor_to_extend().filter(is_hopeful) else {
+            return Turn::Sign(None);
+        };
         if let Some(anchor) = self.make_anchor(round, previous) {
-            return Turn::Anchor(Box::new((previous, anchor)));
+            return Turn::Sign(Some(Box::new((previous, anchor))));
         }
         let until =
             *self.signer.waiting_since.get_or_insert(self.now) + self.pacemaker.wait(Wait::Grace);
         if self.now >= until {
-            return Turn::Plain;
+            return Turn::Sign(None);
         }
         self.signer.wake_by(until);
         // An author that has gone past a round may have sent its vertex of that round in vain.
@@ -66,10 +67,6 @@ impl Core {
         self.needs.lead.extend(lost.map(|head| (Want::Slot(base, head.author), None)));
         self.update_wants();
         Turn::Wait
-    }
-
-    pub(super) fn quorum(&self) -> usize {
-        self.config.epoch.committee().quorum()
     }
 
     fn make_anchor(&mut self, round: Round, previous: Name) -> Option<Anchor> {
@@ -100,8 +97,8 @@ impl Core {
         };
         let fit = self.graph.row(base).iter().filter(is_fit).map(|it| it.head.author).collect();
         let mut parents = self.trusted(base, fit);
-        if parents.len() < self.quorum() {
-            // The wait runs from when the round filled, so that waits do not add up over the rounds.
+        if parents.len() < self.committee().quorum() {
+            // The wait runs from when the round filled, so that the waits do not add up.
             let until = self.pacemaker.quorum_at(base)? + self.pacemaker.wait(Wait::Patience);
             if self.now < until {
                 self.signer.wake_by(until);
@@ -109,9 +106,9 @@ impl Core {
             }
             let (others, equivocators) = (fit - parents, self.equivocators());
             let others = (others - equivocators).iter().chain((others & equivocators).iter());
-            parents |= others.take(self.quorum() - parents.len()).collect();
+            parents |= others.take(self.committee().quorum() - parents.len()).collect();
         }
-        (parents.len() >= self.quorum()).then_some(parents)
+        (parents.len() >= self.committee().quorum()).then_some(parents)
     }
 
     /// The parents, and then what is owed or trusted, oldest first, as far as rule 5 allows.
@@ -155,13 +152,17 @@ impl Core {
         let usual = (among & self.graph.row(round).timely) - self.doubted();
         // The leader counts as citing them, since it cannot wait for its own next vertex.
         let others = self.graph.latest().filter(|vertex| vertex.head.author != self.config.id);
-        usual | in_at_least(self.quorum() - 1, others.map(|it| it.cites(round) & (among - usual)))
+        usual
+            | in_at_least(
+                self.committee().quorum() - 1,
+                others.map(|it| it.cites(round) & (among - usual)),
+            )
     }
 
     pub(super) fn doubted(&self) -> ValidatorSet {
         let is_doubted =
             |id: &ValidatorId| self.peers[id.index()].doubted_until > self.voter.last();
-        self.others().iter().filter(is_doubted).collect()
+        self.config.others().iter().filter(is_doubted).collect()
     }
 
     /// Doubts each author whose vertex came here in time, or had to be fetched, while a majority
@@ -173,7 +174,7 @@ impl Core {
         let row = self.graph.row(judged);
         let shown = (row.timely | row.fetched) & row.slots;
         let omitted = self.graph.row(later).iter().map(|vertex| shown - vertex.cites(judged));
-        for author in in_at_least(majority(self.config.epoch.committee()), omitted).iter() {
+        for author in in_at_least(majority(self.committee()), omitted).iter() {
             // A link that comes up does this once or twice, and an attack does it again and again.
             let peer = &mut self.peers[author.index()];
             let is_repeated = round < peer.doubted_until + SUSPICION_ROUNDS;

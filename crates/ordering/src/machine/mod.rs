@@ -1,7 +1,7 @@
 //! The core's state machine, which joins the parts. Each file beside this one has one of its jobs.
 //!
 //! Inputs only store what has come. [`Core::step`] then checks signatures in a batch (`intake`),
-//! votes and commits (`commit`), signs (`sign` and `lead`), and asks for what is missing (`repair`).
+//! votes and commits (`commit`), signs (`sign` and `lead`), and fetches (`repair`).
 
 mod commit;
 mod intake;
@@ -14,7 +14,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use bytes::Bytes;
-use tidewater_types::{DecodeError, Height, Round, ValidatorId, ValidatorSet, Wire};
+use tidewater_types::{Committee, DecodeError, Height, Round, ValidatorId, ValidatorSet, Wire};
 
 use self::commit::Certificates;
 use self::intake::Inbox;
@@ -77,11 +77,12 @@ impl Core {
     /// If a record is not one that a core of this validator wrote.
     ///
     /// # Panics
-    /// If the parameters fail [`crate::Params::check`], or the key is not the validator's.
+    /// If the parameters fail [`crate::Params::check`], or the key or first leader is wrong.
     pub fn new(config: Config, recovered: Recovered, now: Duration) -> Result<Self, DecodeError> {
         let epoch = &config.epoch;
         assert_eq!(epoch.params.check(), Ok(()));
         assert_eq!(epoch.chain.validator_key(config.id), Some(&config.key.public()));
+        assert!(epoch.first_leader.is_none_or(|leader| epoch.committee().contains(leader)));
         let mut core = Self {
             now,
             out: Vec::new(),
@@ -139,7 +140,7 @@ impl Core {
         self.now = now;
         self.certified = self.certified.max(outlook.certified);
         let has_chores = now >= self.chores_at;
-        let must_ask = self.fetcher.deadline().is_some_and(|due| due <= now);
+        let must_ask = self.fetcher.next.is_some_and(|due| due <= now);
         if has_chores || must_ask || self.is_inbox_due() {
             self.empty_inbox();
         }
@@ -157,7 +158,7 @@ impl Core {
 
     /// When to call [`Core::step`] if nothing comes first.
     pub fn deadline(&self) -> Duration {
-        let timers = [self.inbox_deadline(), self.signer.wake_at, self.fetcher.deadline()];
+        let timers = [self.inbox_deadline(), self.signer.wake_at, self.fetcher.next];
         timers.into_iter().flatten().fold(self.chores_at, Duration::min)
     }
 
@@ -196,7 +197,7 @@ impl Core {
         Status {
             standing,
             round: self.voter.last(),
-            quorum_round: self.graph.quorum_round(),
+            quorum_round: self.graph.quorum_round,
             term: self.voter.term(),
             leader: self.leader,
             committed: self.committed.rank(),
@@ -211,16 +212,16 @@ impl Core {
     }
 
     fn equivocators(&self) -> ValidatorSet {
-        self.committed.excused(self.graph.frontier()) | self.twins.keys().copied().collect()
+        self.committed.excused(self.graph.frontier) | self.twins.keys().copied().collect()
     }
 
-    fn others(&self) -> ValidatorSet {
-        self.config.epoch.everyone() - ValidatorSet::from_iter([self.config.id])
+    fn committee(&self) -> Committee {
+        self.config.epoch.committee()
     }
 
     /// Sends a message, and gives its size.
     fn send(&mut self, to: ValidatorSet, traffic: Traffic, message: &Message) -> usize {
-        let (to, bytes) = (to & self.others(), message.encode());
+        let (to, bytes) = (to & self.config.others(), message.encode());
         let size = bytes.len();
         if !to.is_empty() {
             self.out.push(Output::Send { to, traffic, bytes });

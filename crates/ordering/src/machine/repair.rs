@@ -57,7 +57,7 @@ impl Core {
     pub(super) fn do_chores(&mut self) {
         let refill = 4 * PEER_BYTES / Wait::Patience as usize;
         self.peers.iter_mut().for_each(|peer| peer.served = peer.served.saturating_sub(refill));
-        self.twins.retain(|_, twins| twins.lapses() > self.graph.frontier());
+        self.twins.retain(|_, twins| twins.lapses() > self.graph.frontier);
         self.is_stale = true;
         self.find_cited_slots();
         self.advance();
@@ -66,17 +66,17 @@ impl Core {
         self.challenge_again();
 
         let Some(last) = self.signer.sent.back() else { return };
-        let is_at_rest = self.pacemaker.is_idle() && self.graph.quorum_round() >= last.head.round;
+        let is_at_rest = self.pacemaker.is_idle() && self.graph.quorum_round >= last.head.round;
         let due = self.signer.sent_at + self.config.epoch.params.wait(Wait::Lateness);
         if !is_at_rest && self.now >= due {
-            self.send(self.others(), Traffic::Vertex, &Message::Vertex(last.clone()));
+            self.send(self.config.others(), Traffic::Vertex, &Message::Vertex(last.clone()));
             self.signer.sent_at = self.now;
         }
     }
 
     /// Rule 8: the slots that a majority cite, or for a leader, that `f + 1` cite.
     fn find_cited_slots(&mut self) {
-        let (committee, top) = (self.config.epoch.committee(), self.graph.frontier());
+        let (committee, top) = (self.committee(), self.graph.frontier);
         let leads = self.leader == Some(self.config.id);
         let least = if leads { committee.one_honest() } else { majority(committee) };
         self.needs.cited.clear();
@@ -99,7 +99,7 @@ impl Core {
     }
 
     pub(super) fn ask_for_vertices(&mut self) {
-        if self.fetcher.deadline().is_none_or(|due| due > self.now) {
+        if self.fetcher.next.is_none_or(|due| due > self.now) {
             return;
         }
         let (graph, proof) = (&self.graph, self.certificates.proof.as_ref());
@@ -109,12 +109,8 @@ impl Core {
                 Want::Pin(_) | Want::Slot(..) => None,
             });
             let above = held.min().unwrap_or_default().max(self.committed.rank());
-            for wants in wants.chunks(MAX_ASKED) {
-                self.send_to(
-                    peer,
-                    Traffic::Control,
-                    &Message::Fetch { wants: wants.to_vec(), above },
-                );
+            for wants in wants.chunks(MAX_ASKED).map(Vec::from) {
+                self.send_to(peer, Traffic::Control, &Message::Fetch { wants, above });
             }
         }
     }
@@ -150,7 +146,7 @@ impl Core {
                 std::iter::successors(anchor(name), before).take(EDGES as usize).collect()
             }
             Want::Pin(pin) => {
-                Vec::from_iter(self.graph.find(&pin).or(self.anchors.pinned(&pin)).cloned())
+                Vec::from_iter(self.graph.find(&pin).or(self.anchors.pinned.get(&pin)).cloned())
             }
             Want::Slot(round, author) => {
                 let whole = |it: &Vertex| anchor(it.head.name()).unwrap_or_else(|| it.clone());
@@ -162,23 +158,17 @@ impl Core {
     /// Rule 15: asks peers whose claims were above this validator's certificates at the last look,
     /// and still are. Liars can claim anything, so beside the nearest it asks two in turn.
     fn ask_for_certificates(&mut self) {
-        let (mine, mut ahead, mut untried) =
-            (self.progress(), ValidatorSet::EMPTY, ValidatorSet::EMPTY);
+        let (mine, mut ahead) = (self.progress(), ValidatorSet::EMPTY);
         for head in self.graph.latest().map(|vertex| &vertex.head) {
-            let Marks { term, lock, commit, .. } = head.marks;
-            let (peer, claim) = (
-                &mut self.peers[head.author.index()],
-                Progress { term, proved: lock, decided: commit },
-            );
-            if std::mem::replace(&mut peer.claim, claim).exceeds(&mine)
-                && head.author != self.config.id
-            {
+            let Marks { term, lock: proved, commit: decided, .. } = head.marks;
+            let claim = &mut self.peers[head.author.index()].claim;
+            let was = std::mem::replace(claim, Progress { term, proved, decided });
+            if was.term > mine.term || was.proved > mine.proved || was.decided > mine.decided {
                 ahead.insert(head.author);
-                if !peer.owes_certificates {
-                    untried.insert(head.author);
-                }
             }
         }
+        ahead.remove(self.config.id);
+        let untried = ahead.iter().filter(|peer| !self.peers[peer.index()].owes_certificates);
         let mut asked = ValidatorSet::from_iter(self.fetcher.nearest(untried));
         let next = ahead.iter().filter(|&peer| peer > self.needs.turn).chain(ahead.iter());
         for peer in Vec::from_iter(next.take(2)) {
@@ -210,7 +200,7 @@ impl Core {
         if self.needs.shown.0 != vote.term {
             self.needs.shown = (vote.term, ValidatorSet::EMPTY);
         }
-        let known = self.committed.excused(self.graph.frontier()) | self.needs.shown.1;
+        let known = self.committed.excused(self.graph.frontier) | self.needs.shown.1;
         let news = self.twins.values().filter(|twins| !known.contains(twins.first.author));
         for twins in Vec::from_iter(news.cloned()) {
             self.needs.shown.1.insert(twins.first.author);

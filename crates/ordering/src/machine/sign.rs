@@ -71,7 +71,7 @@ impl Core {
             if let Some(row) = self.graph.row_mut(vertex.head.round) {
                 row.timely.insert(self.config.id);
             }
-            self.send(self.others(), Traffic::Vertex, &Message::Vertex(vertex.clone()));
+            self.send(self.config.others(), Traffic::Vertex, &Message::Vertex(vertex.clone()));
             self.signer.remember(vertex);
             (self.signer.sent_at, self.signer.spoke_at) = (now, now);
         }
@@ -95,18 +95,15 @@ impl Core {
         }
         if self.signer.unsent.is_empty() && self.is_due() {
             self.empty_inbox();
-            self.voter.skip(self.graph.frontier() - EDGES);
+            self.voter.skip(self.graph.frontier - EDGES);
             while self.rejoin.stage == Stage::Cleared
                 && self.signer.unsent.len() < EDGES as usize
                 && self.is_due()
             {
                 self.is_stale |= self.signer.waiting_since.is_none();
                 self.advance();
-                match self.take_turn() {
-                    Turn::Wait => break,
-                    Turn::Plain => self.sign(stamp, &mut payload, None),
-                    Turn::Anchor(anchor) => self.sign(stamp, &mut payload, Some(*anchor)),
-                }
+                let Turn::Sign(anchor) = self.take_turn() else { break };
+                self.sign(stamp, &mut payload, anchor.map(|anchor| *anchor));
             }
             self.promise();
             self.advance();
@@ -117,10 +114,10 @@ impl Core {
     /// Rule 3: whether it is time to sign the next round. If that only needs time, sets the timer.
     fn is_due(&mut self) -> bool {
         let (params, round) = (self.config.epoch.params, self.voter.last() + 1);
-        if self.graph.frontier() >= round {
+        if self.graph.frontier >= round {
             return true;
         }
-        if self.graph.quorum_round() + params.depth < round {
+        if self.graph.quorum_round + params.depth < round {
             return false;
         }
         // Any one validator that has work can take an idle chain along.
@@ -140,8 +137,7 @@ impl Core {
         if self.leader == Some(self.config.id) {
             self.pacemaker.hear_leader(self.now);
         }
-        let reading = self.read_timers();
-        let wish = self.pacemaker.sign(&reading, self.now);
+        let wish = self.pacemaker.sign(&self.read_timers(), self.now);
         let (round, marks) = self.voter.sign();
         let marks = Marks { wish: wish && marks.term > 0, commit: self.committed.rank(), ..marks };
 
@@ -178,7 +174,7 @@ impl Core {
             std::iter::successors(Some(vote.round), |&it| Some(it + 1).filter(has_come)).last()
         });
         let (round, is_settled) = (self.voter.last() + 1, self.committed.rank().term == term);
-        Reading { round, covered: self.covered(self.quorum()), anchored, is_settled }
+        Reading { round, covered: self.covered(self.committee().quorum()), anchored, is_settled }
     }
 
     /// Rule 4: logs what has just been signed, with the certificates behind its marks. The anchors
@@ -202,7 +198,7 @@ impl Core {
         if self.leader == Some(self.config.id) && is_settled && !self.pacemaker.is_idle() {
             let period = self.config.epoch.params.wait(Wait::Silence) / 3;
             if self.now >= self.signer.spoke_at + period {
-                self.send(self.others(), Traffic::Control, &Message::Ping);
+                self.send(self.config.others(), Traffic::Control, &Message::Ping);
                 self.signer.spoke_at = self.now;
             }
             self.signer.wake_by(self.signer.spoke_at + period);

@@ -48,7 +48,7 @@ impl Core {
         self.voter.enter(self.certificates.wishes.as_ref().map_or(0, |wishes| wishes.term()));
 
         let own = Some(self.voter.last());
-        self.rejoin = Rejoin::new(self.config.epoch.committee(), self.config.salt, own);
+        self.rejoin = Rejoin::new(self.committee(), self.config.salt, own);
         if has_forgotten || recovered.is_lost {
             self.forget();
         } else if !self.signer.unsent.is_empty() {
@@ -60,7 +60,7 @@ impl Core {
 
     /// The log is this validator's own, so no signature is checked.
     fn check_record(&self, record: &Record) -> Result<(), Fault> {
-        let (epoch, committee) = (&self.config.epoch, self.config.epoch.committee());
+        let (epoch, committee) = (&self.config.epoch, self.committee());
         match record {
             Record::Held { anchor, pinned } => {
                 Fault::unless(anchor.anchor.is_some(), "no anchor")?;
@@ -94,8 +94,10 @@ impl Core {
 
     pub(super) fn challenge_again(&mut self) {
         let period = self.config.epoch.params.wait(Wait::Grace);
-        for peer in (self.others() - self.rejoin.sure()).iter() {
-            if self.peers[peer.index()].challenged_at.is_none_or(|at| self.now >= at + period) {
+        for peer in self.config.others().iter() {
+            let is_due =
+                self.peers[peer.index()].challenged_at.is_none_or(|at| self.now >= at + period);
+            if is_due && self.rejoin.rounds[peer.index()].is_none() {
                 self.challenge(peer);
             }
         }
@@ -133,25 +135,19 @@ impl Core {
         Ok(())
     }
 
-    fn is_unknown_own(&self, head: &SignedHead) -> bool {
+    /// A head of our own above the last that we know of shows that the disk is an old one.
+    pub(super) fn is_unknown_own(&self, head: &SignedHead) -> bool {
         head.author == self.config.id
             && head.round > self.voter.last()
             && self.rejoin.stage != Stage::Forgotten
     }
 
-    /// A head of our own above the last that we know of shows that the disk is an old one.
-    pub(super) fn notice_own(&mut self, head: &SignedHead) {
-        if self.is_unknown_own(head) {
-            self.forget();
-        }
-    }
-
-    fn forget(&mut self) {
+    pub(super) fn forget(&mut self) {
         self.rejoin.forget();
         self.drop_own_vertices();
         self.log(self.voter.last(), &Record::Forgotten);
         self.sync();
-        self.others().iter().for_each(|peer| self.challenge(peer));
+        self.config.others().iter().for_each(|peer| self.challenge(peer));
     }
 
     /// What was signed on an old disk may be a twin of what was forgotten, so it is never sent.
@@ -175,8 +171,7 @@ impl Core {
                 // A liar's answer may be far too high, and a later answer may lower the bound. So
                 // no round is given up until the one after the bound can be signed.
                 let has_passed = |bound: &Round| {
-                    self.graph.quorum_round() > *bound
-                        || self.graph.frontier() > *bound + params.depth
+                    self.graph.quorum_round > *bound || self.graph.frontier > *bound + params.depth
                 };
                 let Some(bound) = self.rejoin.bound().filter(has_passed) else { return };
                 let term = self.voter.term();
@@ -185,8 +180,8 @@ impl Core {
                 self.rejoin.stage = Stage::Cleared;
             }
         }
-        self.pacemaker.begin(self.now, self.voter.last().max(self.graph.frontier()));
-        self.others().iter().for_each(|peer| self.answer(peer));
+        self.pacemaker.begin(self.now, self.voter.last().max(self.graph.frontier));
+        self.config.others().iter().for_each(|peer| self.answer(peer));
         self.is_stale = true;
     }
 }

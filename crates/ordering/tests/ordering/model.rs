@@ -1,8 +1,8 @@
 //! A model check of the real [`Voter`], with the real rules for proofs, locks and first anchors.
 //!
 //! The `f` liars have signed everything, and lead every term with any anchors, twins included. The
-//! honest act on any part of what was signed, and enter any later term at any time. An anchor is its
-//! place in the tree, so it counts as valid once the liars could have made it valid.
+//! honest act on any part of what was signed, and enter any later term at any time. An anchor is
+//! its place in the tree, so it counts as valid once the liars could have made it valid.
 //!
 //! A restart is no step, since a voter is synced before it is shown. `judge.rs` checks that.
 
@@ -80,8 +80,8 @@ struct Bounds {
     depth: u64,
     /// The most anchors in the chain of each term.
     anchors: &'static [usize],
-    /// With `None`, heads have no rounds: each step is signed, and any head may be a parent. Then no
-    /// step depends on a later term, so everyone can be made to change terms together.
+    /// With `None`, heads have no rounds: each step is signed, and any head may be a parent. Then
+    /// no step depends on a later term, so everyone can be made to change terms together.
     rounds: Option<u64>,
     lost_disks: u8,
     has_twins: bool,

@@ -259,7 +259,9 @@ fn false_certificates_are_refused_and_a_true_one_that_contradicts_a_commit_halts
         let (mut subject, _) = voting();
         let (mut wishes, mut unproved, mut unlocked) =
             (wishes.clone(), decision.clone(), decision.clone());
-        [&mut wishes.heads, &mut unproved.proof.heads, &mut unlocked.locks].map(spoil);
+        [&mut wishes.heads, &mut unproved.proof.heads, &mut unlocked.locks]
+            .into_iter()
+            .for_each(spoil);
         subject.certify(Some(wishes), None, None);
         subject.certify(None, Some(unproved.proof.clone()), None);
         subject.certify(None, None, Some(unproved));
