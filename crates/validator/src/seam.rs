@@ -82,9 +82,17 @@ pub(crate) trait Core: Send {
     /// The highest round that a quorum has reached.
     fn top(&self) -> Round;
 
-    /// The latest time of any height that its logged vertices can have helped to commit. A core
-    /// that cannot tell must hold back the drafts from before its start.
-    fn reached_time(&self) -> Timestamp;
+    /// Whether it can use a note of the running time after a start. One that cannot must hold back
+    /// the drafts from before that start.
+    fn keeps_notes(&self) -> bool {
+        false
+    }
+
+    /// If it keeps notes, the latest time of any height that its logged vertices can have helped
+    /// to commit.
+    fn reached_time(&self) -> Timestamp {
+        Timestamp(0)
+    }
 
     /// Whether a parcel of `round` is too far ahead to keep.
     fn is_beyond_horizon(&self, round: Round, peers: &Peers) -> bool;

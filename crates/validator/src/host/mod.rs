@@ -362,11 +362,6 @@ impl Core for Host {
         self.standing.quorum_round
     }
 
-    /// It cannot tell, so [`Dates`] knows no date from before this start.
-    fn reached_time(&self) -> Timestamp {
-        Timestamp(0)
-    }
-
     fn is_beyond_horizon(&self, round: Round, peers: &Peers) -> bool {
         round > self.top() + HORIZON_ROUNDS && round > peers.round() + HORIZON_ROUNDS
     }

@@ -177,6 +177,10 @@ impl Core for Ordering {
         self.top()
     }
 
+    fn keeps_notes(&self) -> bool {
+        true
+    }
+
     fn reached_time(&self) -> Timestamp {
         self.reached_time()
     }

@@ -31,6 +31,7 @@ fn an_idle_chain_slows_down_and_wakes_for_a_carrier_or_a_standby() {
             let before = network.height(0);
             network.run_ms(20_000 + phase_ms);
             assert!((5..=20).contains(&(network.height(0) - before)));
+            assert!(network.synced_notes.is_empty(), "the time lags only because the chain rests");
             pay(&mut network, 2, 0, hold_ms);
             network.run_ms(within_ms);
             assert_eq!(committed(&network), 1, "held for {hold_ms} ms, {phase_ms} ms on");
@@ -94,27 +95,54 @@ fn no_stall_or_start_lets_a_draft_commit_after_its_true_life() {
     }
 }
 
-/// Only validator 0 has executed the height of the draft's date when the stall begins.
+/// The clocks leap, the draft is dated, and they are put right in a stall that lasts as long as the
+/// leap. Of those who may then acknowledge it, validator 2 was away throughout, and validator 3 stands
+/// for a liar, since its uptime hides the stall. So all depends on validator 1.
 #[test]
-fn a_draft_is_as_old_as_the_votes_for_its_date_however_late_that_height_is_learnt() {
-    let mut network = network(4);
-    network.stuck.extend([1, 2]);
-    pay(&mut network, 0, 0, 0);
-    network.run_ms(4000);
-    let draft = dated(&network, 0, time_ms(&network) + 10_000);
-    assert!(network.height(0) > network.height(1) && committed(&network) == 1);
-    network.link(3, false);
-    network.link(0, false);
-    network.fast.clear();
-    network.freeze_ms(AHEAD_MS);
-    network.stuck.clear();
-    // Validator 3 stands for a liar that has lost its memory of the time, and acknowledges anything.
-    network.stood_still.insert(3, AHEAD_MS);
-    network.link(3, true);
-    network.cut(0, 3);
-    network.run_ms(1500);
-    network.submit(3, &draft, 0);
-    network.run_ms(6000);
-    let results = |id| network.records(id).map(|record| record.results.len()).sum::<usize>();
-    assert_eq!(results(1), 1);
+fn one_that_helped_to_commit_a_drafts_date_never_takes_an_old_draft_for_a_young_one() {
+    for (learns_late, restarts) in [(true, false), (false, true)] {
+        let mut network = network(4);
+        network.link(2, false);
+        network.run_ms(5000);
+        network.stuck.extend(learns_late.then_some(1));
+        network.fast.extend([0, 1, 3].map(|id| (id, 2 * AHEAD_MS)));
+        while time_ms(&network) < network.now_ms() + 3 * AHEAD_MS / 2 {
+            assert!(network.now_ms() < AHEAD_MS, "the time has not gone ahead");
+            network.run_ms(100);
+        }
+        // The leap itself ends all earlier drafts.
+        network.run_ms(15_000);
+        let old = dated(&network, 0, time_ms(&network) + 30_000);
+
+        network.fast.extend((0..4).map(|id| (id, AHEAD_MS)));
+        network.freeze_ms(AHEAD_MS);
+        network.stood_still.insert(3, AHEAD_MS);
+        network.stuck.clear();
+        if restarts {
+            network.start_damaged(1, |_| ());
+        }
+        network.link(2, true);
+        network.link(0, false);
+        network.submit(3, &old, 0);
+        pay(&mut network, 3, 0, 0);
+        network.run_ms(20_000);
+        let committed: usize = network.records(1).map(|record| record.results.len()).sum();
+        assert_eq!(committed, 1, "only the payment may commit; restarts: {restarts}");
+    }
+}
+
+/// The first height after the stall may have a time from before it, and then drops the
+/// acknowledgements that it orders. The parcel needs all three, and must not wait until it lapses.
+#[test]
+fn an_acknowledgement_that_no_height_has_counted_is_repeated() {
+    for busy_ms in (100..400).step_by(20) {
+        let mut network = network(3);
+        network.far.insert(1, 40);
+        pay(&mut network, 0, 0, 0);
+        network.run_ms(busy_ms);
+        network.freeze_ms(10_000);
+        pay(&mut network, 1, 1, 0);
+        network.run_ms(2000);
+        assert_eq!(committed(&network), 2, "stalled {busy_ms} ms after a payment");
+    }
 }
