@@ -159,8 +159,10 @@ impl Witnesses {
             return None;
         }
         checks.spend(1, cx.now);
-        if held.is_none() && header.height <= self.height() {
-            cx.outbox.push(Effect::Compare(from, shown));
+        // One that is too long to be true is refused below, and waits in no queue.
+        let fits = shown.certificate.signatures.len() <= self.config.chain.committee().size();
+        if held.is_none() && header.height <= self.height() && fits {
+            cx.outbox.push(Effect::Compare(from, as_signed(&shown)));
             return None;
         }
         let checked = Witness::check(&shown, held, &self.config.chain);

@@ -147,6 +147,8 @@ fn offered_a_way_past_a_height() -> (Network, Height) {
     while network.height(other) < 100 && network.now_ms() < until_ms {
         network.run_ms(100);
     }
+    let is_logged = (0..3).flat_map(|id| network.records(id)).any(|it| it.height() == unlogged);
+    assert!(is_logged || network.height(other) < unlogged.0, "it has passed a height in no log");
     network.link(liar, false);
     network.link(signer, true);
     network.cut(signer, liar);

@@ -177,8 +177,8 @@ fn a_false_certificate_stops_nobody() {
     }
 }
 
-/// Validators 1 and 2 execute a second later than 0. Validator 3 is a liar: it makes certificates
-/// of 0's signatures, gives those to nobody else, and shows the newest to the slow two.
+/// Validators 1 and 2 execute 300 ms later than 0. Validator 3 is a liar: it makes certificates
+/// of 0's signatures, gives those to nobody else, and has a venue show each to the slow two.
 #[test]
 fn a_liar_that_always_shows_a_higher_witness_does_not_hold_receipts_back() {
     let mut network = Network::of(4);
@@ -189,12 +189,11 @@ fn a_liar_that_always_shows_a_higher_witness_does_not_hold_receipts_back() {
     network.starved.extend(1..3);
     let mut longest = 0;
     network.run_ms_with(30_000, |network| {
-        if network.now_ms() % 500 == 0 {
-            network.tell(3, 1..3, Message::Witness(tip(network, 3)));
-        }
+        let newest = tip(network, 3);
+        (1..3).for_each(|id| network.witness(id, &newest));
         longest = longest.max(network.status(0).ordered_height.0 - network.height(0));
     });
-    assert!(network.height(0) > 100 && longest <= 25, "{longest}");
+    assert!(network.height(0) > 100 && longest <= 6, "{longest} heights waited, for twice the lag");
 }
 
 /// All lose power, validator 3 never comes back, and a venue shows the last header that anyone had
