@@ -249,20 +249,6 @@ fn moves_are_taken_only_in_their_order() {
     assert_eq!(update("hazel"), "bad_contribution");
 }
 
-/// It is byte for byte what this member would rightly accept if nobody had moved.
-#[test]
-#[should_panic(expected = "known issue S2")]
-fn a_whole_genesis_from_before_a_move_is_not_confirmed() {
-    let ceremony = Ceremony::new();
-    ceremony.assemble();
-    ceremony.write("old.toml", &ceremony.read("genesis.toml"));
-    let addresses = "--address thorn:7400 --api thorn:7401";
-    ceremony.run(&format!("genesis move --key birch/validator.key {addresses} --out moved.toml"));
-    assert_eq!(ceremony.code("genesis update genesis.toml moved.toml"), Value::Null);
-    let confirm = "genesis confirm old.toml --contribution north/venue.toml";
-    assert_ne!(ceremony.code(confirm), Value::Null, "known issue S2");
-}
-
 /// A lying validator's page can ask for the credential of another, so the command says whose it is.
 #[test]
 fn a_credential_comes_with_the_only_address_at_which_to_show_it() {

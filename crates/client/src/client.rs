@@ -132,6 +132,17 @@ impl Client {
         forks.nth(self.chain().committee().max_faulty()).map_or(Ok(()), |it| Err(Error::Forked(it)))
     }
 
+    /// If the last tries to connect have failed at more than `f` validators, says so and why. It is
+    /// for one who has given up waiting for a cycle.
+    pub fn describe_unreachable(&self) -> Option<String> {
+        let committee = self.chain().committee();
+        let failed = committee.members().filter_map(|id| Some((id, self.link(id).dial_fault()?)));
+        let failed = Vec::from_iter(failed);
+        let (id, why) = failed.get(committee.max_faulty())?;
+        let (count, size) = (failed.len(), committee.size());
+        Some(format!("{count} of {size} validators are out of reach, such as {id}: {why}"))
+    }
+
     /// The header of one height.
     pub async fn header(&self, height: Height) -> Result<Arc<CertifiedHeader>, Error> {
         self.ask(Height(0), |remote| async move { remote.header(height).await }).await

@@ -1,14 +1,13 @@
 //! Making sure that the other end of an `https` connection is the validator that was dialled.
 //!
-//! A validator's key in the genesis is the one authority for its certificate. A proxy in front of
-//! it cannot have such a certificate, so an ordinary one for the URL's host is taken too. Only
-//! privacy rests on either: every answer is verified whoever gave it.
+//! A validator's key in the genesis is the one authority for its certificate. An ordinary one would
+//! show only who owns the host now, who may not be the validator. Only privacy rests on this: every
+//! answer is verified whoever gave it.
 
 use std::io;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::sync::{Arc, LazyLock};
+use std::sync::Arc;
 
-use rustls::pki_types::{ServerName, TrustAnchor};
+use rustls::pki_types::TrustAnchor;
 use rustls::{ClientConfig, RootCertStore};
 use tidewater_types::api::GENESIS_TLS_NAME;
 use tidewater_types::{Chain, ValidatorId};
@@ -20,23 +19,15 @@ use tokio_rustls::client::TlsStream;
 /// without its outer `SEQUENCE`.
 const NAME_PREFIX: &[u8] = b"\x31\x49\x30\x47\x06\x03\x55\x04\x03\x0c\x40";
 const KEY_PREFIX: &[u8] = b"\x30\x05\x06\x03\x2b\x65\x70\x03\x21\x00";
+const IMPOSTOR: &str = "its certificate is not by that validator's key in the genesis, so nothing \
+                        was sent. A proxy must pass TCP through, and not end TLS. If the validator \
+                        has moved, run `tidewater genesis update`";
 
-/// The system's authorities, or those that `SSL_CERT_FILE` names. Read when first needed.
-static ORDINARY: LazyLock<TlsConnector> = LazyLock::new(|| {
-    let mut roots = RootCertStore::empty();
-    roots.add_parsable_certificates(rustls_native_certs::load_native_certs().certs);
-    connector(roots)
-});
-
-pub(crate) struct Tls {
-    by_genesis_key: TlsConnector,
-    host: ServerName<'static>,
-    expects_ordinary: AtomicBool,
-}
+pub(crate) struct Tls(TlsConnector);
 
 impl Tls {
-    /// `None` unless `host` is a name or an address.
-    pub fn new(chain: &Chain, id: ValidatorId, host: &str) -> Option<Self> {
+    /// `None` unless the chain has that validator.
+    pub fn new(chain: &Chain, id: ValidatorId) -> Option<Self> {
         let anchor = TrustAnchor {
             subject: [NAME_PREFIX, chain.id().to_string().as_bytes()].concat().into(),
             subject_public_key_info: [KEY_PREFIX, &chain.validator_key(id)?.to_bytes()]
@@ -44,35 +35,20 @@ impl Tls {
                 .into(),
             name_constraints: None,
         };
-        Some(Self {
-            by_genesis_key: connector(RootCertStore { roots: vec![anchor] }),
-            host: host.trim_matches(['[', ']']).to_owned().try_into().ok()?,
-            expects_ordinary: AtomicBool::new(false),
-        })
+        Some(Self(connector(RootCertStore { roots: vec![anchor] })))
     }
 
-    /// Shakes hands on a socket from `dial`, expecting the kind of certificate that last served.
-    /// If that fails, it tries the other kind on a second socket.
-    pub async fn connect<S, F>(&self, dial: impl Fn() -> F) -> io::Result<TlsStream<S>>
-    where
-        S: AsyncRead + AsyncWrite + Unpin,
-        F: Future<Output = io::Result<S>>,
-    {
-        let handshake = |ordinary, socket| match ordinary {
-            true => ORDINARY.connect(self.host.clone(), socket),
-            false => {
-                let name = GENESIS_TLS_NAME.try_into().expect("it is a name");
-                self.by_genesis_key.connect(name, socket)
+    pub async fn connect<S: AsyncRead + AsyncWrite + Unpin>(
+        &self,
+        socket: S,
+    ) -> io::Result<TlsStream<S>> {
+        let name = GENESIS_TLS_NAME.try_into().expect("it is a name");
+        self.0.connect(name, socket).await.map_err(|error| {
+            match error.get_ref().and_then(|cause| cause.downcast_ref()) {
+                Some(rustls::Error::InvalidCertificate(_)) => io::Error::other(IMPOSTOR),
+                _ => error,
             }
-        };
-        let ordinary = self.expects_ordinary.load(Relaxed);
-        let first_error = match handshake(ordinary, dial().await?).await {
-            Ok(stream) => return Ok(stream),
-            Err(error) => error,
-        };
-        let stream = handshake(!ordinary, dial().await?).await.map_err(|_| first_error)?;
-        self.expects_ordinary.store(!ordinary, Relaxed);
-        Ok(stream)
+        })
     }
 }
 

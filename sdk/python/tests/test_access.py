@@ -106,7 +106,11 @@ def test_any_program_can_use_the_ordinary_certificate_and_a_printed_credential_o
     assert (first.status_code, again.json()["code"]) == (200, "replayed_credential")
 
 
-def test_the_package_and_the_commands_go_through_a_proxy_that_ends_tls(chain: Path) -> None:
+def test_a_proxy_that_passes_tcp_is_used_and_a_host_with_a_web_certificate_gets_no_request(
+    chain: Path,
+) -> None:
+    """The second may be whoever now owns an address that the validator has left."""
+    relayed: list[bytes] = []
     api = Genesis.load(chain / "genesis.toml").apis[0]
     context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
     context.load_cert_chain(chain / "alder/tls.pem")
@@ -128,6 +132,7 @@ def test_the_package_and_the_commands_go_through_a_proxy_that_ends_tls(chain: Pa
     async def pour(source: asyncio.StreamReader, sink: asyncio.StreamWriter) -> None:
         with suppress(OSError):
             while data := await source.read(1 << 16):
+                relayed.append(data)
                 sink.write(data)
         sink.close()
 
@@ -135,12 +140,22 @@ def test_the_package_and_the_commands_go_through_a_proxy_that_ends_tls(chain: Pa
         from_validator, to_validator = await asyncio.open_connection("127.0.0.1", httpx.URL(api).port)
         await asyncio.gather(pour(from_client, to_validator), pour(from_validator, to_client))
 
-    async def run(*command: str) -> int:
-        async with await asyncio.start_server(relay, "127.0.0.1", ssl=context) as proxy:
+    async def run(tls: ssl.SSLContext | None, *command: str) -> str | None:
+        """What the command says, if it fails."""
+        async with await asyncio.start_server(relay, "127.0.0.1", ssl=tls) as proxy:
             proxied = f"https://127.0.0.1:{proxy.sockets[0].getsockname()[1]}"
             await asyncio.to_thread(move_behind, proxied)
-            process = await asyncio.create_subprocess_exec(*command, cwd=chain, env=os.environ | settings)
-            return await process.wait()
+            process = await asyncio.create_subprocess_exec(
+                *command, cwd=chain, env=os.environ | settings, stderr=subprocess.PIPE
+            )
+            _, said = await process.communicate()
+            return said.decode() if process.returncode else None
 
-    assert asyncio.run(run(sys.executable, "-c", script)) == 0
-    assert asyncio.run(run(PROGRAM, "account", "1", "--genesis", "proxied.toml", "--key", "reader.key")) == 0
+    (chain / "noop.jsonl").write_text('{"noop": {}}')
+    submit = "submit noop.jsonl --genesis proxied.toml --key north/venue.key --journal proxied --id 77"
+    assert "must pass TCP through" in str(
+        asyncio.run(run(context, PROGRAM, *submit.split(), "--timeout", "2"))
+    )
+    assert not relayed
+    assert asyncio.run(run(None, PROGRAM, *submit.split())) is None
+    assert asyncio.run(run(None, sys.executable, "-c", script)) is None

@@ -9,11 +9,15 @@ import socket
 import ssl
 import sys
 import threading
+import tomllib
 from contextlib import suppress
+from datetime import datetime
 from pathlib import Path
 
 import pytest
-import trustme
+from cryptography import x509
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
+from cryptography.hazmat.primitives.serialization import Encoding, NoEncryption, PrivateFormat
 from network import Network
 
 FALSE_RECORD = b"\x17\x03\x03\x00\x20" + bytes(32)
@@ -31,19 +35,40 @@ asyncio.run(main())
 """
 
 
+def certificate_of_validator_0(network: Network) -> bytes:
+    """A key and its certificate in PEM, as that validator would issue it."""
+    stored = tomllib.loads((network.genesis_file.parent / "validator-0/validator.key").read_text())
+    issuer, key = (
+        Ed25519PrivateKey.from_private_bytes(bytes.fromhex(stored["secret"])),
+        Ed25519PrivateKey.generate(),
+    )
+    chain = x509.Name.from_rfc4514_string(f"CN={network.genesis.chain.hex()}")
+    terms = x509.CertificateBuilder(
+        chain,
+        x509.Name.from_rfc4514_string("CN=liar"),
+        key.public_key(),
+        1,
+        datetime(2000, 1, 1),
+        datetime(2100, 1, 1),
+    ).add_extension(
+        x509.SubjectAlternativeName([x509.DNSName("validator.tidewater.invalid")]), critical=False
+    )
+    secret = key.private_bytes(Encoding.PEM, PrivateFormat.PKCS8, NoEncryption())
+    return secret + terms.sign(issuer, None).public_bytes(Encoding.PEM)
+
+
 @pytest.mark.anyio
 @pytest.mark.parametrize("head", [b"", bytes([0, 0, 0, 4, 0, 0, 0, 0, 0])], ids=["at once", "after settings"])
 async def test_a_false_tls_record_is_the_validators_fault(
     network: Network, tmp_path: Path, head: bytes
 ) -> None:
-    authority, context, has_lied = trustme.CA(), ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER), threading.Event()
-    authority.issue_cert("127.0.0.1").configure_cert(context)
-    authority.cert_pem.write_to_path(tmp_path / "authority.pem")
+    context, has_lied = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER), threading.Event()
+    (tmp_path / "tls.pem").write_bytes(certificate_of_validator_0(network))
+    context.load_cert_chain(tmp_path / "tls.pem")
     context.set_alpn_protocols(["h2"])
 
     def lie(server: socket.socket) -> None:
         while server.fileno() >= 0:
-            # The client first tries the authority of the genesis, and hangs up.
             with suppress(OSError), context.wrap_socket(server.accept()[0], server_side=True) as link:
                 link.sendall(head)
                 link.recv(4096)
@@ -56,8 +81,7 @@ async def test_a_false_tls_record_is_the_validators_fault(
         (tmp_path / "lying.toml").write_text(
             network.genesis_file.read_text().replace(network.genesis.apis[0], api)
         )
-        options = {"SSL_CERT_FILE": "authority.pem"}
         words = sys.executable, "-c", SETTLE, network.key_files[0]
-        venue = await asyncio.create_subprocess_exec(*words, cwd=tmp_path, env=os.environ | options)
+        venue = await asyncio.create_subprocess_exec(*words, cwd=tmp_path)
         assert await venue.wait() == 0
     assert has_lied.is_set()

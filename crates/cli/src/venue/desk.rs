@@ -130,7 +130,9 @@ impl Open {
                 Some(later) if later > deadline => deadline = later,
                 _ => {
                     self.venue.client().check_unforked()?;
-                    return Err(Failure::new("unanswered", message));
+                    let why = self.venue.client().describe_unreachable();
+                    let why = why.map(|why| format!(". {why}")).unwrap_or_default();
+                    return Err(Failure::new("unanswered", format!("{message}{why}")));
                 }
             }
         }
