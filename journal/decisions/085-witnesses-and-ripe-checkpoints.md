@@ -57,6 +57,37 @@ The override can give up certified heights. Their receipts still verify, so each
 
 The override also gained something: a venue's receipt now counts as a peer's certificate does, so it is waited for. Before, the override contradicted any receipt that no validator in reach knew of.
 
+## What it costs
+In the simulator, so in simulated time, with 16 validators on seeds 0 to 2. The commands are `tidewater-lab measure NAME --validators 16 --seeds 0..3`, with `a7e4c72` and with this change.
+
+| Cycle p99 in ms | Before | After |
+| --- | --- | --- |
+| `standard` | 787, 771, 832 | the same |
+| `standard --execution-slowdown 60`, where execution is far behind ordering | 7,478, 7,719, 7,999 | the same |
+| `wipe` | 1,175, 1,201, 1,255 | 1,167, 1,201, 1,273 |
+| The slowest return in `wipe` | 3,800, 3,900, 3,900 | 3,800, 3,700, 3,900 |
+| `pause` | 1,175, 1,192, 1,231 | 1,199, 1,192, 1,231 |
+
+So counting from the synced log costs nothing by itself: the first two rows have no restart, and are equal to the millisecond. The other rows add the witnesses of peers that connect.
+None of these runs takes a checkpoint from peers. By arithmetic, one that does replays up to 64 more heights, and only if it returns within 64 heights of a checkpoint, which is 1.6% of the time with one every 4,096. Nothing was measured at 150 validators.
+
+400 fresh seeds (`sim --seeds 840000..840400 --validators 4..=10`) broke no promise, with 1,590 power cuts, and 1,483 starts at which the venues' header was ahead of the disk.
+
+What each part gains is shown by its planted fault:
+
+| Without | What happens |
+| --- | --- |
+| `signs-below-a-witness` | Old images certify another history. |
+| `witness-not-stored`, `witness-kept-back` | They do so after a power cut, or unless each is shown the receipt itself. |
+| `fork-unnoticed` | They go on past the receipt's height. |
+| `witnessed-header-unsigned` | A liar holds receipts back by 10 heights, against 4, where two validators lag by 3. |
+| `weight-from-unsynced` | A flooded chain that loses power stays below the venue's header. |
+| `heights-from-unsynced` | A validator whose disk has stopped goes on signing. |
+| `unripe-checkpoint-taken`, `pruned-to-unripe` | A height is passed that no honest log has, or a peer is left with nothing that it may take. |
+
 ## Wrong guesses
+- Two of those faults were missed at first. Passing a witness on gives a starved validator its certificate within a second anyway, which hid the first until the test's lag was cut from 1 s to 300 ms. And honest validators that offer only ripe checkpoints healed the old script of the second, so it now looks before they can.
+- A halted validator kept its old timers, and would have spun on a core. The simulator's check that no validator spins found that.
+- The store counted a checkpoint as proof that an older one is ripe, but did not show peers its certificate. After a power cut it had pruned, and offered nothing.
 - We expected the scripts for late drafts to be untouched. Two changed their outcome, for the better: a restart in the script linked two validators that were meant to be cut off, and a witness now made them catch up in time to report the lost time. The scripts now cut those links again.
 - The simulator's scenarios fetched checkpoints after 5 s. At 60 ms a height, none is ripe by then, and two scenarios had to begin 4 s later.
