@@ -69,7 +69,7 @@ func (d *driver) badInputs() []badInput {
 		wide = append(wide, pay(2*i, 2*i+1, 1<<60)...)
 	}
 	get := func(path string) func(*request) { return func(r *request) { r.path, r.body = path, nil } }
-	return []badInput{
+	inputs := []badInput{
 		{expect: "422 bad_signature", batch: altered(1, func(*wire.Batch) {})},
 		{expect: "422 bad_signature", batch: slices.Concat(good[:len(good)-64], make([]byte, 64))},
 		{expect: "422 wrong_chain", batch: altered(0, func(b *wire.Batch) { b.Chain[0]++ })},
@@ -104,4 +104,9 @@ func (d *driver) badInputs() []badInput {
 		{expect: "405 method_not_allowed", change: func(r *request) { r.path = "/v1/status" }},
 		{expect: "415 unsupported_media_type", change: func(r *request) { r.contentType = "text/plain" }},
 	}
+	if !d.Nets {
+		net := wire.Tx{Kind: wire.Net, Trades: []wire.Tx{settle(pay(5, 6, 1))}}
+		inputs = append(inputs, badInput{expect: malformed, batch: signed(net)})
+	}
+	return inputs
 }

@@ -148,6 +148,24 @@ func (v *venue) transaction() wire.Tx {
 	return wire.Tx{Kind: wire.Noop}
 }
 
+// net has count of the settles that draw gives. One in four is undone by a later trade.
+func (v *venue) net(count int, draw func() wire.Tx) wire.Tx {
+	net := wire.Tx{Kind: wire.Net}
+	for len(net.Trades) < count {
+		trade := draw()
+		if len(net.Trades) > 0 && v.dice.IntN(4) == 0 {
+			trade = settle(net.Trades[v.dice.IntN(len(net.Trades))].Postings)
+			for i := range trade.Postings {
+				trade.Postings[i].Delta *= -1
+			}
+		}
+		if trade.Kind == wire.Settle && distinct(trade) {
+			net.Trades = append(net.Trades, trade)
+		}
+	}
+	return net
+}
+
 // huge has sums or tentative balances that do not fit in 64 bits.
 func (v *venue) huge() wire.Tx {
 	const most = math.MaxInt64

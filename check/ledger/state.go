@@ -14,6 +14,7 @@ type State struct {
 	Venues   []wire.VenueLeaf
 
 	genesis  *wire.Genesis
+	council  wire.Digest // in the ledger's preview
 	balances []uint64
 	profiles []*wire.Profile // shared between accounts, and never changed in place
 
@@ -34,6 +35,10 @@ func New(g *wire.Genesis) *State {
 	}
 	for venue := range s.Venues {
 		s.venueTree.touch(uint64(venue))
+	}
+	if g.PreviewsLedger() {
+		supply, _ := s.Supply()
+		s.council = g.FirstCouncil(uint64(len(s.balances)), supply)
 	}
 	return s
 }
@@ -90,6 +95,9 @@ func (s *State) Root() wire.Digest {
 		Balances: s.balanceTree.root(wire.BalanceDepth, s.balanceLeaf),
 		Profiles: s.profileTree.root(wire.ProfileDepth, s.profileLeaf),
 		Venues:   s.venueTree.root(wire.VenueDepth, func(i uint64) wire.Digest { return s.Venues[i].Digest() }),
+
+		HasCouncil: s.genesis.PreviewsLedger(),
+		Council:    s.council,
 	}.Root()
 }
 

@@ -13,12 +13,23 @@ type tentative struct {
 	changed map[uint64]*big.Int
 }
 
-// move adds to an account or a meter, and gives what it then holds.
-func (t tentative) move(id uint64, delta *big.Int) *big.Int {
+// held is an account's tentative balance, or a meter's room.
+func (t tentative) held(id uint64) *big.Int {
 	if t.changed[id] == nil {
 		t.changed[id] = new(big.Int).SetUint64(t.balances[id])
 	}
-	return t.changed[id].Add(t.changed[id], delta)
+	return t.changed[id]
+}
+
+// move adds to an account or a meter, and gives what it then holds.
+func (t tentative) move(id uint64, delta *big.Int) *big.Int { return t.held(id).Add(t.held(id), delta) }
+
+// need is how far an account's tentative balance is below zero.
+func (t tentative) need(id uint64) *big.Int {
+	if t.held(id).Sign() >= 0 {
+		return new(big.Int)
+	}
+	return new(big.Int).Neg(t.held(id))
 }
 
 func (t tentative) commit() {
@@ -44,26 +55,36 @@ type leg struct {
 	debit bool
 }
 
-// post checks rights, restrictions and caps, in that order, and applies the legs tentatively.
-func (s *State) post(signers []uint64, legs []leg) (t tentative, failure wire.Outcome) {
+// movedMeter is the meter that a debit or a credit of an account moves. In a co-signed batch a
+// credit moves none.
+func (s *State) movedMeter(signers []uint64, id uint64, debit bool) wire.Option {
+	if actor := s.actor(signers, id); actor.Set && (debit || len(signers) == 1) {
+		return s.profiles[id].Meter(actor.Value)
+	}
+	return wire.Option{}
+}
+
+// allow checks rights, and then restrictions.
+func (s *State) allow(signers []uint64, legs []leg) wire.Outcome {
 	for _, l := range legs {
 		if l.debit && !s.actor(signers, l.Account).Set {
-			return t, naming(wire.NotAuthorised, l.Account)
+			return naming(wire.NotAuthorised, l.Account)
 		}
 	}
 	for _, l := range legs {
 		if r := s.profiles[l.Account].Restriction; r == wire.NoMovements || (r == wire.NoDebits && l.debit) {
-			return t, naming(wire.Restricted, l.Account)
+			return naming(wire.Restricted, l.Account)
 		}
 	}
+	return wire.Outcome{}
+}
+
+// post applies allowed legs tentatively, and checks caps.
+func (s *State) post(signers []uint64, legs []leg) (t tentative, failure wire.Outcome) {
 	t = tentative{s, map[uint64]*big.Int{}}
 	for _, l := range legs {
 		t.move(l.Account, big.NewInt(l.Delta))
-		if !l.debit && len(signers) > 1 {
-			continue // In a co-signed batch a credit moves no meter.
-		}
-		actor := s.actor(signers, l.Account)
-		if meter := s.profiles[l.Account].Meter(actor.Value); actor.Set && meter.Set {
+		if meter := s.movedMeter(signers, l.Account, l.debit); meter.Set {
 			if room := t.move(meter.Value, big.NewInt(l.Delta)); room.Sign() < 0 || !room.IsInt64() {
 				return t, naming(wire.OverLimit, l.Account)
 			}
@@ -72,8 +93,16 @@ func (s *State) post(signers []uint64, legs []leg) (t tentative, failure wire.Ou
 	return t, failure
 }
 
-func (s *State) settle(signers []uint64, postings []wire.Posting) wire.Outcome {
-	sums, legs := map[uint64]*big.Int{}, []leg{}
+func legsOf(postings []wire.Posting) (legs []leg) {
+	for _, p := range postings {
+		legs = append(legs, leg{p, p.Delta < 0})
+	}
+	return legs
+}
+
+// admit gives the failure of a settle that comes before over_limit, if it has one.
+func (s *State) admit(signers []uint64, postings []wire.Posting) wire.Outcome {
+	sums := map[uint64]*big.Int{}
 	for _, p := range postings {
 		if !s.isAccount(p.Account) {
 			return naming(wire.UnknownAccount, p.Account)
@@ -83,45 +112,69 @@ func (s *State) settle(signers []uint64, postings []wire.Posting) wire.Outcome {
 			sums[asset] = new(big.Int)
 		}
 		sums[asset].Add(sums[asset], big.NewInt(p.Delta))
-		legs = append(legs, leg{p, p.Delta < 0})
 	}
 	for _, sum := range sums {
 		if sum.Sign() != 0 {
 			return wire.Outcome{Tag: wire.Unbalanced}
 		}
 	}
-	t, outcome := s.post(signers, legs)
+	return s.allow(signers, legsOf(postings))
+}
+
+func (s *State) settle(signers []uint64, postings []wire.Posting) wire.Outcome {
+	if failure := s.admit(signers, postings); failure.Tag != wire.OK {
+		return failure
+	}
+	t, outcome := s.post(signers, legsOf(postings))
 	if outcome.Tag != wire.OK {
 		return outcome
 	}
+	var short []wire.Shortfall
 	for _, p := range postings {
-		if balance := t.changed[p.Account]; balance.Sign() < 0 {
-			draw := wire.Draw{Account: p.Account, Funder: s.profiles[p.Account].Funder.Value,
-				Amount: new(big.Int).Neg(balance).Uint64()}
-			if !t.cover(p.Account) {
-				return naming(wire.InsufficientFunds, p.Account)
-			}
-			outcome.Tag, outcome.Draws = wire.Drew, append(outcome.Draws, draw)
+		if t.need(p.Account).Sign() == 0 {
+			continue
 		}
+		switch draw, covered := t.cover(p.Account); {
+		case covered:
+			outcome.Tag, outcome.Draws = wire.Drew, append(outcome.Draws, draw)
+		case s.genesis.PreviewsLedger():
+			short = append(short, wire.Shortfall{Account: p.Account, Shortfall: t.need(p.Account).Uint64()})
+		default:
+			return naming(wire.InsufficientFunds, p.Account)
+		}
+	}
+	if len(short) > 0 {
+		return wire.Outcome{Tag: wire.Short, Short: short}
 	}
 	t.commit()
 	return outcome
 }
 
-// cover draws an account's shortfall from its funder, on the right and the room of its keeper.
-func (t tentative) cover(id uint64) bool {
-	keeper, funder := t.profiles[id].Keeper, t.profiles[id].Funder
-	if !funder.Set || !t.actor([]uint64{keeper}, funder.Value).Set ||
-		t.profiles[funder.Value].Restriction != wire.Unrestricted {
-		return false
+// sources are what a draw for an account takes from: its funder and its keeper's meter on that, if
+// there is one. An account that cannot draw has none.
+func (s *State) sources(id uint64) []uint64 {
+	keeper, funder := s.profiles[id].Keeper, s.profiles[id].Funder
+	if !funder.Set || !s.actor([]uint64{keeper}, funder.Value).Set ||
+		s.profiles[funder.Value].Restriction != wire.Unrestricted {
+		return nil
 	}
-	for _, source := range []wire.Option{funder, t.profiles[funder.Value].Meter(keeper)} {
-		if source.Set && t.move(source.Value, t.changed[id]).Sign() < 0 {
-			return false
-		}
+	if meter := s.profiles[funder.Value].Meter(keeper); meter.Set {
+		return []uint64{funder.Value, meter.Value}
 	}
-	t.changed[id].SetInt64(0)
-	return true
+	return []uint64{funder.Value}
+}
+
+// cover draws an account's need, if its sources hold that much.
+func (t tentative) cover(id uint64) (draw wire.Draw, covered bool) {
+	need, sources := t.need(id), t.sources(id)
+	if len(sources) == 0 || slices.ContainsFunc(sources, func(source uint64) bool { return t.held(source).Cmp(need) < 0 }) {
+		return draw, false
+	}
+	for _, source := range sources {
+		t.move(source, new(big.Int).Neg(need))
+	}
+	t.move(id, need)
+	return wire.Draw{Account: id, Funder: sources[0], Amount: need.Uint64()}, true
 }
 
 func (s *State) sweep(signers []uint64, from, to, keep uint64) wire.Outcome {
@@ -134,8 +187,11 @@ func (s *State) sweep(signers []uint64, from, to, keep uint64) wire.Outcome {
 		return wire.Outcome{Tag: wire.AssetMismatch}
 	}
 	amount := int64(s.balances[from] - min(keep, s.balances[from]))
-	t, failure := s.post(signers, []leg{
-		{wire.Posting{Account: from, Delta: -amount}, true}, {wire.Posting{Account: to, Delta: amount}, false}})
+	legs := []leg{{wire.Posting{Account: from, Delta: -amount}, true}, {wire.Posting{Account: to, Delta: amount}, false}}
+	if failure := s.allow(signers, legs); failure.Tag != wire.OK {
+		return failure
+	}
+	t, failure := s.post(signers, legs)
 	if failure.Tag != wire.OK {
 		return failure
 	}

@@ -31,6 +31,7 @@ type Protocol struct {
 	HeightWeight           uint64 `toml:"height_weight" json:"height_weight"`
 	CheckpointHeights      uint64 `toml:"checkpoint_heights" json:"checkpoint_heights"`
 	CheckpointTransactions uint64 `toml:"checkpoint_transactions" json:"checkpoint_transactions"`
+	Preview                []string
 }
 
 // Validator is a member of the committee.
@@ -61,6 +62,9 @@ func ReadGenesis(text string) (*Genesis, error) {
 	}
 	if err == nil && slices.ContainsFunc(g.Assets, hasNUL) {
 		err = fmt.Errorf("an asset has a NUL in its name")
+	}
+	if err == nil {
+		err = g.checkPreview()
 	}
 	if err == nil {
 		err = g.CheckMembers()
@@ -96,17 +100,20 @@ func number(value any) uint64 {
 	return 0
 }
 
+func assetParts(asset any) (name string, decimals byte) {
+	if table, isTable := asset.(map[string]any); isTable {
+		return fmt.Sprint(table["name"]), byte(number(table["decimals"]))
+	}
+	return fmt.Sprint(asset), 0
+}
+
 // assetIdentity is what the chain id covers of an asset.
 func assetIdentity(asset any) []byte {
-	table, isTable := asset.(map[string]any)
-	if !isTable {
-		return fmt.Append(nil, asset)
+	name, decimals := assetParts(asset)
+	if decimals > 0 {
+		return append([]byte(name), 0xff, decimals)
 	}
-	identity := fmt.Append(nil, table["name"])
-	if decimals := number(table["decimals"]); decimals > 0 {
-		identity = append(identity, 0xff, byte(decimals))
-	}
-	return identity
+	return []byte(name)
 }
 
 // hasNUL says whether an asset's name has one. Its decimals are never written as zero.
@@ -151,5 +158,5 @@ func (g *Genesis) ChainID() Digest {
 		}
 		w = w.Option(r.FunderOption())
 	}
-	return Hash("tidewater/chain", w)
+	return g.previewID(Hash("tidewater/chain", w))
 }

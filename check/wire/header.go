@@ -78,6 +78,9 @@ func (v *Verifier) signed(kind string, key, digest Digest, signature [64]byte) b
 
 // Batch checks a batch's chain, signers and signatures.
 func (v *Verifier) Batch(b *Batch) error {
+	if err := v.checkKinds(b); err != nil {
+		return err
+	}
 	if b.Chain != v.Chain {
 		return errors.New("wrong_chain")
 	}

@@ -12,21 +12,13 @@ type object = map[string]any
 func JSONRequest(batches ...*Batch) []byte {
 	var all []object
 	for _, b := range batches {
-		var txs []object
-		for _, tx := range b.Txs {
-			one := object{tx.Kind.String(): tx.json()}
-			if tx.Ref != "" {
-				one["ref"] = tx.Ref
-			}
-			txs = append(txs, one)
-		}
 		signatures := []string{}
 		for _, signature := range b.Signatures {
 			signatures = append(signatures, hex.EncodeToString(signature[:]))
 		}
 		all = append(all, object{
 			"chain": b.Chain.String(), "venue": b.Venue, "first_nonce": strconv.FormatUint(b.FirstNonce, 10),
-			"valid_until": b.ValidUntil, "after": b.After.json(), "txs": txs,
+			"valid_until": b.ValidUntil, "after": b.After.json(), "txs": txsJSON(b.Txs),
 			"cosigners": b.Signers()[1:], "signature": signatures[0], "cosignatures": signatures[1:],
 		})
 		if p := b.Part; p != nil {
@@ -35,6 +27,17 @@ func JSONRequest(batches ...*Batch) []byte {
 	}
 	body, _ := json.Marshal(object{"batches": all})
 	return body
+}
+
+func txsJSON(txs []Tx) (all []object) {
+	for _, tx := range txs {
+		one := object{tx.Kind.String(): tx.json()}
+		if tx.Ref != "" {
+			one["ref"] = tx.Ref
+		}
+		all = append(all, one)
+	}
+	return all
 }
 
 func (tx Tx) json() any {
@@ -59,6 +62,8 @@ func (tx Tx) json() any {
 		return object{"meter": tx.Account, map[bool]string{false: "set", true: "add"}[tx.Adds]: tx.Amount}
 	case Restrict:
 		return object{"account": tx.Account, "to": Restrictions[tx.Restriction]}
+	case Net:
+		return txsJSON(tx.Trades)
 	}
 	return object{}
 }

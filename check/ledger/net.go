@@ -1,0 +1,105 @@
+package ledger
+
+import (
+	"maps"
+	"math"
+	"math/big"
+	"slices"
+
+	"tidewater/check/wire"
+)
+
+// net follows the five steps of docs/ledger.md. It looks at every account again after each trade
+// that it takes out, so it is quadratic.
+func (s *State) net(signers []uint64, trades []wire.Tx) wire.Outcome {
+	netted := wire.Outcome{Tag: wire.Netted, Trades: make([]wire.Outcome, len(trades))}
+	n := netting{tentative{s, map[uint64]*big.Int{}}, signers, nil}
+	var remaining, takenOut []int
+	posted := map[uint64]bool{}
+	for i, trade := range trades {
+		if netted.Trades[i] = s.admit(signers, trade.Postings); netted.Trades[i].Tag == wire.OK {
+			remaining = append(remaining, i)
+			n.apply(trade.Postings, 1)
+			for _, p := range trade.Postings {
+				posted[p.Account] = true
+			}
+		}
+	}
+	n.accounts = slices.Sorted(maps.Keys(posted))
+
+	for short := n.lowestShort(); short.Set; short = n.lowestShort() {
+		debits := func(p wire.Posting) bool { return p.Account == short.Value && p.Delta < 0 }
+		last := len(remaining) - 1
+		for !slices.ContainsFunc(trades[remaining[last]].Postings, debits) {
+			last--
+		}
+		n.apply(trades[remaining[last]].Postings, -1)
+		takenOut = append(takenOut, remaining[last])
+		remaining = slices.Delete(remaining, last, last+1)
+	}
+
+	for _, id := range n.accounts {
+		if n.need(id).Sign() > 0 {
+			draw, covered := n.cover(id)
+			if !covered {
+				panic("an account that is not short could not draw")
+			}
+			netted.Draws = append(netted.Draws, draw)
+		}
+	}
+	for id, held := range n.changed {
+		if s.profiles[id].IsMeter && !held.IsInt64() {
+			held.SetInt64(math.MaxInt64)
+		}
+	}
+	n.commit()
+
+	slices.Sort(takenOut)
+	for _, i := range takenOut {
+		netted.Trades[i] = s.settle(signers, trades[i].Postings)
+	}
+	return netted
+}
+
+// netting is the tentative state of one net.
+type netting struct {
+	tentative
+	signers  []uint64
+	accounts []uint64 // those that have postings, rising
+}
+
+// apply adds postings, and what they move on meters, or undoes that if sign is -1.
+func (n netting) apply(postings []wire.Posting, sign int64) {
+	for _, p := range postings {
+		n.move(p.Account, big.NewInt(sign*p.Delta))
+		if meter := n.movedMeter(n.signers, p.Account, p.Delta < 0); meter.Set {
+			n.move(meter.Value, big.NewInt(sign*p.Delta))
+		}
+	}
+}
+
+func (n netting) lowestShort() wire.Option {
+	// For each source, the sum of the needs on it, and the lowest account with the largest.
+	sums, neediest := map[uint64]*big.Int{}, map[uint64]uint64{}
+	for _, id := range n.accounts {
+		need := n.need(id)
+		for _, source := range n.sources(id) {
+			if sums[source] == nil {
+				sums[source], neediest[source] = new(big.Int), id
+			}
+			sums[source].Add(sums[source], need)
+			if need.Cmp(n.need(neediest[source])) > 0 {
+				neediest[source] = id
+			}
+		}
+	}
+	for _, id := range n.accounts {
+		overdraws := func(source uint64) bool { return sums[source].Cmp(n.held(source)) > 0 && neediest[source] == id }
+		need, sources, meter := n.need(id), n.sources(id), n.movedMeter(n.signers, id, true)
+		if meter.Set && n.held(meter.Value).Sign() < 0 ||
+			need.Sign() > 0 && (len(sources) == 0 || !need.IsInt64() || slices.ContainsFunc(sources, overdraws)) {
+			return wire.Some(id)
+		}
+	}
+	return wire.Option{}
+}

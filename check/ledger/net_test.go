@@ -1,0 +1,75 @@
+package ledger
+
+import (
+	"encoding/hex"
+	"encoding/json"
+	"os"
+	"reflect"
+	"testing"
+
+	"tidewater/check/wire"
+)
+
+type netVectors struct {
+	Genesis        wire.Genesis
+	Chain          wire.Digest `json:"chain_id"`
+	Root           wire.Digest `json:"state_root"`
+	Valid, Invalid []struct{ Why, Bytes, Receipt string }
+}
+
+func loadNets(t *testing.T) (v netVectors) {
+	text, err := os.ReadFile("../../vectors/preview-net.json")
+	if err == nil {
+		err = json.Unmarshal(text, &v)
+	}
+	if err != nil || len(v.Valid) == 0 || len(v.Invalid) == 0 {
+		t.Fatal("the vectors cannot be read: ", err)
+	}
+	return v
+}
+
+func unhex(text string) []byte {
+	bytes, _ := hex.DecodeString(text)
+	return bytes
+}
+
+func TestNetsGiveTheOutcomesAndTheRootOfTheVectors(t *testing.T) {
+	v := loadNets(t)
+	verifier, state := wire.NewVerifier(&v.Genesis), New(&v.Genesis)
+	if verifier.Chain != v.Chain {
+		t.Fatalf("the chain id is %v, not %v", verifier.Chain, v.Chain)
+	}
+	for _, c := range v.Valid {
+		b, err := wire.DecodeBatch(unhex(c.Bytes))
+		if err != nil || verifier.Batch(b) != nil || hex.EncodeToString(b.Encode()) != c.Bytes {
+			t.Fatalf("%s: the batch does not come back the same: %v", c.Why, err)
+		}
+		receipt, err := wire.Decode(unhex(c.Receipt), wire.ReadReceipt)
+		if err != nil || verifier.Receipt(receipt) != nil {
+			t.Fatalf("%s: the receipt is refused: %v", c.Why, err)
+		}
+		if result, _ := state.Apply(b, receipt.Timestamp); !reflect.DeepEqual(result, receipt.Result) {
+			t.Errorf("%s: %+v, not %+v", c.Why, result.Outcomes, receipt.Result.Outcomes)
+		}
+	}
+	if state.Root() != v.Root {
+		t.Errorf("the root is %v, not %v", state.Root(), v.Root)
+	}
+	for _, c := range v.Invalid {
+		if _, err := wire.DecodeBatch(unhex(c.Bytes)); err == nil {
+			t.Errorf("accepted %s", c.Why)
+		}
+	}
+}
+
+func TestAChainWithNoPreviewRefusesANetAndItsReceipt(t *testing.T) {
+	v := loadNets(t)
+	verifier := wire.NewVerifier(&v.Genesis)
+	// The chain id stays, so that every signature still holds.
+	v.Genesis.Protocol.Preview = nil
+	b, _ := wire.DecodeBatch(unhex(v.Valid[0].Bytes))
+	receipt, _ := wire.Decode(unhex(v.Valid[0].Receipt), wire.ReadReceipt)
+	if verifier.Batch(b) == nil || verifier.Receipt(receipt) == nil {
+		t.Error("one of them was accepted")
+	}
+}
