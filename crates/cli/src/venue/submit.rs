@@ -41,7 +41,7 @@ pub struct Options {
     unordered: bool,
     /// Settles the lines together, on their net positions. Each must be a settle, and has its own
     /// outcome. Only a test chain that previews the ledger can net.
-    #[arg(long, conflicts_with = "unordered")]
+    #[arg(long)]
     net: bool,
     #[command(flatten)]
     format: Format,

@@ -34,6 +34,8 @@ pub(crate) enum Ending {
     TimedOut,
     /// It has waited as long as it was asked to.
     Pending,
+    /// A batch was ordered, and took no position.
+    Dropped,
 }
 
 /// One health check, on its way.
@@ -128,6 +130,7 @@ impl Cycles {
             Ending::Busy => (Setback::LetGo, Some(ApiError::new(Code::RetryLater, "").into())),
             Ending::TimedOut => (Setback::LetGo, Some(Fault::TimedOut)),
             Ending::Pending => (Setback::LetGo, None),
+            Ending::Dropped => (Setback::Dropped, None),
         };
         fault
             .iter()
