@@ -34,5 +34,24 @@ is cut off 100 ms after the first cycle is due.
 | 100,000 | 787 to 1,022 | 759 to 1,277 | 922 to 1,173 | 944 to 1,713 |
 | 1,000,000 | 3,979 to 4,552 | 9,516 to 13,607 | 4,915 to 5,439 | 11,677 to 11,800 |
 
+Three changes followed.
+
+| Change | Measured |
+| --- | --- |
+| One carrier takes the whole chain. Each 2 MiB had gone to the next validator by distance, and so round the world. | A million took 7,072 to 7,595 ms, from 9,516 to 13,607. The client's window came with it. |
+| A long part's holds grow with its size. Standbys had copied its later batches while the first were still leaving. | See below. With `f` liars at 150, a carrier that sits on 25,000 should now cost 1 s, and not 130 ms. That was not run. |
+| When a long part's carrier is down, its first standby carries at once. | Dark, 25,000 took 815 to 1,431 ms, and 100,000 took 957 to 2,748. The slowest of each is the one that the cut hit. |
+
+**In a large committee order costs much more,** because one carrier uploads the cycle to everyone. Seven validators with `uplink_mbit = 40` have about what each of 150 has for a peer at 1 Gbit/s:
+
+| Transactions | Unordered | Ordered | Ordered, with holds as at 150 |
+| ---: | ---: | ---: | ---: |
+| 25,000 | 934 to 991 | 1,421 to 1,518, with 2.9 wasted copies | 1,205 to 1,225, with none |
+| 100,000 | 1,285 to 1,341 | 5,141 to 6,401, with 3.7 | 4,058 to 4,978, with none |
+
+No client can mend that. The ledger drops a batch that is ordered before the one that it follows, and different carriers' parcels are ordered as they happen to arrive.
+Sending the next part before the last is answered would save one commit in each 2 MiB, and was not built. The cure is a data plane that spreads a cycle and orders its stripes in turn.
+The lab's workloads say `ordered` only where their trace does, so its headline figures are for unordered cycles.
+
 ## Wrong guesses
 I expected the digest to be the only trap. The larger one was that [repeating an ordered cycle without its journal](../bugs/clients/a-repeated-cycle-was-sent-over-and-over.md) had always been slow.

@@ -31,6 +31,7 @@ They are numbered in order of time. `scripts/check_journal.py --write` makes thi
 | 076 | [Quiet validators, and a cycle's first carrier](076-quiet-validators.md) | A venue stays connected to every validator, and checks them all when any is two round trips late. | in force |
 | 080 | [Paying once, by number](080-paying-once-by-number.md) | An id is a number that fixes its nonces, and its answer is the batch that took them. | in force |
 | 082 | [Cycles run in order](082-cycles-run-in-order.md) | A cycle's batches are chained by default, and order is no part of the cycle's digest. | in force |
+| 086 | [A window for the venue](086-a-window-for-the-venue.md) | A client limits what it is uploading by its uplink's measured speed, and what is unanswered by how promptly answers come. Small cycles have a lane of their own. | in force |
 | 087 | [Python is a binding](087-python-is-a-binding.md) | The Python package is the Rust client behind PyO3, and holds no codec, verification, journal or networking. | in force |
 | 014 | [Escaping a validator that sits on a batch](014-escaping-a-validator.md) | A venue sends each batch to a near validator and to three near standbys. | superseded by [076](076-quiet-validators.md) |
 | 018 | [A client written from the documents](018-the-python-package.md) | The Python package is a second client, written from the documents alone. | superseded by [087](087-python-is-a-binding.md) |

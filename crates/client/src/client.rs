@@ -12,11 +12,11 @@ use tidewater_types::{CertifiedHeader, Chain, Height, ProofError, ValidatorId, V
 use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep_until};
 
-use crate::backoff::Backoff;
 use crate::certificates::Certificates;
 use crate::denials::{Denials, WAIT_FOR_THE_REST};
 use crate::link::Link;
 use crate::routing::{Order, Ranking};
+use crate::window::Window;
 use crate::witness::Witnesses;
 use crate::{Distance, Error, Fault, Log, LogStart, Observation, Options, Remote, survey};
 
@@ -42,7 +42,7 @@ pub(crate) struct Shared {
     pub(crate) wakes_survey: Arc<Notify>,
     /// Tells whoever waits that a validator has gone down, come back, or been measured.
     pub(crate) health_news: watch::Sender<()>,
-    backoff: Backoff,
+    window: Window,
     certificates: Certificates,
     witnesses: Witnesses,
     verified_height: AtomicU64,
@@ -82,7 +82,7 @@ impl Client {
             chain,
             options,
             links,
-            backoff: Backoff::default(),
+            window: Window::default(),
             certificates: Certificates::default(),
             witnesses: Witnesses::default(),
             verified_height: AtomicU64::new(0),
@@ -282,8 +282,8 @@ impl Client {
         &self.0.witnesses
     }
 
-    pub(crate) fn backoff(&self) -> &Backoff {
-        &self.0.backoff
+    pub(crate) fn window(&self) -> &Window {
+        &self.0.window
     }
 
     pub(crate) fn link(&self, id: ValidatorId) -> &Link {

@@ -4,7 +4,7 @@
 //! The first good answer wins. If every validator that had the part is busy, the whole venue backs
 //! off, or overload would feed itself.
 
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use futures_util::future::BoxFuture;
@@ -16,7 +16,8 @@ use tokio::sync::Notify;
 use tokio::time::{Instant, sleep_until};
 
 use crate::denials::WAIT_FOR_THE_REST;
-use crate::routing::{Part, Recipient, Recipients, Setback};
+use crate::routing::{Escape, Part, Recipient, Recipients, Setback};
+use crate::window::{Mark, Pass, SPAN};
 use crate::{Client, Error, Fault, Observation, Replies, Settled};
 
 /// How long each validator is asked to wait for the answers.
@@ -37,6 +38,14 @@ pub(crate) struct News {
     pub dropped: Notify,
     /// Another batch is proved to have taken a batch's nonce.
     pub superseded: Notify,
+    /// When a part last came back with a receipt.
+    pub receipt_at: Arc<Mutex<Option<std::time::Instant>>>,
+}
+
+impl News {
+    pub fn note_receipt(&self) {
+        *self.receipt_at.lock().expect("no panic under the lock") = Some(std::time::Instant::now());
+    }
 }
 
 /// One request to one validator.
@@ -51,7 +60,11 @@ struct Attempt {
 /// An attempt's next reply and the rest of its response, or `None` if that has ended.
 type Heard = Result<Option<(Replies, (usize, Reply))>, Fault>;
 
-struct Delivery {
+/// A request that a validator has read whole, or has failed to.
+type Taken = (Attempt, Mark, Result<Replies, Fault>);
+
+struct Delivery<'a> {
+    pass: Pass<'a>,
     client: Client,
     recipients: Recipients,
     batches: Vec<Batch>,
@@ -59,29 +72,48 @@ struct Delivery {
     /// Who has said `not_held` of each batch that has no answer.
     lacking: Vec<ValidatorSet>,
     unanswered: usize,
+    uploading: FuturesUnordered<BoxFuture<'static, Taken>>,
     listening: FuturesUnordered<BoxFuture<'static, (Attempt, Heard)>>,
+    /// How many more requests have been read whole than have timed out before that.
+    read_less_timed_out: isize,
     too_many_runs: bool,
     /// The check of a validator's word that a signer is suspended. At most one is under way.
     inquiry: FuturesUnordered<BoxFuture<'static, Option<VenueId>>>,
     news: Arc<News>,
 }
 
-/// Sends a part's batches to its first recipients, and then to whoever it takes.
+/// Sends a part's batches to its first recipients, and then to whoever it takes. It gives
+/// `None` if the part was too large for the uplink, and must be admitted again.
 pub(crate) async fn deliver(
     client: &Client,
     batches: Vec<Batch>,
     part: Part,
+    pass: Pass<'_>,
     news: &Arc<News>,
-) -> Result<Delivered, Error> {
-    let _out = client.backoff().admit(bytes_of(&batches)).await;
+) -> Result<Option<Delivered>, Error> {
+    assert_eq!(batches.len(), pass.count);
+    let mut escape = client.options().escape;
+    if pass.goes_alone {
+        // Its upload may take two spans, and copies that were sent meanwhile would slow it further.
+        escape = Escape { standbys: 0, overdue: escape.overdue + 2 * SPAN, ..escape };
+    }
     let delivery = Delivery {
+        pass,
         client: client.clone(),
-        recipients: Recipients::new(part, client.options().escape, &client.order(), Instant::now()),
+        recipients: Recipients::sized(
+            part,
+            bytes_of(&batches),
+            escape,
+            &client.order(),
+            Instant::now(),
+        ),
         settled: vec![None; batches.len()],
         lacking: vec![ValidatorSet::default(); batches.len()],
         unanswered: batches.len(),
         batches,
+        uploading: FuturesUnordered::new(),
         listening: FuturesUnordered::new(),
+        read_less_timed_out: 0,
         too_many_runs: false,
         inquiry: FuturesUnordered::new(),
         news: news.clone(),
@@ -93,8 +125,8 @@ fn bytes_of(batches: &[Batch]) -> usize {
     batches.iter().map(|batch| batch.bytes().len()).sum()
 }
 
-impl Delivery {
-    async fn run(mut self) -> Result<Delivered, Error> {
+impl Delivery<'_> {
+    async fn run(mut self) -> Result<Option<Delivered>, Error> {
         let mut health_news = self.client.0.health_news.subscribe();
         self.recipients.first().to_vec().into_iter().for_each(|one| self.send(one));
         let mut give_up_at = None;
@@ -104,21 +136,30 @@ impl Delivery {
             if left == Some(0) || give_up_at.is_some_and(|at| at <= now) {
                 return Err(Error::NotHeld);
             }
+            let stuck_at = self.pass.stuck_at();
+            // A liar can reply before it has read a request, and so make a thin uplink look wide.
+            let is_timing_out = self.read_less_timed_out < 0 && self.pass.can_shrink();
+            if is_timing_out || stuck_at.is_some_and(|at| at <= now) {
+                self.pass.stuck();
+                return Ok(None);
+            }
             let more = self.recipients.poll(&self.client.ranking(), Instant::now());
             more.into_iter().for_each(|one| self.send(one));
             let deadline = self.recipients.deadline(&self.client.ranking());
-            let deadline = give_up_at.map_or(deadline, |at| deadline.min(at));
+            let deadline = give_up_at.into_iter().chain(stuck_at).fold(deadline, Instant::min);
             tokio::select! {
                 biased;
                 Some((attempt, heard)) = self.listening.next() => self.hear(attempt, heard),
                 Some(Some(signer)) = self.inquiry.next() => return Err(Error::Suspended(signer)),
+                Some(taken) = self.uploading.next() => self.taken(taken),
                 _ = health_news.changed() => {}
                 () = sleep_until(deadline) => {}
             }
         }
+        self.pass.answered();
         self.recipients.finish(&mut self.client.ranking(), Instant::now());
         let settled = self.settled.into_iter().flatten().collect();
-        Ok(Delivered { settled, too_many_runs: self.too_many_runs })
+        Ok(Some(Delivered { settled, too_many_runs: self.too_many_runs }))
     }
 
     /// Sends every batch that has no answer, in order.
@@ -132,25 +173,34 @@ impl Delivery {
 
         let (attempt, remote) =
             (Attempt { validator, places, holds_all: true }, self.client.validator(validator));
-        self.listen(attempt, async move { remote.submit(batches, hold, WAIT).await });
+        let mark = self.pass.mark();
+        let request = async move { (attempt, mark, remote.submit(batches, hold, WAIT).await) };
+        self.uploading.push(request.boxed());
     }
 
-    fn listen(
-        &mut self,
-        attempt: Attempt,
-        replies: impl Future<Output = Result<Replies, Fault>> + Send + 'static,
-    ) {
-        let heard = async move {
-            let mut replies = replies.await?;
-            Ok(replies.next_unverified().await?.map(|reply| (replies, reply)))
-        };
+    fn taken(&mut self, (attempt, mark, replies): Taken) {
+        if replies.as_ref().err().is_none_or(|fault| fault.code() == Some(Code::RetryLater)) {
+            self.pass.uploaded(mark);
+            self.read_less_timed_out += 1;
+        } else if matches!(replies, Err(Fault::TimedOut)) {
+            self.read_less_timed_out -= 1;
+        }
+        match replies {
+            Ok(replies) => self.listen(attempt, replies),
+            Err(fault) => self.hear(attempt, Err(fault)),
+        }
+    }
+
+    fn listen(&mut self, attempt: Attempt, mut replies: Replies) {
+        let heard =
+            async move { Ok(replies.next_unverified().await?.map(|reply| (replies, reply))) };
         self.listening.push(heard.map(|heard| (attempt, heard)).boxed());
     }
 
     fn hear(&mut self, mut attempt: Attempt, heard: Heard) {
         match heard.and_then(|heard| heard.map(|heard| self.read(&mut attempt, heard)).transpose())
         {
-            Ok(Some(replies)) => self.listen(attempt, async { Ok(replies) }),
+            Ok(Some(replies)) => self.listen(attempt, replies),
             Ok(None) => self.set_back(&mut attempt, Setback::Failed),
             Err(fault) => {
                 let validator = attempt.validator;
@@ -245,7 +295,7 @@ impl Delivery {
     fn turned_away(&mut self, attempt: &mut Attempt) {
         self.set_back(attempt, Setback::LetGo);
         if !self.recipients.is_held() {
-            self.client.backoff().crowded_out();
+            self.client.window().crowded_out();
         }
     }
 

@@ -27,9 +27,8 @@
 //! Two venues settle a trade together through a [`Draft`]: see [`Venue::draft`].
 //!
 //! A cycle passes through `venue`, `cycle` (cutting), `sender` (signing), `journal`, `routing` (who
-//! gets what), `delivery` (until it is answered), `remote` (one validator's API) and `link`.
+//! gets what), `window` (when), `delivery` (until it is answered), `remote` (one validator's API) and `link`.
 
-mod backoff;
 mod certificates;
 mod client;
 mod connection;
@@ -58,6 +57,7 @@ mod survey;
 mod throttle;
 mod tls;
 mod venue;
+mod window;
 mod witness;
 
 pub use client::Client;

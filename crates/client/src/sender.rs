@@ -1,9 +1,10 @@
 //! Signs cycles and sees each batch through to a final answer. It remembers nothing.
 //!
 //! A transaction keeps its nonce for ever, however often it is sent or signed, and it is signed
-//! again only after a proof that its last batch has expired.
+//! again only before it is sent, or after a proof that its last batch has expired.
 
 mod by_hand;
+mod course;
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -11,15 +12,13 @@ use std::sync::{Arc, Mutex};
 use std::time::{Duration, SystemTime};
 
 use futures_util::FutureExt;
-use futures_util::future::{BoxFuture, try_join_all};
-use tidewater_types::api::{Answer, Identity};
+use futures_util::future::BoxFuture;
+use tidewater_types::api::Identity;
 use tidewater_types::{
-    Batch, BatchTerms, Digest, Instruction, Nonce, SecretKey, Signers, Timestamp, ValidatorId,
-    VenueId,
+    Batch, BatchTerms, Digest, Instruction, Nonce, Part, SecretKey, Signers, Timestamp, VenueId,
 };
 
-use crate::delivery::{News, deliver};
-use crate::routing::{Part, Route};
+pub(crate) use self::course::Course;
 use crate::{Client, Cycle, Error, Observation, Settled};
 
 /// How many batches one thread signs. A cycle of no more is signed where it is awaited.
@@ -47,15 +46,6 @@ struct Shared {
 
 /// A cycle that has its nonces. Await it to send it, and to get each batch's answer in order.
 pub type Settlement = BoxFuture<'static, Result<Vec<Settled>, Error>>;
-
-/// How one cycle's batches are to be delivered.
-pub(crate) struct Course<'a> {
-    /// See [`Cycle::via`].
-    pub via: &'a [ValidatorId],
-    /// Whether the caller chose the nonces.
-    pub forced: bool,
-    pub news: Arc<News>,
-}
 
 impl Sender {
     /// A sender that numbers its nonces from `next_nonce`. A client that has no identity gets this
@@ -151,62 +141,13 @@ impl Sender {
         batches: &[Batch],
         course: &Course<'_>,
     ) -> Result<Vec<Settled>, Error> {
-        let chained = is_chained(batches);
-        let parts = self.route(course.via, chained, batches).into_iter().map(|part| {
-            let batches = batches[part.batches.clone()].to_vec();
-            (batches, part)
-        });
-        let mut settled = Vec::with_capacity(batches.len());
-        if chained {
-            for (batches, part) in parts {
-                let stranded = settled.iter().any(|earlier: &Settled| earlier.receipt().is_none());
-                settled.extend(self.deliver(course, batches, part, stranded).await?);
-            }
-        } else {
-            let all = parts.map(|(batches, part)| self.deliver(course, batches, part, false));
-            settled.extend(try_join_all(all).await?.into_iter().flatten());
-        }
-        Ok(settled)
+        course::deliver_all(self.client(), Some(self), batches, course).await
     }
 
     /// Gets the final answer of a batch that cannot be signed again here.
     pub(crate) async fn deliver_as_signed(&self, batch: Batch) -> Result<Settled, Error> {
-        let batches = vec![batch];
-        let part = self.route(&[], false, &batches).swap_remove(0);
-        let mut delivered = deliver(self.client(), batches, part, &Arc::default()).await?;
-        Ok(delivered.settled.swap_remove(0))
-    }
-
-    /// Delivers a part, signing again whatever is proved expired. A batch is `stranded`, and is
-    /// not signed again, once it is chained after one that will never commit.
-    async fn deliver(
-        &self,
-        course: &Course<'_>,
-        batches: Vec<Batch>,
-        mut part: Part,
-        stranded: bool,
-    ) -> Result<Vec<Settled>, Error> {
-        let chained = is_chained(&batches);
-        let mut delivered = deliver(self.client(), batches, part, &course.news).await?;
-        let mut settled = std::mem::take(&mut delivered.settled);
-        loop {
-            let hopeless = stranded || delivered.too_many_runs && course.forced;
-            let superseded = |one: &Settled| matches!(one.answer, Answer::Superseded(_));
-            let mut expired: Vec<_> = (settled.iter_mut())
-                .take_while(|one| !(hopeless || chained && superseded(one)))
-                .filter(|one| matches!(one.answer, Answer::Expired(_)))
-                .collect();
-            if expired.is_empty() {
-                return Ok(settled);
-            }
-            let batches = self.sign_again(&expired).await?;
-            course.news.dropped.notify_one();
-            part = self.route(course.via, chained, &batches[..1]).swap_remove(0);
-            delivered = deliver(self.client(), batches, part, &course.news).await?;
-            for (old, new) in expired.iter_mut().zip(delivered.settled) {
-                **old = new;
-            }
-        }
+        let settled = course::deliver_all(self.client(), None, &[batch], &Course::default()).await;
+        Ok(settled?.swap_remove(0))
     }
 
     pub(crate) fn terms(&self, first_nonce: Nonce, valid_until: Timestamp) -> BatchTerms {
@@ -269,7 +210,7 @@ impl Sender {
     pub(crate) fn sign_batch(
         &self,
         terms: BatchTerms,
-        part: Option<tidewater_types::Part>,
+        part: Option<Part>,
         cosigners: &[VenueId],
         transactions: &[Instruction],
     ) -> Result<Batch, Error> {
@@ -280,9 +221,12 @@ impl Sender {
         }))
     }
 
-    async fn sign_again(&self, expired: &[&mut Settled]) -> Result<Vec<Batch>, Error> {
-        let chain_time = expired.iter().map(|one| one.answer.certified().header.timestamp).max();
-        let mut chain_time = chain_time.unwrap_or_default();
+    /// The same batches with a new life. `chain_time` is the latest at which one was proved expired.
+    async fn sign_again(
+        &self,
+        old: &[Batch],
+        mut chain_time: Timestamp,
+    ) -> Result<Vec<Batch>, Error> {
         // Our clock is slow. A liar could give the oldest proof each time, and have every try expire.
         if chain_time > self.clock()
             && let Ok(latest) = self.client().header_of_an_honest_validator().await
@@ -290,19 +234,19 @@ impl Sender {
             chain_time = latest.header.timestamp;
         }
         let (valid_until, now) = (self.valid_until(chain_time), chain_time.max(self.clock()));
-        let sign = |Settled { batch, .. }: &&mut Settled| {
+        let sign = |batch: &Batch| {
             // A co-signed batch is dated by its end. With a shorter life it would pass for older than it is,
             // and the standstill that may have ended the last would end this one too.
             let is_cosigned = batch.signature_count() > 1;
             let life = if is_cosigned { batch.terms().valid_until.since(batch.date()) } else { 0 };
             self.sign_anew(batch, valid_until.max(now + life))
         };
-        let batches = expired.iter().map(sign).collect::<Result<Vec<_>, _>>()?;
+        let batches = old.iter().map(sign).collect::<Result<Vec<_>, _>>()?;
         self.client().observe(Observation::Signed(&batches));
         Ok(batches)
     }
 
-    /// The same batch with another time, which may be signed only once it is proved expired.
+    /// The same batch with another time, which may be signed only if it is unsent or proved expired.
     fn sign_anew(&self, expired: &Batch, valid_until: Timestamp) -> Result<Batch, Error> {
         let terms = BatchTerms { valid_until, ..*expired.terms() };
         self.sign_batch(
@@ -317,11 +261,6 @@ impl Sender {
     pub(crate) fn cosign(&self, batch: &Batch) -> Option<Batch> {
         let theirs = Some(batch).filter(|batch| batch.terms().venue != self.0.id)?;
         theirs.cosigned(self.client().chain(), self.0.id, &self.0.key)
-    }
-
-    fn route(&self, via: &[ValidatorId], chained: bool, batches: &[Batch]) -> Vec<Part> {
-        let route = Route { order: &self.client().order(), via, chained };
-        route.parts(&batches.iter().map(|batch| batch.bytes().len()).collect::<Vec<_>>())
     }
 }
 

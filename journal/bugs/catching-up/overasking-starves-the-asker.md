@@ -32,4 +32,4 @@ In `crates/api/src/server/tests.rs`: `a_caller_that_asks_for_more_than_its_share
 
 ## What is left
 A request that its caller has abandoned must still be read, and is paid for. So a caller that floods gets fewer answers than one that keeps to its share: the checker had 30 to 550 a second while it drained.
-Only that caller is harmed. The Rust library [sends less](../../../crates/client/src/backoff.rs) when it is told to retry later.
+Only that caller is harmed. The Rust library [sends less](../../../crates/client/src/window.rs) when it is told to retry later.

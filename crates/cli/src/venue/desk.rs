@@ -33,7 +33,7 @@ pub struct Desk {
     #[arg(long, allow_hyphen_values = true)]
     id: String,
     /// Stops waiting after this many seconds. They start again with each receipt, height or
-    /// account that has to be fetched, since a large cycle needs many.
+    /// account that arrives, since a large cycle needs many.
     #[arg(long, value_name = "SECONDS", default_value_t = 120)]
     timeout: u64,
 }

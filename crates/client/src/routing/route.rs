@@ -54,9 +54,14 @@ impl Route<'_> {
         if self.chained || !self.via.is_empty() {
             return MAX_REQUEST_BYTES / 2;
         }
-        let most = MAX_PART_BYTES.min(MAX_UPLOAD_BYTES / self.order.validators.len());
+        let most = step_bytes(self.order);
         (cycle_bytes / self.order.carriers).min(most).max(WORTH_A_CARRIER_BYTES)
     }
+}
+
+/// What one carrier can send to everyone within one [step](super::Escape::step).
+pub(super) fn step_bytes(order: &Order) -> usize {
+    MAX_PART_BYTES.min(MAX_UPLOAD_BYTES / order.validators.len())
 }
 
 /// Runs of batches, each closed by the batch that takes it to `bytes`.

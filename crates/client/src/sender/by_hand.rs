@@ -2,15 +2,11 @@
 //!
 //! Nothing here remembers a batch, or signs one again unless it is asked to.
 
-use std::sync::Arc;
 use std::time::Duration;
 
-use futures_util::future::try_join_all;
 use tidewater_types::{Batch, Nonce, Timestamp};
 
-use super::{Sender, is_chained};
-use crate::delivery::deliver;
-use crate::routing::{Part, Route};
+use super::{Course, Sender, course};
 use crate::{Client, Cycle, Error, Settled};
 
 impl Sender {
@@ -39,12 +35,6 @@ impl Client {
     pub async fn submit(&self, batches: &[Batch]) -> Result<Vec<Settled>, Error> {
         // A validator's refusal proves nothing, so a bad batch would be sent for ever.
         Batch::verify_all(batches, self.chain()).map_err(|(_, why)| why)?;
-        let (chained, dropped) = (is_chained(batches), Arc::default());
-        let sizes = Vec::from_iter(batches.iter().map(|batch| batch.bytes().len()));
-        let parts = Route { order: &self.order(), via: &[], chained }.parts(&sizes);
-        let send =
-            |part: Part| deliver(self, batches[part.batches.clone()].to_vec(), part, &dropped);
-        let delivered = try_join_all(parts.into_iter().map(send)).await?;
-        Ok(delivered.into_iter().flat_map(|part| part.settled).collect())
+        course::deliver_all(self, None, batches, &Course::default()).await
     }
 }

@@ -15,4 +15,5 @@ mod paying_once;
 mod reads;
 mod references;
 mod timers;
+mod uplink;
 mod venue;

@@ -158,3 +158,20 @@ fn liars_that_sit_on_a_pruned_part_do_not_slow_the_search_to_minutes() {
         }
     }
 }
+
+#[test]
+fn a_long_part_is_left_to_its_carrier_until_that_is_down() {
+    let now = Instant::now();
+    let mut ranking = virginia(150, now);
+    let order = &ranking.order(now);
+    let part = Route { order, via: &[], chained: true }.parts(&[FULL_BATCH; 25]).remove(0);
+    let mut recipients = Recipients::sized(part, 25 * FULL_BATCH, ESCAPE, order, now);
+    let [carrier, next, ..] = *recipients.first() else { panic!("it has standbys") };
+    let at_1_gbit = ms(25 * FULL_BATCH as u64 * 149 * 8 / 1_000_000);
+    assert!(recipients.first()[1..].iter().all(|standby| standby.hold > at_1_gbit));
+    assert_eq!(recipients.poll(&ranking, now), []);
+
+    ranking.health.lost(carrier.validator);
+    assert_eq!(shape(&recipients.poll(&ranking, now)), [(next.validator.0, 0)]);
+    assert_eq!(recipients.poll(&ranking, now), []);
+}

@@ -1,0 +1,91 @@
+//! A thin uplink slows a cycle, and never stops it.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tidewater_client::*;
+use tidewater_types::*;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::{TcpSocket, TcpStream};
+use tokio::sync::Mutex;
+use tokio::time::{Instant, sleep_until, timeout};
+
+use crate::network::*;
+
+const BYTES_PER_S: f64 = 500_000.0;
+const PAYMENTS: usize = 40_000;
+
+/// The chain as a venue sees it whose connections share one uplink of 4 Mbit/s.
+fn behind_a_thin_uplink(network: &Network) -> Arc<Chain> {
+    let (mut genesis, free_at) =
+        (network.chain.genesis().clone(), Arc::new(Mutex::new(Instant::now())));
+    for (id, validator) in (0..).zip(&mut genesis.validators) {
+        let socket = TcpSocket::new_v4().unwrap();
+        socket.set_recv_buffer_size(16 << 10).unwrap();
+        socket.bind("127.0.0.1:0".parse().unwrap()).unwrap();
+        validator.api = format!("http://{}", socket.local_addr().unwrap());
+        let (listener, api, free_at) =
+            (socket.listen(64).unwrap(), network.address(id), free_at.clone());
+        tokio::spawn(async move {
+            while let Ok((near, _)) = listener.accept().await {
+                tokio::spawn(relay(near, TcpStream::connect(api).await.unwrap(), free_at.clone()));
+            }
+        });
+    }
+    Arc::new(Chain::new(genesis).unwrap())
+}
+
+async fn relay(mut near: TcpStream, mut far: TcpStream, free_at: Arc<Mutex<Instant>>) {
+    let ((mut from_near, mut to_near), (mut from_far, mut to_far)) = (near.split(), far.split());
+    let up = async {
+        let mut bytes = vec![0; 8 << 10];
+        while let Ok(length @ 1..) = from_near.read(&mut bytes).await {
+            let mut free_at = free_at.lock().await;
+            *free_at =
+                Instant::now().max(*free_at) + Duration::from_secs_f64(length as f64 / BYTES_PER_S);
+            sleep_until(*free_at).await;
+            _ = to_far.write_all(&bytes[..length]).await;
+        }
+    };
+    tokio::select! {
+        () = up => {}
+        _ = tokio::io::copy(&mut from_far, &mut to_near) => {}
+    }
+}
+
+/// One copy of the cycle takes longer to upload than its batches live, or a request may take.
+async fn a_large_cycle_is_paid_once_and_a_small_one_passes_it(ordered: bool) {
+    let network = Network::start().await;
+    let options = Options { valid_for: Duration::from_secs(4), ..Options::default() };
+    let client = Client::connect(behind_a_thin_uplink(&network), options).await.unwrap();
+    let venue =
+        Venue::open(client, VenueId(0), venue_key(0), &network.folder().join("journal")).unwrap();
+    let reference = Reference::new(&"r".repeat(64)).unwrap();
+    let mut transactions = vec![Transaction::Noop {}.with_reference(reference); PAYMENTS];
+    transactions.iter_mut().step_by(100).for_each(|one| one.transaction = pay(0, 1, 1));
+
+    let small = async {
+        eventually(async || venue.fetched_at().is_some()).await;
+        venue.settle(2, Cycle::new(vec![pay(2, 3, 1)])).await
+    };
+    let both = async {
+        tokio::join!(venue.settle(1, Cycle { ordered, ..Cycle::new(transactions) }), small)
+    };
+    let (large, small) = timeout(PATIENCE, both).await.unwrap();
+    let last = |settled: Vec<Settled>| {
+        settled.iter().map(|one| one.receipt().unwrap().result.first_position).max()
+    };
+    assert!(last(small.unwrap()) < last(large.unwrap()));
+    let payee = network.client().await.account(AccountId(1)).await.unwrap().value.unwrap();
+    assert_eq!(payee.balance, BALANCE + PAYMENTS as u64 / 100);
+}
+
+#[tokio::test]
+async fn an_ordered_cycle_gets_through_a_thin_uplink() {
+    a_large_cycle_is_paid_once_and_a_small_one_passes_it(true).await;
+}
+
+#[tokio::test]
+async fn an_unordered_cycle_gets_through_a_thin_uplink() {
+    a_large_cycle_is_paid_once_and_a_small_one_passes_it(false).await;
+}
