@@ -118,7 +118,7 @@ impl Host {
             doubts_until: cx.now + config.tuning.hear_all_within,
             rose_at: cx.now,
             stalls_at: cx.now + config.tuning.stall,
-            shown: Shown::new(chain.committee()),
+            shown: Shown::default(),
         }
     }
 
@@ -387,7 +387,7 @@ impl Core for Host {
     }
 
     fn describe(&self, peers: &Peers, status: &mut Status) {
-        self.shown.describe(&self.standing, peers, status);
+        self.shown.describe(&self.core, self.config.chain.committee(), peers, status);
         (status.proposed_round, status.ordered_height) = (self.proposed, self.resume.height);
     }
 }

@@ -2,39 +2,28 @@
 
 use std::collections::BTreeMap;
 
-use tidewater_ordering::{Commit, Standing};
+use tidewater_ordering::{Commit, Core, Standing};
 use tidewater_types::{Committee, Round, ValidatorId};
 
 use crate::peers::Peers;
 use crate::{PeerStatus, Phase, RoundStatus, Status};
 
 const ROUNDS_SHOWN: u64 = 24;
+const LARGEST_SHOWN_WITH_PARENTS: usize = 16;
 
 /// What has happened since this start. It is shown, and decides nothing.
+#[derive(Default)]
 pub(super) struct Shown {
     pub(super) proposals: u64,
     pub(super) proposal_bytes: u64,
     committed: u64,
     /// Rounds between one committed anchor and the next.
     skipped: u64,
-    /// The ordered vertices of the latest rounds.
-    rounds: BTreeMap<Round, RoundStatus>,
-    /// The round of each validator's latest ordered vertex.
-    latest: Vec<Round>,
+    /// The authors of the latest committed anchors.
+    anchors: BTreeMap<Round, ValidatorId>,
 }
 
 impl Shown {
-    pub(super) fn new(committee: Committee) -> Self {
-        Self {
-            proposals: 0,
-            proposal_bytes: 0,
-            committed: 0,
-            skipped: 0,
-            rounds: BTreeMap::new(),
-            latest: vec![Round(0); committee.size()],
-        }
-    }
-
     /// Takes a commit, and the round of the anchor before it.
     pub(super) fn count(&mut self, commit: &Commit, before: Round) {
         let round = commit.resume.rank().round;
@@ -42,30 +31,39 @@ impl Shown {
         if before > Round(0) {
             self.skipped += round.since(before + 1);
         }
-        for vertex in &commit.vertices {
-            self.round(vertex.round).authors.insert(vertex.author);
-            let latest = &mut self.latest[vertex.author.index()];
-            *latest = vertex.round.max(*latest);
-        }
-        self.round(round).committed.insert(commit.leader);
-        self.rounds.retain(|shown, _| *shown + ROUNDS_SHOWN > round);
+        self.anchors.insert(round, commit.leader);
+        self.anchors.retain(|shown, _| *shown + ROUNDS_SHOWN > round);
     }
 
-    fn round(&mut self, round: Round) -> &mut RoundStatus {
-        self.rounds.entry(round).or_insert_with(|| RoundStatus { round, ..RoundStatus::default() })
+    fn round(&self, held: &Core, round: Round, committee: Committee) -> RoundStatus {
+        let cited = held.vertices(round).map(|it| (it.head.author, it.cites(round - 1)));
+        let cited = BTreeMap::from_iter(cited);
+        let is_small = committee.size() <= LARGEST_SHOWN_WITH_PARENTS;
+        RoundStatus {
+            round,
+            authors: cited.keys().copied().collect(),
+            committed: self.anchors.get(&round).copied().into_iter().collect(),
+            parents: is_small.then(|| cited.into_values().collect()),
+            ..RoundStatus::default()
+        }
     }
 
     pub(super) fn describe(
         &self,
-        core: &tidewater_ordering::Status,
+        held: &Core,
+        committee: Committee,
         peers: &Peers,
         status: &mut Status,
     ) {
+        let core = held.status();
+        let shown = (core.quorum_round - ROUNDS_SHOWN).0 + 1..=core.quorum_round.0 + 1;
+        let graph = Vec::from_iter(shown.map(|round| self.round(held, Round(round), committee)));
+        let latest = |id| graph.iter().rfind(|shown| shown.authors.contains(id)).map(|it| it.round);
         let me = status.validator;
-        let peer = |(id, round): (ValidatorId, &Round)| PeerStatus {
+        let peer = |id| PeerStatus {
             validator: id,
             connected: id == me || peers.connected().contains(id),
-            round: *round,
+            round: latest(id).unwrap_or_default(),
             accused: peers.accused().contains(id),
             suspect: (core.doubted | core.equivocators).contains(id),
             in_leader_set: core.leader == Some(id),
@@ -86,8 +84,8 @@ impl Shown {
             anchors_committed: self.committed,
             anchors_skipped: self.skipped,
             vertices_fetched: core.fetched,
-            peers: (0..).map(ValidatorId).zip(&self.latest).map(peer).collect(),
-            graph: self.rounds.values().cloned().collect(),
+            peers: committee.members().map(peer).collect(),
+            graph,
             ..std::mem::take(status)
         };
     }

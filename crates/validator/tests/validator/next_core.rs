@@ -146,3 +146,14 @@ fn an_acknowledgement_that_no_height_has_counted_is_repeated() {
         assert_eq!(committed(&network), 2, "stalled {busy_ms} ms after a payment");
     }
 }
+
+#[test]
+fn the_status_shows_the_leader_and_a_graph_with_its_anchors_and_edges() {
+    let status = network(3).status(0);
+    let leaders = Vec::from_iter(status.peers.iter().filter(|peer| peer.in_leader_set));
+    let anchored = status.graph.iter().rfind(|round| !round.committed.is_empty()).unwrap();
+    assert!(leaders.len() == 1 && anchored.committed.contains(leaders[0].validator));
+    assert_eq!(anchored.authors.len(), 3);
+    assert_eq!(anchored.parents, Some(vec![anchored.authors; 3]));
+    assert!(status.peers[1].round >= anchored.round && status.peers[3].round.0 == 0);
+}
