@@ -38,7 +38,7 @@ func (d *driver) submit(v int, hold time.Duration, batches ...*wire.Batch) []wir
 	r := request{client: d.http2, accept: binaryType, contentType: binaryType, body: wire.Request(x.Batches...),
 		path:    fmt.Sprintf("/v1/batches?wait_ms=%d&hold_ms=%d", wait.Milliseconds(), hold.Milliseconds()),
 		timeout: 2 * wait}
-	if rand.IntN(50) == 0 {
+	if rand.IntN(50) == 0 && batches[0].Txs[0].Kind != wire.Decreed {
 		r.client, r.contentType, r.body = d.http1, jsonType, wire.JSONRequest(batches...)
 	}
 	if answered := d.exchange(x, r); answered.Status == http.StatusOK {

@@ -11,32 +11,32 @@ import (
 // replay runs the log on this check's own ledger, and compares every result, root and read with it.
 func (t *trial) replay() {
 	state := ledger.New(t.Genesis)
-	supply, _ := state.Supply()
 	for height := uint64(1); t.log[height] != nil; height++ {
 		entry := t.log[height]
-		var results []wire.Result
+		var batches []*wire.Batch
 		for _, bytes := range entry.Batches {
-			b, err := t.signedBatch(bytes)
-			if err != nil {
-				continue
+			if b, err := t.signedBatch(bytes); err == nil {
+				batches = append(batches, b)
 			}
-			if result, reason := state.Apply(b, entry.Timestamp); reason == "" {
-				results = append(results, result)
-			} else {
-				t.dropped[drop{b.Digest(), reason}] = true
+		}
+		results, reasons := state.RunHeight(batches, wire.Time{Ms: entry.Timestamp})
+		for i, reason := range reasons {
+			if reason != "" {
+				t.dropped[drop{batches[i].Digest(), reason}] = true
 				t.count("batches ordered and dropped", reason)
 			}
 		}
 		t.hold(SerialResults, wire.ResultsRoot(results) == entry.Results, "the outcomes differ at height %d", height)
 		t.hold(SerialResults, state.Root() == entry.State, "the state root differs at height %d", height)
 		for _, c := range t.claims[height] {
-			t.judgeClaim(c, height, state, supply)
+			t.judgeClaim(c, height, state, state.Outstanding())
 		}
 		delete(t.claims, height)
 	}
 	for height, claims := range t.claims {
 		t.hold(ReadsAreTrue, false, "%v names height %d, which is not in the log", claims[0].by, height)
 	}
+	supply := state.Outstanding()
 	final, fits := state.Supply()
 	t.hold(SupplyIsKept, fits && slices.Equal(supply, final), "the supply went from %v to %v", supply, final)
 }

@@ -13,17 +13,16 @@ type State struct {
 	Position uint64 // the next to be given
 	Venues   []wire.VenueLeaf
 
-	genesis  *wire.Genesis
-	council  wire.Digest // in the ledger's preview
 	balances []uint64
 	profiles []*wire.Profile // shared between accounts, and never changed in place
 
 	balanceTree, profileTree, venueTree tree
+	council                             // under the root only in the ledger's preview
 }
 
 // New gives the state at genesis.
 func New(g *wire.Genesis) *State {
-	s := &State{genesis: g, Venues: make([]wire.VenueLeaf, len(g.Venues))}
+	s := &State{council: council{genesis: g}, Venues: make([]wire.VenueLeaf, len(g.Venues))}
 	for _, r := range g.Accounts {
 		profile := &wire.Profile{Asset: r.Asset, Keeper: r.Venue, Funder: r.FunderOption()}
 		for _, venue := range g.Mandated(r) {
@@ -36,10 +35,7 @@ func New(g *wire.Genesis) *State {
 	for venue := range s.Venues {
 		s.venueTree.touch(uint64(venue))
 	}
-	if g.PreviewsLedger() {
-		supply, _ := s.Supply()
-		s.council = g.FirstCouncil(uint64(len(s.balances)), supply)
-	}
+	s.foundCouncil()
 	return s
 }
 
@@ -53,7 +49,7 @@ func (s *State) Account(id uint64) wire.Account {
 
 // Supply sums each asset's balances. It fails if a balance or a sum is not below 2^63.
 func (s *State) Supply() (supply []uint64, ok bool) {
-	supply = make([]uint64, len(s.genesis.Assets))
+	supply = make([]uint64, len(s.assets))
 	for id, balance := range s.balances {
 		if s.profiles[id].IsMeter {
 			continue
@@ -97,7 +93,7 @@ func (s *State) Root() wire.Digest {
 		Venues:   s.venueTree.root(wire.VenueDepth, func(i uint64) wire.Digest { return s.Venues[i].Digest() }),
 
 		HasCouncil: s.genesis.PreviewsLedger(),
-		Council:    s.council,
+		Council:    s.council.digest(),
 	}.Root()
 }
 

@@ -64,11 +64,16 @@ func (s *State) movedMeter(signers []uint64, id uint64, debit bool) wire.Option 
 	return wire.Option{}
 }
 
-// allow checks rights, and then restrictions.
+// allow checks rights, suspensions, and then restrictions.
 func (s *State) allow(signers []uint64, legs []leg) wire.Outcome {
 	for _, l := range legs {
 		if l.debit && !s.actor(signers, l.Account).Set {
 			return naming(wire.NotAuthorised, l.Account)
+		}
+	}
+	for _, l := range legs {
+		if l.debit && s.isSuspended(l.Account) {
+			return naming(wire.Suspended, l.Account)
 		}
 	}
 	for _, l := range legs {
@@ -134,6 +139,9 @@ func (s *State) settle(signers []uint64, postings []wire.Posting) wire.Outcome {
 		if t.need(p.Account).Sign() == 0 {
 			continue
 		}
+		if funder := s.grantedFunder(p.Account); funder.Set && s.isSuspended(funder.Value) {
+			return naming(wire.Suspended, funder.Value)
+		}
 		switch draw, covered := t.cover(p.Account); {
 		case covered:
 			outcome.Tag, outcome.Draws = wire.Drew, append(outcome.Draws, draw)
@@ -150,12 +158,19 @@ func (s *State) settle(signers []uint64, postings []wire.Posting) wire.Outcome {
 	return outcome
 }
 
+// grantedFunder is an account's funder, if its keeper may debit that.
+func (s *State) grantedFunder(id uint64) wire.Option {
+	if p := s.profiles[id]; p.Funder.Set && s.actor([]uint64{p.Keeper}, p.Funder.Value).Set {
+		return p.Funder
+	}
+	return wire.Option{}
+}
+
 // sources are what a draw for an account takes from: its funder and its keeper's meter on that, if
 // there is one. An account that cannot draw has none.
 func (s *State) sources(id uint64) []uint64 {
-	keeper, funder := s.profiles[id].Keeper, s.profiles[id].Funder
-	if !funder.Set || !s.actor([]uint64{keeper}, funder.Value).Set ||
-		s.profiles[funder.Value].Restriction != wire.Unrestricted {
+	keeper, funder := s.profiles[id].Keeper, s.grantedFunder(id)
+	if !funder.Set || s.isSuspended(funder.Value) || s.profiles[funder.Value].Restriction != wire.Unrestricted {
 		return nil
 	}
 	if meter := s.profiles[funder.Value].Meter(keeper); meter.Set {

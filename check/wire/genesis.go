@@ -18,6 +18,8 @@ type Genesis struct {
 	Protocol   Protocol
 	Validators []Validator
 	Accounts   []Range
+	Council    *Council // or nil
+	Names      Names
 	Signatures Signatures
 }
 
@@ -158,5 +160,5 @@ func (g *Genesis) ChainID() Digest {
 		}
 		w = w.Option(r.FunderOption())
 	}
-	return g.previewID(Hash("tidewater/chain", w))
+	return g.previewID(g.coverFounders(Hash("tidewater/chain", w)))
 }

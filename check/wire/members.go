@@ -5,29 +5,33 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
+	"net/netip"
 	"regexp"
 	"slices"
 	"strconv"
 	"strings"
 
 	"filippo.io/edwards25519"
-	"github.com/hdevalence/ed25519consensus"
 )
 
 // Signatures holds the signature of each member's contribution, in hexadecimal and in their order.
 type Signatures struct {
-	Validators, Venues []string
-	Serials            []uint64 // of the validators' contributions, or none if all are zero
+	Validators, Venues, Councillors []string
+	Serials                         []uint64 // of the validators' contributions, or none if all are zero
 }
 
 var hostAndPort = regexp.MustCompile(`^([-A-Za-z0-9_.:\[\]]+):([1-9][0-9]*)$`)
+var dnsLabel = regexp.MustCompile(`^\w([-\w]{0,61}\w)?$`)
 
 // CheckMembers refuses a weak key, a key or an address that is given twice, and a member that has not
 // signed its entry. A test chain may have no signatures at all, and may use plain HTTP.
 func (g *Genesis) CheckMembers() error {
-	keys, places := slices.Clone(g.Venues), []string{}
+	charter, keys, places := g.FirstCharter(), []Digest{}, []string{}
+	for _, member := range charter.Members() {
+		keys = append(keys, member.Key)
+	}
 	for _, v := range g.Validators {
-		keys, places = append(keys, v.Key), append(places, "address "+v.Address, "api "+v.API)
+		places = append(places, "address "+v.Address, "api "+v.API)
 	}
 	if weak := slices.IndexFunc(keys, isWeak); weak >= 0 {
 		return fmt.Errorf("%v is a weak key", keys[weak])
@@ -36,11 +40,11 @@ func (g *Genesis) CheckMembers() error {
 		return errors.New("a key or an address is given twice")
 	}
 	signed := g.Signatures
-	if g.Test && len(signed.Validators)+len(signed.Venues)+len(signed.Serials) == 0 {
+	if g.Test && len(signed.Validators)+len(signed.Venues)+len(signed.Councillors)+len(signed.Serials) == 0 {
 		return nil
 	}
-	if len(signed.Validators) != len(g.Validators) || len(signed.Venues) != len(g.Venues) {
-		return errors.New("the signatures must be one for each validator and each venue")
+	if len(signed.Validators) != len(g.Validators) || len(signed.Venues) != len(g.Venues) || len(signed.Councillors) != len(charter.Councillors) {
+		return errors.New("the signatures must be one for each member")
 	}
 	serials := signed.Serials
 	if len(serials) == 0 {
@@ -53,13 +57,18 @@ func (g *Genesis) CheckMembers() error {
 		if host(v.Address) == "" || !g.allowsAPI(v.API) {
 			return fmt.Errorf("validator %d has a malformed address, or uses plain HTTP", i)
 		}
-		role := Writer{}.Byte(0).Bytes([]byte(v.Address)).Bytes([]byte(v.API))
-		if !g.contributed(role, v.Key, serials[i], signed.Validators[i]) {
+		offer := Contribution{Address: v.Address, API: v.API, Member: charter.Validators[uint64(i)], Serial: serials[i]}
+		if !g.contributed(offer, signed.Validators[i]) {
 			return fmt.Errorf("validator %d has not signed its entry", i)
 		}
 	}
-	for i, key := range g.Venues {
-		if !g.contributed(Writer{}.Byte(1), key, 0, signed.Venues[i]) {
+	for i, member := range charter.Councillors {
+		if !g.contributed(Contribution{Role: AsCouncillor, Member: member}, signed.Councillors[i]) {
+			return fmt.Errorf("councillor %d has not signed its entry", i)
+		}
+	}
+	for i, member := range charter.Venues {
+		if !g.contributed(Contribution{Role: AsVenue, Member: member}, signed.Venues[i]) {
 			return fmt.Errorf("venue %d has not signed its entry", i)
 		}
 	}
@@ -104,19 +113,27 @@ func (g *Genesis) allowsAPI(url string) bool {
 	return host(rest) != "" && (scheme == "https" || scheme == "http" && (g.Test || isLoopback))
 }
 
-// contributed says whether key signed this role, as a real key or, on a test chain, as a test key.
-func (g *Genesis) contributed(role Writer, key Digest, serial uint64, text string) bool {
-	const kind = "tidewater/contribution"
+// canBeDialled says whether a host is a DNS name, an IPv4 address, or an IPv6 address in brackets.
+func canBeDialled(host string) bool {
+	if inner, found := strings.CutPrefix(host, "["); found {
+		address, err := netip.ParseAddr(strings.TrimSuffix(inner, "]"))
+		return err == nil && address.Is6() && strings.HasSuffix(inner, "]")
+	}
+	address, _ := netip.ParseAddr(host)
+	name := strings.TrimSuffix(host, ".")
+	labels := strings.Split(name, ".")
+	return address.Is4() || len(name) <= 253 && strings.Trim(labels[len(labels)-1], "0123456789") != "" &&
+		!slices.ContainsFunc(labels, func(label string) bool { return !dnsLabel.MatchString(label) })
+}
+
+// contributed says whether its key signed c, as a real key or, on a test chain, as a test key.
+func (g *Genesis) contributed(c Contribution, text string) bool {
 	signature, err := hex.DecodeString(text)
-	var number Writer
-	if serial > 0 {
-		number = number.Uint(serial)
+	if err != nil || len(signature) != len(c.Signature) {
+		return false
 	}
-	signedAs := func(testKey bool) bool {
-		digest := Hash(kind, role, Writer{}.Bool(testKey), key[:], number)
-		noChainAndEpoch := make([]byte, 32+8)
-		message := Writer{}.Byte(byte(len(kind))).Raw([]byte(kind)).Raw(noChainAndEpoch).Raw(digest[:])
-		return ed25519consensus.Verify(key[:], message, signature)
-	}
-	return err == nil && (signedAs(false) || g.Test && signedAs(true))
+	c.Signature = [64]byte(signature)
+	asTest := c
+	asTest.TestKey = true
+	return c.isSigned() || g.Test && asTest.isSigned()
 }

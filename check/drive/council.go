@@ -1,0 +1,62 @@
+package drive
+
+import (
+	"context"
+	"crypto/ed25519"
+	"fmt"
+	"math"
+	"path/filepath"
+	"time"
+
+	"tidewater/check/wire"
+)
+
+// The last of the loaded venues carries the decrees, on nonces far from any other load's.
+const clerkNonce = 1 << 47
+
+// makeCouncillors makes three keys, and gives the arguments that put them in the genesis.
+func (d *driver) makeCouncillors() []string {
+	arguments := []string{"--threshold", "2", "--notice-s", "0"}
+	for number := range 3 {
+		folder := fmt.Sprint("councillor-", number)
+		d.tidewater("keygen", "councillor", folder, "--name", folder)
+		d.councillors = append(d.councillors, ed25519.NewKeyFromSeed(d.secret(folder, "councillor.key")))
+		arguments = append(arguments, filepath.Join(folder, "councillor.toml"))
+	}
+	return arguments
+}
+
+// govern has decrees fail in each way, and suspends for a moment the bank, whose accounts fund
+// others' and which all may debit. Whether a decree should pass is for the judge's ledger to say.
+func (d *driver) govern(ctx context.Context) {
+	serial, nonce := uint64(1), uint64(clerkNonce)
+	carry := func(change func(*wire.Decree), signers int, orders ...wire.Order) {
+		decree := &wire.Decree{Chain: d.verifier.Chain, Serial: serial, HandOver: d.verifier.Chain,
+			Deadline: wire.Time{Ms: math.MaxUint64}, Orders: orders}
+		change(decree)
+		for number, key := range d.councillors[:signers] {
+			decree.Approve(uint64(number), key)
+		}
+		nonce++
+		txs := []wire.Tx{{Kind: wire.Decreed, Decree: decree}}
+		d.deliver(d.sign(wire.Batch{Venue: uint64(d.Venues - 1), FirstNonce: nonce, Txs: txs}, time.Hour))
+	}
+	asItIs := func(*wire.Decree) {}
+	pass := func(orders ...wire.Order) {
+		carry(asItIs, 2, orders...)
+		serial++
+	}
+	suspend := wire.Order{Kind: wire.Suspend, Number: bank}
+	for sleep(ctx, time.Second) {
+		asset := wire.Asset{Name: fmt.Sprint("EUR", serial), Decimals: 2, Outstanding: 1 << 40, Kind: wire.Some(0)}
+		pass(suspend, wire.Order{Kind: wire.List, Number: broker, Asset: asset})
+		carry(func(it *wire.Decree) { it.Serial-- }, 2, suspend)
+		pass(wire.Order{Kind: wire.Resume, Number: bank}, wire.Order{Kind: wire.Describe, Asset: wire.Asset{Issuer: wire.Some(bank)}})
+		carry(asItIs, 1, suspend)
+		carry(func(it *wire.Decree) { it.HandOver[0]++ }, 2, suspend)
+		carry(func(it *wire.Decree) { it.Deadline.Ms = 1 }, 3, suspend)
+		carry(asItIs, 2, suspend, wire.Order{Kind: wire.Unseat, Number: 255})
+		// This stays pending, and so is in every checkpoint.
+		pass(wire.Order{Kind: wire.Set, Parameters: map[string]uint64{"notice_s": serial}})
+	}
+}

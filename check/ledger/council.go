@@ -1,0 +1,243 @@
+package ledger
+
+import (
+	"maps"
+	"math"
+	"slices"
+	"strings"
+
+	"tidewater/check/wire"
+)
+
+const maxAssets, maxSeries, minValidators, maxNotice = 1 << 16, 4096, 4, 90 * 24 * 60 * 60
+
+// council is the part of the state that decrees change. A decree is tried on a copy.
+type council struct {
+	genesis                  *wire.Genesis
+	chain, handOver          wire.Digest
+	accountLimit, serial     uint64
+	charter                  *wire.Charter
+	assets                   []wire.Asset
+	suspended, suspendedKeys wire.Numbers
+	pending                  *wire.Decree // or nil
+	due                      uint64
+	ready                    wire.Numbers
+}
+
+func (s *State) foundCouncil() {
+	g := s.genesis
+	s.council = council{genesis: g, chain: g.ChainID(), handOver: g.ChainID(), charter: g.FirstCharter(), assets: g.FirstAssets(),
+		accountLimit: uint64(len(s.balances)) + g.OpenQuota*uint64(len(g.Venues)),
+		suspended:    wire.Numbers{}, suspendedKeys: wire.Numbers{}}
+	supply, _ := s.Supply()
+	for asset := range s.assets {
+		s.assets[asset].Outstanding = supply[asset]
+	}
+}
+
+// Outstanding is how much of each asset the genesis and the decrees have made.
+func (s *State) Outstanding() (amounts []uint64) {
+	for _, asset := range s.assets {
+		amounts = append(amounts, asset.Outstanding)
+	}
+	return amounts
+}
+
+func (c council) copy() council {
+	c.assets, c.suspended, c.suspendedKeys = slices.Clone(c.assets), maps.Clone(c.suspended), maps.Clone(c.suspendedKeys)
+	return c
+}
+
+func (c *council) digest() wire.Digest {
+	w := wire.Writer{}.Raw(c.chain[:]).Bool(c.genesis.Test).Uint(c.genesis.OpenQuota).Uint(c.accountLimit)
+	w = w.Raw(c.handOver[:]).Uint(c.serial).Charter(c.charter).Count(len(c.assets))
+	for _, asset := range c.assets {
+		w = w.Asset(asset)
+	}
+	if w = w.Set(c.suspended).Set(c.suspendedKeys).Bool(c.pending != nil); c.pending != nil {
+		w = w.Uint(c.due).Set(c.ready).Decree(c.pending)
+	}
+	return wire.Hash("tidewater/state-council", w)
+}
+
+func (s *State) isSuspended(id uint64) bool { return s.suspended[s.profiles[id].Keeper] }
+
+// enact passes a decree whole, or changes nothing.
+func (s *State) enact(d *wire.Decree, now wire.Time) (outcome wire.Outcome) {
+	switch {
+	case d.Serial == 0 || d.Serial-1 != s.serial:
+		return wire.Outcome{Tag: wire.WrongSerial}
+	case d.Chain != s.chain || d.HandOver != s.handOver:
+		return wire.Outcome{Tag: wire.WrongEpoch}
+	case now.IsAfter(d.Deadline):
+		return wire.Outcome{Tag: wire.DecreeExpired}
+	case !s.charter.Approves(d):
+		return wire.Outcome{Tag: wire.NotApproved}
+	}
+	after, asset := s.council.copy(), uint64(len(s.assets))
+	if !after.obey(d, now.Ms) {
+		return wire.Outcome{Tag: wire.BadOrders}
+	}
+	s.council = after
+	for _, o := range d.Orders {
+		if o.Kind == wire.List {
+			account := s.add(o.Asset.Outstanding, &wire.Profile{Asset: asset, Keeper: o.Number})
+			if outcome.Tag == wire.OK {
+				outcome = wire.Outcome{Tag: wire.Listed, Asset: asset, Value: account}
+			}
+			asset++
+		}
+	}
+	return outcome
+}
+
+// Ready counts a validator's note, after the decrees of a height with this timestamp.
+func (s *State) Ready(validator uint64, decree wire.Digest, timestamp uint64) {
+	if s.pending != nil && s.charter.Sits(validator) && s.pending.Digest() == decree && timestamp >= s.due {
+		s.ready[validator] = true
+	}
+}
+
+// HasEnded says whether the height that has just run, with its notes, is the last of its epoch.
+func (s *State) HasEnded() bool {
+	return s.pending != nil && len(s.ready) >= len(s.charter.Validators)-s.charter.MaxFaulty()
+}
+
+// BeginEpoch goes on from an epoch that has ended.
+func (s *State) BeginEpoch(handOver wire.Digest) {
+	next := s.nextEpoch()
+	for _, series := range next.charter.Series[len(s.charter.Series):] {
+		venue, kept := &s.Venues[series.Venue], wire.Runs{}
+		for _, run := range venue.Used {
+			if first := series.From * wire.CycleNonces; run.First < first {
+				kept = append(kept, wire.Run{First: run.First, Last: min(run.Last, first-1)})
+			}
+		}
+		venue.Used = kept
+		venue.Open = slices.DeleteFunc(slices.Clone(venue.Open), func(o wire.OpenCycle) bool { return o.Number >= series.From })
+		s.venueTree.touch(series.Venue)
+	}
+	for len(s.Venues) < len(next.charter.Venues) {
+		s.venueTree.touch(uint64(len(s.Venues)))
+		s.Venues = append(s.Venues, wire.VenueLeaf{})
+	}
+	s.council = next
+	s.handOver = handOver
+}
+
+func (c *council) nextEpoch() council {
+	next := c.copy()
+	next.charter, _ = c.charter.After(c.pending)
+	next.pending = nil
+	for _, o := range c.pending.Orders {
+		switch o.Kind {
+		case wire.Admit:
+			next.accountLimit += c.genesis.OpenQuota
+		case wire.Rekey:
+			delete(next.suspendedKeys, o.Number)
+		}
+	}
+	return next
+}
+
+// obey carries out the orders, and says whether they were allowed. If not, c is of no more use.
+func (c *council) obey(d *wire.Decree, timestamp uint64) bool {
+	next, err := c.charter.After(d)
+	if err != nil || !c.allowsCharter(next) || !c.allowsKeys(d) ||
+		slices.ContainsFunc(d.Orders, func(o wire.Order) bool { return !c.obeyOrder(o) }) {
+		return false
+	}
+	c.serial = d.Serial
+	if d.ChangesCharter() {
+		c.pending, c.ready = d, wire.Numbers{}
+		c.due = timestamp + min(1000*c.charter.Parameters["notice_s"], math.MaxUint64-timestamp)
+	}
+	if c.pending == nil {
+		return c.canGoOn()
+	}
+	joining, _ := c.pending.Joining()
+	for i, o := range c.pending.Orders {
+		if o.Kind == wire.Rekey && (d.Has(wire.Resume, o.Number) || joining[i][0].FreeFrom.Set && c.works(o.Number)) {
+			return false
+		}
+	}
+	later := c.nextEpoch()
+	return c.canGoOn() && later.canGoOn()
+}
+
+func (c *council) works(venue uint64) bool {
+	return !c.charter.Removed[venue] && !c.suspendedKeys[venue]
+}
+
+// canGoOn says whether some venue has a working key, and every account can have a number.
+func (c *council) canGoOn() bool {
+	for venue := range c.charter.Venues {
+		if c.works(uint64(venue)) {
+			return c.accountLimit <= math.MaxUint32
+		}
+	}
+	return false
+}
+
+func (c *council) allowsCharter(next *wire.Charter) bool {
+	joiners := slices.DeleteFunc(next.Sitting(), c.charter.Sits)
+	isSame := slices.Equal(next.Sitting(), c.charter.Sitting())
+	return len(joiners) <= min(c.charter.MaxFaulty(), next.MaxFaulty()) && (isSame || len(next.Validators) >= minValidators) &&
+		len(next.Parameters) <= wire.MaxParameters && next.Parameters["notice_s"] <= maxNotice && len(next.Series) <= maxSeries
+}
+
+func (c *council) obeyOrder(o wire.Order) bool {
+	venues, a := uint64(len(c.charter.Venues)), o.Asset
+	isVenue, isIssuer := o.Number < venues, !a.Issuer.Set || a.Issuer.Value < venues
+	switch o.Kind {
+	case wire.Seat:
+		return !c.charter.Sits(o.Number)
+	case wire.Unseat:
+		return c.charter.Sits(o.Number)
+	case wire.Admit:
+		return true
+	case wire.NewCouncil:
+		return o.Size <= wire.MaxCouncillors && o.Size/2 < o.Threshold && o.Threshold <= o.Size
+	case wire.Version:
+		return o.Number > c.charter.Version
+	case wire.Set:
+		return !slices.ContainsFunc(slices.Collect(maps.Keys(o.Parameters)), func(name string) bool { return len(name) > 64 })
+	case wire.Suspend:
+		c.suspended[o.Number], c.suspendedKeys[o.Number] = true, true
+	case wire.Resume:
+		delete(c.suspended, o.Number)
+		delete(c.suspendedKeys, o.Number)
+	case wire.List:
+		isTaken := slices.ContainsFunc(c.assets, func(other wire.Asset) bool { return other.Name == a.Name })
+		c.assets, c.accountLimit = append(c.assets, a), c.accountLimit+1
+		return isVenue && isIssuer && !isTaken && len(a.Name) >= 1 && len(a.Name) <= 64 && !strings.Contains(a.Name, "\x00") &&
+			a.Decimals <= 18 && a.Outstanding < 1<<63 && len(c.assets) <= maxAssets
+	case wire.Describe:
+		if o.Number >= uint64(len(c.assets)) {
+			return false
+		}
+		c.assets[o.Number].Kind, c.assets[o.Number].Issuer = a.Kind, a.Issuer
+		return isIssuer
+	}
+	return isVenue
+}
+
+// allowsKeys wants each to be new, but a councillor may stay on.
+func (c *council) allowsKeys(d *wire.Decree) bool {
+	members := c.charter.Members()
+	for i, joiner := range d.Contributions {
+		holder := slices.IndexFunc(members, func(m wire.Member) bool { return m.Key == joiner.Key })
+		staysOn := joiner.Role == wire.AsCouncillor && holder >= len(members)-len(c.charter.Councillors)
+		isRepeated := slices.ContainsFunc(d.Contributions[:i], func(o wire.Contribution) bool { return o.Key == joiner.Key })
+		if (holder >= 0 && !staysOn) || isRepeated || !joiner.IsGood(c.genesis) {
+			return false
+		}
+	}
+	joining, _ := d.Joining()
+	for i, o := range d.Orders {
+		if o.Kind == wire.Admit && joining[i][0].FreeFrom.Set {
+			return false
+		}
+	}
+	return true
+}
