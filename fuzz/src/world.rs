@@ -151,7 +151,7 @@ fn heights(
         let first_position = last.map(Header::next_position).unwrap_or_default();
         let batches: Vec<_> =
             commit.parcels.iter().map(|id| carried[id.slot.round.0 as usize - 1].clone()).collect();
-        let block = Block { timestamp, first_position, batches: &batches };
+        let block = Block { time: timestamp.into(), first_position, batches: &batches };
         let results = reference::execute(state, block).results;
         let header = Header {
             height: commit.height,

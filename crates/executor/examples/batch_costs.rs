@@ -58,7 +58,7 @@ fn costs(batch_transactions: u64) -> [f64; 4] {
         let batches = Vec::from_iter(signed.into_iter().flat_map(Batch::parse));
         let parsed = start.elapsed();
         let block =
-            Block { timestamp: Timestamp(0), first_position: Position(first), batches: &batches };
+            Block { time: Timestamp(0).into(), first_position: Position(first), batches: &batches };
         let results = executor.execute(&mut state, block).results;
         let executed = start.elapsed();
         black_box((HeightRecord::results_tree(&results), results.encode()));

@@ -133,7 +133,7 @@ impl Bench {
         let start = cpu_time();
         let batches = Vec::from_iter(signed.into_iter().map(|one| Batch::parse(one).unwrap()));
         let block =
-            Block { timestamp: Timestamp(0), first_position: Position(0), batches: &batches };
+            Block { time: Timestamp(0).into(), first_position: Position(0), batches: &batches };
         let results = self.executor.execute(&mut self.state, block).results;
         black_box((HeightRecord::results_tree(&results), self.executor.root(&mut self.state)));
         (cpu_time() - start, batches.iter().map(weight).sum())

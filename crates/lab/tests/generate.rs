@@ -51,8 +51,11 @@ fn executed(workload: &Workload) -> Vec<(Transaction, Outcome)> {
             };
             let batches =
                 [Batch::draft(&chain, &key, terms, &line.cosigners, transactions).unwrap()];
-            let block =
-                Block { timestamp, first_position: Position(log.len() as u64), batches: &batches };
+            let block = Block {
+                time: timestamp.into(),
+                first_position: Position(log.len() as u64),
+                batches: &batches,
+            };
             let result = reference::execute(&mut state, block).results.remove(0);
             log.extend(batches[0].transactions().zip(result.outcomes.iter()));
         }

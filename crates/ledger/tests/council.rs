@@ -9,7 +9,7 @@ use common::council::{
 };
 use common::{NOW, batch, block, cosigned, council, genesis, range, terms, with_part};
 use serde_json::{Value, json};
-use tidewater_ledger::{Executed, Restore, RestoreError, State, reference};
+use tidewater_ledger::{Block, Executed, Restore, RestoreError, State, reference};
 use tidewater_types::protocol::CYCLE_NONCES;
 use tidewater_types::protocol::council::{FIRST_VERSION, MAX_COUNCILLORS};
 use tidewater_types::state::{CouncilProof, CouncilState};
@@ -164,6 +164,11 @@ fn a_decree_fails_past_its_deadline_and_a_setback_ends_every_earlier_deadline() 
     assert_eq!([at(0, NOW + 1), at(1, NOW - 1)], [const { Some(Failure::DecreeExpired) }; 2]);
     let late = Decree { deadline: Time { setbacks: 0, ms: NOW - 1 }, ..ledger.unsigned(json!([])) };
     assert_eq!(ledger.submit(approved(late, ledger.council())), "decree_expired");
+
+    let batches = [carried(0, 0, Arc::unwrap_or_clone(decree))];
+    let set_back = Block { time: Time { setbacks: 1, ms: NOW - 1 }, ..block(&batches) };
+    let outcomes = reference::execute(&mut ledger.state, set_back).results.remove(0).outcomes;
+    assert_eq!(outcomes.get(0), Some(Outcome::Failed(Failure::DecreeExpired)));
 }
 
 #[test]

@@ -313,13 +313,8 @@ impl Judge {
         })?;
 
         self.check_batches(record)?;
-        let block = Block {
-            timestamp: header.timestamp,
-            first_position: header.first_position,
-            batches: &record.batches,
-        };
         self.netting.add(&self.reference, &record.batches, &record.results);
-        let results = reference::execute(&mut self.reference, block).results;
+        let results = reference::execute(&mut self.reference, Block::of(record)).results;
         let same = results == record.results && self.reference.root() == header.state;
         Promise::SerialState
             .holds_if(same, || format!("height {height} differs from the reference"))?;

@@ -26,6 +26,13 @@ impl From<(u64, Timestamp)> for Time {
     }
 }
 
+/// A reading on a chain that has had no setback.
+impl From<Timestamp> for Time {
+    fn from(ms: Timestamp) -> Self {
+        Self { setbacks: 0, ms }
+    }
+}
+
 impl From<Time> for (u64, Timestamp) {
     fn from(time: Time) -> Self {
         (time.setbacks, time.ms)

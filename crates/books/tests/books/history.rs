@@ -32,7 +32,7 @@ impl History {
     pub fn add(&mut self, timestamp: Timestamp, batches: Vec<Batch>) {
         let last = self.records.last().map(HeightRecord::header);
         let first_position = last.map(Header::next_position).unwrap_or_default();
-        let block = Block { timestamp: NOW, first_position, batches: &batches };
+        let block = Block { time: NOW.into(), first_position, batches: &batches };
         let results = reference::execute(&mut self.state, block).results;
         let header = Header {
             height: Height(self.records.len() as u64 + 1),

@@ -115,10 +115,9 @@ impl Replay {
     }
 
     fn execute(&mut self, record: &HeightRecord) {
-        let Header { height, timestamp, first_position, state: certified, .. } = *record.header();
-        let block = Block { timestamp, first_position, batches: &record.batches };
+        let Header { height, state: certified, .. } = *record.header();
         self.netting.add(&self.state, &record.batches, &record.results);
-        let results = reference::execute(&mut self.state, block).results;
+        let results = reference::execute(&mut self.state, Block::of(record)).results;
         let root = self.state.root();
         let difference = first_difference(&record.results, &results).or_else(|| {
             (root != certified).then(|| format!("the root is {certified}; serially it is {root}"))

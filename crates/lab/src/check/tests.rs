@@ -47,7 +47,7 @@ impl Story {
 
     fn commit_payment(&mut self, state: &mut State, nonce: Nonce) {
         let (batches, first_position) = (vec![self.payment(nonce, &self.key)], Position(nonce.0));
-        let block = Block { timestamp: Timestamp(1), first_position, batches: &batches };
+        let block = Block { time: Timestamp(1).into(), first_position, batches: &batches };
         let results = reference::execute(state, block).results;
         let header = Header {
             height: Height(nonce.0 + 1),

@@ -150,7 +150,8 @@ impl Run<'_> {
         if self.blocks.iter().flatten().any(Batch::is_net) {
             let [mut before, mut after] = [(); 2].map(|()| State::genesis(self.chain.genesis()));
             for batches in self.blocks {
-                let block = Block { timestamp: Timestamp(0), first_position: Position(0), batches };
+                let block =
+                    Block { time: Timestamp(0).into(), first_position: Position(0), batches };
                 netting.add(&before, batches, &reference::execute(&mut after, block).results);
                 reference::execute(&mut before, block);
             }
@@ -172,7 +173,7 @@ impl Run<'_> {
                 uncounted += aside.elapsed();
             }
             let batches = &arrived.pop_front().expect("at least one block arrives");
-            let block = Block { timestamp: Timestamp(0), first_position: position, batches };
+            let block = Block { time: Timestamp(0).into(), first_position: position, batches };
             let start = Instant::now();
             let executed = side.execute(&mut state, block);
             let middle = Instant::now();

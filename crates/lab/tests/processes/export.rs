@@ -77,7 +77,7 @@ fn replay_export(name: &str, numbers: u32) -> (String, serde_json::Value) {
             after: None,
         };
         let batches = [Batch::draft(&chain, &key, terms, &cosigners, &[tx]).unwrap()];
-        let block = Block { timestamp, first_position: position, batches: &batches };
+        let block = Block { time: timestamp.into(), first_position: position, batches: &batches };
         let outcomes = reference::execute(&mut state, block).results.remove(0).outcomes;
         assert_eq!(outcomes.get(0).unwrap().code(), outcome);
         if batches[0].is_net() {

@@ -110,9 +110,9 @@ impl Replay for Serial {
     }
 
     fn replay(&mut self, record: &HeightRecord) -> Result<(), Halt> {
-        let Header { height, previous, timestamp, first_position, .. } = *record.header();
+        let Header { height, previous, .. } = *record.header();
         let follows = self.header.is_none_or(|last| last.digest() == previous);
-        let block = Block { timestamp, first_position, batches: &record.batches };
+        let block = Block::of(record);
         let agrees =
             follows && reference::execute(&mut self.state, block).results == record.results;
         self.header = Some(*record.header());
@@ -137,7 +137,7 @@ fn execute(
     batches: Vec<Batch>,
 ) -> HeightRecord {
     let first_position = last.map(|header| header.next_position()).unwrap_or_default();
-    let block = Block { timestamp: Timestamp(0), first_position, batches: &batches };
+    let block = Block { time: Timestamp(0).into(), first_position, batches: &batches };
     let results = reference::execute(state, block).results;
     let header = Header {
         height: last.map_or(Height(1), |header| header.height + 1),

@@ -6,7 +6,7 @@ use serde_json::{Value, json};
 use tidewater_consensus::Citation;
 use tidewater_ledger::{Block, State, reference};
 use tidewater_store::{Disk, Options, Retention, SimulatedDisk, initialise, open};
-use tidewater_types::{Domain, Header, Height, HeightRecord, Round, ValidatorId, Versioned};
+use tidewater_types::{Domain, Height, HeightRecord, Round, ValidatorId, Versioned};
 use tidewater_validator::{CheckpointWrite, Memory, Record, Store, TwinCharge, Words};
 
 use crate::history::HISTORY;
@@ -25,9 +25,7 @@ fn start(disk: &SimulatedDisk) -> Store {
 fn write_checkpoint(store: &mut Store, record: &Arc<HeightRecord>, collected: Round) {
     let mut state = State::genesis(HISTORY.chain.genesis());
     for record in HISTORY.heights().take_while(|earlier| earlier.height() <= record.height()) {
-        let Header { timestamp, first_position, .. } = *record.header();
-        let block = Block { timestamp, first_position, batches: &record.batches };
-        reference::execute(&mut state, block);
+        reference::execute(&mut state, Block::of(record));
     }
     assert_eq!(state.root(), record.header().state);
     let mut write = |step| store.checkpoints.write(step).unwrap();

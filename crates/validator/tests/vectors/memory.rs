@@ -75,7 +75,7 @@ fn dense_heights_decode_in_bounded_memory() {
     stuff_every_list(&record);
     for batches in dense_batches(&chain) {
         let block =
-            Block { timestamp: Timestamp(0), first_position: Position(0), batches: &batches };
+            Block { time: Timestamp(0).into(), first_position: Position(0), batches: &batches };
         let results = reference::execute(&mut State::genesis(chain.genesis()), block).results;
         assert_eq!(results.len(), batches.len());
         let bytes = HeightRecord { batches, results, ..record.clone() }.encode();
@@ -92,7 +92,7 @@ fn a_large_height_of_noops_is_executed_in_bounded_memory() {
     assert_bounded("executing", bytes.len(), || {
         let batches = Vec::<Batch>::decode(&bytes).unwrap();
         let block =
-            Block { timestamp: Timestamp(0), first_position: Position(0), batches: &batches };
+            Block { time: Timestamp(0).into(), first_position: Position(0), batches: &batches };
         assert_eq!(executor.execute(&mut state, block).results.len(), batches.len());
     });
 }

@@ -82,7 +82,7 @@ pub fn first_height(chain: &Chain) -> (HeightRecord, State) {
 pub fn first_height_of(chain: &Chain, batches: Vec<Batch>) -> (HeightRecord, State) {
     let mut state = State::genesis(chain.genesis());
     let (timestamp, first_position) = (Timestamp(1_800_000_000_001), Position(0));
-    let block = Block { timestamp, first_position, batches: &batches };
+    let block = Block { time: timestamp.into(), first_position, batches: &batches };
     let results = reference::execute(&mut state, block).results;
     let resume = Bytes::from_static(b"opaque");
     let header = Header {

@@ -88,9 +88,8 @@ impl<'a> Auditor<'a> {
         if let Err((index, error)) = Batch::verify_all(&record.batches, self.chain) {
             return Err(format!("batch {} is false: {error}", record.batches[index].digest()));
         }
-        let Header { timestamp, first_position, transactions, state, .. } = *record.header();
-        let block = Block { timestamp, first_position, batches: &record.batches };
-        let results = reference::execute(&mut self.state, block).results;
+        let Header { transactions, state, .. } = *record.header();
+        let results = reference::execute(&mut self.state, Block::of(record)).results;
 
         let mut pairs = record.results.iter().zip(&results);
         pairs.try_for_each(|(logged, ours)| compare(logged, ours, &record.batches))?;

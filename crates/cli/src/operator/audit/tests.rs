@@ -47,7 +47,7 @@ fn audit(doctor: impl Fn(&mut Header, &mut HeightRecord)) -> Option<String> {
     for height in 1..=2 {
         let (timestamp, first_position) = (Timestamp(10 * height), Position(2 * height - 2));
         let batches = vec![two_payments(&chain, &key(0), first_position.0)];
-        let block = Block { timestamp, first_position, batches: &batches };
+        let block = Block { time: timestamp.into(), first_position, batches: &batches };
         let results = reference::execute(&mut state, block).results;
         let mut header = Header {
             height: Height(height),
@@ -118,7 +118,7 @@ fn a_false_outcome_in_a_net_is_named_by_its_trade() {
     let (net, terms) =
         (serde_json::from_str::<Transaction>(net), *two_payments(&chain, &key(0), 0).terms());
     let batches = [Batch::sign(&chain, &key(0), terms, &[net.unwrap()]).unwrap()];
-    let block = Block { timestamp: Timestamp(0), first_position: Position(0), batches: &batches };
+    let block = Block { time: Timestamp(0).into(), first_position: Position(0), batches: &batches };
     let ours = reference::execute(&mut State::genesis(chain.genesis()), block).results.remove(0);
     let all_ok = serde_json::from_str(r#"[{"netted": {"trades": ["ok", "ok"], "draws": []}}]"#);
     let logged = BatchResult { outcomes: all_ok.unwrap(), ..ours.clone() };
