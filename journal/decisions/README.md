@@ -60,6 +60,7 @@ They are numbered in order of time. `scripts/check_journal.py --write` makes thi
 | 051 | [Opening accounts in a file](051-opening-accounts-in-a-file.md) | A genesis may name a CSV file of opening accounts by its BLAKE3 digest, so that no client reads them. | in force |
 | 056 | [References, cosigners and caps in the ledger](056-caps-and-cosigners.md) | References, cosigners and caps are encoded so that a batch without them keeps its bytes and digest. | in force |
 | 084 | [One list of epochs, which every verifier in a program shares](084-one-list-of-epochs.md) | A `Chain` is one epoch's view of a shared list of verified hand-overs, and each header names its epoch and the root of all earlier headers. | on test chains |
+| 093 | [The council's ledger](093-the-councils-ledger.md) | A decree lists an asset or suspends a venue from the next height. A suspended key's batches are dropped. One decree at most waits for a new epoch, and the ledger says when the present one ends. | on test chains |
 
 ## Links
 
