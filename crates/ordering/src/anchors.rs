@@ -53,7 +53,7 @@ pub(crate) enum Path {
 }
 
 pub(crate) struct Anchors {
-    entries: BTreeMap<Name, Entry>,
+    pub(crate) entries: BTreeMap<Name, Entry>,
     /// The vertices that entries pin. They outlive the graph's window, and may be twins of its own.
     pub(crate) pinned: BTreeMap<Pin, Vertex>,
     /// Each author's last few anchors, with their sizes.
@@ -64,10 +64,6 @@ impl Anchors {
     pub(crate) fn new(epoch: &Epoch) -> Self {
         let offers = vec![VecDeque::new(); epoch.committee().size()];
         Self { entries: BTreeMap::new(), pinned: BTreeMap::new(), offers }
-    }
-
-    pub(crate) fn get(&self, name: &Name) -> Option<&Entry> {
-        self.entries.get(name)
     }
 
     /// The rank of the highest entry below `name`.
@@ -112,10 +108,6 @@ impl Anchors {
             self.admit(epoch, vertex);
         }
         self.entries.contains_key(&name)
-    }
-
-    pub(crate) fn remove(&mut self, name: &Name) {
-        self.entries.remove(name);
     }
 
     /// Keeps a vertex that an entry pins.

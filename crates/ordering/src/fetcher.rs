@@ -2,7 +2,8 @@
 //!
 //! It keeps one cost for each peer, which is its last round trips, doubled by each silence. A first
 //! try goes to the two cheapest who say that they have the vertex. The nearest may all be liars, so
-//! each later try goes to twice as many, half of them drawn at random.
+//! later tries share `n` requests, half of them at random. A few wants thus go to `f + 1` each, one
+//! of whom is honest, and many wants between them find out who answers.
 //!
 //! Invariant: it wants only what it was last given, which is at most [`MAX_WANTED`] things.
 
@@ -106,11 +107,13 @@ impl Fetcher {
         for peer in overdue.fold(ValidatorSet::EMPTY, |all, attempt| all | attempt.asked).iter() {
             self.measure(peer, 2 * self.costs[peer.index()] + self.params.beat);
         }
+        let retried = wanted.values().filter(|it| it.due <= now && it.tries > 0).count();
+        let width = (self.costs.len() / retried.max(1)).min(self.costs.len().div_ceil(3)).max(4);
         let mut requests = BTreeMap::<_, Vec<_>>::new();
         let mut loads = vec![0; self.costs.len()];
         for (&want, attempt) in wanted.iter_mut().filter(|(_, attempt)| attempt.due <= now) {
             let holders = holders((want, attempt.anchor)) & self.others;
-            let asked = self.choose(holders, attempt.tries, &loads);
+            let asked = self.choose(holders, if attempt.tries == 0 { 2 } else { width }, &loads);
             let longest = asked.iter().map(|peer| self.costs[peer.index()]).max();
             let wait = longest.unwrap_or_default().min(self.params.wait(Wait::Lateness));
             attempt.due = now + wait + self.params.beat / 2 * (1 << attempt.tries.min(4));
@@ -127,14 +130,14 @@ impl Fetcher {
         requests
     }
 
-    fn choose(&mut self, holders: ValidatorSet, tries: u32, loads: &[u32]) -> ValidatorSet {
+    fn choose(&mut self, holders: ValidatorSet, count: usize, loads: &[u32]) -> ValidatorSet {
         let mut asked = ValidatorSet::EMPTY;
-        for turn in 0..2 << tries.min(2) {
+        for turn in 0..count {
             // Each thing that a peer is already asked for counts as a little more distance.
             let cost = |peer: &ValidatorId| {
                 self.costs[peer.index()] + self.params.beat / 32 * loads[peer.index()]
             };
-            let peer = if tries > 0 && turn % 2 == 1 {
+            let peer = if count > 2 && turn % 2 == 1 {
                 self.any(holders - asked)
             } else {
                 (holders - asked).iter().min_by_key(cost)

@@ -24,7 +24,6 @@ pub struct Voter {
 }
 
 impl Default for Voter {
-    /// One that has never signed.
     fn default() -> Self {
         Self::resume(Round(0), Marks::default(), None)
     }

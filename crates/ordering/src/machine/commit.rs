@@ -180,7 +180,7 @@ impl Core {
     /// The oldest is first.
     fn heads_down_from(&self, top: Name, floor: Round) -> Vec<&SignedHead> {
         let head = |name: Name| {
-            let entry = self.anchors.get(&name)?;
+            let entry = self.anchors.entries.get(&name)?;
             (name.term == top.term && name.round > floor).then_some(&entry.vertex.head)
         };
         let heads = std::iter::successors(head(top), |above| head(above.previous()?));
@@ -262,7 +262,7 @@ impl Core {
                 return self.out.push(Output::Forked(goal.rank()));
             };
             for name in valid.into_iter().take(MAX_UNCERTIFIED as usize - self.ready.len()) {
-                let entry = self.anchors.get(&name).expect("it was just validated");
+                let entry = self.anchors.entries.get(&name).expect("it was just validated");
                 assert_eq!(entry.previous(), self.committed.anchor());
                 let commit = entry.commit().expect("it was just validated").clone();
                 if commit.vertices.iter().any(|vertex| !vertex.bytes.is_empty()) {
@@ -284,7 +284,8 @@ impl Core {
             return self.voter.hold(vote);
         }
         let valid = self.validate(vote).unwrap_or_default();
-        let is_logged = |name: &Name| self.anchors.get(name).is_some_and(|entry| entry.is_logged);
+        let is_logged =
+            |name: &Name| self.anchors.entries.get(name).is_some_and(|entry| entry.is_logged);
         if let Some(held) = valid.into_iter().take_while(is_logged).last() {
             self.voter.hold(held);
         }
@@ -311,7 +312,7 @@ impl Core {
                     self.out.push(Output::Misbehaved(name.author, fault));
                 }
             }
-            match &self.anchors.get(&name).expect("a path has only entries").verdict {
+            match &self.anchors.entries.get(&name).expect("a path has only entries").verdict {
                 Verdict::Invalid => return None,
                 Verdict::Open(_) if self.needs.chain.len() >= MAX_WANTED => break,
                 Verdict::Open(lacking) => {

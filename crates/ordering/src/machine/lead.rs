@@ -12,7 +12,7 @@ use crate::graph::in_at_least;
 use crate::history::Allowance;
 use crate::pacemaker::Wait;
 use crate::tuning::SUSPICION_ROUNDS;
-use crate::{Anchor, EDGES, Name, Pin, Resume, Vertex, Want, may_open};
+use crate::{Anchor, EDGES, Name, Pin, Resume, Want, may_open};
 
 /// What to sign in the next round.
 pub(super) enum Turn {
@@ -57,7 +57,11 @@ impl Core {
         }
         let until =
             *self.signer.waiting_since.get_or_insert(self.now) + self.pacemaker.wait(Wait::Grace);
-        if self.now >= until {
+        // Liars can make a round look ready that never will be. A later one may be ready by now.
+        let is_ready = |later| self.fit(Round(later), previous).len() + 1 >= quorum;
+        let is_short = previous.term < term && self.fit(base, previous).len() < quorum;
+        let may_pass = is_short && (round.0..=self.graph.frontier.0).any(is_ready);
+        if self.now >= until || may_pass {
             return Turn::Sign(None);
         }
         self.signer.wake_by(until);
@@ -70,13 +74,13 @@ impl Core {
     }
 
     fn make_anchor(&mut self, round: Round, previous: Name) -> Option<Anchor> {
-        let before = match self.anchors.get(&previous).and_then(|entry| entry.commit()) {
+        let before = match self.anchors.entries.get(&previous).and_then(|entry| entry.commit()) {
             _ if previous == self.committed.anchor() => self.committed.clone(),
             Some(commit) if previous.rank() > self.committed.rank() => commit.resume.clone(),
             _ => return None,
         };
         let is_first = previous.term < self.voter.term();
-        let parents = self.choose_parents(round, is_first.then_some(previous))?;
+        let parents = self.choose_parents(round, previous)?;
         let proved = before.excused(round);
         let twins = self.twins.values().filter(|twins| twins.lapses() > round);
         let twins = Vec::from_iter(twins.filter(|it| !proved.contains(it.first.author)).cloned());
@@ -89,15 +93,19 @@ impl Core {
         Some(Anchor { parents, pins, twins, proof })
     }
 
+    /// The held slots of `round` that may be parents of an anchor that follows `previous`.
+    fn fit(&self, round: Round, previous: Name) -> ValidatorSet {
+        let (term, heads) = (self.voter.term(), self.graph.row(round).iter().map(|it| &it.head));
+        let is_fit = |marks| previous.term == term || may_open(term, previous.rank(), marks);
+        heads.filter(|head| is_fit(&head.marks)).map(|head| head.author).collect()
+    }
+
     /// All that it trusts, if they are a quorum. After a wait, others make one up.
-    fn choose_parents(&mut self, round: Round, opens_after: Option<Name>) -> Option<ValidatorSet> {
-        let (base, term) = (round - self.config.epoch.params.depth, self.voter.term());
-        let is_fit = |vertex: &&Vertex| {
-            opens_after.is_none_or(|previous| may_open(term, previous.rank(), &vertex.head.marks))
-        };
-        let fit = self.graph.row(base).iter().filter(is_fit).map(|it| it.head.author).collect();
+    fn choose_parents(&mut self, round: Round, previous: Name) -> Option<ValidatorSet> {
+        let (base, quorum) = (round - self.config.epoch.params.depth, self.committee().quorum());
+        let fit = self.fit(base, previous);
         let mut parents = self.trusted(base, fit);
-        if parents.len() < self.committee().quorum() {
+        if parents.len() < quorum {
             // The wait runs from when the round filled, so that the waits do not add up.
             let until = self.pacemaker.quorum_at(base)? + self.pacemaker.wait(Wait::Patience);
             if self.now < until {
@@ -106,9 +114,9 @@ impl Core {
             }
             let (others, equivocators) = (fit - parents, self.equivocators());
             let others = (others - equivocators).iter().chain((others & equivocators).iter());
-            parents |= others.take(self.committee().quorum() - parents.len()).collect();
+            parents |= others.take(quorum - parents.len()).collect();
         }
-        (parents.len() >= self.committee().quorum()).then_some(parents)
+        (parents.len() >= quorum).then_some(parents)
     }
 
     /// The parents, and then what is owed or trusted, oldest first, as far as rule 5 allows.

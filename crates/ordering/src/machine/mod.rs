@@ -140,8 +140,7 @@ impl Core {
         self.now = now;
         self.certified = self.certified.max(outlook.certified);
         let has_chores = now >= self.chores_at;
-        let must_ask = self.fetcher.next.is_some_and(|due| due <= now);
-        if has_chores || must_ask || self.is_inbox_due() {
+        if has_chores || self.fetcher.next.is_some_and(|due| due <= now) || self.is_inbox_due() {
             self.empty_inbox();
         }
         if has_chores {

@@ -136,7 +136,8 @@ impl Core {
     /// What this validator has of a want, and may show.
     fn find(&self, want: Want, above: Rank) -> Vec<Vertex> {
         let anchor = |name| {
-            let entry = self.anchors.get(&name).filter(|_| !self.signer.is_unsent(&name))?;
+            let entry =
+                self.anchors.entries.get(&name).filter(|_| !self.signer.is_unsent(&name))?;
             Some(entry.vertex.clone())
         };
         match want {
@@ -156,7 +157,8 @@ impl Core {
     }
 
     /// Rule 15: asks peers whose claims were above this validator's certificates at the last look,
-    /// and still are. Liars can claim anything, so beside the nearest it asks two in turn.
+    /// and still are. Liars can claim anything, so beside the nearest it asks two in turn, or
+    /// `f + 1` if its first anchor may be waiting for the answer.
     fn ask_for_certificates(&mut self) {
         let (mine, mut ahead) = (self.progress(), ValidatorSet::EMPTY);
         for head in self.graph.latest().map(|vertex| &vertex.head) {
@@ -171,7 +173,9 @@ impl Core {
         let untried = ahead.iter().filter(|peer| !self.peers[peer.index()].owes_certificates);
         let mut asked = ValidatorSet::from_iter(self.fetcher.nearest(untried));
         let next = ahead.iter().filter(|&peer| peer > self.needs.turn).chain(ahead.iter());
-        for peer in Vec::from_iter(next.take(2)) {
+        let is_opening = self.leader == Some(self.config.id) && self.voter.vote().is_none();
+        let count = if is_opening { self.committee().one_honest() } else { 2 };
+        for peer in Vec::from_iter(next.take(count)) {
             asked.insert(peer);
             self.needs.turn = peer;
         }

@@ -145,9 +145,8 @@ impl Core {
         let cited = |back| -> ValidatorSet { self.graph.row(round - back).slots - equivocators };
         let draw =
             self.draw.as_ref().filter(|it| it.term == marks.term && marks.lock.term < it.term);
-        let ticket = draw.map(|draw| draw.own);
         let edges = Rounds((1..=EDGES).map(cited).collect());
-        let body = Body { stamp, ticket, payload: payload(round), edges };
+        let body = Body { stamp, ticket: draw.map(|it| it.own), payload: payload(round), edges };
         let head = Head { author: self.config.id, round, marks, ..Head::default() };
         let vertex = Vertex::sign(epoch, &self.config.key, head, body, anchor);
         assert_eq!(epoch.check_vertex(&vertex), Ok(()), "our own vertex of round {round}");

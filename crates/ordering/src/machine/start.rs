@@ -7,7 +7,7 @@ use tidewater_types::{DecodeError, Round, ValidatorId, Wire};
 use super::Core;
 use crate::pacemaker::Wait;
 use crate::rejoin::{Rejoin, Stage};
-use crate::{Fault, Message, Record, Recovered, SignedHead, Traffic, Vertex, Voter};
+use crate::{Fault, Message, Record, Recovered, SignedHead, Traffic, Voter};
 
 impl Core {
     pub(super) fn recover(&mut self, recovered: &Recovered) -> Result<(), DecodeError> {
@@ -152,8 +152,9 @@ impl Core {
 
     /// What was signed on an old disk may be a twin of what was forgotten, so it is never sent.
     fn drop_own_vertices(&mut self) {
-        let unsent: Vec<Vertex> = std::mem::take(&mut self.signer.unsent);
-        unsent.iter().for_each(|vertex| self.anchors.remove(&vertex.head.name()));
+        for vertex in std::mem::take(&mut self.signer.unsent) {
+            self.anchors.entries.remove(&vertex.head.name());
+        }
         self.signer.sent.clear();
     }
 

@@ -1,6 +1,7 @@
 //! How quickly the chain goes, in simulated time.
 
 use tidewater_ordering::{MAX_UNCERTIFIED, Standing};
+use tidewater_types::ValidatorSet;
 
 use crate::liars::{Liar, Lie};
 use crate::world::{PAYMENT, World};
@@ -222,4 +223,20 @@ fn a_laggard_is_told_to_take_heights_although_nobody_can_show_it_a_commit() {
     (1..4).for_each(|at| world.start(at));
     let top = world.judge.chain.len() as u64;
     assert!(world.run_until(10_000, |world| world.height() > top + 10).is_some());
+}
+
+/// The leader comes to owe a vertex that many liars cite and never serve, and few others hold.
+#[test]
+fn liars_cannot_unseat_a_leader_by_hiding_what_it_owes() {
+    let (size, faulty) = (64, 21);
+    let mut world = World::new(size, 0);
+    for (at, node) in world.nodes.iter_mut().enumerate() {
+        node.distance = if (1..=faulty).contains(&at) { ms(1) } else { ms(40 + at as u64 % 30) };
+    }
+    world.run(1500);
+    let holders = (faulty + 1..size).filter(|at| at % 30 < 15).take(3).map(id).collect();
+    let victims = (faulty + 1..size).chain([0]).map(id).collect::<ValidatorSet>() - holders;
+    (2..=faulty).for_each(|at| world.nodes[at].liar = Some(Liar::new(Lie::Boast, victims)));
+    world.nodes[1].liar = Some(Liar::new(Lie::Hide, victims));
+    assert!(world.heights_in(2500) > 10 && world.term() == 1 && world.status(0).fetched > 5);
 }

@@ -5,13 +5,14 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use tidewater_ordering::{
-    Anchor, Body, Config, Core, Decision, Fault, Marks, Message, Name, Outlook, Output, Pin,
-    Progress, Proof, Rank, Recovered, Resume, SignedHead, Standing, Vertex, Want, Wishes,
+    Anchor, Body, Config, Core, Decision, Epoch, Fault, Head, Marks, Message, Name, Outlook,
+    Output, Params, Pin, Progress, Proof, Rank, Recovered, Resume, SignedHead, Standing, Vertex,
+    Want, Wishes,
 };
 use tidewater_types::{Digest, Effort, Height, Round, Signature, Ticket, Timestamp, Wire};
 
 use crate::validity::*;
-use crate::{id, key, ms};
+use crate::{epoch, id, key, ms};
 
 struct Subject {
     core: Core,
@@ -25,7 +26,11 @@ struct Subject {
 
 impl Subject {
     fn start(log: Vec<Bytes>, is_lost: bool) -> Self {
-        let config = Config { epoch: EPOCH.clone(), id: id(3), key: key(3), salt: [0; 8] };
+        Self::start_in(&EPOCH, log, is_lost)
+    }
+
+    fn start_in(epoch: &Epoch, log: Vec<Bytes>, is_lost: bool) -> Self {
+        let config = Config { epoch: epoch.clone(), id: id(3), key: key(3), salt: [0; 8] };
         let recovered = Recovered { resume: Resume::default(), records: log.clone(), is_lost };
         let core = Core::new(config, recovered, Duration::ZERO).unwrap();
         let (sent, faults) = (Vec::new(), Vec::new());
@@ -332,4 +337,35 @@ fn a_liar_can_make_it_keep_check_and_serve_only_so_much() {
     }
     let served: usize = subject.sent.iter().map(|(_, message)| message.encode().len()).sum();
     assert!((1 << 20..3 << 20).contains(&served), "{served} bytes");
+}
+
+/// Puppets carry no tickets, so the subject leads each new term.
+#[test]
+fn a_new_leader_does_not_wait_on_a_round_that_only_a_liar_made_look_ready() {
+    let mut subject = Subject::cleared(Vec::new());
+    subject.show(&quorum(1, Marks { wish: true, ..in_term(1) }));
+    let boast = Marks { lock: Rank { term: 1, round: Round(1) }, ..in_term(2) };
+    subject.show(&[vertex(0, 2, boast), vertex(1, 2, in_term(2)), vertex(2, 2, in_term(1))]);
+    subject.show(&[vertex(1, 3, in_term(2)), vertex(2, 3, in_term(2))]);
+    subject.wait(150);
+    assert_eq!(subject.last().unwrap().previous(), Some(Name::default()));
+}
+
+#[test]
+fn a_new_leader_soon_asks_the_one_true_claimant_of_a_lock_among_f_false_ones() {
+    let (epoch, peers) = (epoch(40, 0, Params::default()), (0..40).filter(|&peer| peer != 3));
+    let mut subject = Subject::start_in(&epoch, Vec::new(), false);
+    peers.clone().for_each(|peer| subject.answer(peer, Some(0)));
+    let sign = |author: usize, round, marks| {
+        let head = Head { author: id(author), round: Round(round), marks, ..Head::default() };
+        Vertex::sign(&epoch, &key(author), head, Body::default(), None)
+    };
+    let wish = Marks { wish: true, ..in_term(1) };
+    subject.show(&Vec::from_iter(peers.map(|peer| sign(peer, 3, wish))));
+    let claim = Marks { lock: Rank { term: 1, round: Round(2) }, ..in_term(2) };
+    subject.show(&Vec::from_iter((10..24).map(|peer| sign(peer, 4, claim))));
+    subject.wait(250);
+    let asked = subject.sent.iter().filter(|(_, it)| matches!(it, Message::AskAbove(_)));
+    let asked = Vec::from_iter(asked.map(|(peer, _)| *peer));
+    assert!((10..24).all(|peer| asked.contains(&peer)), "it has asked only {asked:?}");
 }
