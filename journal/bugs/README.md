@@ -251,6 +251,7 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 | C2 | [Lying primaries let a few honest validators order in private, and the heights stopped for 13 s](ordering/C2-private-heights.md) | mended | none beyond that of lockstep |
 | C4 | [Three seeds of the simulator waited for longer than their bound](ordering/C4-slow-seeds.md) | mended | none |
 |  | [While its proof was delayed, a liar could fill an honest peer's stock, and stop the rounds for good](ordering/a-delayed-proof-fills-an-honest-stock.md) | mended | none |
+|  | [The next core never told a laggard to take heights, if nobody could show it a commit](ordering/a-laggard-nobody-could-show-a-commit.md) | mended | none |
 |  | [After a bad spell of the network, liars could have honest validators suspected for 10 s](ordering/accusations-outlast-a-storm.md) | mended | on a bad network, or beside a few slow validators, a liar that withholds is trusted again after 2 s, and not 10 |
 |  | [Convicts' vertices that the asker held filled every answer, and so halted the heights](ordering/convicts-fill-every-answer.md) | mended | speed: an answer that takes several parts because of convicts is up to 448 KiB longer, and may repeat some of itself |
 |  | [Convicts cut what a returning validator gained from each round trip to a third](ordering/convicts-slow-a-return.md) | mended | speed: such an answer is searched for once more, and twins that are only guessed at go in smaller parts |
@@ -261,6 +262,7 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 |  | [An answer that was out of date got convicts cited, with only `f` faulty](ordering/old-answers-get-convicts-cited.md) | mended | none |
 |  | [Twins that liars had made public could outweigh every stock, and stop the rounds for good](ordering/public-twins-outweigh-the-stocks.md) | mended | two more kinds of message, and time: what outweighs the stocks comes a stock at a time |
 |  | [After minutes of lockstep, the words that a round needed waited behind all the older ones](ordering/recent-words-wait-their-turn.md) | mended | in a stall the older words are repeated half as fast |
+|  | [The next core could log that it had rejoined, and not the lock that it rejoined on](ordering/rejoined-in-the-log-with-no-lock.md) | mended | none |
 |  | [A restart in a stall gave the liars new stocks of twins](ordering/restarts-forget-the-stocks.md) | mended | the log has a new kind of entry, of about 60 bytes, for each twin and each refund; a restart no longer empties a stock |
 |  | [Liars kept a validator that had come back from ever serving reads](ordering/shunned-serves-no-reads.md) | mended | none |
 |  | [Slow validators made the waits grow to 11 s, and a lying leader then used them up](ordering/slow-leaders-earn-a-liar-long-waits.md) | mended | on a network that needs waits of over 1.4 s, 1.2 to 2.3 times as many anchors are skipped, while batches wait about as long |

@@ -120,6 +120,10 @@ They are numbered in order of time. `scripts/check_journal.py --write` makes thi
 | 077 | [Bounded history](077-bounded-history.md) | Validators bound what any vertex can make them fetch, and take a slow path for the rest. | in force |
 | 078 | [Complaints in place of three judgements](078-complaints.md) | A leader is replaced when its slot is skipped, or when a majority complain of it in their vertices. | in force |
 | 079 | [Pruning the defences, and why 40 remain](079-pruning-the-defences.md) | A defence stays only if a test fails without it. | in force |
+| 089 | [Building the next ordering core, and where it left its design](089-building-the-next-core.md) | The core of the design is one crate with no I/O, in which a vote may jump to a proved anchor and every anchor can be judged from a small state. | on test chains |
+| 090 | [A leader is timed in rounds as well as in seconds](090-a-leader-is-timed-in-rounds-too.md) | The next core blames a leader for a late commit only once a lap of rounds has gone by too, and its beat backs off only while commits lag. | on test chains |
+| 091 | [An idle chain rests, and any one validator wakes it](091-an-idle-chain-rests.md) | With nothing to order, the next core signs a round every 2 s, or as soon as anyone else has signed it. | on test chains |
+| 092 | [A doubt begins short, and a late vertex earns none](092-doubts-that-grow.md) | The next core doubts an author only for a vertex that came in time or was fetched, for 64 rounds at first and four times longer for each repeat. | on test chains |
 | 021 | [How many anchors, and which](021-anchor-schedule.md) | Each round has four anchors, drawn from the best placed third of the validators. | superseded by [047](047-lineups.md) |
 | 023 | [The first second of a fault](023-the-first-second-of-a-fault.md) | Validators shun peers that make them fetch, to shorten the first second of a fault. | superseded by [038](038-doubts.md) |
 | 044 | [A bench of anchors, and one deadline](044-the-bench.md) | A small bench of anchors keeps its seats until they fail, and a round has one deadline. | superseded by [047](047-lineups.md) |
