@@ -113,7 +113,7 @@ class Chain:
         file.write_text(file.read_text().replace("checkpoint_heights = 4096", f"checkpoint_heights = {checkpoint_heights}"))
         self.genesis = Genesis.load(file)
         for v in range(size):
-            must("setup", f"v{v}", "--genesis", file, "--chain-id", self.genesis.chain.hex(), *["--archive"] * (v == 0))
+            must("setup", f"v{v}", "--genesis", file, "--chain-id", self.genesis.chain.hex(), "--no-archive" if v else "--archive")
             with open(f"v{v}/config.toml", "a") as settings:
                 settings.write(f"operator_listen = '127.0.0.1:{7402 + 3 * v}'\nexecution_threads = 1\n{config}\n")
 

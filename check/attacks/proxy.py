@@ -20,6 +20,12 @@ FRAME_BYTES = 16_000
 Answerer = Callable[[int, str, bytes], Awaitable[tuple[int, bytes]]]
 
 
+class Slow(bytes):
+    """A body that arrives so long after its head, as a large one does over a narrow link."""
+
+    seconds = 14.0
+
+
 @asynccontextmanager
 async def standing_in(genesis: Path, out: Path, answer: Answerer) -> AsyncIterator[Path]:
     """Writes a genesis file of the same test chain, in which every API is answered by `answer`."""
@@ -62,6 +68,9 @@ async def serving(count: int, answer: Answerer) -> AsyncIterator[list[str]]:
                 return writer.close()
             with suppress(H2Error):  # The venue may have stopped listening.
                 link.send_headers(stream, [(":status", str(status))])
+                if isinstance(out, Slow):
+                    flush()
+                    await asyncio.sleep(out.seconds)
                 for at in range(0, len(out), FRAME_BYTES):
                     while link.local_flow_control_window(stream) < FRAME_BYTES:
                         flush()

@@ -59,7 +59,9 @@ Transactions cross in the JSON form of a cycle's file, so a new kind needs nothi
 Results are made in Rust as the package's own dataclasses, so a changed field is an error when the workspace compiles, and receipts can still be pickled.
 For that reason the crate is an ordinary member of the workspace. `PYO3_NO_PYTHON` in `.cargo/config.toml` lets it build with no Python.
 
-A frozen `Movement` took the statement of 1,800,000 rows 3.4 to 4.6 s, and a plain one takes it 2.9 to 3.4 s. All that is beyond the command's time is spent on Python's objects.
+A frozen `Movement` took the statement of 1,800,000 rows 3.4 to 4.6 s, and a plain one takes it 2.9 to 3.4 s. That misses 1.5 times the command's time, and the excess is Python's own objects: making
+1,800,000 of them by themselves takes 2.8 s of CPU, or 0.7 s with the garbage collector off. A class of Rust's, which the collector ignores, would be quicker. It was not built, since
+`dataclasses.asdict` would stop working, and 550,000 rows a second is well above what a chain writes.
 
 ## The build
 
@@ -68,11 +70,13 @@ The profile `wheel` unwinds, since `release` would abort the interpreter on a pa
 
 ## What the port found
 
-The Python client had two fixes that the Rust one lacked, and its tests failed against the binding. Both are now in `crates/client/src/log`.
+The Python client had three fixes that the Rust one lacked, and its tests failed against the binding. All are now in `crates/client`.
 
 - Among 150 validators, with 49 liars that stall, the log was not found at the only archive within 60 s. A search now asks many at once, by lot, once one validator has pruned
   the height *and* another has stalled. That takes 9 s. Sweeping at the first refusal was rejected: on a narrow link, the copies from many archives would crowd each other.
 - One dropped connection to the only archive ended the log with `not_held`. Those that have not refused now have the same 5 s as in any other read.
+- A receipt's height that takes 14 s to arrive was asked of everyone at once, 6 s at a time, for the whole of `read_timeout`. For the command that is 20 s, but Python's is its patience,
+  so it never got to fetch the height alone. That stage now lasts 12 s. I had first taken Rust's test of 8 s to be as strict, and it is not.
 
 The first try at the second made a reader wait 35 s more for a liar that had already stalled three times. The 5 s now count from the first pass.
 
@@ -87,20 +91,21 @@ Tests of the package that are not listed here are unchanged but for the words of
 | --- | --- |
 | `test_hostile.py`, `test_signatures.py` | Gone with Python's decoder and its ZIP-215. Rust and Go read the same vectors and random cases. The quoted key is in `test_a_bad_file_is_named…`. |
 | `test_routing.py`, all 8 | Gone with Python's routing. Their originals are in `crates/client/src/routing`. |
-| `test_journal.py`: 9 of bytes, syncs, damage, locks and late files | `crates/client/src/journal/tests.rs`. Python's failed write went with its mechanism. `test_upgrade.py` opens the old package's files. |
+| `test_journal.py`: 9 of bytes, syncs, damage, locks and late files | `crates/client/src/journal/tests.rs`. A failed write is still tested here, now with a real limit on the file's size. `test_upgrade.py` opens the old package's files. |
 | `test_vectors.py`: the genesis, members, dates, cuts, certificates, replies and state proofs | Rust's own tests of the same vectors, and `crates/cli/tests/files.rs`. `test_ceremony.py` still has the package refuse bad genesis files. |
 | `test_vectors.py`: 4 that false draws, meters and records are cheap to refuse | Gone with the skimming that Python's speed needed. `a_liar_cannot_make_a_client_hold_much_more_than_a_true_answer_takes` bounds a false answer. |
 | `test_rude_liars.py`: a false TLS record | The same, now around a whole `settle`. |
 | … a host that cannot be dialled; a response that is mostly not its body | `a_validator_whose_host_cannot_be_dialled_is_only_down`; `crates/client/tests/rude_validators.rs` |
 | `test_access.py`: a validator without the genesis's key | `tls_refuses_another_validator_at_the_address_and_the_same_key_on_another_chain` |
-| … credentials that are stale twice running | Gone with HTTP/1.1, whose many connections raced for one time. The client has one connection to each validator. |
-| `test_ids.py`: 3 among 150 validators, and a near liar that gets every search | `test_large_committee.py`, against 150 imitated servers in place of patched methods. The lot itself has no test of its own. |
+| … credentials that are stale twice running | `test_credentials_that_are_stale_again_and_again…`, through a proxy |
+| `test_ids.py`: 3 among 150 validators, and a near liar that gets every search | `test_large_committee.py`, against 150 imitated servers in place of patched methods. `the_nearest_validator_cannot_hold_the_log_back_by_trickling_it` has the near liar. |
 | … one batch is not ordered, and 2^20 | `an_id_has_one_cut_and_room_for_2_to_the_20_transactions` in `cycle.rs`, and `test_a_bad_argument_is_an_invalid_error` |
-| … a height that is slow to verify, or takes 14 s | `another_signings_batch_is_found_in_a_height_that_takes_seconds_to_fetch`, `a_height_that_takes_eight_seconds_is_read_even_from_the_only_archive` |
+| … a height that takes 14 s | The same, in real time |
+| … a height that is slow to verify | Gone with verifying in Python. The library verifies after a validator's time has ended. |
 | … a slow or busy archive, and a liar that uses up its tries | `a_slow_archive_is_waited_for…`, `an_archive_that_is_busy_for_a_moment_is_asked_again`, `a_liar_that_stalls_only_once…` |
 | … 2 of a narrow link | `an_archives_height_is_fetched_alone_if_its_copies_have_crowded_each_other` |
 | … a draft's life starts after its reads; `test_cosigning.py`: a draft that is given again | Their namesakes in Rust |
 | … a reader that keeps cancelling; a program that was idle for a day | The same, through a proxy |
 | `test_liars.py`: a liar and a laggard, and a stuck time | Its namesake in `check/attacks/test_stuck_time.py` |
 
-`test_interpreter.py` is new: Ctrl-C, threads, a fork, exit, closing, descriptors and bad arguments.
+`test_interpreter.py` is new: Ctrl-C, threads, a fork, exit, closing, descriptors and bad arguments. So is `test_netting.py`, which nets 100,000 trades.

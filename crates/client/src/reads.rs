@@ -8,10 +8,15 @@ use tidewater_types::api::{AccountRead, Lookup, NonceRead};
 use tidewater_types::{
     Account, AccountId, Batch, Height, HeightRecord, Nonce, Receipt, UsedNonces, VenueId,
 };
+use tokio::time::timeout;
 
 use crate::keepers::Kept;
 use crate::remote::MAX_DOUBLINGS;
 use crate::{Client, Error, Fault, LogStart, Proved, Remote};
+
+/// Time to ask every validator for a height, and to learn that it is pruned. A longer
+/// [`read_timeout`](crate::Options::read_timeout) must not put off fetching a large one alone.
+const FETCH_TOGETHER_FOR: Duration = Duration::from_secs(12);
 
 /// Reads that may be of any height from a floor upwards. See [`Client::at_least`].
 #[derive(Clone, Copy)]
@@ -76,15 +81,17 @@ impl Client {
             senders.lock().expect("no panic under the lock").push(remote);
             heights.next_patiently(doublings).await?.ok_or(Fault::TimedOut)
         };
-        match self.ask(Height(0), |remote| fetch(remote, 0)).await {
-            Err(Error::Unanswered { .. }) => self.log(LogStart::Height(height)).next().await,
+        match timeout(FETCH_TOGETHER_FOR, self.ask(Height(0), |remote| fetch(remote, 0))).await {
+            Err(_) | Ok(Err(Error::Unanswered { .. })) => {
+                self.log(LogStart::Height(height)).next().await
+            }
             // One that had begun to send it may be an archive. Only one is tried, since liars can stall.
-            Err(Error::NotHeld) => {
+            Ok(Err(Error::NotHeld)) => {
                 let senders = take(&mut *senders.lock().expect("no panic under the lock"));
                 let drawn = senders.into_iter().min_by_key(|_| rand::random::<u64>());
                 fetch(drawn.ok_or(Error::NotHeld)?, MAX_DOUBLINGS).await.map_err(|_| Error::NotHeld)
             }
-            answer => answer,
+            Ok(answer) => answer,
         }
     }
 

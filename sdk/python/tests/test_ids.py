@@ -13,6 +13,7 @@ import pytest
 from codec import CYCLE_NONCES, batches_in, join_frames, split_frames
 from keeper import unlucky_client
 from network import OPENING_BALANCE, Network, Request, intercepted
+from proxy import Slow
 
 from tidewater import (
     Answer,
@@ -369,3 +370,28 @@ async def within(seconds: float, call: Awaitable[object]) -> object:
     with suppress(TimeoutError):
         return await asyncio.wait_for(call, seconds)
     return None
+
+
+@pytest.mark.parametrize("archives", [1, 4])
+async def test_a_height_that_takes_14_seconds_is_read_within_the_usual_patience(
+    network: Network, tmp_path: Path, archives: int
+) -> None:
+    """A full one takes that long at 10 Mbit/s. It is wanted for a receipt's batch, and for a statement."""
+    async with Client(network.genesis) as client:
+        with Venue(client, network.keys[0], tmp_path / "lost") as venue:
+            [paid] = await venue.settle(1, [PAYMENT])
+    height = paid.header.height
+
+    def doctor(request: Request) -> bytes | tuple[int, bytes]:
+        if not request.path.startswith("/v1/log"):
+            return request.forward()
+        if request.api not in network.genesis.apis[:archives]:
+            return 404, NOT_HELD
+        return Slow(request.forward(f"/v1/log?from_height={height}&limit=1&wait_ms=1000"))
+
+    with intercepted(network, doctor) as file:
+        async with Client(Genesis.load(file)) as client, Client(Genesis.load(file)) as reader:
+            with Venue(client, network.keys[0], tmp_path / "new") as venue:
+                statement = reader.statement(0, after=height - 1)
+                receipts, (_, movements) = await asyncio.gather(venue.withdraw(1), anext(statement))
+    assert (receipts, [movement.delta for movement in movements]) == ([paid], [-1, 1])

@@ -2,6 +2,7 @@
 
 import asyncio
 import json
+import resource
 import struct
 import subprocess
 import time
@@ -196,3 +197,23 @@ async def test_the_command_shares_the_journal(network: Network, tmp_path: Path) 
 
     file.write_bytes(receipt.encoded)
     assert (await run("verify", file))["height"] == receipt.header.height
+
+
+async def test_a_write_that_has_failed_sends_nothing_and_does_not_stop_the_next(
+    network: Network, tmp_path: Path
+) -> None:
+    """As when a disk is full for a while."""
+    journal, limits = tmp_path / "journal", resource.getrlimit(resource.RLIMIT_FSIZE)
+    async with Client(network.genesis) as client:
+        with Venue(client, network.keys[0], journal) as venue:
+            await venue.settle(1, [PAYMENT] * 1000)
+            resource.setrlimit(resource.RLIMIT_FSIZE, (journal.stat().st_size + 10, limits[1]))
+            try:
+                with pytest.raises(JournalError, match="too large"):
+                    await venue.settle(2, [PAYMENT])
+            finally:
+                resource.setrlimit(resource.RLIMIT_FSIZE, limits)
+            await venue.settle(3, [PAYMENT])
+        with Venue(client, network.keys[0], journal) as venue:
+            assert (await venue.unfinished(), len(await venue.resume(3))) == ([], 1)
+        assert await credited(client) == 1001

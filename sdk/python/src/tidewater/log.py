@@ -13,7 +13,7 @@ from .state import Header
 Cause = Literal["settle", "draw", "sweep"]
 
 
-# A statement has millions, and a frozen one takes four times as long to make.
+# A statement has millions, and a frozen one is slower to make.
 @dataclass(slots=True, unsafe_hash=True)
 class Movement:
     """A change to one balance, by the transaction at `position`, which `venue` signed with `nonce`."""
