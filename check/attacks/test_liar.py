@@ -11,10 +11,13 @@ import sys
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
 from pathlib import Path
+from typing import Any
 
 import pytest
-from tidewater import Client, Venue
+from nacl.signing import VerifyKey
+from tidewater import Client, Genesis, Venue
 
+from codec import digest, signed_message, unsigned
 from workspace import Workspace, venue
 
 PAYMENT = '{"settle": [[0, -9850], [2000, 9850]], "ref": "T-1"}\n'
@@ -100,6 +103,25 @@ async def test_a_receipt_that_the_command_keeps_is_good_for_python(net: Workspac
                 await north.resume(one)
 
 
+def verified_header(genesis: Genesis, certified: Any) -> bytes:
+    """The digest of a header in JSON, whose certificate must be good."""
+
+    def digest_of(header: Any) -> bytes:
+        fields = (unsigned(one) if isinstance(one, int) else bytes.fromhex(one) for one in header.values())
+        return digest("header", b"".join(fields))
+
+    signed = digest_of(certified["header"])
+    for descendant in certified["certificate"]["descendants"]:
+        assert descendant["previous"] == signed.hex()
+        signed = digest_of(descendant)
+    signatures = dict(certified["certificate"]["signatures"])
+    assert len(signatures) > genesis.max_faulty
+    for signer, signature in signatures.items():
+        message = signed_message("header", genesis.chain, signed)
+        VerifyKey(genesis.validators[signer]).verify(message, bytes.fromhex(signature))
+    return digest_of(certified["header"])
+
+
 def test_damaged_answers_change_no_payment_and_no_book(net: Workspace) -> None:
     through_liar = start_liar(net, "flip")
     for number in range(15):
@@ -109,7 +131,10 @@ def test_damaged_answers_change_no_payment_and_no_book(net: Workspace) -> None:
     def books(name: str, options: str) -> list[str]:
         net.run(f"index --books {name} --until {height} {options}")
         with closing(sqlite3.connect(net.folder / name)) as database:
-            return list(database.iterdump())
+            # Honest validators keep different certificates of one header, so that is checked by itself.
+            [(certified,)] = database.execute("SELECT * FROM last_certified")
+            rows = [row for row in database.iterdump() if not row.startswith('INSERT INTO "last_certified"')]
+        return [*rows, verified_header(net.genesis(), json.loads(certified)).hex()]
 
     assert books("honest.db", "") == books("damaged.db", through_liar)
     assert (

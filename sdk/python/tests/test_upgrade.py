@@ -10,8 +10,9 @@ from pathlib import Path
 import pytest
 from a7e4c72.write import PAYMENT, TRADE, TWO_BATCHES
 from network import OPENING_BALANCE, Network, localnet
+from proxy import standing_in
 
-from tidewater import Client, Draft, Expired, IdInUseError, InvalidError, Ok, Receipt, Venue
+from tidewater import Client, Draft, Expired, Genesis, IdInUseError, InvalidError, Ok, Receipt, Venue
 
 pytestmark = pytest.mark.anyio
 FILES = Path(__file__).with_name("a7e4c72")
@@ -36,13 +37,26 @@ async def credited(client: Client) -> int:
     return account.balance - OPENING_BALANCE
 
 
+async def test_a_journal_keeps_its_receipts(network: Network, tmp_path: Path) -> None:
+    """No validator answers. One that started this chain afresh would rightly halt at such a receipt."""
+
+    async def down(*_: object) -> tuple[int, bytes]:
+        return 503, b""
+
+    async with (
+        standing_in(FILES / "genesis.toml", tmp_path / "down.toml", down) as file,
+        Client(Genesis.load(file)) as client,
+    ):
+        saved = Receipt.verify(client.genesis, (FILES / "1.receipt").read_bytes())
+        with Venue(client, network.keys[0], shutil.copy(FILES / "paid.journal", tmp_path)) as north:
+            assert await north.settle(1, [PAYMENT]) == await north.withdraw(1) == [saved]
+
+
 @pytest.mark.parametrize("by", ["resuming", "repeating"])
-async def test_a_journal_keeps_its_receipts_and_finishes_its_cycles(network: Network, by: str) -> None:
+async def test_a_journal_finishes_its_cycles(network: Network, by: str) -> None:
     async with Client(network.genesis) as client:
         with reopen(client, network, 0) as north:
             assert await north.unfinished() == [4, 2, 3]
-            saved = Receipt.verify(network.genesis, (FILES / "1.receipt").read_bytes())
-            assert await north.settle(1, [PAYMENT]) == [saved]
             for number in 2, 3:
                 with pytest.raises(IdInUseError):
                     await north.settle(number, [PAYMENT])

@@ -30,9 +30,10 @@ async def main(net: Path, out: Path) -> None:
             Venue(client, keys[0], out / "0.journal") as north,
             Venue(client, keys[1], out / "1.journal") as south,
         ):
-            (out / "1.receipt").write_bytes((await north.settle(1, [PAYMENT]))[0].encoded)
             (out / "unsigned.draft").write_bytes((draft := await north.draft(4, [TRADE], {1: 7})).encode())
             (out / "signed.draft").write_bytes((await south.cosign(7, draft)).encode())
+        with Venue(client, keys[0], out / "paid.journal") as north:
+            (out / "1.receipt").write_bytes((await north.settle(1, [PAYMENT]))[0].encoded)
         with Venue(cut_off, keys[0], out / "0.journal") as north:
             for number, ordered in (2, False), (3, True):
                 with suppress(UnansweredError):
