@@ -3,18 +3,12 @@
 //! A forged vertex or a spoiled signature gets its sender ignored for a while, which would hide its
 //! other lies. So those come now and then, and the lies that cannot be punished come all the time.
 
-use std::cell::RefCell;
-use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::Bytes;
-use rand::{RngExt, SeedableRng};
-use rand_chacha::ChaCha8Rng;
+use rand::RngExt;
 use tidewater_consensus::Draft;
-use tidewater_types::{Batch, Height, HeightRecord, Kind, ValidatorId};
-use tidewater_validator::{
-    Config, Effect, Hinted, History, Message, Parcel, Request, Urgency, Words, serve,
-};
+use tidewater_types::{Batch, Kind, ValidatorId};
+use tidewater_validator::{Config, Effect, Hinted, Message, Parcel, Request, Urgency, Words};
 
 use super::stage::{Speech, Stage};
 use super::{Lie, forgery};
@@ -82,8 +76,7 @@ impl Lie for Forge {
     }
 
     fn serve(&mut self, stage: &mut Stage, peer: ValidatorId, request: Request) {
-        let random = RefCell::new(ChaCha8Rng::from_rng(&mut stage.random));
-        let answer = serve(request, &Doctored { stage, random });
+        let answer = forgery::answer(request, &*stage.history, &stage.config, &mut stage.random);
         stage.role.count(1);
         stage.effects.push(Effect::Send(peer, answer));
     }
@@ -105,47 +98,5 @@ impl Lie for Forge {
             stage.lie(Speech { to: stage.peers(), message, urgency: Urgency::Now });
         }
         None
-    }
-}
-
-/// The liar's true history, altered on its way out.
-struct Doctored<'a> {
-    stage: &'a Stage,
-    random: RefCell<ChaCha8Rng>,
-}
-
-impl Doctored<'_> {
-    fn alter(&self, record: Arc<HeightRecord>) -> Arc<HeightRecord> {
-        let random = &mut *self.random.borrow_mut();
-        Arc::new(forgery::height(Arc::unwrap_or_clone(record), &self.stage.config, random))
-    }
-}
-
-impl History for Doctored<'_> {
-    /// Some are left true, so that a false one may hide in the middle of an answer.
-    fn height(&self, height: Height) -> Option<Arc<HeightRecord>> {
-        let record = self.stage.history.height(height)?;
-        let spared = self.random.borrow_mut().random_ratio(1, 4);
-        Some(if spared { record } else { self.alter(record) })
-    }
-
-    /// Some are left true, so that it is asked for the pieces.
-    fn checkpoint(&self) -> Option<(Arc<HeightRecord>, Bytes)> {
-        let (record, manifest) = self.stage.history.checkpoint()?;
-        let kind = self.random.borrow_mut().random_range(0..3);
-        Some(match kind {
-            0 => (self.alter(record), manifest),
-            1 => (record, forgery::spoil(&manifest, &mut *self.random.borrow_mut())),
-            _ => (record, manifest),
-        })
-    }
-
-    fn latest(&self) -> Option<Arc<tidewater_types::CertifiedHeader>> {
-        self.stage.history.latest()
-    }
-
-    fn piece(&self, height: Height, index: u32) -> Option<Bytes> {
-        let piece = self.stage.history.piece(height, index)?;
-        Some(forgery::spoil(&piece, &mut *self.random.borrow_mut()))
     }
 }

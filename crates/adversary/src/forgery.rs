@@ -1,14 +1,16 @@
 //! False headers, results, heights and batches, each as close to passing as one key can make it.
 
+use std::cell::RefCell;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use rand::{Rng, RngExt};
+use rand::{Rng, RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
 use tidewater_types::{
-    Batch, BatchResult, BatchTerms, Certificate, CertifiedHeader, Digest, Failure, Header,
+    Batch, BatchResult, BatchTerms, Certificate, CertifiedHeader, Digest, Failure, Header, Height,
     HeightRecord, Kind, Nonce, Outcome, Timestamp, Transaction, VenueId,
 };
-use tidewater_validator::Config;
+use tidewater_validator::{Config, History, Request, serve};
 
 /// A certificate for a header that no honest validator signed. Each kind fails a different check.
 pub(super) fn certify(
@@ -96,4 +98,57 @@ pub(super) fn spoil(bytes: &[u8], random: &mut impl Rng) -> Bytes {
         *byte ^= 1;
     }
     bytes.into()
+}
+
+/// The answer to a request for history, with most of it altered.
+pub(super) fn answer(
+    request: Request,
+    history: &dyn History,
+    liar: &Config,
+    random: &mut impl Rng,
+) -> Bytes {
+    serve(request, &Doctored { history, liar, random: RefCell::new(ChaCha8Rng::from_rng(random)) })
+}
+
+/// The liar's true history, altered on its way out.
+struct Doctored<'a> {
+    history: &'a dyn History,
+    liar: &'a Config,
+    random: RefCell<ChaCha8Rng>,
+}
+
+impl Doctored<'_> {
+    fn alter(&self, record: Arc<HeightRecord>) -> Arc<HeightRecord> {
+        let random = &mut *self.random.borrow_mut();
+        Arc::new(height(Arc::unwrap_or_clone(record), self.liar, random))
+    }
+}
+
+impl History for Doctored<'_> {
+    /// Some are left true, so that a false one may hide in the middle of an answer.
+    fn height(&self, height: Height) -> Option<Arc<HeightRecord>> {
+        let record = self.history.height(height)?;
+        let spared = self.random.borrow_mut().random_ratio(1, 4);
+        Some(if spared { record } else { self.alter(record) })
+    }
+
+    /// Some are left true, so that it is asked for the pieces.
+    fn checkpoint(&self) -> Option<(Arc<HeightRecord>, Bytes)> {
+        let (record, manifest) = self.history.checkpoint()?;
+        let kind = self.random.borrow_mut().random_range(0..3);
+        Some(match kind {
+            0 => (self.alter(record), manifest),
+            1 => (record, spoil(&manifest, &mut *self.random.borrow_mut())),
+            _ => (record, manifest),
+        })
+    }
+
+    fn latest(&self) -> Option<Arc<CertifiedHeader>> {
+        self.history.latest()
+    }
+
+    fn piece(&self, height: Height, index: u32) -> Option<Bytes> {
+        let piece = self.history.piece(height, index)?;
+        Some(spoil(&piece, &mut *self.random.borrow_mut()))
+    }
 }

@@ -8,12 +8,15 @@ use std::{fs, io, thread};
 use anyhow::{Context, ensure};
 use serde::{Deserialize, Serialize};
 use tidewater_node::{
-    KeyFile, Node, NodeConfig, Partition, Partitions, load_chain, start_logging, wall_clock,
+    KeyFile, Node, NodeConfig, Participant, Partition, Partitions, load_chain, start_logging,
+    wall_clock,
 };
-use tidewater_types::{MAX_VALIDATORS, SecretKey, Timestamp, ValidatorId, ValidatorSet};
+use tidewater_store::StoreReader;
+use tidewater_types::{Chain, MAX_VALIDATORS, SecretKey, Timestamp, ValidatorId, ValidatorSet};
+use tidewater_validator::{Config, Validator};
 use tidewater_workload::Behaviour;
 
-use super::{Liar, Part, Role, api};
+use super::{Liar, NextLiar, Part, Role, api};
 
 const CUE_INTERVAL: Duration = Duration::from_millis(50);
 const CUES_FOR_A_TALLY: u64 = 10;
@@ -42,19 +45,37 @@ pub struct Options {
     /// The key file of an accomplice, with which it may sign twins. Give one for each.
     #[arg(long, value_name = "FILE")]
     pub accomplice_key: Vec<PathBuf>,
+    /// Stay honest until this file exists. It then holds two validators, such as 1,4, who swap
+    /// places in every list above, and only the behaviours whose crews have this one are played.
+    #[arg(long, value_name = "FILE", requires = "crew")]
+    pub swap_file: Option<PathBuf>,
     /// Where to keep the count of lies, as JSON.
     #[arg(long, value_name = "FILE")]
     pub tally: PathBuf,
 }
 
 impl Options {
-    fn part(&self, entry: usize) -> Part {
+    fn accomplices(&self) -> ValidatorSet {
+        self.accomplices.iter().copied().map(ValidatorId).collect()
+    }
+
+    /// The two who swap places, or nobody, once that is known.
+    fn swap(&self) -> Option<ValidatorSet> {
+        let Some(path) = &self.swap_file else { return Some(ValidatorSet::EMPTY) };
+        crew(fs::read_to_string(path).ok()?.trim()).ok()
+    }
+
+    fn part(&self, entry: usize, swap: ValidatorSet) -> Part {
         Part {
             behaviour: self.behaviour[entry],
-            crew: self.crew.get(entry).copied(),
+            crew: self.crew.get(entry).map(|crew| swapped(*crew, swap)),
             sits_on_batches: self.sit_on_batches.get(entry).copied().unwrap_or(false),
         }
     }
+}
+
+fn swapped(set: ValidatorSet, pair: ValidatorSet) -> ValidatorSet {
+    if pair.len() == 2 && (set & pair).len() == 1 { (set - pair) | (pair - set) } else { set }
 }
 
 fn crew(list: &str) -> anyhow::Result<ValidatorSet> {
@@ -66,17 +87,12 @@ fn crew(list: &str) -> anyhow::Result<ValidatorSet> {
     list.split(',').map(member).collect()
 }
 
-/// Reads the key files, and finds whose each is.
-fn lent_keys(files: &[PathBuf], genesis: &Path) -> anyhow::Result<Vec<(ValidatorId, SecretKey)>> {
-    let chain = load_chain(genesis)?;
-    let read = |file: &PathBuf| {
-        let key = KeyFile::load(file)?.key;
-        let public = key.public();
-        let owner =
-            chain.committee().members().find(|id| chain.validator_key(*id) == Some(&public));
-        Ok((owner.with_context(|| format!("{} is no validator's key", file.display()))?, key))
-    };
-    files.iter().map(read).collect()
+/// Reads a key file, and finds whose it is.
+fn key_and_owner(file: &Path, chain: &Chain) -> anyhow::Result<(ValidatorId, SecretKey)> {
+    let key = KeyFile::load(file)?.key;
+    let public = key.public();
+    let owner = chain.committee().members().find(|id| chain.validator_key(*id) == Some(&public));
+    Ok((owner.with_context(|| format!("{} is no validator's key", file.display()))?, key))
 }
 
 /// What a liar's `--tally` file holds.
@@ -113,20 +129,44 @@ pub fn run(options: &Options) -> anyhow::Result<()> {
     // A liar that is restarted goes on counting.
     role.count(Tally::read(&options.tally).lies as usize);
     let mut config = NodeConfig::load(&options.config)?;
-    role.lend_keys(lent_keys(&options.accomplice_key, &config.genesis)?);
+    let chain = load_chain(&config.genesis)?;
+    let preview = chain.protocol().preview;
+    options.behaviour.iter().try_for_each(|it| it.check(preview)).map_err(anyhow::Error::msg)?;
+    ensure!(preview.core || options.swap_file.is_none(), "--swap-file is for the next core");
+    let keys = options.accomplice_key.iter().map(|file| key_and_owner(file, &chain));
+    role.lend_keys(keys.collect::<anyhow::Result<Vec<_>>>()?);
+    let (me, _) = key_and_owner(&config.key_file, &chain)?;
     let links = Links::interposed(&mut config, options.tally.with_file_name("links.toml"));
     let (directed, script) = (role.clone(), options.clone());
-    thread::Builder::new().name("role".into()).spawn(move || direct(&directed, &script, links))?;
+    let director = thread::Builder::new().name("role".into());
+    director.spawn(move || direct(me, &directed, &script, links))?;
 
-    let accomplices = options.accomplices.iter().copied().map(ValidatorId).collect();
+    if preview.core {
+        serve(&config, &role, |validator, config, store| {
+            NextLiar::new(validator, config, store.clone(), role.clone())
+        })?;
+    } else {
+        serve(&config, &role, |validator, config, store| {
+            Liar::new(validator, config, store.clone(), options.accomplices(), role.clone())
+        })?;
+    }
+    Tally::write(&role, &options.tally).context("cannot write the tally")
+}
+
+/// Runs a node whose validator is wrapped by `wrap`, until it is signalled.
+fn serve<P: Participant + Send + 'static>(
+    config: &NodeConfig,
+    role: &Arc<Role>,
+    wrap: impl FnOnce(Validator, &Config, &StoreReader) -> P,
+) -> anyhow::Result<()> {
     // The API forges with the validator's key, which is known once the node has read it.
     let ((lend, borrow), api_role) = (mpsc::channel(), role.clone());
     let start = || {
         Node::start_wrapped(
-            &config,
+            config,
             |validator, config, store| {
                 lend.send(config.clone()).expect("the API has yet to start");
-                Liar::new(validator, config, store.clone(), accomplices, role.clone())
+                wrap(validator, config, store)
             },
             move |router, node| {
                 let config = borrow.recv().expect("the validator is wrapped first");
@@ -134,8 +174,7 @@ pub fn run(options: &Options) -> anyhow::Result<()> {
             },
         )
     };
-    Node::run_until_signalled(start)?;
-    Tally::write(&role, &options.tally).context("cannot write the tally")
+    Ok(Node::run_until_signalled(start)?)
 }
 
 /// A liar cuts its links as the lab cuts anyone's: by a timetable of partitions, which only it reads.
@@ -165,17 +204,28 @@ impl Links {
 }
 
 /// Follows the cues, cuts links and keeps the tally, for as long as the process lives.
-fn direct(role: &Role, options: &Options, mut links: Links) {
+fn direct(me: ValidatorId, role: &Role, options: &Options, mut links: Links) {
     let mut starts: Vec<Option<Timestamp>> = vec![None; options.from_file.len()];
+    let mut swap = None;
     for turn in 0u64.. {
+        swap = swap.or_else(|| options.swap());
         for (start, path) in starts.iter_mut().zip(&options.from_file) {
             *start =
                 start.or_else(|| fs::read_to_string(path).ok()?.trim().parse().ok().map(Timestamp));
         }
-        let now = wall_clock();
-        let cues = starts.iter().zip(&options.behaviour).zip(0..);
-        if let Some((_, entry)) = cues.filter(|((at, _), _)| at.is_some_and(|at| at <= now)).max() {
-            role.cast(options.part(entry));
+        if let Some(swap) = swap {
+            let (now, accomplices) = (wall_clock(), swapped(options.accomplices(), swap));
+            let is_cast = |set: ValidatorSet| options.swap_file.is_none() || set.contains(me);
+            if is_cast(accomplices) {
+                role.conspire(accomplices);
+            }
+            let cues = starts.iter().zip(0..).map(|(at, entry)| (at, options.part(entry, swap)));
+            let due = cues.filter(|(at, part)| {
+                at.is_some_and(|at| at <= now) && part.crew.is_none_or(is_cast)
+            });
+            if let Some((_, part)) = due.max_by_key(|(at, part)| (**at, part.behaviour)) {
+                role.cast(part);
+            }
         }
         if let Err(error) = links.cut(role.unlinked()) {
             tracing::warn!(%error, "cannot choose its links");

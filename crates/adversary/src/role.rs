@@ -29,6 +29,7 @@ pub struct Role {
     part: Mutex<Option<Part>>,
     plotter: OnceLock<Plotter>,
     keys: OnceLock<BTreeMap<ValidatorId, SecretKey>>,
+    accomplices: OnceLock<ValidatorSet>,
     unlinked: Mutex<ValidatorSet>,
     is_flat_out: AtomicBool,
     lies: AtomicU64,
@@ -57,6 +58,12 @@ impl Role {
         self.keys.get_or_init(|| keys.into_iter().collect());
     }
 
+    /// Tells a liar of the next core who all the liars are. Until then it is a plain validator, and
+    /// overhears nothing. Only the first call counts.
+    pub fn conspire(&self, accomplices: ValidatorSet) {
+        self.accomplices.get_or_init(|| accomplices);
+    }
+
     /// Lifts the limits that keep a liar from starving victims who share its machine.
     pub fn go_flat_out(&self) {
         self.is_flat_out.store(true, Relaxed);
@@ -77,6 +84,10 @@ impl Role {
         self.is_flat_out.load(Relaxed)
     }
 
+    pub(super) fn accomplices(&self) -> Option<ValidatorSet> {
+        self.accomplices.get().copied()
+    }
+
     pub(super) fn key_of(&self, accomplice: ValidatorId) -> Option<&SecretKey> {
         self.keys.get()?.get(&accomplice)
     }
@@ -95,7 +106,9 @@ impl Role {
 
     pub(super) fn sits_on_batches(&self) -> bool {
         self.part().is_some_and(|part| {
-            part.sits_on_batches || matches!(part.behaviour, Behaviour::Silent | Behaviour::Censor)
+            use Behaviour::{Censor, LeadCensor, LeadStarve, Silent};
+            part.sits_on_batches
+                || matches!(part.behaviour, Silent | Censor | LeadCensor | LeadStarve)
         })
     }
 

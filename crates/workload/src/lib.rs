@@ -1,5 +1,6 @@
 //! Workloads: a ledger, a trace of what venues send, and a scenario. `docs/lab.md` gives the files.
 
+mod casting;
 pub mod netting;
 mod pest;
 mod regions;
@@ -13,6 +14,7 @@ use anyhow::Result;
 use tidewater_node::{DelayProfile, FileKind, load_ledger};
 use tidewater_types::{Flaw, Genesis, LedgerFile, SecretKey, ValidatorEntry};
 
+pub use casting::Casting;
 pub use pest::{Pest, PestKind};
 pub use regions::worst_regions_first;
 pub use scenario::{Action, Behaviour, Fault, Liars, Scenario};

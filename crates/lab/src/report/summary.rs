@@ -51,6 +51,7 @@ impl Report {
             headlines
                 .push(("After a heal", format!("first receipt {first}, backlog cleared {last}")));
         }
+        headlines.extend(self.terms.map(|terms| ("Changes of leader", terms.to_string())));
         if !self.lies.is_empty() {
             let each: Vec<_> =
                 self.lies.iter().map(|(how, lies)| format!("{how} {lies}")).collect();

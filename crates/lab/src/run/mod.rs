@@ -6,6 +6,7 @@
 mod cuts;
 mod disk;
 mod hosts;
+mod leader;
 mod options;
 mod presence;
 
@@ -39,6 +40,11 @@ const LATE: &str = "the network was not ready at --start-at; set it later";
 pub fn run(options: &Options) -> Result<bool> {
     options.hosts.check()?;
     let workload = Workload::open(&options.dir)?;
+    let is_alone = options.hosts.start_at.is_none() && !options.print_cuts && !options.real_cuts;
+    ensure!(
+        is_alone || workload.scenario.casting().is_none(),
+        "a scenario with `with_leader` or `without_leader` runs on one machine, with imitated cuts"
+    );
     if options.print_cuts || options.real_cuts {
         let cuts = cuts::plan(&workload.scenario, &options.hosts)?;
         if options.print_cuts {
@@ -65,13 +71,20 @@ async fn run_alone(options: &Options, workload: &Workload, trace: Trace) -> Resu
     let ports = Ports::claim(workload.scenario.validators)?;
     let dir = options.data.as_ref().unwrap_or(&options.out).join(&name);
     let scratch = Scratch::new(&dir)?;
-    let site = Site::new(options, workload, &trace, &dir, &name, ports.endpoints())?;
+    let mut site = Site::new(options, workload, &trace, &dir, &name, ports.endpoints())?;
     fs::remove_dir_all(site.logs()).ok();
 
     let mut validators = site.validators()?;
     validators.start(&site.ours)?;
-    let venues = site.venues(trace, Share { part: 0, parts: 1 })?;
     eprintln!("waiting for {} validators to commit", site.ours.len());
+    let chain = site.testnet.chain().clone();
+    if let Some(casting) = site.run.scenario.casting() {
+        validators.until_ready().await?;
+        let pair = site.run.scenario.swap_for(casting, leader::find(&chain).await?);
+        validators.swap(pair)?;
+        site.run.scenario = site.run.scenario.swapped(pair);
+    }
+    let venues = site.venues(trace, Share { part: 0, parts: 1 })?;
     validators.until_ready().await?;
     let players = venues.connect().await?;
 
@@ -79,7 +92,9 @@ async fn run_alone(options: &Options, workload: &Workload, trace: Trace) -> Resu
     validators.publish_timetable(&clock, &site.imitated_cuts())?;
     let metering = site.meter(clock, validators.roster());
     let mut supervisor = validators.follow_scenario(clock, 0);
-    let played = venues.play(players, clock).await?;
+    let miscast = tokio::spawn(leader::confirm(chain, site.run.scenario.clone(), clock));
+    let mut played = venues.play(players, clock).await?;
+    played.unchecked.extend(miscast.await?);
     metering.await?;
     supervisor.stop();
     drop(scratch);

@@ -46,6 +46,7 @@ pub struct Findings {
 struct Status {
     phase: String,
     round: u64,
+    term: Option<u64>,
     proposed_round: u64,
     certified_height: u64,
     proposals: u64,
@@ -228,6 +229,8 @@ pub async fn counters(id: ValidatorId, outlook: Arc<Outlook>) -> Option<BTreeMap
             moved("rounds", &|status| status.round, first, timed.start),
             moved("heights", &|status| status.certified_height, first, timed.start),
         ]);
+        let term = |status: &Status| status.term.unwrap_or_default();
+        counters.extend(first.term.map(|_| moved("terms", &term, first, timed.start)));
     }
     Some(counters)
 }

@@ -188,6 +188,12 @@ impl<'a> World<'a> {
         Orderer::resume(&self.chain, &last.resume).expect("an honest validator encoded it")
     }
 
+    /// Whom the first honest validator takes for the leader of the next core.
+    pub(super) fn leader(&self) -> Option<ValidatorId> {
+        let status = self.honest().find_map(|host| host.process.as_ref())?.validator.status();
+        status.peers.iter().find(|peer| peer.in_leader_set).map(|peer| peer.validator)
+    }
+
     /// The lies that were told, and what the first honest validator has seen.
     pub(super) fn tally_of_one(&self) -> Tally {
         let mut tally = Tally::default();

@@ -10,7 +10,8 @@ use crate::script::*;
 fn a_fixed_share_of_seeds_keeps_every_promise() {
     let summary = sweep_preview(Preview::CORE, 4..17, 0..39, Rigour::MET, None);
     assert!(summary.violations.is_empty(), "{:#?}", summary.violations);
-    for count in [Receipts, Reads, PowerCuts, Forgettings, Terms, HeightsFetched, Convictions] {
+    for count in [Receipts, Reads, Lies, PowerCuts, Forgettings, Terms, HeightsFetched, Convictions]
+    {
         assert!(summary.tally.of(count) > 0, "no {count:?} in the whole sweep");
     }
 }

@@ -1,0 +1,106 @@
+//! Who gets a liar's vertex, and when. Other liars always get it at once.
+
+use std::time::Duration;
+
+use tidewater_ordering::{Message, Vertex};
+use tidewater_types::{Round, ValidatorSet, Wire};
+
+use super::pen::{Pen, wrap};
+use super::tactic::{Reach, Show, Tactic};
+use super::view::{Face, View};
+
+/// A liar that is caught is shunned, so the liars strike one after another, each for so many rounds.
+const ROUNDS_IN_A_TURN: u64 = 4;
+
+fn liar_leads(pen: &Pen, view: &View) -> bool {
+    view.leader().is_some_and(|leader| pen.liars.contains(leader))
+}
+
+fn has_turn(round: Round, pen: &Pen) -> bool {
+    (round.0 / ROUNDS_IN_A_TURN) as usize % pen.liars.len() == pen.place()
+}
+
+/// The twins to sign in a round.
+pub(super) fn faces(tactic: Tactic, round: Round, pen: &Pen, view: &View) -> &'static [Face] {
+    let has_twins = match liar_leads(pen, view) {
+        true => tactic.reach == Reach::Split,
+        false => tactic.show == Show::Twins && has_turn(round, pen),
+    };
+    if has_twins { &[Face::First, Face::Second] } else { &[Face::First] }
+}
+
+/// Sends a vertex as the tactic says, and counts each victim that gets it late or never.
+pub(super) fn publish(
+    tactic: Tactic,
+    vertex: &Vertex,
+    face: Face,
+    pen: &mut Pen,
+    view: &View,
+    ride: &mut Ride,
+) {
+    let (bytes, round) = (wrap(&Message::Vertex(vertex.clone())).encode(), vertex.head.round);
+    let (victims, now, timeout) = (pen.victims(), pen.now.elapsed, pen.epoch.params.timeout);
+    let (prompt, late, delay) = if liar_leads(pen, view) {
+        let audience = audience_of_a_liar(tactic.reach, face, pen, view);
+        match tactic.rides {
+            true => (ValidatorSet::EMPTY, audience, ride.next(round, pen, view)),
+            false => (audience, ValidatorSet::EMPTY, Duration::ZERO),
+        }
+    } else {
+        let (none, leader) = (ValidatorSet::EMPTY, ValidatorSet::from_iter(view.leader()));
+        let committee = pen.epoch.committee();
+        let (prompt, late) = match tactic.show {
+            Show::Nobody => (none, none),
+            Show::Late => (leader, victims - leader),
+            // An author is doubted when a majority omit it, and the liars do not.
+            Show::Lure => {
+                let lured = victims.len().saturating_sub(committee.size() / 2);
+                (view.nearest().take(lured.max(1)).collect(), none)
+            }
+            Show::Mule if has_turn(round, pen) => (leader, none),
+            Show::Ambush if round.0.is_multiple_of(2) => {
+                (none, view.nearest().rev().take(committee.max_faulty()).collect())
+            }
+            Show::Twins if face == Face::Second => (leader, none),
+            Show::Twins if has_turn(round, pen) => (victims - leader, none),
+            Show::All | Show::Mule | Show::Ambush | Show::Twins => (victims, none),
+        };
+        (prompt, late, timeout / 8)
+    };
+    pen.count(victims - prompt);
+    pen.send(prompt | pen.liars, &bytes);
+    pen.send_at(now + delay, late, &bytes);
+}
+
+fn audience_of_a_liar(reach: Reach, face: Face, pen: &Pen, view: &View) -> ValidatorSet {
+    let needed = pen.epoch.committee().quorum() - pen.liars.len();
+    let near: ValidatorSet = view.nearest().take(needed).collect();
+    match (reach, face) {
+        (Reach::All, _) => pen.victims(),
+        (_, Face::First) => near,
+        (_, Face::Second) => pen.victims() - near,
+    }
+}
+
+/// How late the liars' vertices are while one of them leads. An anchor may come a quarter of a
+/// timeout after its round's quorum, which the other liars' lateness puts off too. So this starts
+/// there, and rises until honest validators begin to wish.
+#[derive(Default)]
+pub(super) struct Ride {
+    term: u64,
+    delay: Duration,
+}
+
+impl Ride {
+    fn next(&mut self, round: Round, pen: &Pen, view: &View) -> Duration {
+        let timeout = pen.epoch.params.timeout;
+        self.delay = if std::mem::replace(&mut self.term, view.term) != view.term {
+            timeout / 4
+        } else if view.most_wishes_since(round - 2) > pen.epoch.committee().size() / 8 {
+            self.delay.saturating_sub(timeout / 75)
+        } else {
+            self.delay + timeout / 375
+        };
+        self.delay
+    }
+}

@@ -1,0 +1,56 @@
+//! The next core's liars, each alone with the chain. A test shows both that every promise holds and
+//! that the lie had its effect, so that a liar which has gone blunt is noticed.
+
+use std::time::Duration;
+
+use tidewater_sim::Count::*;
+use tidewater_sim::{Bounds, Figures, Plan, Traitor};
+use tidewater_types::{Committee, Preview};
+use tidewater_workload::Behaviour::{self, *};
+
+/// Ten validators on `internet`, of whom three lie from 2 s on, with the leader or without it.
+fn against(behaviour: Behaviour, with_leader: bool) -> Figures {
+    let plan = Plan { rate: 200, calm: Duration::from_secs(8), ..Plan::internet(10, 0) };
+    let mut plan = plan.previewing(Preview::CORE);
+    let leader = plan.winner_of(1);
+    let others = Committee::of(10).members().filter(|id| *id != leader);
+    let liars = with_leader.then_some(leader).into_iter().chain(others).take(3);
+    plan.traitors.extend(liars.map(|id| (id, Traitor::Liar(behaviour, Duration::from_secs(2)))));
+
+    let figures = Figures::of(&plan, Duration::from_secs(2), Duration::from_secs(10));
+    let what = format!("{behaviour}, with the leader {with_leader}: {figures}");
+    assert!(figures.unanswered == 0 && figures.are_within(Bounds::of(&plan)), "{what}");
+    assert!(figures.tally.of(Lies) > 0, "{what}");
+    figures
+}
+
+#[test]
+fn no_behaviour_unseats_an_honest_leader() {
+    for behaviour in Behaviour::for_the_next_core() {
+        let tally = against(behaviour, false).tally;
+        assert_eq!(tally.of(Terms), 0, "{behaviour}");
+        let signs_twins = matches!(behaviour, Equivocate | Medley | Flood | Forge);
+        assert!(signs_twins || tally.of(Convictions) == 0, "{behaviour} gave itself away");
+    }
+}
+
+#[test]
+fn a_leader_that_stalls_or_omits_what_it_owes_is_replaced() {
+    for behaviour in [Silent, SilentAnchor, LeadStall, LeadCheat] {
+        assert!(against(behaviour, true).tally.of(Terms) > 0, "{behaviour}");
+    }
+}
+
+#[test]
+fn a_leader_that_keeps_just_within_the_rules_costs_a_bounded_time() {
+    let [fair, ride, censor, starve] =
+        [Abstain, LeadRide, LeadCensor, LeadStarve].map(|it| against(it, true).cycle_ms.p50);
+    assert!(fair < ride && ride < censor.min(starve), "{fair} {ride} {censor} {starve}");
+}
+
+#[test]
+fn two_chains_of_one_leader_do_not_fork_the_order() {
+    for behaviour in [LeadTwins, Equivocate] {
+        assert!(against(behaviour, true).tally.of(Convictions) > 0, "{behaviour}");
+    }
+}
