@@ -237,11 +237,10 @@ impl Judge {
         })
     }
 
-    /// A vertex of this slot has been sent, by anyone.
-    pub(super) fn reached(&mut self, Slot { round, author }: Slot) {
-        if let Some(reached) = self.reached.get_mut(author.index()) {
-            *reached = round.max(*reached);
-        }
+    /// A vertex of this slot has been sent, by anyone. Returns whether that is news.
+    pub(super) fn reached(&mut self, Slot { round, author }: Slot) -> bool {
+        let reached = self.reached.get_mut(author.index()).filter(|reached| **reached < round);
+        reached.map(|reached| *reached = round).is_some()
     }
 
     pub(super) fn is_quorum(&self, set: ValidatorSet) -> bool {

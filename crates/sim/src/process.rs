@@ -13,7 +13,7 @@ use tidewater_node::Participant;
 use tidewater_store::{CheckpointWriter, LogWriter, Scrubber, StoreReader};
 use tidewater_types::{AccountId, CertifiedHeader, Chain, Effort, Height};
 use tidewater_validator::{
-    Effect, Execution, Job, Now, Output, Record, Report, Request, Unsent, Witness, serve,
+    Effect, Execution, Job, Now, Output, Record, Report, Request, Start, Unsent, Witness, serve,
 };
 
 use super::cost::{self, Traffic};
@@ -58,7 +58,7 @@ pub(super) struct Process {
     pub reader: StoreReader,
     pub scrubber: Scrubber,
     pub started: Duration,
-    pub salt: [u8; 8],
+    pub start: Start,
     pub certified: Height,
     pub queues: Queues,
     pub meter: Meter,

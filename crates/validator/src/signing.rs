@@ -6,9 +6,18 @@
 use bytes::Bytes;
 use tidewater_consensus::{Statement, Vertex};
 use tidewater_ordering as ordering;
-use tidewater_types::{Chain, Digest, ParcelId, Slot, ValidatorSet, Wire};
+use tidewater_types::{Chain, Digest, ParcelId, Round, Slot, ValidatorSet, Wire};
 
 use crate::{Hinted, Message, core_params};
+
+/// What tells the vertices that a validator has signed in this run from those that it repeats.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Start {
+    /// Its [`crate::Config::salt`], which the released core puts in each vertex.
+    pub salt: [u8; 8],
+    /// The round of the last vertex that its disk held.
+    pub round: Round,
+}
 
 /// A vertex, or its signed head.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -21,24 +30,22 @@ pub struct SignedVertex {
     pub acks: Vec<ParcelId>,
     /// Whom it cites in the round that a quorum had to reach first. A bare head shows nobody.
     pub parents: ValidatorSet,
-    /// True if its author is proposing it, and signed it since it started with the given salt.
+    /// True if its author is proposing it, and signed it since its [`Start`].
     pub is_new: bool,
 }
 
 impl SignedVertex {
-    /// Every vertex in a message whose sender started with `salt`. The next core broadcasts a vertex
-    /// only when it is new. No signature is checked.
-    pub fn all_in(message: &Message, is_broadcast: bool, salt: [u8; 8]) -> Vec<Self> {
+    /// Every vertex in a message, whose sender began its run at `start`. No signature is checked.
+    pub fn all_in(message: &Message, start: Start) -> Vec<Self> {
         match message {
             Message::Proposal(hinted) | Message::Answer { mine: Some(hinted), .. } => {
-                vec![Self::released(&hinted.vertex, hinted.vertex.salt() == salt)]
+                vec![Self::released(&hinted.vertex, hinted.vertex.salt() == start.salt)]
             }
             Message::Relay(hinted) => vec![Self::released(&hinted.vertex, false)],
             Message::Fetched(all) => {
                 all.iter().map(|it| Self::released(&it.vertex, false)).collect()
             }
-            Message::CoreVertex(bytes) => Self::all_next(bytes, is_broadcast),
-            Message::Core(bytes) => Self::all_next(bytes, false),
+            Message::CoreVertex(bytes) | Message::Core(bytes) => Self::all_next(bytes, start),
             _ => Vec::new(),
         }
     }
@@ -75,9 +82,9 @@ impl SignedVertex {
         }
     }
 
-    fn all_next(bytes: &Bytes, is_new: bool) -> Vec<Self> {
+    fn all_next(bytes: &Bytes, start: Start) -> Vec<Self> {
         if let Ok(ordering::Message::Vertex(vertex)) = Wire::decode(bytes) {
-            return vec![Self::next(&vertex, is_new)];
+            return vec![Self::next(&vertex, vertex.head.round > start.round)];
         }
         let head = |(author, round, digest)| Self {
             slot: Slot { round, author },

@@ -3,7 +3,7 @@
 
 use bytes::Bytes;
 use tidewater_types::{ValidatorId, Wire};
-use tidewater_validator::{Message, Phase, SignedVertex};
+use tidewater_validator::{Message, Phase, SignedVertex, Start};
 
 use super::World;
 use crate::judge::{Promise, Verdict};
@@ -23,8 +23,8 @@ impl World<'_> {
             if self.plan.protocol.preview.core
                 && let Ok(message) = Message::decode(message)
             {
-                let vertices = SignedVertex::all_in(&message, false, [0; 8]);
-                vertices.iter().for_each(|vertex| self.judge.reached(vertex.slot));
+                let vertices = SignedVertex::all_in(&message, Start::default());
+                vertices.iter().for_each(|vertex| _ = self.judge.reached(vertex.slot));
             }
             return Ok(());
         }
@@ -43,18 +43,16 @@ impl World<'_> {
             self.cycles.carried(id, &batches, self.agenda.now());
         }
         self.count_cargo(to, &message);
-        self.judge_signed(host, &message, to.is_none())
+        self.judge_signed(host, &message)
     }
 
     /// Shows the judge whatever the validator says in its own name.
-    fn judge_signed(&mut self, host: HostId, message: &Message, is_broadcast: bool) -> Verdict {
-        let (id, salt) = (self.hosts[host].id, self.process(host).salt);
+    fn judge_signed(&mut self, host: HostId, message: &Message) -> Verdict {
+        let (id, start) = (self.hosts[host].id, self.process(host).start);
         if let Message::Signature(signature) = message {
             return self.judge.signed_header(id, signature);
         }
-        for vertex in SignedVertex::all_in(message, is_broadcast, salt)
-            .iter()
-            .filter(|it| it.slot.author == id)
+        for vertex in SignedVertex::all_in(message, start).iter().filter(|it| it.slot.author == id)
         {
             // The next core signs again before it may vote again, and counts among the `f` until then.
             if vertex.is_new
@@ -74,7 +72,9 @@ impl World<'_> {
 
     /// The next core lets a vertex cite less than a quorum, so that no round waits for a fetch.
     fn judge_parents(&mut self, host: HostId, vertex: &SignedVertex) -> Verdict {
-        self.judge.reached(vertex.slot);
+        if !self.judge.reached(vertex.slot) {
+            return Ok(());
+        }
         self.tally.add(Count::Vertices, 1);
         if self.judge.is_quorum(vertex.parents) {
             return Ok(());
