@@ -49,18 +49,13 @@ impl Amendments {
 #[derive(Clone, Copy)]
 pub(crate) struct ProfileVersions<'a> {
     pub latest: &'a Profiles,
-    pub is_preview: bool,
     /// `None` if the stretch has none, as nearly all have not.
     amendments: Option<&'a Amendments>,
 }
 
 impl<'a> ProfileVersions<'a> {
-    pub fn new(latest: &'a Profiles, amendments: &'a Amendments, is_preview: bool) -> Self {
-        Self {
-            latest,
-            is_preview,
-            amendments: (!amendments.outcomes.is_empty()).then_some(amendments),
-        }
+    pub fn new(latest: &'a Profiles, amendments: &'a Amendments) -> Self {
+        Self { latest, amendments: (!amendments.outcomes.is_empty()).then_some(amendments) }
     }
 
     /// The outcome of `transaction`, which is at `place`, if it is an amendment.
@@ -80,6 +75,8 @@ impl<'a> ProfileVersions<'a> {
         ProfilesAt { versions: self, place }
     }
 
+    /// Kept out of line, so that the usual way to a profile saves no registers.
+    #[inline(never)]
     fn past(
         self,
         amendments: &'a Amendments,
@@ -103,7 +100,7 @@ impl<'a> ProfileVersions<'a> {
 /// The profiles at one place.
 #[derive(Clone, Copy)]
 pub(crate) struct ProfilesAt<'a> {
-    pub versions: ProfileVersions<'a>,
+    versions: ProfileVersions<'a>,
     place: Place,
 }
 
@@ -119,6 +116,10 @@ impl<'a> Directory<'a> for ProfilesAt<'a> {
     #[inline]
     fn may_have_meters(&self) -> bool {
         self.versions.latest.has_meters()
+    }
+
+    fn is_preview(&self) -> bool {
+        Directory::is_preview(&self.versions.latest)
     }
 
     #[inline]

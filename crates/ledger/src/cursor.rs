@@ -42,7 +42,7 @@ impl<'a> Cursor<'a> {
     }
 
     /// The signers and the transaction at any place in the stretch.
-    #[inline]
+    #[inline(always)]
     pub fn at(&self, place: Place) -> (&'a Signers, TransactionRef<'a>) {
         let batch = &self.batches[place.batch as usize];
         (batch.signers(), batch.transaction(place.index as usize))

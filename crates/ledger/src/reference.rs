@@ -11,7 +11,7 @@ pub fn execute(state: &mut State, block: Block<'_>) -> Executed {
     state.execute_with(block, |state, stretch, outcomes| {
         let batches: Vec<_> = stretch.iter().map(|batch| batch.unpack()).collect();
         if let Some(net) = batches[0].net() {
-            return outcomes.record(&rules::net(state, batches[0].signers(), net));
+            return outcomes.record(rules::net(state, batches[0].signers(), net));
         }
         let transactions = Cursor::new(&batches);
         let mut lookahead = Lookahead::new(transactions.clone());
@@ -20,7 +20,7 @@ pub fn execute(state: &mut State, block: Block<'_>) -> Executed {
                 state.balances.prefetch(account);
                 state.profiles.prefetch(account);
             });
-            outcomes.record(&run(state, signers, transaction));
+            outcomes.record(run(state, signers, transaction));
         }
     })
 }
@@ -48,6 +48,10 @@ impl<'a> Directory<'a> for &'a Profiles {
         self.has_meters()
     }
 
+    fn is_preview(&self) -> bool {
+        self.is_preview
+    }
+
     #[inline]
     fn suspended(&self) -> &'a VenueSet {
         Profiles::suspended(self)
@@ -65,9 +69,5 @@ impl<'a> View<'a> for &'a State {
     #[inline]
     fn balance(&mut self, account: AccountId) -> u64 {
         self.balances.get(account)
-    }
-
-    fn is_preview(&self) -> bool {
-        State::is_preview(self)
     }
 }

@@ -19,7 +19,6 @@ const IMAGININGS: usize = 12;
 /// The true profiles, with balances that are made up as they are asked for.
 struct Imagined<'a> {
     profiles: &'a Profiles,
-    is_preview: bool,
     rng: &'a mut ChaCha8Rng,
     asked: BTreeMap<AccountId, u64>,
     named: BTreeSet<AccountId>,
@@ -32,10 +31,6 @@ impl<'a> View<'a> for Imagined<'a> {
 
     fn directory(&self) -> &'a Profiles {
         self.profiles
-    }
-
-    fn is_preview(&self) -> bool {
-        self.is_preview
     }
 
     fn balance(&mut self, account: AccountId) -> u64 {
@@ -57,14 +52,13 @@ impl<'a> View<'a> for Imagined<'a> {
 
 /// Decides a transfer on made-up balances, and gives its outcome and the balances that it named.
 fn imagine(
-    state: &State,
+    profiles: &Profiles,
     rng: &mut ChaCha8Rng,
     signers: &Signers,
     transfer: TransactionRef,
 ) -> (Outcome, BTreeSet<AccountId>) {
     let (asked, named, debits) = Default::default();
-    let (profiles, is_preview) = (state.profiles(), state.is_preview());
-    let mut view = Imagined { profiles, is_preview, rng, asked, named, debits };
+    let mut view = Imagined { profiles, rng, asked, named, debits };
     let outcome = rules::decide(&mut view, signers, transfer);
     if outcome == Outcome::Ok {
         let mut debits = Vec::new();
@@ -86,7 +80,8 @@ fn a_transfer_names_the_same_balances_whatever_they_hold() {
         for batch in world.batches(300).iter().map(|batch| batch.unpack()) {
             let is_transfer = |one: &TransactionRef| !one.is_amendment() && batch.net().is_none();
             for transfer in batch.transactions().filter(is_transfer) {
-                let mut run = || imagine(&state, &mut world.rng, batch.signers(), transfer);
+                let mut run =
+                    || imagine(state.profiles(), &mut world.rng, batch.signers(), transfer);
                 let (first_outcome, first_named) = run();
                 for (outcome, named) in (1..IMAGININGS).map(|_| run()) {
                     assert_eq!(named, first_named, "seed {seed}: {transfer:?}");

@@ -236,7 +236,7 @@ impl<P: Holding> Transaction<P> {
     }
 
     /// The same transaction, held another way.
-    #[inline]
+    #[inline(always)]
     pub(crate) fn map<'a, Q: Holding<Decree = ()>>(
         &'a self,
         convert: impl FnOnce(&'a P) -> Q,

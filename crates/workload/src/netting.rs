@@ -157,8 +157,4 @@ impl<'a> View<'a> for Gross<'a> {
         let moved = self.moved.get(&account).copied().unwrap_or_default();
         self.before.balance(account).wrapping_add_signed(moved)
     }
-
-    fn is_preview(&self) -> bool {
-        self.before.is_preview()
-    }
 }
