@@ -73,6 +73,8 @@ None of these runs takes a checkpoint from peers. By arithmetic, one that does r
 
 400 fresh seeds (`sim --seeds 840000..840400 --validators 4..=10`) broke no promise, with 1,590 power cuts, and 1,483 starts at which the venues' header was ahead of the disk.
 
+Those seeds now take 14 checkpoints from peers, where they took 26, since an outage must be 4 s longer for that. The draw was left alone, because tests pin its seeds.
+
 What each part gains is shown by its planted fault:
 
 | Without | What happens |
@@ -87,6 +89,7 @@ What each part gains is shown by its planted fault:
 
 ## Wrong guesses
 - Two of those faults were missed at first. Passing a witness on gives a starved validator its certificate within a second anyway, which hid the first until the test's lag was cut from 1 s to 300 ms. And honest validators that offer only ripe checkpoints healed the old script of the second, so it now looks before they can.
+- We thought that signing no header kept old images from answering reads. On the next ordering core one served height 12 after it had served 120, in the simulator. Reads now wait for the witness too.
 - A halted validator kept its old timers, and would have spun on a core. The simulator's check that no validator spins found that.
 - The store counted a checkpoint as proof that an older one is ripe, but did not show peers its certificate. After a power cut it had pruned, and offered nothing.
 - We expected the scripts for late drafts to be untouched. Two changed their outcome, for the better: a restart in the script linked two validators that were meant to be cut off, and a witness now made them catch up in time to report the lost time. The scripts now cut those links again.

@@ -131,6 +131,11 @@ impl Witnesses {
         self.ahead.is_empty() && self.forked.is_none()
     }
 
+    /// The height of the highest witness that is not yet reached.
+    pub(super) fn ahead(&self) -> Option<Height> {
+        self.ahead.keys().next_back().copied()
+    }
+
     /// A height to fetch although `f + 1` peers may not claim it, since this validator has not got
     /// there by itself.
     pub(super) fn awaited(&self) -> Height {
@@ -256,7 +261,7 @@ impl Witnesses {
     }
 
     pub(super) fn describe(&self, status: &mut Status) {
-        status.witness_height = self.ahead.keys().next_back().copied();
+        status.witness_height = self.ahead();
         status.fork = self.fork();
     }
 
