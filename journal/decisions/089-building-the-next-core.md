@@ -62,7 +62,7 @@ a second twin is shown only once the first has a vote, and a validator keeps onl
 | Three terms of one anchor, with twins | 16,803 |
 | One term, four rounds, a lost disk | 335,331 |
 | One term, five rounds, a lost disk (not in CI) | 2,539,488 |
-| Two terms, four rounds, a lost disk (run once) | 2,066,435 |
+| Two terms, four rounds, a lost disk (not in CI) | 2,066,435 |
 
 The first reduction assumes that terms never fall, so the fault planted there makes it run on for ever, and a script catches that one. A lost disk across a commit and a later term needs more rounds than any of these, and only the random walks reach it.
 At first they reached nothing: none of 3,000 built on a commit, because a random first anchor is almost never valid. The test now fails unless a tenth of them do.

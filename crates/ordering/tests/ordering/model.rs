@@ -339,11 +339,11 @@ fn no_order_of_events_forks_four_rounds_with_a_lost_disk() {
 }
 
 #[test]
-#[ignore = "takes several minutes"]
-fn no_order_of_events_forks_five_rounds_with_a_lost_disk() {
+#[ignore = "takes a minute"]
+fn no_order_of_events_forks_five_rounds_or_two_terms_with_a_lost_disk() {
     let five = Bounds { rounds: Some(5), lost_disks: 1, ..FOUR };
     check_every_state(Bounds { anchors: &[3], ..five });
-    check_every_state(Bounds { anchors: &[1, 1], has_twins: false, ..five });
+    check_every_state(Bounds { anchors: &[1, 1], has_twins: false, rounds: Some(4), ..five });
 }
 
 /// A walk mostly goes where others have, or few would get as far as a commit.

@@ -240,3 +240,22 @@ fn liars_cannot_unseat_a_leader_by_hiding_what_it_owes() {
     world.nodes[1].liar = Some(Liar::new(Lie::Hide, victims));
     assert!(world.heights_in(2500) > 10 && world.term() == 1 && world.status(0).fetched > 5);
 }
+
+/// Unlike the dead, they keep the rounds running ahead of the one vote that is needed.
+#[test]
+fn liars_who_hurry_and_abstain_cannot_stop_a_chain_with_one_far_validator() {
+    for (seed, (size, far)) in [(4, 300), (7, 300), (4, 2000), (7, 2000)].into_iter().enumerate() {
+        let (mut world, pace) = warm(size, seed as u64);
+        for at in 1..=(size - 1) / 3 {
+            world.nodes[at].liar = Some(Liar::new(Lie::Boast, ValidatorSet::EMPTY));
+            world.nodes[at].distance = ms(1);
+        }
+        world.nodes[size - 1].distance = ms(far);
+        if far == 300 {
+            assert!(world.heights_in(10_000) > pace && world.term() == 1);
+        } else {
+            world.run(30_000);
+            assert!((0..3).all(|_| world.heights_in(60_000) > 10), "at {size}");
+        }
+    }
+}
