@@ -26,13 +26,15 @@ were development builds, which are optimised and keep their assertions. "Before"
 | A cycle of 1,000,000, and peak memory | | 18.2 s, 862 MB | 3.1 s, 528 MB |
 | A statement over 600,000 transactions, for a venue with no rows | 0.28 to 0.38 s | 20.9 s | **0.23 to 0.36 s** |
 | The same with 1,800,000 rows | 0.82 to 1.07 s | 17.5 s | 2.9 to 3.4 s |
-| Proved accounts a second, one at a time | | 201 | 259 to 445 |
+| … of which waiting for the library | | | 0.2 s |
+| Netting 100,000 trades, on a local test chain | 0.29 to 0.32 s | | 0.30 to 0.34 s |
+| Proved accounts a second, one at a time | | 201 | 187 to 445 |
 | 100 cycles at once, 7 validators | | 8.9 s | 0.7 s |
 | 400 at once | | all 400 unanswered after 62 s | 2.7 s |
 | CPU time for a small cycle, and for a co-signed trade, 10 validators | | 60 ms, 120 ms | 10 ms, 20 ms |
 | Five cycles a second through a stall of 60 s: time to catch up | 0.5 s, for one cycle | never; 930 descriptors | **2.4 s**; 22 descriptors |
 
-Python's cycle beats the command's because its client is already connected, and it parses no file.
+Python's cycle beats the command's because its client is already connected, and it parses no file. Reading accounts one at a time gained little that shows on so busy a machine.
 
 ## How Python waits
 
@@ -51,7 +53,7 @@ whatever holds a client remembers its process, and in any other is refused and l
 **Closing** must free the journal before it returns, since programs reopen it in the next line. It ends the calls, waits until they are dropped, and then waits for any write.
 
 **Patience.** The library never gives a cycle up, and the package promised `UnansweredError`. A plain time limit would end the wait for a draft that lives ten minutes.
-So a call gives up when, for `patience_s`, the client has verified no new height and fetched nothing.
+So a call gives up when, for `patience_s`, the client has verified no new height and fetched nothing. It also asks the library whether the chain has forked: without that, a halted chain was only "unanswered".
 
 ## How values cross
 
@@ -65,7 +67,7 @@ A frozen `Movement` took the statement of 1,800,000 rows 3.4 to 4.6 s, and a pla
 
 ## The build
 
-The profile `wheel` unwinds, since `release` would abort the interpreter on a panic. `.ci/extension` builds it once, beside the other compiling. With
+The profile `wheel` unwinds, since `release` would abort the interpreter on a panic. A cold build takes 7.5 minutes of CPU, which was 80 s here. `.ci/extension` makes it once, beside the other compiling. With
 `use-base-python`, a `pip install` into another environment then takes 6 s, of which cargo has 0.2 s.
 
 ## What the port found

@@ -41,8 +41,8 @@ impl Connection {
         }
     }
 
-    /// Waits for work that the library never gives up, until neither the verified height nor
-    /// `progress` has changed for the whole of the patience.
+    /// Waits for work that the library never gives up. It stops if the chain has forked, or if
+    /// neither the verified height nor `progress` changes for the whole of the patience.
     pub async fn patiently<T, P: PartialEq>(
         &self,
         progress: impl Fn() -> P,
@@ -55,6 +55,7 @@ impl Connection {
             if let Ok(result) = timeout(LOOK_EVERY, &mut work).await {
                 return Ok(result?);
             }
+            client.check_unforked()?;
             if look() != seen {
                 (seen, since) = (look(), Instant::now());
             } else if since.elapsed() >= self.patience {

@@ -42,7 +42,7 @@ impl From<Problem> for PyErr {
             ),
             Problem::Forked => exception(
                 "TidewaterError",
-                "forked",
+                "other_process",
                 "this client or venue was made before a fork, and is the parent's; make another",
             ),
         }
@@ -58,6 +58,7 @@ fn of_library(error: &Error) -> PyErr {
         Error::IdInUse(_) => "IdInUseError",
         Error::UsedBefore(_) => "UsedBeforeError",
         Error::TooManyRuns(_) => "TooManyRunsError",
+        Error::Forked(_) => "ForkedError",
         Error::NotHeld => "NotHeldError",
         Error::NotCurrent { .. } => "NotCurrentError",
         Error::NotAdmitted(_) => "NotAdmittedError",

@@ -107,8 +107,8 @@ def test_a_forked_child_is_refused_its_parents_venue_and_makes_its_own(network: 
         threading.Thread(target=asyncio.run, args=[busy()], daemon=True).start()
         for number in range(1, 11):
             if not (child := os.fork()):
-                assert code_of(lambda: asyncio.run(venue.settle(99, [PAYMENT]))) == "forked"
-                assert code_of(lambda: asyncio.run(client.latest())) == "forked"
+                assert code_of(lambda: asyncio.run(venue.settle(99, [PAYMENT]))) == "other_process"
+                assert code_of(lambda: asyncio.run(client.latest())) == "other_process"
                 venue.close()
                 del venue, client
                 gc.collect()

@@ -12,7 +12,18 @@ from a7e4c72.write import PAYMENT, TRADE, TWO_BATCHES
 from network import OPENING_BALANCE, Network, localnet
 from proxy import standing_in
 
-from tidewater import Client, Draft, Expired, Genesis, IdInUseError, InvalidError, Ok, Receipt, Venue
+from tidewater import (
+    Client,
+    Draft,
+    Expired,
+    ForkedError,
+    Genesis,
+    IdInUseError,
+    InvalidError,
+    Ok,
+    Receipt,
+    Venue,
+)
 
 pytestmark = pytest.mark.anyio
 FILES = Path(__file__).with_name("a7e4c72")
@@ -50,6 +61,13 @@ async def test_a_journal_keeps_its_receipts(network: Network, tmp_path: Path) ->
         saved = Receipt.verify(client.genesis, (FILES / "1.receipt").read_bytes())
         with Venue(client, network.keys[0], shutil.copy(FILES / "paid.journal", tmp_path)) as north:
             assert await north.settle(1, [PAYMENT]) == await north.withdraw(1) == [saved]
+
+
+async def test_its_receipt_halts_a_chain_that_has_lost_that_history(network: Network, tmp_path: Path) -> None:
+    async with Client(network.genesis) as client:
+        journal = shutil.copy(FILES / "paid.journal", tmp_path)
+        with Venue(client, network.keys[0], journal) as north, pytest.raises(ForkedError):
+            await north.settle(2, [PAYMENT])
 
 
 @pytest.mark.parametrize("by", ["resuming", "repeating"])

@@ -10,6 +10,7 @@ from .client import Client
 from .draft import Draft
 from .errors import (
     FailedError,
+    ForkedError,
     IdInUseError,
     IdReusedError,
     InvalidError,
@@ -74,6 +75,7 @@ __all__ = [
     "Expired",
     "Failed",
     "FailedError",
+    "ForkedError",
     "Funder",
     "Genesis",
     "Header",

@@ -37,6 +37,10 @@ class NotAdmittedError(TidewaterError):
     """Most validators refuse this client: it has no key and they serve no strangers, or its key is bad."""
 
 
+class ForkedError(TidewaterError):
+    """The chain has halted at a fork. Keep your receipts, and send nothing new until its operators say."""
+
+
 class NonceTakenError(TidewaterError):
     """A withdrawal or another batch took a nonce. For a cycle, `answers` has each batch's."""
 
