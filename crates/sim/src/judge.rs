@@ -12,6 +12,7 @@ use std::time::Duration;
 use serde::Serialize;
 use tidewater_consensus::{ParcelId, Resume, Slot};
 use tidewater_ledger::{Block, State, reference};
+use tidewater_types::state::CouncilState;
 use tidewater_types::{
     AccountId, AccountProof, Batch, Chain, Digest, Height, HeightRecord, Nonce, Round, ValidatorId,
     ValidatorSet, VenueId, Wire,
@@ -135,6 +136,10 @@ impl Judge {
             rolled_back: ValidatorSet::default(),
             signed_twins: ValidatorSet::default(),
         }
+    }
+
+    pub(super) fn council(&self) -> Option<&Arc<CouncilState>> {
+        self.reference.council()
     }
 
     pub(super) fn log(&self) -> &[Arc<HeightRecord>] {
@@ -334,6 +339,9 @@ impl Judge {
             }
             for (venue, nonces) in result.spent() {
                 let (first, last) = (*nonces.start(), *nonces.end());
+                if self.council().is_some_and(|state| !state.has_working_key(venue)) {
+                    return wrong(format!("uses up a nonce of venue {venue}, which is suspended"));
+                }
                 if self.has_used(venue, &nonces) {
                     return wrong(format!(
                         "commits a nonce from {first} to {last} of venue {venue} again"

@@ -20,6 +20,10 @@ pub enum Count {
     TradesSettled,
     /// Trades of committed nets that failed.
     TradesFailed,
+    /// Decrees that listed an asset.
+    Listings,
+    /// Heights after which a venue was suspended.
+    SuspendedHeights,
     /// Account reads that were answered.
     Reads,
     /// Lies that were told.

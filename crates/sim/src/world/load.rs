@@ -1,15 +1,19 @@
 //! Connects the simulated venues to the validators: it submits their batches and makes their reads.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use rand::RngExt;
 use rand::seq::IteratorRandom;
-use tidewater_types::{AccountId, Batch, Verified};
+use rand_chacha::ChaCha8Rng;
+use tidewater_types::state::CouncilState;
+use tidewater_types::{AccountId, Batch, Decree, Verified};
 
 use super::World;
 use super::demands::Act;
 use super::hosts::Host;
+use crate::council;
 use crate::cycles::{Ending, Request, Turn};
 use crate::judge::Verdict;
 use crate::network::HostId;
@@ -32,9 +36,11 @@ impl World<'_> {
                     let batch = self.venues.contest(clock, now, &mut self.rng);
                     self.send_batch(&batch);
                 }
+                self.decree(|state, rng| Some(council::draw(state, clock, rng)));
             }
             Act::Watch(_) => self.probe(),
-            Act::Recovery(_) | Act::Over => {}
+            Act::Recovery(_) => self.decree(|state, _| council::resume_all(state)),
+            Act::Over => {}
         }
         self.venues.overdue(now).iter().for_each(|batch| self.send_batch(batch));
 
@@ -44,6 +50,16 @@ impl World<'_> {
             }
         }
         Ok(())
+    }
+
+    /// Sends the council's next decree, if there is a council and its last has been answered.
+    fn decree(&mut self, next: impl FnOnce(&CouncilState, &mut ChaCha8Rng) -> Option<Arc<Decree>>) {
+        let may_decree = self.plan.has_council && !self.venues.is_carrying();
+        let state = self.judge.council().filter(|_| may_decree);
+        if let Some(decree) = state.and_then(|state| next(state, &mut self.rng)) {
+            let batch = self.venues.carry(decree, self.agenda.now());
+            self.send_batch(&batch);
+        }
     }
 
     /// Gives a batch to any one honest validator.

@@ -53,8 +53,12 @@ impl Script {
         self
     }
 
+    pub fn previewing(self, preview: Preview) -> Self {
+        Self(self.0.previewing(preview))
+    }
+
     pub fn on_the_next_core(self) -> Self {
-        Self(self.0.previewing(Preview::CORE))
+        self.previewing(Preview::CORE)
     }
 
     pub fn in_one_room(mut self) -> Self {
