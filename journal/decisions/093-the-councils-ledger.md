@@ -90,6 +90,8 @@ That is slow only with very many assets. Rough times, from `council_costs` on a 
 | 1,000 | 0.14 to 0.20 ms | 0.8 to 1.6 ms |
 | 60,000 | 2.6 to 4.7 ms | 25 to 36 ms |
 
+Through the commands, on four validators, drafting, reviewing, signing twice and submitting 512 listings took 0.45 to 0.65 s, up to 10,000 assets. The decree's file was then 1 MB.
+
 When `issue` and `redeem` change `outstanding` at every height, that field should move to a tree.
 
 ## Orders that cannot yet take effect
@@ -103,7 +105,7 @@ those orders. Only a batch that is made by hand can leave a decree pending.
 - 21 planted faults, one for each rule that carries safety, were all run and all caught.
 - The Go check has its own ledger for these rules. One run of `-council` on 7 validators, under its schedule of every fault, judged 1,405 heights and 204,913 transactions. It saw 16 listings, 766 batches dropped as suspended and 9,113
   such failures, and no broken promise. It is not independent in the usual sense: the Rust's author wrote it.
-- The simulator draws no decrees yet.
+- The simulator's council lists, suspends and resumes under drawn faults. 200 seeds of 4 to 10 validators on each core kept every promise, through 1,390 listings and 22,861 heights with a venue suspended.
 
 ## What went wrong
 
