@@ -12,6 +12,7 @@ use tidewater_types::{
 
 use crate::graph::in_at_least;
 use crate::tuning::{MAX_DEPTH, OWING_LAG, PIN_ROUNDS};
+use crate::vertex::MAX_PINS_EACH;
 use crate::{Anchor, Commit, EDGES, Epoch, Fault, Name, Parent, Rank, Rounds, Vertex, may_open};
 
 /// The state of the order after one anchor. It is the same on every validator, has one encoding,
@@ -259,14 +260,15 @@ impl Epoch {
         ((round - self.pin_rounds()).0.max(1)..round.0).map(Round)
     }
 
-    /// Checks that an anchor's pins are in order and in range, which needs none of them.
+    /// Checks that an anchor's pins are in order, in range and few enough, which needs none of them.
     pub(crate) fn check_pins(&self, round: Round, anchor: &Anchor) -> Result<(), Fault> {
+        let mut room = vec![0..MAX_PINS_EACH; self.committee().size()];
         let in_range = |pin: &crate::Pin| {
             pin.round > Round(0)
                 && (1..=self.pin_rounds()).contains(&round.since(pin.round))
-                && self.committee().contains(pin.author)
+                && room.get_mut(pin.author.index()).and_then(Iterator::next).is_some()
         };
         let in_order = anchor.pins.is_sorted_by(|a, b| (a.round, a.author) < (b.round, b.author));
-        Fault::unless(in_order && anchor.pins.iter().all(in_range), "pins out of order or range")
+        Fault::unless(in_order && anchor.pins.iter().all(in_range), "pins out of order or bounds")
     }
 }

@@ -26,7 +26,7 @@ const ANCHOR: Domain = Domain::new("tidewater/ordering-anchor");
 /// How many rounds a vertex has edges to.
 pub const EDGES: u64 = 16;
 /// Rule 5 charges a pin at least a fifth of `V`, so an author has at most ten, and one parent.
-const MAX_PINS: usize = 11 * MAX_VALIDATORS;
+pub(crate) const MAX_PINS_EACH: usize = 11;
 
 /// Anchors rank by term, and then by round.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -296,7 +296,7 @@ pub struct Anchor {
     /// In a term's first anchor, the proof of the one before, unless that is the genesis.
     pub proof: Option<Proof>,
 }
-wire_struct!(Anchor { parents, pins[MAX_PINS], twins[MAX_VALIDATORS], proof });
+wire_struct!(Anchor { parents, pins[MAX_PINS_EACH * MAX_VALIDATORS], twins[MAX_VALIDATORS], proof });
 
 /// A whole vertex. It is cheap to clone.
 #[derive(Clone, Debug, PartialEq, Eq)]

@@ -369,3 +369,16 @@ fn a_new_leader_soon_asks_the_one_true_claimant_of_a_lock_among_f_false_ones() {
     let asked = Vec::from_iter(asked.map(|(peer, _)| *peer));
     assert!((10..24).all(|peer| asked.contains(&peer)), "it has asked only {asked:?}");
 }
+
+#[test]
+fn nothing_is_fetched_for_an_anchor_that_pins_too_much_of_one_author() {
+    for (count, is_fetched) in [(11, true), (12, false)] {
+        let mut subject = Subject::cleared(Vec::new());
+        let pinned = Vec::from_iter((20 - count..20).map(|round| carrying(2, round, 1)));
+        let first = anchor(1, 20, Name::default(), &pinned, Anchor::default());
+        subject.show(&[first, vertex(1, 20, in_term(1))]);
+        subject.wait(70);
+        assert!(subject.marks().vote.is_some());
+        assert_eq!(subject.has_asked_for(Want::Pin(pinned[0].head.pin())), is_fetched);
+    }
+}
