@@ -17,7 +17,7 @@ use tidewater_types::{
 /// carrier's. So liars cannot displace an honest carrier's. It is twice a carrier's longest burst.
 const PLACES_FOR_A_CARRIER: usize = 16;
 /// Any other may be invented, and takes a place of one who acknowledges it. The committee shares
-/// this many equally.
+/// this many equally, but none has more than a carrier, since liars can fill theirs in every height.
 const PLACES_FOR_THE_UNATTESTED: usize = 2 * MAX_VALIDATORS;
 const MAX_TALLIES: usize = PLACES_FOR_A_CARRIER * MAX_VALIDATORS + PLACES_FOR_THE_UNATTESTED;
 
@@ -42,7 +42,8 @@ impl Tallies {
     pub(super) fn trim(&mut self, committee: Committee, is_open: impl Fn(&ParcelId) -> bool) {
         let size = committee.size();
         let mut as_carrier = vec![PLACES_FOR_A_CARRIER; size];
-        let mut as_holder = vec![PLACES_FOR_THE_UNATTESTED / size; size];
+        let mut as_holder =
+            vec![(PLACES_FOR_THE_UNATTESTED / size).min(PLACES_FOR_A_CARRIER); size];
         let take = |places: &mut usize| places.checked_sub(1).map(|left| *places = left).is_some();
         self.0.retain(|parcel, holders| {
             if !is_open(parcel) {

@@ -119,6 +119,10 @@ fn liars_inventions_neither_grow_the_state_for_ever_nor_displace_an_honest_count
         sizes.push(heights.last.as_ref().unwrap().resume.len());
     }
     assert_eq!(sizes[5], sizes[19]);
+    assert!(
+        sizes[19] < Statement::MAX_BYTES,
+        "every height stores it, so it is less than a vertex"
+    );
     assert_eq!(heights.acknowledge(3..6, id), [id]);
 }
 

@@ -157,3 +157,29 @@ fn the_status_shows_the_leader_and_a_graph_with_its_anchors_and_edges() {
     assert_eq!(anchored.parents, Some(vec![anchored.authors; 3]));
     assert!(status.peers[1].round >= anchored.round && status.peers[3].round.0 == 0);
 }
+
+/// Parcels lapse by rounds, and standbys wait by them, so both must slow down with the chain.
+#[test]
+fn payments_commit_beside_f_dead_and_one_validator_that_is_two_seconds_away() {
+    let mut network = network(3);
+    network.far.insert(2, 2000);
+    for (nonce, carrier) in [0, 2].into_iter().enumerate() {
+        pay(&mut network, carrier, nonce as u64, 0);
+        network.run_ms(120_000);
+        assert_eq!(committed(&network), nonce + 1);
+    }
+}
+
+#[test]
+fn the_chain_is_at_its_usual_pace_ten_seconds_after_a_long_stall() {
+    let mut network = network(3);
+    network.link(2, false);
+    pay(&mut network, 0, 0, 0);
+    network.run_ms(600_000);
+    network.link(2, true);
+    network.run_ms(10_000);
+    assert_eq!(committed(&network), 1);
+    pay(&mut network, 2, 1, 0);
+    network.run_ms(600);
+    assert_eq!(committed(&network), 2);
+}
