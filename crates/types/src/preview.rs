@@ -18,7 +18,8 @@ use crate::{DecodeError, Reader, Wire};
 pub struct Preview {
     /// The next protocol's transactions, outcomes and state.
     pub ledger: bool,
-    /// The next protocol's ordering core.
+    /// The next protocol's ordering core, in which no round waits for a fetch. It is about a round
+    /// slower when all is well. See `journal/decisions/096-hosting-the-next-core.md`.
     pub core: bool,
     /// The next protocol's header, which names its epoch and commits to all earlier headers.
     pub epochs: bool,
