@@ -93,6 +93,7 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 |  | [A caller that asked for more than its share of the API got nothing at all](catching-up/overasking-starves-the-asker.md) | mended | for as long as a caller asks for too much, its submissions and reads may take their whole rate on top of what it costs to hear it, and the connections that have waited longest are read last |
 |  | [Two liars could keep a returning validator on their checkpoint for ever](catching-up/two-liars-keep-their-turn.md) | mended | a peer whose link goes during two requests, with no good piece between, has failed that download; if all have, it begins again |
 |  | [A start or a compaction threw away sound heights that it could not read just then](catching-up/unread-heights-are-thrown-away.md) | mended | availability: a validator does not start while its disk refuses over 16 blocks of a file that the start needs |
+|  | [An upgrade halted a chain that had just pruned, and needed a laggard](catching-up/upgrade-beside-an-unripe-checkpoint.md) | mended | none |
 
 ## Closed: clients
 

@@ -90,6 +90,7 @@ What each part gains is shown by its planted fault:
 ## Wrong guesses
 - Two of those faults were missed at first. Passing a witness on gives a starved validator its certificate within a second anyway, which hid the first until the test's lag was cut from 1 s to 300 ms. And honest validators that offer only ripe checkpoints healed the old script of the second, so it now looks before they can.
 - We thought that signing no header kept old images from answering reads. On the next ordering core one served height 12 after it had served 120, in the simulator. Reads now wait for the witness too.
+- We judged it too rare to matter that `a7e4c72` could have pruned to a checkpoint which is not ripe. An independent check upgraded such a chain while it needed a laggard, and it halted for good. Such a folder now offers that checkpoint, and it is taken if `f + 1` offer it, since one of those is honest and has logged it.
 - A halted validator kept its old timers, and would have spun on a core. The simulator's check that no validator spins found that.
 - The store counted a checkpoint as proof that an older one is ripe, but did not show peers its certificate. After a power cut it had pruned, and offered nothing.
 - We expected the scripts for late drafts to be untouched. Two changed their outcome, for the better: a restart in the script linked two validators that were meant to be cut off, and a witness now made them catch up in time to report the lost time. The scripts now cut those links again.

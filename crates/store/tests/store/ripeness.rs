@@ -55,3 +55,10 @@ fn a_witness_outlasts_a_loss_of_power_and_shows_a_checkpoint_to_be_ripe() {
     assert_eq!(store.recovered.witness, witness);
     assert_eq!(store.reader.newest_ripe_checkpoint(), Some(Height(CHECKPOINT_HEIGHTS)));
 }
+
+#[test]
+fn a_folder_that_was_pruned_to_an_unripe_checkpoint_offers_that() {
+    let store = ripening(&disk_after(60, TIGHT), TIGHT);
+    assert!(store.reader.height(Height(1)).is_none());
+    assert_eq!(store.reader.newest_ripe_checkpoint(), Some(Height(48)));
+}

@@ -273,3 +273,22 @@ fn goes_on_beside_liars_that_drop_their_links(period: u64, apart: u64) {
     });
     assert!(goes_on);
 }
+
+/// As the first release could leave them. Validator 2 stays down, so no checkpoint ripens without 3.
+#[test]
+fn a_chain_goes_on_whose_validators_have_pruned_to_an_unripe_checkpoint() {
+    let protocol = Protocol { checkpoint_heights: CHECKPOINT, ..Protocol::default() };
+    let mut network = Network::with_protocol(4, protocol);
+    network.pruning = true;
+    network.hasty.extend(0..3);
+    (0..4).for_each(|id| network.start(id));
+    network.run_ms(500);
+    network.link(3, false);
+    while network.height(0) < CHECKPOINT + 40 {
+        network.run_ms(100);
+    }
+    network.link(3, true);
+    network.link(2, false);
+    network.run_ms(30_000);
+    assert!(network.height(3) > 2 * CHECKPOINT);
+}
