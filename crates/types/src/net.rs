@@ -1,6 +1,7 @@
 //! A `net`: trades that settle together on their net positions, and what became of each.
 //!
-//! Only a chain that previews the ledger takes one. `docs/ledger.md` has the rules.
+//! Only a chain that previews the ledger takes one. `docs/ledger.md` has the rules, and
+//! `journal/decisions/094-netting-in-one-commit.md` what they gain.
 
 use serde::{Deserialize, Serialize, Serializer};
 
@@ -16,7 +17,8 @@ use crate::{
 pub const MAX_NET_TRADES: usize = 8192;
 /// The most postings in one `net`: a delivery against payment for each trade.
 pub const MAX_NET_POSTINGS: usize = 4 * MAX_NET_TRADES;
-/// What a `net` weighs for each trade and each posting, beside its bytes.
+/// What a `net` weighs for each trade and each posting, beside its bytes. See
+/// `journal/decisions/095-what-a-net-costs.md`.
 pub const NET_ITEM_WEIGHT: u32 = 16;
 
 /// A list of trades. In JSON and in bytes each is written as a `settle`, with its reference.
