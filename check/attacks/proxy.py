@@ -67,7 +67,7 @@ async def serving(count: int, answer: Answerer) -> AsyncIterator[list[str]]:
             except (OSError, httpx.HTTPError):
                 return writer.close()
             with suppress(H2Error):  # The venue may have stopped listening.
-                link.send_headers(stream, [(":status", str(status))])
+                link.send_headers(stream, [(":status", str(status)), ("location", "https:nowhere")])
                 if isinstance(out, Slow):
                     flush()
                     await asyncio.sleep(out.seconds)

@@ -366,6 +366,28 @@ async def test_a_reader_that_keeps_cancelling_its_wait_still_leaves_a_silent_lia
     assert record.header.height == 1
 
 
+async def test_a_reader_that_has_cancelled_its_wait_asks_another_next(network: Network) -> None:
+    asked, is_over = list[str](), threading.Event()
+
+    def doctor(request: Request) -> int:
+        asked.append(request.api)
+        is_over.wait()
+        return 503
+
+    with intercepted(network, doctor) as genesis:
+        try:
+            async with asyncio.timeout(60), Client(Genesis.load(genesis)) as client:
+                for tries in range(2):
+                    reading = asyncio.ensure_future(anext(client.log(until=1)))
+                    while len(asked) == tries:  # noqa: ASYNC110
+                        await asyncio.sleep(0.01)
+                    reading.cancel()
+                    await asyncio.wait([reading])
+        finally:
+            is_over.set()
+    assert asked[0] != asked[1]
+
+
 async def within(seconds: float, call: Awaitable[object]) -> object:
     with suppress(TimeoutError):
         return await asyncio.wait_for(call, seconds)

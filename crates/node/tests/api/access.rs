@@ -164,7 +164,7 @@ async fn the_operators_address_refuses_a_name_that_a_web_page_could_have_pointed
 #[tokio::test]
 async fn a_validator_whose_host_cannot_be_dialled_is_only_down() {
     let network = Network::start().await;
-    for host in ["a:b", "a..b", "1.2.3.999", "[a"] {
+    for host in ["a:b", "a..b", "1.2.3.999", "[a", "xn--a"] {
         let mut genesis = network.chain.genesis().clone();
         genesis.validators[3].api = format!("https://{host}:7401");
         let client = Client::connect(Arc::new(Chain::new(genesis).unwrap()), as_(None)).await;
