@@ -82,6 +82,8 @@ The lab's `standard` is unordered, and is spread over many carriers.
 Unordered slices avoid that, and `--unordered` allows them. But at 31 validators they settled 75 to 84% of trades in place of 85 to 86%, because the pay-in may run late. They would also
 let covered trades fail at random, [as cycles once did](082-cycles-run-in-order.md). One large batch, spread in coded stripes, has neither fault, so I left the queue alone.
 
+On 4 real validators, over the emulated network `world`, two runs of 20 s each gave a p99 of 551 and 551 ms for `standard`, and 553 and 556 for `netting`. The machine's load was about 70.
+
 My first figure at 31 was 3,719 ms. The simulator's venues had never sent a chained batch, and did not act on a drop as the library does. They now do.
 
 ## Smaller choices
