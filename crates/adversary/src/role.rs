@@ -106,9 +106,9 @@ impl Role {
 
     pub(super) fn sits_on_batches(&self) -> bool {
         self.part().is_some_and(|part| {
-            use Behaviour::{Censor, LeadCensor, LeadStarve, Silent};
+            use Behaviour::{Censor, Clog, LeadCensor, LeadStarve, Silent};
             part.sits_on_batches
-                || matches!(part.behaviour, Silent | Censor | LeadCensor | LeadStarve)
+                || matches!(part.behaviour, Silent | Censor | Clog | LeadCensor | LeadStarve)
         })
     }
 

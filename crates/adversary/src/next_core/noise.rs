@@ -1,8 +1,9 @@
-//! `forge` and `flood`, and the distant head of `hurry`: what a liar sends beside its vertices.
+//! What a liar sends beside its vertices, in `forge`, `flood`, `drain`, `clog` and `hurry`.
 //!
 //! A false signature or certificate gets its sender ignored for a while, which would hide its other
 //! lies. So those come now and then, and the lies that cannot be punished come all the time.
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -37,21 +38,30 @@ pub(super) struct Noisemaker {
     height: Height,
     /// A batch that has lately been ordered.
     replay: Option<Batch>,
+    /// The smallest batch of each of the latest heights that had any.
+    light: VecDeque<Batch>,
+    clogged: Round,
 }
 
 impl Noisemaker {
     pub fn see_height(&mut self, record: &HeightRecord) {
         self.height = record.height();
         self.replay = record.batches.last().cloned().or(self.replay.take());
+        self.light.extend(record.batches.iter().min_by_key(|batch| batch.bytes().len()).cloned());
+        self.light.drain(..self.light.len().saturating_sub(EDGES as usize));
     }
 
     /// Sends a wave if one is due, and says when the next is.
     pub fn act(&mut self, noise: Noise, pen: &mut Pen, view: &View) -> Option<Duration> {
+        if noise == Noise::Clog {
+            self.clog(pen, view);
+        }
         if pen.now.elapsed >= self.next_wave {
             (self.next_wave, self.waves) = (pen.now.elapsed + WAVE_INTERVAL, self.waves + 1);
             match noise {
-                Noise::None => {}
+                Noise::None | Noise::Clog => {}
                 Noise::Boast => self.boast(pen, view),
+                Noise::Drain => drain(pen, view),
                 Noise::Forge => self.forge(pen, view),
                 Noise::Flood => self.flood(pen, view),
             }
@@ -66,6 +76,21 @@ impl Noisemaker {
         let marks = Marks { term, wish: true, lock, commit: lock, ..Marks::default() };
         let vertex = pen.sign(Head { round, marks, ..Head::default() }, Body::default(), None);
         tell(pen, &ordering::Message::Vertex(vertex));
+    }
+
+    /// One parcel in each round, for a third of the honest. That is within their budgets for waste.
+    fn clog(&mut self, pen: &mut Pen, view: &View) {
+        let (round, turn) = (view.frontier, view.frontier.0 as usize + pen.place());
+        if std::mem::replace(&mut self.clogged, round) < round && !self.light.is_empty() {
+            let (slot, batch) =
+                (Slot { round, author: pen.config.id }, &self.light[turn % self.light.len()]);
+            let Config { chain, key, .. } = &pen.config;
+            let parcel = Parcel::sign(chain, key, slot, &[batch.bytes().clone()]);
+            pen.lie(
+                pen.victims().iter().skip(turn % 3).step_by(3).collect(),
+                &Message::Parcel(parcel),
+            );
+        }
     }
 
     fn forge(&mut self, pen: &mut Pen, view: &View) {
@@ -133,6 +158,17 @@ impl Noisemaker {
             pen.lie(hit, &Message::Reply { id: 0, total: 0, bytes });
         }
     }
+}
+
+/// Each answer is small enough to go ahead of its sender's parcels.
+fn drain(pen: &mut Pen, view: &View) {
+    const REQUESTS: usize = 32;
+    const SLOTS: usize = 48;
+    let victims = pen.victims();
+    let slots = (2..).flat_map(|back| victims.iter().map(move |id| (view.frontier - back, id)));
+    let wants = slots.take(SLOTS).map(|(round, author)| Want::Slot(round, author)).collect();
+    let request = ordering::Message::Fetch { wants, above: Rank::default() };
+    (0..REQUESTS).for_each(|_| tell(pen, &request));
 }
 
 fn tell(pen: &mut Pen, message: &ordering::Message) {

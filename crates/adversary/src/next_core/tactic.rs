@@ -74,6 +74,10 @@ pub(super) enum Noise {
     None,
     /// A head of a distant round, which counts towards every quorum of rounds.
     Boast,
+    /// Light parcels that too few get for any to be ordered, so that all go on acknowledging them.
+    Clog,
+    /// As many small requests for vertices as its victims will answer.
+    Drain,
     Forge,
     Flood,
 }
@@ -131,7 +135,9 @@ impl Tactic {
             Behaviour::Hide => Self { show: Show::Lure, reach: Reach::Starve, ..heavy },
             Behaviour::Mule => Self { show: Show::Mule, ..heavy },
             Behaviour::Ambush => Self { show: Show::Ambush, ..heavy },
-            Behaviour::Hurry => Self { noise: Noise::Boast, ..hostile },
+            Behaviour::Hurry => Self { noise: Noise::Boast, show: Show::Nobody, ..hostile },
+            Behaviour::Clog => Self { noise: Noise::Clog, ..Self::of(Behaviour::LeadCensor) },
+            Behaviour::Drain => Self { noise: Noise::Drain, ..hostile },
             Behaviour::LeadRide => Self { rides: true, ..hostile },
             Behaviour::LeadCensor => Self { anchors: Anchors::Least, rides: true, ..hostile },
             Behaviour::LeadStarve => {
@@ -159,7 +165,10 @@ impl Tactic {
             reach: pick(random, &[Reach::All, Reach::Starve, Reach::Split]),
             rides: random.random(),
             helps: random.random_ratio(1, 4),
-            noise: pick(random, &[Noise::None, Noise::None, Noise::Boast, Noise::Flood]),
+            noise: pick(
+                random,
+                &[Noise::None, Noise::None, Noise::Boast, Noise::Clog, Noise::Flood],
+            ),
         }
     }
 }

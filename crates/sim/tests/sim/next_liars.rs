@@ -8,16 +8,28 @@ use tidewater_sim::{Bounds, Figures, Plan, Traitor};
 use tidewater_types::{Committee, Preview};
 use tidewater_workload::Behaviour::{self, *};
 
-/// Ten validators on `internet`, of whom three lie from 2 s on, with the leader or without it.
-fn against(behaviour: Behaviour, with_leader: bool) -> Figures {
-    let plan = Plan { rate: 200, calm: Duration::from_secs(8), ..Plan::internet(10, 0) };
-    let mut plan = plan.previewing(Preview::CORE);
-    let leader = plan.winner_of(1);
-    let others = Committee::of(10).members().filter(|id| *id != leader);
-    let liars = with_leader.then_some(leader).into_iter().chain(others).take(3);
-    plan.traitors.extend(liars.map(|id| (id, Traitor::Liar(behaviour, Duration::from_secs(2)))));
+/// The target for a cycle's p99 under any liars, while the leader is honest.
+const TARGET_MS: u64 = 1600;
 
-    let figures = Figures::of(&plan, Duration::from_secs(2), Duration::from_secs(10));
+/// A committee on `internet`, of whom `f` lie from 2 s on, with the leader or without it.
+fn plan(size: usize, behaviour: Behaviour, with_leader: bool) -> Plan {
+    let plan = Plan { rate: 200, calm: Duration::from_secs(8), ..Plan::internet(size, 0) };
+    let (mut plan, committee) = (plan.previewing(Preview::CORE), Committee::of(size));
+    let leader = plan.winner_of(1);
+    let others = committee.members().filter(|id| *id != leader);
+    let liars =
+        with_leader.then_some(leader).into_iter().chain(others).take(committee.max_faulty());
+    plan.traitors.extend(liars.map(|id| (id, Traitor::Liar(behaviour, Duration::from_secs(2)))));
+    plan
+}
+
+fn figures_of(plan: &Plan) -> Figures {
+    Figures::of(plan, Duration::from_secs(2), Duration::from_secs(10))
+}
+
+fn against(behaviour: Behaviour, with_leader: bool) -> Figures {
+    let plan = plan(10, behaviour, with_leader);
+    let figures = figures_of(&plan);
     let what = format!("{behaviour}, with the leader {with_leader}: {figures}");
     assert!(figures.unanswered == 0 && figures.are_within(Bounds::of(&plan)), "{what}");
     assert!(figures.tally.of(Lies) > 0, "{what}");
@@ -53,4 +65,24 @@ fn two_chains_of_one_leader_do_not_fork_the_order() {
     for behaviour in [LeadTwins, Equivocate] {
         assert!(against(behaviour, true).tally.of(Convictions) > 0, "{behaviour}");
     }
+}
+
+#[test]
+#[should_panic(expected = "known issue requests-fill-the-uplink")]
+fn liars_requests_leave_room_on_an_uplink_of_200_mbit() {
+    let mut plan = plan(10, Drain, false);
+    plan.links.uplink_mbit = 200;
+    plan.scale_bytes();
+    let figures = figures_of(&plan);
+    let fits = figures.sent_mbit < plan.links.uplink_mbit as f64;
+    assert!(fits, "known issue requests-fill-the-uplink: {figures}");
+}
+
+#[test]
+#[should_panic(expected = "known issue unorderable-parcels-delay-the-rest")]
+fn parcels_that_are_never_ordered_do_not_delay_the_rest() {
+    let figures =
+        figures_of(&Plan { rate: 500, calm: Duration::from_secs(7), ..plan(52, Clog, false) });
+    let in_time = figures.wait_ms.p99 <= TARGET_MS;
+    assert!(in_time, "known issue unorderable-parcels-delay-the-rest: {figures}");
 }

@@ -1,0 +1,24 @@
+# On the next core, liars' requests can fill an uplink
+
+**State:** open
+**Cost:** none yet
+
+## How it showed
+The behaviour `drain` asks each honest validator for 48 recent vertices, 160 times a second. In the simulator, with uplinks scaled to the committee:
+
+| Validators | Uplink, as at 150 | Cycle p99 with `abstain` | With `drain` | What the mean honest validator sent |
+| ---: | ---: | ---: | ---: | --- |
+| 16 | 1 Gbit/s | 1,083 ms | 1,086 ms | 56 of its 107 Mbit/s, where it had sent 2 |
+| 10 | 200 Mbit/s | 1,008 ms | 2,192 ms | It queued 34 Mbit/s for an uplink of 14 |
+
+The second row is `tidewater-lab measure abstain drain --preview core --validators 10 --scaled --uplink-mbit 200 --seconds 8 --fault-at-s 2 --rate 1000`.
+
+## The cause
+The core serves each peer 2 MiB in every `T`, which is 11 Mbit/s, whatever the committee and the uplink. So 49 liars can take 550 Mbit/s.
+An answer under 16 KiB travels in the control lane, ahead of parcels. The released core divides one allowance, `serving`, among its peers, which leaves those liars 88 Mbit/s.
+
+## What is left
+All of it. The host could give the core each peer's share of `serving`. That is a sixth of today's rate, so `hide`, `mule` and `lead-starve`, under which
+honest validators fetch much, must be measured again with it. The sweep does not draw `drain` until then.
+
+The test is `liars_requests_leave_room_on_an_uplink_of_200_mbit`.
