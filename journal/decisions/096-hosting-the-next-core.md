@@ -41,6 +41,18 @@ An overdue acknowledgement goes in *every* vertex until it is counted. Repeated 
 step, and never be `f + 1` in one height while liars held the other places. Repeating is needed anyway: the first height after a
 stall drops acknowledgements that are stamped over 2 s after it. Without it, that test's parcel is not ordered within 2 s.
 
+Liars then beat that bound with `clog`: light parcels, each shown to a third of the honest. Those took the holders' places, oldest
+first, and were repeated in every vertex. On `measure clog --validators 64 --rate 10000 --seconds 9 --fault-at-s 2 --preview core`, one seed:
+
+| | A carrier's wait, p99 in ms | Mbit/s sent |
+| --- | --- | --- |
+| As first built | 2,028 | 30 |
+| The newest unattested counts get the places | 1,097 | 29 |
+| Only a parcel that `f + 1` are seen to hold is repeated | 1,428 | 15 |
+| **Both** | 1,048 | 15 |
+
+Liars that acknowledge those parcels themselves, or show each to one validator, have not been tried. They can still have some repeated, or displace some counts.
+
 A first version gave each of four validators 128 places for the unattested, so that one liar could add 5 kB to every height. It is now 16.
 
 ## Drafts

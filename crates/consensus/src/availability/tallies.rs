@@ -38,22 +38,23 @@ impl Tallies {
         self.0.entry(parcel).or_default().insert(holder);
     }
 
-    /// Keeps the counts of the parcels that are open and find a place, oldest first.
+    /// Keeps the counts of the parcels that are open and find a place.
     pub(super) fn trim(&mut self, committee: Committee, is_open: impl Fn(&ParcelId) -> bool) {
         let size = committee.size();
         let mut as_carrier = vec![PLACES_FOR_A_CARRIER; size];
         let mut as_holder =
             vec![(PLACES_FOR_THE_UNATTESTED / size).min(PLACES_FOR_A_CARRIER); size];
         let take = |places: &mut usize| places.checked_sub(1).map(|left| *places = left).is_some();
-        self.0.retain(|parcel, holders| {
-            if !is_open(parcel) {
-                false
-            } else if holders.len() >= committee.one_honest() {
-                take(&mut as_carrier[parcel.carrier().index()])
-            } else {
-                holders.iter().any(|holder| take(&mut as_holder[holder.index()]))
-            }
+        let open = self.iter().filter(|(parcel, _)| is_open(parcel));
+        let (mut attested, unattested): (Vec<_>, Vec<_>) =
+            open.partition(|(_, holders)| holders.len() >= committee.one_honest());
+        attested.retain(|(parcel, _)| take(&mut as_carrier[parcel.carrier().index()]));
+        // The newest go first. An honest parcel is attested within a few rounds, and one that liars
+        // show to a few would otherwise keep its place until it lapsed.
+        let placed = unattested.into_iter().rev().filter(|(_, holders)| {
+            holders.iter().any(|holder| take(&mut as_holder[holder.index()]))
         });
+        self.0 = attested.into_iter().chain(placed).collect();
         assert!(self.0.len() <= MAX_TALLIES);
     }
 

@@ -127,6 +127,17 @@ fn liars_inventions_neither_grow_the_state_for_ever_nor_displace_an_honest_count
 }
 
 #[test]
+fn old_parcels_that_liars_have_shown_to_a_few_do_not_displace_the_count_of_a_new_one() {
+    let mut heights = Heights::new();
+    let junk = (0..Statement::MAX_ACKS as u8).map(|twin| parcel(0, twin));
+    heights.next(0, vec![(2, 0, acks(junk))]);
+    let id =
+        ParcelId { slot: Slot { round: heights.round, author: ValidatorId(4) }, ..parcel(4, 0) };
+    heights.acknowledge(2..3, id);
+    assert_eq!(heights.acknowledge(3..6, id), [id]);
+}
+
+#[test]
 fn a_payload_that_is_malformed_or_names_a_later_round_acknowledges_nothing() {
     let statement = acks([parcel(0, 0)]);
     let payload = statement.payload();

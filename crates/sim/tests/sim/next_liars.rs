@@ -79,10 +79,9 @@ fn liars_requests_leave_room_on_an_uplink_of_200_mbit() {
 }
 
 #[test]
-#[should_panic(expected = "known issue unorderable-parcels-delay-the-rest")]
 fn parcels_that_are_never_ordered_do_not_delay_the_rest() {
     let figures =
         figures_of(&Plan { rate: 500, calm: Duration::from_secs(7), ..plan(52, Clog, false) });
     let in_time = figures.wait_ms.p99 <= TARGET_MS;
-    assert!(in_time, "known issue unorderable-parcels-delay-the-rest: {figures}");
+    assert!(in_time, "{figures}");
 }

@@ -5,8 +5,8 @@
 //! asks of the links and the log.
 //!
 //! Invariants: the selector has taken exactly the anchors that the core has handed over or jumped.
-//! A parcel is in the log before the vertex that acknowledges it. An acknowledgement is repeated
-//! until a height has counted it, or its parcel's slot is closed.
+//! A parcel is in the log before the vertex that acknowledges it. An acknowledgement that `f + 1`
+//! share is repeated until a height has counted it, or its parcel's slot is closed.
 
 mod dates;
 mod status;
@@ -146,13 +146,16 @@ impl Host {
             is_waiting: parcels.need_rounds() || !finality.serves_reads(),
             certified: finality.highest_certified(),
         };
+        let seen = &self.acks;
         let Self { config, core, selector, resume, acknowledged, dates, proposed, .. } = self;
         core.step(cx.now, outlook, |round| {
             let stamp = stamp.expect("no vertex is signed without a stamp");
             // Once overdue it goes in every vertex, so that all who repeat it do so in one height.
             for (id, since) in acknowledged.iter() {
                 let is_overdue = *since + u64::from(ROUNDS_TO_COUNT) <= resume.round;
-                if is_overdue && !selector.holders(id).contains(config.id) {
+                // One that liars have shown to too few would only fill our vertices.
+                let is_attested = seen.of(id).len() >= config.chain.committee().one_honest();
+                if is_overdue && is_attested && !selector.holders(id).contains(config.id) {
                     parcels.acknowledge_again(id);
                 }
             }
