@@ -3,8 +3,9 @@
 An independent check of `crates/ordering` and its host, by faulty validators in the product's own simulator and lab.
 [The lab's page](../../docs/lab.md#liars-of-the-next-core) says what each does. It took under an hour, most of it to write them, so it is not the hour's attack that the gate asks for.
 
-**No liar halted the core, forked it, shut a venue out or unseated an honest leader.** Two cost more than the design allows for, and are open:
-[`clog`](../bugs/mempool/unorderable-parcels-delay-the-rest.md) and [`drain`](../bugs/ordering/requests-fill-the-uplink.md).
+**No liar halted the core, forked it, shut a venue out or unseated an honest leader.** Two cost more than the design allows for:
+[`clog`](../bugs/mempool/unorderable-parcels-delay-the-rest.md), whose figures here are from before its mend, and [`drain`](../bugs/ordering/requests-fill-the-uplink.md), which is open.
+At full load a censoring leader also misses its target of 2.6 s.
 
 ## How the liars are made
 
@@ -69,7 +70,7 @@ With a lying leader:
 
 The last three met two lying leaders in a row. The second added 1.7 s if it stalled, and 2.7 s if it sent invalid anchors, which only the slowest of the timers notices. That is above the "second or two" that was hoped for.
 
-**Under a censoring leader, honest validators carry each transaction about three times,** since standbys give up on their carriers. At this load that costs nothing. At 40,000 transactions a second it was not measured.
+**Under a censoring leader, honest validators carry each transaction about three times,** since standbys give up on their carriers. At 40,000 transactions a second (`--seconds 14 --fault-at-s 2 --seeds 79`) `lead-censor` has a **p99 of 3,068 ms**, with 1.89 duplicates, `lead-starve` 2,088 and `hide` 1,278.
 
 At 64 validators, with `--seconds 9 --fault-at-s 2 --seeds 78`:
 
@@ -80,7 +81,10 @@ At 64 validators, with `--seconds 9 --fault-at-s 2 --seeds 78`:
 | `lead-twins` | 933 | 1,452 | 0.45 | 23 | 0 |
 | `lead-starve` | 1,776 | 2,158 | 2.18 | 19 | 0 |
 
-## Each bites when its rule is switched off
+On real processes, with 10 validators on `internet` at 1,000 transactions a second for 15 s, on a busy machine, every run passed. The p99 was 952 ms for `abstain`, 1,047 for `clog`, 1,366 for `all-liars`,
+1,483 for `lead-ride` and 2,258 for `lead-censor`. `medley` had 1,792 and one new term, and it was not noted whether the leader that fell was a liar.
+
+## What each does when its rule is switched off
 
 One build had a switch on each rule. The runs are of 10 validators at 200 transactions a second, for 10 s, or 40 s for the riders.
 
@@ -109,6 +113,7 @@ One build had a switch on each rule. The runs are of 10 validators at 200 transa
 | --- | --- | --- |
 | 4 to 13 | 1000..1121 | 2 of `cites_a_quorum`. In the one that was traced, the judge took a vertex that was repeated after a restart for a new one. It now knows them. |
 | 4 to 13 | 1121..1290 | 0 |
+| 14 to 31 | 5000..5039 | 0 |
 
 ## Wrong guesses
 
@@ -121,4 +126,4 @@ One build had a switch on each rule. The runs are of 10 validators at 200 transa
 - A leader that has its victims fetch twins for 32 anchors, and withholds one pin so that none is judged. By arithmetic, 11 pins of each of 49 liars in each anchor are 64 MB for a term, and more if an anchor may name more before it is judged.
 - A winner of the lot that shows its ticket to only some, and liars that end their own terms early so as to ride a raised `T`.
 - The released core's attacks on parcels, such as `withhold-parcels` and `twin-parcels`. They are written with its vertices, so the next core refuses them, though it shares their target.
-- Any lying leader at 150 validators, or at full load.
+- Any lying leader at 150 validators, or at full load above 31.
