@@ -794,6 +794,16 @@ def starts():
             hold("P32 a good draft is ordered", told == ["committed"] * 2, seen)
 
 
+def put_back(how, *validators):
+    for v in validators:
+        shutil.rmtree(f"v{v}/data")
+        os.rename(f"v{v}/old", f"v{v}/data")
+        if how == "image":  # An image keeps the time of birth that its watermark notes.
+            with open(f"v{v}/data/watermark", "r+b") as mark:
+                born = int(subprocess.check_output(["stat", "-c", "%.9W", mark.name]).replace(b".", b""))
+                os.pwrite(mark.fileno(), struct.pack("<QQ", born, born ^ (2**64 - 1)), 24)
+
+
 def backups():
     """P9 and P60: two folders of four are put back, and start with a third that was down. First as copies, and then as images."""
     for how in ("copy", "image"):
@@ -806,16 +816,85 @@ def backups():
             chain.start(2, 3)
             must(*paying(0, 1, [pay(0, 1, 1)]))
             chain.kill(0, 2, 3)
-            for v in (2, 3):
-                shutil.rmtree(f"v{v}/data")
-                os.rename(f"v{v}/old", f"v{v}/data")
-                if how == "image":  # An image keeps the time of birth that its watermark notes.
-                    with open(f"v{v}/data/watermark", "r+b") as mark:
-                        born = int(subprocess.check_output(["stat", "-c", "%.9W", mark.name]).replace(b".", b""))
-                        os.pwrite(mark.fileno(), struct.pack("<QQ", born, born ^ (2**64 - 1)), 24)
+            put_back(how, 2, 3)
             chain.start(1, 2, 3)
             again = run(*paying(0, 1, [pay(0, 2, 1)], "another-journal"), "--timeout", 25)
             hold(f"P9 an old {how} at two of four undoes no receipt", again.returncode, again.stdout, known=how == "image" and "A3")
+        os.chdir("..")
+
+
+def show(v, certified):
+    """Posts a witness. Returns its standing, or the refusal's code."""
+    connection = http.client.HTTPConnection("127.0.0.1", 7402 + 3 * v, timeout=20)
+    with suppress(OSError, http.client.HTTPException):
+        connection.request("POST", "/v1/witness", json.dumps(certified), {"Content-Type": "application/json"})
+        answer = json.loads(connection.getresponse().read())
+        return answer.get("standing") or answer["code"]
+
+
+def saved_header(*words):
+    must(*words, "--receipts", folder := f"receipts-{rng.random()}")
+    saved = json.loads(next(Path(folder).iterdir()).read_text())
+    return saved.get("receipt", saved)["certified"]
+
+
+def witnesses():
+    """No true header and no altered one halts a chain, while validators restart and lose their disks."""
+    with Chain(checkpoint_heights=32) as chain:
+        headers = []
+        for number in range(1, 9):
+            headers.append(saved_header(*paying(0, number, [pay(0, 1, 1)])))
+            chain.kill(*(victims := [3] if number % 2 else range(4)))
+            if number % 4 == 3:
+                shutil.rmtree("v3/data")
+            for v in victims:
+                chain.start(v)
+                hold("a true header is never a fork", until(lambda: show(v, headers[-1])) in ("held", "awaited", "not_compared"))
+            chain.healthy(*range(4))
+            for v in range(4):
+                for header in headers:
+                    hold("a true header is never a fork", (seen := show(v, header)) in ("held", "not_compared"), seen)
+            for altered in variants(headers[-1]):
+                hold("an altered header halts nobody", (seen := show(rng.randrange(4), altered)) not in ("forked", "awaited", None), (seen, altered))
+            time.sleep(rng.uniform(0, 3))
+        must(*paying(0, 9, [pay(0, 1, 1)]))
+        hold("no validator has halted", not any(chain.status(v).get("fork") for v in range(4)))
+
+
+def images():
+    """P9: two old images of four start with a third that was down. They are shown a receipt in time, or too late."""
+    for when in ("early", "late"):
+        os.mkdir(when)
+        os.chdir(when)
+        with Chain() as chain:
+            chain.rest()
+            chain.kill(1, 2, 3)
+            subprocess.run("cp -a v2/data v2/old && cp -a v3/data v3/old", shell=True, check=True)
+            chain.start(2, 3)
+            time.sleep(3)
+            header = saved_header(*paying(0, 1, [pay(0, 1, 1)]))
+            chain.kill(0, 2, 3)
+            put_back("image", 2, 3)
+            rival = *paying(0, 1, [pay(0, 2, 1)], "another-journal", "rival"), "--timeout", 15
+            if when == "early":
+                for v in (1, 2, 3):
+                    chain.start(v)
+                    hold("P9 an old image awaits a receipt's height", (seen := until(lambda: show(v, header))) == "awaited", seen)
+                hold("P9 images that were shown a receipt pay no rival", (again := run(*rival)).returncode, again.stdout)
+                chain.kill(1, 2, 3)
+                chain.start(1, 2, 3)
+                hold("P9 nor do they after a restart", (again := run(*rival)).returncode, again.stdout)
+                chain.start(0)
+                hold("P9 the validator that had the receipt has it still", (seen := until(lambda: show(0, header))) == "held", seen)
+            else:
+                chain.start(1, 2, 3)
+                must(*rival)
+                until(lambda: chain.status(1)["certified_height"] > int(header["header"]["height"]))
+                answer = run(*paying(0, 2, [pay(0, 1, 1)]), "--timeout", 10)
+                hold("a venue with the receipt pays nothing on the fork", answer.returncode, answer.stdout)
+                hold("its journal halts the fork", until(lambda: all(chain.status(v).get("fork") for v in (1, 2, 3))))
+                chain.bounce(None)
+                hold("a restart ends no halt", until(lambda: show(3, header)) == "forked")
         os.chdir("..")
 
 
