@@ -1,5 +1,7 @@
 # The independent check
 
+This is the check of `a7e4c72`. [A later one](the-check-at-1f2b2c7a.md) had 4 to 13 validators.
+
 Someone who wrote none of Tidewater's code ran every validator as its own process, recorded what clients sent and got back while validators failed under load,
 and held the record against [the 62 promises](../../check/FROZEN.md) that the project made at `34ef07c`. It is not a third party's audit.
 
