@@ -121,12 +121,18 @@ Cycle p50 / p99 / longest in simulated ms at 40,000 tx/s on `internet`, with `f`
 | 2000 to 3369 | 4 to 16 | The same | None | 30 s, in a seed that we did not find |
 | 10000 to 10154 | 17 to 31 | The same | One, which was the judge's fault | 8 s |
 | 20000 to 20197 | 4 to 16 | The next core's liars too | None | 11 s, in seed 20169 at 10 |
+| 40000 to 40788 | 4 to 22 | The same | A wait, and another fault of the judge's | 30 s, in seed 40081 at 14, which sets clocks wrong |
 
 In seed 10114 at 21 the judge took a vertex that was repeated after a start for a new one, and so charged a damaged disk with its parcels.
-It now tells them apart by the last round that the disk held. Only 148 checkpoints were fetched in all, so a script covers that too.
+It now tells them apart by the last round that the disk held. In seed 40003 at 12 it then overlooked vertices that were signed before a crash
+and first sent after it, and so took a validator that they had dragged along for a current one. Only 148 checkpoints were fetched in all, so a script covers that too.
+
+**Two findings are not mended.** In seed 40524 at 20, among mixed liars, heights stopped for a second before the term ended, and a batch
+had waited 1.9 s where 1.89 is allowed. And with no liar, `measure standard --validators 64 --rate 10000 --seconds 5 --preview core` commits one
+anchor and then loses its first term, for a reason that we have not found.
 
 ## Wrong guesses
-- We expected the simulator to find faults in the host at once. It found none, so we switched each rule off in turn. Three of the first tests still passed, and were written again. `crates/lab/mutants/host-*` keeps those faults.
+- We expected the first sweeps to find faults in the host. They found none, so we switched each rule off in turn. Three of the first tests still passed, and were written again. `crates/lab/mutants/host-*` keeps those faults.
 - A leap of the clocks seemed the way to date a draft ahead. But a leap makes a standstill, which ends the draft, and so hid the hole.
 - Notes of the running time seemed harmless to keep. An idle chain's time lags by 6 to 8 s, which looked like lost time, and synced a note in every round. This host does not need them, and now writes none. An idle validator of four wrote 344 kB in a minute, or 0.5 GB a day.
 - "A current validator holds a quorum" has no plain meaning, since a later vertex can overtake an earlier one. The judge asks it of a validator that at most `f` others are ahead of, and counts those too. It also tallies thin vertices, which were 1.3% in the sweeps, faults included.

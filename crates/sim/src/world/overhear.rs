@@ -63,7 +63,9 @@ impl World<'_> {
                 self.judge.forgetful.remove(id);
             }
             self.judge.sent_vertex(vertex)?;
-            if vertex.is_new && self.plan.protocol.preview.core {
+            // One that was signed just before a crash may first be sent after it, and is not new.
+            let is_news = self.judge.reached(vertex.slot);
+            if is_news && vertex.is_new && self.plan.protocol.preview.core {
                 self.judge_parents(host, vertex)?;
             }
         }
@@ -72,9 +74,6 @@ impl World<'_> {
 
     /// The next core lets a vertex cite less than a quorum, so that no round waits for a fetch.
     fn judge_parents(&mut self, host: HostId, vertex: &SignedVertex) -> Verdict {
-        if !self.judge.reached(vertex.slot) {
-            return Ok(());
-        }
         self.tally.add(Count::Vertices, 1);
         if self.judge.is_quorum(vertex.parents) {
             return Ok(());
