@@ -407,6 +407,7 @@ def standbys():
 
         def settle(number, machine, limit=PATIENCE_S):
             words = paying(0, number, [pay(0, 1, 1)] * 1100, f"journal-{machine}", f"cycle-{machine}")
+            words += ("--unordered",) * (number % 2)
             with suppress(subprocess.TimeoutExpired):
                 answer = json.loads(run(*words, "--json", limit=limit).stdout)
                 found = [batch.get("first_position") for batch in answer.get("batches", [])]
@@ -1034,7 +1035,7 @@ def flood():
 
         chain.repeat(small)
         cycles = [paying(1, number, [{"noop": {}, "ref": "x" * 64}] * 100_000, f"flood-{number}") for number in range(4)]
-        floods = [subprocess.Popen(["tidewater", *map(str, words)], stdout=subprocess.DEVNULL) for words in cycles]
+        floods = [subprocess.Popen(["tidewater", *map(str, words), "--unordered"], stdout=subprocess.DEVNULL) for words in cycles]
         hold("P43 the flood is paid in the end", not any(one.wait(3 * PATIENCE_S) for one in floods))
         chain.rest()
         weights = {}
