@@ -19,6 +19,14 @@ We weighed these on paper, and built the last.
 
 The list is shared state, which the types otherwise avoid. A simulator that wants validators to learn of a hand-over at different times must give each its own `Chain::new`.
 
+## What the migration still needs
+No command makes a hand-over yet, and no validator or client follows one. We read the store for that, and built none of this:
+
+- The log tags the core's records with rounds, which begin again in a new epoch. If the store adds the epoch to those tags, every old record is already collected. Only segments with heights above the base then need rewriting, and not an archive's whole log.
+- A segment names its chain. Naming the epoch's id there makes an older program refuse a migrated folder.
+- The base's `resume` is of the ended epoch, so the new core must begin from its own first state at the base's height.
+- Journals, books, saved receipts and exports each need the hand-overs before they can verify a later header.
+
 ## Where we left the design
 - **The tree's frontier is not under the state root.** The header's `history` already checks it, so a checkpoint only carries it beside the manifest. The root alone is not enough: a liar could offer a tree whose one peak is that root, and its victim would compute a different root at the next height, and halt. So the count of leaves is checked against the height, and the count of peaks against that.
 - **The header has no `views` and no `checkpoint` yet.** No preview format is frozen, so adding a field with the code that fills it costs nothing, and a field that nothing fills could not be tested.

@@ -69,7 +69,7 @@ In the simulator, so in simulated time, with 16 validators on seeds 0 to 2. The 
 | `pause` | 1,175, 1,192, 1,231 | 1,199, 1,192, 1,231 |
 
 So counting from the synced log costs nothing by itself: the first two rows have no restart, and are equal to the millisecond. The other rows add the witnesses of peers that connect.
-None of these runs takes a checkpoint from peers. By arithmetic, one that does replays up to 64 more heights, and only if it returns within 64 heights of a checkpoint, which is 1.6% of the time with one every 4,096. Nothing was measured at 150 validators.
+None of these runs takes a checkpoint from peers. By arithmetic, one that returns within 64 heights of a checkpoint gets the one before, and so replays up to 4,096 more heights or 8 million more transactions. That is 1.6% of returns with a checkpoint every 4,096 heights. We first wrote that it cost only 64 heights, and [a review](../reviews/tests-that-changed-with-witnesses.md) corrected that. Nothing was measured at 150 validators.
 
 400 fresh seeds (`sim --seeds 840000..840400 --validators 4..=10`) broke no promise, with 1,590 power cuts, and 1,483 starts at which the venues' header was ahead of the disk.
 
