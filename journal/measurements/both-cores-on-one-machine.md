@@ -25,8 +25,16 @@ The machine waited for its host's CPUs during seed 9101, for about a minute in a
 
 The next core's leader stayed up in all three. Peak memory was about 500 MB in every run.
 
+With 49 liars, on seeds 9301 to 9303, the machine's CPUs were close to full. `liars` is a mix that is aimed at each core in its own way.
+
+| | Cycle p50, ms | p99 | Committed, tx/s | Changes of leader |
+| --- | --- | --- | --- | --- |
+| `a7e4c72`, `liars` | 1,565, 2,480, 1,475 | 4,959, 4,951, 3,583 | 37,300 to 39,800 | |
+| `8610943`, next core, `liars` | 2,409, 2,671, 1,444 | 4,647, 9,260, 3,018 | 30,900 to 39,300 | 0, 3, 0 |
+| `8610943`, next core, `lead-censor` | 1,863, 2,039, 1,862 | 6,194, 14,246, 8,097 | 27,700 to 36,700 | 3, 5, 3 |
+
 ## What it shows
 - **The released core's wait has not measurably changed.** Each median p99 lies within `a7e4c72`'s range, though one `crash` run was worse than any of those. CPU for a transaction rose by 0 to 8% on the same seed, and we have not found which change did that.
 - **The next core is slower when all is well,** by 110 to 440 ms at p99, with 16% more CPU and twice the traffic. Its target is 850.
 - **It is quicker with 49 crashed,** by 140 to 390 ms, if its leader is not among them. Its target is 1,400.
-- No liar ran here, so this is not yet the comparison that decides between the cores.
+- **Among liars it is far from its targets** of 2,000 with an honest leader and 2,800 with a lying one, and no better than the released core. We have no profile. The first suspect is the standbys' copies, which [tripled the load in the simulator](../reviews/liars-of-the-next-core.md).
