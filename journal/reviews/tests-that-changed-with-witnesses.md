@@ -6,6 +6,8 @@ by someone who wrote none of the changes, for every Rust and Go test of `a7e4c72
 
 No limit on time or memory was raised, and no seed was dropped. But several scenarios begin later, and some things are now tested less.
 
+**Since this review,** the override's seven tests run on both a ripe and an unripe checkpoint. And a new test of `/health` was replaced after it failed in CI. Behind a path of 380 bytes it demanded that every validator's heights go on, but in 4 of 32 runs one fell behind for good, since no height fits that path. The same run now demands the stall's metric and a failing `/health`, and two deterministic tests demand the rest.
+
 ## Weaker
 
 | Test | How | What would mend it |

@@ -160,3 +160,19 @@ async fn ask_status(api: &Api) -> Result<Arc<Status>, Refusal> {
     let status = timeout(STATUS_TIME, api.node.status()).await;
     Ok(status.map_err(|_| Refusal::not_ready("has stopped ordering"))??)
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_current_validator_whose_heights_go_on_is_unhealthy_only_once_its_batches_have_stalled() {
+        let after_a_stall_of = |queue_stalled_ms| {
+            let (phase, serves_reads) = (Phase::Running, true);
+            let status = Status { phase, serves_reads, queue_stalled_ms, ..Status::default() };
+            ailment(&status, Some(Duration::ZERO), Duration::from_secs(2))
+        };
+        assert_eq!([0, 2000].map(after_a_stall_of), [None, None]);
+        assert!(after_a_stall_of(4001).unwrap().contains("has had none of them ordered"));
+    }
+}

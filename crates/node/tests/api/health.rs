@@ -28,18 +28,28 @@ async fn a_chain_behind_a_path_that_drops_full_packets_settles() {
     assert!(metrics.contains("tidewater_peer_packet_bytes{peer=\"1\"}"), "{metrics}");
 }
 
+/// No height fits such a path either, so a validator that once falls behind stays behind, and its
+/// `/health` then gives that as the reason. The case in which every validator's heights go on is
+/// tested in memory, in the validator's `slow_parcels`, and beside the API's `ailment`.
 #[tokio::test(flavor = "multi_thread")]
-async fn health_fails_when_heights_go_on_and_an_accepted_batch_is_never_ordered() {
+async fn health_fails_when_an_accepted_batch_is_never_ordered() {
     let network = behind_a_path_of(ONLY_VERTICES).await;
-    let health = async |id| network.get(id, "/health").await;
+    let stalled_s = async |id| {
+        let metrics = network.get(id, "/metrics").await.1;
+        let mut lines = metrics.as_str().unwrap().lines();
+        let value = lines.find_map(|line| line.strip_prefix("tidewater_queue_stalled_seconds "));
+        value.unwrap().parse::<f64>().unwrap()
+    };
     network.until_healthy(0).await;
 
     let batch = network.sign(network.terms(0), &vec![pay(0, 1, 1); 1000]);
     let carrier = network.client().await.validator(ValidatorId(0));
     let _replies = carrier.submit(vec![batch], Duration::ZERO, Duration::ZERO).await.unwrap();
     let accepted = Instant::now();
-    let says_so = async || health(0).await.1.to_string().contains("has had none of them ordered");
-    eventually(says_so).await;
+    eventually(async || stalled_s(0).await > 4.0).await;
     assert!(accepted.elapsed() >= Duration::from_secs(2));
-    network.until_healthy(1).await;
+    let said = network.get(0, "/health").await.1.to_string();
+    let reasons = ["has had none of them ordered", "heights behind", "has certified nothing"];
+    assert!(reasons.iter().any(|reason| said.contains(reason)), "{said}");
+    assert_eq!(stalled_s(1).await, 0.0);
 }

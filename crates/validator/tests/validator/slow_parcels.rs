@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tidewater_types::Transaction;
-use tidewater_validator::Message;
+use tidewater_validator::{Message, Phase};
 
 use crate::liars::Liars;
 use crate::network::Network;
@@ -34,6 +34,26 @@ fn a_batch_is_ordered_if_the_rounds_are_slow_enough_for_its_parcel() {
 #[should_panic(expected = "known issue slow-parcels-lapse")]
 fn a_batch_is_ordered_although_every_parcel_takes_over_4_s() {
     assert!(is_ordered(4200, 100), "known issue slow-parcels-lapse");
+}
+
+#[test]
+fn only_the_carrier_reports_a_batch_that_is_never_ordered_while_heights_go_on() {
+    let mut network = Network::of(4);
+    network.parcels_late_ms = 1_000_000;
+    (0..4).for_each(|id| network.start(id));
+    network.run_ms(3000);
+    network.submit(0, &network.batch(0, u64::MAX, &[Transaction::Noop {}]), 0);
+    for second in 1..=12u64 {
+        let before = [0, 1].map(|id| network.height(id));
+        network.run_ms(1000);
+        assert!(network.height(0) > before[0] && network.height(1) > before[1]);
+        assert!(network.status(0).queue_stalled_ms.abs_diff(second * 1000) <= 200);
+        assert_eq!(network.status(1).queue_stalled_ms, 0);
+        for status in [0, 1].map(|id| network.status(id)) {
+            assert!(status.phase == Phase::Running && status.serves_reads);
+            assert!(status.network_height <= status.certified_height + 1);
+        }
+    }
 }
 
 /// A liar shows eight parcels to two honest validators, who alone serve them. Each time that one parcel is due to be
