@@ -26,7 +26,7 @@ fn entry((tag, rest): (u8, Bytes)) -> Vec<u8> {
 
 libfuzzer_sys::fuzz_target!(|input: &[u8]| {
     let owner = Owner { chain: WORLD.chain.id(), venue: VENUE };
-    let headed = |body: &[u8]| [&head(owner, (HEAD_BYTES + body.len()) as u64), body].concat();
+    let headed = |body: &[u8]| [&head(owner, 4, (HEAD_BYTES + body.len()) as u64), body].concat();
     let entries: Vec<u8> = parts(input).into_iter().flat_map(entry).collect();
     // In memory, where a sync costs nothing.
     let file = tempfile::NamedTempFile::new_in("/dev/shm").unwrap();

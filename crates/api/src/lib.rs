@@ -7,6 +7,7 @@
 mod admit;
 mod allowance;
 mod checkpoints;
+mod epochs;
 mod extract;
 #[cfg(test)]
 mod fixture;
@@ -71,6 +72,7 @@ pub fn routes(node: Handle, config: &NodeConfig, interface: Interface) -> Router
     let unforked = map_request_with_state(node.clone(), witness::only_unforked);
     let mut history = Router::new()
         .route("/v1/headers/{height}", get(log::header))
+        .route("/v1/ancestors/{height}", get(epochs::ancestors))
         .route("/v1/checkpoints/latest", get(checkpoints::latest_checkpoint))
         .route("/v1/checkpoints/{height}/pieces/{index}", get(checkpoints::checkpoint_piece))
         .route("/v1/log", get(log::log));
@@ -86,6 +88,7 @@ pub fn routes(node: Handle, config: &NodeConfig, interface: Interface) -> Router
         .route("/v1/headers/latest", get(reads::latest_header))
         .route("/v1/witness", post(witness::show))
         .route_layer(unforked.clone())
+        .route("/v1/epochs", get(epochs::epochs))
         .merge(history);
     let mut routes = Router::new()
         .route("/v1/batches", post(submit::submit))

@@ -8,12 +8,16 @@ use std::time::Duration;
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use tidewater_types::api::{Identity, NonceRead};
-use tidewater_types::{CertifiedHeader, Chain, Height, ProofError, ValidatorId, VenueId};
+use tidewater_types::{
+    CertifiedHeader, Chain, Epoch, Header, Height, ProofError, ValidatorId, VenueId,
+};
 use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep_until};
 
+use crate::anchors::Anchors;
 use crate::certificates::Certificates;
 use crate::denials::{Denials, WAIT_FOR_THE_REST};
+use crate::epochs::Following;
 use crate::link::Link;
 use crate::routing::{Order, Ranking};
 use crate::window::Window;
@@ -45,7 +49,12 @@ pub(crate) struct Shared {
     window: Window,
     certificates: Certificates,
     witnesses: Witnesses,
-    verified_height: AtomicU64,
+    following: Following,
+    anchors: Anchors,
+    /// The place of the latest header that has been verified.
+    verified: Mutex<(Epoch, Height)>,
+    /// The caller's own floor for reads, which no hand-over lowers.
+    raised_height: AtomicU64,
 }
 
 impl Client {
@@ -54,17 +63,22 @@ impl Client {
     pub async fn connect(chain: Arc<Chain>, options: Options) -> Result<Self, Error> {
         let client = Self::unsurveyed(chain, options)?;
         client.survey().await;
+        if client.chain().awaited().is_some() {
+            client.follow_epochs().await?;
+        }
         Ok(client)
     }
 
     /// The rest of [`Client::connect`], for a client that was made [unsurveyed](Client::unsurveyed).
     /// Call it once.
     pub async fn survey(&self) {
+        self.following().begin_canvassing();
         survey::start(self).await;
     }
 
     /// A client that measures nothing and dials only when asked: for one who names each
-    /// [`Client::validator`] itself, as a monitor does.
+    /// [`Client::validator`] itself, as a monitor does. It learns only of the hand-overs that
+    /// those validators show it, unless it is asked to [follow epochs](Client::follow_epochs).
     pub fn unsurveyed(chain: Arc<Chain>, options: Options) -> Result<Self, Error> {
         let link = |id: ValidatorId| {
             let url = &chain.genesis().validators[id.index()].api;
@@ -85,7 +99,10 @@ impl Client {
             window: Window::default(),
             certificates: Certificates::default(),
             witnesses: Witnesses::default(),
-            verified_height: AtomicU64::new(0),
+            following: Following::new(),
+            anchors: Anchors::default(),
+            verified: Mutex::default(),
+            raised_height: AtomicU64::new(0),
         })))
     }
 
@@ -105,14 +122,17 @@ impl Client {
         self.ranking().health.round_trip(id)
     }
 
-    /// The highest height whose certificate this client has verified.
+    /// The highest height whose certificate this client has verified. It falls back to the base of
+    /// a hand-over that gives that height up.
     pub fn verified_height(&self) -> Height {
-        Height(self.0.verified_height.load(Ordering::Relaxed))
+        let (epoch, height) = *self.0.verified.lock().expect("no panic under the lock");
+        let height = self.chain().end_of(epoch).map_or(height, |base| base.height.min(height));
+        height.max(Height(self.0.raised_height.load(Ordering::Relaxed)))
     }
 
     /// Has no read go back behind `height`, such as the verified height of an earlier client.
     pub fn raise_verified_height(&self, height: Height) {
-        self.0.verified_height.fetch_max(height.0, Ordering::Relaxed);
+        self.0.raised_height.fetch_max(height.0, Ordering::Relaxed);
     }
 
     /// Takes a header from an earlier run, such as that of a saved receipt. Validators are shown
@@ -127,7 +147,10 @@ impl Client {
 
     /// Fails if `f + 1` validators have last said that they halted at a fork. Reads and the log
     /// then fail too. Cycles wait for the operators, as in any stall.
+    ///
+    /// It also fails once the client has seen rival hand-overs, and so do cycles.
     pub fn check_unforked(&self) -> Result<(), Error> {
+        self.check_unrivalled()?;
         let mut forks = self.0.links.iter().filter_map(Link::fork);
         forks.nth(self.chain().committee().max_faulty()).map_or(Ok(()), |it| Err(Error::Forked(it)))
     }
@@ -184,7 +207,7 @@ impl Client {
     where
         F: Future<Output = Result<T, Fault>>,
     {
-        let (floor, started) = (floor.max(self.verified_height()), Instant::now());
+        let (verified, started) = (self.verified_height(), Instant::now());
         let mut next_at = started;
         let (mut deadline, mut is_pruned) = (started + self.options().read_timeout, false);
         let order = self.order().validators;
@@ -202,6 +225,8 @@ impl Client {
                     asked = turns.end;
                     for id in turns.map(|turn| order[turn % order.len()]) {
                         if !is_done(id) {
+                            // A hand-over may have lowered the verified height meanwhile.
+                            let floor = floor.max(verified.min(self.verified_height()));
                             let answer = question(self.validator(id).at_least(floor));
                             pending.push(async move { (id, answer.await) });
                             next_at = Instant::now() + READ_PATIENCE;
@@ -218,6 +243,7 @@ impl Client {
                     };
                     self.ranking().failed(id, &fault, Instant::now());
                     self.check_unforked()?;
+                    self.doubt_epoch();
                     denials.note(id, &fault);
                     match denials.check(self.chain().committee()) {
                         Err(Error::NotHeld) if asked >= order.len() => {
@@ -240,12 +266,21 @@ impl Client {
         Ok(answers.into_values().collect())
     }
 
-    /// Checks that a header is final. See [`Certificates::verify`].
-    pub(crate) fn verify(&self, certified: &mut Arc<CertifiedHeader>) -> Result<(), ProofError> {
-        self.0.certificates.verify(self.chain(), certified)?;
-        self.witnesses().note_verified(certified);
-        self.0.verified_height.fetch_max(certified.header.height.0, Ordering::Relaxed);
-        Ok(())
+    pub(crate) fn note_height(&self, header: &Header) {
+        let mut verified = self.0.verified.lock().expect("no panic under the lock");
+        *verified = (header.epoch(), header.height).max(*verified);
+    }
+
+    pub(crate) fn certificates(&self) -> &Certificates {
+        &self.0.certificates
+    }
+
+    pub(crate) fn following(&self) -> &Following {
+        &self.0.following
+    }
+
+    pub(crate) fn anchors(&self) -> &Anchors {
+        &self.0.anchors
     }
 
     pub(crate) fn order(&self) -> Order {

@@ -131,6 +131,7 @@ impl Delivery<'_> {
         self.recipients.first().to_vec().into_iter().for_each(|one| self.send(one));
         let mut give_up_at = None;
         while self.unanswered > 0 {
+            self.client.check_unrivalled()?;
             let (now, left) = (Instant::now(), self.may_yet_hold());
             give_up_at = left.map(|_| give_up_at.unwrap_or(now + WAIT_FOR_THE_REST));
             if left == Some(0) || give_up_at.is_some_and(|at| at <= now) {

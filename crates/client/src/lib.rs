@@ -29,6 +29,8 @@
 //! A cycle passes through `venue`, `cycle` (cutting), `sender` (signing), `journal`, `routing` (who
 //! gets what), `window` (when), `delivery` (until it is answered), `remote` (one validator's API) and `link`.
 
+mod anchors;
+mod belief;
 mod certificates;
 mod client;
 mod connection;
@@ -38,6 +40,7 @@ mod delay;
 mod delivery;
 mod denials;
 mod draft;
+mod epochs;
 mod error;
 mod id;
 mod journal;

@@ -8,7 +8,7 @@ use std::sync::{Arc, Mutex};
 
 use bytes::Bytes;
 use tidewater_types::api::Code;
-use tidewater_types::{CertifiedHeader, Height, Wire};
+use tidewater_types::{CertifiedHeader, Epoch, Height, Wire};
 
 use crate::Fault;
 
@@ -30,7 +30,7 @@ pub(crate) struct Shown(tokio::sync::Mutex<Marks>);
 
 #[derive(Default)]
 struct Marks {
-    kept: Height,
+    kept: Place,
     has_verified: bool,
 }
 
@@ -53,13 +53,13 @@ impl Witnesses {
     {
         let Highest { kept, verified } = self.0.lock().expect("no panic under the lock").clone();
         let mut marks = shown.0.lock().await;
-        if let Some(kept) = kept.as_ref().filter(|kept| kept.header.height > marks.kept)
+        if let Some(kept) = kept.as_ref().filter(|kept| place(kept) > marks.kept)
             && is_taken(post(kept.encode()).await)?
         {
-            marks.kept = kept.header.height;
+            marks.kept = place(kept);
         }
         if !marks.has_verified {
-            marks.has_verified = match verified.filter(|it| height_of(&kept) < it.header.height) {
+            marks.has_verified = match verified.filter(|it| place_of(&kept) < place(it)) {
                 Some(verified) => is_taken(post(verified.encode()).await)?,
                 None => true,
             };
@@ -79,11 +79,18 @@ fn is_taken(answer: Result<(), Fault>) -> Result<bool, Fault> {
 }
 
 fn raise(highest: &mut Option<Arc<CertifiedHeader>>, certified: &Arc<CertifiedHeader>) {
-    if certified.header.height > height_of(highest) {
+    if place(certified) > place_of(highest) {
         *highest = Some(certified.clone());
     }
 }
 
-fn height_of(certified: &Option<Arc<CertifiedHeader>>) -> Height {
-    certified.as_ref().map(|it| it.header.height).unwrap_or_default()
+/// A later epoch's header outranks any earlier one, which may have been given up.
+type Place = (Epoch, Height);
+
+fn place(certified: &CertifiedHeader) -> Place {
+    (certified.header.epoch(), certified.header.height)
+}
+
+fn place_of(certified: &Option<Arc<CertifiedHeader>>) -> Place {
+    certified.as_deref().map(place).unwrap_or_default()
 }

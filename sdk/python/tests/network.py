@@ -77,8 +77,8 @@ def intercepted(network: Network, doctor: Doctor) -> Iterator[Path]:
         if path == "/health":  # A liar looks healthy, so that it is asked, and spends no lie on a check.
             return 200, b"{}"
         request = Request(network.genesis, network.genesis.apis[number], path, body)
-        # Nor does it spend one on the header that a client shows as it connects, which asks nothing.
-        treat = Request.forward if path == "/v1/witness" else doctor
+        # Nor does it spend one on what a client does by the way: showing a header, and asking for hand-overs.
+        treat = Request.forward if path.startswith(("/v1/witness", "/v1/epochs")) else doctor
         given = await asyncio.wrap_future(threads.submit(treat, request))
         return given if isinstance(given, tuple) else (given, b"") if isinstance(given, int) else (200, given)
 

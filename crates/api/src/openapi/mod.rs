@@ -32,6 +32,8 @@ use super::{Api, checkpoints, log, operator, reads, submit, token, witness};
         reads::council,
         reads::latest_header,
         log::header,
+        crate::epochs::epochs,
+        crate::epochs::ancestors,
         log::log,
         checkpoints::latest_checkpoint,
         checkpoints::checkpoint_piece,

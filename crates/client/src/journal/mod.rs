@@ -16,7 +16,9 @@ use std::path::Path;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use tidewater_types::{Batch, CertifiedHeader, Digest, Height, Receipt, VenueId, Wire};
+use tidewater_types::{
+    Batch, CertifiedHeader, Digest, Epoch, HandOver, Height, Receipt, VenueId, Wire,
+};
 
 use self::entry::Event;
 pub(crate) use self::entry::{Recorded, Taker};
@@ -35,7 +37,7 @@ pub enum JournalError {
     #[error("it is not a journal, or its start is damaged; if it was one, {AFTER_DAMAGE}")]
     NotAJournal,
     /// Its format is not this program's.
-    #[error("its format is version {found}, and this program reads version {supported}")]
+    #[error("its format is version {found}, and this program reads versions 3 to {supported}")]
     Version {
         /// The file's version.
         found: u16,
@@ -50,6 +52,9 @@ pub enum JournalError {
         /// Its venue.
         venue: VenueId,
     },
+    /// It has a hand-over that is not the chain's, or is a rival of the one that is trusted.
+    #[error("it has followed another history of this chain; {AFTER_DAMAGE}")]
+    OtherHistory,
     /// Something that was synced has changed.
     #[error("it is damaged in the entry at byte {offset}; {AFTER_DAMAGE}")]
     Damaged {
@@ -75,7 +80,7 @@ impl JournalError {
         match self {
             Self::Busy => "journal_busy",
             Self::Version { .. } => "journal_version",
-            Self::Foreign { .. } => "foreign_journal",
+            Self::Foreign { .. } | Self::OtherHistory => "foreign_journal",
             Self::NotAJournal | Self::Damaged { .. } | Self::CutShort { .. } => "damaged_journal",
             Self::Io(_) => "bad_journal",
         }
@@ -98,19 +103,36 @@ pub enum Stage {
 struct Places {
     signed: Option<u64>,
     answered: Option<u64>,
+    /// Where the latest receipt of `answered` is.
+    latest: (Epoch, Height),
 }
 
 #[derive(Default)]
-struct Index(BTreeMap<u64, Places>);
+struct Index {
+    ids: BTreeMap<u64, Places>,
+    hand_overs: Vec<Arc<HandOver>>,
+}
 
 impl Index {
     fn add(&mut self, id: u64, event: &Event, offset: u64) {
         match event {
             Event::Signed(_) => {
-                self.0.insert(id, Places { signed: Some(offset), answered: None });
+                self.ids.insert(id, Places { signed: Some(offset), ..Places::default() });
             }
-            Event::Answered(_) => self.0.entry(id).or_default().answered = Some(offset),
-            Event::Forgotten => _ = self.0.remove(&id),
+            Event::Answered(_) => {
+                let places = self.ids.entry(id).or_default();
+                places.answered = Some(offset);
+                places.latest = event.receipts().map(|(place, _)| place).max().unwrap_or_default();
+            }
+            Event::Forgotten => _ = self.ids.remove(&id),
+            Event::HandedOver(hand_over) => {
+                let end = (hand_over.plan.epoch() - 1, hand_over.plan.base.height);
+                self.ids.retain(|_, places| {
+                    places.answered.take_if(|_| places.latest > end);
+                    places.signed.or(places.answered).is_some()
+                });
+                self.hand_overs.push(hand_over.clone());
+            }
         }
     }
 }
@@ -126,13 +148,13 @@ pub(crate) struct Journal {
 impl Journal {
     /// Opens the file, or creates it.
     pub fn open(path: &Path, owner: Owner) -> Result<Self, JournalError> {
-        let (mut index, mut highest) = (Index::default(), None::<(Height, Bytes)>);
+        let (mut index, mut highest) = (Index::default(), None::<((Epoch, Height), Bytes)>);
         let file = JournalFile::open(path, owner, |offset, entry| {
             let (id, event) = Wire::decode(&entry).or(Err(JournalError::Damaged { offset }))?;
             index.add(id, &event, offset);
-            for (height, receipt) in event.receipts() {
-                if highest.as_ref().is_none_or(|(highest, _)| height > *highest) {
-                    highest = Some((height, receipt.clone()));
+            for (place, receipt) in event.receipts() {
+                if highest.as_ref().is_none_or(|(highest, _)| place > *highest) {
+                    highest = Some((place, receipt.clone()));
                 }
             }
             Ok(())
@@ -147,7 +169,7 @@ impl Journal {
     }
 
     pub fn stage(&self, id: u64) -> Stage {
-        match self.index.0.get(&id) {
+        match self.index.ids.get(&id) {
             None => Stage::New,
             Some(Places { answered: None, .. }) => Stage::Unfinished,
             Some(_) => Stage::Finished,
@@ -156,14 +178,14 @@ impl Journal {
 
     /// Oldest first.
     pub fn unfinished(&self) -> Vec<u64> {
-        let unfinished = self.index.0.iter().filter(|(_, places)| places.answered.is_none());
+        let unfinished = self.index.ids.iter().filter(|(_, places)| places.answered.is_none());
         let by_age = BTreeMap::from_iter(unfinished.map(|(&id, places)| (places.signed, id)));
         by_age.into_values().collect()
     }
 
     pub fn read(&mut self, id: u64) -> Result<Recorded, JournalError> {
         self.follow_path()?;
-        let Places { signed, answered } = self.index.0.get(&id).copied().unwrap_or_default();
+        let Places { signed, answered, .. } = self.index.ids.get(&id).copied().unwrap_or_default();
         let mut recorded = Recorded::default();
         for offset in signed.into_iter().chain(answered) {
             let entry = <(u64, Event)>::decode(&self.file.read(offset)?).ok();
@@ -181,6 +203,24 @@ impl Journal {
     pub fn answer(&mut self, id: u64, takers: &[Taker]) -> Result<(), JournalError> {
         let answered = self.read(id)?.answered(takers);
         self.append(id, answered)
+    }
+
+    /// The hand-overs that it has recorded, from the first. They are not verified here.
+    pub fn hand_overs(&self) -> &[Arc<HandOver>] {
+        &self.index.hand_overs
+    }
+
+    /// Records those of a chain's hand-overs that it lacks.
+    pub fn follow(&mut self, known: &[Arc<HandOver>]) -> Result<(), JournalError> {
+        self.follow_path()?;
+        if self.hand_overs().iter().zip(known).any(|(ours, theirs)| ours.plan != theirs.plan) {
+            return Err(JournalError::OtherHistory);
+        }
+        for hand_over in known.iter().skip(self.hand_overs().len()) {
+            self.file.upgrade();
+            self.append(0, Event::HandedOver(hand_over.clone()))?;
+        }
+        Ok(())
     }
 
     pub fn release(&mut self) -> Result<(), JournalError> {

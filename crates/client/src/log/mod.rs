@@ -43,9 +43,17 @@ impl LogStart {
 }
 
 /// Verified heights, in order, across broken connections and changes of validator.
+///
+/// If a hand-over gives up empty heights that were returned, the log goes back and gives the chain's
+/// own heights in their place. No transaction is ever given twice.
 pub struct Log {
     client: Client,
     next: LogStart,
+    /// The last header that was returned, until it has been held against the end of its epoch.
+    last: Option<Header>,
+    /// The last that was returned with transactions.
+    last_busy: Option<Header>,
+    start: LogStart,
     source: Option<(ValidatorId, Heights)>,
     rotation: Rotation,
     search: Search,
@@ -83,11 +91,20 @@ enum Sweep {
 impl Log {
     pub(crate) fn new(client: Client, next: LogStart) -> Self {
         let rotation = Rotation::new(client.chain().committee());
-        Self { client, next, source: None, rotation, search: Search::default() }
+        Self {
+            client,
+            next,
+            last: None,
+            last_busy: None,
+            start: next,
+            source: None,
+            rotation,
+            search: Search::default(),
+        }
     }
 
-    /// The next height, however long that takes. It fails only if the height has been pruned, or
-    /// the client may not read.
+    /// The next height, however long that takes. It fails only if the height has been pruned, the
+    /// client may not read, or a hand-over has given up transactions that were returned.
     ///
     /// Nothing is lost if the future is dropped.
     pub async fn next(&mut self) -> Result<HeightRecord, Error> {
@@ -96,11 +113,56 @@ impl Log {
         found
     }
 
+    /// Goes back if a hand-over has given up the last height that was returned.
+    async fn cross_hand_over(&mut self) -> Result<(), Error> {
+        let Some(last) = self.ended() else { return Ok(()) };
+        if !self.client.upholds(&last).await? {
+            if let Some(busy) = self.last_busy
+                && !self.client.upholds(&busy).await?
+            {
+                return Err(Error::GivenUp(busy.height));
+            }
+            let chain = self.client.chain();
+            // After a fork, the empty heights may have left the chain's history anywhere.
+            let may_have_forked = chain.anchor_needed(&last).is_some();
+            let kept = if may_have_forked { self.last_busy } else { chain.end_of(last.epoch()) };
+            let base = chain.end_of(last.epoch()).expect("its epoch has ended");
+            self.next = match (kept, self.start) {
+                (Some(kept), _) => LogStart::Height(kept.height + 1),
+                (None, LogStart::Height(first)) => LogStart::Height(first.min(base.height + 1)),
+                (None, start) => start,
+            };
+            (self.source, self.search) = (None, Search::default());
+        }
+        self.last = None;
+        Ok(())
+    }
+
+    /// The last header that was returned, if its epoch is known to have ended.
+    fn ended(&self) -> Option<Header> {
+        self.last.filter(|last| self.client.chain().end_of(last.epoch()).is_some())
+    }
+
+    /// Moves past a height that has been found. If finding it brought a hand-over to light, it may
+    /// not be the next one, and is asked for again.
+    fn accept(&mut self, record: HeightRecord) -> Option<HeightRecord> {
+        let header = *record.header();
+        if self.ended().is_some() {
+            (self.source, self.search) = (None, Search::default());
+            return None;
+        }
+        self.next = LogStart::Height(header.height + 1);
+        self.last = Some(header);
+        self.last_busy = Some(header).filter(|_| header.transactions > 0).or(self.last_busy);
+        Some(record)
+    }
+
     async fn find(&mut self) -> Result<HeightRecord, Error> {
         loop {
+            self.cross_hand_over().await?;
             if let Some((id, record, rest)) = self.sweep_if_due().await {
-                (self.source, self.next) =
-                    (Some((id, rest)), LogStart::Height(record.height() + 1));
+                self.source = Some((id, rest));
+                let Some(record) = self.accept(record) else { continue };
                 return Ok(record);
             }
             let awaited = self.search.awaited.or_else(|| Some((self.choose()?, Instant::now())));
@@ -123,7 +185,7 @@ impl Log {
                 Ok(Some(record)) => {
                     self.rotation.served(id, asked_at.elapsed(), record.header().timestamp, now());
                     self.source.take_if(|_| self.rotation.is_over(id));
-                    self.next = LogStart::Height(record.height() + 1);
+                    let Some(record) = self.accept(record) else { continue };
                     return Ok(record);
                 }
                 Ok(None) => self.rotation.ended(id, asked_at.elapsed()),
@@ -142,6 +204,7 @@ impl Log {
                 }
             }
             self.source = None;
+            self.client.doubt_epoch();
         }
     }
 

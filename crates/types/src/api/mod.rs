@@ -7,6 +7,7 @@
 mod answer;
 mod batch_json;
 mod credential;
+mod epochs;
 mod error;
 mod read;
 mod stream;
@@ -15,6 +16,7 @@ mod witness;
 pub use answer::{Answer, Progress, Reply};
 pub use batch_json::BatchJson;
 pub use credential::{AUTH_SCHEME, Credential, CredentialTerms, Delegation, Identity, Signer};
+pub use epochs::{Epochs, MAX_ANCESTORS, MAX_HAND_OVERS};
 pub use error::{ApiError, Code};
 pub use read::{AccountRead, CouncilRead, Lookup, NonceRead};
 pub use stream::{Frames, ReplyDecoder, ReplyEncoder, put_frame};

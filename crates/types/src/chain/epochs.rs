@@ -141,6 +141,9 @@ impl Chain {
     ///
     /// A header that passed before a hand-over was followed may fail afterwards.
     pub fn place(&self, header: &Header) -> Result<Self, ProofError> {
+        if self.awaited().is_some() {
+            return Err(ProofError::Untrusted);
+        }
         let epoch = header.epoch();
         let chain = self.in_epoch(epoch).ok_or(ProofError::UnknownEpoch(epoch))?;
         if !chain.holds(header) {
@@ -203,14 +206,19 @@ impl Chain {
         self.epoch().0 << u32::BITS
     }
 
+    /// The known epoch that has this [id](Chain::epoch_id).
+    pub(super) fn epoch_of(&self, id: Digest) -> Option<Epoch> {
+        self.known().iter().find(|terms| terms.id == id).map(|terms| terms.charter.epoch)
+    }
+
     fn known(&self) -> RwLockReadGuard<'_, Vec<Arc<Terms>>> {
         self.epochs.read().expect(UNPOISONED)
     }
 
     fn with(&self, terms: Arc<Terms>) -> Self {
-        let Self { id, genesis, accelerator, epochs, terms: _ } = self;
+        let Self { id, genesis, accelerator, epochs, trusted, terms: _ } = self;
         let (genesis, accelerator, epochs) = (genesis.clone(), accelerator.clone(), epochs.clone());
-        Self { id: *id, genesis, accelerator, epochs, terms }
+        Self { id: *id, genesis, accelerator, epochs, trusted: trusted.clone(), terms }
     }
 }
 

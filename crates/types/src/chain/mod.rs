@@ -1,6 +1,7 @@
 //! A checked genesis, with the id and the thresholds that follow from it.
 
 mod epochs;
+mod trust;
 
 use std::sync::{Arc, OnceLock};
 
@@ -72,6 +73,7 @@ pub struct Chain {
     genesis: Arc<Genesis>,
     accelerator: Arc<OnceLock<Box<dyn Accelerator>>>,
     epochs: Arc<Known>,
+    trusted: Arc<OnceLock<Digest>>,
     terms: Arc<Terms>,
 }
 
@@ -84,7 +86,8 @@ impl Chain {
         let id = genesis.chain_id();
         let terms = Arc::new(Terms::first(id, &genesis));
         let epochs = Arc::new(Known::new(vec![terms.clone()]));
-        Ok(Self { id, genesis: Arc::new(genesis), accelerator: Arc::default(), epochs, terms })
+        let (accelerator, trusted) = (Arc::default(), Arc::default());
+        Ok(Self { id, genesis: Arc::new(genesis), accelerator, epochs, trusted, terms })
     }
 
     /// From now on, takes `accelerator`'s word that a signature is good. Only a test chain may: a

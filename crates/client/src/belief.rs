@@ -1,0 +1,159 @@
+//! The one gate through which a client believes a header, and fetching what that gate lacks.
+//!
+//! A header counts if its certificate is true in a known epoch, no hand-over has given it up, and
+//! either its epoch is [confirmed](crate::epochs) as the newest, or has ended. If heights of it were
+//! given up, the header must also be [anchored](crate::anchors).
+
+use std::sync::Arc;
+
+use tidewater_types::api::{Epochs, MAX_ANCESTORS};
+use tidewater_types::{CertifiedHeader, Epoch, Header, Height, ProofError, Wire};
+
+use crate::anchors::Ancestor;
+use crate::link::MAX_SHORT_BYTES;
+use crate::remote::{EPOCHS, MAX_LONG_BYTES};
+use crate::{Client, Error, Fault, Remote};
+
+impl Client {
+    /// Checks that a header is final, by what is known already.
+    pub(crate) fn verify(&self, certified: &mut Arc<CertifiedHeader>) -> Result<(), ProofError> {
+        self.verify_certificate(certified)?;
+        if self.unwalked(&certified.header)?.is_some() {
+            return Err(ProofError::Irrelevant("is not shown to lead to its epoch's last header"));
+        }
+        self.witnesses().note_verified(certified);
+        self.note_height(&certified.header);
+        Ok(())
+    }
+
+    /// Whether [`Client::verify`] can judge the header with nothing more fetched.
+    pub(crate) fn can_judge(&self, certified: &mut Arc<CertifiedHeader>) -> bool {
+        match self.verify_certificate(certified) {
+            Err(why) => !may_lack_a_hand_over(why, &certified.header),
+            Ok(()) => {
+                let header = &certified.header;
+                !self.needs_canvass(header) && !matches!(self.unwalked(header), Ok(Some(_)))
+            }
+        }
+    }
+
+    /// Whether a header that was verified earlier, perhaps by another run, is still of the chain's
+    /// history. It is [`Error::NotHeld`] if the headers that would tell have been pruned.
+    pub async fn upholds(&self, header: &Header) -> Result<bool, Error> {
+        if self.needs_canvass(header) {
+            self.follow_epochs().await?;
+        }
+        if self.chain().place(header).is_err() {
+            return Ok(false);
+        }
+        loop {
+            match self.unwalked(header) {
+                Ok(Some(_)) => {
+                    self.ask(Height(0), |remote| async move { remote.descend_to(header).await })
+                        .await?;
+                }
+                verdict => return Ok(verdict.is_ok()),
+            }
+        }
+    }
+
+    pub(crate) fn verify_certificate(
+        &self,
+        certified: &mut Arc<CertifiedHeader>,
+    ) -> Result<(), ProofError> {
+        if let Some(&epoch) = self.following().rival.get() {
+            return Err(ProofError::RivalHandOver(epoch));
+        }
+        self.certificates().verify(self.chain(), certified)?;
+        if self.chain().end_of(certified.header.epoch()).is_none() {
+            self.following().note(&certified.header);
+        }
+        Ok(())
+    }
+
+    fn needs_canvass(&self, header: &Header) -> bool {
+        self.following().is_in_doubt() && self.chain().end_of(header.epoch()).is_none()
+    }
+
+    /// Where the walk down to `header` has got to, if it needs one that has not reached it.
+    fn unwalked(&self, header: &Header) -> Result<Option<Ancestor>, ProofError> {
+        let Some(base) = self.chain().anchor_needed(header) else { return Ok(None) };
+        let nearest = self.anchors().nearest(&base, header.height);
+        if nearest.height > header.height {
+            Ok(Some(nearest))
+        } else if nearest.digest == header.digest() {
+            Ok(None)
+        } else {
+            Err(ProofError::GivenUp { height: header.height, by: header.epoch() + 1 })
+        }
+    }
+}
+
+impl Remote {
+    /// Follows whatever hand-overs it has beyond those that the client knows.
+    pub async fn follow_epochs(&self) -> Result<(), Fault> {
+        let chain = self.client().chain();
+        let path = format!("{EPOCHS}?after={}", chain.latest().epoch_id());
+        let Epochs { hand_overs } = Wire::decode(&self.get(&path, MAX_LONG_BYTES).await?)?;
+        let followed = chain.follow_all(&hand_overs);
+        if let Err(ProofError::RivalHandOver(epoch)) = followed {
+            self.client().following().rival.get_or_init(|| epoch);
+        }
+        Ok(followed?)
+    }
+
+    /// Checks that a header which this validator gave is final.
+    pub(crate) async fn verify(&self, certified: &mut Arc<CertifiedHeader>) -> Result<(), Fault> {
+        self.fetch_grounds(certified).await?;
+        Ok(self.client().verify(certified)?)
+    }
+
+    /// Gets what [`Client::verify`] needs to judge a header. It comes from the validator that gave
+    /// the header, so a liar delays no answer but its own.
+    pub(crate) async fn fetch_grounds(
+        &self,
+        certified: &mut Arc<CertifiedHeader>,
+    ) -> Result<(), Fault> {
+        let (client, header) = (self.client(), certified.header);
+        if client.can_judge(certified) {
+            return Ok(());
+        }
+        // Boxed, or the future of every request would have room for these.
+        Box::pin(async {
+            if client.verify_certificate(certified).is_err() {
+                self.follow_epochs().await?;
+                client.verify_certificate(certified)?;
+            }
+            if client.needs_canvass(&header) {
+                client.confirm_epoch().await;
+            }
+            while let Ok(Some(_)) = client.unwalked(&header) {
+                self.descend_to(&header).await?;
+            }
+            Ok(())
+        })
+        .await
+    }
+
+    /// Takes the walk one page nearer to `header`.
+    async fn descend_to(&self, header: &Header) -> Result<(), Fault> {
+        let Ok(Some(top)) = self.client().unwalked(header) else { return Ok(()) };
+        let count = top.height.since(header.height).min(MAX_ANCESTORS);
+        let path = format!("/v1/ancestors/{}?limit={count}", top.height);
+        let page = Vec::<Header>::decode(&self.get(&path, MAX_SHORT_BYTES).await?)?;
+        if page.len() as u64 != count {
+            return Err(ProofError::Irrelevant("has other headers than were asked for").into());
+        }
+        Ok(self.client().anchors().descend(top, &page)?)
+    }
+}
+
+/// Whether a header may have failed only because the client lacks its hand-over, or has followed a
+/// rival of it.
+fn may_lack_a_hand_over(why: ProofError, header: &Header) -> bool {
+    match why {
+        ProofError::UnknownEpoch(_) | ProofError::Untrusted => true,
+        ProofError::OutsideEpoch(_) | ProofError::BadSignature => header.epoch() > Epoch(0),
+        _ => false,
+    }
+}

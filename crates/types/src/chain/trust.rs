@@ -1,0 +1,55 @@
+//! Following a list of hand-overs, and pinning one of them by its digest.
+//!
+//! Invariant: a chain that has been told to trust a digest verifies no header, and takes no list,
+//! until it is given the hand-overs that lead to that digest.
+
+use std::sync::Arc;
+
+use super::Chain;
+use crate::{Digest, Epoch, HandOver, Header, ProofError};
+
+impl Chain {
+    /// Believes only the history that has the hand-over with this digest. Nobody can then hide
+    /// that hand-over, and a rival of it, or of an earlier one, is false and no fork.
+    ///
+    /// Call it once, before any hand-over is followed.
+    pub fn trust(&self, digest: Digest) {
+        assert_eq!(self.latest().epoch(), Epoch(0), "hand-overs have been followed");
+        self.trusted.set(digest).expect("only one digest is trusted");
+    }
+
+    /// The trusted digest, while its hand-over has not been followed.
+    pub fn awaited(&self) -> Option<Digest> {
+        self.trusted.get().copied().filter(|&digest| self.epoch_of(digest).is_none())
+    }
+
+    /// [Follows](Chain::follow) consecutive hand-overs, up to the first false one. A list that does
+    /// not reach an [awaited](Chain::awaited) digest changes nothing.
+    pub fn follow_all(&self, hand_overs: &[Arc<HandOver>]) -> Result<(), ProofError> {
+        if !hand_overs.is_sorted_by(|one, next| next.plan.previous == one.plan.digest()) {
+            return Err(ProofError::BadHandOver("does not follow the one before"));
+        }
+        if self.awaited().is_some_and(|it| hand_overs.iter().all(|one| one.plan.digest() != it)) {
+            return Ok(());
+        }
+        let trusted = || self.epoch_of(*self.trusted.get()?);
+        hand_overs.iter().try_for_each(|hand_over| match self.follow(hand_over.clone()) {
+            Err(ProofError::RivalHandOver(epoch)) if Some(epoch) <= trusted() => {
+                Err(ProofError::BadHandOver("is a rival of the one that is trusted"))
+            }
+            followed => followed.map(drop),
+        })
+    }
+
+    /// The known hand-overs after the one with this digest. If no epoch has it, that is all of
+    /// them, so that one who has followed a rival finds out.
+    pub fn hand_overs_after(&self, digest: Digest) -> Vec<Arc<HandOver>> {
+        let known = self.epoch_of(digest).unwrap_or_default();
+        self.hand_overs().split_off(known.0 as usize)
+    }
+
+    /// The base of the known hand-over that ended `epoch`, if one has.
+    pub fn end_of(&self, epoch: Epoch) -> Option<Header> {
+        self.in_epoch(epoch + 1)?.base().copied()
+    }
+}
