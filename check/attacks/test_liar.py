@@ -106,9 +106,12 @@ async def test_a_receipt_that_the_command_keeps_is_good_for_python(net: Workspac
 def verified_header(genesis: Genesis, certified: Any) -> bytes:
     """The digest of a header in JSON, whose certificate must be good."""
 
+    def encoded(fields: Any) -> bytes:
+        plain = (one for name, one in fields.items() if name != "extension")
+        return b"".join(unsigned(one) if isinstance(one, int) else bytes.fromhex(one) for one in plain)
+
     def digest_of(header: Any) -> bytes:
-        fields = (unsigned(one) if isinstance(one, int) else bytes.fromhex(one) for one in header.values())
-        return digest("header", b"".join(fields))
+        return digest("header-10", b"\0" + encoded(header["extension"]) + encoded(header))
 
     signed = digest_of(certified["header"])
     for descendant in certified["certificate"]["descendants"]:

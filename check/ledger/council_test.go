@@ -27,7 +27,7 @@ func TestDecreesAndNotesGiveTheRootsOfTheVectors(t *testing.T) {
 			HandOver *wire.Digest `json:"then_hand_over"`
 		}
 	}
-	text, err := os.ReadFile("../../vectors/preview-council.json")
+	text, err := os.ReadFile("../../vectors/council.json")
 	if err == nil {
 		err = json.Unmarshal(text, &v)
 	}

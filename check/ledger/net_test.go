@@ -18,7 +18,7 @@ type netVectors struct {
 }
 
 func loadNets(t *testing.T) (v netVectors) {
-	text, err := os.ReadFile("../../vectors/preview-net.json")
+	text, err := os.ReadFile("../../vectors/nets.json")
 	if err == nil {
 		err = json.Unmarshal(text, &v)
 	}
@@ -62,11 +62,11 @@ func TestNetsGiveTheOutcomesAndTheRootOfTheVectors(t *testing.T) {
 	}
 }
 
-func TestAChainWithNoPreviewRefusesANetAndItsReceipt(t *testing.T) {
+func TestAChainOfProtocol9RefusesANetAndItsReceipt(t *testing.T) {
 	v := loadNets(t)
 	verifier := wire.NewVerifier(&v.Genesis)
 	// The chain id stays, so that every signature still holds.
-	v.Genesis.Protocol.Preview = nil
+	v.Genesis.Version = 9
 	b, _ := wire.DecodeBatch(unhex(v.Valid[0].Bytes))
 	receipt, _ := wire.Decode(unhex(v.Valid[0].Receipt), wire.ReadReceipt)
 	if verifier.Batch(b) == nil || verifier.Receipt(receipt) == nil {

@@ -17,7 +17,7 @@ type State struct {
 	profiles []*wire.Profile // shared between accounts, and never changed in place
 
 	balanceTree, profileTree, venueTree tree
-	council                             // under the root only in the ledger's preview
+	council                             // under the root from protocol 10 on
 }
 
 // New gives the state at genesis.
@@ -92,7 +92,7 @@ func (s *State) Root() wire.Digest {
 		Profiles: s.profileTree.root(wire.ProfileDepth, s.profileLeaf),
 		Venues:   s.venueTree.root(wire.VenueDepth, func(i uint64) wire.Digest { return s.Venues[i].Digest() }),
 
-		HasCouncil: s.genesis.PreviewsLedger(),
+		HasCouncil: !s.genesis.IsProtocol9(),
 		Council:    s.council.digest(),
 	}.Root()
 }

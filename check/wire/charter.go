@@ -38,16 +38,17 @@ func (c *Council) notice() uint64 {
 // Names are what people call the members of a genesis.
 type Names struct{ Validators, Venues, Councillors []string }
 
-// coverFounders gives the chain id, from the digest of all but the council and the names.
+// coverFounders gives the chain id, from the digest of all but the version, the council and the names.
 func (g *Genesis) coverFounders(rest Digest) Digest {
-	w, members := Writer{}.Raw(rest[:]).Bool(g.Council != nil), g.FirstCharter().Members()
+	if g.IsProtocol9() {
+		return rest
+	}
+	w, members := Writer{}.Raw(rest[:]).Uint(uint64(g.Version)).Bool(g.Council != nil), g.FirstCharter().Members()
 	if c := g.Council; c != nil {
 		w = w.Byte(c.Threshold).Uint(c.notice()).Count(len(c.Members))
 		for _, key := range c.Members {
 			w = w.Raw(key[:])
 		}
-	} else if !slices.ContainsFunc(members, func(m Member) bool { return m.Name != "" }) {
-		return rest
 	}
 	for _, m := range members {
 		w = w.Text(m.Name)
@@ -79,7 +80,7 @@ type Charter struct {
 // FirstCharter is that of epoch 0.
 func (g *Genesis) FirstCharter() *Charter {
 	p := g.Protocol
-	c := &Charter{Version: 10, Validators: map[uint64]Member{},
+	c := &Charter{Version: uint64(g.Version), Validators: map[uint64]Member{},
 		Venues: named(g.Venues, g.Names.Venues), Removed: Numbers{},
 		Parameters: map[string]uint64{"collection_depth": p.CollectionDepth, "anchors_per_round": p.AnchorsPerRound,
 			"anchor_pool_percent": p.AnchorPoolPercent, "leader_set_size": p.LeaderSetSize,

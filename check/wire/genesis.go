@@ -9,7 +9,7 @@ import (
 
 // Genesis is the genesis file.
 type Genesis struct {
-	Version    uint32 `toml:"protocol_version"`
+	Version    uint32 `toml:"protocol_version" json:"protocol_version"`
 	Name       string
 	Test       bool
 	OpenQuota  uint64 `toml:"open_quota" json:"open_quota"`
@@ -66,7 +66,7 @@ func ReadGenesis(text string) (*Genesis, error) {
 		err = fmt.Errorf("an asset has a NUL in its name")
 	}
 	if err == nil {
-		err = g.checkPreview()
+		err = g.checkVersion()
 	}
 	if err == nil {
 		err = g.CheckMembers()

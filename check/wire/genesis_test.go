@@ -3,7 +3,7 @@ package wire
 import "testing"
 
 func TestAGenesisHasNoUnknownKey(t *testing.T) {
-	const sound = "protocol_version = 2\n[[accounts]]\nmandates = [0]\n"
+	const sound = "protocol_version = 10\n[[accounts]]\nmandates = [0]\n"
 	if _, err := ReadGenesis(sound); err != nil {
 		t.Fatal(err)
 	}

@@ -3,13 +3,22 @@ package wire
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 
 	"github.com/hdevalence/ed25519consensus"
 )
 
+// Extension is what a header has from protocol 10 on. In protocol 9 it is all zero.
+type Extension struct {
+	IsExtended               bool
+	Version, Epoch, Setbacks uint64
+	History                  Digest
+}
+
 // Header sums up one height.
 type Header struct {
+	Extension
 	Height                                 uint64
 	Previous                               Digest
 	Timestamp, FirstPosition, Transactions uint64
@@ -18,8 +27,38 @@ type Header struct {
 
 // Digest is what validators sign.
 func (h Header) Digest() Digest {
-	w := Writer{}.Uint(h.Height).Raw(h.Previous[:]).Uint(h.Timestamp).Uint(h.FirstPosition).Uint(h.Transactions)
-	return Hash("tidewater/header", w, h.Order[:], h.Results[:], h.State[:], h.Resume[:])
+	domain, w := "tidewater/header", Writer{}
+	if h.IsExtended {
+		domain, w = "tidewater/header-10", w.Byte(0).Uint(h.Version).Uint(h.Epoch).Uint(h.Setbacks).Raw(h.History[:])
+	}
+	w = w.Uint(h.Height).Raw(h.Previous[:]).Uint(h.Timestamp).Uint(h.FirstPosition).Uint(h.Transactions)
+	return Hash(domain, w, h.Order[:], h.Results[:], h.State[:], h.Resume[:])
+}
+
+// History is the tree of a chain's headers, as the roots of its full subtrees, largest first.
+type History struct {
+	count int
+	peaks []Digest
+}
+
+// Add appends the digest of the next header.
+func (h *History) Add(node Digest) {
+	for full := h.count; full%2 == 1; full /= 2 {
+		last := len(h.peaks) - 1
+		node, h.peaks = join(h.peaks[last], node), h.peaks[:last]
+	}
+	h.count, h.peaks = h.count+1, append(h.peaks, node)
+}
+
+// Root is what the next header must name as its history.
+func (h *History) Root() (root Digest) {
+	for at, peak := range slices.Backward(h.peaks) {
+		if at < len(h.peaks)-1 {
+			peak = join(peak, root)
+		}
+		root = peak
+	}
+	return root
 }
 
 // Vote is one validator's signature on a header.
@@ -36,7 +75,12 @@ type Certified struct {
 }
 
 func readHeader(r *Reader) Header {
-	h := Header{r.u64(), r.digest(), r.u64(), r.u64(), r.u64(), r.digest(), r.digest(), r.digest(), r.digest()}
+	var extension Extension
+	if len(r.rest) > 0 && r.rest[0] == 0 {
+		r.raw(1)
+		extension = Extension{true, r.u32(), r.u64(), r.u64(), r.digest()}
+	}
+	h := Header{extension, r.u64(), r.digest(), r.u64(), r.u64(), r.u64(), r.digest(), r.digest(), r.digest(), r.digest()}
 	if h.Height == 0 {
 		r.fail("height 0 has no header")
 	}
@@ -101,9 +145,12 @@ func (v *Verifier) Certified(c *Certified) error {
 	if len(c.Descendants) > 64 {
 		return errors.New("too many descendants")
 	}
+	if c.IsExtended == v.Genesis.IsProtocol9() || c.IsExtended && (c.Version != uint64(v.Genesis.Version) || c.Epoch != 0) {
+		return errors.New("the header is not of this chain's first epoch")
+	}
 	digest := c.Digest()
 	for _, descendant := range c.Descendants {
-		if descendant.Previous != digest {
+		if descendant.Previous != digest || descendant.Epoch != c.Epoch {
 			return errors.New("a descendant does not follow")
 		}
 		digest = descendant.Digest()

@@ -2,7 +2,6 @@ package wire
 
 import (
 	"bytes"
-	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -21,6 +20,16 @@ type questions struct {
 // Go must refuse what Rust refuses, and read the rest as Rust does. The cases are those of
 // vectors/hostile.json, or of the file that HOSTILE_CASES names.
 func TestHostileBytes(t *testing.T) {
+	if path := os.Getenv("HOSTILE_CASES"); path != "" {
+		testHostileBytes(t, verifier(t, ""), path)
+		return
+	}
+	inEachProtocol(t, func(t *testing.T, folder string) {
+		testHostileBytes(t, verifier(t, folder), "../../vectors/"+folder+"hostile.json")
+	})
+}
+
+func testHostileBytes(t *testing.T, v *Verifier, path string) {
 	var file struct {
 		Asked questions
 		Cases []struct {
@@ -29,11 +38,11 @@ func TestHostileBytes(t *testing.T) {
 			Reads     *string
 		}
 	}
-	text, err := os.ReadFile(cmp.Or(os.Getenv("HOSTILE_CASES"), "../../vectors/hostile.json"))
+	text, err := os.ReadFile(path)
 	if err = errors.Join(err, json.Unmarshal(text, &file)); err != nil || len(file.Cases) == 0 {
 		t.Fatal("no cases: ", err)
 	}
-	file.Asked.Verifier = verifier(t)
+	file.Asked.Verifier = v
 	for _, c := range file.Cases {
 		switch reads, err := file.Asked.read(c.Kind, c.Bytes); {
 		case err != nil && c.Reads != nil:

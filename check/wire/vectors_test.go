@@ -24,12 +24,19 @@ func load(t *testing.T, name string, into any) {
 	}
 }
 
-func verifier(t *testing.T) *Verifier {
+// inEachProtocol runs a test on this program's vectors, and on those of the first release.
+func inEachProtocol(t *testing.T, test func(t *testing.T, folder string)) {
+	t.Run("10", func(t *testing.T) { test(t, "") })
+	t.Run("9", func(t *testing.T) { test(t, "protocol-9/") })
+}
+
+func verifier(t *testing.T, folder string) *Verifier {
 	var file struct {
 		Chain   Digest `json:"chain_id"`
 		Genesis Genesis
 	}
-	load(t, "genesis.json", &file)
+	file.Genesis.Version = 9 // The first release's vectors name no version.
+	load(t, folder+"genesis.json", &file)
 	v := NewVerifier(&file.Genesis)
 	if v.Chain != file.Chain {
 		t.Fatalf("the chain id is %v, not %v", file.Chain, v.Chain)
@@ -37,7 +44,9 @@ func verifier(t *testing.T) *Verifier {
 	return v
 }
 
-func TestBatches(t *testing.T) {
+func TestBatches(t *testing.T) { inEachProtocol(t, testBatches) }
+
+func testBatches(t *testing.T, folder string) {
 	var file struct {
 		Valid, Invalid []struct {
 			Bytes  hexBytes
@@ -45,8 +54,8 @@ func TestBatches(t *testing.T) {
 			Why    string
 		}
 	}
-	load(t, "batches.json", &file)
-	v := verifier(t)
+	load(t, folder+"batches.json", &file)
+	v := verifier(t, folder)
 	for i, c := range file.Valid {
 		b, err := DecodeBatch(c.Bytes)
 		if err != nil || v.Batch(b) != nil || b.Digest() != c.Digest || string(b.Encode()) != string(c.Bytes) {
@@ -60,7 +69,9 @@ func TestBatches(t *testing.T) {
 	}
 }
 
-func TestCertificates(t *testing.T) {
+func TestCertificates(t *testing.T) { inEachProtocol(t, testCertificates) }
+
+func testCertificates(t *testing.T, folder string) {
 	var file struct {
 		Certified []struct {
 			Bytes hexBytes
@@ -68,8 +79,8 @@ func TestCertificates(t *testing.T) {
 			Why   string
 		}
 	}
-	load(t, "headers.json", &file)
-	v := verifier(t)
+	load(t, folder+"headers.json", &file)
+	v := verifier(t, folder)
 	for _, c := range file.Certified {
 		certified, err := Decode(c.Bytes, ReadCertified)
 		if valid := err == nil && v.Certified(certified) == nil; valid != c.Valid {

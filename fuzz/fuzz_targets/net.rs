@@ -17,7 +17,7 @@ use tidewater_types::{AccountId, Net, Posting, Transaction};
 
 libfuzzer_sys::fuzz_target!(|input: &[u8]| {
     let Some((&[low, high, signers], payments)) = input.split_first_chunk() else { return };
-    let mut world = World::previewing(u16::from_le_bytes([low, high]).into(), 0);
+    let mut world = World::with_nets(u16::from_le_bytes([low, high]).into(), 0);
     let (mut net, mut postings) = (Net::default(), Vec::new());
     for &[from, to, code] in payments.as_chunks().0 {
         let amount = match i64::from(code >> 1) {

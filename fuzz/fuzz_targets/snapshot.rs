@@ -10,7 +10,7 @@ use tidewater_fuzz::world::WORLD;
 use tidewater_ledger::{Restore, RestoreError};
 
 fn begin(manifest: &Bytes) -> Result<Restore, RestoreError> {
-    Restore::new(WORLD.chain.genesis(), WORLD.last().header().state, manifest)
+    Restore::of_checkpoint(&WORLD.chain, WORLD.last().header(), manifest)
 }
 
 thread_local! {

@@ -1,4 +1,4 @@
-//! The council's states and decrees of `vectors/preview-council.json`.
+//! The council's states and decrees of `vectors/council.json`.
 
 use std::sync::LazyLock;
 
@@ -14,7 +14,7 @@ pub struct Step {
 }
 
 pub static STORY: LazyLock<Vec<Step>> = LazyLock::new(|| {
-    let text = include_str!("../../vectors/preview-council.json");
+    let text = include_str!("../../vectors/council.json");
     let vectors: Value = serde_json::from_str(text).unwrap();
     let step = |height: &Value| {
         let bytes = hex::decode(height["proof"].as_str().unwrap()).unwrap();

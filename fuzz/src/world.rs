@@ -163,7 +163,7 @@ fn heights(
             results: HeightRecord::results_tree(&results).root(),
             state: state.root(),
             resume: Header::resume_digest(&commit.resume),
-            extension: None,
+            extension: chain.extension_after(last, state.leave_header(last)),
         };
         let sign = |id| (ValidatorId(id), key(id).sign(Kind::Header, chain, header.digest()));
         let certificate =
@@ -189,7 +189,7 @@ impl World {
             vertices: graph.upwards_from(Round(1)).map(hinted).collect(),
             account: AccountRead { certified: certified(), proof: state.prove_account(ACCOUNT) },
             nonces: NonceRead { certified: certified(), proof: state.prove_nonces(VENUE).unwrap() },
-            manifest: state.begin_snapshot(),
+            manifest: state.begin_checkpoint(&certified().header),
             pieces: std::iter::from_fn(|| state.next_piece()).collect(),
             chain,
             batches,

@@ -168,9 +168,7 @@ fn start(
     const ZERO: Value = Value::Integer(0);
     database.run("BEGIN")?;
     database.create_tables(include_str!("schema.sql"))?;
-    if chain.protocol().preview.ledger {
-        database.create_tables(include_str!("preview.sql"))?;
-    }
+    database.create_tables(include_str!("preview.sql"))?;
     let (id, keeper) = (chain.id().to_string(), venue.map(|venue| venue.0));
     let venues = chain.genesis().venues.len() as u64;
     let books = row![SCHEMA_VERSION, id.clone(), keeper, period_rows, ZERO, id, ZERO, ZERO, venues];

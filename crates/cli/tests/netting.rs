@@ -9,7 +9,7 @@ use tempfile::TempDir;
 use tidewater_cli::testnet::LocalNetwork;
 use tidewater_client::{Options, Venue};
 use tidewater_node::{DelayProfile, NodeConfig};
-use tidewater_types::{Instruction, Preview, Protocol, VenueId};
+use tidewater_types::{Instruction, Protocol, VenueId};
 
 const PROGRAM: &str = env!("CARGO_BIN_EXE_tidewater");
 const SUBMIT: &str = "submit cycle.jsonl --key venues/venue-0.key --journal journal";
@@ -35,9 +35,9 @@ struct Desk {
 }
 
 impl Desk {
-    async fn open(preview: Preview) -> Self {
+    async fn open() -> Self {
         let (folder, ledger) = (TempDir::new().unwrap(), toml::from_str(LEDGER).unwrap());
-        let (base, protocol) = (NodeConfig::default(), Protocol { preview, ..Protocol::default() });
+        let (base, protocol) = (NodeConfig::default(), Protocol::default());
         let (program, dir) = (Path::new(PROGRAM), folder.path());
         let network = LocalNetwork::start_from(base, protocol, program, dir, 4, &ledger, "none");
         let desk = Self { network: network.await.unwrap(), folder };
@@ -69,7 +69,7 @@ fn assert_has(text: &str, parts: &[&str]) {
 
 #[tokio::test]
 async fn each_trade_is_shown_by_its_line_or_reference_wherever_a_settle_would_be() {
-    let desk = Desk::open(Preview::LEDGER).await;
+    let desk = Desk::open().await;
     let short =
         "insufficient_funds in account 4 (short by 0.70 USD), account 5 (short by 0.05 USD)";
     assert_has(
@@ -114,7 +114,7 @@ async fn each_trade_is_shown_by_its_line_or_reference_wherever_a_settle_would_be
 #[tokio::test]
 async fn a_cycle_of_100_000_trades_nets_once_through_the_library_or_the_command() {
     const TRADES: usize = 100_000;
-    let desk = Desk::open(Preview::LEDGER).await;
+    let desk = Desk::open().await;
     // Of each five, one pays money that nobody has. The others undo each other in pairs.
     let trade = |n: usize| {
         let (member, other) = (2 + n / 5 % 400, 402 + n / 5 % 400);
@@ -151,8 +151,7 @@ async fn a_cycle_of_100_000_trades_nets_once_through_the_library_or_the_command(
 
 #[tokio::test]
 async fn a_net_that_cannot_be_sent_leaves_its_id_unused() {
-    let desk = Desk::open(Preview::NONE).await;
-    assert_has(&desk.run(&format!("{SUBMIT} --net --id 1")), &["error[bad_cycle]", "test chain"]);
+    let desk = Desk::open().await;
     desk.write(&format!("{CYCLE}{}", json!({"open": {"asset": 0}})));
     let refusal = desk.run(&format!("{SUBMIT} --net --id 1"));
     assert_has(&refusal, &["error[malformed_transaction]", "line 6", "must be a settle"]);

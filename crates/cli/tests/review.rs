@@ -7,7 +7,7 @@ use std::process::Command;
 use tempfile::TempDir;
 use tidewater_cli::testnet::LocalNetwork;
 use tidewater_node::NodeConfig;
-use tidewater_types::{Preview, Protocol, VenueId, Wire};
+use tidewater_types::{Protocol, VenueId, Wire};
 
 const PROGRAM: &str = env!("CARGO_BIN_EXE_tidewater");
 const LEDGER: &str = "
@@ -107,7 +107,7 @@ The trades are netted, but each STANDS ALONE: those in which you are paid can be
 #[tokio::test]
 async fn a_net_is_shown_trade_by_trade_and_never_as_a_position() {
     let (folder, ledger) = (TempDir::new().unwrap(), toml::from_str(LEDGER).unwrap());
-    let protocol = Protocol { preview: Preview::LEDGER, ..Protocol::default() };
+    let protocol = Protocol::default();
     let (base, program) = (NodeConfig::default(), Path::new(PROGRAM));
     let network =
         LocalNetwork::start_from(base, protocol, program, folder.path(), 1, &ledger, "none");

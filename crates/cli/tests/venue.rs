@@ -111,7 +111,8 @@ impl Desk {
 async fn a_cycle_is_settled_read_back_and_verified_offline() {
     let mut desk = Desk::open().await;
     let report = desk.json(&format!("{SUBMIT} --id 0 --receipts receipts"));
-    let outcomes = json!(["ok", {"failed": {"insufficient_funds": {"account": 1}}}]);
+    let short = json!({"account": 1, "short": [{"account": 1, "shortfall": "4000"}]});
+    let outcomes = json!(["ok", {"failed": {"insufficient_funds": short}}]);
     assert_eq!(report["batches"][0]["outcomes"], outcomes);
 
     assert_eq!(desk.json("account 2")["account"]["balance"], "300");

@@ -75,9 +75,8 @@ impl Bench {
             vec![range(MEMBERS, 1, 0), range(MEMBERS / 2, 2, 0), range(MEMBERS / 2, 2, 10_000)];
         let (assets, open_quota) = (vec!["USD".into()], Some(MEMBERS.into()));
         let keys = vec![SecretKey::from_seed([1; 32]).public(); 3];
-        let mut genesis =
+        let genesis =
             LedgerFile { venues: 3, assets, open_quota, accounts }.test_genesis("", keys, vec![]);
-        genesis.protocol.preview = Preview::LEDGER;
         let (state, random) = (State::genesis(&genesis), ChaCha8Rng::seed_from_u64(1));
         let mut bench = Self { state, executor: Executor::new(1), next_nonce: 0, random };
         if lines != Lines::None {

@@ -118,8 +118,8 @@ impl<'a> Directory<'a> for ProfilesAt<'a> {
         self.versions.latest.has_meters()
     }
 
-    fn is_preview(&self) -> bool {
-        Directory::is_preview(&self.versions.latest)
+    fn is_protocol_9(&self) -> bool {
+        Directory::is_protocol_9(&self.versions.latest)
     }
 
     #[inline]

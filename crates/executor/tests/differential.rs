@@ -62,18 +62,18 @@ fn check_seed(seed: u64, world: fn(u64, u32) -> World) {
 
 #[test]
 fn generated_blocks_agree_at_1_to_32_threads() {
-    check_blocks(block_count(), World::new);
+    check_blocks(block_count(), World::of_protocol_9);
 }
 
 #[test]
 fn generated_blocks_with_nets_and_lists_of_short_accounts_agree_at_1_to_32_threads() {
-    check_blocks(block_count() / 3, World::previewing);
+    check_blocks(block_count() / 3, World::with_nets);
 }
 
 #[test]
 fn blocks_with_decrees_suspensions_and_changes_of_epoch_agree() {
     for seed in 0..32 {
-        let (mut world, mut politics) = (World::previewing(seed, 30), Politics::new(seed));
+        let (mut world, mut politics) = (World::with_nets(seed, 30), Politics::new(seed));
         let mut pair = Pair::new(&with_council(world.genesis.clone()), 1 + seed as usize % 8);
         for number in 0..BLOCKS_A_SEED {
             let (mut batches, council) =

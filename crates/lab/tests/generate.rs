@@ -231,7 +231,7 @@ fn the_liars_of_each_workload_are_those_that_its_name_says() {
 fn in_netting_members_hold_just_their_net_and_one_in_fifty_has_no_cash() {
     let dir = tempfile::tempdir().unwrap();
     let workload = generated(&Options { seconds: Some(20), ..options(Name::Netting, dir.path()) });
-    assert!(workload.scenario.preview.ledger && workload.ledger.account_count() == 200_000);
+    assert_eq!(workload.ledger.account_count(), 200_000);
     let (mut trades, mut seen, mut debtors) = (0, BTreeSet::new(), Vec::new());
     for (transaction, _) in executed(&workload) {
         let Transaction::Net(net) = transaction else { panic!("{transaction:?}") };

@@ -10,7 +10,7 @@ use std::sync::Arc;
 
 use tidewater_types::state::{CouncilProof, CouncilState, Profile};
 use tidewater_types::{
-    AccountId, AssetId, Decree, Digest, Failure, Note, Outcome, Time, Timestamp, ValidatorId,
+    AccountId, AssetId, Chain, Decree, Digest, Failure, Note, Outcome, Time, Timestamp, ValidatorId,
 };
 
 use crate::State;
@@ -22,7 +22,7 @@ pub(crate) struct Hashed {
 }
 
 impl State {
-    /// What the council has decided, on a chain that previews the next ledger.
+    /// What the council has decided. A state of protocol 9 has none.
     pub fn council(&self) -> Option<&Arc<CouncilState>> {
         self.council.as_ref().map(|council| &council.state)
     }
@@ -66,6 +66,24 @@ impl State {
         self.set_council(next);
     }
 
+    /// Takes the state at the base of an offline hand-over into the epoch of `chain`: it gets that
+    /// epoch's rules and charter, and loses any pending decree. In that epoch already, it stays as
+    /// it is, so call this before each height.
+    ///
+    /// As with [`State::begin_epoch`], a root, a proof or a snapshot of the base comes first.
+    pub fn enter_epoch(&mut self, chain: &Chain) {
+        let present = self.council().map(|council| council.charter.epoch).unwrap_or_default();
+        if present >= chain.epoch() {
+            return;
+        }
+        let ended = match self.council() {
+            Some(council) => CouncilState::clone(council),
+            None => CouncilState::first(chain.genesis(), &self.supplies()),
+        };
+        let (hand_over, charter) = (chain.epoch_id(), Arc::new(chain.charter().clone()));
+        self.set_council(CouncilState { hand_over, charter, pending: None, ..ended });
+    }
+
     /// Passes `decree` at a height with the time `now`, or changes nothing and says why not.
     pub(crate) fn enact(&mut self, decree: &Arc<Decree>, now: Time) -> Result<Outcome, Failure> {
         let before = self.council().ok_or(Failure::NotApproved)?;
@@ -81,6 +99,7 @@ impl State {
 
     pub(crate) fn set_council(&mut self, council: CouncilState) {
         assert_eq!(council.charter.venues.len(), self.venues.all().len());
+        self.profiles.is_protocol_9 = false;
         self.profiles.set_suspended(council.suspended.clone());
         self.council = Some(Hashed { digest: council.digest(), state: Arc::new(council) });
         self.summary = None;

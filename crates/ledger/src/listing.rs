@@ -32,8 +32,7 @@ impl Listing {
         let opening = Opening::new(genesis);
         let supplies = vec![0; opening.assets];
         Self {
-            council: (genesis.protocol.preview.ledger)
-                .then(|| CouncilState::first(genesis, &supplies)),
+            council: (!genesis.is_protocol_9()).then(|| CouncilState::first(genesis, &supplies)),
             balances: Balances::reserve(opening.capacity(), opening.accounts()),
             profiles: Profiles::none(),
             supplies,

@@ -8,7 +8,6 @@ pub(crate) struct Opening {
     pub assets: usize,
     pub venues: usize,
     pub open_quota: u64,
-    pub is_preview: bool,
     /// For each range of accounts, its end and the balance that they start with. Those of a file
     /// count as starting empty, so that a snapshot can be read without the file.
     ranges: Vec<(usize, u64)>,
@@ -25,7 +24,6 @@ impl Opening {
             assets: genesis.assets.len(),
             venues: genesis.venues.len(),
             open_quota: genesis.open_quota,
-            is_preview: genesis.protocol.preview.ledger,
             ranges: ranges.chain(listed).collect(),
         }
     }

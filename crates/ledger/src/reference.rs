@@ -48,8 +48,8 @@ impl<'a> Directory<'a> for &'a Profiles {
         self.has_meters()
     }
 
-    fn is_preview(&self) -> bool {
-        self.is_preview
+    fn is_protocol_9(&self) -> bool {
+        self.is_protocol_9
     }
 
     #[inline]

@@ -11,7 +11,7 @@ use common::{NOW, batch, block, cosigned, council, genesis, range, terms, with_p
 use serde_json::{Value, json};
 use tidewater_ledger::{Block, Executed, Restore, RestoreError, State, reference};
 use tidewater_types::protocol::CYCLE_NONCES;
-use tidewater_types::protocol::council::{FIRST_VERSION, MAX_COUNCILLORS};
+use tidewater_types::protocol::council::MAX_COUNCILLORS;
 use tidewater_types::state::{CouncilProof, CouncilState};
 use tidewater_types::*;
 
@@ -172,17 +172,16 @@ fn a_decree_fails_past_its_deadline_and_a_setback_ends_every_earlier_deadline() 
 }
 
 #[test]
-fn a_decree_is_alone_in_its_batch_and_only_a_previewing_chain_takes_one() {
+fn a_decree_is_alone_in_its_batch_and_protocol_9_takes_none() {
     let ledger = Ledger::new();
     let decree = Transaction::Decree(Arc::new(ledger.decree(json!([]))));
-    let protocol = Protocol::default();
-    let released = Chain::new(Genesis { protocol, council: None, ..ledger.genesis }).unwrap();
-    let sign = |txs: &[Transaction]| Batch::sign(&released, key(0), terms(0, 0), txs);
+    let old = Chain::new(Genesis { protocol_version: 9, council: None, ..ledger.genesis }).unwrap();
+    let sign = |txs: &[Transaction]| Batch::sign(&old, key(0), terms(0, 0), txs);
     assert!(matches!(
         sign(&[decree.clone(), Transaction::Noop {}]),
         Err(BatchError::Malformed(0, _))
     ));
-    let (_, refusal) = Batch::verify_all(&[sign(&[decree]).unwrap()], &released).unwrap_err();
+    let (_, refusal) = Batch::verify_all(&[sign(&[decree]).unwrap()], &old).unwrap_err();
     assert_eq!(refusal.to_string(), "the batch is malformed: invalid kind of transaction");
 }
 
@@ -352,7 +351,7 @@ fn one_bad_order_fails_the_whole_decree_and_is_named() {
         (json!([{"council": {"threshold": 2, "size": 4}}]), "must be a majority"),
         (json!([{"council": {"threshold": 4, "size": 3}}]), "must be a majority"),
         (json!([{"council": {"threshold": 0, "size": 0}}]), "has 0 councillors"),
-        (json!([{"version": FIRST_VERSION}]), "must rise"),
+        (json!([{"version": protocol::VERSION}]), "must rise"),
         (json!([{"set": many}]), "more than 64 parameters"),
         (json!([{"set": {"notice_s": u64::MAX}}]), "a notice of over"),
         (json!([{"asset": {"asset": 2}}]), "does not exist"),

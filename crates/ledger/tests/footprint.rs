@@ -74,7 +74,7 @@ fn imagine(
 fn a_transfer_names_the_same_balances_whatever_they_hold() {
     let mut decided_by_balances = BTreeSet::new();
     for seed in 0..300 {
-        let mut world = if seed < 200 { World::new(seed, 0) } else { World::previewing(seed, 0) };
+        let mut world = if seed < 200 { World::new(seed, 0) } else { World::with_nets(seed, 0) };
         let mut state = State::genesis(&world.genesis);
         reference::execute(&mut state, block(&world.batches(500)));
         for batch in world.batches(300).iter().map(|batch| batch.unpack()) {

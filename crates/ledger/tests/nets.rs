@@ -10,9 +10,7 @@ use tidewater_types::*;
 const LARGE: u32 = 131_072;
 
 fn ledger(accounts: Vec<AccountRange>) -> State {
-    let mut genesis = genesis(3, 1, 9, accounts);
-    genesis.protocol.preview = Preview::LEDGER;
-    State::genesis(&genesis)
+    State::genesis(&genesis(3, 1, 9, accounts))
 }
 
 fn funded(count: u32, venue: u16, funder: u32) -> AccountRange {
@@ -133,7 +131,7 @@ fn a_cosigner_pays_its_own_trade_in_full_when_the_other_sides_is_taken_out() {
 #[test]
 fn each_account_of_a_large_hostile_net_moves_by_just_its_settled_trades_and_draws() {
     for seed in 0..12 {
-        let mut world = World::previewing(seed, 10);
+        let mut world = World::with_nets(seed, 10);
         let mut state = State::genesis(&world.genesis);
         reference::execute(&mut state, block(&world.batches(500)));
         let (net, supplies) = (world.net(LARGE as usize), state.supplies());

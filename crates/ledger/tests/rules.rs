@@ -6,7 +6,7 @@ use common::{NOW, batch, block, genesis, range, terms};
 use tidewater_ledger::{State, reference};
 use tidewater_types::{
     AccountId, AccountRange, BatchTerms, Draw, DropReason, Failure, Nonce, Outcome, Posting,
-    Transaction, VenueId,
+    Shortfall, Shortfalls, Transaction, VenueId,
 };
 
 /// Accounts of one asset, kept by venue 0: each a balance, and perhaps a funder.
@@ -34,8 +34,9 @@ fn drew(draws: &[(u32, u32, u64)]) -> Outcome {
     Outcome::Drew(draws.iter().map(draw).collect())
 }
 
-fn short(account: u32) -> Outcome {
-    Outcome::Failed(Failure::InsufficientFunds(AccountId(account)))
+fn short(account: u32, shortfall: u64) -> Outcome {
+    let short = vec![Shortfall { account: AccountId(account), shortfall }];
+    Outcome::Failed(Failure::Short(Shortfalls::new(short).unwrap()))
 }
 
 fn balances(state: &State) -> Vec<u64> {
@@ -68,7 +69,7 @@ fn a_funder_may_cover_with_what_the_same_settle_pays_it() {
 #[test]
 fn draws_on_one_funder_add_up_and_a_failure_leaves_none() {
     let state = &mut ledger(&[(5, None), (1, Some(0)), (0, Some(0)), (0, None)]);
-    assert_eq!(run(state, 0, settle(&[(1, -4), (2, -3), (3, 7)])), short(2));
+    assert_eq!(run(state, 0, settle(&[(1, -4), (2, -3), (3, 7)])), short(2, 3));
     assert_eq!(balances(state), [5, 1, 0, 0]);
     assert_eq!(run(state, 0, settle(&[(1, -4), (2, -2), (3, 6)])), drew(&[(1, 0, 3), (2, 0, 2)]));
     assert_eq!(balances(state), [0, 0, 0, 6]);
@@ -77,8 +78,8 @@ fn draws_on_one_funder_add_up_and_a_failure_leaves_none() {
 #[test]
 fn a_funder_draws_for_its_own_posting_but_never_for_a_draw() {
     let state = &mut ledger(&[(100, None), (1, Some(0)), (0, Some(1)), (0, None)]);
-    assert_eq!(run(state, 0, settle(&[(2, -2), (3, 2)])), short(2));
-    assert_eq!(run(state, 0, settle(&[(1, -3), (2, -1), (3, 4)])), short(2));
+    assert_eq!(run(state, 0, settle(&[(2, -2), (3, 2)])), short(2, 2));
+    assert_eq!(run(state, 0, settle(&[(1, -3), (2, -1), (3, 4)])), short(2, 1));
     assert_eq!(run(state, 0, settle(&[(1, -3), (3, 3)])), drew(&[(1, 0, 2)]));
 }
 
@@ -92,7 +93,7 @@ fn a_draw_needs_the_keepers_right_to_the_funder_and_not_the_signers() {
         allow: true,
     };
     assert_eq!(run(state, 1, grant(2, 0)), Outcome::Ok);
-    assert_eq!(run(state, 0, settle(&[(2, -1), (1, 1)])), short(2));
+    assert_eq!(run(state, 0, settle(&[(2, -1), (1, 1)])), short(2, 1));
     assert_eq!(run(state, 0, grant(0, 1)), Outcome::Ok);
     assert_eq!(run(state, 0, settle(&[(2, -1), (1, 1)])), drew(&[(2, 0, 1)]));
 }

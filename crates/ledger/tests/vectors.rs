@@ -1,5 +1,5 @@
-//! Pins the state tree to `vectors/state.json`, and the council to `vectors/preview-council.json`.
-//! `TIDEWATER_WRITE_VECTORS=1` writes the files anew.
+//! Pins the state tree to `vectors/state.json`, and the council to `vectors/council.json`.
+//! `scripts/write_vectors.sh` writes the files anew.
 
 mod common;
 
@@ -19,7 +19,9 @@ fn vectors() -> Value {
         AccountRange { funder: Some(AccountId(0)), ..range(70_000, 0, 1, 1000) },
         range(20, 1, 9, 7),
     ];
-    let mut state = State::genesis(&genesis(10, 2, 5, accounts.clone()));
+    // Protocol 9's root covers only the three trees, which every later version keeps.
+    let genesis = Genesis { protocol_version: 9, ..genesis(10, 2, 5, accounts.clone()) };
+    let mut state = State::genesis(&genesis);
     let genesis_root = state.root();
 
     let batches = json!([
@@ -137,7 +139,7 @@ fn council_vectors() -> Value {
 
 fn pin(name: &str, vectors: Value) {
     let path = Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("../../vectors/{name}.json"));
-    if std::env::var_os("TIDEWATER_WRITE_VECTORS").is_some() {
+    if std::env::var_os("WRITE_VECTORS").is_some() {
         std::fs::write(&path, format!("{vectors:#}\n")).unwrap();
     }
     let published: Value = serde_json::from_slice(&std::fs::read(path).unwrap()).unwrap();
@@ -151,5 +153,5 @@ fn the_published_vectors_hold() {
 
 #[test]
 fn the_councils_published_vectors_hold() {
-    pin("preview-council", council_vectors());
+    pin("council", council_vectors());
 }

@@ -16,6 +16,13 @@ pub enum NodeError {
     /// The config, the genesis or the key cannot be used.
     #[error(transparent)]
     File(#[from] FileError),
+    /// The chain's latest epoch has protocol 9, which this program verifies but does not run.
+    #[error(
+        "this chain is in protocol 9, and this program runs only protocol 10; nothing has been \
+         changed. Stop the venues and then every validator, and run `tidewater migrate`; or start \
+         the earlier program again"
+    )]
+    MigrationNeeded,
     /// The key is no validator's.
     #[error("the key {0} is not a validator's in this genesis; check `key_file` and `genesis`")]
     NotAValidator(Box<PublicKey>),
@@ -65,6 +72,7 @@ impl NodeError {
     pub fn code(&self) -> &'static str {
         match self {
             Self::File(error) => error.code(),
+            Self::MigrationNeeded => "migration_needed",
             Self::NotAValidator(_) => "bad_key",
             Self::TestChainsOnly(_) | Self::ReleasedCoreOnly(_) => "bad_config",
             Self::Listen { source, .. } if source.kind() == io::ErrorKind::AddrInUse => {

@@ -17,7 +17,6 @@ impl Plan {
     /// The same network, load and incidents under `preview`. For the next core the seed draws the
     /// liars' behaviours again, and in half the seeds one of them leads the first term.
     pub fn previewing(mut self, preview: Preview) -> Self {
-        self.has_council = preview.ledger;
         self.protocol.preview = preview;
         if preview.core {
             self.draw_next_liars();

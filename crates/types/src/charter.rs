@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
-use crate::protocol::council::{FIRST_VERSION, MAX_COUNCILLORS, MAX_PARAMETERS, MAX_SERIES};
+use crate::protocol::council::{MAX_COUNCILLORS, MAX_PARAMETERS, MAX_SERIES};
 use crate::state::VenueSet;
 use crate::{
     Contribution, DecodeError, Decree, Epoch, Flaw, Genesis, MAX_VALIDATORS, Order, PublicKey,
@@ -116,7 +116,7 @@ impl Charter {
         parameters.0.extend(council.iter().map(|council| (NOTICE_S.into(), council.notice_s)));
         Self {
             epoch: Epoch(0),
-            version: FIRST_VERSION,
+            version: genesis.protocol_version,
             parameters,
             validators: (0..).map(ValidatorId).zip(validators).collect(),
             venues: named(venues.iter(), &names.venues),

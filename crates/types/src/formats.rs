@@ -1,7 +1,7 @@
-//! Refusing the next ledger's formats in a proof of a chain that does not preview it.
+//! Refusing protocol 10's formats in a proof from an epoch of protocol 9.
 //!
-//! Decoders know no chain, so they read both protocols. A verifier must still accept exactly what a
-//! program that knows only the released one accepts.
+//! Decoders know no chain, so they read both protocols. In an epoch of protocol 9 a verifier must
+//! still accept exactly what the first release accepts.
 
 use crate::api::{AccountRead, Answer, Lookup, NonceRead};
 use crate::{BatchResult, Chain, Failure, Header, HeightRecord, Outcome, ProofError, Receipt};
@@ -11,20 +11,20 @@ pub trait Proof {
     /// That header.
     fn header(&self) -> &Header;
 
-    /// Whether it holds anything that only the next ledger has.
-    fn is_preview(&self) -> bool;
+    /// Whether it holds anything that protocol 9 lacks.
+    fn needs_protocol_10(&self) -> bool;
 
     /// Refuses it if it has a format that its epoch lacks.
     fn check_formats(&self, chain: &Chain) -> Result<(), ProofError> {
         let epoch = chain.in_epoch(self.header().epoch());
-        if epoch.is_some_and(|epoch| epoch.protocol().preview.ledger) || !self.is_preview() {
+        if epoch.is_some_and(|epoch| !epoch.is_protocol_9()) || !self.needs_protocol_10() {
             return Ok(());
         }
         Err(ProofError::Irrelevant("is in a format that this chain does not have"))
     }
 }
 
-fn has_preview(result: &BatchResult) -> bool {
+fn needs_protocol_10(result: &BatchResult) -> bool {
     result.outcomes.iter().any(|outcome| match outcome {
         Outcome::Ok | Outcome::Opened(_) | Outcome::Swept(_) | Outcome::Drew(_) => false,
         Outcome::Metered(_) | Outcome::RoomChanged(_) => false,
@@ -50,8 +50,8 @@ impl Proof for Receipt {
         &self.certified.header
     }
 
-    fn is_preview(&self) -> bool {
-        has_preview(&self.result)
+    fn needs_protocol_10(&self) -> bool {
+        needs_protocol_10(&self.result)
     }
 }
 
@@ -60,8 +60,9 @@ impl Proof for HeightRecord {
         &self.certified.header
     }
 
-    fn is_preview(&self) -> bool {
-        self.batches.iter().any(|batch| batch.is_preview()) || self.results.iter().any(has_preview)
+    fn needs_protocol_10(&self) -> bool {
+        self.batches.iter().any(|batch| batch.needs_protocol_10())
+            || self.results.iter().any(needs_protocol_10)
     }
 }
 
@@ -70,7 +71,7 @@ impl Proof for AccountRead {
         &self.certified.header
     }
 
-    fn is_preview(&self) -> bool {
+    fn needs_protocol_10(&self) -> bool {
         self.proof.summary.council.is_some()
     }
 }
@@ -80,7 +81,7 @@ impl Proof for NonceRead {
         &self.certified.header
     }
 
-    fn is_preview(&self) -> bool {
+    fn needs_protocol_10(&self) -> bool {
         self.proof.summary.council.is_some()
     }
 }
@@ -90,10 +91,10 @@ impl Proof for Lookup {
         &self.certified().header
     }
 
-    fn is_preview(&self) -> bool {
+    fn needs_protocol_10(&self) -> bool {
         match self {
-            Self::Committed(receipt) => receipt.is_preview(),
-            Self::Unused(read) => read.is_preview(),
+            Self::Committed(receipt) => receipt.needs_protocol_10(),
+            Self::Unused(read) => read.needs_protocol_10(),
         }
     }
 }
@@ -103,10 +104,10 @@ impl Proof for Answer {
         &self.certified().header
     }
 
-    fn is_preview(&self) -> bool {
+    fn needs_protocol_10(&self) -> bool {
         match self {
-            Self::Committed(receipt) | Self::Superseded(receipt) => receipt.is_preview(),
-            Self::Expired(read) => read.is_preview(),
+            Self::Committed(receipt) | Self::Superseded(receipt) => receipt.needs_protocol_10(),
+            Self::Expired(read) => read.needs_protocol_10(),
         }
     }
 }

@@ -1,6 +1,7 @@
-//! What a genesis says of its council and of its members' names, and how the chain id covers both.
+//! What a genesis has from protocol 10 on, and how the chain id covers it: its version, its council
+//! and its members' names.
 //!
-//! Invariant: a genesis that has neither keeps the chain id that it had before there were councils.
+//! Invariant: a genesis of protocol 9 keeps the chain id that the first release gave it.
 
 use serde::{Deserialize, Serialize};
 
@@ -61,13 +62,14 @@ impl Genesis {
         self.council.as_ref().map_or(&[], |council| &council.members)
     }
 
-    /// The chain id, given the digest of all but the council and the names.
+    /// The chain id, given the digest of all but the version, the council and the names.
     pub(crate) fn cover_founders(&self, rest: Digest) -> Digest {
-        if self.council.is_none() && self.names.is_empty() {
+        if self.is_protocol_9() {
             return rest;
         }
         let mut out = Vec::new();
-        (rest, self.council.clone()).put(&mut out);
+        (rest, self.protocol_version).put(&mut out);
+        self.council.put(&mut out);
         let Charter { validators, venues, councillors, .. } = Charter::first(self);
         let members =
             validators.iter().map(|(_, member)| member).chain(&venues).chain(&councillors);
@@ -76,8 +78,8 @@ impl Genesis {
     }
 
     pub(crate) fn check_founders(&self) -> Result<(), Flaw> {
-        let is_allowed = self.protocol.preview.ledger;
-        let problem = "can be only on a test chain that previews `ledger`";
+        let is_allowed = !self.is_protocol_9();
+        let problem = "cannot be in a genesis of protocol 9";
         Flaw::unless(is_allowed || self.council.is_none(), "council", problem)?;
         Flaw::unless(is_allowed || self.names.is_empty(), "names", problem)?;
         if let Some(Council { threshold, notice_s, members }) = &self.council {

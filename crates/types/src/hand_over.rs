@@ -1,13 +1,14 @@
 //! The offline hand-over: a quorum of validators, and the council if there is one, agree on one
 //! header from which a new epoch goes on with an empty graph.
 //!
-//! It migrates a chain to the next protocol, and restarts one after a fork or lost disks. Whatever
+//! It migrates a chain from protocol 9, and restarts one after a fork or lost disks. Whatever
 //! the ended epoch certified above that header is given up, in the open: [`Chain::follow`] makes
 //! every later verification refuse it.
 
 use serde::{Deserialize, Serialize};
 
-use crate::protocol::council::{FIRST_VERSION, MAX_COUNCILLORS};
+use crate::protocol::VERSION;
+use crate::protocol::council::MAX_COUNCILLORS;
 use crate::{
     Chain, Charter, Claim, Digest, Domain, Epoch, Header, Kind, MAX_VALIDATORS, Preview,
     ProofError, Protocol, PublicKey, SecretKey, Signature, ValidatorId, wire_struct,
@@ -26,7 +27,7 @@ pub struct Plan {
     /// The new epoch's number, version, parameters and council. Its validators and venues are the
     /// ending epoch's.
     pub charter: Charter,
-    /// The parts of the next protocol that the new epoch runs.
+    /// The unfinished parts that the new epoch runs. Only a test chain may have any.
     pub preview: Preview,
     /// Whether the signers could not rule out certified heights that conflict with `base`, or that
     /// paid something above it. From then on an earlier header counts only with an [`Anchor`].
@@ -40,15 +41,19 @@ pub struct Plan {
 wire_struct!(Plan { previous, base, charter, preview, gives_up, tokens[MAX_VALIDATORS] });
 
 impl Plan {
-    /// A plan to end the latest epoch of `chain` at `base`, which changes nothing else but to turn
-    /// on [`Preview::epochs`].
+    /// A plan to end the latest epoch of `chain` at `base`, which changes nothing else but to bring
+    /// the chain to this program's version of the protocol.
     pub fn after(chain: &Chain, base: Header) -> Self {
         let ending = chain.latest();
         Self {
             previous: ending.epoch_id(),
             base,
-            charter: Charter { epoch: ending.epoch() + 1, ..ending.charter().clone() },
-            preview: Preview { epochs: true, ..ending.protocol().preview },
+            charter: Charter {
+                epoch: ending.epoch() + 1,
+                version: VERSION,
+                ..ending.charter().clone()
+            },
+            preview: ending.protocol().preview,
             gives_up: false,
             tokens: Vec::new(),
         }
@@ -93,10 +98,10 @@ impl Plan {
         let has_order = self.tokens.is_sorted_by(|(lower, _), (higher, _)| lower < higher);
         require(has_order, "has its tokens out of order")?;
 
-        require(new.version == FIRST_VERSION, "is for a version that this program does not have")?;
-        require(ending.genesis().test, "begins a protocol that only a test chain may run")?;
-        let keeps_parts = self.preview.epochs && self.preview.includes(ending.protocol().preview);
-        require(keeps_parts, "goes back to an earlier protocol")?;
+        require(new.version == VERSION, "is for a version that this program does not have")?;
+        let may_run = ending.genesis().test || self.preview.is_none();
+        require(may_run, "turns on a preview, which only a test chain may run")?;
+        require(self.preview.includes(ending.protocol().preview), "turns a preview off")?;
         let protocol = ending.protocol().with(&new.parameters);
         let protocol = protocol.map_err(|_| ProofError::BadHandOver("has a bad parameter"))?;
         Ok(Protocol { preview: self.preview, ..protocol })

@@ -1,4 +1,4 @@
-//! The parts of the next protocol, which only a test chain may run.
+//! Unfinished parts of the protocol, which only a test chain may run.
 
 use std::str::FromStr;
 
@@ -7,42 +7,34 @@ use serde::{Deserialize, Serialize};
 use crate::wire::put_list;
 use crate::{DecodeError, Reader, Wire};
 
-/// Which parts of the next protocol a chain runs. Each is off by default, and a real chain refuses
+/// Which unfinished parts a chain runs. Each is off by default, and a real chain refuses
 /// them all, because their formats are not frozen: a later program may be unable to open what such
 /// a chain stored. Turn one on to test or measure it. See `journal/decisions/081-previews.md`.
 ///
-/// A file lists them by name, as in `preview = ["ledger", "core"]`. A command line takes the same
+/// A file lists them by name, as in `preview = ["core"]`. A command line takes the same
 /// names with commas between them.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(try_from = "Vec<String>", into = "Vec<String>")]
 pub struct Preview {
-    /// The next protocol's transactions, outcomes and state.
-    pub ledger: bool,
-    /// The next protocol's ordering core, in which no round waits for a fetch. It is about a round
+    /// The next ordering core, in which no round waits for a fetch. It is about a round
     /// slower when all is well. See `journal/decisions/096-hosting-the-next-core.md`.
     pub core: bool,
-    /// The next protocol's header, which names its epoch and commits to all earlier headers.
-    pub epochs: bool,
 }
 
-/// A name that is not a part of the next protocol.
+/// A name that is no preview's.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("there is no preview called `{0}`; there are {known}", known = Preview::ALL.names().join(", "))]
 pub struct UnknownPreview(String);
 
 impl Preview {
-    /// The released protocol.
-    pub const NONE: Self = Self { ledger: false, core: false, epochs: false };
-    /// Only [`Self::ledger`].
-    pub const LEDGER: Self = Self { ledger: true, ..Self::NONE };
+    /// No preview.
+    pub const NONE: Self = Self { core: false };
     /// Only [`Self::core`].
-    pub const CORE: Self = Self { core: true, ..Self::NONE };
-    /// Only [`Self::epochs`].
-    pub const EPOCHS: Self = Self { epochs: true, ..Self::NONE };
+    pub const CORE: Self = Self { core: true };
     /// Every part.
-    pub const ALL: Self = Self { ledger: true, core: true, epochs: true };
+    pub const ALL: Self = Self { core: true };
 
-    /// Whether this is the released protocol.
+    /// Whether every part is off.
     pub fn is_none(&self) -> bool {
         *self == Self::NONE
     }
@@ -58,8 +50,8 @@ impl Preview {
         other.names().iter().all(|name| names.contains(name))
     }
 
-    fn switches(&mut self) -> [(&'static str, &mut bool); 3] {
-        [("core", &mut self.core), ("epochs", &mut self.epochs), ("ledger", &mut self.ledger)]
+    fn switches(&mut self) -> [(&'static str, &mut bool); 1] {
+        [("core", &mut self.core)]
     }
 }
 

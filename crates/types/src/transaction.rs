@@ -210,9 +210,9 @@ pub type TransactionRef<'a> = Transaction<&'a [Posting]>;
 pub struct Malformed(pub &'static str);
 
 impl<P: Holding> Transaction<P> {
-    /// Whether only a chain that previews the ledger takes it.
+    /// Whether protocol 9 lacks its kind.
     #[inline]
-    pub fn is_preview(&self) -> bool {
+    pub fn needs_protocol_10(&self) -> bool {
         matches!(self, Self::Net(_) | Self::Decree(_))
     }
 

@@ -6,9 +6,9 @@ use bytes::Bytes;
 use tidewater_consensus::dag::Selection;
 use tidewater_consensus::{Draft, Graph, Load, Orderer, Slot, Valid, Vertex};
 use tidewater_types::{
-    AccountId, Batch, BatchTerms, Certificate, CertifiedHeader, Chain, Digest, Header, Height,
-    HeightRecord, Kind, LedgerFile, Nonce, Position, Posting, Round, SecretKey, Timestamp,
-    Transaction, ValidatorEntry, ValidatorId, VenueId, Wire,
+    AccountId, Batch, BatchTerms, Certificate, CertifiedHeader, Chain, Digest, Extension, Header,
+    Height, HeightRecord, Kind, LedgerFile, Nonce, Position, Posting, Round, SecretKey, Timestamp,
+    Transaction, ValidatorEntry, ValidatorId, VenueId, Wire, protocol,
 };
 
 use crate::{Config, Tuning};
@@ -80,7 +80,7 @@ pub(crate) fn header(height: u64, resume: &Bytes, batches: &[Batch]) -> Header {
         results: HeightRecord::results_tree(&[]).root(),
         state: Digest::default(),
         resume: Header::resume_digest(resume),
-        extension: None,
+        extension: Some(Extension { version: protocol::VERSION, ..Extension::default() }),
     }
 }
 

@@ -58,9 +58,6 @@ impl Workload {
             Flaw::unless_distinct(line.via.iter().map(|id| (format!("via {id}"), id)))
         })?;
         trace.lines.iter_mut().for_each(|line| line.refuse_unknown_cosigners(venues));
-        if !self.scenario.preview.ledger {
-            trace.lines.iter_mut().for_each(Line::refuse_nets);
-        }
         Ok(trace)
     }
 

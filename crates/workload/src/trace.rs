@@ -122,13 +122,6 @@ impl Line {
         }
     }
 
-    /// Has the line refused if it has a `net`, for a chain that does not preview the ledger.
-    pub(super) fn refuse_nets(&mut self) {
-        if self.trades > 0 {
-            self.encoded = Err("a net needs `preview = [\"ledger\"]` in the scenario".into());
-        }
-    }
-
     /// Whether its transactions and terms are well-formed, so that the line can be signed.
     pub fn is_well_formed(&self) -> bool {
         self.encoded.is_ok()

@@ -1,4 +1,4 @@
-"""Netting, and what else a chain that previews the ledger has."""
+"""Netting, and the list of short accounts."""
 
 import random
 from collections import Counter
@@ -32,13 +32,13 @@ LARGE = 5 * OPENING_BALANCE
 
 
 @pytest.fixture
-def previewing(tmp_path: Path) -> Iterator[Network]:
-    with localnet(tmp_path / "net", "--preview", "ledger") as network:
+def fresh(tmp_path: Path) -> Iterator[Network]:
+    with localnet(tmp_path / "net") as network:
         yield network
 
 
 async def test_100_000_trades_are_netted_once_and_each_has_its_outcome(
-    previewing: Network, tmp_path: Path
+    fresh: Network, tmp_path: Path
 ) -> None:
     """Each trade is followed by one that nearly undoes it. Account 999 makes three that nothing covers."""
     draw, trades = random.Random(1), list[Settle]()
@@ -51,10 +51,10 @@ async def test_100_000_trades_are_netted_once_and_each_has_its_outcome(
     for index in short:
         trades[index : index + 2] = Settle({999: -LARGE, 0: LARGE}), Settle({1: -1, 0: 1})
 
-    async with Client(previewing.genesis) as client:
-        with Venue(client, previewing.keys[0], tmp_path / "journal") as venue:
+    async with Client(fresh.genesis) as client:
+        with Venue(client, fresh.keys[0], tmp_path / "journal") as venue:
             netting = await venue.net(1, trades)
-        with Venue(client, previewing.keys[0], tmp_path / "standby") as standby:
+        with Venue(client, fresh.keys[0], tmp_path / "standby") as standby:
             assert await standby.net(1, trades) == netting
             with pytest.raises(IdReusedError):
                 await standby.net(1, trades[:-1])
@@ -80,14 +80,14 @@ async def test_100_000_trades_are_netted_once_and_each_has_its_outcome(
 
 
 async def test_a_funder_covers_a_net_position_and_a_bad_cycle_is_refused(
-    previewing: Network, tmp_path: Path
+    fresh: Network, tmp_path: Path
 ) -> None:
     trades = [
         Settle({0: -LARGE - OPENING_BALANCE - 7, 1: LARGE + OPENING_BALANCE + 7}),
         Settle({1: -LARGE, 0: LARGE}),
     ]
-    async with Client(previewing.genesis) as client:
-        with Venue(client, previewing.keys[0], tmp_path / "journal") as venue:
+    async with Client(fresh.genesis) as client:
+        with Venue(client, fresh.keys[0], tmp_path / "journal") as venue:
             await venue.settle(1, [Funder(0, source=2)])
             netting = await venue.net(2, trades)
             assert (netting.outcomes, netting.draws) == ([Ok(), Ok()], [Draw(0, funder=2, amount=7)])
@@ -99,12 +99,12 @@ async def test_a_funder_covers_a_net_position_and_a_bad_cycle_is_refused(
                 await venue.net(4, trades)
 
 
-async def test_two_venues_cosign_a_net(previewing: Network, tmp_path: Path) -> None:
+async def test_two_venues_cosign_a_net(fresh: Network, tmp_path: Path) -> None:
     net = Net([Settle({0: -LARGE, 2000: LARGE}, ref="T-1"), Settle({2000: -LARGE, 0: LARGE})], ref="N-1")
-    async with Client(previewing.genesis) as client:
+    async with Client(fresh.genesis) as client:
         with (
-            Venue(client, previewing.keys[0], tmp_path / "north") as north,
-            Venue(client, previewing.keys[1], tmp_path / "south") as south,
+            Venue(client, fresh.keys[0], tmp_path / "north") as north,
+            Venue(client, fresh.keys[1], tmp_path / "south") as south,
         ):
             draft = Draft.verify(
                 client.genesis, (await north.draft(1, [net], {1: 7}, valid_for_s=120)).encode()
@@ -114,11 +114,3 @@ async def test_two_venues_cosign_a_net(previewing: Network, tmp_path: Path) -> N
             receipt = await south.conclude(7)
     assert isinstance(receipt, Receipt)
     assert receipt.result.outcomes == (Netted((Ok(), Ok())),)
-
-
-async def test_another_chain_is_sent_no_net(network: Network, tmp_path: Path) -> None:
-    async with Client(network.genesis) as client:
-        with Venue(client, network.keys[0], tmp_path / "journal") as venue:
-            with pytest.raises(InvalidError):
-                await venue.net(1, [Settle({0: -1, 1: 1})])
-            assert await venue.unfinished() == []

@@ -2,8 +2,6 @@
 
 import json
 import pickle
-import re
-import subprocess
 import traceback
 from collections.abc import Callable, Iterable
 from dataclasses import replace
@@ -14,7 +12,6 @@ from tempfile import NamedTemporaryFile
 from typing import Any
 
 import pytest
-from network import PROGRAM
 
 from tidewater import (
     AddRoom,
@@ -59,10 +56,8 @@ def toml_of(value: Any) -> str:
 
 
 def genesis_of(fields: Any) -> Genesis:
-    version = re.search(r"protocol (\d+)", subprocess.check_output([PROGRAM, "--version"], text=True))
-    assert version
     with NamedTemporaryFile("w") as file:
-        for name, value in ({"protocol_version": int(version[1])} | fields).items():
+        for name, value in fields.items():
             print(name, "=", toml_of(value), file=file, flush=True)
         return Genesis.load(file.name)
 

@@ -97,7 +97,7 @@ fn interrupt_and_compare(server: Option<&Server>) {
     let folder = TempDir::new().unwrap();
     let mut brought_forward = 0;
     for seed in 0..16u64 {
-        let new_world = if seed < 12 { World::new } else { World::previewing };
+        let new_world = if seed < 12 { World::new } else { World::with_nets };
         let mut world = new_world(seed, [0, 0, 30][seed as usize % 3]);
         let history = generate(&mut world);
         let venue = (seed % 2 == 1).then_some(VenueId(seed as u16 % 3));

@@ -44,7 +44,7 @@ impl History {
             results: HeightRecord::results_tree(&results).root(),
             state: self.state.root(),
             resume: Digest::default(),
-            extension: None,
+            extension: self.chain.extension_after(last, self.state.leave_header(last)),
         };
         let certified = Arc::new(CertifiedHeader { header, certificate: <_>::default() });
         self.records.push(HeightRecord { certified, resume: <_>::default(), batches, results });

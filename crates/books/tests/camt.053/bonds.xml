@@ -2,11 +2,11 @@
 <Document xmlns="urn:iso:std:iso:20022:tech:xsd:camt.053.001.08">
   <BkToCstmrStmt>
     <GrpHdr>
-      <MsgId>b5fc4ff80b6274b6e1162d3f643b058f</MsgId>
+      <MsgId>b35e711286a1576cd3f94cbb2ca44db5</MsgId>
       <CreDtTm>2027-01-04T09:01:00.000Z</CreDtTm>
     </GrpHdr>
     <Stmt>
-      <Id>b5fc4ff80b6274b6e1162d3f643b058f</Id>
+      <Id>b35e711286a1576cd3f94cbb2ca44db5</Id>
       <CreDtTm>2027-01-04T09:01:00.000Z</CreDtTm>
       <FrToDt>
         <FrDtTm>2027-01-04T00:00:00.000Z</FrDtTm>

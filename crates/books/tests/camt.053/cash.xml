@@ -2,11 +2,11 @@
 <Document xmlns="urn:iso:std:iso:20022:tech:xsd:camt.053.001.08">
   <BkToCstmrStmt>
     <GrpHdr>
-      <MsgId>62e63d46a92b89c4084d9c17b7776343</MsgId>
+      <MsgId>4e29f2e2117d6e9e37016d8af2023796</MsgId>
       <CreDtTm>2027-01-04T09:01:00.000Z</CreDtTm>
     </GrpHdr>
     <Stmt>
-      <Id>62e63d46a92b89c4084d9c17b7776343</Id>
+      <Id>4e29f2e2117d6e9e37016d8af2023796</Id>
       <CreDtTm>2027-01-04T09:01:00.000Z</CreDtTm>
       <FrToDt>
         <FrDtTm>2027-01-04T00:00:00.000Z</FrDtTm>

@@ -13,7 +13,7 @@ use super::{Testnet, replace_key, test_key};
 pub struct Founding {
     /// Its parameters.
     pub protocol: Protocol,
-    /// Its council, which gives no notice. With one, the chain previews the next ledger.
+    /// Its council, which gives no notice.
     pub council: Option<CouncilSize>,
 }
 
@@ -30,7 +30,6 @@ impl Founding {
             let key = |number| test_key(&genesis.name, "councillor", number).public();
             let members = (0..size.into()).map(key).collect();
             genesis.council = Some(Council { threshold, notice_s: 0, members });
-            genesis.protocol.preview.ledger = true;
         }
     }
 }

@@ -40,7 +40,7 @@ pub struct Options {
     #[arg(long, conflicts_with = "ordered")]
     unordered: bool,
     /// Settles the lines together, on their net positions. Each must be a settle, and has its own
-    /// outcome. Only a test chain that previews the ledger can net.
+    /// outcome.
     #[arg(long)]
     net: bool,
     #[command(flatten)]

@@ -48,7 +48,7 @@ impl Venue {
     /// Nets `trades` at most once for `id`, as [`Venue::settle`] settles [`Cycle::netting`].
     ///
     /// A trade that fails has moved nothing, and its failure is final for this id. To try it
-    /// again, put it in a cycle with a new id. Only a chain that previews the ledger has `net`.
+    /// again, put it in a cycle with a new id.
     pub async fn net(&self, id: u64, trades: &[Instruction]) -> Result<Netting, Error> {
         self.settle(id, Cycle::netting(trades)?).await.map(|slices| Netting { slices })
     }

@@ -49,6 +49,7 @@ impl Story {
         let (batches, first_position) = (vec![self.payment(nonce, &self.key)], Position(nonce.0));
         let block = Block { time: Timestamp(1).into(), first_position, batches: &batches };
         let results = reference::execute(state, block).results;
+        let last = self.log.last().map(|last| last.header());
         let header = Header {
             height: Height(nonce.0 + 1),
             previous: self.log.last().map_or(self.chain.id(), |last| last.header().digest()),
@@ -59,7 +60,7 @@ impl Story {
             results: Digest::default(),
             state: state.root(),
             resume: Header::resume_digest(&[]),
-            extension: None,
+            extension: self.chain.extension_after(last, state.leave_header(last)),
         };
         let record = self.certify(header, batches, results);
         let held = HeldReceipt::of(record.header(), &record.results[0]);

@@ -55,7 +55,8 @@ impl Cutter<'_> {
         while done < transactions.len() {
             let room = self.block_size - items % self.block_size;
             let end = transactions.len().min(done + cap.min(room));
-            let alone = transactions[done..end].iter().position(|one| one.transaction.is_preview());
+            let alone =
+                transactions[done..end].iter().position(|one| one.transaction.needs_protocol_10());
             let end = alone.map_or(end, |at| done + at.max(1));
             let batch = self.sign_what_fits(done, &transactions[done..end])?;
             let block = items / self.block_size;

@@ -20,9 +20,9 @@ use tidewater_ledger::{State, rules};
 use tidewater_node::{Emulation, KeyFile, NodeConfig, save_genesis};
 use tidewater_transport::{Emulator, Event, Greeter, Mesh};
 use tidewater_types::{
-    AccountId, Batch, Certificate, CertifiedHeader, Chain, Digest, Genesis, Header, Height,
-    HeightRecord, Kind, LedgerFile, Outcome, Position, Round, SecretKey, Timestamp, Transaction,
-    ValidatorEntry, ValidatorId, VenueId, Versions, Wire,
+    AccountId, Batch, Certificate, CertifiedHeader, Chain, Digest, Frontier, Genesis, Header,
+    Height, HeightRecord, Kind, LedgerFile, Outcome, Position, Round, SecretKey, Timestamp,
+    Transaction, ValidatorEntry, ValidatorId, VenueId, Versions, Wire,
 };
 use tidewater_validator::{History, MAX_MESSAGE_BYTES, Message, Query, RIPE_AFTER, Request, serve};
 
@@ -261,7 +261,9 @@ impl History for Peers {
     }
 
     fn checkpoint(&self) -> Option<(Arc<HeightRecord>, Bytes)> {
-        Some((self.records[self.offered.load(Relaxed)].clone(), self.manifest.clone()))
+        let record = self.records[self.offered.load(Relaxed)].clone();
+        let frontier = frontier_before(record.height()).encode();
+        Some((record, [frontier, self.manifest.clone()].concat().into()))
     }
 
     fn latest(&self) -> Option<Arc<tidewater_types::CertifiedHeader>> {
@@ -319,6 +321,13 @@ fn first_resume(chain: &Chain) -> Bytes {
     Orderer::genesis(committee, *chain.protocol()).next(&graph).unwrap().resume
 }
 
+/// Of headers that no test has, since nobody here asks for them.
+fn frontier_before(height: Height) -> Frontier {
+    let mut frontier = Frontier::default();
+    (1..height.0).for_each(|_| frontier.push(Digest::default()));
+    frontier
+}
+
 /// A certified height with no batches.
 fn record(chain: &Chain, height: Height, state: Digest, resume: &Bytes) -> Arc<HeightRecord> {
     let header = Header {
@@ -331,7 +340,7 @@ fn record(chain: &Chain, height: Height, state: Digest, resume: &Bytes) -> Arc<H
         results: HeightRecord::results_tree(&[]).root(),
         state,
         resume: Header::resume_digest(resume),
-        extension: None,
+        extension: chain.extension_after(None, &frontier_before(height)),
     };
     let sign = |id| (ValidatorId(id), key(id).sign(Kind::Header, chain, header.digest()));
     let signatures = (FIRST_UP..FIRST_LIAR).map(sign).collect();

@@ -23,13 +23,7 @@ pub fn with_council(genesis: Genesis) -> Genesis {
         |key: &SecretKey| ValidatorEntry { key: key.public(), address: "".into(), api: "".into() };
     let validators = KEYS[..FIRST_COUNCILLOR].iter().map(entry).collect();
     let members = KEYS[FIRST_COUNCILLOR..FIRST_SPARE].iter().map(SecretKey::public).collect();
-    let protocol = Protocol { preview: Preview::LEDGER, ..genesis.protocol };
-    Genesis {
-        validators,
-        protocol,
-        council: Some(Council { threshold: 2, notice_s: 5, members }),
-        ..genesis
-    }
+    Genesis { validators, council: Some(Council { threshold: 2, notice_s: 5, members }), ..genesis }
 }
 
 pub fn key(number: usize) -> &'static SecretKey {

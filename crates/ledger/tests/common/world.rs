@@ -27,6 +27,7 @@ pub struct World {
     meters: [Vec<AccountId>; VENUES as usize],
     /// Those batches, until they are given out.
     opening: Vec<Batch>,
+    has_nets: bool,
 }
 
 impl World {
@@ -57,16 +58,24 @@ impl World {
         let genesis = genesis(VENUES.into(), assets, rng.random_range(0..60), ranges);
         let odd_one_in = *[4, 20, 200].choose(&mut rng).unwrap();
         let (next_nonces, meters, opening) = Default::default();
-        let mut world = Self { genesis, rng, cast, next_nonces, odd_one_in, meters, opening };
+        let mut world =
+            Self { genesis, rng, cast, next_nonces, odd_one_in, meters, opening, has_nets: false };
         let capped_share = *[0.0, 0.1, 0.5, 0.9].choose(&mut world.rng).unwrap();
         world.open_meters(capped_share, scarce as i64);
         world
     }
 
-    /// The same on a chain that previews the ledger, where some batches are a `net`.
-    pub fn previewing(seed: u64, gap: u32) -> Self {
+    /// The same under protocol 9's rules.
+    pub fn of_protocol_9(seed: u64, gap: u32) -> Self {
         let mut world = Self::new(seed, gap);
-        world.genesis.protocol.preview.ledger = true;
+        world.genesis.protocol_version = 9;
+        world
+    }
+
+    /// The same, where some batches are a `net`.
+    pub fn with_nets(seed: u64, gap: u32) -> Self {
+        let mut world = Self::new(seed, gap);
+        world.has_nets = true;
         world
     }
 
@@ -106,7 +115,7 @@ impl World {
             let count = self.rng.random_range(1..=transactions.min(longest));
             transactions -= count;
             let venue = self.rng.random_range(0..VENUES);
-            let is_net = self.genesis.protocol.preview.ledger && self.rng.random_bool(0.5);
+            let is_net = self.has_nets && self.rng.random_bool(0.5);
             let next = &mut self.next_nonces[usize::from(venue)];
             let nonces = if is_net { 1 } else { count as u64 };
             let mut terms = terms(venue, std::mem::replace(next, *next + nonces));

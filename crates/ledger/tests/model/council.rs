@@ -39,8 +39,8 @@ impl Model {
             held.map(|account| account.balance).sum()
         };
         let supplies = Vec::from_iter((0..self.genesis.assets.len()).map(supply));
-        let is_previewed = self.genesis.protocol.preview.ledger;
-        self.council = is_previewed.then(|| CouncilState::first(&self.genesis, &supplies));
+        let has_council = !self.genesis.is_protocol_9();
+        self.council = has_council.then(|| CouncilState::first(&self.genesis, &supplies));
     }
 
     pub(super) fn is_suspended(&self, id: AccountId) -> bool {

@@ -20,7 +20,7 @@ fn the_reference_follows_the_rules_and_its_root_equals_a_rebuild_with_any_simd()
     let hashers = Hasher::available();
     let mut seen = BTreeSet::new();
     for seed in 0..120 {
-        let mut world = World::new(seed, [0, 10, 400][seed as usize % 3]);
+        let mut world = World::of_protocol_9(seed, [0, 10, 400][seed as usize % 3]);
         let (mut state, mut model) = (State::genesis(&world.genesis), Model::new(&world.genesis));
         assert_eq!(state.root(), model.root(), "seed {seed}, genesis");
         for &hasher in &hashers {
@@ -53,7 +53,7 @@ fn the_reference_follows_the_rules_and_its_root_equals_a_rebuild_with_any_simd()
 fn nets_and_shortfalls_follow_the_rules_and_keep_every_supply() {
     let mut seen = BTreeSet::new();
     for seed in 0..400 {
-        let mut world = World::previewing(seed, [0, 10][seed as usize % 2]);
+        let mut world = World::with_nets(seed, [0, 10][seed as usize % 2]);
         let (mut state, mut model) = (State::genesis(&world.genesis), Model::new(&world.genesis));
         let supplies = state.supplies();
         for _ in 0..8 {
@@ -101,7 +101,7 @@ fn numbered_batches_follow_the_rules_and_a_snapshot_keeps_their_open_cycles() {
 fn decrees_notes_and_epochs_follow_the_rules_and_a_snapshot_keeps_them() {
     let (mut seen, mut orders, mut series) = (BTreeSet::new(), BTreeSet::new(), 0);
     for seed in 0..60 {
-        let (mut world, mut politics) = (World::previewing(seed, 0), Politics::new(seed));
+        let (mut world, mut politics) = (World::with_nets(seed, 0), Politics::new(seed));
         let genesis = with_council(world.genesis.clone());
         let (mut state, mut model) = (State::genesis(&genesis), Model::new(&genesis));
         for height in 0..40 {

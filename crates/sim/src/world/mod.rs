@@ -97,7 +97,7 @@ impl<'a> World<'a> {
         let network = Network::new(&ids, plan.links, &mut rng);
         Self {
             hosts: ids.iter().map(|&id| Host::new(plan, &chain, id, &mut rng)).collect(),
-            venues: Venues::new(chain.clone()),
+            venues: Venues::new(chain.clone(), plan.awkward_nets),
             cycles: Cycles::new(chain.clone(), plan, &network, &mut rng),
             judge: Judge::new(chain.clone()),
             agenda: Agenda::default(),

@@ -1,15 +1,14 @@
-//! On a chain that previews the ledger, the awkward venues send nets too.
+//! The awkward venues send nets too.
 
 use tidewater_sim::Count::*;
 use tidewater_sim::{Harm, Moment};
-use tidewater_types::Preview;
 
 use crate::script::*;
 
 #[test]
 fn every_validator_nets_alike_through_power_cuts_and_a_lost_disk() {
     validators(4)
-        .protocol(|protocol| protocol.preview = Preview::LEDGER)
+        .with_nets()
         .during(500..4000, [1], harm(Harm::Wipe))
         .during(10_000..10_500, 0..4, power_cut(Moment::Now))
         .keeps_its_promises_through(&[TradesSettled, TradesFailed, HeightsFetched, PowerCuts]);

@@ -57,6 +57,15 @@ impl Script {
         Self(self.0.previewing(preview))
     }
 
+    pub fn with_decrees_and_nets(self) -> Self {
+        Self(self.0.with_decrees_and_nets())
+    }
+
+    pub fn with_nets(mut self) -> Self {
+        self.0.awkward_nets = true;
+        self
+    }
+
     pub fn on_the_next_core(self) -> Self {
         self.previewing(Preview::CORE)
     }

@@ -149,7 +149,7 @@ fn execute(
         results: HeightRecord::results_tree(&results).root(),
         state: state.root(),
         resume: Header::resume_digest(b"resume"),
-        extension: None,
+        extension: chain.extension_after(last.as_ref(), state.leave_header(last.as_ref())),
     };
     let sign = |id| (ValidatorId(id), key(id).sign(Kind::Header, chain, header.digest()));
     let certificate = Certificate { descendants: Vec::new(), signatures: vec![sign(0), sign(1)] };
@@ -158,7 +158,7 @@ fn execute(
 }
 
 fn checkpoint(state: &mut State, record: &Arc<HeightRecord>) -> Vec<CheckpointWrite> {
-    let (height, manifest) = (record.height(), state.begin_snapshot());
+    let (height, manifest) = (record.height(), state.begin_checkpoint(record.header()));
     let begin =
         CheckpointWrite::Begin { record: record.clone(), collected: collected(height), manifest };
     let pieces = std::iter::from_fn(|| state.next_piece());

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use super::Chain;
 use crate::{
     Charter, Digest, Epoch, Extension, Frontier, Genesis, HandOver, Header, Height, MerklePath,
-    ProofError, Protocol, Time, protocol,
+    ProofError, Protocol, Time,
 };
 
 /// What is fixed for one epoch.
@@ -80,8 +80,7 @@ impl Chain {
 
     /// The protocol's version in this epoch.
     pub fn version(&self) -> u32 {
-        let preview = self.protocol().preview;
-        if preview.ledger || preview.epochs { self.charter().version } else { protocol::VERSION }
+        self.terms.charter.version
     }
 
     /// Whether this epoch has the formats and the ledger's rules of protocol 9. Only epoch 0 can.
@@ -119,9 +118,9 @@ impl Chain {
         }
         let ending = self.in_epoch(epoch - 1).ok_or(ProofError::UnknownEpoch(epoch - 1))?;
         let protocol = hand_over.verify(&ending)?;
-        let history_from = match ending.protocol().preview.epochs {
-            true => ending.terms.history_from,
-            false => hand_over.plan.base.height + 1,
+        let history_from = match ending.is_protocol_9() {
+            true => hand_over.plan.base.height + 1,
+            false => ending.terms.history_from,
         };
         let (charter, hand_over) = (hand_over.plan.charter.clone(), Some(hand_over));
 
@@ -172,8 +171,8 @@ impl Chain {
     /// up to `last`. Protocol 9 has none.
     pub fn extension_after(&self, last: Option<&Header>, frontier: &Frontier) -> Option<Extension> {
         let setbacks = last.map_or(0, |last| last.time().setbacks).max(self.first_setbacks());
-        let (version, epoch, history) = (self.charter().version, self.epoch(), frontier.root());
-        self.protocol().preview.epochs.then_some(Extension { version, epoch, setbacks, history })
+        let (version, epoch, history) = (self.version(), self.epoch(), frontier.root());
+        (!self.is_protocol_9()).then_some(Extension { version, epoch, setbacks, history })
     }
 
     /// Whether `frontier` is of the headers before `header`, as its `history` says.
@@ -188,15 +187,13 @@ impl Chain {
 
     /// Whether `header` has this epoch's format, and comes after its base.
     pub(crate) fn holds(&self, header: &Header) -> bool {
-        let has_next_format = self.protocol().preview.epochs;
-        let version = if has_next_format { self.charter().version } else { protocol::VERSION };
         let Time { setbacks, .. } = header.time();
         let follows = |base: &Header| {
             header.height > base.height
                 && header.first_position >= base.next_position()
                 && (header.height != base.height + 1 || header.previous == base.digest())
         };
-        (header.extension.is_some(), header.version()) == (has_next_format, version)
+        (header.extension.is_none(), header.version()) == (self.is_protocol_9(), self.version())
             && setbacks >= self.first_setbacks()
             && self.base().map_or(header.height > Height(0), follows)
     }

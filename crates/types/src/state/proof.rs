@@ -20,7 +20,7 @@ pub struct StateSummary {
     pub profiles: Digest,
     /// The root of the venue tree.
     pub venues: Digest,
-    /// The digest of the council's state, on a chain that previews the next ledger.
+    /// The digest of the council's state. Protocol 9 has none.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub council: Option<Digest>,
 }

@@ -14,7 +14,6 @@ fn named(number: u16, role: Role, name: &str) -> Contribution {
 /// One validator, one venue, and a council of two out of three, each of which has signed.
 fn founded() -> Genesis {
     let mut genesis = Genesis {
-        protocol: Protocol { preview: Preview::LEDGER, ..Protocol::default() },
         council: Some(Council { threshold: 2, notice_s: 60, members: Vec::new() }),
         validators: Vec::new(),
         venues: Vec::new(),
@@ -54,7 +53,7 @@ fn the_chain_id_covers_the_council_and_the_names() {
 fn a_genesis_is_refused_unless_its_council_is_sound_and_each_member_signed_its_name() {
     assert_eq!(founded().check_members(), Ok(()));
     for (genesis, place) in [
-        (changed(|genesis, _| genesis.protocol.preview = Preview::NONE), "council"),
+        (changed(|genesis, _| genesis.protocol_version = 9), "council"),
         (changed(|_, council| council.threshold = 1), "council"),
         (changed(|_, council| council.threshold = 4), "council"),
         (changed(|_, council| council.notice_s = u64::MAX), "council.notice_s"),

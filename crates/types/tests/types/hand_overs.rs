@@ -62,7 +62,7 @@ fn verify(chain: &Chain, header: Header, epoch: u64) -> Result<(), ProofError> {
 
 #[test]
 fn a_migration_keeps_every_header_up_to_its_base_and_gives_up_the_rest() {
-    let chain = chain("migrated", 4);
+    let chain = chain_of_version(9, "migrated", 4);
     let kept = Branch::default().grow(&chain, 5, 0);
     let old = kept.clone().grow(&chain, 2, 0);
     let rival_base = Branch::default().grow(&chain, 5, 1).at(5);
@@ -83,14 +83,14 @@ fn a_migration_keeps_every_header_up_to_its_base_and_gives_up_the_rest() {
     let new = kept.grow(&chain, 2, 0);
     assert_eq!((new.at(6).version(), new.at(6).epoch()), (10, Epoch(1)));
     assert_eq!([6, 7].map(|at| verify(&elsewhere, new.at(at), 1)), [Ok(()), Ok(())]);
-    let unaware = crate::fixture::chain("migrated", 4);
+    let unaware = chain_of_version(9, "migrated", 4);
     let certified = certify(&chain.latest(), new.at(6), &[1, 2]);
     assert_eq!(certified.verify(&unaware), Err(ProofError::UnknownEpoch(Epoch(1))));
 }
 
 #[test]
 fn every_deadline_of_an_earlier_epoch_has_passed_after_a_hand_over() {
-    let chain = chain("deadlines", 4);
+    let chain = chain_of_version(9, "deadlines", 4);
     let mut branch = Branch::default().grow(&chain, 1, 0);
     for height in 1..4 {
         let base = branch.at(height);
@@ -103,7 +103,7 @@ fn every_deadline_of_an_earlier_epoch_has_passed_after_a_hand_over() {
 
 #[test]
 fn validators_signatures_hold_in_one_epoch_and_venues_signatures_in_all() {
-    let chain = chain("signatures", 4);
+    let chain = chain_of_version(9, "signatures", 4);
     let branch = Branch::default().grow(&chain, 1, 0);
     let batch = noops(&chain, terms(&chain, 0), 1);
     hand_over(&chain, Plan::after(&chain, branch.at(1)));
@@ -120,7 +120,7 @@ fn validators_signatures_hold_in_one_epoch_and_venues_signatures_in_all() {
 
 #[test]
 fn a_new_epoch_cannot_rewrite_the_heights_up_to_its_base() {
-    let chain = chain("rewriting", 4);
+    let chain = chain_of_version(9, "rewriting", 4);
     let (kept, other) =
         (Branch::default().grow(&chain, 3, 0), Branch::default().grow(&chain, 3, 1));
     hand_over(&chain, Plan::after(&chain, kept.at(3)));
@@ -172,7 +172,7 @@ fn only_a_quorum_can_hand_over_and_a_false_hand_over_changes_nothing() {
         changed(|plan| plan.charter.venues[0].key = key(9).public()),
         changed(|plan| plan.charter.threshold = 1),
         changed(|plan| _ = plan.charter.parameters.0.insert("height_weight".into(), 0)),
-        changed(|plan| plan.preview = Preview::NONE),
+        changed(|plan| plan.charter.version = 9),
     ] {
         assert!(chain.follow(false_one.clone()).is_err(), "{false_one:?}");
         assert_eq!(chain.latest().epoch(), Epoch(0));
@@ -186,7 +186,7 @@ fn only_a_quorum_can_hand_over_and_a_false_hand_over_changes_nothing() {
 
 #[test]
 fn a_council_that_a_hand_over_founds_must_sign_the_next() {
-    let chain = chain("council", 4);
+    let chain = chain_of_version(9, "council", 4);
     let branch = Branch::default().grow(&chain, 1, 0);
     let mut founding = Plan::after(&chain, branch.at(1));
     let councillor = |at| Member { key: key(at).public(), name: String::new() };
@@ -217,8 +217,8 @@ fn two_hand_overs_from_one_epoch_are_a_fork() {
 }
 
 #[test]
-fn a_real_chain_cannot_be_handed_over_to_a_preview() {
-    let test = chain("real", 1);
+fn a_real_chain_can_be_handed_over_to_protocol_10_but_not_to_a_preview() {
+    let test = chain_of_version(9, "real", 1);
     let (validators, venues) = Default::default();
     let mut genesis = Genesis { test: false, validators, venues, ..test.genesis().clone() };
     let role = Role::Validator { address: "alder:1".into(), api: "https://alder:2".into() };
@@ -226,16 +226,17 @@ fn a_real_chain_cannot_be_handed_over_to_a_preview() {
     genesis.admit(Contribution::sign(&key(1), KeyUse::Real, Role::Venue));
     let chain = Chain::new(genesis).unwrap();
     let plan = Plan::after(&chain, Branch::default().grow(&chain, 1, 0).at(1));
-    let refusal = chain.follow(signed(&chain, plan, &[0], &[])).unwrap_err().to_string();
+    let previewing = Plan { preview: Preview::CORE, ..plan.clone() };
+    let refusal = chain.follow(signed(&chain, previewing, &[0], &[])).unwrap_err().to_string();
     assert!(refusal.contains("only a test chain"), "{refusal}");
+    assert_eq!(chain.follow(signed(&chain, plan, &[0], &[])), Ok(true));
+    assert_eq!([chain.version(), chain.latest().version()], [9, 10]);
 }
 
 #[test]
 fn after_a_fork_only_the_ancestors_of_the_base_can_be_anchored() {
-    for preview in [Preview::NONE, Preview::EPOCHS] {
-        let mut genesis = chain("forked", 4).genesis().clone();
-        genesis.protocol.preview = preview;
-        let chain = Chain::new(genesis).unwrap();
+    for version in [9, 10] {
+        let chain = chain_of_version(version, "forked", 4);
         let trunk = Branch::default().grow(&chain, 2, 0);
         let (kept, lost) = (trunk.clone().grow(&chain, 4, 0), trunk.grow(&chain, 2, 1));
         let base = kept.at(6);
@@ -244,7 +245,7 @@ fn after_a_fork_only_the_ancestors_of_the_base_can_be_anchored() {
         let tree = MerkleTree::new(kept.headers[..5].iter().map(Header::digest).collect());
         let anchors = |height: usize| {
             let between = Anchor::Between(kept.headers[height..5].into());
-            let path = preview.epochs.then(|| Anchor::Path(tree.path(height - 1)));
+            let path = (version > 9).then(|| Anchor::Path(tree.path(height - 1)));
             path.into_iter().chain([between])
         };
         assert_eq!(chain.anchor_needed(&base), None);
@@ -263,7 +264,7 @@ fn after_a_fork_only_the_ancestors_of_the_base_can_be_anchored() {
 
 #[test]
 fn a_frontier_that_has_only_the_right_root_is_refused() {
-    let chain = chain("frontier", 4);
+    let chain = chain_of_version(9, "frontier", 4);
     let first = Branch::default().grow(&chain, 1, 0);
     hand_over(&chain, Plan::after(&chain, first.at(1)));
     let before = first.grow(&chain, 3, 0);

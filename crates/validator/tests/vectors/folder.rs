@@ -24,12 +24,14 @@ fn start(disk: &SimulatedDisk) -> Store {
 
 fn write_checkpoint(store: &mut Store, record: &Arc<HeightRecord>, collected: Round) {
     let mut state = State::genesis(HISTORY.chain.genesis());
+    let mut last = None;
     for record in HISTORY.heights().take_while(|earlier| earlier.height() <= record.height()) {
+        state.leave_header(last.replace(record.header()));
         reference::execute(&mut state, Block::of(record));
     }
     assert_eq!(state.root(), record.header().state);
     let mut write = |step| store.checkpoints.write(step).unwrap();
-    let manifest = state.begin_snapshot();
+    let manifest = state.begin_checkpoint(record.header());
     write(CheckpointWrite::Begin { record: record.clone(), collected, manifest });
     while let Some((index, bytes)) = state.next_piece() {
         write(CheckpointWrite::Piece { index, bytes });

@@ -15,6 +15,7 @@ mod members;
 mod memory;
 mod net;
 mod peers;
+mod protocol_9;
 mod transcript;
 mod venues;
 
@@ -24,6 +25,9 @@ use serde_json::{Value, json};
 use tidewater_types::*;
 
 const REWRITE: &str = "WRITE_VECTORS=1 cargo test -p tidewater-validator --test vectors";
+
+/// The newest protocol that has been released. Raise it with each release, which freezes its vectors.
+const RELEASED_PROTOCOL: u32 = 9;
 
 fn path(name: &str) -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("../../vectors/{name}.json"))
@@ -39,7 +43,7 @@ fn pin(name: &str, vectors: Value) {
     assert!(pinned == text, "vectors/{name}.json differs; if that is meant, run `{REWRITE}`");
 }
 
-/// Like [`pin`], but the vectors cannot be rewritten under the versions that they were written for.
+/// Like [`pin`], but a released version's vectors cannot be rewritten.
 ///
 /// Links and data folders are refused on the protocol's version too, so a new one covers them.
 #[track_caller]
@@ -55,7 +59,9 @@ fn pin_to_version(name: &str, of: Versioned, vectors: Value) {
     let pinned = std::fs::read(path(name)).unwrap_or_default();
     let pinned: Value = serde_json::from_slice(&pinned).unwrap_or_default();
     assert!(
-        pinned.get("versions") != Some(&versions) || pinned["vectors"] == vectors,
+        protocol > RELEASED_PROTOCOL
+            || pinned.get("versions") != Some(&versions)
+            || pinned["vectors"] == vectors,
         "vectors/{name}.json no longer holds, so this program would misread the last one: \
          bump the version of {of} in crates/types/src/{home}, and then run `{REWRITE}`"
     );

@@ -1,4 +1,4 @@
-//! `net` and the list of short accounts, on a chain that previews the ledger.
+//! `net` and the list of short accounts.
 
 use serde_json::{Value, json};
 use tidewater_types::api::BatchJson;
@@ -11,10 +11,8 @@ use crate::{batch, bytes, genesis, pin, venue_key};
 const MOST: &str = "9223372036854775807";
 const LEAST: &str = "-9223372036854775807";
 
-fn preview_chain() -> Chain {
-    let mut genesis = genesis(4);
-    genesis.protocol.preview = Preview::LEDGER;
-    Chain::new(genesis).unwrap()
+fn old_chain() -> Chain {
+    Chain::new(Genesis { protocol_version: 9, ..genesis(4) }).unwrap()
 }
 
 /// Venue 1 keeps accounts 1 to 300, with 1,000 each and account 0 as their funder, and 301 to 600,
@@ -74,7 +72,7 @@ fn malformed(chain: &Chain) -> Vec<(&'static str, Vec<u8>)> {
 
 #[test]
 fn nets_and_their_receipts() {
-    let chain = preview_chain();
+    let chain = crate::chain();
     let (whys, batches): (Vec<_>, Vec<_>) = batches(&chain).into_iter().unzip();
     let (record, _) = first_height_of(&chain, batches);
     let tree = HeightRecord::results_tree(&record.results);
@@ -97,7 +95,7 @@ fn nets_and_their_receipts() {
         json!({"why": why, "bytes": hex::encode(bytes), "code": code})
     });
     pin(
-        "preview-net",
+        "nets",
         json!({
             "genesis": chain.genesis(),
             "chain_id": chain.id(),
@@ -111,15 +109,15 @@ fn nets_and_their_receipts() {
 #[test]
 fn any_other_chain_refuses_a_net_as_it_does_an_unknown_kind() {
     let refusal = |chain: &Chain| Batch::verify_all(&[batches(chain).remove(0).1], chain).err();
-    let terms = *batches(&crate::chain())[0].1.terms();
+    let terms = *batches(&old_chain())[0].1.terms();
     let unknown = Batch::parse([&terms.encode()[..], &[1, 99], &[0; 64]].concat().into());
-    assert_eq!(refusal(&crate::chain()), Some((0, unknown.unwrap_err())));
-    assert_eq!(refusal(&preview_chain()), None);
+    assert_eq!(refusal(&old_chain()), Some((0, unknown.unwrap_err())));
+    assert_eq!(refusal(&crate::chain()), None);
 }
 
 #[test]
 fn the_heaviest_net_fits_a_parcel_at_its_full_weight_and_a_larger_is_malformed() {
-    let chain = preview_chain();
+    let chain = crate::chain();
     let terms = *batches(&chain)[0].1.terms();
     let sign = |trades: usize, postings_in_first: u32| {
         let trade = |postings| {

@@ -95,7 +95,7 @@ pub fn first_height_of(chain: &Chain, batches: Vec<Batch>) -> (HeightRecord, Sta
         results: HeightRecord::results_tree(&results).root(),
         state: state.root(),
         resume: Header::resume_digest(&resume),
-        extension: None,
+        extension: chain.extension_after(None, &Default::default()),
     };
     let certificate =
         Certificate { descendants: vec![], signatures: sign(chain, &header, &[0, 2]) };

@@ -59,8 +59,7 @@ class Venue:
         """Nets trades, each of which is a `Settle`, at most once for `cycle_id`, with the errors of `settle`.
 
         Trades that do not fit one `Net` go as slices, which run in order, and each of which must be covered
-        when it runs. A trade that fails has moved nothing: to try it again, use a new id. Only a chain that
-        previews the ledger has this.
+        when it runs. A trade that fails has moved nothing: to try it again, use a new id.
         """
         cycle = await gathered_in_turns(trades)
         return Netting(receipts_of(await wait(self._native.net(cycle_id, cycle))))

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use tidewater_ledger::{Block, State, reference};
 use tidewater_types::{
     Batch, BatchResult, BatchTerms, CertifiedHeader, Chain, Digest, Failure, Header, Height,
-    HeightRecord, LedgerFile, Nonce, Outcome, Position, Preview, SecretKey, Timestamp, Transaction,
+    HeightRecord, LedgerFile, Nonce, Outcome, Position, SecretKey, Timestamp, Transaction,
     ValidatorEntry, VenueId,
 };
 
@@ -42,7 +42,7 @@ fn two_payments(chain: &Chain, key: &SecretKey, first_nonce: u64) -> Batch {
 /// Audits two heights, of which the second is doctored, and gives the difference.
 fn audit(doctor: impl Fn(&mut Header, &mut HeightRecord)) -> Option<String> {
     let chain = chain();
-    let (mut state, mut previous) = (State::genesis(chain.genesis()), chain.id());
+    let (mut state, mut last) = (State::genesis(chain.genesis()), None);
     let mut auditor = Auditor::new(&chain, State::genesis(chain.genesis()));
     for height in 1..=2 {
         let (timestamp, first_position) = (Timestamp(10 * height), Position(2 * height - 2));
@@ -51,7 +51,7 @@ fn audit(doctor: impl Fn(&mut Header, &mut HeightRecord)) -> Option<String> {
         let results = reference::execute(&mut state, block).results;
         let mut header = Header {
             height: Height(height),
-            previous,
+            previous: last.as_ref().map_or(chain.id(), Header::digest),
             timestamp,
             first_position,
             transactions: 2,
@@ -59,9 +59,9 @@ fn audit(doctor: impl Fn(&mut Header, &mut HeightRecord)) -> Option<String> {
             results: HeightRecord::results_tree(&results).root(),
             state: state.root(),
             resume: Header::resume_digest(&[]),
-            extension: None,
+            extension: chain.extension_after(last.as_ref(), state.leave_header(last.as_ref())),
         };
-        previous = header.digest();
+        last = Some(header);
         let certify = |header| Arc::new(CertifiedHeader { header, certificate: <_>::default() });
         let mut record =
             HeightRecord { certified: certify(header), resume: <_>::default(), batches, results };
@@ -111,9 +111,7 @@ fn a_false_result_is_named() {
 
 #[test]
 fn a_false_outcome_in_a_net_is_named_by_its_trade() {
-    let mut genesis = chain().genesis().clone();
-    genesis.protocol.preview = Preview::LEDGER;
-    let chain = Chain::new(genesis).unwrap();
+    let chain = chain();
     let net = r#"{"net": [{"settle": [[0, -5], [1, 5]]}, {"settle": [[0, -500], [1, 500]], "ref": "T-2"}]}"#;
     let (net, terms) =
         (serde_json::from_str::<Transaction>(net), *two_payments(&chain, &key(0), 0).terms());

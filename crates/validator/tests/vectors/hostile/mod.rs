@@ -4,7 +4,7 @@
 //! adds random ones, which makes a differential fuzzer.
 
 pub mod forge;
-mod reading;
+pub mod reading;
 
 use serde_json::{Value, json};
 use tidewater_types::{Batch, Chain, Wire};

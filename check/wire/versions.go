@@ -8,16 +8,19 @@ import (
 // The limits of a net.
 const MaxNetTrades, MaxNetPostings = 8192, 32768
 
-// PreviewsLedger says whether the chain has the rules of the section "The preview" in docs/ledger.md.
-func (g *Genesis) PreviewsLedger() bool { return slices.Contains(g.Protocol.Preview, "ledger") }
+// IsProtocol9 says whether the chain began with the first release's formats and rules.
+func (g *Genesis) IsProtocol9() bool { return g.Version == 9 }
 
-// checkPreview refuses the previews whose formats this check does not know.
-func (g *Genesis) checkPreview() error {
-	if len(g.Protocol.Preview) > 0 && !(g.Test && slices.Equal(g.Protocol.Preview, []string{"ledger"})) {
-		return errors.New(`the only preview that this check knows is "ledger", on a test chain`)
-	}
-	if !g.PreviewsLedger() && g.coverFounders(Digest{}) != (Digest{}) {
-		return errors.New("a council and names need that preview")
+// checkVersion refuses a genesis whose formats this check does not know.
+func (g *Genesis) checkVersion() error {
+	isNamed := func(m Member) bool { return m.Name != "" }
+	switch {
+	case g.Version != 9 && g.Version != 10:
+		return errors.New("this check knows only protocols 9 and 10")
+	case len(g.Protocol.Preview) > 0 && !g.Test:
+		return errors.New("only a test chain may have a preview")
+	case g.IsProtocol9() && (g.Council != nil || slices.ContainsFunc(g.FirstCharter().Members(), isNamed)):
+		return errors.New("protocol 9 has no council and no names")
 	}
 	return nil
 }
@@ -55,22 +58,22 @@ func readTradeOutcome(r *Reader) Outcome {
 	return readOutcome(r)
 }
 
-// isPreview is true of a net and of a decree, each of which is alone in its batch.
-func isPreview(tx Tx) bool { return tx.Kind >= Net }
+// needsProtocol10 is true of a net and of a decree, each of which is alone in its batch.
+func needsProtocol10(tx Tx) bool { return tx.Kind >= Net }
 
 // checkKinds refuses a batch that has a net or a decree, on a chain that has none.
 func (v *Verifier) checkKinds(b *Batch) error {
-	if !v.Genesis.PreviewsLedger() && slices.ContainsFunc(b.Txs, isPreview) {
+	if v.Genesis.IsProtocol9() && slices.ContainsFunc(b.Txs, needsProtocol10) {
 		return errors.New("malformed_batch")
 	}
 	return nil
 }
 
-// checkOutcomes refuses results that have an outcome of the preview, on any other chain.
+// checkOutcomes refuses results that have a later protocol's outcome, on a chain of protocol 9.
 func (v *Verifier) checkOutcomes(results ...Result) error {
 	isNew := func(o Outcome) bool { return o.Tag == Netted || o.Tag == Listed || o.Tag >= Short }
 	for _, result := range results {
-		if !v.Genesis.PreviewsLedger() && slices.ContainsFunc(result.Outcomes, isNew) {
+		if v.Genesis.IsProtocol9() && slices.ContainsFunc(result.Outcomes, isNew) {
 			return errors.New("an outcome that this chain does not have")
 		}
 	}
@@ -79,5 +82,5 @@ func (v *Verifier) checkOutcomes(results ...Result) error {
 
 // isRootOf says whether a summary has this chain's form, and is of that state.
 func (v *Verifier) isRootOf(s Summary, state Digest) bool {
-	return s.HasCouncil == v.Genesis.PreviewsLedger() && s.Root() == state
+	return s.HasCouncil != v.Genesis.IsProtocol9() && s.Root() == state
 }

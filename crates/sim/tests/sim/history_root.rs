@@ -3,14 +3,12 @@
 
 use tidewater_sim::Count::*;
 use tidewater_sim::{Harm, Moment};
-use tidewater_types::Preview;
 
 use crate::script::*;
 
 #[test]
 fn validators_agree_on_the_history_after_power_cuts_a_lost_disk_and_a_peers_checkpoint() {
     validators(4)
-        .protocol(|protocol| protocol.preview = Preview::EPOCHS)
         .pruning()
         .during(500..12_000, [1], harm(Harm::Wipe))
         .during(20_000..20_500, 0..4, power_cut(Moment::Now))
