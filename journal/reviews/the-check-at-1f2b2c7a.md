@@ -77,7 +77,7 @@ The load is the machine's average over the run's last minute. Names in code are 
 | `witnesses`, `images` | 4 | 481003, 481004 | 167 | passed |
 | `traffic`, `credentials`, `receipts`, `journals`, `standbys`, `ceremony`, `books`, `history` | 4 | 481012 | 93 | passed |
 | `backups`, `clocks`, `leaders`, `flood` | 4 to 10 | 481013 | 50 | **broke P7, P9, P10 and P21,** as was expected |
-| [`upgrade.py`](../../check/upgrade.py), twice | 4 | 481001, 481002 | 168 | no verdict: the script wrote a bad config |
+| `upgrade.py`, twice | 4 | 481001, 481002 | 168 | no verdict: the script wrote a bad config |
 | `upgrade.py`, with an archive | 4 | 481005 | 180 | passed up to its last comparison, where the script had a wrong field's name |
 | `upgrade.py`, with an archive | 7 | 481011 | 103 | passed |
 | `upgrade.py`, with no archive, and `needed` | 4 | 481006 | 180 | **halted,** for the 90 s that it waits |

@@ -1,3 +1,6 @@
 //! The part of the `tidewater` program that the lab shares: starting a network of processes.
 
 pub mod testnet;
+
+/// The plan that `tidewater migrate all` is carrying out, which it keeps beside a config file.
+pub const UNDER_WAY: &str = "hand-over-under-way.json";

@@ -5,6 +5,7 @@ mod council;
 mod demo;
 mod feed;
 mod localnet;
+mod migrate;
 mod node;
 mod operator;
 mod output;
@@ -82,6 +83,9 @@ enum Command {
     Genesis(operator::genesis::Step),
     /// Writes a validator's config, and prepares its data folder.
     Setup(operator::setup::Options),
+    /// Begins a new epoch on stopped validators: to upgrade a chain, or after lost disks or a fork.
+    #[command(subcommand)]
+    Migrate(migrate::Step),
     /// Exports certified heights to files, or restores an archive validator from them.
     #[command(subcommand)]
     History(operator::history::Step),
@@ -113,6 +117,7 @@ fn main() -> ExitCode {
         Command::Keygen(role) => operator::keygen::run(role),
         Command::Genesis(step) => operator::genesis::run(&step),
         Command::Setup(options) => operator::setup::run(&options),
+        Command::Migrate(step) => migrate::run(&step),
         Command::History(step) => operator::history::run(&step),
         Command::Audit(options) => operator::audit::run(&options),
         Command::ExportAccounts(options) => operator::audit::export(&options),

@@ -10,7 +10,7 @@ use tidewater_types::{Flaw, VenueId};
 
 use super::{DelayProfile, FileError, FileKind, Timers};
 
-const CONFIG: FileKind = FileKind::new("config file", "bad_config");
+pub(crate) const CONFIG: FileKind = FileKind::new("config file", "bad_config");
 const UPLINKS_MBIT: RangeInclusive<u64> = 1..=1_000_000;
 
 /// The config file. Every setting has a default, and paths are relative to the file.
@@ -21,6 +21,9 @@ pub struct NodeConfig {
     pub genesis: PathBuf,
     /// The opening accounts, if the genesis names a file. It is not read once there is a checkpoint.
     pub accounts_file: PathBuf,
+    /// The chain's hand-overs, once it has had any. `tidewater migrate apply` writes it. It is kept
+    /// outside the data folder, so that a validator which loses that still knows its epoch.
+    pub epochs_file: PathBuf,
     /// The validator's key file. Its key says which validator of the genesis this is.
     pub key_file: PathBuf,
     /// The folder for the log and the checkpoints.
@@ -148,6 +151,7 @@ impl Default for NodeConfig {
         Self {
             genesis: "genesis.toml".into(),
             accounts_file: "accounts.csv".into(),
+            epochs_file: "epochs.json".into(),
             key_file: "validator.key".into(),
             data_dir: "data".into(),
             peer_listen: ([0, 0, 0, 0], 7400).into(),
@@ -178,7 +182,12 @@ impl Default for NodeConfig {
 impl NodeConfig {
     /// Reads and checks a config file, and resolves its paths.
     pub fn load(path: &Path) -> Result<Self, FileError> {
-        let mut config = CONFIG.load(path, |config: Self| config.check().map(|()| config))?;
+        Self::parse(path, &CONFIG.read(path)?)
+    }
+
+    pub(crate) fn parse(path: &Path, text: &str) -> Result<Self, FileError> {
+        let mut config =
+            CONFIG.load_text(path, text, |config: Self| config.check().map(|()| config))?;
         config.resolve(path.parent().unwrap_or(Path::new("")));
         Ok(config)
     }
@@ -218,8 +227,13 @@ impl NodeConfig {
 
     /// Takes its relative paths as relative to `folder`.
     pub fn resolve(&mut self, folder: &Path) {
-        let files =
-            [&mut self.genesis, &mut self.accounts_file, &mut self.key_file, &mut self.data_dir];
+        let files = [
+            &mut self.genesis,
+            &mut self.accounts_file,
+            &mut self.epochs_file,
+            &mut self.key_file,
+            &mut self.data_dir,
+        ];
         let optional =
             [&mut self.tls_certificate, &mut self.tls_key, &mut self.emulation.partitions];
         for path in files.into_iter().chain(optional.into_iter().flatten()) {

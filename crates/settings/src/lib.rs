@@ -5,9 +5,11 @@
 mod accounts_file;
 mod config;
 mod delay;
+mod epochs_file;
 mod file;
 mod key_file;
 mod partition;
+mod retired;
 mod timers;
 mod tuning;
 
@@ -20,9 +22,11 @@ pub use accounts_file::{
 };
 pub use config::{Emulation, NodeConfig, Share, cores, execution_threads};
 pub use delay::DelayProfile;
+pub use epochs_file::{load_epochs, save_epochs};
 pub use file::{FileError, FileKind, create_folder, create_private, publish, sync_name};
 pub use key_file::KeyFile;
 pub use partition::{Partition, Partitions};
+pub use retired::OldConfig;
 pub use tidewater_types::KeyUse;
 pub use timers::{NodeTimers, Timers};
 pub use tuning::{Allowance, Tuning, Waits};

@@ -55,7 +55,7 @@ struct Checksum(u32);
 
 impl Checksum {
     fn of_file(name: Name) -> Self {
-        Self(crc32fast::hash(name.to_string().as_bytes()))
+        Self(crc32fast::hash(name.checksummed().as_bytes()))
     }
 
     fn of_block(self, number: u64, page: &[u8]) -> [u8; 4] {

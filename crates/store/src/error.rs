@@ -3,7 +3,7 @@
 use std::io;
 use std::path::PathBuf;
 
-use tidewater_types::{Digest, Halt, ValidatorId, VersionMismatch};
+use tidewater_types::{Digest, Epoch, Halt, ValidatorId, VersionMismatch};
 
 /// Why a validator cannot start, or must stop.
 #[derive(Debug, thiserror::Error)]
@@ -11,8 +11,11 @@ pub enum StoreError {
     /// Another process has the folder open.
     #[error("the data folder {0} is open in another process; stop that one, or use another folder")]
     Locked(PathBuf),
-    /// The folder was written for another genesis.
-    #[error("the data folder belongs to chain {0}; check the genesis file and the folder's path")]
+    /// The folder was written for another genesis, or after a hand-over that is not known.
+    #[error(
+        "the data folder belongs to chain or hand-over {0}; check the genesis file, `epochs_file` \
+         and the folder's path"
+    )]
     WrongChain(Digest),
     /// The folder was written by another validator.
     #[error("the data folder belongs to validator {0}; check the key file and the folder's path")]
@@ -22,6 +25,23 @@ pub enum StoreError {
         "the data folder has {0}; start the program that wrote it, and do not empty the folder"
     )]
     WrongVersion(#[from] VersionMismatch),
+    /// The first release wrote the folder. Nothing in it was touched.
+    #[error(
+        "the data folder has version 4 of its format; convert it with `tidewater migrate`, as \
+         docs/hand-overs.md says, and do not empty it"
+    )]
+    NotMigrated,
+    /// The validator has signed a hand-over, or has begun to apply one.
+    #[error(
+        "the data folder is sealed for a hand-over; finish that with `tidewater migrate apply`"
+    )]
+    Sealed,
+    /// A known hand-over has ended the epoch in which the folder was last written.
+    #[error(
+        "the data folder is of epoch {0}, which has ended; run `tidewater migrate apply` with the \
+         file that `epochs_file` names"
+    )]
+    EpochEnded(Epoch),
     /// Set-up was asked to overwrite a log.
     #[error("the data folder already holds a validator's data; start the validator on it instead")]
     NotEmpty,
@@ -48,7 +68,9 @@ impl StoreError {
             Self::Locked(_) => "data_folder_locked",
             Self::WrongChain(_) => "data_folder_wrong_chain",
             Self::WrongValidator(_) => "data_folder_wrong_validator",
-            Self::WrongVersion(_) => "data_folder_wrong_version",
+            Self::WrongVersion(_) | Self::NotMigrated => "data_folder_wrong_version",
+            Self::Sealed => "data_folder_sealed",
+            Self::EpochEnded(_) => "data_folder_epoch_ended",
             Self::NotEmpty => "data_folder_not_empty",
             Self::NoTimesOfBirth => "data_folder_no_times_of_birth",
             Self::DiskFull(_) => "disk_full",

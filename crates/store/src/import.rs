@@ -27,7 +27,7 @@ impl Import {
         chain: Arc<Chain>,
         validator: ValidatorId,
     ) -> Result<Self, StoreError> {
-        let owner = Owner { chain: chain.id(), validator };
+        let owner = Owner::new(&chain, validator);
         let (shared, memory) = survey(disk, &chain, validator)?;
         shared.write_indexes()?;
         let log = LogWriter::start(shared.clone(), owner, Retention::Archive, memory)?;
@@ -72,7 +72,7 @@ impl Import {
         if self.reader.logged(record.height()).is_some() {
             return Ok(false);
         }
-        let after = Resume::decode(&self.chain, &record.resume);
+        let after = Resume::of(&self.chain, record.header(), &record.resume);
         let collected = after.expect("an honest validator encoded it").collected;
         self.log.append(Record::Height { record: record.into(), collected })?;
         Ok(true)

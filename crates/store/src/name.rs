@@ -11,6 +11,15 @@ use tidewater_types::{Height, VersionMismatch, Versioned, Versions};
 /// Ends the name of a file until it is complete and synced.
 pub(crate) const UNFINISHED: &str = ".unfinished";
 
+/// Ends the names that the first release wrote.
+pub(crate) const RELEASED_ENDING: &str = ".f4.p9";
+
+/// Ends the names that this program writes.
+pub(crate) fn ending() -> String {
+    let Versions { data_folder, protocol, .. } = Versions::OURS;
+    format!(".f{data_folder}.p{protocol}")
+}
+
 /// A file of blocks.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Name {
@@ -43,6 +52,21 @@ impl Name {
         }
     }
 
+    /// What the checksums of the file's blocks cover. It keeps the first release's ending for good,
+    /// so that a migration can rename a file and need not rewrite it.
+    pub(crate) fn checksummed(self) -> String {
+        self.stem() + RELEASED_ENDING
+    }
+
+    fn stem(self) -> String {
+        let (kind, number) = match self {
+            Self::Segment(number) => ("log", number),
+            Self::Index(number) => ("index", number),
+            Self::Checkpoint(Height(height)) => ("checkpoint", height),
+        };
+        format!("{kind}-{number:012}")
+    }
+
     pub(crate) fn unfinished(self) -> String {
         format!("{self}{UNFINISHED}")
     }
@@ -55,12 +79,6 @@ fn parse_ending(ending: &str) -> Option<(u32, u32)> {
 
 impl fmt::Display for Name {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let (kind, number) = match *self {
-            Self::Segment(number) => ("log", number),
-            Self::Index(number) => ("index", number),
-            Self::Checkpoint(Height(height)) => ("checkpoint", height),
-        };
-        let Versions { data_folder, protocol, .. } = Versions::OURS;
-        write!(f, "{kind}-{number:012}.f{data_folder}.p{protocol}")
+        write!(f, "{}{}", self.stem(), ending())
     }
 }

@@ -35,17 +35,20 @@ pub trait Replay {
 /// A height that the state stands at, and its collection round. `None` is the genesis.
 pub(crate) type Reached = Option<(Arc<HeightRecord>, Round)>;
 
-/// Executes logged heights for as long as they follow one another.
+/// Executes logged heights for as long as they follow one another, but not past `last`.
 pub(crate) fn replay<X: Replay>(
     reader: &StoreReader,
     (state, mut reached): (State, Reached),
+    last: Height,
     options: &Options,
 ) -> Result<(X, Reached), StoreError> {
     let header = reached.as_ref().map(|(record, _)| *record.header());
     let mut execution = X::start(options, state, header);
     let mut next = header.map_or(Height(1), |header| header.height + 1);
     let mut rebuilt = None;
-    while let Some((record, collected)) = find(reader, next, &mut rebuilt)? {
+    while next <= last
+        && let Some((record, collected)) = find(reader, next, &mut rebuilt)?
+    {
         execution.replay(&record)?;
         (reached, next) = (Some((Arc::new(record), collected)), next + 1);
     }
@@ -90,7 +93,10 @@ pub(crate) fn restore_newest(
     Ok(None)
 }
 
-fn restore(checkpoint: &Checkpoint, chain: &Chain) -> Option<(State, Arc<HeightRecord>)> {
+pub(crate) fn restore(
+    checkpoint: &Checkpoint,
+    chain: &Chain,
+) -> Option<(State, Arc<HeightRecord>)> {
     let (record, manifest) = checkpoint.head()?;
     record.verify(chain).ok()?;
     let mut restore = Restore::of_checkpoint(chain, record.header(), &manifest).ok()?;

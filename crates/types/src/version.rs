@@ -12,7 +12,7 @@ use crate::protocol;
 /// The packets of a link, and the messages in them.
 const LINKS: u32 = 6;
 /// The files of a data folder.
-const DATA_FOLDER: u32 = 4;
+const DATA_FOLDER: u32 = 5;
 
 /// What a program speaks.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]

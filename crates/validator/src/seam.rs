@@ -34,6 +34,8 @@ pub(crate) fn start(
     (memory, logged): (Memory, &[CoreRecord]),
     cx: &mut Context,
 ) -> Box<dyn Core> {
+    // Each epoch begins with an empty graph.
+    let last = last.filter(|last| last.header().epoch() == config.chain.epoch());
     if config.chain.protocol().preview.core {
         Box::new(Host::new(config, last, memory, logged, cx))
     } else {

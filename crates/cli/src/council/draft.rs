@@ -35,7 +35,7 @@ pub struct Options {
 }
 
 pub fn draft(options: &Options) -> Result<Review, Failure> {
-    let (lines, orders): (Vec<_>, _) = read_orders(&options.orders)?.into_iter().unzip();
+    let (lines, orders): (Vec<_>, _) = read_orders(&options.orders, parse)?.into_iter().unzip();
     let (chain, proof) = present(&options.genesis, &options.caller)?;
     let (state, Time { setbacks, ms }) = (&proof.proof.state, proof.certified.header.time());
     let ms = ms.max(SystemTime::now().into()) + options.valid_for.saturating_mul(1000);
@@ -64,8 +64,11 @@ fn bad_orders(why: String) -> Failure {
     Failure::new("bad_orders", format!("{why}. Nothing was drafted"))
 }
 
-/// Each order, with the number of its line.
-fn read_orders(path: &Path) -> Result<Vec<(usize, Order)>, Failure> {
+/// What `parse` makes of each order, with the number of its line.
+pub fn read_orders<T>(
+    path: &Path,
+    mut parse: impl FnMut(&str) -> Result<T, String>,
+) -> Result<Vec<(usize, T)>, Failure> {
     let bytes = fs::read(path).map_err(|why| unreadable(path, why))?;
     let (text, _, is_garbled) = encoding_rs::UTF_8.decode(&bytes);
     if is_garbled {

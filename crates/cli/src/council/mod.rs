@@ -20,6 +20,7 @@ use tidewater_node::KeyFile;
 use tidewater_types::Digest;
 
 pub use self::decided::Decided;
+pub use self::draft::read_orders;
 use self::file::Proposal;
 use self::review::Review;
 pub use self::words::member;

@@ -2,7 +2,7 @@
 //! later `history` and `audit`.
 
 pub mod audit;
-mod contribution;
+pub mod contribution;
 pub mod genesis;
 pub mod history;
 pub mod keygen;

@@ -1,7 +1,8 @@
 //! A whole test network on this machine's loopback.
 
 use std::fs::File;
-use std::path::Path;
+use std::path::{Path, PathBuf};
+use std::process::Command;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
@@ -9,6 +10,7 @@ use tidewater_node::{Emulation, NodeConfig, load_chain};
 use tidewater_types::{LedgerFile, MAX_VALIDATORS, Protocol};
 
 use super::{Fleet, Founding, Ports, Testnet, local_uplink_mbit, portable_profile, ready};
+use crate::UNDER_WAY;
 
 /// Validators that have all committed. Dropping this kills them.
 #[derive(Debug)]
@@ -73,9 +75,11 @@ impl LocalNetwork {
 
         let ports = Ports::claim(validators)?;
         let testnet = Testnet::create(dir, &name, ledger, founding, ports.endpoints())?;
+        let members = || testnet.chain().committee().members();
+        members().try_for_each(|id| testnet.install(id, &settings))?;
+        migrate_if_old(program, &Vec::from_iter(members().map(|id| testnet.config_file(id))))?;
         let mut fleet = Fleet::new()?;
-        for id in testnet.chain().committee().members() {
-            testnet.install(id, &settings)?;
+        for id in members() {
             fleet.start(
                 id,
                 &testnet.node_command(program, id),
@@ -85,6 +89,20 @@ impl LocalNetwork {
         fleet.until_ready(ready(testnet.chain())).await?;
         Ok(Self { fleet, testnet, _ports: ports, _lock: lock })
     }
+}
+
+/// Migrates a network that the first release left, or finishes a migration that was cut short.
+fn migrate_if_old(program: &Path, configs: &[PathBuf]) -> Result<()> {
+    let is_old = NodeConfig::load(&configs[0])?.load_chain()?.is_protocol_9();
+    if is_old || configs[0].with_file_name(UNDER_WAY).exists() {
+        let ended = Command::new(program).args(["migrate", "all"]).args(configs).status()?;
+        ensure!(
+            ended.success(),
+            "this network of an earlier release could not be migrated; see above. If its last \
+             payments do not matter, run `tidewater migrate all --give-up` on its config files"
+        );
+    }
+    Ok(())
 }
 
 impl Fleet {

@@ -71,15 +71,18 @@ impl Testnet {
         let venues = (0..ledger.venues).map(|number| test_key(name, "venue", number).public());
         let mut genesis = ledger.test_genesis(name, venues.collect(), validators);
         founding.into().write_into(&mut genesis);
+        let earlier = load_chain(&dir.join("genesis.toml")).ok();
+        // A chain keeps its genesis for life, whichever protocol it has since been migrated to.
+        if let Some(earlier) = &earlier {
+            genesis.protocol_version = earlier.genesis().protocol_version;
+        }
         let chain = Arc::new(Chain::new(genesis)?);
 
         let dir = (fs::create_dir_all(dir).and_then(|()| dir.canonicalize()))
             .with_context(|| format!("creating {}", dir.display()))?;
         let testnet = Self { chain, endpoints, dir };
         ensure!(
-            load_chain(&testnet.genesis_file())
-                .ok()
-                .is_none_or(|old| old.id() == testnet.chain.id()),
+            earlier.is_none_or(|old| old.id() == testnet.chain.id()),
             "{} holds a network with other validators, or another ledger or council; choose another folder",
             testnet.dir.display()
         );

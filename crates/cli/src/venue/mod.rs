@@ -119,7 +119,7 @@ pub fn unreadable(path: &Path, why: impl fmt::Display) -> Failure {
     Failure::new("unreadable_file", format!("cannot read {}: {why}", path.display()))
 }
 
-fn unwritable(path: &Path, why: io::Error) -> Failure {
+pub fn unwritable(path: &Path, why: io::Error) -> Failure {
     Failure::new("unwritable_file", format!("cannot write {}: {why}", path.display()))
 }
 

@@ -1,7 +1,9 @@
 //! What the rest of a validator knows of the order after one height, whichever core made it.
 
 use bytes::Bytes;
-use tidewater_types::{Chain, DecodeError, Height, Round, Timestamp, ValidatorSet, wire_struct};
+use tidewater_types::{
+    Chain, DecodeError, Header, Height, Round, Timestamp, ValidatorSet, wire_struct,
+};
 
 use super::{Acknowledgements, Readiness, RoundRobin, Selector};
 use crate::{Orderer, ParcelId, Slot};
@@ -36,15 +38,26 @@ pub struct Resume {
 }
 
 impl Resume {
-    /// Before the first height.
+    /// Before the first height of the chain's epoch.
     pub fn genesis(chain: &Chain) -> Self {
         if chain.protocol().preview.core {
             return Selector::genesis(chain).summary();
         }
-        Orderer::genesis(chain.committee(), *chain.protocol()).summary()
+        Orderer::first(chain).summary()
     }
 
-    /// Reads the ordering state that a header names.
+    /// The state after `header`, which names the bytes `resume`.
+    ///
+    /// An ended epoch's bytes are opaque, since another core or version may have written them. None
+    /// of this epoch's graph is ordered at such a height.
+    pub fn of(chain: &Chain, header: &Header, resume: &Bytes) -> Result<Self, DecodeError> {
+        if header.epoch() < chain.epoch() {
+            return Ok(Self { height: header.height, ..Self::genesis(chain) });
+        }
+        Self::decode(chain, resume)
+    }
+
+    /// Reads the ordering state that a header of the chain's epoch names.
     pub fn decode(chain: &Chain, resume: &Bytes) -> Result<Self, DecodeError> {
         if chain.protocol().preview.core {
             return Selector::resume(chain, resume).map(|selector| selector.summary());

@@ -94,9 +94,9 @@ pub struct Selector {
 }
 
 impl Selector {
-    /// Starts before the first height.
+    /// Starts before the first height of the chain's epoch.
     pub fn genesis(chain: &Chain) -> Self {
-        Self::at(chain, State::default())
+        Self::at(chain, State { height: chain.base_height(), ..State::default() })
     }
 
     /// Goes on from the [`Selected::resume`] of some height.
@@ -113,9 +113,9 @@ impl Selector {
         Self { committee, protocol, state, readiness }
     }
 
-    /// The last [`Anchored::core`], or `None` before the first height.
+    /// The last [`Anchored::core`], or `None` before the epoch's first height.
     pub fn core(&self) -> Option<&Bytes> {
-        (self.state.height > Height(0)).then_some(&self.state.core)
+        (self.state.round > Round(0)).then_some(&self.state.core)
     }
 
     /// Whose acknowledgements of an open parcel have been counted.

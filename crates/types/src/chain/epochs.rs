@@ -93,6 +93,11 @@ impl Chain {
         self.terms.hand_over.as_ref().map(|hand_over| &hand_over.plan.base)
     }
 
+    /// The last height before this epoch, which is 0 in epoch 0.
+    pub fn base_height(&self) -> Height {
+        self.base().map(|base| base.height).unwrap_or_default()
+    }
+
     /// The same chain in `epoch`, if that is known.
     pub fn in_epoch(&self, epoch: Epoch) -> Option<Self> {
         let terms = self.known().get(usize::try_from(epoch.0).ok()?)?.clone();

@@ -27,7 +27,7 @@ const UNSYNCED_FULL_HEIGHTS: u64 = 4;
 const LEAST_UNSYNCED_WEIGHT: u64 = 64 << 20;
 
 /// A point in the order.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct Extent {
     height: Height,
     /// The weight of all parcels that are ordered up to that height.

@@ -21,7 +21,7 @@ use tidewater_ordering::{
 };
 use tidewater_store::{CoreKind, CoreRecord};
 use tidewater_types::{
-    Height, HeightRecord, ParcelId, Round, Slot, Timestamp, ValidatorId, ValidatorSet, Wire,
+    HeightRecord, ParcelId, Round, Slot, Timestamp, ValidatorId, ValidatorSet, Wire,
 };
 
 use self::dates::Dates;
@@ -402,7 +402,7 @@ fn selector_after(record: &HeightRecord, config: &Config) -> Selector {
 fn core_state(selector: &Selector) -> ordering::Resume {
     match selector.core() {
         Some(state) => ordering::Resume::decode(state).expect("an honest validator encoded it"),
-        None => ordering::Resume::genesis(Height(0)),
+        None => ordering::Resume::genesis(selector.summary().height),
     }
 }
 

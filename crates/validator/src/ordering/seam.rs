@@ -28,7 +28,7 @@ impl Ordering {
             Some(record) => {
                 Orderer::resume(chain, &record.resume).expect("an honest validator encoded it")
             }
-            None => Orderer::genesis(chain.committee(), *chain.protocol()),
+            None => Orderer::first(chain),
         };
         Self::new(config, orderer, memory, logged, cx)
     }

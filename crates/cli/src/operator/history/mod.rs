@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use serde::Serialize;
 use tidewater_books::Moment;
-use tidewater_node::{KeyFile, NodeConfig, load_chain, start_logging};
+use tidewater_node::{KeyFile, NodeConfig, start_logging};
 use tidewater_store::{Folder, Import};
 use tidewater_types::Height;
 
@@ -113,7 +113,7 @@ fn restore(options: &Restore) -> Result<Restored, Failure> {
         let message = "this validator would prune what is restored; set `archive = true` first";
         return Err(Failure::new("not_an_archive", message));
     }
-    let chain = Arc::new(load_chain(&config.genesis)?);
+    let chain = Arc::new(config.load_chain()?);
     let id = validator_of(&chain, &KeyFile::load_for(&config.key_file, &chain)?.public())?;
     // It is opened first, so that it has no file which a running export adds after the check.
     let mut reader = Reader::open(&options.folder, chain.clone(), None)?;

@@ -79,7 +79,7 @@ impl Mending {
         self.helper = Some(peer);
         tracing::info!(%from, count = records.len(), "mended heights that the disk had lost");
         for (record, _) in records {
-            let collected = Resume::decode(chain, &record.resume).ok()?.collected;
+            let collected = Resume::of(chain, record.header(), &record.resume).ok()?.collected;
             outbox.push(Effect::Append(Record::Height { record: record.into(), collected }));
         }
         Some(())

@@ -1,0 +1,126 @@
+//! `tidewater migrate apply`.
+
+use std::fmt;
+use std::path::PathBuf;
+
+use serde::de::IgnoredAny;
+use serde::{Deserialize, Serialize};
+use tidewater_hand_over::{Heights, Proposal};
+use tidewater_settings::{load_epochs, save_epochs};
+use tidewater_types::{Digest, Epoch, Height, ValidatorId};
+
+use super::files::PLAN;
+use super::home::{Expected, Home};
+use crate::output::{Failure, Format};
+
+#[derive(clap::Args)]
+pub struct Options {
+    /// The signed copies of the plan. One who comes later may give what /v1/epochs answers instead.
+    #[arg(required = true)]
+    signed: Vec<PathBuf>,
+    /// The validator's config file.
+    #[arg(long, value_name = "FILE")]
+    config: PathBuf,
+    /// Go on although so few have signed that liars among them could hide a payment.
+    #[arg(long)]
+    allow_absent: bool,
+    /// Go on although this folder holds payments that the plan leaves out.
+    #[arg(long)]
+    give_up: bool,
+    #[command(flatten)]
+    expected: Expected,
+    #[command(flatten)]
+    pub format: Format,
+}
+
+#[derive(Serialize)]
+pub struct Converted {
+    validator: ValidatorId,
+    epoch: Epoch,
+    digest: Digest,
+    height: Height,
+    /// False if an earlier run had finished. The next three are then absent.
+    converted: bool,
+    has_base: Option<bool>,
+    forgotten: Option<bool>,
+    given_up_height: Option<Height>,
+    commented_out: Vec<&'static str>,
+}
+
+/// Enough of a file to tell a list of hand-overs from a plan.
+#[derive(Deserialize)]
+struct Outline {
+    hand_overs: Option<IgnoredAny>,
+}
+
+pub fn run(options: &Options) -> Result<Converted, Failure> {
+    let home = Home::open(&options.config, &options.expected)?;
+    let mut merged: Option<Proposal> = None;
+    for path in &options.signed {
+        if PLAN.load::<Outline>(path)?.hand_overs.is_some() {
+            load_epochs(path, home.chain())?;
+            continue;
+        }
+        let copy: Proposal = PLAN.load(path)?;
+        match &mut merged {
+            Some(merged) => merged.merge(&copy.hand_over)?,
+            None => merged = Some(copy),
+        }
+    }
+    if let Some(proposal) = &merged {
+        proposal.enact(home.chain(), options.allow_absent)?;
+    }
+    if home.chain().hand_overs().is_empty() {
+        return Err(Failure::new("bad_plan", "the file has no hand-over; give the signed plans"));
+    }
+    let is_latest = |it: &Proposal| it.plan().epoch() == home.chain().latest().epoch();
+    convert(
+        &home,
+        &merged.filter(is_latest).map(|it| it.heights).unwrap_or_default(),
+        options.give_up,
+    )
+}
+
+/// Brings all of a validator's files into the latest epoch that its chain has followed.
+pub fn convert(home: &Home, heights: &Heights, may_give_up: bool) -> Result<Converted, Failure> {
+    let chain = home.chain().latest();
+    let applied = home.seat.apply(heights, may_give_up, rand::random(), || {
+        save_epochs(&home.file.config.epochs_file, &chain)?;
+        home.file.comment_out().map_err(Failure::from)
+    })?;
+    Ok(Converted {
+        validator: home.validator(),
+        epoch: chain.epoch(),
+        digest: chain.epoch_id(),
+        height: chain.base_height(),
+        converted: applied.is_some(),
+        has_base: applied.map(|it| it.has_base),
+        forgotten: applied.map(|it| it.has_forgotten),
+        given_up_height: applied.and_then(|it| it.gave_up),
+        commented_out: home.file.retired.clone(),
+    })
+}
+
+impl fmt::Display for Converted {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { validator, epoch, height, .. } = self;
+        let when = if self.converted { "is now" } else { "was already" };
+        write!(f, "Validator {validator} {when} in epoch {epoch}, which follows height {height}.")?;
+        if let Some(height) = self.given_up_height {
+            write!(f, "\n  It GAVE UP its certificate for height {height}. Tell the venues.")?;
+        }
+        if self.has_base == Some(false) {
+            write!(f, "\n  It lacks that height, and will fetch it from its peers.")?;
+        }
+        if self.forgotten == Some(true) {
+            write!(
+                f,
+                "\n  It has forgotten what it signed, so a quorum of others must run first."
+            )?;
+        }
+        for key in &self.commented_out {
+            write!(f, "\n  `{key}` is no longer a setting, and is commented out in its config.")?;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,59 @@
+//! The files that go between the operators: reports and plans.
+//!
+//! Both hold the last heights, with any trades in them, so only their owner may read them.
+
+use std::fs;
+use std::io::Write;
+use std::path::Path;
+
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use tidewater_settings::{create_private, publish};
+
+use crate::output::Failure;
+use crate::venue::{replace_only, unreadable, unwritable};
+
+/// A kind of file.
+pub struct Kind {
+    what: &'static str,
+    code: &'static str,
+    /// How every such file begins.
+    start: &'static [u8],
+}
+
+pub const REPORT: Kind =
+    Kind { what: "a report from `migrate report`", code: "bad_report", start: br#"{"validator":"# };
+pub const PLAN: Kind =
+    Kind { what: "a plan from `migrate draft`", code: "bad_plan", start: br#"{"hand_over":"# };
+
+impl Kind {
+    pub fn load<T: DeserializeOwned>(&self, path: &Path) -> Result<T, Failure> {
+        let bytes = fs::read(path).map_err(|why| unreadable(path, why))?;
+        serde_json::from_str(&encoding_rs::UTF_8.decode(&bytes).0).map_err(|why| {
+            let (path, what, why) = (path.display(), self.what, why.to_string());
+            Failure::new(self.code, format!("{path} is not {what} ({})", why.escape_debug()))
+        })
+    }
+
+    /// Saves what `make` gives, whole or not at all. It replaces no file of another kind.
+    ///
+    /// The path is tried first, since `make` may change a data folder.
+    pub fn save<T: Serialize>(
+        &self,
+        path: &Path,
+        make: impl FnOnce() -> Result<T, Failure>,
+    ) -> Result<T, Failure> {
+        if path.is_dir() {
+            return Err(unwritable(path, std::io::ErrorKind::IsADirectory.into()));
+        }
+        replace_only(self.what, self.start, path)?;
+        let draft = path.with_file_name(format!(".{:016x}.new", rand::random::<u64>()));
+        let mut file = create_private(&draft).map_err(|why| unwritable(path, why))?;
+        let saved = make().and_then(|value| {
+            let json = serde_json::to_vec(&value).expect("it holds only text, numbers and lists");
+            let written = file.write_all(&json).and_then(|()| publish(&draft, path));
+            written.map(|()| value).map_err(|why| unwritable(path, why))
+        });
+        saved.inspect_err(|_| _ = fs::remove_file(&draft))
+    }
+}

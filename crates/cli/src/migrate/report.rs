@@ -1,0 +1,57 @@
+//! `tidewater migrate report`.
+
+use std::fmt;
+use std::path::PathBuf;
+
+use serde::Serialize;
+use tidewater_hand_over::Report;
+use tidewater_types::{Digest, Height, ValidatorId};
+
+use super::files::REPORT;
+use super::home::{Expected, Home};
+use crate::output::{Failure, Format};
+
+#[derive(clap::Args)]
+pub struct Options {
+    /// The validator's config file.
+    #[arg(long, value_name = "FILE")]
+    config: PathBuf,
+    /// Where to write the report.
+    #[arg(long, value_name = "FILE")]
+    out: PathBuf,
+    #[command(flatten)]
+    expected: Expected,
+    #[command(flatten)]
+    pub format: Format,
+}
+
+#[derive(Serialize)]
+pub struct Summary {
+    validator: ValidatorId,
+    height: Height,
+    token: Digest,
+    drained: bool,
+    problem: Option<String>,
+}
+
+pub fn run(options: &Options) -> Result<Summary, Failure> {
+    let home = Home::open(&options.config, &options.expected)?;
+    let Report { validator, token, drained, problem, heights, .. } =
+        REPORT.save(&options.out, || Ok(home.seat.report(rand::random())?))?;
+    let height = heights.last().map(|last| last.height).unwrap_or_default();
+    Ok(Summary { validator, height, token, drained, problem })
+}
+
+impl fmt::Display for Summary {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "Validator {}'s folder is at height {}, ", self.validator, self.height)?;
+        match &self.problem {
+            None => write!(f, "and is drained. Send the report to whoever drafts the plan."),
+            Some(problem) => write!(
+                f,
+                "and is NOT drained: {problem}.\nLet the chain run for ten seconds with no venue, \
+                 stop it, and report again. If it cannot run, see `--give-up` in docs/hand-overs.md."
+            ),
+        }
+    }
+}

@@ -1,0 +1,129 @@
+//! `tidewater migrate review`: all that a signer agrees to.
+
+use std::collections::BTreeMap;
+use std::fmt;
+use std::path::{Path, PathBuf};
+
+use serde::Serialize;
+use tidewater_hand_over::Proposal;
+use tidewater_settings::{load_chain, load_epochs};
+use tidewater_types::{Chain, Digest, Epoch, Height, Member, Position, ValidatorId};
+
+use super::files::PLAN;
+use crate::output::{Failure, Format};
+
+#[derive(clap::Args)]
+pub struct Options {
+    /// The plan.
+    plan: PathBuf,
+    #[command(flatten)]
+    known: Known,
+    #[command(flatten)]
+    pub format: Format,
+}
+
+/// The chain, for one who has no validator's config.
+#[derive(clap::Args)]
+pub struct Known {
+    /// The chain's genesis file [default: genesis.toml].
+    #[arg(long, value_name = "FILE")]
+    pub genesis: Option<PathBuf>,
+    /// The chain's earlier hand-overs, if it has had any: a validator's epochs.json.
+    #[arg(long, value_name = "FILE")]
+    epochs: Option<PathBuf>,
+}
+
+impl Known {
+    pub fn load(&self) -> Result<Chain, Failure> {
+        let chain = load_chain(self.genesis.as_deref().unwrap_or(Path::new("genesis.toml")))?;
+        if let Some(path) = &self.epochs {
+            load_epochs(path, &chain)?;
+        }
+        Ok(chain.latest())
+    }
+}
+
+#[derive(Serialize)]
+pub struct Review {
+    digest: Digest,
+    epoch: Epoch,
+    protocol_version: u32,
+    /// The base's height, its header's digest, and the first position after it.
+    height: Height,
+    header: Digest,
+    next_position: Position,
+    absent: Vec<ValidatorId>,
+    /// How many may fail to sign before `apply` needs `--allow-absent`.
+    safely_absent: usize,
+    gives_up: bool,
+    /// The parameters that change.
+    parameters: BTreeMap<String, u64>,
+    /// The council that it founds.
+    council: Option<Council>,
+    preview: Vec<String>,
+}
+
+#[derive(Serialize)]
+struct Council {
+    threshold: u8,
+    members: Vec<Member>,
+}
+
+pub fn run(options: &Options) -> Result<Review, Failure> {
+    Review::of(&PLAN.load(&options.plan)?, &options.known.load()?)
+}
+
+impl Review {
+    pub fn of(proposal: &Proposal, chain: &Chain) -> Result<Self, Failure> {
+        let (ending, plan) = (proposal.check(chain)?, proposal.plan());
+        let (old, new) = (ending.charter(), &plan.charter);
+        let mut parameters = new.parameters.0.clone();
+        parameters.retain(|name, value| old.parameters.0.get(name) != Some(value));
+        let council = Council { threshold: new.threshold, members: new.councillors.clone() };
+        Ok(Self {
+            digest: plan.digest(),
+            epoch: plan.epoch(),
+            protocol_version: new.version,
+            height: plan.base.height,
+            header: plan.base.digest(),
+            next_position: plan.base.next_position(),
+            absent: proposal.absent(&ending),
+            safely_absent: Proposal::safely_absent(&ending),
+            gives_up: plan.gives_up,
+            parameters,
+            council: (new.councillors != old.councillors).then_some(council),
+            preview: plan.preview.names(),
+        })
+    }
+}
+
+impl fmt::Display for Review {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { epoch, protocol_version, height, header, next_position, .. } = self;
+        writeln!(
+            f,
+            "Epoch {epoch}, in protocol {protocol_version}, goes on from height {height}."
+        )?;
+        writeln!(f, "  that header:   {header}\n  next position: {next_position}")?;
+        for (name, value) in &self.parameters {
+            writeln!(f, "It sets {name} to {value}.")?;
+        }
+        if let Some(Council { threshold, members }) = &self.council {
+            writeln!(f, "It founds a council in which {threshold} of these must sign:")?;
+            members.iter().try_for_each(|one| writeln!(f, "  {} {:?}", one.key, one.name))?;
+        }
+        if !self.preview.is_empty() {
+            writeln!(f, "It previews: {}.", self.preview.join(", "))?;
+        }
+        if !self.absent.is_empty() {
+            let absent = Vec::from_iter(self.absent.iter().map(ToString::to_string)).join(", ");
+            writeln!(f, "These validators gave no report: {absent}.")?;
+        }
+        if self.gives_up {
+            writeln!(f, "It GIVES UP every receipt that does not lead to that header.")?;
+        } else if self.absent.len() > self.safely_absent {
+            writeln!(f, "Unless more of them sign, `apply` will need `--allow-absent`.")?;
+        }
+        write!(f, "Its digest is {}", self.digest)
+    }
+}

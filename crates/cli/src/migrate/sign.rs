@@ -1,0 +1,82 @@
+//! `tidewater migrate sign`.
+
+use std::fmt;
+use std::path::PathBuf;
+
+use serde::Serialize;
+use tidewater_hand_over::Proposal;
+use tidewater_settings::KeyFile;
+use tidewater_types::{Digest, Height, ValidatorId};
+
+use super::files::PLAN;
+use super::home::{Expected, Home};
+use super::review::Known;
+use crate::output::{Failure, Format};
+
+#[derive(clap::Args)]
+pub struct Options {
+    /// The plan. Any signatures that it has are kept.
+    plan: PathBuf,
+    /// The config file of the validator that signs.
+    #[arg(long, value_name = "FILE", required_unless_present = "key")]
+    config: Option<PathBuf>,
+    /// The key file of the councillor that signs.
+    #[arg(long, value_name = "FILE", conflicts_with = "config")]
+    key: Option<PathBuf>,
+    /// The digest that `review` printed, and that the other operators have confirmed.
+    #[arg(long, value_name = "DIGEST")]
+    agree: String,
+    /// Where to write the signed plan.
+    #[arg(long, value_name = "FILE")]
+    out: PathBuf,
+    #[command(flatten)]
+    known: Known,
+    #[command(flatten)]
+    pub format: Format,
+}
+
+#[derive(Default, Serialize)]
+pub struct Signed {
+    digest: Digest,
+    validator: Option<ValidatorId>,
+    councillor: Option<u8>,
+    /// The highest certificate that the validator holds and gives up.
+    given_up_height: Option<Height>,
+}
+
+pub fn run(options: &Options) -> Result<Signed, Failure> {
+    let mut proposal: Proposal = PLAN.load(&options.plan)?;
+    let mut signed = Signed { digest: proposal.plan().digest(), ..Signed::default() };
+    if !signed.digest.to_string().eq_ignore_ascii_case(options.agree.trim()) {
+        let plan = options.plan.display();
+        let message = format!("{plan} is not the plan that you agreed to; review it again");
+        return Err(Failure::new("not_agreed", message));
+    }
+    PLAN.save(&options.out, || {
+        if let Some(config) = &options.config {
+            let home = Home::open(config, &Expected { genesis: options.known.genesis.clone() })?;
+            signed.given_up_height = home.seat.sign(&mut proposal)?;
+            signed.validator = Some(home.validator());
+        } else if let Some(key) = &options.key {
+            let chain = options.known.load()?;
+            signed.councillor = Some(proposal.approve(&chain, &KeyFile::load_for(key, &chain)?)?);
+        }
+        Ok(proposal)
+    })?;
+    Ok(signed)
+}
+
+impl fmt::Display for Signed {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        if let Some(validator) = self.validator {
+            writeln!(f, "Signed as validator {validator}, whose folder is sealed until `apply`.")?;
+        }
+        if let Some(councillor) = self.councillor {
+            writeln!(f, "Signed as councillor {councillor}.")?;
+        }
+        if let Some(height) = self.given_up_height {
+            writeln!(f, "It GIVES UP its certificate for height {height}. Tell the venues.")?;
+        }
+        write!(f, "Send the signed plan to every operator.")
+    }
+}

@@ -1,0 +1,75 @@
+//! The last certified heights, as a report or a proposal carries them.
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
+use tidewater_types::{Chain, Header, Height, HeightRecord, ProofError, Wire};
+
+/// Validators that were running together stop within 64 heights of each other.
+const MAX_HEIGHTS: usize = 256;
+/// An idle chain's heights take a few KB each. This bounds those of one that was stopped under load.
+const ENOUGH_BYTES: usize = 64 << 20;
+
+/// Consecutive heights, lowest first. They let a folder that stopped a little early reach the base.
+///
+/// In JSON each is its record's bytes in hexadecimal.
+#[derive(Clone, Debug, Default)]
+pub struct Heights(Vec<Arc<HeightRecord>>);
+
+impl Heights {
+    /// `last`, and as many of its ancestors as `find` has and a file may hold.
+    pub(crate) fn up_to(
+        last: Option<Arc<HeightRecord>>,
+        find: impl Fn(Height) -> Option<Arc<HeightRecord>>,
+    ) -> Self {
+        let mut bytes = 0;
+        let parent = |child: &Arc<HeightRecord>| {
+            bytes += child.encode().len();
+            let found = (bytes < ENOUGH_BYTES).then(|| find(child.height() - 1))?;
+            found.filter(|parent| parent.header().digest() == child.header().previous)
+        };
+        let mut heights = Vec::from_iter(std::iter::successors(last, parent).take(MAX_HEIGHTS));
+        heights.reverse();
+        Self(heights)
+    }
+
+    /// The highest one's header.
+    pub fn last(&self) -> Option<&Header> {
+        self.0.last().map(|record| record.header())
+    }
+
+    pub(crate) fn all(&self) -> &[Arc<HeightRecord>] {
+        &self.0
+    }
+
+    pub(crate) fn get(&self, height: Height) -> Option<Arc<HeightRecord>> {
+        self.0.iter().find(|record| record.height() == height).cloned()
+    }
+
+    /// Checks that each is certified, and follows the one before.
+    pub(crate) fn verify(&self, chain: &Chain) -> Result<(), ProofError> {
+        let follows = |parent: &Arc<HeightRecord>, child: &Arc<HeightRecord>| {
+            parent.header().digest() == child.header().previous
+        };
+        if !self.0.is_sorted_by(follows) {
+            return Err(ProofError::Mismatch("chain of headers"));
+        }
+        self.0.iter().try_for_each(|record| record.verify(chain))
+    }
+}
+
+impl Serialize for Heights {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.collect_seq(self.0.iter().map(|record| hex::encode(record.encode())))
+    }
+}
+
+impl<'de> Deserialize<'de> for Heights {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        let decode = |text: String| {
+            let bytes = hex::decode(text).map_err(de::Error::custom)?;
+            Wire::decode(&bytes.into()).map_err(de::Error::custom)
+        };
+        Vec::deserialize(deserializer)?.into_iter().map(decode).collect::<Result<_, _>>().map(Self)
+    }
+}

@@ -1,0 +1,90 @@
+//! Why a step of a hand-over was refused, and the way on.
+
+use tidewater_store::StoreError;
+use tidewater_types::{Digest, Height, ProofError, ValidatorId};
+
+/// Why a step was refused. Unless the disk failed, nothing has changed.
+#[derive(Debug, thiserror::Error)]
+#[expect(missing_docs, reason = "each case's message says what it and its fields are")]
+pub enum Refusal {
+    #[error(
+        "validator {validator}'s folder is not drained: {problem}. A venue may hold a receipt for \
+         a height that no folder has. Keep the venues stopped, start the validators with the \
+         program that they last ran, wait ten seconds once they commit, stop them, and begin again \
+         with `report`. If they cannot commit, see `--give-up` in docs/hand-overs.md"
+    )]
+    NotDrained { validator: ValidatorId, problem: String },
+    #[error(
+        "validator {validator} holds a certificate for height {height}, which this plan leaves \
+         out. Draft again from new reports, with that validator's among them. To go on without \
+         that height, see `--give-up` in docs/hand-overs.md"
+    )]
+    WouldGiveUp { validator: ValidatorId, height: Height },
+    #[error(
+        "this folder holds a certificate for height {0}, with payments that the hand-over leaves \
+         out although it claims to give up none. Tell the other operators and the venues. Then \
+         pass `--give-up`, which sets those heights aside in the folder"
+    )]
+    PaidAboveBase(Height),
+    #[error(
+        "validator {validator}'s folder stops at height {height}, too far below the base. Leave it \
+         out, and have it only `apply` the hand-over. Or let it catch up, and begin again"
+    )]
+    Behind { validator: ValidatorId, height: Height },
+    #[error(
+        "this folder is sealed for the plan {0}, and a validator signs one plan only. Finish that \
+         plan; or, if a quorum signs another, `apply` that one"
+    )]
+    Sealed(Digest),
+    #[error(
+        "this folder has forgotten what it signed, and the plan lacks its latest token, so it \
+         could not help to start the new epoch. Make a new report, and draft again"
+    )]
+    StaleToken,
+    #[error("validator {validator}'s report {problem}")]
+    BadReport { validator: ValidatorId, problem: String },
+    #[error("this needs {needed} {what}, and has {found}; give the files of more")]
+    TooFew { what: &'static str, found: usize, needed: usize },
+    #[error(
+        "no report has the state at {}; give the report of a folder that has",
+        .0.map_or("any certified height".into(), |height| format!("height {height}"))
+    )]
+    NoBase(Option<Height>),
+    #[error(
+        "{absent} validators have not signed. With more than {most}, liars among the signers could \
+         hide a payment above the base. Get more signatures, or pass `--allow-absent`"
+    )]
+    TooManyAbsent { absent: usize, most: usize },
+    #[error("the files are of two plans, {0} and {1}; give the signed copies of one")]
+    OtherPlan(Digest, Digest),
+    #[error("the key is no councillor's in the epoch that ends; a validator signs with `--config`")]
+    NotACouncillor,
+    #[error("{0}; check the genesis, the epochs file and the plan")]
+    BadPlan(#[from] ProofError),
+    #[error(transparent)]
+    Store(#[from] StoreError),
+    #[error("the folder has no checkpoint, so it needs the opening accounts: {0}")]
+    NoOpening(String),
+}
+
+impl Refusal {
+    /// A name for the refusal that will not change.
+    pub fn code(&self) -> &'static str {
+        match self {
+            Self::NotDrained { .. } => "not_drained",
+            Self::WouldGiveUp { .. } | Self::PaidAboveBase(_) => "would_give_up",
+            Self::Behind { .. } => "too_far_behind",
+            Self::Sealed(_) => "already_signed",
+            Self::StaleToken => "stale_token",
+            Self::BadReport { .. } => "bad_report",
+            Self::TooFew { .. } => "too_few",
+            Self::NoBase(_) => "no_base",
+            Self::TooManyAbsent { .. } => "too_many_absent",
+            Self::BadPlan(ProofError::RivalHandOver(_)) => "forked",
+            Self::OtherPlan(..) | Self::BadPlan(_) => "bad_plan",
+            Self::NotACouncillor => "not_a_councillor",
+            Self::Store(error) => error.code(),
+            Self::NoOpening(_) => "bad_accounts_file",
+        }
+    }
+}

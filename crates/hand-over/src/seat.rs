@@ -1,0 +1,227 @@
+//! One validator's part in a hand-over: reporting on its folder, signing, and converting.
+//!
+//! Invariants:
+//! - A signature exists only once the folder is durably sealed for that plan. So a validator signs
+//!   one plan, and nothing more in the epoch that it ends.
+//! - Unless a plan says that it gives heights up, its signer held nothing that could have been paid
+//!   above the base.
+
+use std::sync::Arc;
+
+use tidewater_ledger::State;
+use tidewater_store::{AtBase, Conversion, Disk, Options, Replayed, Stopped, StoreError};
+use tidewater_types::{Chain, Header, Height, SecretKey};
+use tidewater_validator::Execution;
+
+use crate::proposal::merge;
+use crate::{Heights, Proposal, Refusal, Report};
+
+/// A validator that is not running.
+pub struct Seat<'a> {
+    /// Its data folder.
+    pub disk: Arc<dyn Disk>,
+    /// How to open that. Each step works in the latest epoch that the chain then knows.
+    pub options: Options,
+    /// Its key.
+    pub key: SecretKey,
+    /// Gives the state at height 0, or says why it cannot.
+    pub opening: Box<dyn Fn() -> Result<State, String> + 'a>,
+}
+
+/// What [`Seat::apply`] did.
+#[derive(Clone, Copy, Debug)]
+pub struct Applied {
+    /// Whether the folder has the base. If not, its validator fetches that from its peers.
+    pub has_base: bool,
+    /// Whether the validator starts as one that has forgotten what it signed.
+    pub has_forgotten: bool,
+    /// The highest certificate that it has given up, if any of those heights may have paid something.
+    pub gave_up: Option<Height>,
+}
+
+impl Seat<'_> {
+    /// Describes the folder, and gives it a new token from `random`.
+    pub fn report(&self, random: [u8; 32]) -> Result<Report, Refusal> {
+        let folder = self.open_in_latest_epoch()?;
+        if let Some(plan) = folder.sealed_for() {
+            return Err(Refusal::Sealed(plan));
+        }
+        let last = self.replay(&folder, Height(u64::MAX), &Heights::default())?;
+        let problem = folder.undrained(&last)?.map(|why| why.to_string());
+        Ok(Report {
+            validator: self.options.validator,
+            previous: self.chain().epoch_id(),
+            drained: problem.is_none(),
+            problem,
+            replays_from: folder.replays_from(),
+            heights: Heights::up_to(last.record, |height| folder.height(height)),
+            token: folder.new_token(random)?,
+        })
+    }
+
+    /// Refuses the plan as [`Self::sign`] would, and changes nothing.
+    pub fn consider(&self, proposal: &Proposal) -> Result<(), Refusal> {
+        self.judge(proposal).map(drop)
+    }
+
+    /// Seals the folder and signs the plan. Gives the highest certificate that it thereby gives up.
+    pub fn sign(&self, proposal: &mut Proposal) -> Result<Option<Height>, Refusal> {
+        let (mut folder, gives_up) = self.judge(proposal)?;
+        folder.seal(proposal.plan().digest())?;
+        let signature = proposal.plan().sign(&self.chain(), &self.key);
+        merge(&mut proposal.hand_over.validators, &[(self.options.validator, signature)]);
+        Ok(gives_up)
+    }
+
+    fn judge(&self, proposal: &Proposal) -> Result<(Stopped, Option<Height>), Refusal> {
+        let (plan, validator) = (proposal.plan(), self.options.validator);
+        let ending = proposal.check(&self.chain())?;
+        plan.check(&self.chain())?;
+        let folder = self.open_in_latest_epoch()?;
+        if let Some(other) = folder.sealed_for().filter(|sealed| *sealed != plan.digest()) {
+            return Err(Refusal::Sealed(other));
+        }
+        let keeps = last_in_common(&folder, &ending, &plan.base, &proposal.heights);
+        let lost = left_out(&folder, &plan.base, keeps)?;
+        let at = self.replay(&folder, keeps, &proposal.heights)?;
+
+        if !plan.gives_up {
+            let logged = folder.highest().map(|it| it.height()).filter(|height| *height > keeps);
+            if let Some(height) = lost.max(logged) {
+                return Err(Refusal::WouldGiveUp { validator, height });
+            }
+            if let Some(why) = folder.undrained(&at)? {
+                return Err(Refusal::NotDrained { validator, problem: why.to_string() });
+            }
+            let height = at.record.map(|record| record.height()).unwrap_or_default();
+            if height != plan.base.height {
+                return Err(Refusal::Behind { validator, height });
+            }
+        }
+        let has_token = folder.token()?.is_some_and(|it| plan.tokens.contains(&(validator, it)));
+        if folder.has_forgotten() && !has_token {
+            return Err(Refusal::StaleToken);
+        }
+        Ok((folder, lost))
+    }
+
+    /// Converts the folder for the latest epoch, unless that has been done. The chain has followed
+    /// that epoch's hand-over, and `heights` are its proposal's, or none.
+    ///
+    /// `before_changing` is called once nothing more can be refused. The caller keeps the hand-over
+    /// there, since a converted folder cannot be opened without it.
+    pub fn apply<E: From<Refusal>>(
+        &self,
+        heights: &Heights,
+        may_give_up: bool,
+        random: [u8; 32],
+        before_changing: impl FnOnce() -> Result<(), E>,
+    ) -> Result<Option<Applied>, E> {
+        let folder = self.open()?;
+        if !folder.needs_converting() {
+            return before_changing().map(|()| None);
+        }
+        let (conversion, applied) = self.prepare(&folder, heights, may_give_up, random)?;
+        before_changing()?;
+        folder.convert(conversion).map_err(Refusal::from)?;
+        Ok(Some(Applied { has_forgotten: self.open()?.has_forgotten(), ..applied }))
+    }
+
+    fn prepare(
+        &self,
+        folder: &Stopped,
+        heights: &Heights,
+        may_give_up: bool,
+        random: [u8; 32],
+    ) -> Result<(Conversion, Applied), Refusal> {
+        let (chain, hand_overs) = (self.chain(), self.chain().hand_overs());
+        let latest = &hand_overs.last().expect("the chain has followed a hand-over").plan;
+        // A validator may have slept through several. The first decides which of its heights stay.
+        let epoch = folder.epoch().unwrap_or(chain.epoch()).min(chain.epoch() - 1);
+        let ending = chain.in_epoch(epoch).expect("every earlier epoch is known");
+        let first = &hand_overs[epoch.0 as usize].plan;
+
+        let keeps = last_in_common(folder, &ending, &first.base, heights);
+        let keeps = folder.was_keeping().map_or(keeps, |earlier| earlier.min(keeps));
+        let gave_up = left_out(folder, &first.base, keeps)?;
+        if let Some(height) = gave_up
+            && !(first.gives_up || may_give_up || folder.was_keeping().is_some())
+        {
+            return Err(Refusal::PaidAboveBase(height));
+        }
+
+        let Replayed { execution, record, .. } = self.replay(folder, keeps, heights)?;
+        let at_base = record.filter(|it| *it.header() == latest.base).map(|base| AtBase {
+            state: execution.into_state(),
+            heights: if heights.all().is_empty() { vec![base] } else { heights.all().into() },
+        });
+        let token = folder.token()?.map(|token| (self.options.validator, token));
+        let is_unsigned =
+            !folder.has_forgotten() || token.is_some_and(|token| latest.tokens.contains(&token));
+        let applied = Applied { has_base: at_base.is_some(), has_forgotten: !is_unsigned, gave_up };
+        Ok((Conversion { keeps, is_unsigned, random, at_base }, applied))
+    }
+
+    fn chain(&self) -> Chain {
+        self.options.chain.latest()
+    }
+
+    fn open(&self) -> Result<Stopped, Refusal> {
+        let options = Options { chain: self.chain().into(), ..self.options.clone() };
+        Ok(Stopped::open(self.disk.clone(), options)?)
+    }
+
+    fn open_in_latest_epoch(&self) -> Result<Stopped, Refusal> {
+        let folder = self.open()?;
+        match folder.epoch().filter(|epoch| *epoch < self.chain().epoch()) {
+            Some(ended) => Err(StoreError::EpochEnded(ended).into()),
+            None => Ok(folder),
+        }
+    }
+
+    /// Executes the folder's own heights up to `keeps`, and then those of `more` that follow them.
+    fn replay(
+        &self,
+        folder: &Stopped,
+        keeps: Height,
+        more: &Heights,
+    ) -> Result<Replayed<Execution>, Refusal> {
+        let opening = || (self.opening)().map_err(Refusal::NoOpening);
+        let mut at: Replayed<Execution> = folder.replay(keeps, opening)?;
+        let reached = at.record.as_ref().map(|record| record.height()).unwrap_or_default();
+        for record in (1..).map_while(|step| more.get(reached + step)) {
+            at.execution.replay(&record).map_err(StoreError::from)?;
+            at.record = Some(record);
+        }
+        at.execution.settle().map_err(StoreError::from)?;
+        Ok(at)
+    }
+}
+
+/// The height up to which the folder's history is kept as that of `base`.
+///
+/// If the folder is shown to be on the other side of a fork, and the fork is older than `heights`,
+/// nothing of the ending epoch is kept.
+fn last_in_common(folder: &Stopped, ending: &Chain, base: &Header, heights: &Heights) -> Height {
+    let headers = heights.all().iter().map(|record| record.header()).chain([base]);
+    let digests = headers.flat_map(|it| [(it.height - 1, it.previous), (it.height, it.digest())]);
+    let compare =
+        |(height, digest)| Some((height, folder.height(height)?.header().digest() == digest));
+    let compared = Vec::from_iter(digests.filter(|it| it.0 <= base.height).filter_map(compare));
+    if compared.iter().all(|&(_, agrees)| agrees) {
+        return base.height;
+    }
+    let common = compared.into_iter().filter_map(|(height, agrees)| agrees.then_some(height));
+    common.max().unwrap_or(ending.base_height())
+}
+
+/// The folder's highest certificate that is left out, unless all such heights paid nothing.
+fn left_out(folder: &Stopped, base: &Header, keeps: Height) -> Result<Option<Height>, Refusal> {
+    let has_paid_more = |header: &Header| header.next_position() > base.next_position();
+    let logged = folder.highest().map(|record| *record.header());
+    let logged =
+        logged.filter(|it| it.height > keeps && (keeps < base.height || has_paid_more(it)));
+    let witness =
+        folder.witness()?.filter(|it| it.ours.is_some() || has_paid_more(&it.shown.header));
+    Ok(logged.map(|header| header.height).max(witness.map(|it| it.shown.header.height)))
+}

@@ -1,0 +1,132 @@
+//! A folder enters the new epoch whole, however often that is cut short, and never twice as new.
+
+use tidewater_hand_over::Heights;
+use tidewater_store::Memory;
+use tidewater_types::{Height, Preview};
+
+use crate::network::{BOTH_CORES, Network, code};
+
+const ALL: [u16; 4] = [0, 1, 2, 3];
+
+/// Validator 0 loses heights and a checkpoint, 1 lacks some, and 2 has only its token.
+#[test]
+fn a_conversion_is_finished_after_a_power_cut_at_any_point() {
+    for operations in 0.. {
+        let mut network = Network::of(4, Preview::NONE, operations);
+        network.pay(0, 0);
+        network.stop(1);
+        let base = network.pay(0, 1).height();
+        network.pay(0, 2);
+        network.run_ms(1500);
+        network.stop_all();
+        network.wipe(2);
+        let mut proposal = network.draft_at(Some(base), &ALL, true).unwrap();
+        network.enact(&mut proposal, &ALL);
+
+        let mut was_cut = false;
+        for id in ALL {
+            for operations in [operations, operations / 2] {
+                network.disk(id).fail_after(operations);
+                was_cut |= network.apply(id, &proposal).is_err();
+                network.stop(id);
+                network.disk(id).repair();
+            }
+            network.apply(id, &proposal).unwrap();
+            network.stop(id);
+
+            let store = network.open(id).unwrap();
+            assert!(matches!(store.recovered.memory, Memory::NeverSigned), "{id}, {operations}");
+            assert!(store.recovered.core.is_empty() && store.recovered.parcels.is_empty());
+            assert_eq!(store.reader.retained(), Some(Height(1)..=base), "{id}, {operations}");
+            assert_eq!(store.reader.newest_checkpoint(), Some(base));
+        }
+        assert!(network.files(0).keys().any(|name| name.starts_with("given-up")));
+        if !was_cut {
+            ALL.into_iter().for_each(|id| network.start(id));
+            return assert!(network.goes_on());
+        }
+    }
+}
+
+#[test]
+fn a_backup_that_is_applied_again_knows_that_it_may_have_signed() {
+    let mut network = Network::drained(4, Preview::NONE);
+    let mut proposal = network.draft(&ALL, false).unwrap();
+    let mut backups = vec![network.disk(0).copy()];
+    network.enact(&mut proposal, &ALL);
+    for operations in 0.. {
+        backups.push(network.disk(0).copy());
+        network.disk(0).fail_after(operations);
+        if network.apply(0, &proposal).is_ok() {
+            break;
+        }
+    }
+    for backup in backups {
+        network.disks[0] = backup;
+        network.apply(0, &proposal).unwrap();
+        assert!(matches!(network.open(0).unwrap().recovered.memory, Memory::Forgotten));
+    }
+}
+
+#[test]
+fn a_folder_that_has_forgotten_is_cleared_only_by_its_own_latest_token() {
+    let mut network = Network::drained(4, Preview::NONE);
+    network.wipe(3);
+    let mut proposal = network.draft(&ALL, true).unwrap();
+    network.report(3).unwrap();
+    assert_eq!(code(network.seat(3).sign(&mut proposal)), "stale_token");
+    network.enact(&mut proposal, &[0, 1, 2]);
+    assert!(network.apply(3, &proposal).unwrap().unwrap().has_forgotten);
+}
+
+#[test]
+fn applying_again_after_the_validator_has_run_changes_nothing() {
+    let mut network = Network::drained(4, Preview::NONE);
+    let proposal = network.hand_over(&ALL, false);
+    assert!(network.goes_on());
+    network.stop(0);
+    let before = network.files(0);
+    assert!(network.apply(0, &proposal).unwrap().is_none());
+    assert!(network.files(0) == before);
+}
+
+#[test]
+fn a_power_cut_in_the_new_epoch_loses_no_receipt() {
+    for core in BOTH_CORES {
+        let mut network = Network::drained(4, core);
+        network.hand_over(&ALL, false);
+        let paid = *network.pay(0, 1).header();
+        network.stop_all();
+        ALL.into_iter().for_each(|id| network.start(id));
+        network.pay(0, 2);
+        assert_eq!(*network.logged(0, paid.height).unwrap().header(), paid);
+        assert!(ALL.into_iter().all(|id| network.status(id).evidence.is_empty()));
+    }
+}
+
+#[test]
+fn one_that_slept_through_two_hand_overs_or_lost_its_disk_joins_later() {
+    for (core, is_wiped) in BOTH_CORES.into_iter().flat_map(|core| [(core, false), (core, true)]) {
+        let mut network = Network::of(4, core, 0);
+        network.pay(0, 0);
+        network.stop(3);
+        for nonce in 1..3 {
+            network.pay(0, nonce);
+            network.run_ms(1000);
+            network.stop_all();
+            network.hand_over(&[0, 1, 2], false);
+        }
+        assert_eq!(code(network.open(3)), "data_folder_epoch_ended");
+        if is_wiped {
+            network.wipe(3);
+        } else {
+            let done = || Ok::<_, tidewater_hand_over::Refusal>(());
+            let applied = network.seat(3).apply(&Heights::default(), false, [0; 32], done);
+            assert!(!applied.unwrap().unwrap().has_base);
+        }
+        network.start(3);
+        assert!(network.goes_on(), "{core:?}, {is_wiped}: {:?}", network.status(3));
+        network.stop(0);
+        assert_eq!(network.pay(3, 3).header().first_position.0, 3);
+    }
+}

@@ -1,0 +1,7 @@
+//! Hand-overs among real validators on simulated disks. `check/migration` begins from the first
+//! release's folders, on real processes.
+
+mod converting;
+mod giving_up;
+mod network;
+mod signing;

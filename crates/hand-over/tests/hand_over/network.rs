@@ -1,0 +1,317 @@
+//! Real validators with real stores on simulated disks, one tick apart.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use tidewater_hand_over::{Applied, Draft, Proposal, Refusal, Report, Seat};
+use tidewater_ledger::State;
+use tidewater_store::{Disk, Options, Retention, SimulatedDisk, StoreError, initialise};
+use tidewater_types::{
+    Batch, BatchTerms, Chain, Genesis, Height, HeightRecord, Nonce, Preview, Protocol, SecretKey,
+    Timestamp, Transaction, ValidatorEntry, ValidatorId, VenueId, Verified,
+};
+use tidewater_validator::{
+    Config, Effect, Now, Output, Status, Store, Tuning, Validator, Witness, serve,
+};
+
+const TICK_MS: u64 = 10;
+pub const BOTH_CORES: [Preview; 2] = [Preview::NONE, Preview::CORE];
+
+pub struct Network {
+    /// It has followed every hand-over that has been enacted.
+    pub chain: Chain,
+    pub disks: Vec<SimulatedDisk>,
+    pub rng: ChaCha8Rng,
+    /// Every height that any validator has reported as certified, in any epoch.
+    pub certified: Vec<Arc<HeightRecord>>,
+    running: BTreeMap<u16, (Validator, Store)>,
+    in_flight: Vec<(u16, u16, Bytes)>,
+    now_ms: u64,
+}
+
+pub fn key(number: u16) -> SecretKey {
+    SecretKey::from_seed([number as u8; 32])
+}
+
+const VENUE: u16 = 255;
+
+impl Network {
+    /// All its validators are running.
+    pub fn of(size: u16, preview: Preview, seed: u64) -> Self {
+        let entry =
+            |id| ValidatorEntry { key: key(id).public(), address: "".into(), api: "".into() };
+        let genesis = Genesis {
+            name: "hand-overs".into(),
+            test: true,
+            open_quota: 0,
+            assets: vec!["USD".into()],
+            venues: vec![key(VENUE).public()],
+            protocol: Protocol { preview, checkpoint_heights: 32, ..Protocol::default() },
+            validators: (0..size).map(entry).collect(),
+            ..Genesis::default()
+        };
+        let mut network = Self {
+            chain: Chain::new(genesis).unwrap(),
+            disks: (0..size).map(|_| SimulatedDisk::default()).collect(),
+            rng: ChaCha8Rng::seed_from_u64(seed),
+            certified: Vec::new(),
+            running: BTreeMap::new(),
+            in_flight: Vec::new(),
+            now_ms: 0,
+        };
+        for id in 0..size {
+            network.set_up(id);
+            network.start(id);
+        }
+        network
+    }
+
+    /// One that has paid nonce 0, and was stopped after it had been idle.
+    pub fn drained(size: u16, preview: Preview) -> Self {
+        let mut network = Self::of(size, preview, 0);
+        network.pay(0, 0);
+        network.run_ms(1000);
+        network.stop_all();
+        network
+    }
+
+    pub fn disk(&self, id: u16) -> &SimulatedDisk {
+        &self.disks[usize::from(id)]
+    }
+
+    pub fn wipe(&mut self, id: u16) {
+        self.stop(id);
+        self.disks[usize::from(id)] = SimulatedDisk::default();
+        self.disk(id).keep_births(1);
+    }
+
+    /// Gives a validator the disk that it had before its first start.
+    pub fn set_up(&mut self, id: u16) {
+        self.wipe(id);
+        initialise(self.disk(id), &self.chain, ValidatorId(id)).unwrap();
+    }
+
+    /// Every file of a validator's but its token.
+    pub fn files(&self, id: u16) -> BTreeMap<String, Vec<u8>> {
+        let read = |name: String| {
+            let file = self.disk(id).open(&name).unwrap();
+            let mut bytes = vec![0; file.size().unwrap() as usize];
+            file.read_at(0, &mut bytes).unwrap();
+            (name, bytes)
+        };
+        self.disk(id).list().unwrap().into_iter().filter(|name| name != "token").map(read).collect()
+    }
+
+    pub fn seat(&self, id: u16) -> Seat<'static> {
+        let chain = Arc::new(self.chain.latest());
+        let options = Options {
+            chain: chain.clone(),
+            validator: ValidatorId(id),
+            retention: Retention::Archive,
+            ripe_after: 64,
+            threads: 1,
+        };
+        let opening = Box::new(move || Ok(State::genesis(chain.genesis())));
+        Seat { disk: Arc::new(self.disk(id).clone()), options, key: key(id), opening }
+    }
+
+    pub fn open(&self, id: u16) -> Result<Store, StoreError> {
+        let Seat { disk, options, .. } = self.seat(id);
+        tidewater_store::open(disk, &options)
+    }
+
+    pub fn start(&mut self, id: u16) {
+        let config = Config {
+            chain: self.chain.latest().into(),
+            id: ValidatorId(id),
+            key: key(id),
+            salt: self.rng.random(),
+            tuning: Tuning::default(),
+            shares: BTreeMap::new(),
+            archive: false,
+            trust_forgotten_peers: false,
+            wait_for_height: None,
+            given_up_before: Default::default(),
+            lift_history_bound: false,
+        };
+        let mut validator = Validator::new(config, self.open(id).unwrap().recovered, self.now());
+        for (&other, (peer, _)) in &mut self.running {
+            peer.connected(ValidatorId(id));
+            validator.connected(ValidatorId(other));
+        }
+        self.running.insert(id, (validator, self.open(id).unwrap()));
+    }
+
+    /// Cuts its power.
+    pub fn stop(&mut self, id: u16) {
+        self.running.remove(&id);
+        self.running.values_mut().for_each(|(peer, _)| peer.disconnected(ValidatorId(id)));
+        self.in_flight.retain(|(from, to, _)| id != *from && id != *to);
+        self.disks[usize::from(id)].cut_power(&mut self.rng);
+    }
+
+    pub fn stop_all(&mut self) {
+        (0..self.disks.len() as u16).for_each(|id| self.stop(id));
+    }
+
+    pub fn validator(&mut self, id: u16) -> &mut Validator {
+        &mut self.running.get_mut(&id).unwrap().0
+    }
+
+    pub fn status(&self, id: u16) -> Status {
+        self.running[&id].0.status()
+    }
+
+    pub fn logged(&self, id: u16, height: Height) -> Option<Arc<HeightRecord>> {
+        self.running[&id].1.reader.height(height)
+    }
+
+    pub fn submit(&mut self, id: u16, nonce: u64) {
+        let terms = BatchTerms {
+            chain: self.chain.id(),
+            venue: VenueId(0),
+            first_nonce: Nonce(nonce),
+            valid_until: Timestamp(u64::MAX),
+            after: None,
+        };
+        let batch = Batch::sign(&self.chain, &key(VENUE), terms, &[Transaction::Noop {}]).unwrap();
+        self.validator(id).submit(Verified::vouch(batch), Duration::ZERO).unwrap();
+    }
+
+    /// Submits a nonce, and gives the height that then pays it.
+    pub fn pay(&mut self, id: u16, nonce: u64) -> Arc<HeightRecord> {
+        let earlier = self.certified.len();
+        let pays = |it: &&Arc<HeightRecord>| it.results.iter().any(|it| it.first_nonce.0 == nonce);
+        let receipt = |network: &Self| network.certified[earlier..].iter().find(pays).cloned();
+        self.submit(id, nonce);
+        assert!(self.runs_until(10_000, |it| receipt(it).is_some()), "nonce {nonce} is not paid");
+        receipt(self).unwrap()
+    }
+
+    /// Whether, within ten seconds, all that run sign, serve reads, and certify new heights. The
+    /// next core makes only one a second when it is idle.
+    pub fn goes_on(&mut self) -> bool {
+        let heights = self.running.keys().map(|id| self.status(*id).certified_height);
+        let before = heights.fold(self.chain.latest().base_height(), Height::max);
+        let is_back =
+            |it: Status| it.certified_height > before + 2 && it.serves_reads && it.proposals > 0;
+        self.runs_until(10_000, |it| it.running.keys().all(|id| is_back(it.status(*id))))
+    }
+
+    pub fn run_ms(&mut self, ms: u64) {
+        self.runs_until(ms, |_| false);
+    }
+
+    fn runs_until(&mut self, most_ms: u64, holds: impl Fn(&Self) -> bool) -> bool {
+        (0..most_ms / TICK_MS).any(|_| {
+            self.tick();
+            holds(self)
+        })
+    }
+
+    /// It has been through its JSON, as between operators.
+    pub fn report(&mut self, id: u16) -> Result<Report, Refusal> {
+        let report = self.seat(id).report(self.rng.random())?;
+        Ok(serde_json::from_value(serde_json::to_value(report).unwrap()).unwrap())
+    }
+
+    pub fn draft(&mut self, ids: &[u16], gives_up: bool) -> Result<Proposal, Refusal> {
+        self.draft_at(None, ids, gives_up)
+    }
+
+    pub fn draft_at(
+        &mut self,
+        height: Option<Height>,
+        ids: &[u16],
+        gives_up: bool,
+    ) -> Result<Proposal, Refusal> {
+        let mut draft = Draft::new(&self.chain, height, gives_up);
+        ids.iter().try_for_each(|id| draft.add(self.report(*id)?))?;
+        draft.finish()
+    }
+
+    /// Has these sign a plan, and the chain follow it.
+    pub fn enact(&self, proposal: &mut Proposal, ids: &[u16]) {
+        ids.iter().for_each(|id| _ = self.seat(*id).sign(proposal).unwrap());
+        proposal.enact(&self.chain, true).unwrap();
+    }
+
+    pub fn apply(&mut self, id: u16, proposal: &Proposal) -> Result<Option<Applied>, Refusal> {
+        self.seat(id).apply(&proposal.heights, false, self.rng.random(), || Ok(()))
+    }
+
+    /// Takes these stopped validators through every step, and starts them.
+    pub fn hand_over(&mut self, ids: &[u16], gives_up: bool) -> Proposal {
+        let mut proposal = self.draft(ids, gives_up).unwrap();
+        self.enact(&mut proposal, ids);
+        ids.iter().for_each(|id| self.join(*id, &proposal));
+        proposal
+    }
+
+    pub fn join(&mut self, id: u16, proposal: &Proposal) {
+        self.apply(id, proposal).unwrap();
+        self.start(id);
+    }
+
+    fn now(&self) -> Now {
+        Now { elapsed: Duration::from_millis(self.now_ms), timestamp: Timestamp(self.now_ms) }
+    }
+
+    fn tick(&mut self) {
+        self.now_ms += TICK_MS;
+        for (from, to, message) in std::mem::take(&mut self.in_flight) {
+            self.validator(to).receive(ValidatorId(from), message);
+        }
+        let now = self.now();
+        for id in Vec::from_iter(self.running.keys().copied()) {
+            for effect in self.validator(id).step(now) {
+                self.carry_out(id, effect);
+            }
+        }
+        self.in_flight.retain(|(from, to, _)| from != to && self.running.contains_key(to));
+    }
+
+    fn carry_out(&mut self, id: u16, effect: Effect) {
+        let (validator, store) = self.running.get_mut(&id).unwrap();
+        match effect {
+            Effect::Send(to, message) => self.in_flight.push((id, to.0, message)),
+            Effect::Broadcast(message, _) => {
+                self.in_flight
+                    .extend((0..self.disks.len() as u16).map(|to| (id, to, message.clone())));
+            }
+            Effect::Serve(to, request) => {
+                self.in_flight.push((id, to.0, serve(request, &store.reader)))
+            }
+            Effect::Append(record) => store.log.append(record).unwrap(),
+            Effect::Sync(unsent) => validator.synced(unsent.sync(&mut store.log).unwrap()),
+            Effect::Execute(job) => {
+                for output in store.execution.run(job) {
+                    match output {
+                        Output::Report(report) => validator.executed(report),
+                        Output::Checkpoint(step) => store.checkpoints.write(step).unwrap(),
+                    }
+                }
+                while let Some(step) = store.execution.checkpoint_step() {
+                    store.checkpoints.write(step).unwrap();
+                }
+            }
+            Effect::Compare(_, shown) => {
+                if let Some(witness) = Witness::compare(&shown, &store.reader, &self.chain) {
+                    validator.witness(witness);
+                }
+            }
+            Effect::Certified { record, .. } => self.certified.push(record),
+            Effect::Forked(_) | Effect::Halt(_) => panic!("validator {id}: {effect:?}"),
+            Effect::Note { .. } => {}
+        }
+    }
+}
+
+/// The code of a refusal, or `ok`.
+pub fn code<T>(result: Result<T, impl Into<Refusal>>) -> &'static str {
+    result.map_or_else(|refusal| refusal.into().code(), |_| "ok")
+}

@@ -1,0 +1,147 @@
+//! A plan that claims to give nothing up undoes no receipt, and no validator signs two.
+
+use rand::RngExt;
+use tidewater_store::Disk;
+use tidewater_types::{Member, Preview};
+
+use crate::network::{BOTH_CORES, Network, code, key};
+
+const ALL: [u16; 4] = [0, 1, 2, 3];
+
+/// The drafter is a liar: it takes undrained reports, and says that its plan gives nothing up.
+#[test]
+fn no_quorum_signs_away_a_receipt_after_a_power_cut_under_load() {
+    for core in BOTH_CORES {
+        let (mut endangered, mut signed) = (0, 0);
+        for seed in 0..24 {
+            let mut network = Network::of(4, core, seed);
+            network.run_ms(500);
+            (0..network.rng.random_range(1..4)).for_each(|nonce| _ = network.pay(0, nonce));
+            network.run_ms([0, 10, 30, 500][seed as usize % 4]);
+            network.stop_all();
+
+            let mut proposal = network.draft(&ALL, true).unwrap();
+            proposal.hand_over.plan.gives_up = false;
+            let signers = ALL.iter().filter(|id| network.seat(**id).consider(&proposal).is_ok());
+            let (signers, base) = (signers.count(), proposal.plan().base.height);
+            if network.certified.iter().any(|it| it.height() > base && !it.results.is_empty()) {
+                assert!(signers < 2, "seed {seed}: with one liar, {signers} are a quorum");
+                assert_eq!(code(network.draft(&ALL, false)), "not_drained");
+                endangered += 1;
+            }
+            signed += usize::from(signers == 4);
+        }
+        assert!(endangered > 0 && signed > 0, "{endangered} endangered, {signed} signed");
+    }
+}
+
+#[test]
+fn heights_positions_and_used_nonces_go_on_through_two_hand_overs() {
+    for core in BOTH_CORES {
+        let mut network = Network::drained(4, core);
+        for nonce in 1..3 {
+            let base = network.hand_over(&ALL, false).plan().base;
+            network.submit(1, 0);
+            let paid = *network.pay(0, nonce).header();
+            assert!(network.goes_on());
+            assert_eq!((paid.epoch().0, paid.first_position.0), (nonce, nonce));
+            assert_eq!(
+                network.logged(3, base.height + 1).unwrap().header().previous,
+                base.digest()
+            );
+            assert_eq!(network.certified.last().unwrap().header().next_position().0, nonce + 1);
+            network.run_ms(1000);
+            network.stop_all();
+        }
+    }
+}
+
+#[test]
+fn a_hand_over_can_change_the_core_and_can_end_an_epoch_that_made_no_height() {
+    let mut network = Network::drained(4, Preview::NONE);
+    for core in BOTH_CORES {
+        let mut proposal = network.draft(&ALL, false).unwrap();
+        proposal.hand_over.plan.preview = core;
+        network.enact(&mut proposal, &ALL);
+        ALL.into_iter().for_each(|id| _ = network.apply(id, &proposal).unwrap());
+    }
+    ALL.into_iter().for_each(|id| network.start(id));
+    assert_eq!(network.pay(0, 1).header().epoch().0, 2);
+}
+
+#[test]
+fn an_empty_a_copied_or_a_damaged_folder_is_not_drained_and_is_left_as_it_was() {
+    let mut network = Network::drained(4, Preview::NONE);
+    let mut proposal = network.draft(&ALL, false).unwrap();
+    network.wipe(0);
+    network.disks[1] = network.disk(1).copy();
+    let log = network.files(2).into_keys().rfind(|name| name.starts_with("log")).unwrap();
+    let log = network.disk(2).open(&log).unwrap();
+    log.write_at(log.size().unwrap() / 2, b"damage").unwrap();
+    for id in 0..3 {
+        let before = network.files(id);
+        assert!(!network.report(id).unwrap().drained);
+        assert_eq!(code(network.seat(id).sign(&mut proposal)), "not_drained");
+        assert!(network.files(id) == before);
+    }
+}
+
+#[test]
+fn a_validator_that_holds_a_higher_height_does_not_sign() {
+    let mut network = Network::drained(4, Preview::NONE);
+    let lower = network.report(0).unwrap().heights.last().map(|last| last.height - 1);
+    assert_eq!(code(network.draft_at(lower, &ALL, false)), "would_give_up");
+    let mut proposal = network.draft_at(lower, &ALL, true).unwrap();
+    proposal.hand_over.plan.gives_up = false;
+    assert_eq!(code(network.seat(0).sign(&mut proposal)), "would_give_up");
+}
+
+#[test]
+fn a_validator_signs_one_plan_only_and_never_runs_the_old_epoch_again() {
+    let mut network = Network::drained(4, Preview::NONE);
+    let [mut first, mut second] = [(); 2].map(|()| network.draft(&ALL, false).unwrap());
+    network.seat(0).sign(&mut first).unwrap();
+    network.stop(0);
+    assert_eq!(code(network.seat(0).sign(&mut second)), "already_signed");
+    assert_eq!(code(network.report(0)), "already_signed");
+    assert_eq!(code(network.open(0)), "data_folder_sealed");
+    assert_eq!(code(network.seat(0).sign(&mut first)), "ok");
+}
+
+#[test]
+fn a_base_that_is_not_certified_is_not_signed() {
+    let mut network = Network::drained(4, Preview::NONE);
+    network.wipe(0);
+    let mut proposal = network.draft(&ALL, true).unwrap();
+    proposal.hand_over.plan.base.timestamp.0 += 1;
+    assert_eq!(code(network.seat(0).sign(&mut proposal)), "bad_plan");
+}
+
+#[test]
+fn a_hand_over_needs_a_quorum_and_leave_to_lack_more_than_is_safe() {
+    let mut network = Network::drained(7, Preview::NONE);
+    let mut proposal = network.draft(&Vec::from_iter(0..7), false).unwrap();
+    let codes = Vec::from_iter((0..6).map(|id| {
+        network.seat(id).sign(&mut proposal).unwrap();
+        code(proposal.enact(&network.chain, false))
+    }));
+    assert_eq!(codes[3..], ["too_few", "too_many_absent", "ok"]);
+}
+
+#[test]
+fn a_council_must_sign_too() {
+    let mut network = Network::drained(4, Preview::NONE);
+    let mut founding = network.draft(&ALL, false).unwrap();
+    let charter = &mut founding.hand_over.plan.charter;
+    charter.councillors.push(Member { key: key(100).public(), name: String::new() });
+    charter.threshold = 1;
+    network.enact(&mut founding, &ALL);
+    ALL.into_iter().for_each(|id| _ = network.apply(id, &founding).unwrap());
+
+    let mut proposal = network.draft(&ALL, false).unwrap();
+    ALL.into_iter().for_each(|id| _ = network.seat(id).sign(&mut proposal).unwrap());
+    assert_eq!(code(proposal.enact(&network.chain, true)), "too_few");
+    assert_eq!(code(proposal.approve(&network.chain, &key(0))), "not_a_councillor");
+    proposal.approve(&network.chain, &key(100)).unwrap();
+    assert_eq!(code(proposal.enact(&network.chain, false)), "ok");
+}

@@ -1,0 +1,44 @@
+//! The file of a chain's hand-overs, which holds the same JSON as `GET /v1/epochs` answers.
+
+use std::fs;
+use std::path::Path;
+
+use tidewater_types::api::Epochs;
+use tidewater_types::{Chain, ProofError};
+
+use crate::{FileError, FileKind, NodeConfig, load_chain, publish};
+
+const EPOCHS: FileKind = FileKind::new("epochs file", "bad_epochs");
+const RIVAL_EPOCHS: FileKind = FileKind::new("epochs file", "forked");
+
+/// Has `chain` verify and follow every hand-over in the file.
+pub fn load_epochs(path: &Path, chain: &Chain) -> Result<(), FileError> {
+    let text = EPOCHS.read(path)?;
+    let epochs: Epochs = serde_json::from_str(text.trim_start_matches('\u{feff}'))
+        .map_err(|why| EPOCHS.error(path, format!("it is not what /v1/epochs answers ({why})")))?;
+    epochs.hand_overs.into_iter().try_for_each(|hand_over| match chain.follow(hand_over) {
+        Ok(_) => Ok(()),
+        Err(why @ ProofError::RivalHandOver(_)) => Err(RIVAL_EPOCHS.error(path, why)),
+        Err(why) => Err(EPOCHS.error(path, why)),
+    })
+}
+
+/// Durably replaces the file with every hand-over that `chain` has followed.
+pub fn save_epochs(path: &Path, chain: &Chain) -> Result<(), FileError> {
+    let epochs = Epochs { hand_overs: chain.hand_overs() };
+    let json = serde_json::to_vec(&epochs).expect("it holds only text, numbers and lists");
+    let draft = path.with_added_extension("draft");
+    let written = fs::write(&draft, json).and_then(|()| publish(&draft, path));
+    written.map_err(|error| EPOCHS.error(path, error))
+}
+
+impl NodeConfig {
+    /// The chain of its genesis, in the latest epoch of its epochs file if there is one.
+    pub fn load_chain(&self) -> Result<Chain, FileError> {
+        let (chain, path) = (load_chain(&self.genesis)?, &self.epochs_file);
+        if path.try_exists().map_err(|error| EPOCHS.error(path, error))? {
+            load_epochs(path, &chain)?;
+        }
+        Ok(chain.latest())
+    }
+}

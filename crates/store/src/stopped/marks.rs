@@ -1,0 +1,76 @@
+//! The two small files that a hand-over keeps in a folder: the seal and the token.
+//!
+//! The **seal** is there from a validator's signature on a plan until its folder is converted. Its
+//! name ends in this format's version, so the first release refuses the folder too.
+//!
+//! The **token** shows that no validator has started on the folder since it was drawn. It covers
+//! its own file's time of birth, so a backup that is restored later has another.
+
+use std::io;
+
+use tidewater_types::{Digest, Domain, Epoch, Height, wire_struct};
+
+use crate::name::ending;
+use crate::{Disk, side_file};
+
+const TOKEN_FILE: &str = "token";
+const TOKEN: Domain = Domain::new("tidewater/folder-token");
+
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Seal {
+    /// The epoch that the plan begins.
+    pub epoch: Epoch,
+    pub plan: Digest,
+    pub converting: Option<Converting>,
+}
+wire_struct!(Seal { epoch, plan, converting });
+
+/// What a conversion decides before it changes the files from which it decided.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Converting {
+    /// The last of the folder's own heights that stays.
+    pub keeps: Height,
+    /// While the folder has this token, it is known never to have signed in the new epoch.
+    pub unsigned_with: Option<Digest>,
+}
+wire_struct!(Converting { keeps, unsigned_with });
+
+pub(crate) fn seal_name() -> String {
+    format!("sealed{}", ending())
+}
+
+impl Seal {
+    pub(super) fn read(disk: &dyn Disk) -> io::Result<Option<Self>> {
+        let seal = side_file::read(disk, &seal_name())?;
+        if seal.is_none() && disk.list()?.contains(&seal_name()) {
+            return Err(io::Error::other(format!("`{}` is damaged", seal_name())));
+        }
+        Ok(seal)
+    }
+
+    pub(super) fn write(&self, disk: &dyn Disk) -> io::Result<()> {
+        side_file::write(disk, &seal_name(), self)
+    }
+}
+
+pub(super) fn new_token(disk: &dyn Disk, random: [u8; 32]) -> io::Result<Digest> {
+    discard_token(disk)?;
+    side_file::write(disk, TOKEN_FILE, &Digest(random))?;
+    token(disk)?.ok_or_else(|| io::Error::other("the token could not be read back"))
+}
+
+pub(super) fn token(disk: &dyn Disk) -> io::Result<Option<Digest>> {
+    let Some(random) = side_file::read::<Digest>(disk, TOKEN_FILE)? else { return Ok(None) };
+    Ok(Some(TOKEN.hash_value(&(random, disk.open(TOKEN_FILE)?.born()?))))
+}
+
+/// Empties the file before it removes the name, since a backup of hard links shares the file.
+pub(crate) fn discard_token(disk: &dyn Disk) -> io::Result<()> {
+    if !disk.list()?.iter().any(|name| name == TOKEN_FILE) {
+        return Ok(());
+    }
+    let file = disk.open(TOKEN_FILE)?;
+    file.truncate(0)?;
+    file.sync()?;
+    disk.remove(TOKEN_FILE)
+}

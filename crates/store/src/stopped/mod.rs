@@ -1,0 +1,185 @@
+//! The folder of a validator that is not running, as an offline hand-over reads and converts it.
+//!
+//! Invariant: opening and reading change nothing, not even a torn tail. So after a refusal the
+//! program that wrote the folder can start on it again. Only this module reads data folder 4.
+
+mod convert;
+mod drained;
+pub(crate) mod marks;
+mod released;
+
+use std::sync::Arc;
+
+use tidewater_ledger::State;
+use tidewater_types::{Digest, Epoch, Height, HeightRecord, Round};
+
+pub use self::convert::{AtBase, Conversion};
+pub use self::drained::Undrained;
+use self::marks::Seal;
+use self::released::EitherFormat;
+use crate::blocks::BlockReader;
+use crate::catalogue::{Catalogue, Shared};
+use crate::checkpoint::Checkpoint;
+use crate::index::{Index, Summary};
+use crate::name::{Name, RELEASED_ENDING};
+use crate::recovery::{epoch_of, list, segments_of};
+use crate::replay::{replay, restore};
+use crate::side_file::{self, WITNESS};
+use crate::tail::{self, Tail, Watermark};
+use crate::{Disk, KeptWitness, Memory, Options, Replay, StoreError, StoreReader};
+
+/// A data folder of any known epoch, in the present format or that of the first release.
+pub struct Stopped {
+    /// The folder under its files' own names. The reader sees them all under the present ones.
+    disk: Arc<dyn Disk>,
+    reader: StoreReader,
+    options: Options,
+    epoch: Option<Epoch>,
+    is_released_format: bool,
+    /// Of the last segment, if there is one.
+    tail: Option<Tail>,
+    seal: Option<Seal>,
+}
+
+/// The ledger at one of a stopped folder's heights.
+pub struct Replayed<X> {
+    /// The ledger.
+    pub execution: X,
+    /// The height that it stands at, or `None` at the genesis.
+    pub record: Option<Arc<HeightRecord>>,
+    /// The collection round of the last height that came from the folder itself.
+    collected: Round,
+}
+
+impl Stopped {
+    /// Opens a folder for reading. The chain of `options` stands in its latest epoch.
+    pub fn open(disk: Arc<dyn Disk>, options: Options) -> Result<Self, StoreError> {
+        let is_released_format = disk.list()?.iter().any(|name| name.ends_with(RELEASED_ENDING));
+        let view: Arc<dyn Disk> = Arc::new(EitherFormat(disk.clone()));
+        let names = list(&*view)?;
+        let segments = segments_of(&names);
+        let epoch = epoch_of(&*view, &segments, &options.chain, options.validator)?;
+
+        let noted = Watermark::read_for(&*view, &options.chain)?;
+        let last = segments.last().copied();
+        let (mut catalogue, mut tail) = (Catalogue::default(), None);
+        catalogue.open_number = last.unwrap_or(0).max(noted.mark.segment).saturating_add(1);
+        catalogue.ripe_after = options.ripe_after;
+        for &number in &segments {
+            let is_last = Some(number) == last;
+            if !is_last && let Some(summary) = Summary::load(&*view, number) {
+                catalogue.add_sealed(summary);
+                continue;
+            }
+            let segment = BlockReader::open(&*view, Name::Segment(number))?;
+            catalogue.add_unwritten(Index::rebuild(&segment).seal(number, segment.file_bytes()));
+            tail = is_last.then(|| tail::examine(&segment, number, noted));
+            segment.confirm_damage()?;
+        }
+        for name in names {
+            if let Name::Checkpoint(height) = name {
+                catalogue.checkpoints.extend(Checkpoint::open(&*view, height)?.map(Arc::new));
+            }
+        }
+        catalogue.recount_retained();
+        let reader = StoreReader(Shared::new(view, catalogue, options.chain.epoch()));
+        let seal = Seal::read(&*disk)?;
+        Ok(Self { disk, reader, options, epoch, is_released_format, tail, seal })
+    }
+
+    /// The epoch in which it was last written, unless it has no log.
+    pub fn epoch(&self) -> Option<Epoch> {
+        self.epoch
+    }
+
+    /// Whether a validator of the latest epoch needs it [converted](Self::convert) first.
+    pub fn needs_converting(&self) -> bool {
+        let latest = self.options.chain.epoch();
+        match self.seal {
+            Some(seal) => seal.epoch <= latest,
+            None => self.epoch != Some(latest) || self.is_released_format,
+        }
+    }
+
+    /// The digest of the plan for which it is sealed, if it is.
+    pub fn sealed_for(&self) -> Option<Digest> {
+        self.seal.map(|seal| seal.plan)
+    }
+
+    /// Whether it may have signed or acknowledged more than it holds.
+    pub fn has_forgotten(&self) -> bool {
+        self.tail.as_ref().is_none_or(|tail| matches!(tail.memory, Memory::Forgotten))
+    }
+
+    /// A height from the log, or from a checkpoint.
+    pub fn height(&self, height: Height) -> Option<Arc<HeightRecord>> {
+        self.reader.logged(height).map(|(record, _)| Arc::new(record)).or_else(|| {
+            let checkpoints = self.reader.checkpoints();
+            Some(checkpoints.iter().find(|it| it.height == height)?.head()?.0)
+        })
+    }
+
+    /// The highest height that can be read, though it may lie beyond a gap.
+    pub fn highest(&self) -> Option<Arc<HeightRecord>> {
+        let runs = self.reader.0.catalogue.lock().held_runs();
+        let mut logged = runs.into_iter().rev().flat_map(|run| (run.first..=run.last).rev());
+        let logged = logged.find_map(|height| self.height(Height(height)));
+        let checkpoint = self.reader.checkpoint().map(|(record, _)| record);
+        logged.into_iter().chain(checkpoint).max_by_key(|record| record.height())
+    }
+
+    /// The lowest height at which it can rebuild the state: its oldest checkpoint, or 0 if it has
+    /// pruned nothing.
+    pub fn replays_from(&self) -> Height {
+        let catalogue = self.reader.0.catalogue.lock();
+        let oldest = catalogue.checkpoints.first().map(|it| it.height).unwrap_or_default();
+        let runs = catalogue.held_runs();
+        let is_whole = runs.first().is_some_and(|run| run.first == 1 && run.last >= oldest.0);
+        if is_whole { Height(0) } else { oldest }
+    }
+
+    /// The witness that it has stored, if that is a true one.
+    pub fn witness(&self) -> Result<Option<KeptWitness>, StoreError> {
+        let stored: Option<KeptWitness> = side_file::read(&*self.disk, WITNESS)?.flatten();
+        Ok(stored.filter(|stored| stored.shown.verify(&self.options.chain).is_ok()))
+    }
+
+    /// Rebuilds the ledger as far as the folder's heights follow one another, but not past `last`.
+    pub fn replay<X: Replay, E: From<StoreError>>(
+        &self,
+        last: Height,
+        opening: impl FnOnce() -> Result<State, E>,
+    ) -> Result<Replayed<X>, E> {
+        let checkpoints = self.reader.checkpoints();
+        let restored = checkpoints.iter().rev().filter(|it| it.height <= last).find_map(|it| {
+            let (state, record) = restore(it, &self.options.chain)?;
+            Some((state, Some((record, it.collected()))))
+        });
+        let start = match restored {
+            Some(restored) => restored,
+            None => (opening()?, None),
+        };
+        let (execution, reached) = replay::<X>(&self.reader, start, last, &self.options)?;
+        let (record, collected) = reached.unzip();
+        let collected = collected.unwrap_or_default().max(self.reader.0.tag(Round(0)));
+        Ok(Replayed { execution, record, collected })
+    }
+
+    /// Draws a token in place of any earlier one. It lasts until a validator next starts here, and
+    /// no copy of the folder has it.
+    pub fn new_token(&self, random: [u8; 32]) -> Result<Digest, StoreError> {
+        Ok(marks::new_token(&*self.disk, random)?)
+    }
+
+    /// The last token that was drawn, if it still lasts.
+    pub fn token(&self) -> Result<Option<Digest>, StoreError> {
+        Ok(marks::token(&*self.disk)?)
+    }
+
+    /// Durably keeps every program, old or new, from running the latest epoch on this folder again.
+    pub fn seal(&mut self, plan: Digest) -> Result<(), StoreError> {
+        assert!(self.sealed_for().is_none_or(|sealed| sealed == plan), "one plan only");
+        let seal = Seal { epoch: self.options.chain.epoch() + 1, plan, converting: None };
+        Ok(self.seal.get_or_insert(seal).write(&*self.disk)?)
+    }
+}
