@@ -22,6 +22,8 @@ pub(super) enum Event {
         session: Session,
         message: Bytes,
     },
+    /// A liar sends a peer what it has held back.
+    Release(HostId, ValidatorId, Bytes),
     /// A host notices that a link is dead.
     Hangup {
         host: HostId,

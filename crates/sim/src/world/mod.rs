@@ -165,6 +165,7 @@ impl<'a> World<'a> {
                     }
                 }
                 Event::Defection(host) => self.defect(host),
+                Event::Release(host, peer, reply) => self.reply(host, peer, reply)?,
                 Event::Dial => self.dial(),
                 Event::Begin(number) => self.begin(number),
                 Event::End(number) => self.end(number)?,
