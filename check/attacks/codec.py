@@ -97,6 +97,7 @@ class Reader:
     def header(self) -> Stamp:
         assert (self.tag(), self.unsigned()) == (0, 10), "the header is not of protocol 10"
         _epoch, _setbacks, _history = self.unsigned(), self.unsigned(), self.digest()
+        _checkpoint, _ripening, _body = self.unsigned(), self.take(8), self.digest()
         height, _previous, timestamp_ms = self.unsigned(), self.digest(), self.unsigned()
         self.unsigned(), self.unsigned(), self.take(4 * 32)
         return Stamp(height, timestamp_ms)

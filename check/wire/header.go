@@ -14,6 +14,10 @@ type Extension struct {
 	IsExtended               bool
 	Version, Epoch, Setbacks uint64
 	History                  Digest
+	// Only validators that are catching up read these three.
+	Checkpoint uint64
+	Ripening   [8]byte
+	Body       Digest
 }
 
 // Header sums up one height.
@@ -30,6 +34,7 @@ func (h Header) Digest() Digest {
 	domain, w := "tidewater/header", Writer{}
 	if h.IsExtended {
 		domain, w = "tidewater/header-10", w.Byte(0).Uint(h.Version).Uint(h.Epoch).Uint(h.Setbacks).Raw(h.History[:])
+		w = w.Uint(h.Checkpoint).Raw(h.Ripening[:]).Raw(h.Body[:])
 	}
 	w = w.Uint(h.Height).Raw(h.Previous[:]).Uint(h.Timestamp).Uint(h.FirstPosition).Uint(h.Transactions)
 	return Hash(domain, w, h.Order[:], h.Results[:], h.State[:], h.Resume[:])
@@ -78,7 +83,7 @@ func readHeader(r *Reader) Header {
 	var extension Extension
 	if len(r.rest) > 0 && r.rest[0] == 0 {
 		r.raw(1)
-		extension = Extension{true, r.u32(), r.u64(), r.u64(), r.digest()}
+		extension = Extension{true, r.u32(), r.u64(), r.u64(), r.digest(), r.u64(), [8]byte(r.raw(8)), r.digest()}
 	}
 	h := Header{extension, r.u64(), r.digest(), r.u64(), r.u64(), r.u64(), r.digest(), r.digest(), r.digest(), r.digest()}
 	if h.Height == 0 {

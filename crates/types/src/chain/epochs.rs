@@ -174,10 +174,26 @@ impl Chain {
 
     /// The extension of this epoch's header that follows `last`, where `frontier` is of the headers
     /// up to `last`. Protocol 9 has none.
+    ///
+    /// What depends on the height itself is left to the caller: its `body`, and whether to
+    /// [mark](Extension::mark_checkpoint) it.
     pub fn extension_after(&self, last: Option<&Header>, frontier: &Frontier) -> Option<Extension> {
         let setbacks = last.map_or(0, |last| last.time().setbacks).max(self.first_setbacks());
+        let (checkpoint, ripening) = match last {
+            Some(base) if last == self.base() => (base.height, Default::default()),
+            _ => last.map(Header::ripen).unwrap_or_default(),
+        };
+        let body = Digest::default();
         let (version, epoch, history) = (self.version(), self.epoch(), frontier.root());
-        (!self.is_protocol_9()).then_some(Extension { version, epoch, setbacks, history })
+        (!self.is_protocol_9()).then_some(Extension {
+            version,
+            epoch,
+            setbacks,
+            history,
+            checkpoint,
+            ripening,
+            body,
+        })
     }
 
     /// Whether `frontier` is of the headers before `header`, as its `history` says.

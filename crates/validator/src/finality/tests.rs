@@ -2,7 +2,7 @@
 
 use tidewater_consensus::Load;
 use tidewater_ledger::State;
-use tidewater_types::{Header, Position, Wire};
+use tidewater_types::{Chain, Header, Outline, Position, Wire};
 
 use super::*;
 use crate::fixture::{batch, config, header, record, resume};
@@ -24,6 +24,38 @@ fn a_checkpoint_is_due_when_the_height_the_position_or_the_load_passes_a_multipl
     assert_eq!(around(3 * positions).map(|span| is_due(1, span, some)), only_the_second);
     assert_eq!(around(3 * 128 * positions).map(|span| is_due(1, some, span)), only_the_second);
     assert!(!is_due(1, some, around(3 * positions)[1]));
+}
+
+#[test]
+fn a_header_names_the_last_checkpoint_that_is_ripe_and_leads_back_to_the_one_before() {
+    for every in [1, 3, 64, 100] {
+        let mut genesis = config(4).chain.genesis().clone();
+        genesis.protocol.checkpoint_heights = every;
+        let (state, chain) = (State::genesis(&genesis), Chain::new(genesis).unwrap());
+        let mut execution = Execution::new(chain.into(), 1, state, None);
+        for height in 1..300 {
+            let header = execution.execute(Default::default(), Vec::new(), Bytes::new()).header;
+            let last_due_by = |height: Height| Height(height.0 - height.0 % every);
+            assert_eq!(header.checkpoint(), last_due_by(Height(height) - RIPE_AFTER));
+            assert_eq!(header.previous_checkpoint(), last_due_by(Height(height) - 1));
+        }
+    }
+}
+
+#[test]
+fn a_header_commits_to_each_chunk_of_its_record() {
+    let chain = config(4).chain;
+    let mut execution = Execution::new(chain.clone(), 1, State::genesis(chain.genesis()), None);
+    let batches = vec![batch(&chain, 0, 11_000), batch(&chain, 1, 11_000)];
+    let Computed { header, resume, batches, executed } =
+        execution.execute(Default::default(), batches, Bytes::from("resume"));
+    let certified = crate::fixture::certify(&chain, header);
+    let record = HeightRecord { certified, resume, batches, results: executed.results };
+    let body = record.encode().slice(record.certified.encode().len()..);
+    let outline = Outline::of(&body);
+    assert_eq!(header.extension.unwrap().body, outline.digest());
+    let second = &body[Outline::CHUNK_BYTES..][..Outline::CHUNK_BYTES];
+    assert!(outline.has(1, second) && !outline.has(0, second) && !outline.has(1, &second[1..]));
 }
 
 /// Heights from 1 upwards, and no checkpoint.
