@@ -40,6 +40,13 @@ fn main() {
     write("answers_json", replies().iter().map(json).chain(lookups.iter().map(json)).chain(others));
     write("replies", replies().windows(2).map(response));
 
+    let epochs = Epochs { hand_overs: vec![WORLD.hand_over()] };
+    let saved = WORLD.receipts().map(|receipt| {
+        let (hand_overs, anchor) = (epochs.hand_overs.clone(), Some(Anchor::Between(Vec::new())));
+        SavedReceipt { receipt, hand_overs, anchor }.encode()
+    });
+    write("hand_overs", saved.chain([epochs.encode(), json(&epochs)]));
+
     write("link_packets", [link_script()]);
     let pieces = WORLD.pieces.iter().map(|(index, piece)| tagged(*index as u8, piece));
     write("snapshot", pieces.chain([tagged(u8::MAX, &WORLD.manifest)]));

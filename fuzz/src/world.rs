@@ -203,6 +203,14 @@ impl World {
         graph(&self.chain, &self.parcels)
     }
 
+    /// A hand-over at the last height, which every validator has signed.
+    pub fn hand_over(&self) -> Arc<HandOver> {
+        let plan = Plan { gives_up: true, ..Plan::after(&self.chain, *self.last().header()) };
+        let sign = |id: ValidatorId| (id, plan.sign(&self.chain, &key(id.0)));
+        let validators = self.chain.committee().members().map(sign).collect();
+        Arc::new(HandOver { plan, validators, councillors: Vec::new() })
+    }
+
     pub fn last(&self) -> &Arc<HeightRecord> {
         self.records.last().unwrap()
     }

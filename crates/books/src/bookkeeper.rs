@@ -8,14 +8,14 @@ use std::{io, mem};
 
 use tidewater_types::state::Profile;
 use tidewater_types::{
-    AccountId, CertifiedHeader, Chain, Height, HeightRecord, Timestamp, VenueId,
+    AccountId, CertifiedHeader, Chain, Digest, Height, HeightRecord, Timestamp, VenueId,
 };
 
 use crate::balances::{Balances, last_brought_forward};
 use crate::books::{SCHEMA_VERSION, Summary};
 use crate::database::{Access, Database, Value, row};
 use crate::rows::{CHUNK_ROWS, Rows};
-use crate::{Error, Location, Moment, last_certified};
+use crate::{Error, Location, Moment, hand_overs, last_certified};
 
 /// Balances are brought forward once there have been this many rows for each account. That bounds
 /// both what they add to the books, and the entries that must be read to find a balance.
@@ -40,6 +40,8 @@ impl Settings {
 /// The one writer of some books. After an error it must be dropped, and the books opened again.
 pub struct Bookkeeper {
     database: Box<dyn Database>,
+    /// In the latest epoch that the books have been taken into.
+    chain: Chain,
     /// As it will be after the next commit.
     summary: Summary,
     committed: Height,
@@ -47,11 +49,15 @@ pub struct Bookkeeper {
     last_certified: Option<Arc<CertifiedHeader>>,
     balances: Balances,
     pending: Rows,
+    /// The digests of the headers since the last commit.
+    pending_headers: Vec<Digest>,
 }
 
 impl Bookkeeper {
     /// Takes up books where they were left. If there are none, it starts them with the `opening`
     /// accounts, which it does not otherwise ask for.
+    ///
+    /// `chain` follows the hand-overs that the books have, and the books cross those that it has.
     pub fn open<Accounts: Iterator<Item = io::Result<(Profile, u64)>>>(
         location: &Location,
         chain: &Chain,
@@ -62,8 +68,9 @@ impl Bookkeeper {
         if !database.has_table("books")? {
             start(&mut *database, chain, settings, opening().map_err(Error::Opening)?)?;
         }
+        Summary::read(&mut *database)?.check(chain, settings.venue)?;
+        let chain = hand_overs::cross_all(&mut *database, chain)?;
         let summary = Summary::read(&mut *database)?;
-        summary.check(chain, settings.venue)?;
 
         let mut balances = Balances::default();
         database.each("SELECT account FROM accounts", &[], &mut |row| {
@@ -75,6 +82,8 @@ impl Bookkeeper {
         Ok(Self {
             last_certified: last_certified::open(&mut *database)?,
             database,
+            chain,
+            pending_headers: Vec::new(),
             committed: summary.height,
             timestamp: end.time.0,
             summary,
@@ -100,10 +109,9 @@ impl Bookkeeper {
 
     /// Enters the next height, which has been verified. Nobody sees it before the next commit.
     pub fn enter(&mut self, record: &HeightRecord) -> Result<(), Error> {
+        self.check_follows(record)?;
+        self.pending_headers.push(record.header().digest());
         let summary = &mut self.summary;
-        if record.header().previous.to_string() != summary.header {
-            return Err(Error::Forked(record.height()));
-        }
         self.timestamp = record.header().timestamp;
         self.last_certified = Some(record.certified.clone());
         let before = self.pending.len();
@@ -114,6 +122,23 @@ impl Bookkeeper {
             self.commit()?;
         }
         Ok(())
+    }
+
+    fn check_follows(&mut self, record: &HeightRecord) -> Result<(), Error> {
+        let header = record.header();
+        if header.epoch() > self.chain.epoch() {
+            return Err(Error::NewEpoch(header.height));
+        }
+        if header.previous.to_string() == self.summary.header {
+            return Ok(());
+        }
+        // The books are on the side of a fork that a hand-over gave up, if this epoch has ended so.
+        match self.chain.hand_overs().get(header.epoch().0 as usize) {
+            Some(end) if end.plan.gives_up => {
+                Err(hand_overs::close(&mut *self.database, &end.plan.base))
+            }
+            _ => Err(Error::Forked(header.height)),
+        }
     }
 
     /// Makes every height that has been entered durable and visible, all at once.
@@ -135,6 +160,8 @@ impl Bookkeeper {
         if let Some(certified) = &self.last_certified {
             last_certified::write(&mut *self.database, certified)?;
         }
+        let digests = mem::take(&mut self.pending_headers);
+        hand_overs::note_headers(&mut *self.database, height, &digests)?;
         self.database.run("COMMIT")?;
         self.committed = height;
         Ok(())
@@ -168,7 +195,7 @@ fn start(
     const ZERO: Value = Value::Integer(0);
     database.run("BEGIN")?;
     database.create_tables(include_str!("schema.sql"))?;
-    database.create_tables(include_str!("preview.sql"))?;
+    database.create_tables(include_str!("trades.sql"))?;
     let (id, keeper) = (chain.id().to_string(), venue.map(|venue| venue.0));
     let venues = chain.genesis().venues.len() as u64;
     let books = row![SCHEMA_VERSION, id.clone(), keeper, period_rows, ZERO, id, ZERO, ZERO, venues];

@@ -1,7 +1,8 @@
 //! Reading the books.
 //!
-//! Each answer is as of a height that was whole when the books were opened, and rows are never
-//! changed. So it is consistent while more heights are entered, and is never withdrawn.
+//! Each answer is as of a height that was whole when the books were opened, and its rows are never
+//! changed, but for empty heights that a hand-over drops. So it is consistent while more heights are
+//! entered.
 
 use serde::Serialize;
 use tidewater_client::{Cause, for_each_movement};
@@ -32,7 +33,7 @@ pub(crate) struct Summary {
     pub header: String,
     pub period: u64,
     pub filled_rows: u64,
-    /// Whether the books have what `preview.sql` adds.
+    /// Whether the books have what `trades.sql` adds.
     pub has_trades: bool,
 }
 
@@ -283,6 +284,7 @@ impl Summary {
         if version != SCHEMA_VERSION {
             return Err(Error::Other(format!("of version {version}, not {SCHEMA_VERSION}")));
         }
+        crate::hand_overs::check_open(database)?;
         let row = database.one(ALL, &[])?.ok_or(Error::Missing)?;
         Ok(Self {
             chain: row[0].text().into(),

@@ -3,7 +3,7 @@
 use std::error::Error as _;
 use std::io;
 
-use tidewater_types::{AccountId, Height, VenueId};
+use tidewater_types::{AccountId, Height, ProofError, VenueId};
 
 use crate::Time;
 
@@ -34,6 +34,20 @@ pub enum Error {
     /// A verified height is not the one that comes next.
     #[error("height {0} does not follow the last header in the books; the chain has two histories")]
     Forked(Height),
+    /// They hold history that a hand-over at this base has given up, or may have.
+    #[error(
+        "these books hold history that the chain gave up when it went on from height {0}, so they \
+         are closed, with every row kept. Index the chain again into a new database. Whatever the \
+         table `transactions` has only here did not happen: that is every row above height {0}, and \
+         after a fork some lower ones"
+    )]
+    GivenUp(Height),
+    /// A hand-over in the books is not the chain's.
+    #[error("these books have followed another history: {0}")]
+    OtherHistory(ProofError),
+    /// A height is of an epoch that began after the books were opened.
+    #[error("height {0} is of a new epoch; open the books again, to take them into it")]
+    NewEpoch(Height),
     /// The question reaches past the last height, so its answer could still change.
     #[error(
         "the books end at height {height}, of {time}; ask again once `tidewater index` has brought \
@@ -82,7 +96,9 @@ impl Error {
             Self::Missing => "no_books",
             Self::Other(_) | Self::OtherVenue(_) => "other_books",
             Self::Opening(_) => "bad_accounts_file",
-            Self::Forked(_) => "forked",
+            Self::Forked(_) | Self::OtherHistory(_) => "forked",
+            Self::GivenUp(_) => "given_up",
+            Self::NewEpoch(_) => "unknown_epoch",
             Self::Behind { .. } => "books_behind",
             Self::Backwards => "bad_span",
             Self::UnknownAccount(_) => "unknown_account",

@@ -10,6 +10,7 @@ mod books;
 pub mod camt;
 mod database;
 mod error;
+mod hand_overs;
 mod last_certified;
 mod moment;
 mod rows;

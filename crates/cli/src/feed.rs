@@ -11,9 +11,11 @@ use std::time::{Duration, Instant};
 use tidewater_books::{Moment, Time};
 use tidewater_client::{Client, Error, LogStart};
 use tidewater_types::api::Identity;
-use tidewater_types::{CertifiedHeader, Chain, Height, HeightRecord};
-use tokio::signal::unix::{SignalKind, signal};
+use tidewater_types::{CertifiedHeader, Chain, Epoch, Height, HeightRecord};
+use tokio::signal::unix::{Signal, SignalKind, signal};
+use tokio::sync::Mutex;
 
+use crate::epochs;
 use crate::operator::history::Reader;
 use crate::output::Failure;
 use crate::venue::with_client;
@@ -21,6 +23,10 @@ use crate::when::When;
 
 const HEIGHTS_AHEAD: usize = 64;
 const REPORT_EVERY: Duration = Duration::from_secs(10);
+/// How often a feed that is waiting for a height looks whether a hand-over has been followed.
+const LOOK_EVERY: Duration = Duration::from_millis(200);
+/// The code of the failure with which a feed ends at a new hand-over. No user sees it.
+const HANDED_OVER: &str = "handed_over";
 
 /// Where heights go.
 pub trait Sink {
@@ -46,6 +52,23 @@ pub struct Feed {
     pub history: Option<PathBuf>,
 }
 
+/// Runs a job that opens a sink and [pours](Feed::pour) into it, again after each hand-over.
+///
+/// A sink drops what a hand-over gave up as it is opened, so those are looked for first.
+pub fn across_hand_overs<T>(
+    chain: &Arc<Chain>,
+    identity: &Option<Identity>,
+    mut job: impl FnMut() -> Result<T, Failure>,
+) -> Result<T, Failure> {
+    epochs::follow(chain, identity.clone())?;
+    loop {
+        match job() {
+            Err(Failure { code: HANDED_OVER, message }) => tracing::info!("{message}"),
+            ending => return ending,
+        }
+    }
+}
+
 impl Feed {
     /// Gives `sink` every height, and has it commit once it has held one for `patience`.
     pub fn pour(self, sink: &mut impl Sink, patience: Duration) -> Result<(), Failure> {
@@ -66,18 +89,17 @@ impl Feed {
         mut witness: Option<Arc<CertifiedHeader>>,
         out: &SyncSender<HeightRecord>,
     ) -> Result<(), Failure> {
-        let Some(first) = self.read_history(&mut witness, out)? else { return Ok(()) };
+        let epoch = self.chain.latest().epoch();
+        let Some(first) = self.read_history(epoch, &mut witness, out)? else { return Ok(()) };
         with_client(self.chain.clone(), self.identity.clone(), async |client| {
             if let Some(Err(why)) = witness.map(|last| client.keep_witness(&last)) {
                 tracing::warn!("the last stored header is shown to no validator, since {why}");
             }
-            let listen = |kind| signal(kind).map_err(|error| Failure::new("system", error));
-            let mut terminate = listen(SignalKind::terminate())?;
-            let mut interrupt = listen(SignalKind::interrupt())?;
             tokio::select! {
-                ending = self.follow(&client, first, out) => return ending,
-                _ = terminate.recv() => {}
-                _ = interrupt.recv() => {}
+                biased;
+                signalled = signalled() => signalled?,
+                failure = handed_over(client.chain(), epoch) => return Err(failure),
+                ending = self.follow(&client, epoch, first, out) => return ending,
             }
             // A script that goes on to close its books must not take this for the end.
             let early = |until| Failure::new("interrupted", format!("stopped before {until}"));
@@ -88,12 +110,14 @@ impl Feed {
     /// Returns the height to ask validators for, unless no more are wanted.
     fn read_history(
         &self,
+        epoch: Epoch,
         last: &mut Option<Arc<CertifiedHeader>>,
         out: &SyncSender<HeightRecord>,
     ) -> Result<Option<Height>, Failure> {
         let Some(folder) = &self.history else { return Ok(Some(self.first)) };
         let mut reader = Reader::open(folder, self.chain.clone(), Some(self.first))?;
         while let Some(record) = reader.next()? {
+            check_epoch(&self.chain, epoch)?;
             *last = Some(record.certified.clone());
             if !hand_over(record, self.until, out) {
                 return Ok(None);
@@ -105,6 +129,7 @@ impl Feed {
     async fn follow(
         &self,
         client: &Client,
+        epoch: Epoch,
         first: Height,
         out: &SyncSender<HeightRecord>,
     ) -> Result<(), Failure> {
@@ -113,11 +138,46 @@ impl Feed {
             until => until,
         };
         let mut log = client.log(LogStart::Height(first));
-        while hand_over(log.next().await?, until, out) {
+        loop {
+            let record = log.next().await;
+            let record = check_epoch(&self.chain, epoch).and(record.map_err(Failure::from))?;
+            if !hand_over(record, until, out) {
+                return Ok(());
+            }
             // Heights that have already arrived would otherwise keep a signal from being seen.
             tokio::task::yield_now().await;
         }
-        Ok(())
+    }
+}
+
+/// Fails if a later epoch than this is known.
+fn check_epoch(chain: &Chain, epoch: Epoch) -> Result<(), Failure> {
+    let Some(base) = chain.end_of(epoch) else { return Ok(()) };
+    Err(Failure::new(HANDED_OVER, format!("epoch {epoch} ended at height {}", base.height)))
+}
+
+/// The log may be waiting for a height far above the base, so this does not wait for the log.
+async fn handed_over(chain: &Chain, epoch: Epoch) -> Failure {
+    loop {
+        match check_epoch(chain, epoch) {
+            Ok(()) => tokio::time::sleep(LOOK_EVERY).await,
+            Err(failure) => return failure,
+        }
+    }
+}
+
+/// Waits for SIGTERM or SIGINT. The listeners outlive a feed, so one between two feeds is not lost.
+async fn signalled() -> Result<(), Failure> {
+    static LISTENERS: Mutex<Option<[Signal; 2]>> = Mutex::const_new(None);
+    let listen = |kind| signal(kind).map_err(|error| Failure::new("system", error));
+    let mut listeners = LISTENERS.lock().await;
+    let [terminate, interrupt] = match &mut *listeners {
+        Some(both) => both,
+        none => none.insert([listen(SignalKind::terminate())?, listen(SignalKind::interrupt())?]),
+    };
+    tokio::select! {
+        _ = terminate.recv() => Ok(()),
+        _ = interrupt.recv() => Ok(()),
     }
 }
 

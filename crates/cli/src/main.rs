@@ -3,6 +3,7 @@
 mod books;
 mod council;
 mod demo;
+mod epochs;
 mod feed;
 mod localnet;
 mod migrate;
@@ -57,6 +58,8 @@ enum Command {
     Nonce(venue::read::NonceOptions),
     /// Verifies a saved receipt against the genesis file, offline, and shows what it proves.
     Verify(venue::verify::Options),
+    /// Shows the newest epoch, and the verified hand-overs that lead to it.
+    Epochs(epochs::Options),
     /// Lists every movement on a venue's accounts, from the verified log.
     Statement(venue::statement::Options),
     /// Follows the verified log into SQLite or PostgreSQL.
@@ -106,6 +109,7 @@ fn main() -> ExitCode {
         Command::Account(options) => venue::read::account(&options),
         Command::Nonce(options) => venue::read::nonce(&options),
         Command::Verify(options) => venue::verify::run(&options),
+        Command::Epochs(options) => epochs::run(&options),
         Command::Statement(options) => venue::statement::run(&options),
         Command::Index(options) => books::index::run(&options),
         Command::Books(question) => books::run(&question),

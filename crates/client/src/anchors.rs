@@ -8,10 +8,12 @@ use std::collections::BTreeMap;
 use std::sync::{Mutex, MutexGuard};
 
 use tidewater_types::api::MAX_ANCESTORS;
-use tidewater_types::{Digest, Epoch, Header, Height, ProofError};
+use tidewater_types::{Anchor, Digest, Epoch, Header, Height, ProofError};
 
 /// After this many digests have been added, all but the marks are forgotten.
 const THINNED_AFTER: usize = 1 << 16;
+/// This many headers below each base are kept whole, for saved receipts. They take 2.5 MB as JSON.
+const LONGEST_ANCHOR: u64 = 4096;
 
 #[derive(Default)]
 pub(crate) struct Anchors(Mutex<Ancestors>);
@@ -20,12 +22,14 @@ pub(crate) struct Anchors(Mutex<Ancestors>);
 struct Ancestors {
     digests: BTreeMap<(Epoch, Height), Digest>,
     added: usize,
+    headers: BTreeMap<(Epoch, Height), Header>,
 }
 
 /// A header that is known to be a base, or an ancestor of one.
 #[derive(Clone, Copy)]
 pub(crate) struct Ancestor {
     epoch: Epoch,
+    base: Height,
     pub height: Height,
     pub digest: Digest,
 }
@@ -35,8 +39,10 @@ impl Anchors {
     pub fn nearest(&self, base: &Header, height: Height) -> Ancestor {
         let (epoch, ancestors) = (base.epoch(), self.lock());
         match ancestors.digests.range((epoch, height)..(epoch + 1, Height(0))).next() {
-            Some((&(_, height), &digest)) => Ancestor { epoch, height, digest },
-            None => Ancestor { epoch, height: base.height, digest: base.digest() },
+            Some((&(_, height), &digest)) => Ancestor { epoch, base: base.height, height, digest },
+            None => {
+                Ancestor { epoch, base: base.height, height: base.height, digest: base.digest() }
+            }
         }
     }
 
@@ -54,8 +60,18 @@ impl Anchors {
             expected = header.previous;
             ancestors.digests.insert((top.epoch, header.height - 1), expected);
             ancestors.added += 1;
+            if top.base.since(header.height) <= LONGEST_ANCHOR {
+                ancestors.headers.insert((top.epoch, header.height), *header);
+            }
         }
         Ok(())
+    }
+
+    /// The headers between `header` and `base`, if they have been walked and kept.
+    pub fn between(&self, header: &Header, base: &Header) -> Option<Anchor> {
+        let ancestors = self.lock();
+        let kept = |height| ancestors.headers.get(&(base.epoch(), Height(height))).copied();
+        (header.height.0 + 1..base.height.0).map(kept).collect::<Option<_>>().map(Anchor::Between)
     }
 
     fn lock(&self) -> MutexGuard<'_, Ancestors> {

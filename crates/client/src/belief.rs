@@ -7,7 +7,9 @@
 use std::sync::Arc;
 
 use tidewater_types::api::{Epochs, MAX_ANCESTORS};
-use tidewater_types::{CertifiedHeader, Epoch, Header, Height, ProofError, Wire};
+use tidewater_types::{
+    CertifiedHeader, Epoch, Header, Height, ProofError, Receipt, SavedReceipt, Wire,
+};
 
 use crate::anchors::Ancestor;
 use crate::link::MAX_SHORT_BYTES;
@@ -55,6 +57,14 @@ impl Client {
                 verdict => return Ok(verdict.is_ok()),
             }
         }
+    }
+
+    /// A receipt that this client has verified, with all that anyone else needs but the genesis.
+    pub fn to_saved(&self, receipt: &Receipt) -> SavedReceipt {
+        let (header, chain) = (&receipt.certified.header, self.chain());
+        let anchor =
+            chain.anchor_needed(header).and_then(|base| self.anchors().between(header, &base));
+        SavedReceipt { receipt: receipt.clone(), hand_overs: chain.hand_overs(), anchor }
     }
 
     pub(crate) fn verify_certificate(

@@ -18,6 +18,10 @@ impl Reads<'_> {
     /// The same with its proof, to be shown to someone else.
     pub async fn council_read(self) -> Result<CouncilRead, Error> {
         if !self.client.chain().has_council() {
+            // A hand-over may have founded one.
+            self.client.follow_epochs().await?;
+        }
+        if !self.client.chain().has_council() {
             return Err(Error::NoCouncil);
         }
         self.client

@@ -19,6 +19,7 @@ use tidewater_types::api::Code;
 use tidewater_types::{Epoch, Header, Timestamp};
 use tokio::sync::{Mutex, watch};
 
+use crate::denials::Denials;
 use crate::sender::now;
 use crate::{Client, Error};
 
@@ -126,19 +127,28 @@ impl Client {
         }
     }
 
-    /// Asks every validator for hand-overs, and returns how many answered, up to a quorum.
-    pub async fn ask_for_hand_overs(&self) -> usize {
+    /// Asks every validator for hand-overs, and returns how many answered, up to a quorum. It fails
+    /// if none did.
+    pub async fn ask_for_hand_overs(&self) -> Result<usize, Error> {
         let committee = self.chain().committee();
-        let ask = |id| async move { self.validator(id).follow_epochs().await };
+        let ask = |id| async move { (id, self.validator(id).follow_epochs().await) };
         let mut asked = FuturesUnordered::from_iter(committee.members().map(ask));
-        let mut answers = 0;
-        while answers < committee.quorum()
-            && let Some(answer) = asked.next().await
+        let (mut answers, mut denials, mut failure) = (0, Denials::default(), None);
+        // The trusted hand-over may be one that most validators have a rival of.
+        while (answers < committee.quorum() || self.chain().awaited().is_some())
+            && let Some((validator, answer)) = asked.next().await
         {
-            // A validator of protocol 9 has no such route, and knows no hand-over.
-            let is_answer = answer.err().is_none_or(|it| it.code() == Some(Code::UnknownPath));
-            answers += usize::from(is_answer);
+            match answer {
+                // A validator of protocol 9 has no such route, and knows no hand-over.
+                Err(fault) if fault.code() != Some(Code::UnknownPath) => {
+                    denials.note(validator, &fault);
+                    failure = Some(Error::Unanswered { validator, fault });
+                }
+                _ => answers += 1,
+            }
         }
-        answers
+        self.check_unrivalled()?;
+        denials.check(committee)?;
+        failure.filter(|_| answers == 0).map_or(Ok(answers), Err)
     }
 }

@@ -15,6 +15,7 @@ use crate::calls::{Call, Scope, Unforked};
 use crate::errors::{Problem, invalid};
 use crate::files::{Genesis, Key};
 use crate::history::{History, Source};
+use crate::values::Verified;
 
 /// How often a call that may run out of patience looks for progress.
 const LOOK_EVERY: Duration = Duration::from_millis(250);
@@ -107,8 +108,9 @@ impl Client {
 
     fn submit(&self, py: Python<'_>, batches: Vec<Decoded<Batch>>) -> PyResult<Call> {
         let batches = all_decoded(batches);
-        self.scope
-            .call(py, |it| async move { it.patiently(|| (), it.client.submit(&batches)).await })
+        self.scope.call(py, |it| async move {
+            Ok(Verified(it.patiently(|| (), it.client.submit(&batches)).await?, it.client.clone()))
+        })
     }
 
     fn latest(&self, py: Python<'_>) -> PyResult<Call> {
@@ -152,10 +154,11 @@ impl Client {
     ) -> PyResult<Call> {
         let (venue, nonce) = (self.known(venue)?, Nonce(nonce.0));
         self.scope.call(py, |it| async move {
-            Ok(match at_least {
+            let lookup = match at_least {
                 Some(_) => it.reads(at_least).await?.lookup(venue, nonce).await?,
                 None => it.ready().await.lookup(venue, nonce).await?,
-            })
+            };
+            Ok(Verified(lookup, it.client))
         })
     }
 

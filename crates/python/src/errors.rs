@@ -58,7 +58,7 @@ fn of_library(error: &Error) -> PyErr {
         Error::IdInUse(_) => "IdInUseError",
         Error::UsedBefore(_) => "UsedBeforeError",
         Error::TooManyRuns(_) => "TooManyRunsError",
-        Error::Forked(_) => "ForkedError",
+        Error::Forked(_) | Error::RivalHandOvers(_) => "ForkedError",
         Error::NotHeld => "NotHeldError",
         Error::NotCurrent { .. } => "NotCurrentError",
         Error::NotAdmitted(_) => "NotAdmittedError",

@@ -5,9 +5,9 @@ use std::sync::Arc;
 
 use pyo3::prelude::*;
 use pyo3::types::PyTuple;
-use tidewater_settings::{FileError, KeyFile, KeyUse, load_chain};
+use tidewater_settings::{FileError, KeyFile, KeyUse, load_chain, load_epochs};
 use tidewater_types::api::Identity;
-use tidewater_types::{Chain, SecretKey, VenueId};
+use tidewater_types::{Chain, Digest, SecretKey, VenueId};
 
 use crate::arguments::Number;
 use crate::errors::invalid;
@@ -17,7 +17,7 @@ use crate::values::Object;
 fn load<T: Send>(
     py: Python<'_>,
     path: &Path,
-    read: fn(&Path) -> Result<T, FileError>,
+    read: impl FnOnce(&Path) -> Result<T, FileError> + Send,
 ) -> PyResult<T> {
     py.detach(|| read(path)).or_else(|error| {
         py.import("io")?.call_method1("FileIO", (path.as_os_str(),))?.call_method0("close")?;
@@ -31,9 +31,26 @@ pub struct Genesis(pub Arc<Chain>);
 
 #[pymethods]
 impl Genesis {
+    /// A client follows hand-overs by itself. Offline, `epochs` is a file of them. With `trust`, only
+    /// the history that has the hand-over with that digest is believed.
     #[staticmethod]
-    fn load(py: Python<'_>, path: PathBuf) -> PyResult<Self> {
-        load(py, &path, load_chain).map(|chain| Self(chain.into()))
+    #[pyo3(signature = (path, *, epochs = None, trust = None))]
+    fn load(
+        py: Python<'_>,
+        path: PathBuf,
+        epochs: Option<PathBuf>,
+        trust: Option<[u8; 32]>,
+    ) -> PyResult<Self> {
+        let chain = load(py, &path, load_chain)?;
+        trust.into_iter().for_each(|digest| chain.trust(Digest(digest)));
+        epochs.iter().try_for_each(|file| load(py, file, |file| load_epochs(file, &chain)))?;
+        Ok(Self(chain.into()))
+    }
+
+    /// The newest epoch whose hand-over has been verified, by anything that was given this genesis.
+    #[getter]
+    fn epoch(&self) -> u64 {
+        self.0.latest().epoch().0
     }
 
     #[getter]

@@ -4,15 +4,15 @@ use pyo3::prelude::*;
 use pyo3::types::{PyBytes, PyDict};
 use tidewater_client::{Draft, movements};
 use tidewater_types::{
-    Batch, BatchTerms, Digest, HeightRecord, Nonce, Part, Receipt, Signature, Timestamp, VenueId,
-    Wire,
+    Batch, BatchTerms, Digest, HeightRecord, Nonce, Part, ProofError, SavedReceipt, Signature,
+    Timestamp, VenueId, Wire,
 };
 
 use crate::arguments::{Decoded, Id, Number, bytes_of, decode};
 use crate::errors::{Problem, invalid};
 use crate::files::{Genesis, Key};
 use crate::transactions::Transactions;
-use crate::values::{Object, ToPython, json};
+use crate::values::{Object, ToPython, json, make_receipt};
 
 /// An id is a number. As text it is digits, which single underscores may group.
 #[pyfunction]
@@ -127,16 +127,22 @@ pub fn draft_accounts<'py>(
 
 #[pyfunction]
 pub fn verify_receipt<'py>(genesis: &Genesis, encoded: &Bound<'py, PyAny>) -> Object<'py> {
-    let (py, receipt) = (encoded.py(), decode::<Receipt>(encoded, "bad_receipt")?);
-    py.detach(|| receipt.verify(&genesis.0)).map_err(|why| invalid("bad_receipt", why))?;
-    receipt.to_python(py)
+    let (py, saved) = (encoded.py(), decode::<SavedReceipt>(encoded, "bad_receipt")?);
+    let placement =
+        py.detach(|| saved.verify(&genesis.0)).map_err(|why| refusal("bad_receipt", why))?;
+    make_receipt(py, &saved, placement.anchored)
+}
+
+/// The error for a proof that does not count. It has `code`, unless hand-overs are the reason.
+fn refusal(code: &str, why: ProofError) -> PyErr {
+    invalid(why.hand_over_code().unwrap_or(code), why)
 }
 
 #[pyfunction]
 pub fn verify_record<'py>(genesis: &Genesis, encoded: &Bound<'py, PyAny>) -> Object<'py> {
     let (py, record) = (encoded.py(), decode::<HeightRecord>(encoded, "bad_record")?);
     let verified = py.detach(|| record.verify(&genesis.0).and_then(|()| record.verify_results()));
-    verified.map_err(|why| invalid("bad_record", why))?;
+    verified.map_err(|why| refusal("bad_record", why))?;
     record.to_python(py)
 }
 

@@ -11,11 +11,11 @@ use pyo3::prelude::*;
 use pyo3::sync::PyOnceLock;
 use pyo3::types::{IntoPyDict, PyBytes, PyDict, PyList, PyRange, PyTuple};
 use serde::Serialize;
-use tidewater_client::{Cause, Draft, Movement, Page, Proved, Settled};
+use tidewater_client::{Cause, Client, Draft, Movement, Page, Proved, Settled};
 use tidewater_types::api::{Answer, Lookup, NonceRead};
 use tidewater_types::{
     Account, AccountId, Batch, BatchResult, CertifiedHeader, Digest, Draw, HeightRecord, Nonce,
-    Outcome, Receipt, Wire,
+    Outcome, Receipt, SavedReceipt, Wire,
 };
 
 pub type Object<'py> = PyResult<Bound<'py, PyAny>>;
@@ -23,6 +23,9 @@ pub type Object<'py> = PyResult<Bound<'py, PyAny>>;
 pub trait ToPython {
     fn to_python<'py>(&self, py: Python<'py>) -> Object<'py>;
 }
+
+/// Something with receipts in it, and the client whose hand-overs they are to carry.
+pub struct Verified<T>(pub T, pub Client);
 
 pub fn package(py: Python<'_>) -> PyResult<&Bound<'_, PyModule>> {
     static PACKAGE: PyOnceLock<Py<PyModule>> = PyOnceLock::new();
@@ -62,7 +65,11 @@ to_python! {
     RangeInclusive<Nonce>: |nonces, py| {
         py.get_type::<PyRange>().call1((nonces.start().0, u128::from(nonces.end().0) + 1))
     };
-    Settled: |settled, py| settled.answer.to_python(py);
+    Verified<Settled>: |Verified(one, client), py| make_answer(py, &one.answer, client);
+    Verified<Vec<Settled>>: |Verified(all, client), py| {
+        let answers = all.iter().map(|one| make_answer(py, &one.answer, client));
+        Ok(PyList::new(py, answers.collect::<PyResult<Vec<_>>>()?)?.into_any())
+    };
     Draw: |draw, py| make(py, "Draw", (draw.account.0, draw.funder.0, draw.amount));
     Proved<Option<Account>>: |read, py| {
         make(py, "AccountRead", (read.certified.to_python(py)?, read.value.to_python(py)?))
@@ -102,6 +109,7 @@ impl ToPython for Arc<CertifiedHeader> {
             header.results.to_python(py)?,
             header.state.to_python(py)?,
             header.resume.to_python(py)?,
+            header.epoch().0,
         );
         make(py, "Header", fields)
     }
@@ -151,11 +159,10 @@ impl ToPython for BatchResult {
     }
 }
 
-impl ToPython for Receipt {
-    fn to_python<'py>(&self, py: Python<'py>) -> Object<'py> {
-        let (header, result) = (self.certified.to_python(py)?, self.result.to_python(py)?);
-        make(py, "Receipt", (header, result, &self.encode()[..]))
-    }
+pub fn make_receipt<'py>(py: Python<'py>, saved: &SavedReceipt, anchored: bool) -> Object<'py> {
+    let Receipt { certified, result, .. } = &saved.receipt;
+    let (header, result) = (certified.to_python(py)?, result.to_python(py)?);
+    make(py, "Receipt", (header, result, &saved.encode()[..], anchored))
 }
 
 impl ToPython for NonceRead {
@@ -169,21 +176,20 @@ impl ToPython for NonceRead {
     }
 }
 
-impl ToPython for Answer {
-    fn to_python<'py>(&self, py: Python<'py>) -> Object<'py> {
-        match self {
-            Self::Committed(receipt) => receipt.to_python(py),
-            Self::Superseded(receipt) => make(py, "Superseded", (receipt.to_python(py)?,)),
-            Self::Expired(read) => make(py, "Expired", (read.to_python(py)?,)),
-        }
+fn make_answer<'py>(py: Python<'py>, answer: &Answer, client: &Client) -> Object<'py> {
+    let verified = |receipt| make_receipt(py, &client.to_saved(receipt), true);
+    match answer {
+        Answer::Committed(receipt) => verified(receipt),
+        Answer::Superseded(receipt) => make(py, "Superseded", (verified(receipt)?,)),
+        Answer::Expired(read) => make(py, "Expired", (read.to_python(py)?,)),
     }
 }
 
-impl ToPython for Lookup {
+impl ToPython for Verified<Lookup> {
     fn to_python<'py>(&self, py: Python<'py>) -> Object<'py> {
-        match self {
-            Self::Committed(receipt) => receipt.to_python(py),
-            Self::Unused(read) => read.to_python(py),
+        match &self.0 {
+            Lookup::Committed(receipt) => make_receipt(py, &self.1.to_saved(receipt), true),
+            Lookup::Unused(read) => read.to_python(py),
         }
     }
 }

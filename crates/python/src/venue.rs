@@ -2,6 +2,7 @@
 
 use std::path::PathBuf;
 
+use futures_util::TryFutureExt;
 use pyo3::prelude::*;
 use tidewater_client::{Consent, Cycle, Draft, Error, Settled};
 use tidewater_types::{AccountId, VenueId};
@@ -12,7 +13,7 @@ use crate::client::{Client, Connection};
 use crate::errors::Problem;
 use crate::sender::Sender;
 use crate::transactions::Transactions;
-use crate::values::ToPython;
+use crate::values::{ToPython, Verified};
 
 #[pyclass(frozen, module = "tidewater._native")]
 pub struct Venue(Scope<(tidewater_client::Venue, Connection)>);
@@ -30,6 +31,21 @@ impl Venue {
         self.0.call(py, |(venue, connection)| {
             let work = job(venue.clone());
             async move { connection.patiently(|| venue.fetched_at(), work).await }
+        })
+    }
+
+    fn call_for_receipts<F, R>(
+        &self,
+        py: Python<'_>,
+        job: impl FnOnce(tidewater_client::Venue) -> F,
+    ) -> PyResult<Call>
+    where
+        F: Future<Output = Result<R, Error>> + Send + 'static,
+        Verified<R>: ToPython + Send + 'static,
+    {
+        self.call(py, |venue| {
+            let client = venue.client().clone();
+            job(venue).map_ok(|value| Verified(value, client))
         })
     }
 }
@@ -62,18 +78,21 @@ impl Venue {
         ordered: bool,
     ) -> PyResult<Call> {
         let cycle = Cycle { ordered, ..Cycle::new(transactions.take()) };
-        self.call(py, |venue| async move { venue.settle(id.0, cycle).await })
+        self.call_for_receipts(py, |venue| async move { venue.settle(id.0, cycle).await })
     }
 
     fn net(&self, py: Python<'_>, id: Id, trades: &mut Transactions) -> PyResult<Call> {
         let trades = trades.take();
-        self.call(py, |venue| async move { Ok(venue.net(id.0, &trades).await?.slices) })
+        self.call_for_receipts(
+            py,
+            |venue| async move { Ok(venue.net(id.0, &trades).await?.slices) },
+        )
     }
 
     /// A trade that has not committed has no answer here.
     fn resume(&self, py: Python<'_>, id: Id) -> PyResult<Call> {
         let counts = |one: &Settled| one.receipt().is_some() || one.batch.signature_count() == 1;
-        self.call(py, |venue| async move {
+        self.call_for_receipts(py, |venue| async move {
             Ok(Vec::from_iter(venue.resume(id.0).await?.into_iter().filter(counts)))
         })
     }
@@ -132,7 +151,7 @@ impl Venue {
         allow_renewal: bool,
     ) -> PyResult<Call> {
         let drafts = all_decoded(drafts);
-        self.call(py, |venue| async move {
+        self.call_for_receipts(py, |venue| async move {
             if allow_renewal {
                 venue.conclude_allowing_renewal(id.0, &drafts).await
             } else {
@@ -142,7 +161,7 @@ impl Venue {
     }
 
     fn withdraw(&self, py: Python<'_>, id: Id) -> PyResult<Call> {
-        self.call(py, |venue| async move { venue.withdraw(id.0).await })
+        self.call_for_receipts(py, |venue| async move { venue.withdraw(id.0).await })
     }
 
     fn close_ids(&self, py: Python<'_>, first: Id, last: Id) -> PyResult<Call> {

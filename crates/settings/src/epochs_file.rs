@@ -16,10 +16,9 @@ pub fn load_epochs(path: &Path, chain: &Chain) -> Result<(), FileError> {
     let text = EPOCHS.read(path)?;
     let epochs: Epochs = serde_json::from_str(text.trim_start_matches('\u{feff}'))
         .map_err(|why| EPOCHS.error(path, format!("it is not what /v1/epochs answers ({why})")))?;
-    epochs.hand_overs.into_iter().try_for_each(|hand_over| match chain.follow(hand_over) {
-        Ok(_) => Ok(()),
-        Err(why @ ProofError::RivalHandOver(_)) => Err(RIVAL_EPOCHS.error(path, why)),
-        Err(why) => Err(EPOCHS.error(path, why)),
+    chain.follow_all(&epochs.hand_overs).map_err(|why| match why {
+        ProofError::RivalHandOver(_) => RIVAL_EPOCHS.error(path, why),
+        _ => EPOCHS.error(path, why),
     })
 }
 

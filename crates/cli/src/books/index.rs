@@ -9,10 +9,12 @@ use std::{fmt, io};
 use serde::Serialize;
 use tidewater_books::{Bookkeeper, Settings};
 use tidewater_node::{Accounts, start_logging};
-use tidewater_types::{CertifiedHeader, Height, HeightRecord};
+use tidewater_types::api::Identity;
+use tidewater_types::{CertifiedHeader, Chain, Height, HeightRecord};
 
 use super::Where;
-use crate::feed::{Feed, Sink};
+use crate::feed::{Feed, Sink, across_hand_overs};
+use crate::operator::history::follow_epochs;
 use crate::output::{Failure, Format};
 use crate::venue::{Caller, Genesis, known_venue};
 use crate::when::When;
@@ -66,8 +68,19 @@ pub fn run(options: &Options) -> ExitCode {
 
 fn index(options: &Options) -> Result<Ending, Failure> {
     let chain = options.genesis.load()?;
-    let venue = options.venue.map(|venue| known_venue(&chain, venue)).transpose()?;
     let identity = options.caller.identity(&chain)?;
+    options.history.iter().try_for_each(|folder| follow_epochs(folder, &chain))?;
+    across_hand_overs(&chain, &identity, || {
+        index_known_epochs(options, chain.clone(), identity.clone())
+    })
+}
+
+fn index_known_epochs(
+    options: &Options,
+    chain: Arc<Chain>,
+    identity: Option<Identity>,
+) -> Result<Ending, Failure> {
+    let venue = options.venue.map(|venue| known_venue(&chain, venue)).transpose()?;
     let settings = Settings { venue, period_rows: options.period_rows };
     let opening = || {
         let open = |file| Accounts::open(&options.accounts, Some(file)).map_err(io::Error::other);

@@ -24,6 +24,7 @@ use tidewater_node::{KeyFile, load_chain};
 use tidewater_types::api::Identity;
 use tidewater_types::{Chain, Height, VenueId};
 
+use crate::epochs::Known;
 use crate::output::Failure;
 
 /// Which chain.
@@ -32,11 +33,13 @@ pub struct Genesis {
     /// The chain's genesis file, which names the validators and their keys.
     #[arg(long, value_name = "FILE", default_value = "genesis.toml")]
     genesis: PathBuf,
+    #[command(flatten)]
+    pub known: Known,
 }
 
 impl Genesis {
     pub fn load(&self) -> Result<Arc<Chain>, Failure> {
-        Ok(Arc::new(load_chain(&self.genesis)?))
+        self.known.tell(load_chain(&self.genesis)?)
     }
 }
 
@@ -76,7 +79,7 @@ pub async fn present(client: &Client, flag: &str) -> Result<Height, Failure> {
     Ok(latest.header.height)
 }
 
-fn block_on<T>(job: impl Future<Output = Result<T, Failure>>) -> Result<T, Failure> {
+pub fn block_on<T>(job: impl Future<Output = Result<T, Failure>>) -> Result<T, Failure> {
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build();
     runtime.map_err(|error| Failure::new("system", error))?.block_on(job)
 }

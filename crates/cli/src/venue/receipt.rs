@@ -10,8 +10,8 @@ use tidewater_client::Client;
 use tidewater_settings::sync_name;
 use tidewater_types::api::BatchJson;
 use tidewater_types::{
-    Batch, BatchResult, CertifiedHeader, Chain, Height, Instruction, MerklePath, Nonce, Outcome,
-    Receipt, Reference, Timestamp, Trade, Transaction,
+    Anchor, Batch, BatchResult, CertifiedHeader, Chain, HandOver, Height, Instruction, MerklePath,
+    Nonce, Outcome, Receipt, Reference, SavedReceipt, Timestamp, Trade, Transaction,
 };
 
 use super::assets::Assets;
@@ -32,21 +32,26 @@ pub struct ReceiptFile {
     path: MerklePath,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     batch: Option<BatchJson>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    hand_overs: Vec<Arc<HandOver>>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    anchor: Option<Anchor>,
 }
 
 impl ReceiptFile {
-    pub fn new(receipt: &Receipt, batch: Option<&Batch>) -> Self {
-        let Receipt { certified, result, path } = receipt.clone();
-        Self { certified, result, path, batch: batch.map(BatchJson::from) }
+    pub fn new(saved: SavedReceipt, batch: Option<&Batch>) -> Self {
+        let SavedReceipt { receipt: Receipt { certified, result, path }, hand_overs, anchor } =
+            saved;
+        Self { certified, result, path, batch: batch.map(BatchJson::from), hand_overs, anchor }
     }
 
-    pub fn into_parts(self) -> (Receipt, Option<BatchJson>) {
-        let Self { certified, result, path, batch } = self;
-        (Receipt { certified, result, path }, batch)
+    pub fn into_parts(self) -> (SavedReceipt, Option<BatchJson>) {
+        let Self { certified, result, path, batch, hand_overs, anchor } = self;
+        (SavedReceipt { receipt: Receipt { certified, result, path }, hand_overs, anchor }, batch)
     }
 }
 
-pub fn save(path: &Path, receipt: &Receipt, batch: &Batch) -> Result<(), Failure> {
+pub fn save(path: &Path, receipt: SavedReceipt, batch: &Batch) -> Result<(), Failure> {
     replace_only("a saved receipt", br#"{"certified":"#, path)?;
     let file = ReceiptFile::new(receipt, Some(batch));
     let written =

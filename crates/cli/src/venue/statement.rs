@@ -13,7 +13,7 @@ use std::{fmt, fs};
 use serde::Serialize;
 use tidewater_client::{Client, Movement, Page};
 use tidewater_settings::publish;
-use tidewater_types::{Asset, Height, Timestamp, VenueId};
+use tidewater_types::{Asset, Chain, Epoch, Height, Timestamp, VenueId};
 
 use super::{Caller, Genesis, known_venue, present, unreadable, unwritable, with_client, words};
 use crate::output::{Failure, Format};
@@ -80,6 +80,10 @@ pub fn run(options: &Options) -> ExitCode {
 
 async fn print_all(options: &Options, client: Client, venue: VenueId) -> Result<Ending, Failure> {
     let saved = options.cursor.as_deref().map(load_cursor).transpose()?.flatten();
+    if saved.is_some() {
+        client.follow_epochs().await?;
+    }
+    let saved = saved.map(|saved| cross_hand_overs(client.chain(), saved)).transpose()?;
     let from = saved.unwrap_or(Height(options.from)).max(Height(1));
     let mut ending = Ending { movements: 0, from, cursor: from };
     let last = last_height(options, &client, from).await?;
@@ -87,6 +91,7 @@ async fn print_all(options: &Options, client: Client, venue: VenueId) -> Result<
     let mut assets = client.chain().genesis().assets.clone();
     while last.is_none_or(|last| ending.cursor <= last) {
         let page = statement.next().await?;
+        let epoch = client.chain().latest().epoch();
         if page.movements.iter().any(|moved| moved.asset.index() >= assets.len()) {
             assets = client.assets().await?;
         }
@@ -98,7 +103,7 @@ async fn print_all(options: &Options, client: Client, venue: VenueId) -> Result<
             || Some(ending.cursor - 1) == last
             || ending.cursor.0.is_multiple_of(SAVE_EVERY_HEIGHTS);
         if let Some(path) = options.cursor.as_ref().filter(|_| due) {
-            save_cursor(path, ending.cursor).map_err(|why| unwritable(path, why))?;
+            save_cursor(path, ending.cursor, epoch).map_err(|why| unwritable(path, why))?;
         }
     }
     Ok(ending)
@@ -139,24 +144,50 @@ fn print(page: &Page, assets: &[Asset], format: Format) -> io::Result<()> {
     out.flush()
 }
 
-fn load_cursor(path: &Path) -> Result<Option<Height>, Failure> {
+/// Where to go on from a cursor that was saved when `epoch` was the newest.
+fn cross_hand_overs(
+    chain: &Chain,
+    (mut cursor, epoch): (Height, Epoch),
+) -> Result<Height, Failure> {
+    for hand_over in chain.hand_overs().iter().filter(|it| it.plan.epoch() > epoch) {
+        let base = hand_over.plan.base.height;
+        // A cursor does not say what was printed, nor from which side of a fork.
+        if hand_over.plan.gives_up {
+            let message = format!(
+                "since the cursor was saved, the chain has given heights up and gone on from height \
+                 {base}. Movements that were printed above that, or on a fork below it, did not \
+                 happen. Remove the cursor, and pass --from"
+            );
+            return Err(Failure::new("given_up", message));
+        }
+        cursor = cursor.min(base + 1);
+    }
+    Ok(cursor)
+}
+
+/// The file has a height, and once there has been a hand-over, the newest epoch after it.
+fn load_cursor(path: &Path) -> Result<Option<(Height, Epoch)>, Failure> {
     match fs::read_to_string(path) {
         Ok(text) => {
-            text.trim().parse().map(|at| Some(Height(at))).map_err(|why| unreadable(path, why))
+            let (height, epoch) = text.trim().split_once(' ').unwrap_or((text.trim(), "0"));
+            let number = |text: &str| text.parse::<u64>().map_err(|why| unreadable(path, why));
+            Ok(Some((Height(number(height)?), Epoch(number(epoch)?))))
         }
         Err(why) if why.kind() == io::ErrorKind::NotFound => Ok(None),
         Err(why) => Err(unreadable(path, why)),
     }
 }
 
-fn save_cursor(path: &Path, cursor: Height) -> io::Result<()> {
+fn save_cursor(path: &Path, cursor: Height, epoch: Epoch) -> io::Result<()> {
     // After a loss of power the cursor must not be ahead of the lines.
     let out = fs::File::from(io::stdout().as_fd().try_clone_to_owned()?);
     if out.metadata()?.is_file() {
         out.sync_data()?;
     }
     let fresh = path.with_added_extension("new");
-    fs::write(&fresh, format!("{cursor}\n"))?;
+    let text =
+        if epoch == Epoch(0) { format!("{cursor}\n") } else { format!("{cursor} {epoch}\n") };
+    fs::write(&fresh, text)?;
     publish(&fresh, path)
 }
 

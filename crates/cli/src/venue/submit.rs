@@ -5,16 +5,15 @@
 
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
-use std::sync::Arc;
 use std::time::Instant;
 use std::{fmt, fs};
 
 use futures_util::future::join_all;
 use serde::Serialize;
-use tidewater_client::{Cycle, Settled, Stage};
+use tidewater_client::{Client, Cycle, Settled, Stage};
 use tidewater_settings::{create_folder, publish};
 use tidewater_types::api::Answer;
-use tidewater_types::{Batch, Chain, Nonce, Receipt, VenueId};
+use tidewater_types::{Batch, Nonce, SavedReceipt, VenueId};
 
 use super::cycle_file::CycleFile;
 use super::desk::{Desk, Open};
@@ -125,7 +124,7 @@ async fn settle(
         Stage::New if !settled.iter().any(paid_before) => Run::New,
         _ => Run::Resumed,
     };
-    let keep = |one| Fate::keep(venue.client().chain(), one, options.receipts.as_deref());
+    let keep = |one| Fate::keep(venue.client(), one, options.receipts.as_deref());
     let wait_ms = started.elapsed().as_millis();
     let mut batches: Vec<_> = settled.iter().map(keep).collect::<Result<_, _>>()?;
     let (mut lines, mut failures, mut trades) = (lines.into_iter(), Vec::new(), Vec::new());
@@ -162,7 +161,7 @@ async fn settle(
 impl Fate {
     /// Saves a batch's receipt, if there is a folder for that, and sums it up.
     pub fn keep(
-        chain: &Arc<Chain>,
+        client: &Client,
         settled: &Settled,
         receipts: Option<&Path>,
     ) -> Result<Self, Failure> {
@@ -170,7 +169,7 @@ impl Fate {
         Ok(match &settled.answer {
             Answer::Committed(receipt) => {
                 if let Some(folder) = receipts {
-                    save(folder, receipt, &settled.batch).map_err(
+                    save(folder, client.to_saved(receipt), &settled.batch).map_err(
                         |Failure { code, message }| {
                             let advice = "run the same command again for its receipts";
                             Failure::new(
@@ -180,7 +179,7 @@ impl Fate {
                         },
                     )?;
                 }
-                Self::Committed(Summary::new(chain, receipt, Some(&settled.batch)))
+                Self::Committed(Summary::new(client.chain(), receipt, Some(&settled.batch)))
             }
             Answer::Superseded(_) => Self::Superseded { first_nonce, last_nonce },
             Answer::Expired(_) => Self::Expired { first_nonce, last_nonce },
@@ -189,10 +188,10 @@ impl Fate {
 }
 
 /// A run that is killed, or loses power, cannot spoil what an earlier one saved.
-fn save(folder: &Path, receipt: &Receipt, batch: &Batch) -> Result<(), Failure> {
+fn save(folder: &Path, saved: SavedReceipt, batch: &Batch) -> Result<(), Failure> {
     fs::create_dir_all(folder).map_err(|why| unwritable(folder, why))?;
-    let name = format!("{}-{}.json", receipt.result.venue, receipt.result.first_nonce);
-    let json = serde_json::to_vec(&ReceiptFile::new(receipt, Some(batch)));
+    let name = format!("{}-{}.json", saved.receipt.result.venue, saved.receipt.result.first_nonce);
+    let json = serde_json::to_vec(&ReceiptFile::new(saved, Some(batch)));
     write_whole(&folder.join(name), &json.expect("it holds only text, numbers and lists"), publish)
 }
 

@@ -7,6 +7,7 @@
 use std::collections::BTreeSet;
 use std::path::PathBuf;
 use std::process::ExitCode;
+use std::sync::Arc;
 use std::{fmt, fs};
 
 use serde::{Deserialize, Serialize};
@@ -15,12 +16,14 @@ use tidewater_books::Time;
 use tidewater_client::{Draft, Error};
 use tidewater_types::api::Lookup;
 use tidewater_types::{
-    AccountId, Batch, Instruction, Outcome, Receipt, Trade, Transaction, VenueId, Wire,
+    AccountId, Batch, Instruction, Outcome, Placement, Receipt, SavedReceipt, Trade, Transaction,
+    VenueId, Wire,
 };
 
 use super::assets::Assets;
 use super::receipt::{ReceiptFile, Summary};
 use super::{Genesis, cosign, unreadable, words};
+use crate::epochs;
 use crate::output::{Failure, Format};
 
 #[derive(clap::Args)]
@@ -45,6 +48,8 @@ pub struct Options {
 struct Report {
     #[serde(flatten)]
     summary: Summary,
+    #[serde(flatten)]
+    placement: Placement,
     cosigners: Option<Vec<VenueId>>,
     transactions: Option<Vec<Instruction>>,
 }
@@ -66,12 +71,14 @@ pub fn run(options: &Options) -> ExitCode {
 fn verify(options: &Options) -> Result<Report, Failure> {
     let (chain, path) = (options.genesis.load()?, &options.receipt);
     let bytes = fs::read(path).map_err(|why| unreadable(path, why))?;
-    let (receipt, batch) = parse(bytes).map_err(|why| unreadable(path, why))?.into_parts();
+    let (saved, batch) = parse(bytes).map_err(|why| unreadable(path, why))?.into_parts();
     let false_receipt = |why: &dyn fmt::Display| {
         let message = format!("{} proves nothing on this chain: {why}", path.display());
         Failure::new("false_receipt", message)
     };
-    receipt.verify(&chain).map_err(|why| false_receipt(&why))?;
+    let refuse = |why| epochs::explain(path.display(), why).unwrap_or_else(|| false_receipt(&why));
+    let (placement, receipt) = (saved.verify(&chain).map_err(refuse)?, saved.receipt);
+    let chain = Arc::new(chain.latest());
     let batch = batch.map(Batch::try_from).transpose().map_err(|why| false_receipt(&why))?;
     if let Some(batch) = &batch {
         if batch.digest() != receipt.result.batch {
@@ -96,6 +103,7 @@ fn verify(options: &Options) -> Result<Report, Failure> {
     }
     Ok(Report {
         summary,
+        placement,
         cosigners: batch.map(|batch| batch.signers().cosigners.into()),
         transactions: batch.map(|batch| batch.instructions().collect()),
     })
@@ -115,11 +123,13 @@ fn parse(bytes: Vec<u8>) -> anyhow::Result<ReceiptFile> {
     let bytes = bytes.into();
     // The lookup first: its tag can pass for a receipt's height of 0, at which nothing commits.
     let binary = match Lookup::decode(&bytes) {
-        Ok(Lookup::Committed(receipt)) => Ok(receipt),
-        _ => Receipt::decode(&bytes),
+        Ok(Lookup::Committed(receipt)) => {
+            Ok(SavedReceipt { receipt, hand_overs: Vec::new(), anchor: None })
+        }
+        _ => SavedReceipt::decode(&bytes),
     };
     if let Ok(receipt) = binary {
-        return Ok(ReceiptFile::new(&receipt, None));
+        return Ok(ReceiptFile::new(receipt, None));
     }
     // A `Value` keeps only the last of two equal keys, so it serves only to tell the forms apart.
     let outline: Value = serde_json::from_slice(&bytes)?;
@@ -188,6 +198,16 @@ impl fmt::Display for Report {
         let Summary { assets, result, timestamp, .. } = &self.summary;
         self.summary.heading(f)?;
         write!(f, "\nThat height's time is {}.", Time(*timestamp))?;
+        let Placement { epoch, epoch_ended, anchored } = self.placement;
+        if !anchored {
+            write!(
+                f,
+                "\nIt is NOT ANCHORED. Epoch {epoch} may have forked before it ended, and this file \
+                 does not show that the chain went on from its side. Look its nonce up on the chain."
+            )?;
+        } else if epoch_ended {
+            write!(f, "\nIt is of epoch {epoch}, which has ended, and the chain has kept it.")?;
+        }
         for cosigner in self.cosigners.iter().flatten() {
             write!(f, "\nVenue {cosigner} co-signed the batch.")?;
         }

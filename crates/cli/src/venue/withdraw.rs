@@ -52,7 +52,7 @@ fn withdraw(options: &Options) -> Result<Report, Failure> {
             open.before_deadline(venue.close(id..=last)).await?;
             None
         } else {
-            let keep = |one| Fate::keep(venue.client().chain(), one, options.receipts.as_deref());
+            let keep = |one| Fate::keep(venue.client(), one, options.receipts.as_deref());
             let paid = open.in_time(venue.withdraw(id)).await?;
             Some(paid.iter().map(keep).collect::<Result<_, _>>()?)
         };

@@ -45,6 +45,7 @@ pub enum Anchor {
     /// Every header between the two. A header of protocol 9 is in no `history`, and needs this.
     Between(Vec<Header>),
 }
+crate::wire_enum!(Anchor { 0 => Path(path), 1 => Between(headers) });
 
 impl Anchor {
     /// Whether it shows that `later` descends from `header`.

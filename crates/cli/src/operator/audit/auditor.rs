@@ -85,7 +85,9 @@ impl<'a> Auditor<'a> {
     }
 
     fn replay(&mut self, record: &HeightRecord) -> Result<(), String> {
-        if let Err((index, error)) = Batch::verify_all(&record.batches, self.chain) {
+        let chain = self.chain.place(record.header()).map_err(|why| why.to_string())?;
+        self.state.enter_epoch(&chain);
+        if let Err((index, error)) = Batch::verify_all(&record.batches, &chain) {
             return Err(format!("batch {} is false: {error}", record.batches[index].digest()));
         }
         let Header { transactions, state, .. } = *record.header();

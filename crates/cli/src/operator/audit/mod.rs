@@ -22,13 +22,14 @@ use tidewater_books::Time;
 use tidewater_client::{Client, Fault, LogStart, Remote};
 use tidewater_node::{load_chain, opening_state, save_accounts, survey_accounts};
 use tidewater_types::api::Code;
-use tidewater_types::{AccountsFile, Chain, Digest, Height, Timestamp, ValidatorId};
+use tidewater_types::{AccountsFile, Chain, Digest, Epoch, Height, Timestamp, ValidatorId};
 
 use self::auditor::{Auditor, Difference};
 use super::contribution::api_url;
 use super::history::Reader;
 use super::refuse_to_replace;
 use crate::council::Decided;
+use crate::epochs::Known;
 use crate::output::{Failure, Format};
 use crate::venue::{Caller, present};
 
@@ -41,6 +42,8 @@ pub struct Options {
     /// The genesis file.
     #[arg(long, value_name = "FILE", default_value = "genesis.toml")]
     genesis: PathBuf,
+    #[command(flatten)]
+    known: Known,
     /// The opening accounts, if the genesis names a file of them.
     #[arg(long, value_name = "FILE", default_value = "accounts.csv")]
     accounts: PathBuf,
@@ -96,6 +99,10 @@ struct Passed {
     timestamp: Timestamp,
     header: Digest,
     state_root: Digest,
+    /// That of the last height.
+    epoch: Epoch,
+    /// False if exported history ends before it shows which side of a possible fork it is on.
+    anchored: bool,
     #[serde(skip_serializing_if = "Option::is_none")]
     exported: Option<AccountsFile>,
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -110,6 +117,12 @@ impl fmt::Display for Passed {
         }
         if self.from_height <= self.heights {
             writeln!(f, "No difference in heights {} to {}.", self.from_height, self.heights)?;
+        }
+        if !self.anchored {
+            writeln!(
+                f,
+                "They are NOT ANCHORED: their epoch may have forked. Audit up to its end."
+            )?;
         }
         writeln!(f, "Up to         {}", Time(self.timestamp))?;
         writeln!(f, "Transactions  {}", self.transactions)?;
@@ -137,7 +150,7 @@ pub fn export(options: &Export) -> ExitCode {
 /// Only a state that has matched its certified root is ever exported.
 fn audit(options: &Options, export_to: Option<&Path>) -> Result<Passed, Failure> {
     export_to.map_or(Ok(()), refuse_to_replace)?;
-    let (chain, last) = (Arc::new(load_chain(&options.genesis)?), options.to_height.map(Height));
+    let (chain, last) = (load(options)?, options.to_height.map(Height));
     let auditor = if let Some(folder) = &options.history {
         let mut auditor = from_genesis(&chain, options)?;
         audit_files(&mut auditor, &chain, folder, last)?;
@@ -158,6 +171,8 @@ fn audit(options: &Options, export_to: Option<&Path>) -> Result<Passed, Failure>
         timestamp: header.timestamp,
         header: header.digest(),
         state_root: header.state,
+        epoch: header.epoch(),
+        anchored: options.history.is_none() || chain.anchor_needed(header).is_none(),
         council: Decided::of(&chain, auditor.state()),
         exported: export_to.map(export).transpose()?,
     })
@@ -199,9 +214,10 @@ async fn audit_validator<'a>(
     }
     // A wrong file of accounts is named before any validator is asked.
     let opening = (start == Start::Genesis).then(|| from_genesis(chain, options)).transpose()?;
-    let client = connect(chain, id, options)?;
+    let client = connect(chain.clone(), options)?;
     let remote = client.validator(id);
     check_chain(&remote, id, chain.id()).await?;
+    client.follow_epochs().await?;
     let to_height = options.to_height.map(Height);
     let mut auditor = match opening {
         Some(auditor) => auditor,
@@ -230,13 +246,20 @@ async fn audit_validator<'a>(
     Ok(auditor)
 }
 
-fn connect(chain: &Arc<Chain>, id: ValidatorId, options: &Options) -> Result<Client, Failure> {
-    let mut chain = chain.clone();
-    if let Some(api) = &options.api {
+/// The chain, with the audited validator at `--api` if that is given.
+fn load(options: &Options) -> Result<Arc<Chain>, Failure> {
+    let mut chain = load_chain(&options.genesis)?;
+    if let Some((api, id)) = options.api.as_ref().zip(options.validator.map(ValidatorId))
+        && chain.committee().contains(id)
+    {
         let mut genesis = chain.genesis().clone();
         genesis.validators[id.index()].api.clone_from(api);
-        chain = Chain::new(genesis).map_err(|flaw| Failure::new("bad_genesis", flaw))?.into();
+        chain = Chain::new(genesis).map_err(|flaw| Failure::new("bad_genesis", flaw))?;
     }
+    options.known.tell(chain)
+}
+
+fn connect(chain: Arc<Chain>, options: &Options) -> Result<Client, Failure> {
     let identity = options.caller.identity(&chain)?;
     let options = tidewater_client::Options { identity, ..Default::default() };
     Ok(Client::unsurveyed(chain, options)?)

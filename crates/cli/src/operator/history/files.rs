@@ -2,6 +2,9 @@
 //!
 //! A file has its name only once it is whole and synced, and is never changed after. Every height
 //! proves itself, so a reader believes neither the folder nor the names.
+//!
+//! A file holds heights of one epoch, and `epochs.json` has the hand-overs. Heights that one of
+//! those gave up stay in their files, and are passed over.
 
 use std::fs::{self, File};
 use std::io::{self, BufReader, Read, Write};
@@ -9,16 +12,20 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::{fmt, vec};
 
-use tidewater_settings::{create_folder, create_private};
+use tidewater_settings::{create_folder, create_private, load_epochs, save_epochs};
 use tidewater_types::api::{Frames, put_frame};
 use tidewater_types::protocol::MAX_HEIGHT_WEIGHT;
-use tidewater_types::{CertifiedHeader, Chain, Digest, Height, HeightRecord};
+use tidewater_types::{CertifiedHeader, Chain, Digest, Epoch, Height, HeightRecord};
 
+use crate::epochs::explain;
 use crate::feed::Sink;
 use crate::operator::cannot_write;
 use crate::output::Failure;
 
 const EXTENSION: &str = ".log.zst";
+const EPOCHS: &str = "epochs.json";
+/// Comes before the epoch in the name of a file of any epoch but the first.
+const OF_EPOCH: &str = ".epoch-";
 const UNFINISHED: &str = "unfinished";
 /// About a day's heights share a subfolder, so that old ones are easily moved elsewhere.
 const FOLDER_HEIGHTS: u64 = 1_000_000;
@@ -32,24 +39,48 @@ const MAX_FRAME_BYTES: usize = HeightRecord::max_body_bytes(MAX_HEIGHT_WEIGHT) a
 struct Listed {
     first: Height,
     last: Height,
+    epoch: Epoch,
     path: PathBuf,
 }
 
 impl Listed {
-    fn new(folder: &Path, first: Height, last: Height) -> Self {
-        let (part, name) = (first.0 / FOLDER_HEIGHTS, format!("{first:012}-{last:012}{EXTENSION}"));
-        Self { first, last, path: folder.join(format!("{part:06}")).join(name) }
+    fn new(folder: &Path, first: Height, last: Height, epoch: Epoch) -> Self {
+        let suffix = if epoch == Epoch(0) { String::new() } else { format!("{OF_EPOCH}{epoch}") };
+        let (part, name) =
+            (first.0 / FOLDER_HEIGHTS, format!("{first:012}-{last:012}{suffix}{EXTENSION}"));
+        Self { first, last, epoch, path: folder.join(format!("{part:06}")).join(name) }
     }
 
     fn parse(path: PathBuf) -> Option<Self> {
-        let (first, last) = path.file_name()?.to_str()?.strip_suffix(EXTENSION)?.split_once('-')?;
-        Some(Self { first: Height(first.parse().ok()?), last: Height(last.parse().ok()?), path })
+        let name = path.file_name()?.to_str()?.strip_suffix(EXTENSION)?;
+        let (heights, epoch) = name.split_once(OF_EPOCH).unwrap_or((name, "0"));
+        let (first, last) = heights.split_once('-')?;
+        let (first, last) = (Height(first.parse().ok()?), Height(last.parse().ok()?));
+        Some(Self { first, last, epoch: Epoch(epoch.parse().ok()?), path })
     }
 
     fn damaged(&self, why: impl fmt::Display) -> Failure {
         let path = self.path.display();
         Failure::new("bad_history", format!("{path}: {why}; replace it with another copy"))
     }
+}
+
+/// Has `chain` follow the folder's hand-overs, if it has any.
+pub fn follow_epochs(folder: &Path, chain: &Chain) -> Result<(), Failure> {
+    let path = folder.join(EPOCHS);
+    if path.exists() { Ok(load_epochs(&path, chain)?) } else { Ok(()) }
+}
+
+/// The files, each cut short at the end of its epoch.
+fn list_kept(folder: &Path, chain: &Chain) -> Result<Vec<Listed>, Failure> {
+    // A writer saves a hand-over before any file of its epoch, so this order misses none.
+    let mut files = list(folder)?;
+    follow_epochs(folder, chain)?;
+    files.retain_mut(|file| {
+        file.last = chain.end_of(file.epoch).map_or(file.last, |base| base.height.min(file.last));
+        file.first <= file.last
+    });
+    Ok(files)
 }
 
 /// In the order of their first heights.
@@ -94,7 +125,7 @@ impl Reader {
     /// Starts at `first`, or else at the first height that there is. Files may overlap, as when two
     /// exports have been copied into one folder.
     pub fn open(folder: &Path, chain: Arc<Chain>, first: Option<Height>) -> Result<Self, Failure> {
-        let files = list(folder)?;
+        let files = list_kept(folder, &chain)?;
         let empty = || Failure::new("not_held", format!("{} holds no history", folder.display()));
         let last = files.iter().map(|file| file.last).max().ok_or_else(empty)?;
         let next = first.unwrap_or(files[0].first);
@@ -124,7 +155,10 @@ impl Reader {
         let record = file.read(next).map_err(|why| file.listed.damaged(why))?;
         let false_height = |why| format!("height {next} is not of this chain, since {why}");
         let verified = record.verify(&self.chain).and_then(|()| record.verify_results());
-        verified.map_err(|why| file.listed.damaged(false_height(why)))?;
+        let damaged = |why| file.listed.damaged(false_height(why));
+        verified.map_err(|why| {
+            explain(file.listed.path.display(), why).unwrap_or_else(|| damaged(why))
+        })?;
         self.next = next + 1;
         Ok(Some(record))
     }
@@ -177,6 +211,7 @@ pub struct Writer {
 
 struct Draft {
     first: Height,
+    epoch: Epoch,
     encoder: zstd::Encoder<'static, File>,
     bytes: usize,
 }
@@ -191,7 +226,8 @@ impl Writer {
                 format!("another export is writing to {}; stop it first", folder.display());
             return Err(Failure::new("history_locked", message));
         }
-        let last = list(folder)?.iter().map(|file| file.last).max();
+        let last = list_kept(folder, chain)?.iter().map(|file| file.last).max();
+        record_hand_overs(folder, chain)?;
         let read = |last| Reader::open(folder, chain.clone(), Some(last))?.next();
         let opened_at = last.map(read).transpose()?.flatten().map(|last| last.certified);
         let previous = opened_at.as_ref().map(|last| last.header.digest());
@@ -216,7 +252,8 @@ impl Writer {
             let mut encoder = zstd::Encoder::new(file, zstd::DEFAULT_COMPRESSION_LEVEL)?;
             // So that `zstd --test` finds a damaged copy, without Tidewater.
             encoder.include_checksum(true)?;
-            self.draft = Some(Draft { first: self.next, encoder, bytes: 0 });
+            self.draft =
+                Some(Draft { first: self.next, epoch: record.header().epoch(), encoder, bytes: 0 });
         }
         let (draft, mut frame) = (self.draft.as_mut().expect("it was just made"), Vec::new());
         put_frame(record, &mut frame);
@@ -226,7 +263,8 @@ impl Writer {
     }
 
     fn finish(&self, draft: Draft) -> io::Result<()> {
-        let Listed { path, .. } = Listed::new(&self.folder, draft.first, self.next - 1);
+        let Listed { path, .. } =
+            Listed::new(&self.folder, draft.first, self.next - 1, draft.epoch);
         let part = path.parent().expect("it is in a subfolder");
         draft.encoder.finish()?.sync_all()?;
         fs::create_dir_all(part)?;
@@ -234,6 +272,24 @@ impl Writer {
         File::open(part)?.sync_all()?;
         self.handle.sync_all()
     }
+}
+
+/// Saves the hand-overs, so that every reader passes over what they gave up, and says what that is.
+fn record_hand_overs(folder: &Path, chain: &Chain) -> Result<(), Failure> {
+    if chain.hand_overs().is_empty() {
+        return Ok(());
+    }
+    let newest = list(folder)?.iter().map(|file| (file.epoch, file.last)).max();
+    if let Some((epoch, last)) = newest
+        && let Some(base) = chain.end_of(epoch).filter(|base| base.height < last)
+    {
+        let first = base.height + 1;
+        tracing::warn!(
+            "a hand-over gave up heights {first} to {last} of epoch {epoch}; they stay in their \
+             files, and are passed over"
+        );
+    }
+    Ok(save_epochs(&folder.join(EPOCHS), chain)?)
 }
 
 impl Sink for Writer {
@@ -246,6 +302,9 @@ impl Sink for Writer {
         if self.previous.is_some_and(|previous| previous != record.header().previous) {
             let problem = "does not follow the last that was exported; the chain has two histories";
             return Err(Failure::new("forked", format!("height {} {problem}", self.next)));
+        }
+        if self.draft.as_ref().is_some_and(|draft| draft.epoch != record.header().epoch()) {
+            self.commit()?;
         }
         let bytes = self.append(record).map_err(|error| cannot_write(&self.folder, error))?;
         (self.next, self.previous) = (self.next + 1, Some(record.header().digest()));

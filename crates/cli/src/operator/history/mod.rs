@@ -15,12 +15,13 @@ use serde::Serialize;
 use tidewater_books::Moment;
 use tidewater_node::{KeyFile, NodeConfig, start_logging};
 use tidewater_store::{Folder, Import};
-use tidewater_types::Height;
+use tidewater_types::api::Identity;
+use tidewater_types::{Chain, Height};
 
-pub use self::files::Reader;
 use self::files::Writer;
+pub use self::files::{Reader, follow_epochs};
 use super::setup::validator_of;
-use crate::feed::Feed;
+use crate::feed::{Feed, across_hand_overs};
 use crate::output::{Failure, Format};
 use crate::venue::{Caller, Genesis};
 use crate::when::When;
@@ -94,6 +95,16 @@ pub fn run(step: &Step) -> ExitCode {
 fn export(options: &Export) -> Result<Exported, Failure> {
     let chain = options.genesis.load()?;
     let identity = options.caller.identity(&chain)?;
+    across_hand_overs(&chain, &identity, || {
+        export_known_epochs(options, chain.clone(), identity.clone())
+    })
+}
+
+fn export_known_epochs(
+    options: &Export,
+    chain: Arc<Chain>,
+    identity: Option<Identity>,
+) -> Result<Exported, Failure> {
     let mut writer = Writer::open(&options.folder, &chain, Height(options.from))?;
     if let Some(When::At(Moment::Height(last))) = options.until
         && writer.is_empty()

@@ -222,7 +222,7 @@ fn withdraw(options: &EndOptions) -> Result<Fate, Failure> {
 
 impl EndOptions {
     fn keep(&self, open: &Open, settled: &Settled) -> Result<Fate, Failure> {
-        Fate::keep(open.venue.client().chain(), settled, self.receipts.as_deref())
+        Fate::keep(open.venue.client(), settled, self.receipts.as_deref())
     }
 
     /// Reports the trade's answer, and fails unless it committed just if it was `meant_to`.

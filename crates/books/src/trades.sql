@@ -1,4 +1,4 @@
--- What the books of a chain that previews the ledger have beside schema.sql.
+-- What protocol 10 adds to schema.sql. Books of protocol 9 gain it as they cross the migration.
 
 -- One row for each trade of a net. The net itself is in `transactions`, with every trade's postings.
 CREATE TABLE trades (

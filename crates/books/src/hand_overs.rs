@@ -1,0 +1,127 @@
+//! Taking the books across hand-overs.
+//!
+//! Invariant: the books hold no height above the base of a hand-over that they have recorded, but
+//! for later epochs'. Empty heights are dropped to keep that so. A transaction is never dropped,
+//! since other systems have acted on it: books that hold a given-up one are closed as they are.
+
+use std::sync::Arc;
+
+use tidewater_types::{Chain, Digest, HandOver, Header, Height};
+
+use crate::books::Summary;
+use crate::database::{Database, row};
+use crate::{Error, Moment};
+
+/// How many of the last headers' digests are kept. That is two hours of an idle chain.
+const RECENT_HEADERS: u64 = 1 << 16;
+
+/// Has `chain` follow the hand-overs in the books, and the books cross those that they lack.
+pub(crate) fn cross_all(database: &mut dyn Database, chain: &Chain) -> Result<Chain, Error> {
+    if !database.has_table("hand_overs")? {
+        database.run("BEGIN")?;
+        database.create_tables(include_str!("hand_overs.sql"))?;
+        database.run("COMMIT")?;
+    }
+    let rows = database.all("SELECT hand_over FROM hand_overs ORDER BY epoch", &[])?;
+    let recorded = rows.iter().map(|row| serde_json::from_str::<Arc<HandOver>>(row[0].text()));
+    let recorded = recorded.collect::<Result<Vec<_>, _>>();
+    let recorded = recorded.map_err(|why| Error::Damaged(format!("in a hand-over, {why}")))?;
+    chain.follow_all(&recorded).map_err(Error::OtherHistory)?;
+
+    let known = chain.hand_overs();
+    for hand_over in known.iter().skip(recorded.len()) {
+        cross(database, hand_over)?;
+    }
+    let crossed = known.last().map(|newest| newest.plan.epoch()).unwrap_or_default();
+    Ok(chain.in_epoch(crossed).expect("its hand-over has been followed"))
+}
+
+fn cross(database: &mut dyn Database, hand_over: &HandOver) -> Result<(), Error> {
+    let (summary, plan) = (Summary::read(database)?, &hand_over.plan);
+    if !can_go_on(database, &summary, hand_over)? {
+        return Err(close(database, &plan.base));
+    }
+    database.run("BEGIN")?;
+    if summary.height > plan.base.height {
+        drop_empty_heights(database, &summary, &plan.base)?;
+    }
+    if !summary.has_trades {
+        database.create_tables(include_str!("trades.sql"))?;
+    }
+    let json = serde_json::to_string(hand_over).expect("it holds only text, numbers and lists");
+    database.insert("hand_overs", &[row![plan.epoch().0, plan.base.height.0, json]])?;
+    database.run("COMMIT")
+}
+
+/// Whether the books have no transaction that the hand-over is seen to give up. Books that end
+/// below the base find out from the next height.
+fn can_go_on(
+    database: &mut dyn Database,
+    summary: &Summary,
+    HandOver { plan, .. }: &HandOver,
+) -> Result<bool, Error> {
+    let (base, digest) = (plan.base, plan.base.digest().to_string());
+    if summary.height <= base.height {
+        return Ok(summary.height < base.height || summary.header == digest);
+    }
+    let end = summary.cut(database, Moment::Height(summary.height))?;
+    let sql = "SELECT header FROM recent_headers WHERE height = $1";
+    let has_base = match database.one(sql, &row![base.height.0])? {
+        Some(row) => row[0].text() == digest,
+        // Only an epoch that gave heights up may have forked below its base.
+        None => !plan.gives_up,
+    };
+    Ok(has_base && end.position == base.next_position())
+}
+
+/// Leaves the books as they were at `base`. Each height above it has one row, in `heights`.
+fn drop_empty_heights(
+    database: &mut dyn Database,
+    summary: &Summary,
+    base: &Header,
+) -> Result<(), Error> {
+    let period = summary.cut(database, Moment::Height(base.height + 1))?.period;
+    let sql = "SELECT COUNT(*) FROM heights WHERE height > $1 AND period = $2";
+    let dropped = database.one(sql, &row![base.height.0, period])?.ok_or(Error::Missing)?;
+    let filled = if period == summary.period { summary.filled_rows } else { summary.period_rows };
+    let filled = filled.saturating_sub(dropped[0].unsigned());
+
+    database.all("DELETE FROM heights WHERE height > $1", &row![base.height.0])?;
+    database.all("DELETE FROM recent_headers WHERE height > $1", &row![base.height.0])?;
+    database.all("DELETE FROM periods WHERE period > $1", &row![period])?;
+    database.all("DELETE FROM brought_forward WHERE period > $1", &row![period])?;
+    if database.has_table("last_certified")? {
+        database.run("DELETE FROM last_certified")?;
+    }
+    let sql = "UPDATE books SET height = $1, header = $2, period = $3, filled_rows = $4";
+    database.all(sql, &row![base.height.0, base.digest().to_string(), period, filled]).map(drop)
+}
+
+/// Marks the books so that they answer no more, and gives the error that says why.
+pub(crate) fn close(database: &mut dyn Database, base: &Header) -> Error {
+    let marked = database.insert("given_up", &[row![base.height.0]]);
+    marked.err().unwrap_or(Error::GivenUp(base.height))
+}
+
+/// Refuses books that have been [closed](close).
+pub(crate) fn check_open(database: &mut dyn Database) -> Result<(), Error> {
+    if database.has_table("given_up")?
+        && let Some(row) = database.one("SELECT base FROM given_up", &[])?
+    {
+        return Err(Error::GivenUp(Height(row[0].unsigned())));
+    }
+    Ok(())
+}
+
+/// Adds the digests of consecutive headers that end at `last`, within the caller's transaction.
+pub(crate) fn note_headers(
+    database: &mut dyn Database,
+    last: Height,
+    digests: &[Digest],
+) -> Result<(), Error> {
+    let heights = last.0 + 1 - digests.len() as u64..;
+    let rows = heights.zip(digests).map(|(height, digest)| row![height, digest.to_string()]);
+    database.insert("recent_headers", &Vec::from_iter(rows))?;
+    let oldest = row![last.0.saturating_sub(RECENT_HEADERS)];
+    database.all("DELETE FROM recent_headers WHERE height <= $1", &oldest).map(drop)
+}

@@ -1,0 +1,143 @@
+//! `tidewater epochs`, and what every command that verifies may be told of hand-overs.
+
+use std::fmt;
+use std::path::PathBuf;
+use std::process::ExitCode;
+use std::sync::Arc;
+
+use serde::Serialize;
+use tidewater_books::Time;
+use tidewater_client::{Client, Error};
+use tidewater_settings::load_epochs;
+use tidewater_types::api::Identity;
+use tidewater_types::state::Pending;
+use tidewater_types::{Chain, Digest, Epoch, HandOver, Height, ProofError, ValidatorId};
+
+use crate::output::{Failure, Format};
+use crate::venue::{Caller, Genesis, block_on};
+
+/// What is known of hand-overs before any validator is asked.
+#[derive(clap::Args)]
+pub struct Known {
+    /// The chain's hand-overs, as `tidewater epochs --json` prints them. They are verified. Only a
+    /// command that reaches no validator needs this.
+    #[arg(long, value_name = "FILE")]
+    epochs: Option<PathBuf>,
+    /// Believes only the history that has the hand-over with this digest.
+    #[arg(long, value_name = "DIGEST", value_parser = parse_digest)]
+    trust: Option<Digest>,
+}
+
+fn parse_digest(text: &str) -> Result<Digest, &'static str> {
+    serde_json::from_value(text.trim().into()).or(Err("a digest is 64 hexadecimal digits"))
+}
+
+impl Known {
+    /// Tells a chain that has only its genesis.
+    pub fn tell(&self, chain: Chain) -> Result<Arc<Chain>, Failure> {
+        self.trust.into_iter().for_each(|digest| chain.trust(digest));
+        self.epochs.iter().try_for_each(|path| load_epochs(path, &chain))?;
+        Ok(Arc::new(chain))
+    }
+}
+
+/// Has `chain` follow the hand-overs of whichever validators can be reached.
+pub fn follow(chain: &Arc<Chain>, identity: Option<Identity>) -> Result<(), Failure> {
+    block_on(async { Ok(client_of(chain, identity)?.follow_epochs().await?) })
+}
+
+fn client_of(chain: &Arc<Chain>, identity: Option<Identity>) -> Result<Client, Error> {
+    Client::unsurveyed(chain.clone(), tidewater_client::Options { identity, ..Default::default() })
+}
+
+/// The failure for a proof in a file, if hand-overs are why it does not count.
+pub fn explain(file: impl fmt::Display, why: ProofError) -> Option<Failure> {
+    let code = why.hand_over_code()?;
+    let advice = match why {
+        ProofError::GivenUp { .. } => "Nothing that it shows is of the chain's history",
+        ProofError::RivalHandOver(_) => "Ask its operators which to pass as --trust",
+        _ => "Pass --epochs, with what `tidewater epochs --json` prints",
+    };
+    Some(Failure::new(code, format!("{file} does not count, since {why}. {advice}")))
+}
+
+#[derive(clap::Args)]
+pub struct Options {
+    #[command(flatten)]
+    genesis: Genesis,
+    #[command(flatten)]
+    caller: Caller,
+    #[command(flatten)]
+    format: Format,
+}
+
+#[derive(Serialize)]
+struct Report {
+    epoch: Epoch,
+    digest: Digest,
+    protocol_version: u32,
+    first_height: Height,
+    validators: Vec<ValidatorId>,
+    pending: Option<Pending>,
+    /// Whether a quorum of validators has just said that they know of no later hand-over.
+    current: bool,
+    hand_overs: Vec<Arc<HandOver>>,
+}
+
+pub fn run(options: &Options) -> ExitCode {
+    options.format.finish(block_on(report(options)))
+}
+
+async fn report(options: &Options) -> Result<Report, Failure> {
+    let chain = options.genesis.load()?;
+    let client = client_of(&chain, options.caller.identity(&chain)?)?;
+    let current = match client.ask_for_hand_overs().await {
+        Err(Error::Unanswered { .. }) if options.genesis.known.epochs.is_some() => false,
+        answers => answers? >= chain.committee().quorum(),
+    };
+    if let Some(digest) = chain.awaited() {
+        return Err(Error::UnknownHandOver(digest).into());
+    }
+    let chain = chain.latest();
+    let first_height = chain.base().map(|base| base.height).unwrap_or_default() + 1;
+    let mut pending = None;
+    if current && chain.has_council() {
+        pending.clone_from(&client.at_least(first_height).council().await?.value.pending);
+    }
+    Ok(Report {
+        epoch: chain.epoch(),
+        digest: chain.epoch_id(),
+        protocol_version: chain.version(),
+        first_height,
+        validators: chain.charter().validators.iter().map(|&(id, _)| id).collect(),
+        pending,
+        current,
+        hand_overs: chain.hand_overs(),
+    })
+}
+
+impl fmt::Display for Report {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        writeln!(f, "Epoch       {}, from height {}", self.epoch, self.first_height)?;
+        writeln!(f, "Digest      {}", self.digest)?;
+        writeln!(f, "Protocol    {}", self.protocol_version)?;
+        write!(f, "Validators  {}", self.validators.len())?;
+        if let Some(pending) = &self.pending {
+            write!(f, "\nPending     decree {}", pending.decree.serial)?;
+        }
+        for HandOver { plan, .. } in self.hand_overs.iter().map(Arc::as_ref) {
+            let (ended, height, time) = (plan.epoch() - 1, plan.base.height, plan.base.timestamp);
+            write!(f, "\nEpoch {ended} ended at height {height}, of {}.", Time(time))?;
+            if plan.gives_up {
+                write!(f, " Any payments above that, or on a fork below it, were GIVEN UP.")?;
+            }
+        }
+        if !self.current {
+            write!(
+                f,
+                "\nFewer than a quorum answered, so this is NOT known to be the newest epoch."
+            )?;
+        }
+        Ok(())
+    }
+}

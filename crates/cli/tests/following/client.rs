@@ -1,0 +1,144 @@
+//! The library, among validators that hide, invent or contradict a hand-over.
+
+use tidewater_client::{Client, Cycle, Error, LogStart, Options, Venue};
+use tidewater_types::{Epoch, Header, Height, Nonce, VenueId};
+
+use crate::in_time;
+use crate::stage::{Role, Stage, payment};
+
+async fn settle(venue: &Venue, id: u64) -> Result<Header, Error> {
+    let settled = in_time(venue.settle(id, Cycle::new(vec![payment()]))).await?;
+    Ok(settled[0].receipt().unwrap().certified.header)
+}
+
+async fn look_up(client: &Client, id: u64) -> Result<Header, Error> {
+    let lookup = client.at_least(Height(0)).lookup(VenueId(0), *Nonce::all_of(id).start());
+    Ok(in_time(lookup).await?.certified().header)
+}
+
+#[tokio::test]
+async fn a_near_liar_and_a_sleeper_cannot_hide_a_hand_over() {
+    let (stage, old) = Stage::start().await;
+    stage.serve(&old.pay(1).hand_over_at(2, true).idle(1).pay(1));
+    stage.cast(0, Role::Serves(old.clone()));
+    stage.cast(1, Role::Serves(old));
+    assert_eq!(look_up(&stage.client().await, 1).await.unwrap().epoch(), Epoch(1));
+}
+
+#[tokio::test]
+async fn a_liar_that_invents_or_withholds_a_hand_over_neither_fools_nor_stalls_a_client() {
+    for lie in [Role::Invents, Role::Withholds] {
+        let (stage, real) = Stage::start().await;
+        stage.cast(0, lie(real.hand_over_at(2, false)));
+        let venue = stage.venue().await;
+        assert_eq!(settle(&venue, 1).await.unwrap().epoch(), Epoch(0));
+        assert_eq!(look_up(venue.client(), 1).await.unwrap().epoch(), Epoch(0));
+        assert!(venue.client().chain().hand_overs().is_empty());
+    }
+}
+
+#[tokio::test]
+async fn a_journal_keeps_the_receipts_that_stand_and_pays_a_given_up_id_once_more() {
+    let (stage, old) = Stage::start().await;
+    let venue = stage.venue().await;
+    let kept = settle(&venue, 1).await.unwrap();
+    let base = old.idle(300).height();
+    settle(&venue, 2).await.unwrap();
+    drop(venue);
+    let new = old.hand_over_at(base, true);
+    stage.serve(&new);
+    stage.cast(0, Role::Serves(old.clone()));
+
+    let venue = stage.venue().await;
+    assert_eq!(venue.unfinished().await, [2]);
+    let paid = settle(&venue, 2).await.unwrap();
+    assert_eq!((paid.epoch(), settle(&venue, 1).await.unwrap()), (Epoch(1), kept));
+    assert_eq!(new.height(), base + 1);
+    drop(venue);
+
+    // The journal now has the hand-over, so not even all the validators can hide it.
+    stage.serve(&old);
+    assert_eq!(settle(&stage.venue().await, 2).await.unwrap(), paid);
+}
+
+#[tokio::test]
+async fn a_running_venue_stops_giving_a_receipt_once_it_is_given_up() {
+    let (stage, old) = Stage::start().await;
+    let venue = stage.venue().await;
+    old.idle(50);
+    settle(&venue, 1).await.unwrap();
+    stage.serve(&old.hand_over_at(2, false));
+    venue.client().ask_for_hand_overs().await.unwrap();
+    assert_eq!(venue.client().verified_height(), Height(2));
+    stage.cast(0, Role::Serves(old));
+    assert_eq!(settle(&venue, 1).await.unwrap().epoch(), Epoch(1));
+    assert_eq!(look_up(venue.client(), 1).await.unwrap().epoch(), Epoch(1));
+}
+
+#[tokio::test]
+async fn a_receipt_from_the_other_side_of_a_fork_below_the_base_does_not_count() {
+    let (stage, lost) = Stage::start().await;
+    settle(&stage.venue().await, 1).await.unwrap();
+    stage.serve(&lost.fork_at(2).idle(600).hand_over_at(600, true));
+    stage.cast(0, Role::Serves(lost.idle(600)));
+    let venue = stage.venue().await;
+    assert_eq!(settle(&venue, 1).await.unwrap().epoch(), Epoch(1));
+    assert_eq!(look_up(&stage.client().await, 1).await.unwrap().epoch(), Epoch(1));
+}
+
+#[tokio::test]
+async fn a_paid_id_whose_receipt_cannot_be_anchored_is_used_before() {
+    let (stage, old) = Stage::start().await;
+    settle(&stage.venue().await, 1).await.unwrap();
+    let new = old.idle(10).hand_over_at(13, true).idle(1);
+    new.prune_below(8);
+    stage.serve(&new);
+    assert!(matches!(settle(&stage.venue().await, 1).await, Err(Error::UsedBefore(1))));
+    assert_eq!(new.height(), 14);
+}
+
+#[tokio::test]
+async fn rival_hand_overs_stop_a_client_unless_it_trusts_one() {
+    let (stage, old) = Stage::start().await;
+    let [one, other] = [1, 2].map(|base| old.hand_over_at(base, true));
+    stage.serve(&one);
+    let venue = stage.venue().await;
+    let paid = settle(&venue, 1).await.unwrap();
+    stage.serve(&other);
+    assert_eq!(settle(&venue, 2).await.unwrap_err().code(), "forked");
+    assert_eq!(settle(&venue, 1).await.unwrap_err().code(), "forked");
+
+    let trusting = async || {
+        let chain = stage.chain();
+        chain.trust(one.digest());
+        Client::connect(chain, Options::default()).await
+    };
+    assert!(matches!(trusting().await, Err(Error::UnknownHandOver(_))));
+    other.pay(1);
+    stage.cast(3, Role::Serves(one.clone()));
+    assert_eq!(look_up(&trusting().await.unwrap(), 1).await.unwrap(), paid);
+}
+
+#[tokio::test]
+async fn a_log_goes_back_over_empty_heights_and_stops_at_a_given_up_payment() {
+    let (stage, old) = Stage::start().await;
+    old.pay(1).idle(20).pay(2);
+    let client = stage.client().await;
+    let read_to = async |last| {
+        let mut log = client.log(LogStart::Height(Height(1)));
+        while log.next().await.unwrap().height() < Height(last) {}
+        log
+    };
+    let (mut before, mut after) = (read_to(23).await, read_to(24).await);
+    stage.serve(&old.hand_over_at(5, true).pay(3));
+    assert!(matches!(in_time(after.next()).await, Err(Error::GivenUp(Height(24)))));
+    let next_payment = async {
+        loop {
+            match *before.next().await.unwrap().header() {
+                header if header.transactions > 0 => return (header.epoch(), header.height),
+                _ => {}
+            }
+        }
+    };
+    assert_eq!(in_time(next_payment).await, (Epoch(1), Height(6)));
+}

@@ -1,0 +1,152 @@
+//! Saved receipts, books, exports and audits, with the same command lines before and after.
+
+use std::fs;
+use std::time::Duration;
+
+use serde_json::{Value, json};
+
+use crate::in_time;
+use crate::stage::{Role, Stage};
+
+/// The first nonces of the ids 1, 2 and 3.
+const NONCES: [u64; 3] = [1 << 20, 2 << 20, 3 << 20];
+
+fn placement(report: &Value) -> Value {
+    json!([report["epoch"], report["epoch_ended"], report["anchored"]])
+}
+
+fn rows(stage: &Stage, books: &str, sql: &str) -> rusqlite::Result<Vec<String>> {
+    let connection = rusqlite::Connection::open(stage.path(books))?;
+    let mut statement = connection.prepare(sql)?;
+    statement.query_map([], |row| Ok(format!("{row:?}")))?.collect()
+}
+
+async fn save_epochs(stage: &Stage, name: &str) -> Value {
+    let report = stage.succeeds("epochs").await;
+    fs::write(stage.path(name), report.to_string()).unwrap();
+    report
+}
+
+async fn until(condition: impl Fn() -> bool) {
+    let wait = async {
+        while !condition() {
+            tokio::time::sleep(Duration::from_millis(50)).await;
+        }
+    };
+    in_time(wait).await;
+}
+
+#[tokio::test]
+async fn verify_says_where_a_receipt_stands_among_the_epochs() {
+    let (stage, old) = Stage::start().await;
+    old.pay(1).idle(3).pay(2);
+    stage.succeeds(&format!("nonce 0 {} --save early.json", NONCES[0])).await;
+    stage.succeeds(&format!("nonce 0 {} --save lost.json", NONCES[1])).await;
+    let new = old.hand_over_at(6, true).pay(3);
+    stage.serve(&new);
+    stage.succeeds(&format!("nonce 0 {} --save again.json", NONCES[0])).await;
+    stage.succeeds(&format!("nonce 0 {} --save new.json", NONCES[2])).await;
+    let epochs = save_epochs(&stage, "epochs.json").await;
+    let expected = json!([1, new.digest(), 10, [0, 1, 2, 3], null, 7, true]);
+    let keys =
+        ["epoch", "digest", "protocol_version", "validators", "pending", "first_height", "current"];
+    assert_eq!(json!(keys.map(|key| &epochs[key])), expected);
+    stage.serve(&old.hand_over_at(7, true));
+    save_epochs(&stage, "rival.json").await;
+
+    (0..4).for_each(|validator| stage.cast(validator, Role::Silent));
+    let trust = format!("--trust {}", new.digest());
+    for (arguments, expected) in [
+        ("new.json", json!([1, false, true])),
+        ("again.json", json!([0, true, true])),
+        ("early.json", json!([0, false, true])),
+        ("early.json --epochs epochs.json", json!([0, true, false])),
+        (&format!("new.json --epochs rival.json {trust}"), json!([1, false, true])),
+    ] {
+        let report = stage.succeeds(&format!("verify {arguments}")).await;
+        assert_eq!(placement(&report), expected, "{arguments}");
+    }
+    stage.fails("verify lost.json --epochs epochs.json", "given_up").await;
+    stage.fails(&format!("verify lost.json {trust}"), "unknown_epoch").await;
+    stage.fails("verify new.json --epochs rival.json", "forked").await;
+    stage.fails("verify new.json --epochs lost.json", "bad_epochs").await;
+
+    let mut file: Value =
+        serde_json::from_slice(&fs::read(stage.path("again.json")).unwrap()).unwrap();
+    file["anchor"]["between"].as_array_mut().unwrap().pop().unwrap();
+    fs::write(stage.path("cut.json"), file.to_string()).unwrap();
+    stage.fails("verify cut.json", "false_receipt").await;
+}
+
+#[tokio::test]
+async fn books_exports_and_cursors_drop_empty_heights_above_the_base_and_go_on() {
+    for gives_up in [false, true] {
+        let (stage, old) = Stage::start().await;
+        old.pay(1).idle(20);
+        let index = |books, last| format!("index --books {books} --period-rows 4 --until {last}");
+        stage.succeeds(&index("old.db", 23)).await;
+        stage.succeeds("history export log --until 5").await;
+        stage.succeeds("history export log --until 23").await;
+        stage.succeeds("statement 0 --cursor cursor --until 23").await;
+        stage
+            .serve(&old.hand_over_at(4, gives_up).pay(2).hand_over_at(5, gives_up).pay(3).idle(17));
+        stage.cast(0, Role::Serves(old));
+
+        stage.succeeds(&index("old.db", 23)).await;
+        stage.succeeds("history export log --until 23").await;
+        stage.succeeds(&(index("new.db", 23) + " --history log")).await;
+        for table in "books periods heights transactions entries brought_forward".split(' ') {
+            let all = |books| rows(&stage, books, &format!("SELECT * FROM {table}")).unwrap();
+            assert_eq!(all("old.db"), all("new.db"), "{table}");
+        }
+        for source in ["--history log", "--validator 1"] {
+            let audit = stage.succeeds(&format!("audit {source} --to-height 23")).await;
+            assert_eq!(json!([audit["transactions"], audit["epoch"]]), json!([3, 2]));
+        }
+        stage.fails("audit --validator 0 --to-height 23", "false_log").await;
+        let early = stage.succeeds("audit --history log --to-height 3").await;
+        assert_eq!(early["anchored"], !gives_up);
+        let statement = "statement 0 --cursor cursor --until 23";
+        match gives_up {
+            true => stage.fails(statement, "given_up").await,
+            false => assert_eq!(stage.succeeds(statement).await["movements"], 4),
+        }
+    }
+}
+
+#[tokio::test]
+async fn books_that_hold_given_up_history_are_closed_with_every_row() {
+    // The payment at height 3 is above the base, or on a fork that ends below, at or above it.
+    for (last, base) in [(3, 2), (3, 5), (5, 5), (8, 5)] {
+        let (stage, lost) = Stage::start().await;
+        lost.pay(1).idle(5);
+        stage.succeeds(&format!("index --books old.db --until {last}")).await;
+        stage.succeeds("books balances 0 --books old.db --at 3").await;
+        stage.serve(&lost.fork_at(2).pay(2).idle(2).hand_over_at(base, true).idle(9));
+
+        stage.fails("index --books old.db --until 10", "given_up").await;
+        stage.fails("books balances 0 --books old.db --at 3", "given_up").await;
+        assert_eq!(rows(&stage, "old.db", "SELECT * FROM transactions").unwrap().len(), 1);
+        assert_eq!(stage.succeeds("index --books new.db --until 10").await["height"], 10);
+    }
+}
+
+#[tokio::test]
+async fn a_running_indexer_and_exporter_carry_on_through_a_hand_over() {
+    let (stage, old) = Stage::start().await;
+    old.pay(1).idle(100);
+    let _running = ["index --books books.db", "history export log --file-seconds 1"]
+        .map(|line| stage.spawn(line));
+    let have_reached = |height: u64, suffix: &str| {
+        let sql = format!("SELECT * FROM books WHERE height = {height}");
+        let files = fs::read_dir(stage.path("log/000000")).into_iter().flatten();
+        let end = format!("-{height:012}{suffix}.log.zst");
+        files.flatten().any(|file| file.file_name().to_string_lossy().ends_with(&end))
+            && rows(&stage, "books.db", &sql).is_ok_and(|rows| rows.len() == 1)
+    };
+    until(|| have_reached(103, "")).await;
+    stage.serve(&old.hand_over_at(4, false).pay(2));
+    until(|| have_reached(5, ".epoch-1")).await;
+    assert_eq!(rows(&stage, "books.db", "SELECT * FROM transactions").unwrap().len(), 2);
+    assert_eq!(stage.succeeds("audit --history log").await["transactions"], 2);
+}

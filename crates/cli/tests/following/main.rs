@@ -1,0 +1,14 @@
+//! Every verifier follows hand-overs from the genesis alone, and believes nothing that they gave up.
+
+mod client;
+mod commands;
+mod stage;
+
+use std::time::Duration;
+
+/// Far longer than anything takes. It only keeps a broken test from hanging.
+const PATIENCE: Duration = Duration::from_secs(90);
+
+async fn in_time<T>(work: impl Future<Output = T>) -> T {
+    tokio::time::timeout(PATIENCE, work).await.expect("it never ended")
+}

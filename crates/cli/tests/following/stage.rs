@@ -1,0 +1,370 @@
+//! Histories that are made to order, and four stand-in validators that serve whichever they are told.
+
+use std::collections::HashMap;
+use std::path::PathBuf;
+use std::process::{Child, Command};
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::Duration;
+
+use axum::Router;
+use axum::body::Bytes;
+use axum::extract::Query;
+use axum::http::{StatusCode, Uri};
+use hyper::server::conn::http2;
+use hyper_util::rt::{TokioExecutor, TokioIo};
+use hyper_util::service::TowerToHyperService;
+use serde_json::Value;
+use tempfile::TempDir;
+use tidewater_client::{Client, Options, Venue};
+use tidewater_ledger::{Block, State, reference};
+use tidewater_node::{save_genesis, wall_clock};
+use tidewater_types::api::*;
+use tidewater_types::*;
+use tokio::net::TcpListener;
+
+/// Validator 0 answers at once, and the others after this. So clients ask validator 0 first.
+const DISTANCE: Duration = Duration::from_millis(40);
+
+fn key(number: u8) -> SecretKey {
+    SecretKey::from_seed([number; 32])
+}
+
+fn venue_key() -> SecretKey {
+    key(100)
+}
+
+pub fn payment() -> Transaction {
+    serde_json::from_str(r#"{"settle": [[0, -5], [1, 5]]}"#).unwrap()
+}
+
+/// One history of the chain, with the hand-overs that its validators know of. Clones share it.
+#[derive(Clone)]
+pub struct Branch(Arc<Mutex<Heights>>);
+
+struct Heights {
+    chain: Chain,
+    records: Vec<HeightRecord>,
+    state: State,
+    pruned_below: u64,
+}
+
+impl Branch {
+    fn new(genesis: &Genesis) -> Self {
+        let (chain, state) = (Chain::new(genesis.clone()).unwrap(), State::genesis(genesis));
+        Self(Arc::new(Heights { chain, records: Vec::new(), state, pruned_below: 1 }.into()))
+    }
+
+    fn lock(&self) -> MutexGuard<'_, Heights> {
+        self.0.lock().unwrap()
+    }
+
+    pub fn height(&self) -> u64 {
+        self.lock().records.len() as u64
+    }
+
+    pub fn digest(&self) -> Digest {
+        self.lock().chain.latest().epoch_id()
+    }
+
+    /// Adds empty heights.
+    pub fn idle(&self, count: usize) -> Self {
+        (0..count).for_each(|_| self.lock().add(Vec::new()));
+        self.clone()
+    }
+
+    /// Adds a height with one payment, under this id.
+    pub fn pay(&self, id: u64) -> Self {
+        let mut heights = self.lock();
+        let terms = BatchTerms {
+            chain: heights.chain.id(),
+            venue: VenueId(0),
+            first_nonce: *Nonce::all_of(id).start(),
+            valid_until: Timestamp(u64::MAX),
+            after: None,
+        };
+        let batch = Batch::sign(&heights.chain, &venue_key(), terms, &[payment()]).unwrap();
+        heights.add(vec![batch]);
+        self.clone()
+    }
+
+    pub fn prune_below(&self, height: u64) {
+        self.lock().pruned_below = height;
+    }
+
+    /// Another history, which is the same up to `height`.
+    pub fn fork_at(&self, height: u64) -> Self {
+        let ours = self.lock();
+        let fork = Self::new(ours.chain.genesis());
+        let mut theirs = fork.lock();
+        theirs.chain.follow_all(&ours.chain.hand_overs()).unwrap();
+        for record in &ours.records[..height as usize] {
+            let chain = theirs.chain.place(record.header()).unwrap();
+            theirs.add_at(&chain, record.header().timestamp, record.batches.clone());
+        }
+        drop(theirs);
+        fork
+    }
+
+    /// The history that goes on from `base` in a new epoch. This one knows nothing of it.
+    pub fn hand_over_at(&self, base: u64, gives_up: bool) -> Self {
+        let next = self.fork_at(base);
+        let heights = next.lock();
+        let (chain, base) = (&heights.chain, *heights.records.last().unwrap().header());
+        let plan = Plan { gives_up, ..Plan::after(chain, base) };
+        let validators = [1, 2, 3].map(|id| (ValidatorId(id.into()), plan.sign(chain, &key(id))));
+        let hand_over = HandOver { plan, validators: validators.into(), councillors: Vec::new() };
+        chain.follow(hand_over.into()).unwrap();
+        drop(heights);
+        next
+    }
+}
+
+impl Heights {
+    fn add(&mut self, batches: Vec<Batch>) {
+        // As on a real chain, a height's time is before that of any client that starts after it.
+        self.add_at(&self.chain.latest(), wall_clock() - 1, batches);
+    }
+
+    fn add_at(&mut self, chain: &Chain, timestamp: Timestamp, batches: Vec<Batch>) {
+        let last = self.records.last().map(HeightRecord::header);
+        self.state.enter_epoch(chain);
+        let extension = chain.extension_after(last, self.state.leave_header(last));
+        let first_position = last.map(Header::next_position).unwrap_or_default();
+        let block = Block { time: timestamp.into(), first_position, batches: &batches };
+        let results = reference::execute(&mut self.state, block).results;
+        let header = Header {
+            height: Height(self.records.len() as u64 + 1),
+            previous: last.map_or(chain.id(), Header::digest),
+            timestamp,
+            first_position,
+            transactions: results.iter().map(|result| result.outcomes.len() as u64).sum(),
+            order: Batch::order_digest(&batches),
+            results: HeightRecord::results_tree(&results).root(),
+            state: self.state.root(),
+            resume: Header::resume_digest(&[]),
+            extension,
+        };
+        let sign =
+            |id| (ValidatorId(u16::from(id)), key(id).sign(Kind::Header, chain, header.digest()));
+        let certificate =
+            Certificate { descendants: Vec::new(), signatures: [0, 1].map(sign).into() };
+        let certified = Arc::new(CertifiedHeader { header, certificate });
+        self.records.push(HeightRecord { certified, resume: Bytes::new(), batches, results });
+    }
+
+    fn record(&self, height: u64) -> Option<&HeightRecord> {
+        self.records.get(height.checked_sub(1)? as usize).filter(|_| height >= self.pruned_below)
+    }
+
+    /// `Some(None)` if the nonce is used, and its receipt is pruned.
+    fn receipt(&self, nonce: Nonce) -> Option<Option<Receipt>> {
+        self.records.iter().find_map(|record| {
+            let index = record.results.iter().position(|it| it.took(VenueId(0), nonce..=nonce))?;
+            let receipt = record.receipt(&HeightRecord::results_tree(&record.results), index);
+            Some(self.record(record.height().0).map(|_| receipt))
+        })
+    }
+
+    fn submit(&mut self, batches: Vec<Batch>) -> Vec<u8> {
+        let (mut encoder, mut out) = (ReplyEncoder::default(), Vec::new());
+        for (index, batch) in batches.into_iter().enumerate() {
+            let nonce = batch.terms().first_nonce;
+            if self.receipt(nonce).is_none() {
+                self.add(vec![batch]);
+            }
+            let answer = self.receipt(nonce).flatten().map(Answer::Committed);
+            encoder.put(
+                index,
+                answer.map_or(Reply::NotFinal(Progress::NotHeld), Reply::Final),
+                &mut out,
+            );
+        }
+        out
+    }
+
+    /// The body of the response, or `None` for `not_held`.
+    fn answer(
+        &mut self,
+        path: &str,
+        query: &HashMap<String, String>,
+        body: &Bytes,
+    ) -> Option<Vec<u8>> {
+        let number = |name: &str| query[name].parse::<u64>().unwrap();
+        let latest = self.records.last().map(|record| record.certified.clone());
+        Some(match Vec::from_iter(path.split('/').skip(2))[..] {
+            [] | ["witness"] => Vec::new(),
+            ["status"] => format!(r#"{{"chain": "{}"}}"#, self.chain.id()).into(),
+            ["epochs"] => {
+                let after = serde_json::from_value(query["after"].as_str().into()).unwrap();
+                Epochs { hand_overs: self.chain.hand_overs_after(after) }.encode().into()
+            }
+            ["headers", "latest"] => latest?.encode().into(),
+            ["headers", height] => self.record(height.parse().ok()?)?.certified.encode().into(),
+            ["ancestors", top] => {
+                let header = |below| Some(*self.record(top.parse::<u64>().ok()? - below)?.header());
+                (0..number("limit")).map(header).collect::<Option<Vec<_>>>()?.encode().into()
+            }
+            ["log"] => {
+                let mut out = Vec::new();
+                let records = (number("from_height")..).map_while(|height| self.record(height));
+                records.for_each(|record| put_frame(record, &mut out));
+                out
+            }
+            ["venues", _, "nonces"] => {
+                let proof = self.state.prove_nonces(VenueId(0))?;
+                NonceRead { certified: latest?, proof }.encode().into()
+            }
+            ["venues", _, "nonces", nonce] => {
+                Lookup::Committed(self.receipt(Nonce(nonce.parse().ok()?))??).encode().into()
+            }
+            ["batches"] => self.submit(Wire::decode(body).unwrap()),
+            _ => return None,
+        })
+    }
+}
+
+/// What a stand-in validator does.
+#[derive(Clone)]
+pub enum Role {
+    Serves(Branch),
+    /// It never answers.
+    Silent,
+    /// It serves a branch's heights, and never answers a question about hand-overs.
+    Withholds(Branch),
+    /// It serves a branch, whose newest hand-over it shows with too few signatures.
+    Invents(Branch),
+}
+
+impl Role {
+    async fn answer(
+        self,
+        uri: Uri,
+        query: HashMap<String, String>,
+        body: Bytes,
+    ) -> (StatusCode, Vec<u8>) {
+        let is_of_epochs = uri.path() == "/v1/epochs";
+        let answer = match self {
+            Self::Silent => std::future::pending().await,
+            Self::Withholds(_) if is_of_epochs => std::future::pending().await,
+            Self::Invents(branch) if is_of_epochs => {
+                let mut hand_overs = branch.lock().chain.hand_overs();
+                Arc::make_mut(hand_overs.last_mut().unwrap()).validators.pop();
+                Some(Epochs { hand_overs }.encode().into())
+            }
+            Self::Serves(branch) | Self::Withholds(branch) | Self::Invents(branch) => {
+                branch.lock().answer(uri.path(), &query, &body)
+            }
+        };
+        let not_held = || serde_json::to_vec(&ApiError::new(Code::NotHeld, "not held")).unwrap();
+        answer.map_or_else(|| (StatusCode::NOT_FOUND, not_held()), |body| (StatusCode::OK, body))
+    }
+}
+
+pub struct Running(Child);
+
+impl Drop for Running {
+    fn drop(&mut self) {
+        _ = self.0.kill().and_then(|()| self.0.wait());
+    }
+}
+
+pub struct Stage {
+    genesis: Genesis,
+    roles: Arc<Mutex<Vec<Role>>>,
+    folder: TempDir,
+}
+
+impl Stage {
+    /// Starts the validators, which all serve the branch that is returned. It has two empty heights.
+    pub async fn start() -> (Self, Branch) {
+        let (roles, mut validators) = (Arc::new(Mutex::new(vec![Role::Silent; 4])), Vec::new());
+        for id in 0..4 {
+            let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+            let address = listener.local_addr().unwrap().to_string();
+            let api = format!("http://{address}");
+            validators.push(ValidatorEntry { key: key(id).public(), address, api });
+            tokio::spawn(serve(listener, id.into(), roles.clone()));
+        }
+        let ledger = "assets = ['USD']\nvenues = 1\nopen_quota = 0\n\
+                      [[accounts]]\ncount = 2\nvenue = 0\nasset = 0\nbalance = 1000";
+        let folder = TempDir::new().unwrap();
+        std::fs::write(folder.path().join("ledger.toml"), ledger).unwrap();
+        let ledger = tidewater_node::load_ledger(&folder.path().join("ledger.toml")).unwrap();
+        let genesis = ledger.test_genesis("following", vec![venue_key().public()], validators);
+        save_genesis(&folder.path().join("genesis.toml"), &genesis).unwrap();
+        let (branch, stage) = (Branch::new(&genesis).idle(2), Self { genesis, roles, folder });
+        stage.serve(&branch);
+        (stage, branch)
+    }
+
+    /// Has every validator serve this branch.
+    pub fn serve(&self, branch: &Branch) {
+        self.roles.lock().unwrap().fill(Role::Serves(branch.clone()));
+    }
+
+    pub fn cast(&self, validator: usize, role: Role) {
+        self.roles.lock().unwrap()[validator] = role;
+    }
+
+    pub fn path(&self, name: &str) -> PathBuf {
+        self.folder.path().join(name)
+    }
+
+    /// A chain that knows only its genesis.
+    pub fn chain(&self) -> Arc<Chain> {
+        Chain::new(self.genesis.clone()).unwrap().into()
+    }
+
+    pub async fn client(&self) -> Client {
+        Client::connect(self.chain(), Options::default()).await.unwrap()
+    }
+
+    /// The venue, with a new client and the same journal each time.
+    pub async fn venue(&self) -> Venue {
+        Venue::open(self.client().await, VenueId(0), venue_key(), &self.path("journal")).unwrap()
+    }
+
+    /// Starts a command, which is killed when the value is dropped.
+    pub fn spawn(&self, line: &str) -> Running {
+        Running(self.command(line).spawn().unwrap())
+    }
+
+    fn command(&self, line: &str) -> Command {
+        let mut command = Command::new(env!("CARGO_BIN_EXE_tidewater"));
+        command.args(line.split(' ')).arg("--json").current_dir(&self.folder);
+        command
+    }
+
+    /// Runs a command, and returns the last line that it prints.
+    pub async fn run(&self, line: &str) -> Value {
+        let mut command = self.command(line);
+        let output = tokio::task::spawn_blocking(move || command.output().unwrap()).await.unwrap();
+        let last = output.stdout.trim_ascii_end().rsplit(|&byte| byte == b'\n').next().unwrap();
+        serde_json::from_slice(last).unwrap_or_else(|_| panic!("{line}: {output:?}"))
+    }
+
+    pub async fn succeeds(&self, line: &str) -> Value {
+        let report = self.run(line).await;
+        assert!(report["error"].is_null(), "{line}: {report}");
+        report
+    }
+
+    pub async fn fails(&self, line: &str, code: &str) {
+        let report = self.run(line).await;
+        assert_eq!(report["error"]["code"], code, "{line}: {report}");
+    }
+}
+
+async fn serve(listener: TcpListener, id: usize, roles: Arc<Mutex<Vec<Role>>>) {
+    let answer = move |uri: Uri, Query(query): Query<HashMap<String, String>>, body: Bytes| async move {
+        tokio::time::sleep(if id == 0 { Duration::ZERO } else { DISTANCE }).await;
+        let role = roles.lock().unwrap()[id].clone();
+        role.answer(uri, query, body).await
+    };
+    let service = TowerToHyperService::new(Router::new().fallback(answer));
+    while let Ok((socket, _)) = listener.accept().await {
+        socket.set_nodelay(true).unwrap();
+        let server = http2::Builder::new(TokioExecutor::new());
+        tokio::spawn(server.serve_connection(TokioIo::new(socket), service.clone()));
+    }
+}

@@ -1,0 +1,78 @@
+//! A receipt as it is kept and shown to others: with all that a verifier needs but the genesis.
+
+use std::sync::Arc;
+
+use serde::Serialize;
+
+use crate::api::MAX_HAND_OVERS;
+use crate::wire::put_list;
+use crate::{Anchor, Chain, DecodeError, Epoch, HandOver, ProofError, Reader, Receipt, Wire};
+
+/// A receipt, and the hand-overs that were known when it was saved.
+///
+/// With no hand-over, its bytes are those of the receipt alone.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct SavedReceipt {
+    /// The receipt.
+    pub receipt: Receipt,
+    /// The chain's hand-overs, from the first.
+    pub hand_overs: Vec<Arc<HandOver>>,
+    /// What joins its header to the end of its epoch, if that is [needed](Chain::anchor_needed).
+    pub anchor: Option<Anchor>,
+}
+
+/// Where a verified receipt lies among the epochs that the verifier knows of.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+pub struct Placement {
+    /// The epoch in which it committed.
+    pub epoch: Epoch,
+    /// Whether a known hand-over has ended that epoch.
+    pub epoch_ended: bool,
+    /// False if that epoch may have forked, and nothing shows which side the receipt is on.
+    pub anchored: bool,
+}
+
+impl SavedReceipt {
+    /// Has `chain` follow the hand-overs, and then checks the receipt.
+    pub fn verify(&self, chain: &Chain) -> Result<Placement, ProofError> {
+        chain.follow_all(&self.hand_overs)?;
+        self.receipt.verify(chain)?;
+        let header = &self.receipt.certified.header;
+        let anchored = match (chain.anchor_needed(header), &self.anchor) {
+            (needed, None) => needed.is_none(),
+            (Some(base), Some(anchor)) if anchor.joins(header, &base) => true,
+            _ => return Err(ProofError::Mismatch("anchor")),
+        };
+        let epoch = header.epoch();
+        Ok(Placement { epoch, epoch_ended: chain.end_of(epoch).is_some(), anchored })
+    }
+}
+
+/// It takes all that is left, so it can only be the last thing in an encoding.
+impl Wire for SavedReceipt {
+    fn put(&self, out: &mut Vec<u8>) {
+        self.receipt.put(out);
+        if !self.hand_overs.is_empty() {
+            put_list(&self.hand_overs, out);
+            self.anchor.put(out);
+        }
+    }
+
+    fn take(reader: &mut Reader<'_>) -> Result<Self, DecodeError> {
+        let (receipt, hand_overs) = (reader.take()?, HandOver::take_any_left(reader)?);
+        let anchor = if hand_overs.is_empty() { None } else { reader.take()? };
+        Ok(Self { receipt, hand_overs, anchor })
+    }
+}
+
+impl HandOver {
+    /// Reads the hand-overs at the end of a file, which leaves the list out if it would be empty.
+    pub fn take_any_left(reader: &mut Reader<'_>) -> Result<Vec<Arc<Self>>, DecodeError> {
+        const WHAT: &str = "list of hand-overs";
+        if reader.is_empty() {
+            return Ok(Vec::new());
+        }
+        let list = reader.list(MAX_HAND_OVERS, WHAT)?;
+        if list.is_empty() { Err(DecodeError::Invalid(WHAT)) } else { Ok(list) }
+    }
+}
