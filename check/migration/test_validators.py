@@ -176,3 +176,20 @@ def test_localnet_migrates_its_old_folder_unasked(programs: Consortium) -> None:
         finally:
             network.terminate()
             network.wait()
+
+
+def test_one_that_missed_a_later_hand_over_learns_of_it_from_a_venue(chain: Consortium) -> None:
+    chain.upgrade()
+    chain.kill([3])
+    chain.drain()
+    chain.migrate(validators=[0, 1, 2])
+    chain.start([0, 1, 2])
+    chain.pay(0)
+    chain.kill()
+
+    venue = chain.spawn(*chain.submission(1, 1))
+    assert "error[epoch_ended]" in chain.refusal_to_start(chain.today, 3)
+    assert "error[data_folder_epoch_ended]" in chain.refusal_to_start(chain.today, 3)
+    assert chain.run("migrate", "apply", "v3/epochs.json", "--config", CONFIGS[3])["epoch"] == 2
+    chain.start([1, 2, 3])
+    assert venue.wait() == 0

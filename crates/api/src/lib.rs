@@ -88,7 +88,7 @@ pub fn routes(node: Handle, config: &NodeConfig, interface: Interface) -> Router
         .route("/v1/headers/latest", get(reads::latest_header))
         .route("/v1/witness", post(witness::show))
         .route_layer(unforked.clone())
-        .route("/v1/epochs", get(epochs::epochs))
+        .route("/v1/epochs", get(epochs::epochs).post(witness::show_hand_overs))
         .merge(history);
     let mut routes = Router::new()
         .route("/v1/batches", post(submit::submit))

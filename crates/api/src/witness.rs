@@ -5,10 +5,11 @@ use std::sync::Arc;
 
 use axum::body::Body;
 use axum::extract::{Request, State};
-use axum::http::HeaderMap;
+use axum::http::{HeaderMap, StatusCode};
 use axum::response::{IntoResponse, Json, Response};
 use bytes::Bytes;
-use tidewater_types::api::{BINARY, Code, Shown, Standing};
+use serde::de::DeserializeOwned;
+use tidewater_types::api::{BINARY, Code, Epochs, Shown, Standing};
 use tidewater_types::{CertifiedHeader, Wire};
 use tidewater_validator::Witness;
 
@@ -37,8 +38,8 @@ use super::{Api, Handle, Refusal};
 pub(super) async fn show(api: Api, headers: HeaderMap, body: Body) -> Result<Response, Refusal> {
     let (body, _reserved) = receive(&api, body).await?;
     let estimate = body.len() * JSON_EXPANSION;
-    let read = move || (parse(&headers, &body), SEEK_WEIGHT + body.len());
-    let shown = api.quota.work(estimate, read).await?;
+    let read = move || (parse(&headers, &body, "certified header"), SEEK_WEIGHT + body.len());
+    let shown: CertifiedHeader = api.quota.work(estimate, read).await?;
     let header = *shown.signed_header();
     let answer = |standing| Ok(Json(Shown { height: header.height, standing }).into_response());
 
@@ -55,16 +56,51 @@ pub(super) async fn show(api: Api, headers: HeaderMap, body: Body) -> Result<Res
     answer(if is_held { Standing::Held } else { Standing::NotCompared })
 }
 
-fn parse(headers: &HeaderMap, body: &Bytes) -> Result<CertifiedHeader, Refusal> {
+/// Show hand-overs
+///
+/// Show them if a witness is refused. A validator whose epoch they end saves them, and stops.
+#[utoipa::path(
+    post,
+    path = "/v1/epochs",
+    tag = "venues",
+    request_body(content((schema::Epochs = "application/json"), (schema::Binary = "application/octet-stream"))),
+    responses(
+        (status = NO_CONTENT, description = "They are true"),
+        (status = PAYLOAD_TOO_LARGE, description = "`oversized_request`", body = schema::Error),
+        (status = UNSUPPORTED_MEDIA_TYPE, description = "`unsupported_media_type`", body = schema::Error),
+        Refusals,
+    ),
+)]
+pub(super) async fn show_hand_overs(
+    api: Api,
+    headers: HeaderMap,
+    body: Body,
+) -> Result<StatusCode, Refusal> {
+    let (body, _reserved) = receive(&api, body).await?;
+    let chain = api.node.chain().clone();
+    // A known one costs no check, and the first false one ends the work.
+    let weight = body.len() * JSON_EXPANSION + CHECK_WEIGHT * chain.committee().size();
+    let follow = move || {
+        let shown: Epochs = parse(&headers, &body, "list of hand-overs")?;
+        chain.follow_all(&shown.hand_overs).map_err(|why| Refusal::new(Code::BadSignature, why))
+    };
+    api.quota.work(weight, move || (follow(), weight)).await.map(|()| StatusCode::NO_CONTENT)
+}
+
+fn parse<T: Wire + DeserializeOwned>(
+    headers: &HeaderMap,
+    body: &Bytes,
+    what: &str,
+) -> Result<T, Refusal> {
     let parsed = match media_type(headers) {
-        Some(BINARY) => CertifiedHeader::decode(body).map_err(|why| why.to_string()),
+        Some(BINARY) => T::decode(body).map_err(|why| why.to_string()),
         Some("application/json") => serde_json::from_slice(body).map_err(|why| why.to_string()),
         _ => {
             let advice = format!("send `Content-Type: application/json`, or `{BINARY}`");
             return Err(Refusal::new(Code::UnsupportedMediaType, advice));
         }
     };
-    parsed.map_err(|why| Refusal::new(Code::BadRequest, format!("no certified header: {why}")))
+    parsed.map_err(|why| Refusal::new(Code::BadRequest, format!("no {what}: {why}")))
 }
 
 async fn check(

@@ -156,8 +156,14 @@ impl Seat<'_> {
             heights: if heights.all().is_empty() { vec![base] } else { heights.all().into() },
         });
         let token = folder.token()?.map(|token| (self.options.validator, token));
-        let is_unsigned =
+        let is_current =
             !folder.has_forgotten() || token.is_some_and(|token| latest.tokens.contains(&token));
+        // An image of a whole disk looks intact. It is an old one if it lacks the seal of a plan that it signed.
+        let is_old_image = hand_overs[epoch.0 as usize..].iter().any(|it| {
+            it.validators.iter().any(|(signer, _)| *signer == self.options.validator)
+                && folder.sealed_for() != Some(it.plan.digest())
+        });
+        let is_unsigned = is_current && !is_old_image;
         let applied = Applied { has_base: at_base.is_some(), has_forgotten: !is_unsigned, gave_up };
         Ok((Conversion { keeps, is_unsigned, random, at_base }, applied))
     }

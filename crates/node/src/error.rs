@@ -23,6 +23,13 @@ pub enum NodeError {
          the earlier program again"
     )]
     MigrationNeeded,
+    /// A peer or a client has shown a hand-over that ends the validator's epoch.
+    #[error(
+        "a hand-over has ended this validator's epoch, and is now in the file that `epochs_file` \
+         names; run `tidewater migrate apply` with that file. If this machine was restored from \
+         an image, empty its data folder first"
+    )]
+    EpochEnded,
     /// The key is no validator's.
     #[error("the key {0} is not a validator's in this genesis; check `key_file` and `genesis`")]
     NotAValidator(Box<PublicKey>),
@@ -73,6 +80,7 @@ impl NodeError {
         match self {
             Self::File(error) => error.code(),
             Self::MigrationNeeded => "migration_needed",
+            Self::EpochEnded => "epoch_ended",
             Self::NotAValidator(_) => "bad_key",
             Self::TestChainsOnly(_) | Self::ReleasedCoreOnly(_) => "bad_config",
             Self::Listen { source, .. } if source.kind() == io::ErrorKind::AddrInUse => {

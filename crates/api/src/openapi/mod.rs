@@ -38,6 +38,7 @@ use super::{Api, checkpoints, log, operator, reads, submit, token, witness};
         checkpoints::latest_checkpoint,
         checkpoints::checkpoint_piece,
         witness::show,
+        witness::show_hand_overs,
         token::token,
         operator::status,
         operator::evidence,

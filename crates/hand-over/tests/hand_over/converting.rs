@@ -2,7 +2,8 @@
 
 use tidewater_hand_over::Heights;
 use tidewater_store::Memory;
-use tidewater_types::{Height, Preview};
+use tidewater_types::{Chain, Height, Preview, ValidatorId, Wire};
+use tidewater_validator::Message;
 
 use crate::network::{BOTH_CORES, Network, code};
 
@@ -129,4 +130,36 @@ fn one_that_slept_through_two_hand_overs_or_lost_its_disk_joins_later() {
         network.stop(0);
         assert_eq!(network.pay(3, 3).header().first_position.0, 3);
     }
+}
+
+/// Three machines go back to images from before the hand-over, which know nothing of it.
+#[test]
+fn old_images_that_meet_a_peer_of_the_new_epoch_certify_nothing_and_know_that_they_forgot() {
+    for core in BOTH_CORES {
+        let mut network = Network::drained(4, core);
+        let proposal = network.hand_over(&ALL, false);
+        network.pay(0, 1);
+        network.chain = Chain::new(network.chain.genesis().clone()).unwrap();
+        (1..4).for_each(|id| network.set_up(id));
+        network.certified.clear();
+        (1..4).for_each(|id| network.start(id));
+        network.run_ms(10_000);
+        assert_eq!(network.ended, [1, 2, 3]);
+        assert!(network.certified.iter().all(|record| record.header().epoch().0 == 1));
+
+        network.stop(1);
+        assert!(network.apply(1, &proposal).unwrap().unwrap().has_forgotten);
+    }
+}
+
+#[test]
+fn a_hand_over_that_too_few_have_signed_stops_nobody() {
+    let mut other = Network::drained(4, Preview::NONE);
+    let mut proposal = other.draft(&ALL, false).unwrap();
+    (2..4).for_each(|id| _ = other.seat(id).sign(&mut proposal).unwrap());
+
+    let mut network = Network::of(4, Preview::NONE, 0);
+    let shown = Message::HandOver(proposal.hand_over.into()).encode();
+    (0..3).for_each(|id| network.validator(id).receive(ValidatorId(3), shown.clone()));
+    assert!(network.goes_on() && network.ended.is_empty());
 }

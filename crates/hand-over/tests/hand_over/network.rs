@@ -28,6 +28,8 @@ pub struct Network {
     pub rng: ChaCha8Rng,
     /// Every height that any validator has reported as certified, in any epoch.
     pub certified: Vec<Arc<HeightRecord>>,
+    /// The validators that have stopped because their epoch has ended.
+    pub ended: Vec<u16>,
     running: BTreeMap<u16, (Validator, Store)>,
     in_flight: Vec<(u16, u16, Bytes)>,
     now_ms: u64,
@@ -59,6 +61,7 @@ impl Network {
             disks: (0..size).map(|_| SimulatedDisk::default()).collect(),
             rng: ChaCha8Rng::seed_from_u64(seed),
             certified: Vec::new(),
+            ended: Vec::new(),
             running: BTreeMap::new(),
             in_flight: Vec::new(),
             now_ms: 0,
@@ -305,6 +308,7 @@ impl Network {
                 }
             }
             Effect::Certified { record, .. } => self.certified.push(record),
+            Effect::EpochEnded => self.ended.push(id),
             Effect::Forked(_) | Effect::Halt(_) => panic!("validator {id}: {effect:?}"),
             Effect::Note { .. } => {}
         }

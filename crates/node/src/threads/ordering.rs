@@ -13,7 +13,7 @@ use tidewater_api::{Certified, Recent, Reply};
 use tidewater_settings::NodeTimers;
 use tidewater_transport::{Event, Mesh};
 use tidewater_types::{Batch, Verified};
-use tidewater_validator::{Effect, Halt, Lane, Message, Status};
+use tidewater_validator::{Effect, Lane, Message, Status};
 
 use super::coalescing::Coalescing;
 use super::history::{Asked, Errand};
@@ -227,7 +227,7 @@ impl<P: Participant> Driver<P> {
 
 impl Outlets {
     /// A thread that has failed has said why, so a send that finds it gone is let pass.
-    fn apply(&mut self, effect: Effect, now: Instant) -> Result<(), Halt> {
+    fn apply(&mut self, effect: Effect, now: Instant) -> Result<(), NodeError> {
         match effect {
             Effect::Send(peer, message) => {
                 let lane = Message::lane(&message);
@@ -260,7 +260,8 @@ impl Outlets {
             Effect::Note { running, at, is_sure, must_last } => {
                 self.log.note(running, at, is_sure, must_last)
             }
-            Effect::Halt(halt) => return Err(halt),
+            Effect::Halt(halt) => return Err(halt.into()),
+            Effect::EpochEnded => return Err(NodeError::EpochEnded),
         }
         Ok(())
     }

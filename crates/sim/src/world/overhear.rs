@@ -107,6 +107,7 @@ impl World<'_> {
             // These answer no request that is followed here.
             Message::AskTime | Message::Time { .. } => {}
             Message::AskCertificate | Message::Certificate(_) | Message::Witness(_) => {}
+            Message::HandOver(_) => {}
             _ => self.refusals.answered((to, from)),
         }
     }
