@@ -6,7 +6,6 @@ import os
 import pickle
 import subprocess
 import sys
-import time
 from collections.abc import Sequence
 from dataclasses import dataclass
 from pathlib import Path
@@ -74,7 +73,11 @@ async def offer(
     read = await client.latest_nonces(rogue.number)
     if life_s > 60:  # Nobody signs so long a draft unless it has a date.
         digest = dating(read.header.timestamp_ms)
-    terms = {"valid_for_s": life_s, "chain_time_ms": read.header.timestamp_ms}
+    terms = {
+        "valid_for_s": life_s,
+        "chain_time_ms": read.header.timestamp_ms,
+        "setbacks": read.header.setbacks,
+    }
     part = Part(digest, CYCLE_NONCES - len(trade), tuple(numbers.values()))
     batch = rogue.draft(trade, list(numbers), first_nonce=nonces_of(under).start, part=part, **terms)
     return Draft(batch, read)
@@ -170,7 +173,7 @@ class Desk:
             kept = await keeper.interrupt(child.communicate(pickle.dumps(cycle)), number)
             child.kill()
             await child.wait()
-        assert kept[0].valid_until_ms > 1000 * (time.time() + ahead_s - 60)
+        assert kept[0].valid_until_ms is None
         return kept
 
     async def paid(self) -> int:

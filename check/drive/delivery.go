@@ -20,7 +20,8 @@ const (
 
 // sign gives a copy of a batch that is signed, and valid for so long.
 func (d *driver) sign(b wire.Batch, life time.Duration) *wire.Batch {
-	b.Chain, b.ValidUntil = d.verifier.Chain, uint64(time.Now().Add(life).UnixMilli())
+	b.Chain = d.verifier.Chain
+	b.Deadline = wire.Deadline{Set: true, Time: wire.Time{Ms: uint64(time.Now().Add(life).UnixMilli())}}
 	var keys []ed25519.PrivateKey
 	for _, signer := range b.Signers() {
 		keys = append(keys, d.keys[signer])

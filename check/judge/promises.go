@@ -43,7 +43,7 @@ func (p Promise) String() string {
 		ReadsAreTrue:       "reads are true at their height",
 		AnswersVerify:      "honest answers verify",
 		WholeAndSigned:     "whole, and signed by its venue",
-		ExpiryAndAfter:     "valid_until and after hold",
+		ExpiryAndAfter:     "deadline and after hold",
 		NeverIsFinal:       "a never is final",
 		SendingAgainIsSafe: "sending again is safe",
 		NoGaps:             "no gaps, and time never falls",

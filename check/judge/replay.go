@@ -19,7 +19,7 @@ func (t *trial) replay() {
 				batches = append(batches, b)
 			}
 		}
-		results, reasons := state.RunHeight(batches, wire.Time{Ms: entry.Timestamp})
+		results, reasons := state.RunHeight(batches, entry.Time())
 		for i, reason := range reasons {
 			if reason != "" {
 				t.dropped[drop{batches[i].Digest(), reason}] = true

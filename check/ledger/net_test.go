@@ -48,7 +48,7 @@ func TestNetsGiveTheOutcomesAndTheRootOfTheVectors(t *testing.T) {
 		if err != nil || verifier.Receipt(receipt) != nil {
 			t.Fatalf("%s: the receipt is refused: %v", c.Why, err)
 		}
-		if result, _ := state.Apply(b, receipt.Timestamp); !reflect.DeepEqual(result, receipt.Result) {
+		if result, _ := state.Apply(b, receipt.Time()); !reflect.DeepEqual(result, receipt.Result) {
 			t.Errorf("%s: %+v, not %+v", c.Why, result.Outcomes, receipt.Result.Outcomes)
 		}
 	}

@@ -29,6 +29,9 @@ type Header struct {
 	Order, Results, State, Resume          Digest
 }
 
+// Time is the chain's time at this height.
+func (h Header) Time() Time { return Time{h.Setbacks, h.Timestamp} }
+
 // Digest is what validators sign.
 func (h Header) Digest() Digest {
 	domain, w := "tidewater/header", Writer{}
@@ -138,7 +141,7 @@ func (v *Verifier) Batch(b *Batch) error {
 		switch {
 		case signer >= uint64(len(v.Genesis.Venues)):
 			return errors.New("unknown_venue")
-		case !v.signed("tidewater/batch", v.Genesis.Venues[signer], digest, b.Signatures[i]):
+		case !v.signed(b.domain(), v.Genesis.Venues[signer], digest, b.Signatures[i]):
 			return errors.New("bad_signature")
 		}
 	}

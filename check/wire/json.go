@@ -18,9 +18,14 @@ func JSONRequest(batches ...*Batch) []byte {
 		}
 		all = append(all, object{
 			"chain": b.Chain.String(), "venue": b.Venue, "first_nonce": strconv.FormatUint(b.FirstNonce, 10),
-			"valid_until": b.ValidUntil, "after": b.After.json(), "txs": txsJSON(b.Txs),
+			"after": b.After.json(), "txs": txsJSON(b.Txs),
 			"cosigners": b.Signers()[1:], "signature": signatures[0], "cosignatures": signatures[1:],
 		})
+		if b.IsProtocol9 {
+			all[len(all)-1]["valid_until"] = b.Deadline.Ms
+		} else if all[len(all)-1]["signing"] = b.Signing; b.Deadline.Set {
+			all[len(all)-1]["deadline"] = []uint64{b.Deadline.Setbacks, b.Deadline.Ms}
+		}
 		if p := b.Part; p != nil {
 			all[len(all)-1]["part"] = object{"cycle": p.Cycle.String(), "spare": p.Spare, "numbers": append([]uint64{}, p.Numbers...)}
 		}

@@ -63,7 +63,7 @@ func needsProtocol10(tx Tx) bool { return tx.Kind >= Net }
 
 // checkKinds refuses a batch that has a net or a decree, on a chain that has none.
 func (v *Verifier) checkKinds(b *Batch) error {
-	if v.Genesis.IsProtocol9() && slices.ContainsFunc(b.Txs, needsProtocol10) {
+	if v.Genesis.IsProtocol9() && slices.ContainsFunc(b.Txs, needsProtocol10) || b.IsProtocol9 && !v.Genesis.IsProtocol9() {
 		return errors.New("malformed_batch")
 	}
 	return nil

@@ -95,7 +95,13 @@ fn batches(chain: &Chain) -> [Batch; 2] {
     ];
     let sign = |first, after, cosigners: &[VenueId], transactions: &[Instruction]| {
         let (first_nonce, valid_until) = (Nonce(first), Timestamp(9));
-        let terms = BatchTerms { chain: chain.id(), venue: VENUE, first_nonce, valid_until, after };
+        let terms = BatchTerms {
+            chain: chain.id(),
+            venue: VENUE,
+            first_nonce,
+            deadline: Some(valid_until.into()),
+            after,
+        };
         let part = Part { cycle: Digest([7; 32]), spare: 5, numbers: vec![9] };
         let part = (!cosigners.is_empty()).then_some(part);
         Batch::of_cycle(chain, &venue_key(VENUE.0), terms, part, cosigners, transactions).unwrap()

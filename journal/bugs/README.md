@@ -40,7 +40,6 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 |  | [Liars and one far validator keep every draft out](time/far-validator-keeps-drafts-out.md) | open | none yet |
 |  | [A liar and a fast clock end every draft, if the other clocks differ a little](time/skewed-clocks-end-drafts.md) | partly mended | a clock that is 1 to 2 s ahead of the agreed time is stamped up to 1 s low, if `f + 1` peers say that it is no later; a loss of up to 3 s is not recorded, so validators whose machines start again forget that much |
 |  | [Validators that start together end good drafts](time/starts-end-good-drafts.md) | partly mended | one more file in the data folder, written with each write to the log and synced only when time is lost; a process that starts again with an old note reports lost time until a standstill is recorded, and holds back drafts from before |
-|  | [After a restart, co-signed batches that were signed later expired over and over](time/undated-batches-seem-old.md) | partly mended | a `Sender`'s co-signed batch that is signed again lives for a minute, so if that one is ended too, it waits that long |
 
 ## Closed: api
 
@@ -290,6 +289,7 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 |  | [Validators that had been cut off helped liars to settle an old draft](time/cut-off-validators-take-an-old-draft.md) | mended | protocol and format change: up to three more bytes in the acknowledgement of a draft; availability: a draft needs `n − f` validators that acknowledge it, where `f + 2` could be enough, so liars and one far validator keep it out; speed: a draft waits for those, drafts and plain batches take turns at a carrier, and liars that carry a draft can have suspects cited and echoed at any size of committee (up to 52 ms more at the median, at 7 and 13 validators; larger ones were not measured) |
 |  | [A short leap of the clocks could escape its trial](time/leap-without-trial.md) | mended | availability: after a quorum's clocks leap by less than 34 s, the chain waits up to 4 s longer |
 |  | [Liars could end every draft by making one validator skip rounds](time/liars-end-drafts-by-skipped-rounds.md) | mended | none |
+|  | [After a restart, co-signed batches that were signed later expired over and over](time/undated-batches-seem-old.md) | mended | a `Sender`'s co-signed batch that is signed again lives for a minute, so if that one is ended too, it waits that long |
 
 ## Closed: tools
 

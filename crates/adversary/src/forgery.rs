@@ -8,7 +8,7 @@ use rand::{Rng, RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tidewater_types::{
     Batch, BatchResult, BatchTerms, Certificate, CertifiedHeader, Digest, Failure, Header, Height,
-    HeightRecord, Kind, Nonce, Outcome, Timestamp, Transaction, VenueId,
+    HeightRecord, Kind, Nonce, Outcome, Transaction, VenueId,
 };
 use tidewater_validator::{Config, History, Request, serve};
 
@@ -75,7 +75,7 @@ pub(super) fn batch(liar: &Config, random: &mut impl Rng) -> Bytes {
         chain: liar.chain.id(),
         venue: VenueId(0),
         first_nonce: Nonce(random.random::<u32>().into()),
-        valid_until: Timestamp(u64::MAX),
+        deadline: None,
         after: None,
     };
     let kind = random.random_range(0..4);

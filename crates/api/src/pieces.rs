@@ -174,7 +174,7 @@ mod tests {
         let posting = |account| Posting { account: AccountId(account), delta: i64::MAX };
         let (chain, settle) =
             (chain("a"), Transaction::Settle((0..postings).map(posting).collect()));
-        let terms = BatchTerms { chain: chain.id(), ..blank() };
+        let terms = BatchTerms { chain: chain.id(), ..BatchTerms::default() };
         let batch = Batch::sign(&chain, &key(0), terms, &[settle]).unwrap();
         let result = BatchResult {
             batch: batch.digest(),

@@ -97,6 +97,11 @@ impl Bookkeeper {
         self.summary.height
     }
 
+    /// The last height's booking time.
+    pub fn booked(&self) -> Timestamp {
+        self.timestamp
+    }
+
     /// The header of the last height that was entered with its certificate. It is not verified again.
     pub fn last_certified(&self) -> Option<&Arc<CertifiedHeader>> {
         self.last_certified.as_ref()
@@ -108,14 +113,22 @@ impl Bookkeeper {
     }
 
     /// Enters the next height, which has been verified. Nobody sees it before the next commit.
+    ///
+    /// It is booked at its own time. One who follows a real chain looks out for a [`crate::Leap`],
+    /// and calls [`Bookkeeper::enter_at`].
     pub fn enter(&mut self, record: &HeightRecord) -> Result<(), Error> {
+        self.enter_at(record, record.header().timestamp)
+    }
+
+    /// The same with this booking time, or with the last height's if that is later.
+    pub fn enter_at(&mut self, record: &HeightRecord, time: Timestamp) -> Result<(), Error> {
         self.check_follows(record)?;
         self.pending_headers.push(record.header().digest());
         let summary = &mut self.summary;
-        self.timestamp = record.header().timestamp;
+        self.timestamp = self.timestamp.max(time);
         self.last_certified = Some(record.certified.clone());
         let before = self.pending.len();
-        self.pending.add(record, summary.period, summary.venue, &mut self.balances);
+        self.pending.add(record, self.timestamp, summary.period, summary.venue, &mut self.balances);
         summary.filled_rows += (self.pending.len() - before) as u64;
         (summary.height, summary.header) = (record.height(), record.header().digest().to_string());
         if summary.filled_rows >= summary.period_rows || self.pending.len() >= MOST_PENDING_ROWS {

@@ -5,6 +5,7 @@
 //! loses or doubles nothing, and a reader needs no lock. `docs/books.md` explains the tables.
 
 mod balances;
+mod booking;
 mod bookkeeper;
 mod books;
 pub mod camt;
@@ -16,6 +17,7 @@ mod moment;
 mod rows;
 mod statement;
 
+pub use booking::{Landing, Leap};
 pub use bookkeeper::{Bookkeeper, Settings};
 pub use books::{Books, Holding, Movement, Referenced};
 pub use database::Location;

@@ -4,7 +4,7 @@ use std::collections::{HashMap, HashSet};
 
 use tidewater_client::{Cause, for_each_movement_by_trade};
 use tidewater_types::{
-    AccountId, AssetId, BatchResult, Header, HeightRecord, Instruction, Outcome, Transaction,
+    AccountId, AssetId, BatchResult, HeightRecord, Instruction, Outcome, Timestamp, Transaction,
     TransactionRef, VenueId,
 };
 
@@ -47,11 +47,12 @@ impl Rows {
     pub fn add(
         &mut self,
         record: &HeightRecord,
+        timestamp: Timestamp,
         period: u64,
         venue: Option<VenueId>,
         balances: &mut Balances,
     ) {
-        let Header { height, timestamp, .. } = *record.header();
+        let height = record.height();
         self.heights.push(row![height.0, period, timestamp.0, record.header().next_position().0]);
         let batches: HashMap<_, _> = record.batches.iter().map(|one| (one.digest(), one)).collect();
         for result in &record.results {

@@ -11,10 +11,11 @@ use std::time::{Duration, Instant};
 use tidewater_books::{Moment, Time};
 use tidewater_client::{Client, Error, LogStart};
 use tidewater_types::api::Identity;
-use tidewater_types::{CertifiedHeader, Chain, Epoch, Height, HeightRecord};
+use tidewater_types::{CertifiedHeader, Chain, Epoch, Height, HeightRecord, Timestamp};
 use tokio::signal::unix::{Signal, SignalKind, signal};
 use tokio::sync::Mutex;
 
+use crate::booking::Booking;
 use crate::epochs;
 use crate::operator::history::Reader;
 use crate::output::Failure;
@@ -28,10 +29,13 @@ const LOOK_EVERY: Duration = Duration::from_millis(200);
 /// The code of the failure with which a feed ends at a new hand-over. No user sees it.
 const HANDED_OVER: &str = "handed_over";
 
+/// A height with its booking time.
+type Booked = (HeightRecord, Timestamp);
+
 /// Where heights go.
 pub trait Sink {
     /// Takes the next height.
-    fn take(&mut self, record: &HeightRecord) -> Result<(), Failure>;
+    fn take(&mut self, record: &HeightRecord, booked: Timestamp) -> Result<(), Failure>;
 
     /// The header of the last height that it had from earlier runs, for validators to be shown.
     fn witness(&self) -> Option<Arc<CertifiedHeader>>;
@@ -50,6 +54,8 @@ pub struct Feed {
     pub until: Option<When>,
     /// Exported history, which is read to its end before any validator is asked.
     pub history: Option<PathBuf>,
+    /// Without this, each height is given at once, with its own time.
+    pub booking: Option<Booking>,
 }
 
 /// Runs a job that opens a sink and [pours](Feed::pour) into it, again after each hand-over.
@@ -71,7 +77,7 @@ pub fn across_hand_overs<T>(
 
 impl Feed {
     /// Gives `sink` every height, and has it commit once it has held one for `patience`.
-    pub fn pour(self, sink: &mut impl Sink, patience: Duration) -> Result<(), Failure> {
+    pub fn pour(mut self, sink: &mut impl Sink, patience: Duration) -> Result<(), Failure> {
         if matches!(self.until, Some(When::At(Moment::Height(last))) if last < self.first) {
             return Ok(());
         }
@@ -85,9 +91,9 @@ impl Feed {
     }
 
     fn fetch(
-        &self,
+        &mut self,
         mut witness: Option<Arc<CertifiedHeader>>,
-        out: &SyncSender<HeightRecord>,
+        out: &SyncSender<Booked>,
     ) -> Result<(), Failure> {
         let epoch = self.chain.latest().epoch();
         let Some(first) = self.read_history(epoch, &mut witness, out)? else { return Ok(()) };
@@ -109,17 +115,22 @@ impl Feed {
 
     /// Returns the height to ask validators for, unless no more are wanted.
     fn read_history(
-        &self,
+        &mut self,
         epoch: Epoch,
         last: &mut Option<Arc<CertifiedHeader>>,
-        out: &SyncSender<HeightRecord>,
+        out: &SyncSender<Booked>,
     ) -> Result<Option<Height>, Failure> {
         let Some(folder) = &self.history else { return Ok(Some(self.first)) };
         let mut reader = Reader::open(folder, self.chain.clone(), Some(self.first))?;
         while let Some(record) = reader.next()? {
             check_epoch(&self.chain, epoch)?;
             *last = Some(record.certified.clone());
-            if !hand_over(record, self.until, out) {
+            let booked = match &mut self.booking {
+                Some(booking) => booking.by_history(record.header(), folder, &self.chain)?,
+                None => Some(record.header().timestamp),
+            };
+            let Some(booked) = booked else { return Ok(Some(record.height())) };
+            if !hand_over((record, booked), self.until, out) {
                 return Ok(None);
             }
         }
@@ -127,11 +138,11 @@ impl Feed {
     }
 
     async fn follow(
-        &self,
+        &mut self,
         client: &Client,
         epoch: Epoch,
         first: Height,
-        out: &SyncSender<HeightRecord>,
+        out: &SyncSender<Booked>,
     ) -> Result<(), Failure> {
         let until = match self.until {
             Some(When::Now) => Some(When::At(Moment::Height(wait_for_present(client).await?))),
@@ -141,7 +152,11 @@ impl Feed {
         loop {
             let record = log.next().await;
             let record = check_epoch(&self.chain, epoch).and(record.map_err(Failure::from))?;
-            if !hand_over(record, until, out) {
+            let booked = match &mut self.booking {
+                Some(booking) => booking.by_validators(record.header(), client).await?,
+                None => record.header().timestamp,
+            };
+            if !hand_over((record, booked), until, out) {
                 return Ok(());
             }
             // Heights that have already arrived would otherwise keep a signal from being seen.
@@ -194,14 +209,14 @@ async fn wait_for_present(client: &Client) -> Result<Height, Error> {
 }
 
 /// Says whether more are wanted.
-fn hand_over(record: HeightRecord, until: Option<When>, out: &SyncSender<HeightRecord>) -> bool {
-    let (height, timestamp) = (record.height(), record.header().timestamp);
-    out.send(record).is_ok()
+fn hand_over(booked: Booked, until: Option<When>, out: &SyncSender<Booked>) -> bool {
+    let (height, timestamp) = (booked.0.height(), booked.1);
+    out.send(booked).is_ok()
         && !matches!(until, Some(When::At(until)) if until.is_passed_by(height, timestamp))
 }
 
 fn drain(
-    heights: &Receiver<HeightRecord>,
+    heights: &Receiver<Booked>,
     sink: &mut impl Sink,
     patience: Duration,
 ) -> Result<(), Failure> {
@@ -209,8 +224,8 @@ fn drain(
     loop {
         let wake_at = due.map_or(report_at, |due: Instant| due.min(report_at));
         match heights.recv_timeout(wake_at.saturating_duration_since(Instant::now())) {
-            Ok(record) => {
-                sink.take(&record)?;
+            Ok((record, booked)) => {
+                sink.take(&record, booked)?;
                 last = Some(*record.header());
                 due.get_or_insert(Instant::now() + patience);
             }

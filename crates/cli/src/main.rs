@@ -1,5 +1,6 @@
 //! `tidewater`: what operators and venues run. It holds no code that lies.
 
+mod booking;
 mod books;
 mod council;
 mod demo;

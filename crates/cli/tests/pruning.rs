@@ -138,10 +138,7 @@ async fn with_its_journal_lost_the_library_pays_only_what_is_missing_of_a_pruned
     // Only the first batch of id 2 is sent. It is that of id 1, moved to the next id.
     let first = open("lost").settle(1, halves()).await.unwrap().swap_remove(0).batch;
     let terms = BatchTerms { first_nonce: *Nonce::all_of(2).start(), ..*first.terms() };
-    let (terms, key) = (
-        BatchTerms { valid_until: terms.valid_until + 600_000, ..terms },
-        testnet.venue_key(VenueId(0)),
-    );
+    let key = testnet.venue_key(VenueId(0));
     let half = Batch::of_cycle(
         testnet.chain(),
         &key,
@@ -212,13 +209,13 @@ fn commit(chain: &Arc<Chain>, batch: &Batch) -> u64 {
 }
 
 #[tokio::test]
-async fn a_pruned_id_is_answered_long_before_the_batch_of_a_fast_clock_expires() {
+async fn a_pruned_id_is_answered_though_its_batches_never_expire() {
     let (home, ports) = (TempDir::new().unwrap(), Ports::claim(4).unwrap());
     let (folder, (testnet, _fleet)) = (home.path(), start(home.path(), &ports).await);
     let paid = run(folder, &format!("submit pay {NORTH} lost --id 1"));
     fill_disks_until_pruned(&testnet, paid["batches"][0]["height"].as_u64().unwrap()).await;
 
-    let options = Options { valid_for: HOUR, ..Options::default() };
+    let options = Options::default();
     let venue = north(&testnet, &folder.join("new"), options).await;
     let told = timeout(HOUR / 30, venue.settle(1, three_batches())).await.expect("it is stuck");
     assert_eq!(told.unwrap_err().code(), "used_before");
@@ -235,7 +232,7 @@ async fn the_end_of_a_pruned_cycle_is_paid_though_another_machine_pays_its_middl
         resume_unwind(Box::new(()))
     }
     let observer = Some(Arc::new(BeforeSending(crash)) as _);
-    let options = Options { clock_lag: HOUR, observer, ..Options::default() };
+    let options = Options { valid_for: Some(Duration::ZERO), observer, ..Options::default() };
     let crashed = north(&testnet, &journal, options).await;
     assert!(AssertUnwindSafe(crashed.settle(1, three_batches())).catch_unwind().await.is_err());
     drop(crashed);
@@ -246,8 +243,7 @@ async fn the_end_of_a_pruned_cycle_is_paid_though_another_machine_pays_its_middl
     let [first, second] = [0, 1].map(|place| {
         let (batch, key) = (&paid[place].batch, testnet.venue_key(VenueId(0)));
         let first_nonce = batch.terms().first_nonce + (1 << 20);
-        let (after, valid_until) = (Some(first_nonce - 1), batch.terms().valid_until + 3_600_000);
-        let terms = BatchTerms { first_nonce, valid_until, after, ..*batch.terms() };
+        let terms = BatchTerms { first_nonce, after: Some(first_nonce - 1), ..*batch.terms() };
         let transactions = Vec::from_iter(batch.instructions());
         Batch::of_cycle(&chain, &key, terms, batch.part(), &[], &transactions).unwrap()
     });

@@ -55,6 +55,7 @@ pub(crate) struct Shared {
     verified: Mutex<(Epoch, Height)>,
     /// The caller's own floor for reads, which no hand-over lowers.
     raised_height: AtomicU64,
+    verified_setbacks: AtomicU64,
 }
 
 impl Client {
@@ -103,6 +104,7 @@ impl Client {
             anchors: Anchors::default(),
             verified: Mutex::default(),
             raised_height: AtomicU64::new(0),
+            verified_setbacks: AtomicU64::new(0),
         })))
     }
 
@@ -269,6 +271,12 @@ impl Client {
     pub(crate) fn note_height(&self, header: &Header) {
         let mut verified = self.0.verified.lock().expect("no panic under the lock");
         *verified = (header.epoch(), header.height).max(*verified);
+        self.0.verified_setbacks.fetch_max(header.time().setbacks, Ordering::Relaxed);
+    }
+
+    /// The most setbacks that a verified header has shown.
+    pub(crate) fn verified_setbacks(&self) -> u64 {
+        self.0.verified_setbacks.load(Ordering::Relaxed)
     }
 
     pub(crate) fn certificates(&self) -> &Certificates {

@@ -23,18 +23,10 @@ use crate::{Client, Error, Fault, Observation, Replies, Settled};
 /// How long each validator is asked to wait for the answers.
 const WAIT: Duration = Duration::from_secs(10);
 
-/// What became of a part.
-pub(crate) struct Delivered {
-    /// One for each batch, in order.
-    pub settled: Vec<Settled>,
-    /// Whether some validator said that the venue's nonces are in too many runs.
-    pub too_many_runs: bool,
-}
-
 /// News of a cycle's batches, for a caller who may not want to wait for all their answers.
 #[derive(Default)]
 pub(crate) struct News {
-    /// A batch is said to be dropped, or is proved expired.
+    /// A batch is said to be dropped.
     pub dropped: Notify,
     /// Another batch is proved to have taken a batch's nonce.
     pub superseded: Notify,
@@ -76,7 +68,6 @@ struct Delivery<'a> {
     listening: FuturesUnordered<BoxFuture<'static, (Attempt, Heard)>>,
     /// How many more requests have been read whole than have timed out before that.
     read_less_timed_out: isize,
-    too_many_runs: bool,
     /// The check of a validator's word that a signer is suspended. At most one is under way.
     inquiry: FuturesUnordered<BoxFuture<'static, Option<VenueId>>>,
     news: Arc<News>,
@@ -90,7 +81,7 @@ pub(crate) async fn deliver(
     part: Part,
     pass: Pass<'_>,
     news: &Arc<News>,
-) -> Result<Option<Delivered>, Error> {
+) -> Result<Option<Vec<Settled>>, Error> {
     assert_eq!(batches.len(), pass.count);
     let mut escape = client.options().escape;
     if pass.goes_alone {
@@ -114,7 +105,6 @@ pub(crate) async fn deliver(
         uploading: FuturesUnordered::new(),
         listening: FuturesUnordered::new(),
         read_less_timed_out: 0,
-        too_many_runs: false,
         inquiry: FuturesUnordered::new(),
         news: news.clone(),
     };
@@ -126,7 +116,7 @@ fn bytes_of(batches: &[Batch]) -> usize {
 }
 
 impl Delivery<'_> {
-    async fn run(mut self) -> Result<Option<Delivered>, Error> {
+    async fn run(mut self) -> Result<Option<Vec<Settled>>, Error> {
         let mut health_news = self.client.0.health_news.subscribe();
         self.recipients.first().to_vec().into_iter().for_each(|one| self.send(one));
         let mut give_up_at = None;
@@ -159,8 +149,7 @@ impl Delivery<'_> {
         }
         self.pass.answered();
         self.recipients.finish(&mut self.client.ranking(), Instant::now());
-        let settled = self.settled.into_iter().flatten().collect();
-        Ok(Some(Delivered { settled, too_many_runs: self.too_many_runs }))
+        Ok(Some(self.settled.into_iter().flatten().collect()))
     }
 
     /// Sends every batch that has no answer, in order.
@@ -273,7 +262,6 @@ impl Delivery<'_> {
         match progress {
             Progress::Pending => self.set_back(attempt, Setback::LetGo),
             Progress::Dropped(reason) => {
-                self.too_many_runs |= reason == DropReason::TooManyRuns;
                 if reason == DropReason::Suspended && self.inquiry.is_empty() {
                     let batch = self.batches[place].clone();
                     self.inquiry.push(self.client.clone().suspended_signer(batch).boxed());

@@ -47,23 +47,35 @@ pub enum DraftError {
         /// What the cosigner allows.
         longest: Duration,
     },
-    /// The chain's time is this far ahead of this machine's clock, and stands still.
+    /// Its deadline is too distant by this machine's clock, though not by the chain's time.
     #[error(
-        "the chain's time is {} s ahead of this machine's clock and was not seen to move, so a \
-         draft might not expire. If this clock is slow, put it right; otherwise sign no draft until \
-         the chain's time moves again",
-        .0.as_secs()
+        "by this machine's clock it could be kept as an option for {} s, and you allow {longest:?}. \
+         Either the chain's time is ahead, and you should sign nothing until it is set back, or \
+         this clock is slow. If it is, put it right or pass --trust-chain-time",
+        life.as_secs()
     )]
-    TimeStandsStill(Duration),
+    TooLongByOwnClock {
+        /// How far away the deadline is by that clock.
+        life: Duration,
+        /// What the signer allows.
+        longest: Duration,
+    },
     /// It has no certified time, so nothing shows how long it can be held.
     #[error("it does not prove the chain's time, so nothing shows how long it could be kept")]
     Undated,
-    /// Its [`Batch::date`] is after the certified time that it has.
+    /// Its deadline has other setbacks than the certified time that it has. With more, it would
+    /// outlast the time that it shows.
     #[error(
-        "its batch is not dated at or before the time that it proves, so validators could let it \
-         live too long; ask for a new draft"
+        "its deadline and the time that it proves have a setback of the chain's clock between them, \
+         so it would not expire when it says; ask for a new draft"
     )]
-    Postdated,
+    OtherSetbacks,
+    /// It was drafted before the chain was migrated.
+    #[error(
+        "it was drafted under protocol 9, and can no longer commit; it must be drafted again, \
+         under the same ids"
+    )]
+    Protocol9,
     /// The certified time that it has is not proved.
     #[error("what it says of the chain's time is false: {0}")]
     FalseTime(ProofError),
@@ -89,7 +101,7 @@ pub enum DraftError {
 /// How much of an option a cosigner is willing to give the drafter.
 ///
 /// A drafter can always delay a fully signed batch, for instance by filling its runs of nonces, and
-/// then commit or cancel it as prices move. That ends at `valid_until`, or when a signer withdraws.
+/// then commit or cancel it as prices move. That ends at its deadline, or when a signer withdraws.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Consent {
     /// The longest [`Draft::life`] to sign. The default is 20 s.
@@ -107,15 +119,22 @@ impl Consent {
         Self { longest: Duration::from_secs(20), after: false, renewal: false };
 
     pub(crate) fn check(&self, draft: &Draft, chain: &Chain) -> Result<(), DraftError> {
+        if draft.batch.is_protocol_9() {
+            return Err(DraftError::Protocol9);
+        }
         if let Some(nonce) = draft.batch.terms().after.filter(|_| !self.after) {
             return Err(DraftError::Waits(nonce));
         }
         let (life, longest) = (draft.life(chain)?.ok_or(DraftError::Undated)?, self.longest);
+        // With fewer setbacks it has expired already, whatever time it shows.
+        let proved = draft.nonces.as_ref().map(|read| read.certified.header.time().setbacks);
+        if Some(draft.batch.terms().expires_after().setbacks) < proved {
+            return Err(DraftError::OtherSetbacks);
+        }
         if life > longest {
             return Err(DraftError::TooLong { life, longest });
         }
-        let proved = draft.nonces.as_ref().map(|read| read.certified.header.timestamp);
-        if Some(draft.batch.date()) > proved { Err(DraftError::Postdated) } else { Ok(()) }
+        Ok(())
     }
 }
 
@@ -159,11 +178,16 @@ impl Draft {
     ///
     /// This is measured from the certified height that it carries, which is in the past. So it is
     /// a bound whatever this machine's clock says, and a drafter that picks an old height only makes
-    /// its draft look longer. It is in the chain's time, so nothing is signed while that is stuck ahead.
+    /// its draft look longer.
     pub fn life(&self, chain: &Chain) -> Result<Option<Duration>, DraftError> {
         let (terms, Some(read)) = (self.batch.terms(), &self.nonces) else { return Ok(None) };
         read.verify(chain, terms.venue).map_err(DraftError::FalseTime)?;
-        Ok(Some(Duration::from_millis(terms.valid_until.since(read.certified.header.timestamp))))
+        let (proved, deadline) = (read.certified.header.time(), terms.expires_after());
+        let life_ms = if deadline < proved { 0 } else { deadline.ms.since(proved.ms) };
+        if deadline.setbacks > proved.setbacks {
+            return Err(DraftError::OtherSetbacks);
+        }
+        Ok(Some(Duration::from_millis(life_ms)))
     }
 
     /// What is to be signed.

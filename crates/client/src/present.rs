@@ -10,16 +10,15 @@ use std::time::Duration;
 use futures_util::TryFutureExt;
 use tidewater_types::api::Code;
 use tidewater_types::{CertifiedHeader, Height, Timestamp};
-use tokio::time::{sleep, timeout};
+use tokio::time::sleep;
 
-use crate::{Client, DraftError, Error, Fault, Remote, sender};
+use crate::{Client, Error, Fault, Remote, sender};
 
 /// An honest validator says that it lacks a height only after waiting for it. A liar need not wait.
 const PAUSE_AFTER_NOT_HELD: Duration = Duration::from_millis(200);
-/// How far the chain's time may be ahead of this machine's clock, and need no second look.
-const CLOCK_SLACK: Duration = Duration::from_secs(2);
-/// How long the chain's time is watched before it counts as standing still.
-const MOVES_WITHIN: Duration = Duration::from_secs(5);
+/// One who watches a leaf asks `f + 1` validators once in this many times, so that a near liar cannot
+/// keep it waiting with an old read.
+pub(crate) const WIDELY_ONE_IN: usize = 16;
 
 impl Client {
     /// A header at or above every height that was final when this was called.
@@ -31,7 +30,8 @@ impl Client {
     ///    follows every receipt that anyone held then. If this machine's clock is behind an honest
     ///    validator's, it may miss what committed within that difference.
     /// 2. It is no lower than the latest headers of `f + 1` validators. So whatever the clocks say,
-    ///    it is as recent as some honest validator was.
+    ///    it is as recent as some honest validator was. No header from before the newest setback
+    ///    that those show counts for the first.
     ///
     /// The first takes about as long as a commit. If the chain is stalled it cannot be met, and the
     /// error is [`Error::NotCurrent`], with the height that meets the second.
@@ -39,9 +39,14 @@ impl Client {
     /// The client's later reads are of this height or above.
     pub async fn latest_header(&self) -> Result<Arc<CertifiedHeader>, Error> {
         let called_at = sender::now();
-        let fresh = self.ask(Height(0), |remote| self.header_stamped_after(called_at, remote));
-        let fresh = async { Ok(fresh.await) };
-        let (vouched, fresh) = tokio::try_join!(self.header_of_an_honest_validator(), fresh)?;
+        let ask = || self.ask(Height(0), |remote| self.header_stamped_after(called_at, remote));
+        let fresh = async { Ok(ask().await) };
+        let (vouched, mut fresh) = tokio::try_join!(self.header_of_an_honest_validator(), fresh)?;
+        // Before a setback the clocks were fast, so a header from then shows nothing by its stamp.
+        let setbacks = vouched.header.time().setbacks;
+        if fresh.as_ref().is_ok_and(|fresh| fresh.header.time().setbacks < setbacks) {
+            fresh = ask().await; // This starts above `vouched`.
+        }
         let Ok(fresh) = fresh else {
             let (height, timestamp) = (vouched.header.height, vouched.header.timestamp);
             return Err(Error::NotCurrent { height, age_ms: sender::now().since(timestamp) });
@@ -49,33 +54,14 @@ impl Client {
         Ok(std::cmp::max_by_key(vouched, fresh, |certified| certified.header.height))
     }
 
-    /// Refuses a draft that is dated `time`, if the chain's time is stuck ahead, where nothing expires.
-    ///
-    /// To a slow clock every chain seems to be ahead. But then its time moves.
-    pub(crate) async fn check_time_moves(&self, time: Timestamp) -> Result<(), Error> {
-        let ahead = Duration::from_millis(time.since(sender::now()));
-        if ahead <= CLOCK_SLACK {
-            return Ok(());
-        }
-        // The drafter chose `time`, and may have taken it from before the chain's time stopped. So may
-        // `f` liars and `f` validators that lag, who could then show it moving.
-        let time = time
-            .max(self.highest_header_of(self.chain().committee().quorum()).await?.header.timestamp);
-        let later = self.ask(Height(0), |remote| self.header_stamped_after(time, remote));
-        match timeout(MOVES_WITHIN, later).await {
-            Ok(Ok(_)) => Ok(()),
-            _ => Err(DraftError::TimeStandsStill(ahead).into()),
-        }
+    /// The time by this machine's clock.
+    pub(crate) fn clock(&self) -> Timestamp {
+        sender::now() - self.options().clock_lag.as_millis() as u64
     }
 
-    /// The highest of the latest headers of `f + 1` validators.
-    pub(crate) async fn header_of_an_honest_validator(
-        &self,
-    ) -> Result<Arc<CertifiedHeader>, Error> {
-        self.highest_header_of(self.chain().committee().one_honest()).await
-    }
-
-    async fn highest_header_of(&self, among: usize) -> Result<Arc<CertifiedHeader>, Error> {
+    /// The highest of the latest headers of `f + 1` validators. It waits for no commit.
+    pub async fn header_of_an_honest_validator(&self) -> Result<Arc<CertifiedHeader>, Error> {
+        let among = self.chain().committee().one_honest();
         let latest = |remote: Remote| async move { remote.latest_header().await };
         let highest = |headers: Vec<Arc<CertifiedHeader>>| {
             headers.into_iter().max_by_key(|one| one.header.height).expect("one at least")

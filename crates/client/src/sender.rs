@@ -1,10 +1,10 @@
 //! Signs cycles and sees each batch through to a final answer. It remembers nothing.
 //!
-//! A transaction keeps its nonce for ever, however often it is sent or signed, and it is signed
-//! again only before it is sent, or after a proof that its last batch has expired.
+//! A call signs each batch once. See `journal/decisions/098-batches-without-deadlines.md`.
 
 mod by_hand;
 mod course;
+mod obstacle;
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -15,14 +15,18 @@ use futures_util::FutureExt;
 use futures_util::future::BoxFuture;
 use tidewater_types::api::Identity;
 use tidewater_types::{
-    Batch, BatchTerms, Digest, Instruction, Nonce, Part, SecretKey, Signers, Timestamp, VenueId,
+    Batch, BatchTerms, Digest, Instruction, Nonce, Part, SecretKey, Signers, Time, Timestamp,
+    VenueId,
 };
 
 pub(crate) use self::course::Course;
-use crate::{Client, Cycle, Error, Observation, Settled};
+pub(crate) use self::obstacle::{is_due, missing};
+use crate::{Client, Cycle, DraftError, Error, Observation, Options, Settled};
 
 /// How many batches one thread signs. A cycle of no more is signed where it is awaited.
 const SIGNED_TOGETHER: usize = 512;
+/// How far the chain's time may be ahead of a signer's clock.
+const CLOCK_SLACK: Duration = Duration::from_secs(2);
 
 /// A venue's key and a counter of nonces, with no journal: for tests and generated load.
 ///
@@ -30,11 +34,13 @@ const SIGNED_TOGETHER: usize = 512;
 /// money through a [`Venue`](crate::Venue), and never give the two one key: nonce 0 is id 0's.
 /// Clones share the counter.
 #[derive(Clone)]
-pub struct Sender(
-    Arc<Shared>,
-    /// How long its batches stay valid.
-    Duration,
-);
+pub struct Sender {
+    shared: Arc<Shared>,
+    valid_for: Option<Duration>,
+    trusts_chain_time: bool,
+    /// The [`Batch::signing`] of what it signs.
+    signing: u32,
+}
 
 struct Shared {
     client: Client,
@@ -61,8 +67,9 @@ impl Sender {
         }
         client.adopt(Identity::venue(client.chain(), key.clone()).ok_or(Error::WrongKey(id))?);
         let (cosigners, next_nonce) = (Mutex::default(), Mutex::new(next_nonce));
-        let life = client.options().valid_for;
-        Ok(Self(Arc::new(Shared { client, id, key, cosigners, next_nonce }), life))
+        let Options { valid_for, trust_chain_time: trusts_chain_time, .. } = *client.options();
+        let shared = Arc::new(Shared { client, id, key, cosigners, next_nonce });
+        Ok(Self { shared, valid_for, trusts_chain_time, signing: 0 })
     }
 
     /// Takes another venue's key, so that cycles may name it among their [`Cycle::cosigners`].
@@ -70,18 +77,18 @@ impl Sender {
         if self.client().chain().venue_key(id) != Some(&key.public()) {
             return Err(Error::WrongKey(id));
         }
-        self.0.cosigners.lock().expect("no panic under the lock").insert(id, key);
+        self.shared.cosigners.lock().expect("no panic under the lock").insert(id, key);
         Ok(())
     }
 
     /// Its client.
     pub fn client(&self) -> &Client {
-        &self.0.client
+        &self.shared.client
     }
 
     /// The venue that it signs for.
     pub fn id(&self) -> VenueId {
-        self.0.id
+        self.shared.id
     }
 
     /// Gives a cycle the next nonces, now. Cycles may be awaited together, in any order.
@@ -94,9 +101,8 @@ impl Sender {
         let settlement = async move {
             let cycle = Arc::new(cycle);
             let batches = sender.sign_all(cycle.clone(), cuts, first_nonce, None).await?;
-            let forced = cycle.first_nonce.is_some();
-            let course = Course { via: &cycle.via, forced, news: Arc::default() };
-            sender.deliver_all(&batches, &course).await
+            let course = Course { via: &cycle.via, news: Arc::default() };
+            sender.client().deliver_unless_blocked(&batches, &course).await
         };
         Ok(settlement.boxed())
     }
@@ -111,7 +117,7 @@ impl Sender {
 
     fn check_cosigners(&self, cycle: &Cycle) -> Result<(), Error> {
         let has_keys = cycle.cosigners.iter().all(|&id| self.cosigners_key(id).is_some());
-        if has_keys && Signers::are_well_formed(self.0.id, &cycle.cosigners) {
+        if has_keys && Signers::are_well_formed(self.shared.id, &cycle.cosigners) {
             Ok(())
         } else {
             Err(Error::BadCycle("cosigners must be up to 15 others, in rising order, with keys"))
@@ -119,11 +125,11 @@ impl Sender {
     }
 
     fn cosigners_key(&self, id: VenueId) -> Option<SecretKey> {
-        self.0.cosigners.lock().expect("no panic under the lock").get(&id).cloned()
+        self.shared.cosigners.lock().expect("no panic under the lock").get(&id).cloned()
     }
 
     fn take_nonces(&self, cycle: &Cycle) -> Result<Nonce, Error> {
-        let mut next_nonce = self.0.next_nonce.lock().expect("no panic under the lock");
+        let mut next_nonce = self.shared.next_nonce.lock().expect("no panic under the lock");
         let first_nonce = cycle.first_nonce.unwrap_or(*next_nonce);
         let count = cycle.transactions.len() as u64;
         if first_nonce.0.checked_add(count.saturating_sub(1)).is_none() {
@@ -135,33 +141,32 @@ impl Sender {
         Ok(first_nonce)
     }
 
-    /// Gets the final answer of every batch of one cycle.
-    pub(crate) async fn deliver_all(
+    pub(crate) fn terms(&self, first_nonce: Nonce, deadline: Option<Time>) -> BatchTerms {
+        let (chain, venue) = (self.client().chain().id(), self.shared.id);
+        BatchTerms { chain, venue, first_nonce, deadline, after: None }
+    }
+
+    /// The deadline of a batch that is signed now, if the venue has asked for one.
+    async fn deadline(&self) -> Result<Option<Time>, Error> {
+        let Some(life) = self.valid_for else { return Ok(None) };
+        let latest = self.client().header_of_an_honest_validator().await?;
+        Ok(Some(later_by(latest.header.time(), life)))
+    }
+
+    /// Refuses a draft's deadline that is more than `longest` away by this machine's clock.
+    ///
+    /// If most validators' clocks are fast and are put right in a stall, a short life by the chain's
+    /// time is a long one in truth.
+    pub(crate) fn check_own_clock(
         &self,
-        batches: &[Batch],
-        course: &Course<'_>,
-    ) -> Result<Vec<Settled>, Error> {
-        course::deliver_all(self.client(), Some(self), batches, course).await
-    }
-
-    /// Gets the final answer of a batch that cannot be signed again here.
-    pub(crate) async fn deliver_as_signed(&self, batch: Batch) -> Result<Settled, Error> {
-        let settled = course::deliver_all(self.client(), None, &[batch], &Course::default()).await;
-        Ok(settled?.swap_remove(0))
-    }
-
-    pub(crate) fn terms(&self, first_nonce: Nonce, valid_until: Timestamp) -> BatchTerms {
-        let (chain, venue) = (self.client().chain().id(), self.0.id);
-        BatchTerms { chain, venue, first_nonce, valid_until, after: None }
-    }
-
-    /// Counts from the chain's time if that is ahead, so that a slow clock cannot expire every try.
-    fn valid_until(&self, chain_time: Timestamp) -> Timestamp {
-        later_by(chain_time.max(self.clock()), self.1)
-    }
-
-    fn clock(&self) -> Timestamp {
-        Timestamp(now().0.saturating_sub(self.client().options().clock_lag.as_millis() as u64))
+        deadline: Time,
+        longest: Duration,
+    ) -> Result<(), DraftError> {
+        let life = Duration::from_millis(deadline.ms.since(self.client().clock()));
+        if life > longest.saturating_add(CLOCK_SLACK) && !self.trusts_chain_time {
+            return Err(DraftError::TooLongByOwnClock { life, longest });
+        }
+        Ok(())
     }
 
     /// Signs every cut of a cycle. With a `digest`, they are its parts, and use up its whole id.
@@ -172,9 +177,12 @@ impl Sender {
         first_nonce: Nonce,
         digest: Option<Digest>,
     ) -> Result<Vec<Batch>, Error> {
-        let terms = self.terms(first_nonce, self.valid_until(Timestamp(0)));
+        let terms = self.terms(first_nonce, self.deadline().await?);
+        // An id may be signed on several machines, and each must see whether its own signing paid.
+        let signing = digest.map_or(0, |_| rand::random());
         let signer = |cuts: &[Range<usize>]| {
-            let (sender, cycle, cuts) = (self.clone(), cycle.clone(), cuts.to_vec());
+            let (sender, cycle, cuts) =
+                (Self { signing, ..self.clone() }, cycle.clone(), cuts.to_vec());
             move || {
                 let sign = |cut| sender.sign(&cycle, terms, digest, cut);
                 cuts.into_iter().map(sign).collect::<Result<Vec<_>, _>>()
@@ -201,7 +209,10 @@ impl Sender {
     ) -> Result<Batch, Error> {
         let first_nonce = first.first_nonce + cut.start as u64;
         let after = (cycle.ordered && cut.start > 0).then(|| first_nonce - 1);
-        let terms = BatchTerms { first_nonce, after, ..first };
+        // Whoever holds every signer's key gives nobody an option, so that deadline need never pass.
+        let deadline =
+            first.deadline.or((!cycle.cosigners.is_empty()).then_some(Time::from(now() + 60_000)));
+        let terms = BatchTerms { first_nonce, deadline, after, ..first };
         let part = digest.map(|digest| cycle.part(digest, &cut));
         self.sign_batch(terms, part, &cycle.cosigners, &cycle.transactions[cut])
     }
@@ -215,52 +226,41 @@ impl Sender {
         transactions: &[Instruction],
     ) -> Result<Batch, Error> {
         let chain = self.client().chain();
-        let draft = Batch::of_cycle(chain, &self.0.key, terms, part, cosigners, transactions)?;
+        let draft = Batch::of_signing(
+            self.signing,
+            chain,
+            &self.shared.key,
+            terms,
+            part,
+            cosigners,
+            transactions,
+        )?;
         Ok(cosigners.iter().fold(draft, |batch, &id| {
             self.cosigners_key(id).and_then(|key| batch.cosigned(chain, id, &key)).unwrap_or(batch)
         }))
     }
 
-    /// The same batches with a new life. `chain_time` is the latest at which one was proved expired.
-    async fn sign_again(
-        &self,
-        old: &[Batch],
-        mut chain_time: Timestamp,
-    ) -> Result<Vec<Batch>, Error> {
-        // Our clock is slow. A liar could give the oldest proof each time, and have every try expire.
-        if chain_time > self.clock()
-            && let Ok(latest) = self.client().header_of_an_honest_validator().await
-        {
-            chain_time = latest.header.timestamp;
-        }
-        let (valid_until, now) = (self.valid_until(chain_time), chain_time.max(self.clock()));
-        let sign = |batch: &Batch| {
-            // A co-signed batch is dated by its end. With a shorter life it would pass for older than it is,
-            // and the standstill that may have ended the last would end this one too.
-            let is_cosigned = batch.signature_count() > 1;
-            let life = if is_cosigned { batch.terms().valid_until.since(batch.date()) } else { 0 };
-            self.sign_anew(batch, valid_until.max(now + life))
-        };
-        let batches = old.iter().map(sign).collect::<Result<Vec<_>, _>>()?;
+    /// The batches of an earlier call, as this call would have signed them.
+    pub(crate) async fn renew_all(&self, old: &[Batch]) -> Result<Vec<Batch>, Error> {
+        let deadline = self.deadline().await?;
+        let sender = Self { signing: rand::random(), ..self.clone() };
+        let batches = old.iter().map(|batch| sender.with_deadline(batch, deadline));
+        let batches = batches.collect::<Result<Vec<_>, _>>()?;
         self.client().observe(Observation::Signed(&batches));
         Ok(batches)
     }
 
-    /// The same batch with another time, which may be signed only if it is unsent or proved expired.
-    fn sign_anew(&self, expired: &Batch, valid_until: Timestamp) -> Result<Batch, Error> {
-        let terms = BatchTerms { valid_until, ..*expired.terms() };
-        self.sign_batch(
-            terms,
-            expired.part(),
-            &expired.signers().cosigners,
-            &Vec::from_iter(expired.instructions()),
-        )
+    /// Its nonces stay, so at most one of the two commits.
+    fn with_deadline(&self, old: &Batch, deadline: Option<Time>) -> Result<Batch, Error> {
+        let terms = BatchTerms { deadline, ..*old.terms() };
+        let transactions = Vec::from_iter(old.instructions());
+        self.sign_batch(terms, old.part(), &old.signers().cosigners, &transactions)
     }
 
     /// Another venue's batch with our signature, if it names us as a cosigner.
     pub(crate) fn cosign(&self, batch: &Batch) -> Option<Batch> {
-        let theirs = Some(batch).filter(|batch| batch.terms().venue != self.0.id)?;
-        theirs.cosigned(self.client().chain(), self.0.id, &self.0.key)
+        let theirs = Some(batch).filter(|batch| batch.terms().venue != self.shared.id)?;
+        theirs.cosigned(self.client().chain(), self.shared.id, &self.shared.key)
     }
 }
 
@@ -269,7 +269,7 @@ pub(crate) fn now() -> Timestamp {
     Timestamp(SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64)
 }
 
-pub(crate) fn later_by(time: Timestamp, life: Duration) -> Timestamp {
+pub(crate) fn later_by(time: Time, life: Duration) -> Time {
     time + life.as_millis().try_into().unwrap_or(u64::MAX)
 }
 

@@ -97,7 +97,7 @@ async fn chain() -> (Arc<Chain>, Batch, TcpListener) {
         chain: chain.id(),
         venue: VenueId(0),
         first_nonce: Nonce(0),
-        valid_until: Timestamp(0),
+        deadline: Some(Timestamp(0).into()),
         after: None,
     };
     let batch = Batch::sign(&chain, &venue, terms, &[Transaction::Noop {}]).unwrap();

@@ -47,7 +47,13 @@ fn costs(batch_transactions: u64) -> [f64; 4] {
     for first in (0..BLOCKS).map(|block| block * BLOCK_TRANSACTIONS) {
         let write = |nonce| {
             let (chain, first_nonce, valid_until) = (Digest::default(), Nonce(nonce), Timestamp(0));
-            let terms = BatchTerms { chain, venue, first_nonce, valid_until, after: None };
+            let terms = BatchTerms {
+                chain,
+                venue,
+                first_nonce,
+                deadline: Some(valid_until.into()),
+                after: None,
+            };
             let transactions = Vec::from_iter((0..batch_transactions).map(|_| settle(&mut random)));
             (terms, (transactions, [0u8; 64])).encode()
         };

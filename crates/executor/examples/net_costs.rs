@@ -125,7 +125,13 @@ impl Bench {
             let first_nonce = Nonce(self.next_nonce);
             self.next_nonce += some.len() as u64;
             let (chain, venue, valid_until) = (Digest::default(), VenueId(venue), Timestamp(0));
-            let terms = BatchTerms { chain, venue, first_nonce, valid_until, after: None };
+            let terms = BatchTerms {
+                chain,
+                venue,
+                first_nonce,
+                deadline: Some(valid_until.into()),
+                after: None,
+            };
             (terms, (some.to_vec(), [0u8; 64])).encode()
         };
         let signed = Vec::from_iter(transactions.chunks(MAX_BATCH_TRANSACTIONS).map(write));

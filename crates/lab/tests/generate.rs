@@ -47,7 +47,7 @@ fn executed(workload: &Workload) -> Vec<(Transaction, Outcome)> {
                 chain: chain.id(),
                 venue,
                 first_nonce,
-                valid_until: timestamp,
+                deadline: Some(timestamp.into()),
                 after: None,
             };
             let batches =

@@ -112,7 +112,7 @@ fn drops_apply_in_their_order_and_leave_no_trace() {
     assert_eq!(offer(state, terms(0, 10), 5), None);
     let root = state.root();
     let waiting = BatchTerms { after: Some(Nonce(9)), ..terms(0, 14) };
-    let expired = BatchTerms { valid_until: NOW - 1, ..waiting };
+    let expired = BatchTerms { deadline: Some((NOW - 1).into()), ..waiting };
     assert_eq!(offer(state, expired, 1), Some(DropReason::Expired));
     assert_eq!(offer(state, waiting, 1), Some(DropReason::NonceUsed));
     let waits_for_itself = BatchTerms { first_nonce: Nonce(9), ..waiting };

@@ -26,24 +26,26 @@ pub fn nonces_of(py: Python<'_>, number: Id) -> Object<'_> {
     Nonce::all_of(number.0).to_python(py)
 }
 
-/// `terms` are the first nonce, the end of its life, and its `after`.
+/// The first nonce, its deadline's setbacks and time, and its `after`.
+type Terms = (Number<u64>, Number<u64>, Option<Number<u64>>, Option<Number<u64>>);
+
 #[pyfunction]
 pub fn sign_batch<'py>(
     genesis: &Genesis,
     key: &Key,
     transactions: &Bound<'py, Transactions>,
-    terms: (Number<u64>, Number<u64>, Option<Number<u64>>),
+    terms: Terms,
     cosigners: Vec<Number<u16>>,
     part: Option<([u8; 32], Number<u64>, Vec<u64>)>,
 ) -> Object<'py> {
     let (py, chain, transactions) =
         (transactions.py(), &genesis.0, transactions.borrow_mut().take());
-    let ((venue, key), (first_nonce, valid_until, after)) = (key.venue(chain)?, terms);
+    let ((venue, key), (first_nonce, setbacks, ms, after)) = (key.venue(chain)?, terms);
     let terms = BatchTerms {
         chain: chain.id(),
         venue,
         first_nonce: Nonce(first_nonce.0),
-        valid_until: Timestamp(valid_until.0),
+        deadline: ms.map(|ms| (setbacks.0, Timestamp(ms.0)).into()),
         after: after.map(|nonce| Nonce(nonce.0)),
     };
     let part =

@@ -1,11 +1,10 @@
 //! A venue's key with no journal.
 
 use pyo3::prelude::*;
-use tidewater_client::{Cycle, Draft, DraftError, Error};
-use tidewater_types::api::NonceRead;
-use tidewater_types::{Batch, DropReason, Nonce, SecretKey, Timestamp};
+use tidewater_client::{Cycle, Draft, DraftError};
+use tidewater_types::{Batch, Nonce, SecretKey};
 
-use crate::arguments::{Decoded, Number, Seconds, all_decoded, decode};
+use crate::arguments::{Decoded, Number, Seconds};
 use crate::calls::Unforked;
 use crate::client::Client;
 use crate::errors::Problem;
@@ -25,11 +24,17 @@ impl Sender {
 #[pymethods]
 impl Sender {
     #[new]
-    pub fn new(client: &Client, key: &Key, lifetime_s: Seconds) -> PyResult<Self> {
+    pub fn new(
+        client: &Client,
+        key: &Key,
+        lifetime_s: Option<Seconds>,
+        trust_chain_time: bool,
+    ) -> PyResult<Self> {
         let client = client.scope.get()?.client;
         let (venue, key) = key.venue(client.chain())?;
         let sender = tidewater_client::Sender::new(client, venue, key.clone(), Nonce(0));
-        Ok(Self(Unforked::new((sender.map_err(Problem::from)?.valid_for(lifetime_s.0), key))))
+        let sender = sender.map_err(Problem::from)?.valid_for(lifetime_s.map(|life| life.0));
+        Ok(Self(Unforked::new((sender.trust_chain_time(trust_chain_time), key))))
     }
 
     fn number(&self) -> PyResult<u16> {
@@ -48,27 +53,8 @@ impl Sender {
         batches.map_err(Problem::from)?.to_python(py)
     }
 
-    /// Signs expired batches again, unless the encoded `read` of the venue's nonces shows that the
-    /// ledger has no room for any that could commit next.
-    fn renew<'py>(&self, expired: Vec<Decoded<Batch>>, read: &Bound<'py, PyAny>) -> Object<'py> {
-        let (py, sender, expired) = (read.py(), self.library()?, all_decoded(expired));
-        let read: NonceRead = decode(read, "bad_proof")?;
-        let (leaf, time): (_, Timestamp) = (&read.proof.leaf, read.certified.header.timestamp);
-        let is_due = |batch: &&Batch| {
-            !leaf.used.overlaps(batch.nonces())
-                && batch.terms().after.is_none_or(|after| leaf.used.contains(after))
-        };
-        let lacks_room = |batch: &&Batch| {
-            let cycle = batch.part().map(|part| part.cycle);
-            leaf.clone().take_nonces(batch.nonces(), cycle) == Err(DropReason::TooManyRuns)
-        };
-        let due = Vec::from_iter(expired.iter().filter(is_due));
-        if let Some(first) = due.first().filter(|_| due.iter().all(lacks_room)) {
-            return Err(Problem::from(Error::TooManyRuns(first.nonces().start().cycle())).into());
-        }
-        let renewed: Result<Vec<_>, _> =
-            py.detach(|| expired.iter().map(|batch| sender.renew(batch, time)).collect());
-        renewed.map_err(Problem::from)?.to_python(py)
+    fn renew<'py>(&self, py: Python<'py>, expired: Decoded<Batch>) -> Object<'py> {
+        self.library()?.renew(&expired.0).map_err(Problem::from)?.to_python(py)
     }
 
     fn cosign<'py>(&self, py: Python<'py>, batch: Decoded<Batch>) -> Object<'py> {

@@ -110,6 +110,7 @@ impl ToPython for Arc<CertifiedHeader> {
             header.state.to_python(py)?,
             header.resume.to_python(py)?,
             header.epoch().0,
+            header.time().setbacks,
         );
         make(py, "Header", fields)
     }
@@ -226,12 +227,13 @@ impl ToPython for Batch {
             terms.chain.to_python(py)?,
             terms.venue.0,
             self.nonces().to_python(py)?,
-            terms.valid_until.0,
+            terms.deadline.map(|deadline| deadline.ms.0),
             terms.after.map(|nonce| nonce.0),
             self.digest().to_python(py)?,
             &self.bytes()[..],
             PyTuple::new(py, self.signers().cosigners.iter().map(|venue| venue.0))?,
             part.transpose()?,
+            terms.deadline.map_or(0, |deadline| deadline.setbacks),
         );
         make(py, "Batch", fields)
     }

@@ -163,7 +163,7 @@ impl Judge {
     pub(super) fn is_settled(&self, batch: &Batch) -> bool {
         let terms = batch.terms();
         self.has_used(terms.venue, &batch.nonces())
-            || self.log.last().is_some_and(|last| last.header().timestamp > terms.valid_until)
+            || self.log.last().is_some_and(|last| terms.has_expired_at(last.header().time()))
     }
 
     fn has_used(&self, venue: VenueId, nonces: &RangeInclusive<Nonce>) -> bool {

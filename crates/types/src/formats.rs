@@ -61,7 +61,7 @@ impl Proof for HeightRecord {
     }
 
     fn needs_protocol_10(&self) -> bool {
-        self.batches.iter().any(|batch| batch.needs_protocol_10())
+        self.batches.iter().any(|batch| !batch.is_protocol_9() || batch.needs_protocol_10())
             || self.results.iter().any(needs_protocol_10)
     }
 }

@@ -1,5 +1,7 @@
 //! The chain's time in the next protocol.
 
+use std::ops::Add;
+
 use serde::{Deserialize, Serialize};
 
 use crate::{Timestamp, wire_struct};
@@ -19,6 +21,20 @@ pub struct Time {
     pub ms: Timestamp,
 }
 wire_struct!(Time { setbacks, ms });
+
+impl Time {
+    /// A deadline that never passes.
+    pub const MAX: Self = Self { setbacks: u64::MAX, ms: Timestamp(u64::MAX) };
+}
+
+/// So many milliseconds later, with no setback between.
+impl Add<u64> for Time {
+    type Output = Self;
+
+    fn add(self, ms: u64) -> Self {
+        Self { ms: self.ms + ms, ..self }
+    }
+}
 
 impl From<(u64, Timestamp)> for Time {
     fn from((setbacks, ms): (u64, Timestamp)) -> Self {

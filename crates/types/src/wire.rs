@@ -104,6 +104,14 @@ impl<'a> Reader<'a> {
         self.rest.first().copied().ok_or(DecodeError::Truncated)
     }
 
+    /// Passes `mark` if that comes next, and says whether it did.
+    #[inline]
+    pub(crate) fn skip_mark(&mut self, mark: &[u8]) -> bool {
+        let Some(rest) = self.rest.strip_prefix(mark) else { return false };
+        self.rest = rest;
+        true
+    }
+
     /// Reads `len` raw bytes.
     #[inline]
     pub fn slice(&mut self, len: usize) -> Result<&'a [u8], DecodeError> {

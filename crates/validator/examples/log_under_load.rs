@@ -101,7 +101,7 @@ fn batch(number: u64, size: u64) -> Batch {
         chain: Digest::default(),
         venue: VenueId((number % VENUES) as u16),
         first_nonce: Nonce(number / VENUES * size),
-        valid_until: Timestamp(1 << 41),
+        deadline: Some(Timestamp(1 << 41).into()),
         after: None,
     };
     let posting = |at: u32| Posting { account: AccountId(9_000_000 + at), delta: 50_000 };

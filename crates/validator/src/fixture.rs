@@ -42,9 +42,14 @@ pub(crate) fn config(size: u16) -> Config {
 
 /// A batch of venue 0 that never expires, with one transaction of about 12 bytes a posting.
 pub(crate) fn batch(chain: &Chain, nonce: u64, postings: u32) -> Batch {
-    let (first_nonce, valid_until) = (Nonce(nonce), Timestamp(u64::MAX));
-    let terms =
-        BatchTerms { chain: chain.id(), venue: VenueId(0), first_nonce, valid_until, after: None };
+    let first_nonce = Nonce(nonce);
+    let terms = BatchTerms {
+        chain: chain.id(),
+        venue: VenueId(0),
+        first_nonce,
+        deadline: None,
+        after: None,
+    };
     let posting = |account| Posting { account: AccountId(account), delta: i64::MAX };
     let transactions = [Transaction::Settle((0..postings).map(posting).collect())];
     Batch::sign(chain, &key(0), terms, &transactions).unwrap()

@@ -1,6 +1,6 @@
 # After a restart, co-signed batches that were signed later expired over and over
 
-**State:** partly mended
+**State:** mended
 **Cost:** a `Sender`'s co-signed batch that is signed again lives for a minute, so if that one is ended too, it waits that long
 
 ## How it showed

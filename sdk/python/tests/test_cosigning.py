@@ -11,7 +11,7 @@ from pathlib import Path
 from typing import Any
 
 import pytest
-from codec import CYCLE_NONCES, dating, encode_transaction
+from codec import CYCLE_NONCES, encode_transaction
 from network import OPENING_BALANCE, PROGRAM, Network
 
 from tidewater import (
@@ -77,11 +77,11 @@ async def test_a_drafter_cannot_take_one_unit_more_or_be_paid_twice(network: Net
         until_ms: int = soon_ms,
         cosigner: int = 1,
         names: int | None = SALE,
-        postdated_ms: int | None = 0,
+        setbacks: int = 0,
     ) -> Draft:
         terms: dict[str, Any] = {"first_nonce": nonce, "valid_until_ms": until_ms, "cosigners": [cosigner]}
-        cycle = bytes(32) if postdated_ms is None else dating(read.header.timestamp_ms + postdated_ms)
-        part = None if names is None else Part(cycle, CYCLE_NONCES - 1, (names,))
+        terms["setbacks"] = setbacks
+        part = None if names is None else Part(bytes(32), CYCLE_NONCES - 1, (names,))
         return Draft(Batch.sign(network.genesis, network.keys[0], [trade(amount)], part=part, **terms), read)
 
     async with Client(network.genesis) as client:
@@ -98,8 +98,7 @@ async def test_a_drafter_cannot_take_one_unit_more_or_be_paid_twice(network: Net
                 (5, forged(), "does not use up your id 5"),
                 (5, forged(names=None), "does not use up your id 5"),
                 (5, forged(names=5, until_ms=2**63), "keep it as an option"),
-                (5, forged(names=5, postdated_ms=1), "not dated at or before"),
-                (5, forged(names=5, postdated_ms=None), "not dated at or before"),
+                (5, forged(names=5, setbacks=1), "would not expire when it says"),
                 (5, forged(names=5, cosigner=2), "does not ask"),
                 (
                     5,

@@ -56,7 +56,7 @@ async def pay_in_part(
 ) -> list[Answer]:
     """As a machine would that died meanwhile."""
     async with unlucky_client(network.genesis_file) as (keeper, unlucky):
-        with Venue(unlucky, network.keys[0], network.genesis_file.with_name("dead"), lifetime_s=600) as venue:
+        with Venue(unlucky, network.keys[0], network.genesis_file.with_name("dead")) as venue:
             kept = await keeper.interrupt(venue.settle(number, THREE_BATCHES, ordered=ordered), number)
     return await client.submit([kept[part] for part in parts])
 
@@ -87,7 +87,7 @@ async def test_a_half_paid_cycle_is_finished_by_itself_and_by_no_other(
     async with Client(network.genesis) as client:
         [early] = await pay_in_part(client, network, 17, [paid], ordered=ordered)
         # The others' batches live for an hour, as a fast clock's would, and none of them is answered so.
-        with Venue(client, network.keys[0], tmp_path / "journal", lifetime_s=3600) as venue:
+        with Venue(client, network.keys[0], tmp_path / "journal") as venue:
             with pytest.raises(IdReusedError):
                 await venue.settle(17, [*THREE_BATCHES, PAYMENT], ordered=ordered)
             with pytest.raises(IdReusedError):
@@ -149,10 +149,8 @@ async def test_a_full_leaf_is_called_by_its_name_and_can_be_emptied(
     count, spare = (4096, CYCLE_NONCES - 1) if full_of == "gaps" else (256, 0)
     sign = partial(Batch.sign, network.genesis, network.keys[0], [Noop()], part=Part(b"\1" * 32, spare))
     async with Client(network.genesis) as client:
-        await client.submit(
-            [sign(first_nonce=nonces_of(2 * n).start, valid_until_ms=2**62) for n in range(count)]
-        )
-        with Venue(client, network.keys[0], tmp_path / "journal", lifetime_s=3600) as venue:
+        await client.submit([sign(first_nonce=nonces_of(2 * n).start) for n in range(count)])
+        with Venue(client, network.keys[0], tmp_path / "journal") as venue:
             with pytest.raises(TooManyRunsError, match="same id"):
                 await venue.settle(9000, THREE_BATCHES)
             assert await venue.unfinished() == [9000]
@@ -341,9 +339,9 @@ async def test_a_program_that_has_been_idle_for_a_day_signs_no_expired_batch(
         with Venue(client, network.keys[0], tmp_path / "journal") as venue:
             await venue.settle(1, [PAYMENT])
             set_clock(86_400)
-            is_asleep, woke_at_ms = True, time.time_ns() // 1_000_000
+            is_asleep = True
             [sent] = await keeper.interrupt(venue.settle(2, [PAYMENT]), 2)
-    assert sent.valid_until_ms >= woke_at_ms + 20_000
+    assert sent.valid_until_ms is None
 
 
 async def test_a_reader_that_keeps_cancelling_its_wait_still_leaves_a_silent_liar(network: Network) -> None:

@@ -17,6 +17,7 @@ from network import OPENING_BALANCE, PROGRAM, Network, Request, intercepted
 from tidewater import (
     Batch,
     Client,
+    ExpiredError,
     Genesis,
     IdReusedError,
     JournalError,
@@ -80,10 +81,12 @@ async def test_a_batch_that_is_signed_again_is_still_the_venues_own_after_a_cras
             images.setdefault(sent.encoded, journal.read_bytes())
         return request.forward()
 
-    with intercepted(network, lambda _: 503) as genesis:
+    with intercepted(network, lambda request: 503 if request.body else request.forward()) as genesis:
         async with Client(network.genesis) as client, Client(Genesis.load(genesis), patience_s=1) as cut_off:
-            with Venue(cut_off, key, journal, lifetime_s=0) as venue, pytest.raises(UnansweredError):
-                await venue.settle(1, [PAYMENT])
+            with Venue(cut_off, key, journal, lifetime_s=0) as venue:
+                while not await venue.unfinished():
+                    with pytest.raises(UnansweredError):
+                        await venue.settle(1, [PAYMENT])
             expired_ms = 1000 * time.time()
             while (await client.latest()).timestamp_ms <= expired_ms:
                 pass
@@ -94,8 +97,7 @@ async def test_a_batch_that_is_signed_again_is_still_the_venues_own_after_a_cras
                 assert await venue.unfinished() == [1]
                 receipts = await venue.resume(1)
 
-    first = next(iter(images))
-    assert [first in image for image in images.values()] == [True, True], "it was sent before it was listed"
+    assert [sent in image for sent, image in images.items()] == [True], "it was sent before it was listed"
     journal.write_bytes(list(images.values())[-1])
     async with Client(network.genesis) as client:
         with Venue(client, key, journal) as venue:
@@ -122,8 +124,10 @@ async def test_a_taken_nonce_does_not_lose_the_rest_of_an_unordered_cycle(networ
         await sender.settle(sender.sign([PAYMENT], first_nonce=0))
         taken = sender.sign([PAYMENT] * 2, first_nonce=0)
         expired = [Batch.sign(network.genesis, network.keys[0], [PAYMENT], first_nonce=2, valid_until_ms=1)]
+        with pytest.raises(ExpiredError):
+            await sender.settle(expired)
         with pytest.raises(NonceTakenError):
-            await sender.settle(taken + expired)
+            await sender.settle([*taken, sender.renew(expired[0])])
         assert await credited(client) == 2
 
 

@@ -105,10 +105,10 @@ async def test_a_payment_is_made_once_despite(network: Network, lie: str) -> Non
 
 
 @pytest.mark.parametrize("by", [Sender, Venue])
-async def test_an_old_proof_of_expiry_does_not_date_the_next_signing(
+async def test_an_old_proof_of_expiry_keeps_no_batch_of_a_slow_clock_out(
     network: Network, tmp_path: Path, set_clock: Callable[[int], None], by: type
 ) -> None:
-    """Or a liar could have each signing of a slow clock expire, with one old proof after another."""
+    """The first validators to be asked give that proof, whatever the batch."""
     old = Request(network.genesis, network.genesis.apis[0], "/v1/venues/2/nonces?min_height=1", b"").forward()
     then = (reader := Reader(old)).certified()
     async with Client(network.genesis) as client:
@@ -119,8 +119,8 @@ async def test_an_old_proof_of_expiry_does_not_date_the_next_signing(
     def doctor(request: Request) -> bytes:
         if not request.body:
             return request.forward(f"{request.path.partition('?')[0]}?min_height={now.height}")
-        sent.append(batch := batches_in(request.body)[0])
-        if batch.valid_until_ms > then.timestamp_ms:
+        sent.append(batches_in(request.body)[0])
+        if len(sent) > 2:
             return request.forward()
         return join_frames(b"\0" + reader.since(0), b"\2\0" + unsigned(then.height) + old[reader.offset :])
 
@@ -128,12 +128,12 @@ async def test_an_old_proof_of_expiry_does_not_date_the_next_signing(
     with intercepted(network, doctor) as genesis:
         async with Client(Genesis.load(genesis)) as client:
             if by is Sender:
-                sender = Sender(client, network.keys[2], lifetime_s=600)
+                sender = Sender(client, network.keys[2])
                 await sender.settle(sender.sign([Noop()], first_nonce=0))
             else:
-                with Venue(client, network.keys[2], tmp_path / "journal", lifetime_s=600) as venue:
+                with Venue(client, network.keys[2], tmp_path / "journal") as venue:
                     await venue.settle(1, [Noop()])
-    assert max(batch.valid_until_ms for batch in sent) >= now.timestamp_ms + 600_000
+    assert len(set(sent)) == 1, "it was signed again"
 
 
 async def test_a_standby_proposes_what_the_first_validator_sits_on(network: Network) -> None:

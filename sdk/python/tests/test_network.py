@@ -6,7 +6,6 @@ import os
 import re
 import signal
 import subprocess
-import time
 from collections import Counter
 from pathlib import Path
 
@@ -152,7 +151,7 @@ async def test_an_expired_batch_is_signed_again_and_a_superseded_one_is_not(netw
 
 async def test_too_many_runs_is_called_by_its_name(network: Network) -> None:
     async with Client(network.genesis) as client:
-        patient, hasty = (Sender(client, network.keys[0], lifetime_s=seconds) for seconds in (600, 1))
+        patient, hasty = (Sender(client, network.keys[0], lifetime_s=seconds) for seconds in (600, None))
         await patient.settle([patient.sign([Noop()], first_nonce=2 * run)[0] for run in range(4096)])
         saved: list[Batch] = []
         with pytest.raises(TooManyRunsError, match="4,095 gaps"):
@@ -212,14 +211,14 @@ async def test_without_a_quorum_it_gives_up_and_signs_nothing_new(network: Netwo
         os.kill(pid, signal.SIGSTOP)
     try:
         async with Client(network.genesis, patience_s=3) as client:
-            venue = Sender(client, network.keys[0], lifetime_s=1)
+            venue = Sender(client, network.keys[0])
             with pytest.raises(UnansweredError, match="may still commit"):
                 await venue.settle(venue.sign([PAYMENT], first_nonce=0), save=saved.append)
     finally:
         for pid in pids:
             os.kill(pid, signal.SIGCONT)
     assert len(saved) == 1
-    assert saved[0].valid_until_ms < 1000 * time.time()
+    assert saved[0].valid_until_ms is None
 
     async with Client(network.genesis) as client:
         await Sender(client, network.keys[0]).settle(saved)

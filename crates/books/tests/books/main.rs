@@ -21,6 +21,7 @@ macro_rules! in_both_databases {
 }
 
 mod answers;
+mod booking;
 #[path = "../../../ledger/tests/common/mod.rs"]
 mod common;
 mod databases;

@@ -10,9 +10,10 @@ use serde::Serialize;
 use tidewater_books::{Bookkeeper, Settings};
 use tidewater_node::{Accounts, start_logging};
 use tidewater_types::api::Identity;
-use tidewater_types::{CertifiedHeader, Chain, Height, HeightRecord};
+use tidewater_types::{CertifiedHeader, Chain, Height, HeightRecord, Timestamp};
 
 use super::Where;
+use crate::booking::Booking;
 use crate::feed::{Feed, Sink, across_hand_overs};
 use crate::operator::history::follow_epochs;
 use crate::output::{Failure, Format};
@@ -91,7 +92,9 @@ fn index_known_epochs(
     let mut keeper = Bookkeeper::open(&options.books.location, &chain, settings, opening)?;
     tracing::info!(height = %keeper.height(), "opened the books");
     let (first, history) = (keeper.height() + 1, options.history.clone());
-    let feed = Feed { chain: chain.clone(), identity, first, until: options.until, history };
+    let booking = Some(Booking::after(keeper.height(), keeper.booked()));
+    let feed =
+        Feed { chain: chain.clone(), identity, first, until: options.until, history, booking };
     if !matches!(options.until, Some(When::At(until)) if keeper.has_passed(until)) {
         feed.pour(&mut keeper, COMMIT_AFTER)?;
     }
@@ -99,8 +102,8 @@ fn index_known_epochs(
 }
 
 impl Sink for Bookkeeper {
-    fn take(&mut self, record: &HeightRecord) -> Result<(), Failure> {
-        Ok(self.enter(record)?)
+    fn take(&mut self, record: &HeightRecord, booked: Timestamp) -> Result<(), Failure> {
+        Ok(self.enter_at(record, booked)?)
     }
 
     fn witness(&self) -> Option<Arc<CertifiedHeader>> {

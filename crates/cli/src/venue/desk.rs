@@ -5,10 +5,10 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidewater_client::{Client, Error, JournalError, Venue, parse_id};
+use tidewater_client::{Client, Error, JournalError, Sender, Venue, parse_id};
 use tidewater_node::KeyFile;
 use tidewater_types::api::Identity;
-use tidewater_types::{Chain, SecretKey, VenueId};
+use tidewater_types::{Chain, Nonce, SecretKey, VenueId};
 use tokio::time::{Instant, sleep, timeout_at};
 
 use super::{Genesis, with_client};
@@ -45,6 +45,10 @@ pub struct Signer<'a> {
     venue: VenueId,
     key: SecretKey,
     id: u64,
+    /// See [`Sender::valid_for`].
+    pub valid_for: Option<Duration>,
+    /// See [`Sender::trust_chain_time`].
+    pub trusts_chain_time: bool,
 }
 
 /// A venue whose journal is open, and when its command stops waiting.
@@ -69,7 +73,15 @@ impl Desk {
             );
             return Err(Failure::new("unknown_venue", message));
         };
-        Ok(Signer { desk: self, chain, venue: VenueId(venue as u16), key, id })
+        Ok(Signer {
+            desk: self,
+            chain,
+            venue: VenueId(venue as u16),
+            key,
+            id,
+            valid_for: None,
+            trusts_chain_time: false,
+        })
     }
 }
 
@@ -89,8 +101,10 @@ impl Signer<'_> {
         // A longer wait than this would overflow the clock.
         let timeout = Duration::from_secs(self.desk.timeout.min(u32::MAX.into()));
         let deadline = Instant::now() + timeout;
+        let sender = Sender::new(client, self.venue, self.key.clone(), Nonce(0))?;
+        let sender = sender.valid_for(self.valid_for).trust_chain_time(self.trusts_chain_time);
         loop {
-            match Venue::open(client.clone(), self.venue, self.key.clone(), &self.desk.journal) {
+            match Venue::open_with(sender.clone(), &self.desk.journal) {
                 Err(Error::Journal { source: JournalError::Busy, .. })
                     if Instant::now() < deadline =>
                 {
@@ -120,7 +134,7 @@ impl Open {
         work: impl Future<Output = Result<T, Error>>,
     ) -> Result<T, Failure> {
         let message = "the cycle has no answer yet and may commit; run the same command again, \
-                       with a longer --timeout if this recurs";
+                       with a longer --timeout if this recurs, or withdraw the id";
         let (mut work, mut deadline) = (pin!(work), self.deadline);
         loop {
             if let Ok(done) = timeout_at(deadline, &mut work).await {

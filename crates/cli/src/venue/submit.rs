@@ -5,7 +5,7 @@
 
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 use std::{fmt, fs};
 
 use futures_util::future::join_all;
@@ -42,6 +42,10 @@ pub struct Options {
     /// outcome.
     #[arg(long)]
     net: bool,
+    /// Gives this run's batches a deadline. Without one they stay payable until the id is withdrawn,
+    /// even after the command has stopped waiting.
+    #[arg(long, value_name = "SECONDS")]
+    valid_for: Option<u64>,
     #[command(flatten)]
     format: Format,
 }
@@ -96,7 +100,8 @@ pub fn run(options: &Options) -> ExitCode {
 }
 
 fn submit(options: &Options) -> Result<Report, Failure> {
-    let signer = options.desk.load()?;
+    let mut signer = options.desk.load()?;
+    signer.valid_for = options.valid_for.map(Duration::from_secs);
     let file = CycleFile::read(&options.cycle)?;
     let (lines, cycle) = (file.item_lines(), file.into_cycle(options.net)?);
     let cycle = Cycle { ordered: !options.unordered, ..cycle };
@@ -246,8 +251,8 @@ impl fmt::Display for Fate {
             ),
             Self::Expired { first_nonce, last_nonce } => write!(
                 f,
-                "nonces {first_nonce} to {last_nonce}: NOT committed, since an earlier batch was \
-                 not. Withdraw the id to end it"
+                "nonces {first_nonce} to {last_nonce}: NOT committed, since the deadline has passed. \
+                 Run the same command to try again, or withdraw the id to end it"
             ),
         }
     }

@@ -79,7 +79,7 @@ impl Branch {
             chain: heights.chain.id(),
             venue: VenueId(0),
             first_nonce: *Nonce::all_of(id).start(),
-            valid_until: Timestamp(u64::MAX),
+            deadline: None,
             after: None,
         };
         let batch = Batch::sign(&heights.chain, &venue_key(), terms, &[payment()]).unwrap();

@@ -3,7 +3,7 @@ use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 
 use tempfile::TempDir;
-use tidewater_types::{BatchTerms, Domain, Nonce, Timestamp, Transaction};
+use tidewater_types::{Domain, Nonce, Timestamp, Transaction};
 
 use super::file::HEAD_BYTES;
 use super::syncs::{self, Synced};
@@ -12,10 +12,11 @@ use super::*;
 const OWNER: Owner = Owner { chain: Digest([7; 32]), venue: VenueId(1) };
 
 /// Ten transactions. The journal checks no signature.
+/// A batch of protocol 9.
 fn batch(first_nonce: u64, valid_until: u64) -> Batch {
     let (first_nonce, valid_until) = (Nonce(first_nonce), Timestamp(valid_until));
     let Owner { chain, venue } = OWNER;
-    let terms = BatchTerms { chain, venue, first_nonce, valid_until, after: None };
+    let terms = ((chain, venue), (first_nonce, (valid_until, None::<Nonce>)));
     Batch::parse((terms, (vec![Transaction::Noop {}; 10], [0u8; 64])).encode()).unwrap()
 }
 

@@ -4,37 +4,53 @@
 
 use std::time::Duration;
 
-use tidewater_types::{Batch, Nonce, Timestamp};
+use tidewater_types::{Batch, Nonce, Time};
 
-use super::{Course, Sender, course};
+use super::{Course, Sender, later_by};
 use crate::{Client, Cycle, Error, Settled};
 
 impl Sender {
     /// The same sender, whose batches stay valid for this long, whatever its client's options say.
-    pub fn valid_for(self, life: Duration) -> Self {
-        Self(self.0, life)
+    pub fn valid_for(self, life: impl Into<Option<Duration>>) -> Self {
+        Self { valid_for: life.into(), ..self }
+    }
+
+    /// The same sender with its own [`Options::trust_chain_time`](crate::Options::trust_chain_time).
+    pub fn trust_chain_time(self, trusts_chain_time: bool) -> Self {
+        Self { trusts_chain_time, ..self }
     }
 
     /// Cuts a cycle into batches from `first_nonce` on, and signs them. It sends nothing, and leaves
     /// the counter alone.
+    ///
+    /// It asks nobody, so a deadline counts from this machine's clock, and from the last setback
+    /// that the client has seen. Call [`Client::latest_header`] once before you ask for one.
     pub fn sign_cycle(&self, cycle: Cycle, first_nonce: Nonce) -> Result<Vec<Batch>, Error> {
         let cycle = Cycle { first_nonce: Some(first_nonce), ..cycle };
-        let terms = self.terms(self.take_nonces(&cycle)?, self.valid_until(Timestamp(0)));
+        let terms = self.terms(self.take_nonces(&cycle)?, self.deadline_by_own_clock());
         cycle.cut()?.into_iter().map(|cut| self.sign(&cycle, terms, None, cut)).collect()
     }
 
-    /// The same batch with a new life, from `chain_time` or from this machine's clock if that is later.
-    /// Its nonces stay, so at most one of the two commits.
-    pub fn renew(&self, expired: &Batch, chain_time: Timestamp) -> Result<Batch, Error> {
-        self.sign_anew(expired, self.valid_until(chain_time))
+    /// The same batch as [`Sender::sign_cycle`] would sign it now, for one that has expired or is
+    /// of protocol 9. Its nonces stay, so at most one of the two commits.
+    pub fn renew(&self, expired: &Batch) -> Result<Batch, Error> {
+        self.with_deadline(expired, self.deadline_by_own_clock())
+    }
+
+    fn deadline_by_own_clock(&self) -> Option<Time> {
+        let now = Time { setbacks: self.client().verified_setbacks(), ms: self.client().clock() };
+        self.valid_for.map(|life| later_by(now, life))
     }
 }
 
 impl Client {
     /// The final answer for each batch, as it was signed. It is always safe to submit a batch again.
+    ///
+    /// A batch with no deadline waits for its `after` for ever, unless another of these batches was
+    /// to use that nonce and no longer can. That is [`Error::Stranded`].
     pub async fn submit(&self, batches: &[Batch]) -> Result<Vec<Settled>, Error> {
         // A validator's refusal proves nothing, so a bad batch would be sent for ever.
         Batch::verify_all(batches, self.chain()).map_err(|(_, why)| why)?;
-        course::deliver_all(self, None, batches, &Course::default()).await
+        self.deliver_unless_blocked(batches, &Course::default()).await
     }
 }

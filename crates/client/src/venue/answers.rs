@@ -28,7 +28,7 @@ impl Venue {
         while !unanswered.is_empty() {
             tokio::select! {
                 biased;
-                rest = self.0.sender.deliver_all(&unanswered, course) => {
+                rest = self.client().deliver_all(&unanswered, course) => {
                     settled.extend(rest?);
                     break;
                 }

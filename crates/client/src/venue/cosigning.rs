@@ -1,27 +1,31 @@
 //! Settling one batch together with other venues, at most once for each signer's own id.
 //!
 //! One venue drafts and signs first. Each cosigner then signs, and whoever has every signature may
-//! send the batch, which uses up one id of each. Until its `valid_until` it is an option in another's
+//! send the batch, which uses up one id of each. Until its deadline it is an option in another's
 //! hands: the last to sign can keep it unsent, and any signer can have it dropped and send it again
 //! later. So drafts are short, and their lives are measured by the chain's certified time.
 //!
 //! Invariant: a signer's answer is the batch that took its own id, and never the fate of a draft. It
 //! may have signed others, and forgotten them.
 
+use std::slice;
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use tidewater_types::api::{Answer, Lookup, NonceRead};
-use tidewater_types::{AccountId, Batch, Height, Instruction, Nonce, Part, Signers, VenueId, Wire};
+use tidewater_types::{
+    AccountId, Batch, Height, Instruction, Nonce, Part, Signers, Time, VenueId, Wire,
+};
 use tokio::time::sleep;
 
 use super::Venue;
-use super::takers::{NO_CYCLE, WIDELY_ONE_IN, has, is_touched, settled};
+use super::takers::{NO_CYCLE, has, is_touched, settled};
 use crate::draft::{MAX_DESCRIBED, named};
 use crate::id::check_id;
 use crate::journal::{Recorded, Taker};
-use crate::sender::{later_by, now};
+use crate::present::WIDELY_ONE_IN;
+use crate::sender::{Course, later_by};
 use crate::{Consent, Cycle, Draft, DraftError, Error, Settled};
 
 /// How many accounts are read at a time, to describe them in a draft.
@@ -79,12 +83,14 @@ impl Venue {
         let earlier = recorded.draft().filter(|batch| has(batch, &trade.transactions));
         // A draft's life starts at a certified time. By this machine's clock, if that were an hour
         // fast, the last cosigner could keep it for an hour.
-        let time = read.certified.header.timestamp;
+        let time = read.certified.header.time();
+        let deadline = later_by(time, valid_for);
         // But the read may lag behind an expiry that the caller knows of, and signing anew is safe.
+        let latest = Time { ms: time.ms.max(self.client().clock()), ..time };
         let still_serves = |batch: &&Batch| {
             batch.terms().venue == self.id()
                 && batch.numbers() == cosigners
-                && time.max(now()) <= batch.terms().valid_until
+                && !batch.terms().has_expired_at(latest)
         };
         let draft = if is_touched(&read, id) {
             let taker = self.end(id, &trade.transactions, &recorded).await?;
@@ -96,17 +102,17 @@ impl Venue {
         } else if earlier.is_none() && !recorded.signed.is_empty() {
             return Err(Error::IdInUse(id));
         } else if let Some(batch) = earlier.filter(still_serves) {
-            // No cosigner signs a draft that proves only a time before its date.
-            if time < batch.date() {
+            // A read from before it was drafted would make its life look longer.
+            if deadline < batch.terms().expires_after() {
                 self.client().latest_header().await?;
                 read = self.latest_leaf().await?;
             }
             Draft::dated(batch.clone(), read)
         } else {
-            self.client().check_time_moves(time).await?;
             let sender = &self.0.sender;
-            let terms = sender.terms(*Nonce::all_of(id).start(), later_by(time, valid_for));
-            let part = Some(Part { numbers, ..trade.part(Part::dating(time), &cuts[0]) });
+            sender.check_own_clock(deadline, valid_for)?;
+            let terms = sender.terms(*Nonce::all_of(id).start(), Some(deadline));
+            let part = Some(Part { numbers, ..trade.part(Part::dating(time.ms), &cuts[0]) });
             let batch = sender.sign_batch(terms, part, &trade.cosigners, &trade.transactions)?;
             self.record_signed(id, vec![batch.clone()]).await?;
             Draft::dated(batch, read)
@@ -114,8 +120,7 @@ impl Venue {
         Ok(Draft { accounts, ..draft })
     }
 
-    /// Signs another venue's draft, and gives it back with that signature. This asks nobody, unless
-    /// the draft is dated ahead of this machine's clock: the chain's time must then be seen to move.
+    /// Signs another venue's draft, and gives it back with that signature. This asks nobody.
     ///
     /// **The signature lends the batch every right of this venue**, so first see that its
     /// transactions are what was agreed. The draft must use up `id`, so of all that you ever sign
@@ -144,8 +149,7 @@ impl Venue {
                 _ => return Err(DraftError::AnotherBatch.into()),
             }
             consent.check(draft, chain)?;
-            let dated = draft.nonces.as_ref().ok_or(DraftError::Undated)?;
-            self.client().check_time_moves(dated.certified.header.timestamp).await?;
+            self.0.sender.check_own_clock(batch.terms().expires_after(), consent.longest)?;
             self.record_signed(id, vec![batch.clone()]).await?;
         }
         Ok(Draft { batch, ..draft.clone() })
@@ -199,7 +203,7 @@ impl Venue {
             }
             recorded = self.recall(id).await?;
             let renews = |latest: &&Batch| {
-                latest.terms().valid_until > batch.terms().valid_until && has(latest, &trade)
+                latest.terms().deadline > batch.terms().deadline && has(latest, &trade)
             };
             let may_renew = allows_renewal || batch.terms().venue == self.id();
             match (recorded.draft().filter(renews), fate) {
@@ -251,11 +255,12 @@ impl Venue {
             sleep(WATCH_AFTER_SENDING).await;
             self.watch(batch).await
         };
+        let course = Course::default();
         let delivered = tokio::select! {
-            delivered = self.0.sender.deliver_as_signed(batch.clone()) => delivered,
+            delivered = self.client().deliver_all(slice::from_ref(batch), &course) => delivered,
             fate = watch => return fate,
         };
-        match delivered {
+        match delivered.map(|mut all| all.swap_remove(0)) {
             Ok(Settled { answer: Answer::Expired(proof), .. }) => Ok(Fate::Expired(proof)),
             Ok(Settled { answer: Answer::Superseded(_), .. }) => Ok(Fate::Spent),
             Ok(paid) => Ok(Fate::Committed(paid)),
@@ -277,7 +282,7 @@ impl Venue {
             };
             match read {
                 Ok(read) if read.proof.leaf.used.overlaps(nonces.clone()) => break,
-                Ok(read) if read.certified.header.timestamp > terms.valid_until => {
+                Ok(read) if terms.has_expired_at(read.certified.header.time()) => {
                     if *venue == terms.venue {
                         return Ok(Fate::Expired(read));
                     }

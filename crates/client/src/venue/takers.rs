@@ -17,9 +17,6 @@ use crate::{Cycle, Error, Settled};
 
 /// The digest in a batch that uses up ids under which no cycle has begun.
 pub(super) const NO_CYCLE: Digest = Digest([0; 32]);
-/// One who watches a leaf asks `f + 1` validators once in this many times, so that a near liar cannot
-/// keep it waiting with an old read.
-pub(super) const WIDELY_ONE_IN: usize = 16;
 
 impl Taker {
     /// Whether it is a trade, or a part of a cycle that does not have this digest.

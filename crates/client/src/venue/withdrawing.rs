@@ -4,7 +4,7 @@
 //! caller names are touched, since after one mistyped id the gap holds the venue's future.
 
 use std::ops::RangeInclusive;
-use std::time::Duration;
+use std::slice;
 
 use futures_util::future::join_all;
 use tidewater_types::api::{Lookup, NonceRead};
@@ -16,15 +16,13 @@ use super::Venue;
 use super::takers::{NO_CYCLE, has_room, spent_of};
 use crate::id::check_id;
 use crate::journal::Taker;
-use crate::sender::later_by;
+use crate::sender::Course;
 use crate::{Error, Settled};
 
 /// The most ids that one call closes: 256 batches' worth.
 const MAX_CLOSED: u64 = 1 << 32;
 /// How many holes are filled at a time.
 const FILLED_TOGETHER: usize = 64;
-/// A withdrawal's life, from a certified time.
-const LIFE: Duration = Duration::from_secs(20);
 
 /// Unused nonces that one batch can use up, and the digest that the ledger wants of it.
 type Hole = (RangeInclusive<Nonce>, Digest);
@@ -73,17 +71,16 @@ impl Venue {
     }
 
     /// Sends one withdrawal for each of some holes, of which there is one at least, and waits until
-    /// each has committed or cannot.
+    /// each has committed or cannot. They have no deadline, so no clock can keep them out.
     pub(super) async fn fill(
         &self,
         read: &NonceRead,
         holes: Vec<Hole>,
     ) -> Result<Vec<Batch>, Error> {
         let (sender, id) = (&self.0.sender, holes[0].0.start().cycle());
-        let valid_until = later_by(read.certified.header.timestamp, LIFE);
         let sign = |(nonces, cycle): Hole| {
             let spare = nonces.end().since(*nonces.start());
-            let (terms, numbers) = (sender.terms(*nonces.start(), valid_until), Vec::new());
+            let (terms, numbers) = (sender.terms(*nonces.start(), None), Vec::new());
             let part = Some(Part { cycle, spare, numbers });
             sender.sign_batch(terms, part, &[], &[Transaction::Noop {}.into()])
         };
@@ -93,10 +90,13 @@ impl Venue {
         if batches.is_empty() {
             return Err(Error::TooManyRuns(id));
         }
-        for answer in join_all(batches.iter().map(|it| sender.deliver_as_signed(it.clone()))).await
-        {
+        let deliver = |batch| async move {
+            self.client().deliver_unless_blocked(slice::from_ref(batch), &Course::default()).await
+        };
+        for answer in join_all(batches.iter().map(deliver)).await {
             match answer {
-                Ok(_) | Err(Error::NotHeld) => {}
+                // The leaf has changed since it was read, and the caller reads it again.
+                Ok(_) | Err(Error::NotHeld | Error::IdReused(_) | Error::TooManyRuns(_)) => {}
                 Err(error) => return Err(error),
             }
         }

@@ -178,7 +178,7 @@ impl Network {
             chain: self.chain.id(),
             venue: VenueId(0),
             first_nonce: Nonce(nonce),
-            valid_until: Timestamp(u64::MAX),
+            deadline: None,
             after: None,
         };
         let batch = Batch::sign(&self.chain, &key(VENUE), terms, &[Transaction::Noop {}]).unwrap();

@@ -39,7 +39,13 @@ impl Story {
 
     fn payment(&self, first_nonce: Nonce, key: &SecretKey) -> Batch {
         let (chain, valid_until) = (self.chain.id(), Timestamp(1000));
-        let terms = BatchTerms { chain, venue: VenueId(0), first_nonce, valid_until, after: None };
+        let terms = BatchTerms {
+            chain,
+            venue: VenueId(0),
+            first_nonce,
+            deadline: Some(valid_until.into()),
+            after: None,
+        };
         let payment: Transaction =
             serde_json::from_str(r#"{"settle": [[0, -10], [1, 10]]}"#).unwrap();
         Batch::sign(&self.chain, key, terms, &[payment]).unwrap()

@@ -4,7 +4,7 @@ use anyhow::Result;
 use rayon::prelude::*;
 use tidewater_types::{
     Batch, BatchError, BatchTerms, Chain, Instruction, MAX_BATCH_TRANSACTIONS, Nonce, SecretKey,
-    Timestamp,
+    Time,
 };
 use tidewater_workload::{Line, Trace};
 
@@ -72,7 +72,7 @@ impl Cutter<'_> {
             chain: self.chain.id(),
             venue: self.line.venue,
             first_nonce,
-            valid_until: Timestamp(u64::MAX),
+            deadline: (!self.line.cosigners.is_empty()).then_some(Time::MAX),
             after: (self.line.ordered && done > 0).then(|| first_nonce - 1),
         };
         let cosigners = &self.line.cosigners;

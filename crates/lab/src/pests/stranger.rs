@@ -6,9 +6,7 @@ use std::io;
 use std::time::Duration;
 
 use tidewater_types::api::{BINARY, MAX_REQUEST_BYTES, MAX_WAIT_MS};
-use tidewater_types::{
-    Batch, BatchTerms, Chain, Nonce, SecretKey, Timestamp, Transaction, VenueId, Wire,
-};
+use tidewater_types::{Batch, BatchTerms, Chain, Nonce, SecretKey, Transaction, VenueId, Wire};
 use tidewater_workload::PestKind;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::time::sleep;
@@ -98,7 +96,7 @@ fn forged_batches(chain: &Chain) -> Vec<Batch> {
             chain: chain.id(),
             venue: VenueId(0),
             first_nonce: Nonce((1 << 62) + number),
-            valid_until: Timestamp(u64::MAX),
+            deadline: None,
             after: None,
         };
         Batch::sign(chain, &nobody, terms, &[Transaction::Noop {}]).expect("it is well-formed")

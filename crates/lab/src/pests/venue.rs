@@ -64,7 +64,7 @@ impl HostileVenue {
                 chain: self.chain.id(),
                 venue: VenueId(self.chain.genesis().venues.len() as u16 - 1),
                 first_nonce: self.next_nonce,
-                valid_until: wall_clock() + VALID_FOR_MS,
+                deadline: Some((wall_clock() + VALID_FOR_MS).into()),
                 after: None,
             };
             let batch = Batch::sign(&self.chain, &self.key, terms, &transactions);

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use tidewater_client::{Cycle, Sender, Settled, Settlement};
+use tidewater_client::{Cycle, Error, Sender, Settled, Settlement};
 use tidewater_types::VenueId;
 use tidewater_workload::Line;
 use tokio::task::JoinSet;
@@ -16,7 +16,7 @@ use crate::clock::Clock;
 /// that is not part of its wait. Cutting and signing are.
 const EXPAND_AHEAD_MS: u64 = 100;
 const LOOK_EVERY: Duration = Duration::from_millis(50);
-/// A forced line that cannot commit is answered only once it has expired.
+/// A forced line that cannot commit may wait for ever.
 const FORCED_PATIENCE: Duration = Duration::from_secs(30);
 
 /// A line, and what has become of it.
@@ -68,6 +68,10 @@ async fn settle(settlement: Settlement, lines: Arc<[Played]>, index: usize) {
                     format!("venue {venue}'s answers are not for its line of {at_ms} ms");
                 log.caught.push(Violation { promise: Promise::AnswersHold, evidence });
             }
+        }
+        // Its own choice of nonces is proved to keep it out, which is all the answer that it can get.
+        Err(Error::TooManyRuns(_) | Error::Stranded(_)) if line.first_nonce.is_some() => {
+            log.lock().finished = Some(Instant::now());
         }
         Err(error) => log.lock().error = Some(error.to_string()),
     }

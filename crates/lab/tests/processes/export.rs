@@ -73,7 +73,7 @@ fn replay_export(name: &str, numbers: u32) -> (String, serde_json::Value) {
             chain: chain.id(),
             venue,
             first_nonce: Nonce(nonce),
-            valid_until: timestamp,
+            deadline: Some(timestamp.into()),
             after: None,
         };
         let batches = [Batch::draft(&chain, &key, terms, &cosigners, &[tx]).unwrap()];

@@ -120,7 +120,7 @@ impl World {
             let nonces = if is_net { 1 } else { count as u64 };
             let mut terms = terms(venue, std::mem::replace(next, *next + nonces));
             match self.rng.random_range(0..60) {
-                0 => terms.valid_until = NOW - 1,
+                0 => terms.deadline = Some((NOW - 1).into()),
                 1 => terms.first_nonce = Nonce(self.rng.random_range(0..*next + 5)),
                 2 | 3 => terms.after = Some(Nonce(self.rng.random_range(0..*next + 5))),
                 _ => {}

@@ -88,7 +88,7 @@ async fn an_early_batch_is_dropped_and_commits_when_sent_again_in_its_turn() {
 #[tokio::test]
 async fn an_expired_batch_gets_proof_of_it() {
     let network = Network::start().await;
-    let terms = BatchTerms { valid_until: wall_clock() - 60_000, ..network.terms(0) };
+    let terms = BatchTerms { deadline: Some((wall_clock() - 60_000).into()), ..network.terms(0) };
     let replies = network.submit(0, &[network.sign(terms, &[pay(0, 1, 5)])], WAIT).await;
     assert!(matches!(replies[..], [Reply::Final(Answer::Expired(_))]));
 }

@@ -114,9 +114,9 @@ async fn a_drafter_cannot_take_one_unit_more_or_be_paid_twice() {
     let signed = open(&network, 1).await.cosign(SELL, &agreed, LENIENT).await.unwrap();
     let (seller, terms) = (open(&network, 1).await, *agreed.batch().terms());
 
-    let later = BatchTerms { valid_until: terms.valid_until + 1, ..terms };
+    let later = BatchTerms { deadline: terms.deadline.map(|it| it + 1), ..terms };
     let elsewhere = BatchTerms { first_nonce: Nonce(1), ..terms };
-    let for_ever = BatchTerms { valid_until: Timestamp(u64::MAX), ..terms };
+    let for_ever = BatchTerms { deadline: Some(Timestamp(u64::MAX).into()), ..terms };
     let unsigned = agreed.batch().with_signature(VenueId(0), Signature::BLANK).unwrap();
     let nameless = Batch::draft(&network.chain, &venue_key(0), terms, &[VenueId(1)], &trade(100));
     // Each is named by its reason, since the last three would be refused as undated too.
@@ -183,8 +183,8 @@ async fn a_cosigner_gives_no_more_of_an_option_than_it_consents_to() {
     let (seller, forged, terms) =
         (open(&network, 1).await, forger(&network).await, network.terms(0));
     let life = forged(terms, 1, 1).life(&network.chain).unwrap().unwrap();
-    let certified_ms = terms.valid_until.0 - life.as_millis() as u64;
-    let lasting = |ms| BatchTerms { valid_until: Timestamp(certified_ms + ms), ..terms };
+    let certified_ms = terms.expires_after().ms.0 - life.as_millis() as u64;
+    let lasting = |ms| BatchTerms { deadline: Some(Timestamp(certified_ms + ms).into()), ..terms };
     let refusal = async |draft: Draft| match seller.cosign(1, &draft, Consent::DEFAULT).await {
         Err(Error::BadDraft(why)) => why,
         other => panic!("it is {other:?}"),
@@ -200,22 +200,15 @@ async fn a_cosigner_gives_no_more_of_an_option_than_it_consents_to() {
 
     let read = seller.client().lookup(VenueId(0), Nonce(0)).await.unwrap();
     let Lookup::Unused(mut read) = read else { panic!("nothing has been sent") };
-    std::sync::Arc::make_mut(&mut read.certified).header.timestamp = terms.valid_until;
+    std::sync::Arc::make_mut(&mut read.certified).header.timestamp = terms.expires_after().ms;
     let postdated = Draft::dated(forged(terms, 1, 1).batch().clone(), read);
     assert!(matches!(refusal(postdated).await, DraftError::FalseTime(_)));
 
-    // Validators count a life from the batch's own date, which the drafter chooses.
-    let proved = seller.client().lookup(VenueId(0), Nonce(0)).await.unwrap();
-    let Lookup::Unused(proved) = proved else { panic!("nothing has been sent") };
-    let time = proved.certified.header.timestamp;
-    for cycle in [Part::dating(time + 1), Digest([0; 32])] {
-        let part = Some(Part { cycle, spare: 0, numbers: vec![1] });
-        let (chain, key) = (&network.chain, venue_key(0));
-        let terms = BatchTerms { valid_until: time + 60_001, ..terms };
-        let batch = Batch::of_cycle(chain, &key, terms, part, &[VenueId(1)], &trade(1)).unwrap();
-        let refusal = seller.cosign(1, &Draft::dated(batch, proved.clone()), LENIENT).await;
-        assert!(matches!(refusal, Err(Error::BadDraft(DraftError::Postdated))), "{refusal:?}");
-    }
+    // With one setback more than the chain has had, it would live until the next.
+    let deadline = Some(Time { setbacks: 1, ..short.expires_after() });
+    let lasting = forged(BatchTerms { deadline, ..short }, 1, 1);
+    assert!(matches!(lasting.life(&network.chain), Err(DraftError::OtherSetbacks)));
+    assert!(matches!(refusal(lasting).await, DraftError::OtherSetbacks));
 
     seller.cosign(1, &forged(short, 1, 1), Consent::DEFAULT).await.unwrap();
     let with_after = Consent { after: true, ..Consent::DEFAULT };
@@ -377,26 +370,36 @@ async fn a_draft_that_is_given_again_proves_its_own_date() {
     open(&network, 1).await.cosign(SELL, &again.unwrap(), LENIENT).await.unwrap();
 }
 
-/// Validators end a co-signed batch that is dated before a standstill, and take an undated one for a minute's.
-async fn a_senders_cosigned_batch_seems_new(clock_lag: Duration) -> bool {
+#[tokio::test]
+async fn no_clock_keeps_out_a_batch_whose_sender_has_every_key() {
     let network = Network::start().await;
-    let sender = network.venue(0, Options { clock_lag, ..Options::default() }).await;
+    let sender = network.venue(0, Options { clock_lag: LONG, ..Options::default() }).await;
     sender.add_cosigner(VenueId(1), venue_key(1)).unwrap();
-    let present = sender.client().latest_header().await.unwrap().header.timestamp;
     let cycle = Cycle { cosigners: vec![VenueId(1)], ..Cycle::new(trade(5)) };
     let settled = timeout(PATIENCE, sender.settle(cycle).unwrap()).await.unwrap().unwrap();
     assert!(settled[0].receipt().is_some());
-    settled[0].batch.date() >= present
 }
 
+/// To a signer, a chain whose time is ahead looks the same.
 #[tokio::test]
-async fn a_senders_cosigned_batch_is_not_signed_again_with_a_date_in_the_past() {
-    assert!(a_senders_cosigned_batch_seems_new(LONG).await);
-}
+async fn a_signer_whose_clock_is_behind_the_chain_signs_only_if_it_trusts_the_chains_time() {
+    let network = Network::start().await;
+    let behind = async |venue, trust_chain_time| {
+        let options = Options { clock_lag: 3 * LONG, trust_chain_time, ..Options::default() };
+        let (client, journal) = (network.client_with(options).await, format!("behind-{venue}"));
+        Venue::open(client, VenueId(venue), venue_key(venue), &network.folder().join(journal))
+            .unwrap()
+    };
+    let is_refused = |signed: Result<Draft, Error>| {
+        matches!(signed, Err(Error::BadDraft(DraftError::TooLongByOwnClock { .. })))
+    };
+    assert!(is_refused(behind(0, false).await.draft(BUY, trade(5), &SELLER, LONG).await));
+    let draft = behind(0, true).await.draft(BUY, trade(5), &SELLER, LONG).await.unwrap();
+    assert!(is_refused(behind(1, false).await.cosign(SELL, &draft, LENIENT).await));
 
-#[tokio::test]
-#[should_panic(expected = "known issue undated-batches-seem-old")]
-async fn a_senders_cosigned_batch_is_not_first_signed_with_a_date_in_the_past() {
-    let seems_new = a_senders_cosigned_batch_seems_new(Duration::ZERO).await;
-    assert!(seems_new, "known issue undated-batches-seem-old: it passes for 40 s old");
+    let seller = behind(1, true).await;
+    assert_eq!(seller.stage(SELL).await, Stage::New, "a refusal signs nothing");
+    seller.cosign(SELL, &draft, LENIENT).await.unwrap();
+    result(conclude(&seller, SELL, &[]).await);
+    assert_eq!(taken(&seller).await, 5);
 }

@@ -117,7 +117,8 @@ async fn a_search_for_nonces_pays_for_every_index_that_it_goes_through() {
         let ends = [0, 1 << 40].map(|end| network.sign(network.terms(end + nonce), &ballast));
         network.submit(0, &ends, WAIT).await;
     }
-    let expired = BatchTerms { valid_until: Timestamp(1), ..network.terms(between.start().0) };
+    let expired =
+        BatchTerms { deadline: Some(Timestamp(1).into()), ..network.terms(between.start().0) };
     let questions = vec![network.sign(expired, &[Transaction::Noop {}]); 8192];
     // By hand, since the library waits only 5 s for a response to begin, and 3.5 s of that are owed.
     let (identity, mut body) = (Identity::venue(&network.chain, venue_key(0)).unwrap(), Vec::new());

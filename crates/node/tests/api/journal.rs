@@ -22,14 +22,9 @@ impl Observer for Crashes {
     fn observe(&self, observation: Observation<'_>) {
         if let Observation::Sent { batches, .. } = observation {
             let image = fs::read(&self.journal).unwrap();
-            // A batch that is signed again differs only in its time, which is not recorded.
             for batch in batches {
                 let (terms, bytes) = (batch.terms(), batch.bytes());
-                let head = (terms.chain, (terms.venue, terms.first_nonce)).encode();
-                let time_ends = head.len() + terms.valid_until.encode().len();
-                let rest = &bytes[time_ends..bytes.len() - 64];
-                let is_it = |at: &[u8]| at.starts_with(&head) && at.ends_with(rest);
-                assert!(image.windows(time_ends + rest.len()).any(is_it), "sent unrecorded");
+                assert!(image.windows(bytes.len()).any(|at| at == bytes), "sent unrecorded");
                 self.nonces.lock().unwrap().push(terms.first_nonce);
             }
             self.images.lock().unwrap().push(image);
@@ -37,7 +32,7 @@ impl Observer for Crashes {
     }
 }
 
-async fn open(network: &Network, name: &str, valid_for: Duration) -> (Venue, Arc<Crashes>) {
+async fn open(network: &Network, name: &str, valid_for: Option<Duration>) -> (Venue, Arc<Crashes>) {
     let crashes = Arc::new(Crashes {
         journal: network.folder().join(name),
         images: <_>::default(),
@@ -76,7 +71,7 @@ async fn a_venue_that_crashes_resumes_without_paying_twice() {
     let network = Network::start().await;
 
     // One cycle finishes, one commits without the venue hearing of it, and one reaches nobody.
-    let (venue, crashes) = open(&network, "journal", PATIENCE).await;
+    let (venue, crashes) = open(&network, "journal", None).await;
     let first = settle(&venue, 0, payments(1)).await.unwrap();
     (0..VALIDATORS).for_each(|id| network.set_manner(id, Manner::Sits));
     abandon(&venue, &crashes, 2, payments(10)).await;
@@ -84,17 +79,17 @@ async fn a_venue_that_crashes_resumes_without_paying_twice() {
     drop(venue);
     let sendings = crashes.images.lock().unwrap().len();
     // The last request may still be on its way.
-    let lost = (network.chain.id(), (VenueId(0), Nonce(1 << 20))).encode().to_vec().leak();
+    let lost = ((VenueId(0), Nonce(1 << 20)), [0u8; 5]).encode().to_vec().leak();
     (0..VALIDATORS).for_each(|id| network.set_manner(id, Manner::SitsOn(lost)));
     fs::copy(&crashes.journal, network.folder().join("copy")).unwrap();
-    let (twin, sent) = open(&network, "copy", PATIENCE).await;
+    let (twin, sent) = open(&network, "copy", None).await;
     twin.resume(2).await.unwrap();
     assert_eq!(credited(&twin).await, 11);
     assert!(sent.nonces.lock().unwrap().iter().all(|&nonce| nonce == Nonce(2 << 20)));
     assert_eq!(crashes.images.lock().unwrap().len(), sendings, "a dropped venue went on sending");
     (0..VALIDATORS).for_each(|id| network.set_manner(id, Manner::Honest));
 
-    let (venue, crashes) = open(&network, "journal", PATIENCE).await;
+    let (venue, crashes) = open(&network, "journal", None).await;
     assert_eq!(settle(&venue, 0, payments(1)).await.unwrap(), first);
     assert!(crashes.images.lock().unwrap().is_empty(), "a finished cycle was sent");
     assert_eq!(venue.unfinished().await, [2, 1]);
@@ -103,14 +98,14 @@ async fn a_venue_that_crashes_resumes_without_paying_twice() {
     assert_eq!(settle(&venue, 3, payments(1)).await.unwrap()[0].result.first_nonce, Nonce(3 << 20));
     assert_eq!(credited(&venue).await, 112);
     drop(venue);
-    assert!(open(&network, "journal", PATIENCE).await.0.unfinished().await.is_empty());
+    assert!(open(&network, "journal", None).await.0.unfinished().await.is_empty());
 }
 
 #[tokio::test]
 async fn a_batch_that_is_signed_again_is_still_the_venues_own_after_a_crash() {
     let network = Network::start().await;
     (0..VALIDATORS).for_each(|id| network.set_manner(id, Manner::Sits));
-    let (venue, crashes) = open(&network, "journal", Duration::ZERO).await;
+    let (venue, crashes) = open(&network, "journal", Some(Duration::ZERO)).await;
     abandon(&venue, &crashes, 1, payments(2)).await;
     let (client, expired) = (venue.client().clone(), tidewater_node::wall_clock());
     drop(venue);
@@ -118,16 +113,16 @@ async fn a_batch_that_is_signed_again_is_still_the_venues_own_after_a_crash() {
     (0..VALIDATORS).for_each(|id| network.set_manner(id, Manner::Honest));
 
     // Two calls at once must not each sign it again.
-    let (venue, crashes) = open(&network, "journal", PATIENCE).await;
+    let (venue, crashes) = open(&network, "journal", None).await;
     let call = async || settle(&venue, 1, payments(2)).await.unwrap();
     let (receipts, same) = tokio::join!(call(), call());
     assert_eq!(receipts, same);
     let images = crashes.images.lock().unwrap().clone();
     let batch = venue.resume(1).await.unwrap().swap_remove(0).batch;
-    assert!(batch.terms().valid_until > expired, "it was not signed again");
+    assert_eq!(batch.terms().deadline, None, "it was not signed again");
 
     fs::write(network.folder().join("crashed"), images.last().unwrap()).unwrap();
-    let (crashed, _) = open(&network, "crashed", PATIENCE).await;
+    let (crashed, _) = open(&network, "crashed", None).await;
     assert_eq!(crashed.stage(1).await, Stage::Unfinished);
     assert_eq!(settle(&crashed, 1, payments(2)).await.unwrap()[0].result, receipts[0].result);
     assert_eq!(credited(&crashed).await, 2);
@@ -183,7 +178,7 @@ async fn an_id_belongs_to_one_cycle_in_every_journal() {
 #[tokio::test]
 async fn an_old_read_from_the_nearest_validator_does_not_make_a_forgetful_journal_pay_again() {
     let network = Network::start().await;
-    let (venue, crashes) = open(&network, "journal", PATIENCE).await;
+    let (venue, crashes) = open(&network, "journal", None).await;
     let validator = |id| venue.client().validator(ValidatorId(id));
     settle(&venue, 1, payments(1)).await.unwrap();
     for copy in ["old", "older"] {

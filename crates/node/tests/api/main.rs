@@ -14,6 +14,7 @@ mod order;
 mod paying_once;
 mod reads;
 mod references;
+mod setbacks;
 mod timers;
 mod uplink;
 mod venue;

@@ -55,7 +55,9 @@ pub enum Manner {
     Bloats(u16),
     /// Answers every read of venue 0's nonces as it answered the first, which is kept here.
     Stale(Option<&'static [u8]>),
-    /// The same for every submission.
+    /// Gives this as its latest header.
+    Shows(&'static [u8]),
+    /// Answers every submission as it answered the first.
     Repeats(Option<&'static [u8]>),
     /// Gives these replies to one submission, and is then busy.
     OnceThenBusy(&'static [u8]),
@@ -237,7 +239,7 @@ impl Network {
             chain: self.chain.id(),
             venue: VenueId(0),
             first_nonce: Nonce(first_nonce),
-            valid_until: wall_clock() + 600_000,
+            deadline: Some((wall_clock() + 600_000).into()),
             after: None,
         }
     }
@@ -405,6 +407,7 @@ async fn behave(
             *shared.lock().unwrap() = Manner::Stale(Some(body.to_vec().leak()));
             Response::from_parts(head, Body::from(body))
         }
+        (Manner::Shows(header), "/v1/headers/latest") => header.into_response(),
         (Manner::Repeats(Some(first)), "/v1/batches") => first.into_response(),
         (Manner::Repeats(None), "/v1/batches") => {
             let (head, body) = next.run(request).await.into_parts();

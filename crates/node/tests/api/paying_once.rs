@@ -38,24 +38,23 @@ impl Observer for Crash {
     }
 }
 
+/// Whether a validator's answer has been found false.
 #[derive(Default)]
-struct Signed(Mutex<Vec<Batch>>);
+struct Refused(Mutex<bool>);
 
-impl Observer for Signed {
+impl Observer for Refused {
     fn observe(&self, observation: Observation<'_>) {
-        if let Observation::Signed(batches) = observation {
-            self.0.lock().unwrap().extend_from_slice(batches);
-        }
+        *self.0.lock().unwrap() |=
+            matches!(observation, Observation::Answered { verdict: Err(_), .. });
     }
 }
 
 impl Machine {
-    /// Its batches outlive the test, as those of a clock that is an hour fast would.
     async fn start(network: &Network, journal: &str) -> Self {
-        Self::signing_for(network, journal, HOUR).await
+        Self::signing_for(network, journal, None).await
     }
 
-    async fn signing_for(network: &Network, journal: &str, valid_for: Duration) -> Self {
+    async fn signing_for(network: &Network, journal: &str, valid_for: Option<Duration>) -> Self {
         let (crash, path) = (Arc::<Crash>::default(), network.folder().join(journal));
         let options = Options { valid_for, observer: Some(crash.clone()), ..Options::default() };
         let client = network.client_with(options).await;
@@ -207,28 +206,29 @@ async fn two_journals_do_not_both_get_the_receipt_of_one_draft() {
 }
 
 #[tokio::test]
-async fn a_slow_clock_and_a_liars_old_proof_neither_pay_an_id_twice_nor_date_the_next_signing() {
+async fn a_slow_clock_and_a_liars_old_proof_neither_pay_an_id_twice_nor_date_a_signing() {
     let network = Network::start().await;
     network.set_manner(0, Manner::Repeats(None));
-    let expired = BatchTerms { valid_until: Timestamp(0), ..network.terms(0) };
+    let expired = BatchTerms { deadline: Some(Timestamp(0).into()), ..network.terms(0) };
     let old = network.submit(0, &[network.sign(expired, &[Transaction::Noop {}])], WAIT).await;
     assert!(matches!(old[..], [Reply::Final(Answer::Expired(_))]));
     let machine = Machine::start(&network, "lost").await;
     let paid = machine.pay(1, payment(100)).await;
 
-    // The liar is the only validator that takes a batch, until one is signed again.
+    // The liar is the only validator that takes a batch, until it has given its old proof.
     (1..VALIDATORS).for_each(|id| network.set_manner(id, Manner::Sits));
-    let signed = Arc::new(Signed::default());
-    let observer = Some(signed.clone() as _);
-    let options = Options { clock_lag: 24 * HOUR, valid_for: HOUR, observer, ..Options::default() };
+    let refused = Arc::new(Refused::default());
+    let observer = Some(refused.clone() as _);
+    let options =
+        Options { clock_lag: 24 * HOUR, valid_for: Some(HOUR), observer, ..Options::default() };
     let (client, path) = (network.client_with(options).await, network.folder().join("new"));
     let present = client.latest_header().await.unwrap().header.timestamp;
     let slow = Venue::open(client, VenueId(0), venue_key(0), &path).unwrap();
     let (settled, ()) = tokio::join!(timeout(PATIENCE, slow.settle(2, payment(10))), async {
-        eventually(async || signed.0.lock().unwrap().len() > 1).await;
+        eventually(async || *refused.0.lock().unwrap()).await;
         (0..VALIDATORS).for_each(|id| network.set_manner(id, Manner::Honest));
     });
-    assert!(settled.unwrap().unwrap()[0].batch.terms().valid_until >= present + 3_600_000);
+    assert!(settled.unwrap().unwrap()[0].batch.terms().expires_after().ms >= present + 3_600_000);
     assert_eq!(slow.settle(1, payment(100)).await.unwrap()[0].receipt().unwrap().result, paid[0]);
     assert_eq!(machine.paid().await, 110);
 }
@@ -237,7 +237,7 @@ async fn a_slow_clock_and_a_liars_old_proof_neither_pay_an_id_twice_nor_date_the
 async fn an_ordered_cycle_that_has_expired_is_finished_behind_another_machines_batch() {
     let network = Network::start().await;
     let ordered = || Cycle { ordered: true, ..batches(&[1, 10, 100]) };
-    let slow = Machine::signing_for(&network, "slow", Duration::ZERO).await;
+    let slow = Machine::signing_for(&network, "slow", Some(Duration::ZERO)).await;
     slow.begin(1, ordered()).await;
     drop(slow);
     let kept = Machine::start(&network, "other").await.begin(1, ordered()).await;
@@ -516,7 +516,7 @@ async fn a_drafts_life_starts_after_its_accounts_have_been_read() {
     let draft = venue.draft(1, net, &[(VenueId(1), 1)], life).await.unwrap();
     assert_eq!(draft.accounts(&network.chain).unwrap().len(), 20);
     assert_eq!(draft.life(&network.chain).unwrap(), Some(life));
-    let gained = Duration::from_millis(draft.batch().terms().valid_until.since(before));
+    let gained = Duration::from_millis(draft.batch().terms().expires_after().ms.since(before));
     assert!(gained > life + Duration::from_secs(3), "the reads took 15 s of its life");
 }
 
@@ -565,10 +565,14 @@ async fn an_ordered_batch_behind_one_that_was_cancelled_by_hand_expires_and_stay
     let network = Network::start().await;
     assert!(release(&network, &[network.sign(network.terms(0), &[Transaction::Noop {}])]).await);
     // Longer than a leaf may be full, which this one is not.
-    let machine = Machine::signing_for(&network, "journal", Duration::from_secs(8)).await;
+    let machine = Machine::signing_for(&network, "journal", Some(Duration::from_secs(8))).await;
     let settled = machine.settle(0, Cycle { ordered: true, ..batches(&[1, 10]) }).await.unwrap();
     assert!(matches!(settled[0].answer, Answer::Superseded(_)));
     assert!(matches!(settled[1].answer, Answer::Expired(_)));
+    drop(machine);
+    let machine = Machine::start(&network, "journal").await;
+    let lasting = machine.settle(0, Cycle { ordered: true, ..batches(&[1, 10]) }).await;
+    assert_eq!(lasting.unwrap_err().code(), "stranded");
     assert_eq!(machine.venue.unfinished().await, [0]);
     assert!(machine.venue.withdraw(0).await.unwrap().is_empty());
     assert_eq!((machine.venue.unfinished().await, machine.paid().await), (vec![], 0));
@@ -588,7 +592,7 @@ async fn fill_leaf(network: &Network) {
 }
 
 #[tokio::test]
-async fn the_nearest_validators_old_leaf_does_not_hide_a_full_one_from_a_fast_clock() {
+async fn the_nearest_validators_old_leaf_does_not_hide_a_full_one() {
     let network = Network::start().await;
     let liar = network.client_with(Options::default()).await.validator(ValidatorId(0));
     eventually(async || liar.used_nonces(VenueId(0)).await.is_ok()).await;
@@ -597,7 +601,7 @@ async fn the_nearest_validators_old_leaf_does_not_hide_a_full_one_from_a_fast_cl
     fill_leaf(&network).await;
 
     let delays = [0, 60, 60, 60].map(Duration::from_millis).into();
-    let client = network.client_with(Options { delays, valid_for: HOUR, ..Options::default() });
+    let client = network.client_with(Options { delays, ..Options::default() });
     let path = network.folder().join("journal");
     let venue = Venue::open(client.await, VenueId(0), venue_key(0), &path).unwrap();
     let told = timeout(PATIENCE, venue.settle(5, payment(1))).await.expect("it is stuck");
@@ -615,4 +619,32 @@ async fn a_venue_with_too_many_gaps_is_told_so_and_can_close_one() {
     machine.venue.close(21..=29).await.unwrap();
     machine.pay(5, payment(1)).await;
     assert_eq!(machine.paid().await, 1);
+}
+
+#[tokio::test]
+async fn an_abandoned_cycle_stays_payable_until_it_is_withdrawn() {
+    let network = Network::start().await;
+    let machine = Machine::start(&network, "crashed").await;
+    let kept = [machine.begin(1, payment(1)).await, machine.begin(2, payment(10)).await];
+    assert!(machine.venue.withdraw(2).await.unwrap().is_empty());
+    assert!(release(&network, &kept[0]).await && !release(&network, &kept[1]).await);
+    assert_eq!(machine.paid().await, 1);
+}
+
+#[tokio::test]
+async fn a_deadline_ends_its_call_and_only_another_call_pays() {
+    let network = Network::start().await;
+    let hasty = Machine::signing_for(&network, "journal", Some(Duration::ZERO)).await;
+    (0..VALIDATORS).for_each(|id| network.set_manner(id, Manner::Busy));
+    let (settled, ()) = tokio::join!(hasty.settle(1, payment(1)), async {
+        eventually(async || hasty.venue.stage(1).await == Stage::Unfinished).await;
+        hasty.venue.client().latest_header().await.unwrap();
+        (0..VALIDATORS).for_each(|id| network.set_manner(id, Manner::Honest));
+    });
+    assert!(matches!(settled.unwrap()[0].answer, Answer::Expired(_)));
+    assert_eq!((hasty.venue.unfinished().await, hasty.paid().await), (vec![1], 0));
+    drop(hasty);
+    let patient = Machine::start(&network, "journal").await;
+    patient.pay(1, payment(1)).await;
+    assert_eq!(patient.paid().await, 1);
 }

@@ -16,7 +16,8 @@ fn payment(reference: &str) -> Cycle {
 async fn a_reference_outlives_an_expiry_and_is_on_the_payees_statement() {
     let network = Network::start().await;
     let valid_for = Duration::from_secs(2);
-    let client = network.client_with(Options { valid_for, ..Options::default() }).await;
+    let client =
+        network.client_with(Options { valid_for: Some(valid_for), ..Options::default() }).await;
     let journal = network.folder().join("journal");
     let venue = Venue::open(client, VenueId(0), venue_key(0), &journal).unwrap();
 
@@ -30,10 +31,12 @@ async fn a_reference_outlives_an_expiry_and_is_on_the_payees_statement() {
     eventually(async || chain_time().await > signed_by).await;
     (0..VALIDATORS).for_each(|id| network.set_manner(id, Manner::Honest));
 
+    drop(venue);
+    let venue = Venue::open(network.client().await, VenueId(0), venue_key(0), &journal).unwrap();
     let renamed = venue.settle(1, payment("T-4712")).await;
     assert!(matches!(renamed, Err(Error::IdInUse(_))));
     let settled = timeout(PATIENCE, venue.resume(1)).await.unwrap().unwrap();
-    assert!(settled[0].batch.terms().valid_until > signed_by, "it was signed again");
+    assert!(settled[0].batch.terms().expires_after().ms > signed_by, "it was signed again");
 
     let height = settled[0].receipt().unwrap().certified.header.height;
     let page = venue.client().statement(VenueId(1), height).next().await.unwrap();

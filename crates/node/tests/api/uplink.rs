@@ -53,10 +53,10 @@ async fn relay(mut near: TcpStream, mut far: TcpStream, free_at: Arc<Mutex<Insta
     }
 }
 
-/// One copy of the cycle takes longer to upload than its batches live, or a request may take.
+/// One copy of the cycle takes longer to upload than a request may take.
 async fn a_large_cycle_is_paid_once_and_a_small_one_passes_it(ordered: bool) {
     let network = Network::start().await;
-    let options = Options { valid_for: Duration::from_secs(4), ..Options::default() };
+    let options = Options::default();
     let client = Client::connect(behind_a_thin_uplink(&network), options).await.unwrap();
     let venue =
         Venue::open(client, VenueId(0), venue_key(0), &network.folder().join("journal")).unwrap();

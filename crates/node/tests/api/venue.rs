@@ -98,6 +98,17 @@ async fn forced_nonces_may_lose_and_leave_the_counter_alone() {
 }
 
 #[tokio::test]
+async fn an_ordered_cycle_that_has_lost_a_nonce_does_not_wait_for_ever() {
+    let network = Network::start().await;
+    let venue = network.venue(0, Options::default()).await;
+    settle(&venue, Cycle { first_nonce: Some(Nonce(2)), ..payments(1) }).await;
+    let stranded = venue.settle(Cycle { max_batch: Some(2), ..payments(6) }).unwrap();
+    let error = timeout(PATIENCE, stranded).await.expect("it is stuck").unwrap_err();
+    assert!(matches!(error, Error::Stranded(Nonce(3))), "{error}");
+    assert_eq!(credited(&venue).await, 3);
+}
+
+#[tokio::test]
 async fn every_escape_gets_past_validators_that_sit_on_a_batch() {
     let network = Network::start().await;
     (0..3).for_each(|id| network.set_manner(id, Manner::Sits));
@@ -147,15 +158,14 @@ async fn a_liar_is_found_out_and_then_avoided() {
 }
 
 #[tokio::test]
-async fn a_batch_that_expires_in_an_outage_is_signed_again_and_paid_once() {
+async fn a_batch_outlasts_an_outage_and_is_signed_and_paid_once() {
     let mut network = Network::start().await;
     let (options, diary) = observed(Escape::default());
-    let valid_for = Duration::from_secs(3);
-    let venue = network.venue(0, Options { valid_for, ..options }).await;
+    let venue = network.venue(0, options).await;
     (0..VALIDATORS).for_each(|id| network.stop(id));
 
     let settlement = tokio::spawn(venue.settle(payments(2)).unwrap());
-    tokio::time::sleep(valid_for).await;
+    tokio::time::sleep(Duration::from_secs(3)).await;
     (0..VALIDATORS).for_each(|id| network.set_manner(id, Manner::Sits));
     (0..VALIDATORS).for_each(|id| network.restart(id));
     for id in 0..VALIDATORS {
@@ -165,7 +175,7 @@ async fn a_batch_that_expires_in_an_outage_is_signed_again_and_paid_once() {
 
     let settled = timeout(PATIENCE, settlement).await.unwrap().unwrap().unwrap();
     assert_eq!(settled[0].receipt().unwrap().result.first_nonce, Nonce(0));
-    assert!(diary.of("signed").len() > 1);
+    assert_eq!((diary.of("signed").len(), settled[0].batch.terms().deadline), (1, None));
     assert_eq!(credited(&venue).await, 2);
 }
 

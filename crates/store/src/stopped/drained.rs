@@ -52,7 +52,7 @@ impl Stopped {
         let used = at.execution.used_nonces();
         let could_commit = |batch: &Batch| {
             let terms = batch.terms();
-            let has_expired = header.is_some_and(|header| header.timestamp > terms.valid_until);
+            let has_expired = header.is_some_and(|header| terms.has_expired_at(header.time()));
             !has_expired && !used.get(&terms.venue).is_some_and(|it| it.overlaps(batch.nonces()))
         };
 

@@ -71,7 +71,7 @@ fn batch(chain: &Chain, round: u64, number: u16) -> Batch {
         chain: chain.id(),
         venue: VenueId(venue),
         first_nonce,
-        valid_until: Timestamp(u64::MAX),
+        deadline: None,
         after: None,
     };
     let transactions: Vec<_> = (0..ROUND_NONCES / 2).map(payment).collect();

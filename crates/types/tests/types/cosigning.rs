@@ -58,7 +58,7 @@ fn a_cosignature_does_not_stretch_to_one_unit_more_or_to_any_other_change() {
         draft(&chain, &[3], 101).unwrap(),
         signed_by(&chain, draft(&chain, &[3, 4], 100).unwrap(), &[4]),
         redrafted(BatchTerms { first_nonce: Nonce(1), ..terms }, &trade),
-        redrafted(BatchTerms { valid_until: terms.valid_until - 1, ..terms }, &trade),
+        redrafted(BatchTerms { deadline: Some(terms.expires_after() + 1), ..terms }, &trade),
         redrafted(terms, &[trade[0].clone(), trade[0].clone()]),
         redrafted(terms, &[trade[0].transaction.clone().into()]),
     ] {
@@ -101,7 +101,7 @@ fn a_date_has_the_bytes_that_the_format_gives() {
     let date = |cycle: Option<String>, until| {
         let part =
             |cycle| serde_json::from_value(json!({"cycle": cycle, "spare": 0, "numbers": [0]}));
-        let terms = BatchTerms { valid_until: Timestamp(until), ..terms(&chain, 0) };
+        let terms = BatchTerms { deadline: Some(Timestamp(until).into()), ..terms(&chain, 0) };
         let (part, noop) = (cycle.map(|cycle| part(cycle).unwrap()), [Transaction::Noop {}]);
         Batch::of_cycle(&chain, &key(0), terms, part, &[VenueId(1)], &noop).unwrap().date().0
     };

@@ -202,13 +202,14 @@ impl Overdue {
 
     pub(crate) fn is_too_late_to_carry(&self, batch: &Batch) -> bool {
         is_ended(batch, self.stood_still_at)
-            || is_draft(batch) && self.is_past(batch.date(), batch.terms().valid_until, TO_CARRY)
+            || is_draft(batch)
+                && self.is_past(batch.date(), batch.terms().expires_after().ms, TO_CARRY)
     }
 
     /// Whether our acknowledgement must wait, since it could help an overdue batch to commit. It cannot once the chain's
     /// time is past the batch, or a standstill has ended it.
     pub(crate) fn is_held_back(&self, batch: &Batch) -> bool {
-        let until = batch.terms().valid_until;
+        let until = batch.terms().expires_after().ms;
         let is_unknown = |known: &RangeInclusive<_>| !known.contains(&batch.date());
         is_draft(batch)
             && (self.lost_time.is_unsure()

@@ -1,8 +1,6 @@
 //! A venue chooses who is handed its batches, and so can have every honest carrier carry the same ones.
 
-use tidewater_types::{
-    AccountId, Batch, BatchTerms, Nonce, Posting, Timestamp, Transaction, VenueId,
-};
+use tidewater_types::{AccountId, Batch, BatchTerms, Nonce, Posting, Transaction, VenueId};
 use tidewater_validator::Tuning;
 
 use crate::network::{Network, cosigner_key};
@@ -22,9 +20,10 @@ fn cycles_ms(size: u16, are_the_same: bool) -> Vec<u64> {
     let trades = vec![Transaction::Settle((70_000..70_004).map(posting).collect()); 1024];
     let (chain, mut nonces) = (network.chain.clone(), (0..).step_by(2));
     let mut sign = || {
-        let (venue, valid_until) = (VenueId(1), Timestamp(u64::MAX));
+        let venue = VenueId(1);
         let first_nonce = Nonce(nonces.next().unwrap());
-        let terms = BatchTerms { chain: chain.id(), venue, first_nonce, valid_until, after: None };
+        let terms =
+            BatchTerms { chain: chain.id(), venue, first_nonce, deadline: None, after: None };
         Batch::sign(&chain, &cosigner_key(), terms, &wide).unwrap()
     };
     let mut seen = network.height(0);

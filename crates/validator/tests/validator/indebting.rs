@@ -3,9 +3,7 @@
 use std::ops::Range;
 
 use tidewater_consensus::ParcelId;
-use tidewater_types::{
-    AccountId, Batch, BatchTerms, Nonce, Posting, Timestamp, Transaction, VenueId,
-};
+use tidewater_types::{AccountId, Batch, BatchTerms, Nonce, Posting, Transaction, VenueId};
 use tidewater_validator::Message;
 use tidewater_validator::thresholds::HONEST_COPIES;
 
@@ -76,8 +74,9 @@ impl Scene {
     /// The hostile venue's next batch.
     fn hostile(&mut self, transactions: &[Transaction]) -> Batch {
         let (chain, first_nonce) = (&self.network.chain, Nonce(self.nonce));
-        let (venue, valid_until) = (VenueId(1), Timestamp(u64::MAX));
-        let terms = BatchTerms { chain: chain.id(), venue, first_nonce, valid_until, after: None };
+        let venue = VenueId(1);
+        let terms =
+            BatchTerms { chain: chain.id(), venue, first_nonce, deadline: None, after: None };
         let batch = Batch::sign(chain, &cosigner_key(), terms, transactions).unwrap();
         self.nonce += transactions.len() as u64;
         batch

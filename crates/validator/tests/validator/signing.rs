@@ -24,7 +24,7 @@ impl Network {
             chain: self.chain.id(),
             venue: VenueId(0),
             first_nonce: Nonce(nonce),
-            valid_until: Timestamp(valid_until),
+            deadline: Some(Timestamp(valid_until).into()),
             after: None,
         };
         Batch::sign(&self.chain, &venue_key(), terms, transactions).unwrap()

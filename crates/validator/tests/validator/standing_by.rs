@@ -2,9 +2,7 @@
 
 use std::time::Duration;
 
-use tidewater_types::{
-    AccountId, Batch, BatchTerms, Nonce, Posting, Timestamp, Transaction, VenueId,
-};
+use tidewater_types::{AccountId, Batch, BatchTerms, Nonce, Posting, Transaction, VenueId};
 
 use tidewater_validator::Message;
 
@@ -21,7 +19,7 @@ fn running_network() -> (Network, Batch) {
         chain: network.chain.id(),
         venue: VenueId(0),
         first_nonce: Nonce(0),
-        valid_until: Timestamp(u64::MAX),
+        deadline: None,
         after: None,
     };
     let batch = Batch::sign(&network.chain, &venue_key(), terms, &[Transaction::Noop {}]).unwrap();

@@ -139,9 +139,9 @@ fn genesis(size: u16) -> Genesis {
 
 /// A batch of venue 1.
 fn batch(chain: &Chain, nonce: u64, until: u64, after: Option<u64>, txs: Value) -> Batch {
-    let (first_nonce, valid_until) = (Nonce(nonce), Timestamp(1_800_000_000_000 + until));
+    let (first_nonce, deadline) = (Nonce(nonce), Some(Timestamp(1_800_000_000_000 + until).into()));
     let (venue, after) = (VenueId(1), after.map(Nonce));
-    let terms = BatchTerms { chain: chain.id(), venue, first_nonce, valid_until, after };
+    let terms = BatchTerms { chain: chain.id(), venue, first_nonce, deadline, after };
     let transactions: Vec<Instruction> = serde_json::from_value(txs).unwrap();
     Batch::sign(chain, &venue_key(1), terms, &transactions).unwrap()
 }

@@ -64,7 +64,7 @@ fn a_parsed_batch_holds_nothing_that_grows_with_it() {
     for batches in dense_batches(&chain()) {
         let bytes = batches[0].bytes().clone();
         let held = allocation_counter::measure(|| std::mem::forget(Batch::parse(bytes)));
-        assert!(held.bytes_current <= 192, "{held:?}");
+        assert!(held.bytes_current <= 216, "{held:?}");
     }
 }
 

@@ -96,6 +96,23 @@ fn its_height_replays_to_the_same_results_and_state() {
 }
 
 #[test]
+fn none_of_its_batches_commits_after_a_hand_over() {
+    let (chain, record) = (chain(), record());
+    let block = Block { time: Time { setbacks: 1 << 32, ms: Timestamp(0) }, ..Block::of(&record) };
+    let executed = reference::execute(&mut State::genesis(chain.genesis()), block);
+    let expired = record.batches.iter().map(|batch| (batch.digest(), DropReason::Expired));
+    assert_eq!(executed.dropped, Vec::from_iter(expired));
+}
+
+#[test]
+fn none_of_its_heights_has_a_batch_of_protocol_10() {
+    let (chain, mut record) = (chain(), record());
+    let (terms, noop) = (*record.batches[0].terms(), [Transaction::Noop {}]);
+    record.batches.push(Batch::sign(&chain, &crate::venue_key(1), terms, &noop).unwrap());
+    assert!(record.check_formats(&chain).is_err());
+}
+
+#[test]
 fn its_hostile_bytes_are_read_or_refused_as_they_were() {
     let (chain, file) = (chain(), load("hostile"));
     let asked =

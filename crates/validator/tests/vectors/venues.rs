@@ -128,12 +128,25 @@ fn genesis() {
 fn signed_batches() {
     let chain = chain();
     let good = batches(&chain);
-    let valid = good.iter().map(|batch| {
+    let lasting = [None, Some(Time { setbacks: 1 << 32, ms: Timestamp(5) })].map(|deadline| {
+        let terms = BatchTerms { deadline, ..*good[0].terms() };
+        Batch::of_signing(
+            u32::MAX,
+            &chain,
+            &venue_key(1),
+            terms,
+            None,
+            &[],
+            &[Transaction::Noop {}],
+        )
+        .unwrap()
+    });
+    let valid = good.iter().chain(&lasting).map(|batch| {
         json!({
             "json": BatchJson::from(batch),
             "bytes": hex::encode(batch.bytes()),
             "digest": batch.digest(),
-            "signed_message": signed_message("tidewater/batch", &chain, batch.digest()),
+            "signed_message": signed_message("tidewater/batch-10", &chain, batch.digest()),
         })
     });
 
@@ -164,6 +177,10 @@ fn bad_batches(chain: &Chain, good: &[Batch]) -> Vec<(&'static str, Vec<u8>)> {
         [&[0, 0, 0][..], &part.encode()].concat()
     };
     let trade = |numbers| raw(terms, &[&part(0, numbers)[..], &[0, 1, 0, 1, 5], &[0; 64]].concat());
+    let timeless = BatchTerms { deadline: None, ..terms };
+    let old = BatchJson { deadline: None, valid_until: Some(Time::MAX.ms), ..(&good[4]).into() };
+    let of_protocol_9 =
+        Batch::try_from(old).unwrap().cosigned(chain, terms.venue, &venue_key(1)).unwrap();
     vec![
         ("another venue's key", signed(0, terms)),
         ("another chain", signed(1, BatchTerms { chain: Digest([0; 32]), ..terms })),
@@ -191,6 +208,8 @@ fn bad_batches(chain: &Chain, good: &[Batch]) -> Vec<(&'static str, Vec<u8>)> {
         ("a number and no cosigner", raw(terms, &[part(0, &[7]), vec![1, 5]].concat())),
         ("a cosigner with no number", trade(&[])),
         ("a cosigner's number of 2^44", trade(&[1 << 44])),
+        ("a cosigner and no deadline", raw(timeless, &[&[0, 1, 0, 1, 5][..], &[0; 64]].concat())),
+        ("the format of protocol 9", of_protocol_9.bytes().to_vec()),
         ("an empty reference", raw(terms, &[1, 0x80, 5])),
         ("a reference with a line break", raw(terms, &[1, 0x81, b'\n', 5])),
         ("a reference of 65 characters", raw(terms, &[&[1, 0xc1], &[b'x'; 65][..], &[5]].concat())),
@@ -253,14 +272,14 @@ fn receipts_and_other_answers() {
         ("its receipt", 1, Answer::Committed(receipt(1))),
         ("its receipt", 2, Answer::Committed(receipt(2))),
         ("the receipt of a batch that took a nonce", 3, Answer::Superseded(receipt(1))),
-        ("a nonce unused after valid_until", 4, Answer::Expired(nonces.clone())),
+        ("a nonce unused after the deadline", 4, Answer::Expired(nonces.clone())),
         ("its receipt", 5, Answer::Committed(receipt(3))),
         ("its receipt", 6, Answer::Committed(receipt(4))),
         ("its receipt", 7, Answer::Committed(receipt(5))),
         ("a changed outcome", 1, Answer::Committed(doctored)),
         ("another batch's receipt", 3, Answer::Committed(receipt(1))),
         ("a receipt that shares no nonce", 3, Answer::Superseded(receipt(0))),
-        ("a nonce unused before valid_until", 3, Answer::Expired(nonces.clone())),
+        ("a nonce unused before the deadline", 3, Answer::Expired(nonces.clone())),
     ];
     let (mut encoder, mut stream) = (ReplyEncoder::default(), Vec::new());
     for (_, index, answer) in &answers[..8] {

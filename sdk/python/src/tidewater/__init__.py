@@ -9,6 +9,7 @@ from .batch import Batch, Part
 from .client import Client
 from .draft import Draft
 from .errors import (
+    ExpiredError,
     FailedError,
     ForkedError,
     IdInUseError,
@@ -73,6 +74,7 @@ __all__ = [
     "Draft",
     "Draw",
     "Expired",
+    "ExpiredError",
     "Failed",
     "FailedError",
     "ForkedError",

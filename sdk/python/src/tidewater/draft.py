@@ -1,5 +1,6 @@
 """A co-signed batch on its way round. It may come from anyone, so nothing in it is believed unverified."""
 
+import math
 from dataclasses import dataclass, field
 
 from . import _native
@@ -42,7 +43,12 @@ class Draft:
         """
         if self.nonces is None:
             return None
-        return max(0, self.batch.valid_until_ms - self.nonces.header.timestamp_ms) / 1000
+        batch, header = self.batch, self.nonces.header
+        if batch.valid_until_ms is None or batch.setbacks > header.setbacks:
+            return math.inf
+        if batch.setbacks < header.setbacks:
+            return 0
+        return max(0, batch.valid_until_ms - header.timestamp_ms) / 1000
 
     def accounts(self, genesis: _native.Genesis) -> dict[int, Account]:
         """The accounts that it proves to exist. One that is left out may be anyone's.

@@ -29,6 +29,12 @@ class NotCurrentError(UnansweredError):
     height: int
 
 
+class ExpiredError(UnansweredError):
+    """A deadline has passed, which does not end the id: repeat or withdraw it. `answers` has each batch's."""
+
+    answers: Sequence["Answer"] = ()
+
+
 class NotHeldError(UnansweredError):
     """n - f validators say that they have pruned what was asked for. It may have committed."""
 

@@ -1,27 +1,25 @@
-"""Signs cycles, and signs again only what is proved to have expired. It remembers nothing."""
+"""Signs cycles and sends them. It remembers nothing."""
 
 from collections.abc import Callable, Iterable, Sequence
-from itertools import takewhile
 
 from . import _native
 from .batch import Batch, Part
 from .client import Client
-from .errors import InvalidError, UnansweredError
-from .receipt import Answer, Expired, Receipt, Superseded, receipts_of
+from .errors import InvalidError
+from .receipt import Receipt, receipts_of
 from .transactions import Given, gathered
-
-MAX_SIGNINGS = 5
 
 
 class Sender:
     """A venue's key with no journal, for one who keeps nonces and batches in a database of their own.
 
     Nothing here stops a cycle from being signed under new nonces and paid twice. `Venue` does, so never
-    use both with one key. A batch that it signs is valid for `lifetime_s`.
+    use both with one key. A batch stays payable until one of its nonces is used. With `lifetime_s` it has
+    a deadline, counted from this machine's clock and from the last setback that the client has seen.
     """
 
-    def __init__(self, client: Client, key: _native.Key, *, lifetime_s: float = 20) -> None:
-        self._native = _native.Sender(client._native, key, lifetime_s)
+    def __init__(self, client: Client, key: _native.Key, *, lifetime_s: float | None = None) -> None:
+        self._native = _native.Sender(client._native, key, lifetime_s, False)
         self._client, self._key = client, key
         self.number = self._native.number()
 
@@ -39,27 +37,18 @@ class Sender:
     ) -> list[Receipt]:
         """A receipt for each batch. Look at its outcomes: a transaction can commit and fail.
 
-        `save` is given each batch before it is first sent, and any that replaces it after a proof of
-        expiry. Keep the latest for each first nonce on disk, and settle those after a crash.
+        `save` is given each batch before it is sent. Keep those on disk, and settle them after a crash.
+        If one has expired, this raises `ExpiredError`: `renew` it, and settle that.
         """
         if any(batch.venue != self.number or batch.cosigners for batch in batches):
-            raise InvalidError("a batch is another venue's, or is co-signed, so it cannot be signed again")
-        answers: dict[int, Answer] = {}
-        unsent = dict(enumerate(batches))
-        chained = any(batch.after is not None for batch in batches)
-        for _ in range(MAX_SIGNINGS):
-            for batch in unsent.values():
-                save(batch)
-            answers.update(zip(unsent, await self._client.submit(list(unsent.values())), strict=True))
-            # A batch that is chained after one which will never commit is not worth signing again.
-            hopeful = takewhile(lambda i: not (chained and isinstance(answers[i], Superseded)), answers)
-            expired = [index for index in hopeful if isinstance(answers[index], Expired)]
-            if not expired:
-                return receipts_of(list(answers.values()))
-            latest = await self._client.latest_nonces(self.number)  # A liar's proof may be hours old.
-            renewed = self._native.renew([unsent[index] for index in expired], latest.encoded)
-            unsent = dict(zip(expired, renewed, strict=True))
-        raise UnansweredError(f"some batches expired {MAX_SIGNINGS} times: repeat them later", "unanswered")
+            raise InvalidError("a batch is another venue's, or is co-signed: give it to `Client.submit`")
+        for batch in batches:
+            save(batch)
+        return receipts_of(await self._client.submit(batches))
+
+    def renew(self, expired: Batch) -> Batch:
+        """The same batch as `sign` would give now. Its nonces stay, so at most one of the two commits."""
+        return self._native.renew(expired)
 
     def draft(
         self,
@@ -69,12 +58,13 @@ class Sender:
         first_nonce: int,
         valid_for_s: float,
         chain_time_ms: int,
+        setbacks: int = 0,
         part: Part | None = None,
     ) -> Batch:
         """Signs one batch, and leaves its cosigners' signatures blank.
 
-        Its life starts at `chain_time_ms`, a certified height's time. By this machine's clock, if that were
-        an hour fast, the last cosigner could keep it for an hour.
+        Its life starts at `chain_time_ms` and `setbacks`, a certified height's. By this machine's clock, if
+        that were an hour fast, the last cosigner could keep it for an hour.
         """
         batch = Batch.sign(
             self._client.genesis,
@@ -82,6 +72,7 @@ class Sender:
             transactions,
             first_nonce=first_nonce,
             valid_until_ms=chain_time_ms + round(1000 * valid_for_s),
+            setbacks=setbacks,
             cosigners=cosigners,
             part=part,
         )

@@ -23,12 +23,21 @@ class Venue:
     An id is a number below 2^44, such as `270104_00017`, which a venue's cycles and trades share. Sign with
     the key nowhere else but in a `Venue` or the command. Any number of those may have it at once, each
     with its own journal. A journal is only a cache of batches and receipts, and is made if it is missing.
+
+    A cycle stays payable until its id is withdrawn, unless `lifetime_s` gives each call a deadline. Pass
+    `trust_chain_time` only if this machine's clock is known to be slow, and so refuses good drafts.
     """
 
     def __init__(
-        self, client: Client, key: _native.Key, journal: str | os.PathLike[str], *, lifetime_s: float = 20
+        self,
+        client: Client,
+        key: _native.Key,
+        journal: str | os.PathLike[str],
+        *,
+        lifetime_s: float | None = None,
+        trust_chain_time: bool = False,
     ) -> None:
-        sender = _native.Sender(client._native, key, lifetime_s)
+        sender = _native.Sender(client._native, key, lifetime_s, bool(trust_chain_time))
         self.number = sender.number()
         self._native = _native.Venue(client._native, sender, journal)
 
@@ -126,8 +135,7 @@ class Venue:
         which commits when the drafter chooses, and a second draft under the id, which is a new option at
         the old price. Only the journal knows that a draft is the second.
 
-        This asks nobody, unless the draft is dated ahead of this machine's clock: the chain's time must then
-        be seen to move.
+        This asks nobody. The deadline must also be within `longest_s` by this machine's clock.
         """
         consent = longest_s, bool(allow_after), bool(allow_renewal)
         return await wait(self._native.cosign(trade_id, draft, *consent))

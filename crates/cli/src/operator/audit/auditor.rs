@@ -78,7 +78,8 @@ impl<'a> Auditor<'a> {
         }
         match self.last.filter(|last| header.time() < last.time()) {
             Some(last) => {
-                Err(format!("the time falls from {} to {}", last.timestamp, header.timestamp))
+                let [from, to] = [last, *header].map(|it| (it.time().setbacks, it.timestamp.0));
+                Err(format!("the time falls from {from:?} to {to:?}, as setbacks and milliseconds"))
             }
             None => Ok(()),
         }

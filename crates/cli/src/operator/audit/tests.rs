@@ -33,7 +33,7 @@ fn two_payments(chain: &Chain, key: &SecretKey, first_nonce: u64) -> Batch {
         chain: chain.id(),
         venue: VenueId(0),
         first_nonce: Nonce(first_nonce),
-        valid_until: Timestamp(u64::MAX),
+        deadline: None,
         after: None,
     };
     Batch::sign(chain, key, terms, &[payment.clone(), payment]).unwrap()

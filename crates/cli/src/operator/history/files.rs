@@ -15,7 +15,7 @@ use std::{fmt, vec};
 use tidewater_settings::{create_folder, create_private, load_epochs, save_epochs};
 use tidewater_types::api::{Frames, put_frame};
 use tidewater_types::protocol::MAX_HEIGHT_WEIGHT;
-use tidewater_types::{CertifiedHeader, Chain, Digest, Epoch, Height, HeightRecord};
+use tidewater_types::{CertifiedHeader, Chain, Digest, Epoch, Height, HeightRecord, Timestamp};
 
 use crate::epochs::explain;
 use crate::feed::Sink;
@@ -297,7 +297,7 @@ impl Sink for Writer {
         self.opened_at.clone()
     }
 
-    fn take(&mut self, record: &HeightRecord) -> Result<(), Failure> {
+    fn take(&mut self, record: &HeightRecord, _: Timestamp) -> Result<(), Failure> {
         assert_eq!(record.height(), self.next, "heights come in order");
         if self.previous.is_some_and(|previous| previous != record.header().previous) {
             let problem = "does not follow the last that was exported; the chain has two histories";

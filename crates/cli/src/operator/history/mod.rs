@@ -113,7 +113,14 @@ fn export_known_epochs(
         let message = format!("the export would start at height {}, after --until", options.from);
         return Err(Failure::new("bad_span", message));
     }
-    let feed = Feed { chain, identity, first: writer.next(), until: options.until, history: None };
+    let feed = Feed {
+        chain,
+        identity,
+        first: writer.next(),
+        until: options.until,
+        history: None,
+        booking: None,
+    };
     feed.pour(&mut writer, Duration::from_secs(options.file_seconds))?;
     Ok(Exported { height: if writer.is_empty() { Height(0) } else { writer.next() - 1 } })
 }

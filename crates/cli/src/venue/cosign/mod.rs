@@ -15,7 +15,7 @@ use tidewater_types::{Chain, Digest, Nonce, VenueId, Wire};
 
 use self::review::{Deadline, Review};
 use super::cycle_file::CycleFile;
-use super::desk::{Desk, Open};
+use super::desk::{Desk, Open, Signer};
 use super::submit::Fate;
 use super::{Genesis, known_venue, replace_only, unreadable, unwritable, write_whole};
 use crate::output::{Failure, Format};
@@ -35,6 +35,25 @@ pub enum Step {
     Withdraw(EndOptions),
 }
 
+/// A desk that gives another venue an option, and so checks its deadline.
+#[derive(clap::Args)]
+struct SigningDesk {
+    /// Signs even if the deadline is too distant by this machine's clock. Pass it only if that clock
+    /// is known to be slow.
+    #[arg(long)]
+    trust_chain_time: bool,
+    #[command(flatten)]
+    desk: Desk,
+}
+
+impl SigningDesk {
+    fn load(&self) -> Result<Signer<'_>, Failure> {
+        let mut signer = self.desk.load()?;
+        signer.trusts_chain_time = self.trust_chain_time;
+        Ok(signer)
+    }
+}
+
 #[derive(clap::Args)]
 pub struct DraftOptions {
     /// The transactions, one a line. Put both sides of a trade in one `settle`.
@@ -51,7 +70,7 @@ pub struct DraftOptions {
     #[arg(long, value_name = "SECONDS", default_value_t = Draft::USUAL_LIFE.as_secs())]
     valid_for: u64,
     #[command(flatten)]
-    desk: Desk,
+    desk: SigningDesk,
     #[command(flatten)]
     format: Format,
 }
@@ -91,7 +110,7 @@ pub struct SignOptions {
     #[arg(long)]
     allow_renewal: bool,
     #[command(flatten)]
-    desk: Desk,
+    desk: SigningDesk,
     #[command(flatten)]
     format: Format,
 }

@@ -50,12 +50,16 @@ pub struct Deadline {
     expires_at: Time,
     /// The most time that can be left until then, if the draft proves that.
     life_ms: Option<u64>,
+    /// Whether it was drafted before the chain was migrated, which has ended it.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    protocol_9: bool,
 }
 
 impl Deadline {
     pub fn of(draft: &Draft, chain: &Chain) -> Result<Self, DraftError> {
         let life_ms = draft.life(chain)?.map(|life| life.as_millis() as u64);
-        Ok(Self { expires_at: Time(draft.batch().terms().valid_until), life_ms })
+        let expires_at = Time(draft.batch().terms().expires_after().ms);
+        Ok(Self { expires_at, life_ms, protocol_9: draft.batch().is_protocol_9() })
     }
 }
 
@@ -98,6 +102,9 @@ impl Review {
     /// Who can sit on the signed batch, and for how long.
     fn option(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let (drafter, deadline) = (self.batch.venue, &self.deadline);
+        if deadline.protocol_9 {
+            return writeln!(f, "DO NOT SIGN: {}.", DraftError::Protocol9);
+        }
         if self.reader == drafter {
             writeln!(f, "The last cosigner can KEEP THIS AS AN OPTION {deadline}.")?;
             return writeln!(f, "You can withdraw it, unless it commits first.");

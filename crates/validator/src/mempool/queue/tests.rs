@@ -12,7 +12,13 @@ fn sized(venue: u16, nonce: u64, noops: usize) -> Batch {
     thread_local!(static CONFIG: Config = config(1));
     let (chain, first_nonce) = (CONFIG.with(|config| config.chain.clone()), Nonce(nonce));
     let (venue_id, valid_until, after) = (VenueId(venue), Timestamp(0), None);
-    let terms = BatchTerms { chain: chain.id(), venue: venue_id, first_nonce, valid_until, after };
+    let terms = BatchTerms {
+        chain: chain.id(),
+        venue: venue_id,
+        first_nonce,
+        deadline: Some(valid_until.into()),
+        after,
+    };
     Batch::sign(&chain, &key(venue), terms, &vec![Transaction::Noop {}; noops]).unwrap()
 }
 

@@ -1,0 +1,61 @@
+"""Every validator's clock is an hour fast.
+
+If they are put right in a stall, a draft of "at most 10 s" by the chain's time could be kept for an hour.
+"""
+
+import json
+import shutil
+import subprocess
+import sys
+
+import pytest
+from tidewater import Client, InvalidError, Sender, Venue
+
+from desk import Desk, offer, payment, wrong_clock
+from workspace import Workspace
+
+pytestmark = [
+    pytest.mark.anyio,
+    pytest.mark.skipif(sys.platform != "linux", reason="it moves clocks with LD_PRELOAD"),
+]
+LOCALNET, READY = ("tidewater", "localnet", "--validators", "4", "--dir", "net"), "net/localnet.json"
+
+
+def start(
+    net: Workspace, ahead_s: int, last: subprocess.Popen[bytes] | None = None
+) -> subprocess.Popen[bytes]:
+    if last:
+        last.terminate()
+        last.wait()
+        (net.folder / READY).unlink(missing_ok=True)
+    chain = net.start("env", f"LD_PRELOAD={wrong_clock(net, ahead_s)}", *LOCALNET, until_exists=READY)
+    shutil.copy(net.folder / "net/genesis.toml", net.folder)
+    return chain
+
+
+async def test_nobody_drafts_or_cosigns_by_a_time_that_is_ahead(workspace: Workspace) -> None:
+    net, trade = workspace, [payment(0, 5)]
+    net.write("trade.jsonl", json.dumps({"settle": [[0, -5], [1, 5]]}))
+    fast = start(net, 3600)
+    async with Client(net.genesis()) as client:
+        desks = [Desk(net, client, number) for number in (0, 1)]
+        early = [await offer(client, Sender(client, net.key(1 - n)), trade, {n: 1}, 1, 10) for n in (0, 1)]
+        for desk in desks:
+            assert await desk.sign("journal", 1, early[desk.number]) == "bad_draft"
+
+        drafting = "cosign draft trade.jsonl --cosigner 1:4 --id 4 --out 4.draft"
+        assert "--trust-chain-time" in (await desks[0].report(drafting, "journal"))["error"]["message"]
+        with desks[1].open("journal") as venue, pytest.raises(InvalidError, match="this machine's clock"):
+            await venue.draft(4, trade, {0: 4})
+
+        # A signer with a slow clock sees the same, and must be able to sign.
+        assert "digest" in await desks[0].report(f"{drafting} --trust-chain-time", "journal")
+        with Venue(client, net.key(1), net.folder / "trusting", trust_chain_time=True) as venue:
+            assert not (await venue.cosign(1, early[1])).unsigned
+
+    # No validator's word counts, so neither liars nor a stall can change the refusal.
+    fast.terminate()
+    fast.wait()
+    async with Client(net.genesis()) as client:
+        for number in 0, 1:
+            assert await Desk(net, client, number).sign("journal", 1, early[number]) == "bad_draft"
