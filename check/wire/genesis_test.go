@@ -18,7 +18,7 @@ func TestAnAssetHasNoNULInItsName(t *testing.T) {
 		`{name = "US\u0000D"}`:         false,
 		`"US\u0000D"`:                  false,
 	} {
-		if _, err := ReadGenesis("assets = [" + asset + "]\n"); (err == nil) != isSound {
+		if _, err := ReadGenesis("protocol_version = 10\nassets = [" + asset + "]\n"); (err == nil) != isSound {
 			t.Errorf("%s: %v", asset, err)
 		}
 	}

@@ -169,6 +169,12 @@ func sayResult(r Result) string {
 		switch {
 		case o.Tag.namesAccount() || o.Tag == Swept:
 			said = fmt.Appendf(said, " %d", o.Value)
+		case o.Tag == Short:
+			said = fmt.Appendf(said, " %d", o.Short[0].Account)
+		case o.Tag == Listed:
+			said = fmt.Appendf(said, " %d %d", o.Asset, o.Value)
+		case o.Tag == Netted:
+			said = fmt.Appendf(said, " %d", len(o.Trades))
 		case o.Tag == RoomChanged:
 			said = fmt.Appendf(said, " %d", o.Change)
 		case o.Tag == Drew:

@@ -23,7 +23,7 @@ func TestMembers(t *testing.T) {
 		t.Fatal("there are no cases")
 	}
 	for _, c := range file.WeakKeys {
-		_, err := ReadGenesis(fmt.Sprintf("test = true\nvenues = ['%x']", c.Key[:]))
+		_, err := ReadGenesis(fmt.Sprintf("protocol_version = 10\ntest = true\nvenues = ['%x']", c.Key[:]))
 		if err == nil || !strings.Contains(err.Error(), "weak key") {
 			t.Errorf("a key that is %s: %v", c.Why, err)
 		}

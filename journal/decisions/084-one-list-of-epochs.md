@@ -1,6 +1,6 @@
 # One list of epochs, which every verifier in a program shares
 
-**State:** on test chains
+**State:** in force
 **Area:** ledger
 **Decision:** A `Chain` is one epoch's view of a shared list of verified hand-overs, and each header names its epoch and the root of all earlier headers.
 **Cost:** 36 to 40 more bytes in a header, a read lock in each verification, and a `Chain` whose answers can change from "valid" to "given up".

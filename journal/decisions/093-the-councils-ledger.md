@@ -1,6 +1,6 @@
 # The council's ledger
 
-**State:** on test chains
+**State:** in force
 **Area:** ledger
 **Decision:** A decree lists an asset or suspends a venue from the next height. A suspended key's batches are dropped. One decree at most waits for a new epoch, and the ledger says when the present one ends.
 **Cost:** A fourth digest under the state root. While any venue is suspended, executing a payment takes 17% more instructions.

@@ -1,6 +1,6 @@
 # A cycle nets in one commit
 
-**State:** on test chains
+**State:** in force
 **Area:** ledger
 **Decision:** A `net` applies all its trades, takes out the last debit of the lowest short account until none is short, and then tries those trades one by one. Of the accounts that overdraw a shared funder, only the neediest is short.
 **Cost:** The rule is greedy. A signer can pay more than its net position. A cycle of over about 7,000 trades goes as slices, which lose much of the saving and make the largest venue slower.

@@ -1,6 +1,6 @@
 # What a net costs
 
-**State:** on test chains
+**State:** in force
 **Area:** ledger
 **Decision:** A `net` is a stretch by itself, and runs once on one thread, on a copy of the accounts that it can reach. It weighs 16 for each trade and posting.
 **Cost:** The rules of a `settle` are written a second time. On a ledger whose every account has its own funder and meters, a `net` costs up to four times its weight, and a `settle` far more.

@@ -61,10 +61,11 @@ They are numbered in order of time. `scripts/check_journal.py --write` makes thi
 | 012 | [The shape of the state and its tree](012-state-layout.md) | Balances and profiles lie under separate trees, and profiles are kept in shared pages that are copied on write. | in force |
 | 051 | [Opening accounts in a file](051-opening-accounts-in-a-file.md) | A genesis may name a CSV file of opening accounts by its BLAKE3 digest, so that no client reads them. | in force |
 | 056 | [References, cosigners and caps in the ledger](056-caps-and-cosigners.md) | References, cosigners and caps are encoded so that a batch without them keeps its bytes and digest. | in force |
-| 084 | [One list of epochs, which every verifier in a program shares](084-one-list-of-epochs.md) | A `Chain` is one epoch's view of a shared list of verified hand-overs, and each header names its epoch and the root of all earlier headers. | on test chains |
-| 093 | [The council's ledger](093-the-councils-ledger.md) | A decree lists an asset or suspends a venue from the next height. A suspended key's batches are dropped. One decree at most waits for a new epoch, and the ledger says when the present one ends. | on test chains |
-| 094 | [A cycle nets in one commit](094-netting-in-one-commit.md) | A `net` applies all its trades, takes out the last debit of the lowest short account until none is short, and then tries those trades one by one. Of the accounts that overdraw a shared funder, only the neediest is short. | on test chains |
-| 095 | [What a net costs](095-what-a-net-costs.md) | A `net` is a stretch by itself, and runs once on one thread, on a copy of the accounts that it can reach. It weighs 16 for each trade and posting. | on test chains |
+| 084 | [One list of epochs, which every verifier in a program shares](084-one-list-of-epochs.md) | A `Chain` is one epoch's view of a shared list of verified hand-overs, and each header names its epoch and the root of all earlier headers. | in force |
+| 093 | [The council's ledger](093-the-councils-ledger.md) | A decree lists an asset or suspends a venue from the next height. A suspended key's batches are dropped. One decree at most waits for a new epoch, and the ledger says when the present one ends. | in force |
+| 094 | [A cycle nets in one commit](094-netting-in-one-commit.md) | A `net` applies all its trades, takes out the last debit of the lowest short account until none is short, and then tries those trades one by one. Of the accounts that overdraw a shared funder, only the neediest is short. | in force |
+| 095 | [What a net costs](095-what-a-net-costs.md) | A `net` is a stretch by itself, and runs once on one thread, on a copy of the accounts that it can reach. It weighs 16 for each trade and posting. | in force |
+| 101 | [The protocol's version belongs to an epoch](101-the-version-belongs-to-an-epoch.md) | A genesis names the version of epoch 0, and a hand-over that of the next. Every verifier reads protocols 9 and 10, and a validator runs only 10. | in force |
 
 ## Links
 

@@ -130,9 +130,7 @@ async fn a_cycle_is_settled_read_back_and_verified_offline() {
     assert_eq!(desk.json("verify one.json")["outcomes"], outcomes);
     assert!(desk.run("verify receipts/0-0.json").1.contains("1 ok, 1 failed"));
     let saved = fs::read_to_string(desk.path("receipts/0-0.json")).unwrap();
-    for (truth, lie) in
-        [(r#"{"failed":{"insufficient_funds":{"account":1}}}"#, r#""ok""#), ("\"300\"", "\"30\"")]
-    {
+    for (truth, lie) in [(outcomes[1].to_string().as_str(), r#""ok""#), ("\"300\"", "\"30\"")] {
         desk.write("doctored.json", &saved.replace(truth, lie));
         assert_eq!(desk.code("verify doctored.json"), "false_receipt");
     }

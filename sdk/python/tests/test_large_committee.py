@@ -12,7 +12,7 @@ from pathlib import Path
 from statistics import median
 
 import pytest
-from codec import digest, join_frames, listed, signed_message, signing_key, sized, unsigned
+from codec import FIRST_EXTENSION, digest, join_frames, listed, signed_message, signing_key, sized, unsigned
 from network import PROGRAM
 from proxy import standing_in
 
@@ -50,7 +50,8 @@ def first_height(folder: Path, results: bytes, faulty: int = FAULTY) -> bytes:
     """Its certified header."""
     chain = Genesis.load(folder / "genesis.toml").chain
     header = b"\1" + chain + bytes(3) + digest("order", b"") + results + bytes(32) + digest("resume", b"")
-    message = signed_message("header", chain, digest("header", header))
+    header = FIRST_EXTENSION + header
+    message = signed_message("header", chain, digest("header-10", header))
     keys = enumerate(signing_key(folder / f"v{n}/validator.key") for n in range(faulty + 1))
     return header + b"\0" + listed(unsigned(n) + key.sign(message).signature for n, key in keys)
 

@@ -21,7 +21,8 @@ async fn a_batch_sent_again_gets_the_same_result_anywhere_even_from_the_disk() {
     let mut network = Network::start().await;
     let batch = [network.sign(network.terms(0), &[pay(0, 1, 5), pay(0, 1, 5000)])];
     let first = receipt(&network.submit(0, &batch, WAIT).await[0]).clone();
-    let short = Outcome::Failed(Failure::InsufficientFunds(AccountId(0)));
+    let short = Shortfalls::new(vec![Shortfall { account: AccountId(0), shortfall: 4005 }]);
+    let short = Outcome::Failed(Failure::Short(short.unwrap()));
     assert_eq!(first.result.outcomes, [Outcome::Ok, short]);
 
     network.restart(1);
