@@ -4,12 +4,13 @@
 //! genesis. Only the batch is signed: the rest proves itself.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use tidewater_types::api::{AccountRead, NonceRead};
 use tidewater_types::{
-    Account, AccountId, Batch, BatchError, Chain, Claim, DecodeError, Instruction, Nonce,
+    Account, AccountId, Batch, BatchError, Chain, Claim, DecodeError, HandOver, Instruction, Nonce,
     ProofError, Reader, Signature, VenueId, Wire, wire,
 };
 
@@ -27,6 +28,9 @@ pub enum DraftError {
     /// What it says of an account is not proved.
     #[error("what it says of account {0} is false: {1}")]
     FalseAccount(AccountId, ProofError),
+    /// A hand-over that it carries is false, or has a rival.
+    #[error("what it says of the chain's epochs will not do: {0}")]
+    FalseEpochs(ProofError),
     /// It does not name this venue as a cosigner.
     #[error("it does not ask for the signature of venue {0}")]
     NotAsked(VenueId),
@@ -156,12 +160,14 @@ pub struct Draft {
     /// An [`AccountRead`] of each account that it names. They stay encoded until they are verified,
     /// one at a time, since each may decode to several times its size.
     pub accounts: Vec<(AccountId, Bytes)>,
+    /// The chain's hand-overs, without which no proof of a later epoch could be verified offline.
+    pub hand_overs: Vec<Arc<HandOver>>,
 }
 
 /// A draft that proves nothing. It can carry signatures, but no cosigner will sign it.
 impl From<Batch> for Draft {
     fn from(batch: Batch) -> Self {
-        Self { batch, nonces: None, accounts: Vec::new() }
+        Self { batch, nonces: None, accounts: Vec::new(), hand_overs: Vec::new() }
     }
 }
 
@@ -212,8 +218,10 @@ impl Draft {
     }
 
     /// Checks that it is of this chain, that its venue has signed it, and that no cosignature is
-    /// false.
+    /// false. `chain` follows its hand-overs, so this comes before any of its proofs is asked for.
     pub fn verify(&self, chain: &Chain) -> Result<(), DraftError> {
+        chain.follow_all(&self.hand_overs).map_err(DraftError::FalseEpochs)?;
+        let chain = &chain.latest();
         let (mut claims, unsigned) = (Vec::new(), self.unsigned());
         self.batch.add_claims(chain, &mut claims)?;
         let is_false =
@@ -275,6 +283,9 @@ impl Wire for Draft {
         self.batch.put(out);
         self.nonces.put(out);
         wire::put_list(&self.accounts, out);
+        if !self.hand_overs.is_empty() {
+            wire::put_list(&self.hand_overs, out);
+        }
     }
 
     fn take(reader: &mut Reader<'_>) -> Result<Self, DecodeError> {
@@ -282,6 +293,7 @@ impl Wire for Draft {
             return Err(DecodeError::Invalid("start: it is no draft, or of another version"));
         }
         let (batch, nonces) = reader.take()?;
-        Ok(Self { batch, nonces, accounts: reader.list(MAX_DESCRIBED, "number of accounts")? })
+        let accounts = reader.list(MAX_DESCRIBED, "number of accounts")?;
+        Ok(Self { batch, nonces, accounts, hand_overs: HandOver::take_any_left(reader)? })
     }
 }

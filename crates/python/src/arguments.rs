@@ -65,7 +65,10 @@ argument!(Decoded<Draft>, |draft| {
     let nonces = nonces.map(|read| decode(&read.getattr("encoded")?, "bad_draft")).transpose()?;
     let reads: Vec<(Number<u32>, Bound<'_, PyAny>)> = draft.getattr("reads")?.extract()?;
     let accounts = reads.iter().map(|(account, read)| Ok((AccountId(account.0), bytes_of(read)?)));
-    Ok(Decoded(Draft { batch, nonces, accounts: accounts.collect::<PyResult<_>>()? }))
+    let hand_overs: Vec<Bound<'_, PyAny>> = draft.getattr("hand_overs")?.extract()?;
+    let hand_overs =
+        hand_overs.iter().map(|one| decode(one, "bad_draft")).collect::<PyResult<_>>()?;
+    Ok(Decoded(Draft { batch, nonces, accounts: accounts.collect::<PyResult<_>>()?, hand_overs }))
 });
 
 pub fn bytes_of(object: &Bound<'_, PyAny>) -> PyResult<Bytes> {

@@ -65,7 +65,7 @@ pub fn check_batch(genesis: &Genesis, batch: Decoded<Batch>, blanks: bool) -> Re
     if blanks {
         Draft::from(batch.0).verify(&genesis.0)?;
     } else {
-        Batch::verify_all(&[batch.0], &genesis.0).map_err(|(_, why)| why)?;
+        Batch::verify_all(&[batch.0], &genesis.0.latest()).map_err(|(_, why)| why)?;
     }
     Ok(())
 }

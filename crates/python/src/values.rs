@@ -243,7 +243,8 @@ impl ToPython for Draft {
     fn to_python<'py>(&self, py: Python<'py>) -> Object<'py> {
         let reads = self.accounts.iter().map(|(account, read)| (account.0, &read[..]));
         let (batch, nonces) = (self.batch.to_python(py)?, self.nonces.to_python(py)?);
-        make(py, "Draft", (batch, nonces, PyTuple::new(py, reads)?))
+        let hand_overs = self.hand_overs.iter().map(|one| PyBytes::new(py, &one.encode()));
+        make(py, "Draft", (batch, nonces, PyTuple::new(py, reads)?, PyTuple::new(py, hand_overs)?))
     }
 }
 

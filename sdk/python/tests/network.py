@@ -18,6 +18,8 @@ from proxy import standing_in
 from tidewater import Genesis, Key
 
 PROGRAM = os.environ.get("TIDEWATER", "tidewater")
+# The program of the first release, which `.ci/released` builds.
+RELEASED = Path(os.environ.get("RELEASED", Path(__file__).parents[3] / "target/released/debug"), "tidewater")
 OPENING_BALANCE = 1_000_000
 
 
@@ -31,8 +33,8 @@ class Network:
 
 
 @contextmanager
-def localnet(folder: Path, *options: str | Path) -> Iterator[Network]:
-    with subprocess.Popen([PROGRAM, "localnet", "--validators", "4", "--dir", folder, *options]) as process:
+def localnet(folder: Path, *options: str | Path, program: str | Path = PROGRAM) -> Iterator[Network]:
+    with subprocess.Popen([program, "localnet", "--validators", "4", "--dir", folder, *options]) as process:
         try:
             while not (folder / "localnet.json").exists():
                 assert process.poll() is None, "the network did not start"

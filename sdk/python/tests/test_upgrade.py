@@ -7,9 +7,10 @@ import shutil
 from collections.abc import Iterator
 from pathlib import Path
 
+import anyio
 import pytest
 from a7e4c72.write import PAYMENT, TRADE, TWO_BATCHES
-from network import OPENING_BALANCE, Network, localnet
+from network import OPENING_BALANCE, PROGRAM, RELEASED, Network, localnet
 from proxy import standing_in
 
 from tidewater import (
@@ -31,10 +32,21 @@ FILES = Path(__file__).with_name("a7e4c72")
 
 @pytest.fixture
 def network(tmp_path: Path) -> Iterator[Network]:
-    """A local network that finds a genesis in its folder has the same chain again."""
+    """A local network that finds a genesis in its folder has the same chain again.
+
+    The first release starts it, and today's migrates it.
+    """
     shutil.copy(FILES / "genesis.toml", tmp_path)
+    with localnet(tmp_path, program=RELEASED) as old:
+        anyio.run(reach_height, old, 50)
     with localnet(tmp_path) as network:
         yield network
+
+
+async def reach_height(network: Network, height: int) -> None:
+    async with Client(network.genesis) as client:
+        while client.height < height:
+            await client.latest()
 
 
 def reopen(client: Client, network: Network, number: int) -> Venue:
@@ -63,11 +75,37 @@ async def test_a_journal_keeps_its_receipts(network: Network, tmp_path: Path) ->
             assert await north.settle(1, [PAYMENT]) == await north.withdraw(1) == [saved]
 
 
-async def test_its_receipt_halts_a_chain_that_has_lost_that_history(network: Network, tmp_path: Path) -> None:
-    async with Client(network.genesis) as client:
-        journal = shutil.copy(FILES / "paid.journal", tmp_path)
-        with Venue(client, network.keys[0], journal) as north, pytest.raises(ForkedError):
-            await north.settle(2, [PAYMENT])
+async def test_a_receipt_halts_a_chain_that_has_lost_that_history(tmp_path: Path) -> None:
+    journal, again = tmp_path / "journal", tmp_path / "again"
+    with localnet(tmp_path / "first") as network:
+        async with Client(network.genesis) as client:
+            with Venue(client, network.keys[0], journal) as north:
+                await north.settle(1, [PAYMENT])
+    again.mkdir()
+    shutil.copy(network.genesis_file, again)
+    with localnet(again) as network:
+        async with Client(network.genesis) as client:
+            with Venue(client, network.keys[0], journal) as north, pytest.raises(ForkedError):
+                await north.settle(2, [PAYMENT])
+
+
+async def test_its_receipt_is_refused_by_a_chain_that_has_given_that_history_up(tmp_path: Path) -> None:
+    """The journal's receipt is of height 16, and this run of the same genesis has another."""
+    shutil.copy(FILES / "genesis.toml", tmp_path)
+    with localnet(tmp_path, program=RELEASED) as old:
+        await reach_height(old, 50)
+    configs = [validator["command"][-1] for validator in old.description["validators"]]
+    await anyio.run_process([PROGRAM, "migrate", "all", "--give-up", *configs])
+    with localnet(tmp_path) as network:
+        async with Client(network.genesis) as client:
+            with Venue(client, network.keys[0], shutil.copy(FILES / "paid.journal", tmp_path)) as north:
+                [receipt] = await north.settle(1, [PAYMENT])
+            assert (receipt.header.epoch, await credited(client)) == (1, 1)
+
+    unaware = Genesis.load(FILES / "genesis.toml")
+    assert (unaware.epoch, Receipt.verify(unaware, receipt.encoded), unaware.epoch) == (0, receipt, 1)
+    with pytest.raises(InvalidError, match="to be trusted"):
+        Receipt.verify(Genesis.load(FILES / "genesis.toml", trust=bytes(32)), receipt.encoded)
 
 
 @pytest.mark.parametrize("by", ["resuming", "repeating"])
@@ -99,6 +137,7 @@ async def test_a_draft_is_read_and_its_trade_is_renewed_and_paid(network: Networ
             assert await south.cosign(7, unsigned) == signed
             assert isinstance(await north.conclude(4, [signed]), Expired)
             renewal = await north.draft(4, [TRADE], {1: 7}, valid_for_s=120)
+            assert Draft.verify(Genesis.load(network.genesis_file), renewal.encode()) == renewal
             with pytest.raises(InvalidError, match="not allowed a renewal"):
                 await south.cosign(7, renewal, longest_s=120)
             await south.cosign(7, renewal, longest_s=120, allow_renewal=True)

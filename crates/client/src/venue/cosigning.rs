@@ -117,7 +117,7 @@ impl Venue {
             self.record_signed(id, vec![batch.clone()]).await?;
             Draft::dated(batch, read)
         };
-        Ok(Draft { accounts, ..draft })
+        Ok(Draft { accounts, hand_overs: self.client().chain().hand_overs(), ..draft })
     }
 
     /// Signs another venue's draft, and gives it back with that signature. This asks nobody.

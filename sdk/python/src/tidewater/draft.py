@@ -20,6 +20,8 @@ class Draft:
     nonces: NonceRead | None = None
     # An encoded read of each account that it names.
     reads: tuple[tuple[int, bytes], ...] = field(default=(), repr=False)
+    # The chain's hand-overs, encoded, by which its proofs are verified offline.
+    hand_overs: tuple[bytes, ...] = field(default=(), repr=False)
 
     def encode(self) -> bytes:
         return _native.encode_draft(self)

@@ -1,0 +1,92 @@
+"""What the first release's venues and auditors stored goes on, with the same command lines."""
+
+import json
+import sqlite3
+from contextlib import closing
+from typing import Any
+
+from consortium import ARCHIVE, BALANCE, Consortium, until
+
+READER = ["--key", "w0/venue.key"]
+INDEX, EXPORT = ["index", *READER], ["history", "export", "log", *READER]
+TABLES = ("books", "accounts", "heights", "transactions", "entries", "trades", "hand_overs")
+
+
+def rows(chain: Consortium, books: str, table: str) -> list[Any]:
+    with closing(sqlite3.connect(chain.home / books)) as database:
+        return database.execute(f"SELECT * FROM {table}").fetchall()
+
+
+def placement(report: Any) -> list[Any]:
+    return [report[key] for key in ("epoch", "epoch_ended", "anchored")]
+
+
+def test_receipts_books_exports_and_cursors_go_on(chain: Consortium) -> None:
+    (chain.home / "short").write_text(json.dumps({"settle": [[5, -BALANCE - 1], [6, BALANCE + 1]]}))
+    overdraw = ["submit", "short", *READER, "--journal", "journal", "--id"]
+    statement = ["statement", 0, *READER, "--cursor", "cursor"]
+    old = chain.run(*chain.submission(0, 3), "--receipts", "old")["batches"]
+    chain.attempt(*overdraw, 10)
+    assert chain.spawn(*statement).communicate()[0].count(b"cycle-0") == 6
+    # These two run until the validators stop, and so may hold heights that no folder has.
+    followers = [chain.spawn(*INDEX), chain.spawn(*EXPORT, "--file-seconds", 1)]
+    until("a folder is pruned", lambda: chain.status(1)["oldest_height"] > old[0]["height"])
+    until("history is exported", lambda: any(chain.home.glob("log/*/*.zst")))
+    chain.drain()
+    for follower in followers:
+        follower.terminate()
+        assert follower.wait() == 0
+    plan = chain.migrate()
+    chain.start()
+
+    # The journal knows of no hand-over yet, and protocol 9 has no nets.
+    chain.run(*chain.submission(1, 4), "--net", "--receipts", "new")
+    chain.attempt(*overdraw, 11)
+    for journal in ("journal", "empty-journal"):
+        assert chain.run(*chain.submission(0, 3, journal), "--receipts", "new")["batches"] == old
+    assert int(chain.run("account", 2, *READER)["account"]["balance"]) == BALANCE + 4
+    printed = chain.spawn(*statement).communicate()[0]
+    assert (printed.count(b"cycle-0"), printed.count(b"cycle-1")) == (0, 8)
+    epochs = chain.run("epochs", *READER)
+    assert (epochs["epoch"], epochs["digest"], epochs["current"]) == (1, plan["digest"], True)
+
+    last = chain.run(*INDEX, "--until", "now")["height"]
+    chain.run(*EXPORT, "--until", f"height:{last}")
+    audit = chain.run("audit", "--validator", ARCHIVE, *READER, "--to-height", last)
+    assert (audit["from_height"], audit["transactions"], audit["epoch"]) == (1, 6, 1)
+    chain.run("export-accounts", "accounts-now.csv", "--validator", 1, *READER)
+
+    chain.kill()
+    assert chain.run("audit", "--history", "log") == audit
+    chain.run(*INDEX, "--books", "again.db", "--history", "log", "--until", f"height:{last}")
+    for table in TABLES:
+        assert rows(chain, "books.db", table) == rows(chain, "again.db", table) != [], table
+    assert placement(chain.run("verify", "old/0-0.json")) == [0, False, True]
+    assert placement(chain.run("verify", "new/0-0.json")) == [0, True, True]
+    assert placement(chain.run("verify", f"new/0-{1 << 20}.json")) == [1, False, True]
+    assert chain.run(*chain.submission(1, 4), "--net")["run"] == "repeated"
+
+
+def test_an_open_draft_is_read_and_drafted_again_and_paid_once(chain: Consortium) -> None:
+    (chain.home / "trade").write_text('{"settle": [[1000, -7], [1, 7]]}')
+    drafter = ["--key", "w0/venue.key", "--journal", "journal", "--id", 5]
+    cosigner = ["--key", "w1/venue.key", "--journal", "theirs", "--id", 9, "--max-valid-for", 900]
+
+    def draft_and_sign(name: str, *flags: str) -> Any:
+        life = ["--valid-for", 600]
+        chain.run("cosign", "draft", "trade", "--cosigner", "1:9", "--out", name, *life, *drafter)
+        digest = chain.run("cosign", "review", name, "--venue", 1)["digest"]
+        chain.run("cosign", "sign", name, "--agree", digest, "--out", name, *cosigner, *flags)
+        return digest
+
+    digest = draft_and_sign("old-draft")
+    chain.upgrade()
+    assert chain.run("cosign", "review", "old-draft", "--venue", 1)["digest"] == digest
+    assert "expired" in json.dumps(chain.attempt("cosign", "settle", "old-draft", *drafter))
+    assert chain.paid(0) == 0
+
+    assert draft_and_sign("new-draft", "--allow-renewal") != digest
+    for _ in range(2):
+        chain.run("cosign", "settle", "new-draft", *drafter, "--receipts", "new")
+    height = chain.run("verify", f"new/0-{5 << 20}.json", "--draft", "new-draft")["height"]
+    assert chain.paid(0, min_height=height) == 7
