@@ -12,8 +12,8 @@ use tidewater_types::{Anchor, Digest, Epoch, Header, Height, ProofError};
 
 /// After this many digests have been added, all but the marks are forgotten.
 const THINNED_AFTER: usize = 1 << 16;
-/// This many headers below each base are kept whole, for saved receipts. They take 2.5 MB as JSON.
-const LONGEST_ANCHOR: u64 = 4096;
+/// This many headers below each base are kept whole, for saved receipts. They take 0.7 MB as JSON.
+const LONGEST_ANCHOR: u64 = 1024;
 
 #[derive(Default)]
 pub(crate) struct Anchors(Mutex<Ancestors>);
@@ -22,6 +22,7 @@ pub(crate) struct Anchors(Mutex<Ancestors>);
 struct Ancestors {
     digests: BTreeMap<(Epoch, Height), Digest>,
     added: usize,
+    pages: u64,
     headers: BTreeMap<(Epoch, Height), Header>,
 }
 
@@ -64,7 +65,13 @@ impl Anchors {
                 ancestors.headers.insert((top.epoch, header.height), *header);
             }
         }
+        ancestors.pages += 1;
         Ok(())
+    }
+
+    /// How many true pages it has taken.
+    pub fn pages(&self) -> u64 {
+        self.lock().pages
     }
 
     /// The headers between `header` and `base`, if they have been walked and kept.

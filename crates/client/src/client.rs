@@ -212,7 +212,7 @@ impl Client {
         let (verified, started) = (self.verified_height(), Instant::now());
         let mut next_at = started;
         let (mut deadline, mut is_pruned) = (started + self.options().read_timeout, false);
-        let order = self.order().validators;
+        let (order, mut pages) = (self.order().validators, self.anchors().pages());
         let mut last = (order[0], Fault::TimedOut);
         let (mut asked, mut denials) = (0, Denials::default());
         let (mut pending, mut answers) = (FuturesUnordered::new(), BTreeMap::new());
@@ -260,6 +260,12 @@ impl Client {
                     next_at = next_at.min(Instant::now() + pause);
                 }
                 () = sleep_until(deadline) => {
+                    // The walk to an anchor may be of any length, and a new run begins it again.
+                    if pages < self.anchors().pages() {
+                        pages = self.anchors().pages();
+                        deadline = Instant::now() + self.options().read_timeout;
+                        continue;
+                    }
                     let unanswered = Error::Unanswered { validator: last.0, fault: last.1 };
                     return Err(if is_pruned { Error::NotHeld } else { unanswered });
                 }

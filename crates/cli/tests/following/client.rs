@@ -1,5 +1,7 @@
 //! The library, among validators that hide, invent or contradict a hand-over.
 
+use std::time::Duration;
+
 use tidewater_client::{Client, Cycle, Error, LogStart, Options, Venue};
 use tidewater_types::{Epoch, Header, Height, Nonce, VenueId};
 
@@ -84,6 +86,17 @@ async fn a_receipt_from_the_other_side_of_a_fork_below_the_base_does_not_count()
     let venue = stage.venue().await;
     assert_eq!(settle(&venue, 1).await.unwrap().epoch(), Epoch(1));
     assert_eq!(look_up(&stage.client().await, 1).await.unwrap().epoch(), Epoch(1));
+}
+
+#[tokio::test]
+async fn a_lookup_outlasts_its_timeout_while_it_walks_down_to_an_old_receipt() {
+    // Every page takes 40 ms or more, so the 100 pages take longer than the timeout.
+    let (stage, old) = Stage::start().await;
+    stage.serve(&old.pay(1).idle(25_600).hand_over_at(25_603, true));
+    stage.cast(0, Role::Silent);
+    let options = Options { read_timeout: Duration::from_millis(3500), ..Options::default() };
+    let client = Client::connect(stage.chain(), options).await.unwrap();
+    assert_eq!(look_up(&client, 1).await.unwrap().height, Height(3));
 }
 
 #[tokio::test]
