@@ -79,6 +79,7 @@ run failing "$python" rest.py "$programs" @DIR @SEED failing
 judged power-among-liars -validators 7 -schedule power-among-liars -hold 6s -storms 8 -gust-every 400ms -rate 800 -disk-mb 1500 -checkpoint-heights 32 -liars-lead
 judged nets -validators 7 -nets -rate 1000 $pruning
 run witnesses "$python" rest.py "$programs" @DIR @SEED witnesses images
+judged hand-overs -validators 7 -schedule hand-overs -rate 800 -open-quota 10
 wait
 rm -r "$programs"
 ! grep -qv '  passed' "$dir/verdicts"

@@ -39,7 +39,7 @@ func (d *driver) govern(ctx context.Context) {
 		}
 		nonce++
 		txs := []wire.Tx{{Kind: wire.Decreed, Decree: decree}}
-		d.deliver(d.sign(wire.Batch{Venue: uint64(d.Venues - 1), FirstNonce: nonce, Txs: txs}, time.Hour))
+		d.deliver(d.sign(wire.Batch{Venue: uint64(d.Venues - 1), FirstNonce: nonce, Txs: txs}, forever))
 	}
 	asItIs := func(*wire.Decree) {}
 	pass := func(orders ...wire.Order) {

@@ -16,12 +16,17 @@ const (
 	wait     = 4 * time.Second
 	standBy  = 600 * time.Millisecond
 	lifetime = 30 * time.Second
+	forever  = time.Hour // no deadline, for a batch that may have none
 )
 
 // sign gives a copy of a batch that is signed, and valid for so long.
 func (d *driver) sign(b wire.Batch, life time.Duration) *wire.Batch {
-	b.Chain = d.verifier.Chain
-	b.Deadline = wire.Deadline{Set: true, Time: wire.Time{Ms: uint64(time.Now().Add(life).UnixMilli())}}
+	d.awaitVenues()
+	b.Chain, b.IsProtocol9, b.Deadline = d.verifier.Chain, d.runsRelease(), wire.Deadline{}
+	if life != forever || b.IsProtocol9 || len(b.Cosigners) > 0 {
+		setbacks := max(d.setbacks.Load(), uint64(len(d.verifier.HandOvers()))<<32)
+		b.Deadline = wire.Deadline{Set: true, Time: wire.Time{Setbacks: setbacks, Ms: uint64(time.Now().Add(life).UnixMilli())}}
+	}
 	var keys []ed25519.PrivateKey
 	for _, signer := range b.Signers() {
 		keys = append(keys, d.keys[signer])
@@ -58,6 +63,7 @@ func (d *driver) deliver(b *wire.Batch) wire.Fate {
 	ticket, hold := b.Ticket(), time.Duration(0)
 	firstSent := d.now()
 	for pause := 50 * time.Millisecond; ; pause = min(2*pause, time.Second) {
+		d.awaitVenues()
 		replies := make(chan reply, 2)
 		for _, hold := range []time.Duration{hold, hold + standBy} {
 			d.requests.Go(func() {
@@ -68,6 +74,9 @@ func (d *driver) deliver(b *wire.Batch) wire.Fate {
 					if r.fate == wire.Committed {
 						raise(&d.highest, answer.Receipt.Height)
 						raise(&d.newestCommitted, int64(firstSent))
+						raise(&d.setbacks, answer.Receipt.Setbacks)
+					} else if r.fate == wire.Expired {
+						raise(&d.setbacks, answer.Unused.Setbacks)
 					}
 				}
 				replies <- r

@@ -76,6 +76,8 @@ func (d *driver) get(x record.Exchange) *record.Exchange {
 		r.path = "/v1/headers/latest"
 	case record.Header:
 		r.path = fmt.Sprint("/v1/headers/", x.Subject)
+	case record.Epochs:
+		r.path = "/v1/epochs"
 	case record.Evidence:
 		r.path, r.accept = "/v1/evidence", jsonType
 	}

@@ -20,28 +20,29 @@ func (t *trial) admit(s *Seen) {
 		if a := s.Answers[0]; t.verifies(s, t.verifier.Lookup(s.Venue, s.Subject, a)) {
 			t.admitAnswer(s, s.Venue, a)
 			if a.Unused != nil {
-				t.admitRead(s, a.Unused.Height)
+				t.admitRead(s, a.Unused.Header)
 			}
 		}
 	case s.Account != nil:
 		if account, err := t.verifier.Account(s.Subject, s.Account); t.verifies(s, err) {
 			t.admitHeader(s, s.Account.Certified)
-			t.admitClaim(s.Account.Height, claim{id: s.Subject, account: &account, by: s})
-			t.admitRead(s, s.Account.Height)
+			t.admitClaim(s.Account.Header, claim{id: s.Subject, account: &account, by: s})
+			t.admitRead(s, s.Account.Header)
 		}
 	case s.Plain != nil && t.honest(s):
-		t.admitClaim(s.Plain.Height, claim{id: s.Subject, account: s.Plain.account(), by: s})
-		t.admitRead(s, s.Plain.Height)
+		at := wire.Header{Height: s.Plain.Height, Extension: wire.Extension{Epoch: t.epochAt(s)}}
+		t.admitClaim(at, claim{id: s.Subject, account: s.Plain.account(), by: s})
+		t.admitRead(s, at)
 	case s.Nonces != nil:
 		if t.verifies(s, t.verifier.Nonces(s.Venue, s.Nonces)) {
 			t.admitAnswer(s, s.Venue, wire.Answer{Unused: s.Nonces})
-			t.admitRead(s, s.Nonces.Height)
+			t.admitRead(s, s.Nonces.Header)
 		}
 	case s.Header != nil:
 		if t.verifies(s, t.verifier.Certified(s.Header)) {
 			t.admitHeader(s, s.Header)
 			if s.Ask == record.Latest {
-				t.admitRead(s, s.Header.Height)
+				t.admitRead(s, s.Header.Header)
 			} else {
 				t.verifies(s, asked(s.Subject, s.Header.Height))
 			}
@@ -51,7 +52,7 @@ func (t *trial) admit(s *Seen) {
 		t.verifies(s, asked(s.Subject+uint64(i), entry.Height))
 		if t.verifies(s, t.verifier.Entry(entry)) {
 			t.admitHeader(s, entry.Certified)
-			if t.log[entry.Height] == nil {
+			if t.log[entry.Height] == nil && t.verifier.GivenUpBy(entry.Header) == nil {
 				t.log[entry.Height] = entry
 			}
 		}
@@ -95,7 +96,11 @@ func (t *trial) admitReplies(s *Seen) {
 		if a.Progress != "" {
 			b.others = append(b.others, other{a.Progress, s})
 		} else if fate, err := t.verifier.Fate(b.Ticket, a); t.verifies(s, err) {
-			b.finals = append(b.finals, final{fate, a, s})
+			if a.Receipt != nil && t.isLost(a.Receipt.Header) {
+				b.isLonely = true
+			} else {
+				b.finals = append(b.finals, final{fate, a, s})
+			}
 			t.admitAnswer(s, b.Venue, a)
 		}
 	}
@@ -104,14 +109,22 @@ func (t *trial) admitReplies(s *Seen) {
 func (t *trial) admitAnswer(s *Seen, venue uint64, a wire.Answer) {
 	if a.Receipt != nil {
 		t.admitHeader(s, a.Receipt.Certified)
-		t.receipts = append(t.receipts, receipt{a.Receipt, s})
+		if t.isLost(a.Receipt.Header) {
+			t.count("hand-overs", "receipts given up")
+		} else {
+			t.receipts = append(t.receipts, receipt{a.Receipt, s})
+		}
 	} else {
 		t.admitHeader(s, a.Unused.Certified)
-		t.admitClaim(a.Unused.Height, claim{id: venue, venue: &a.Unused.Leaf, by: s})
+		t.admitClaim(a.Unused.Header, claim{id: venue, venue: &a.Unused.Leaf, by: s})
 	}
 }
 
 func (t *trial) admitHeader(s *Seen, c *wire.Certified) {
+	if t.verifier.GivenUpBy(c.Header) != nil {
+		t.admitGivenUp(s, c.Header)
+		return
+	}
 	first, known := t.headers[c.Height]
 	if !known {
 		t.headers[c.Height] = sighting{c.Header, s}
@@ -120,11 +133,15 @@ func (t *trial) admitHeader(s *Seen, c *wire.Certified) {
 	t.hold(OneLog, first.Header == c.Header, "height %d differs between %v and %v", c.Height, first.by, s)
 }
 
-func (t *trial) admitClaim(height uint64, c claim) { t.claims[height] = append(t.claims[height], c) }
+func (t *trial) admitClaim(at wire.Header, c claim) {
+	if height := t.standing(at.Epoch, at.Height); height == at.Height || !t.isLost(at) {
+		t.claims[height] = append(t.claims[height], c)
+	}
+}
 
-func (t *trial) admitRead(s *Seen, height uint64) {
+func (t *trial) admitRead(s *Seen, at wire.Header) {
 	if t.honest(s) {
-		t.reads = append(t.reads, read{height, s})
+		t.reads = append(t.reads, read{at.Height, at.Epoch, s})
 	}
 }
 

@@ -29,12 +29,15 @@ func sample(t *testing.T) doctor {
 }
 
 func (d doctor) certify(c *wire.Certified) {
-	c.Descendants, c.Votes = nil, nil
+	c.Descendants, c.Votes = nil, d.votes(wire.Message("tidewater/header", d.Genesis.ChainID(), c.Digest()))
+}
+
+func (d doctor) votes(message []byte) (votes []wire.Vote) {
 	for v, seed := range d.Seeds {
-		message := wire.Message("tidewater/header", d.Genesis.ChainID(), c.Digest())
 		signature := ed25519.Sign(ed25519.NewKeyFromSeed(seed), message)
-		c.Votes = append(c.Votes, wire.Vote{Validator: uint64(v), Signature: [64]byte(signature)})
+		votes = append(votes, wire.Vote{Validator: uint64(v), Signature: [64]byte(signature)})
 	}
+	return votes
 }
 
 // last finds the last exchange with an honest validator that fits.
@@ -137,4 +140,21 @@ func (d doctor) silence(fits func(*Seen) bool) {
 func (d doctor) wiped() int {
 	i := slices.IndexFunc(d.Faults, func(f record.Fault) bool { return f.Harm == record.Wiped })
 	return d.Faults[i].Validators[0]
+}
+
+// handOver ends the epoch at height 20, in the last episode, whose operators asked for that kind.
+func (d doctor) handOver(asked record.HandOver, givesUp bool) *wire.HandOver {
+	h := &wire.HandOver{Previous: d.Genesis.ChainID(), Charter: d.Genesis.FirstCharter(), GivesUp: givesUp}
+	h.Charter.Epoch, h.Charter.Version = 1, 10
+	d.last(func(s *Seen) bool {
+		return slices.ContainsFunc(s.Entries, func(e *wire.Entry) bool {
+			h.Base = e.Header
+			return e.Height == 20
+		})
+	})
+	h.Validators = d.votes(wire.Message("tidewater/hand-over", d.Genesis.ChainID(), h.Digest()))
+	shown := *d.latestHeader().Exchange
+	shown.Ask, d.Episodes[oneLying].HandOver = record.Epochs, asked
+	d.Seen = append(d.Seen, &Seen{Exchange: &shown, HandOvers: []*wire.HandOver{h}})
+	return h
 }

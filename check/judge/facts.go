@@ -28,13 +28,14 @@ type Seen struct {
 	Garbled error
 	Refusal string // the status and code
 
-	Answers []wire.Answer // replies, or one lookup
-	Account *wire.AccountRead
-	Plain   *PlainRead
-	Nonces  *wire.NonceRead
-	Header  *wire.Certified
-	Entries []*wire.Entry
-	Accused []struct{ Validator int }
+	Answers   []wire.Answer // replies, or one lookup
+	Account   *wire.AccountRead
+	Plain     *PlainRead
+	Nonces    *wire.NonceRead
+	Header    *wire.Certified
+	Entries   []*wire.Entry
+	HandOvers []*wire.HandOver
+	Accused   []struct{ Validator int }
 }
 
 // PlainRead is an account in JSON.
@@ -99,6 +100,10 @@ func (s *Seen) decode() (err error) {
 		s.Header, err = whole(s.Body, wire.ReadCertified)
 	case record.PlainAccount:
 		err = json.Unmarshal(s.Body, &s.Plain)
+	case record.Epochs:
+		if s.HandOvers, err = wire.Decode(s.Body, wire.ReadHandOvers); err != nil {
+			s.HandOvers = nil
+		}
 	case record.Evidence:
 		err = json.Unmarshal(s.Body, &s.Accused)
 	case record.Log:

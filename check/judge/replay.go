@@ -10,9 +10,12 @@ import (
 
 // replay runs the log on this check's own ledger, and compares every result, root and read with it.
 func (t *trial) replay() {
-	state := ledger.New(t.Genesis)
+	state, epoch := ledger.New(t.Genesis), uint64(0)
 	for height := uint64(1); t.log[height] != nil; height++ {
 		entry := t.log[height]
+		for ; epoch < entry.Epoch; epoch++ {
+			state.Enter(t.verifier.HandOvers()[epoch])
+		}
 		var batches []*wire.Batch
 		for _, bytes := range entry.Batches {
 			if b, err := t.signedBatch(bytes); err == nil {

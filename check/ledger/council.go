@@ -35,6 +35,11 @@ func (s *State) foundCouncil() {
 	}
 }
 
+// Enter takes the state at a hand-over's base into the new epoch, whose charter decides the rules.
+func (s *State) Enter(h *wire.HandOver) {
+	s.handOver, s.charter, s.pending, s.due, s.ready = h.Digest(), h.Charter, nil, 0, nil
+}
+
 // Outstanding is how much of each asset the genesis and the decrees have made.
 func (s *State) Outstanding() (amounts []uint64) {
 	for _, asset := range s.assets {

@@ -92,7 +92,7 @@ func (s *State) Root() wire.Digest {
 		Profiles: s.profileTree.root(wire.ProfileDepth, s.profileLeaf),
 		Venues:   s.venueTree.root(wire.VenueDepth, func(i uint64) wire.Digest { return s.Venues[i].Digest() }),
 
-		HasCouncil: !s.genesis.IsProtocol9(),
+		HasCouncil: s.charter.Version != 9,
 		Council:    s.council.digest(),
 	}.Root()
 }

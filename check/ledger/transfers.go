@@ -145,7 +145,7 @@ func (s *State) settle(signers []uint64, postings []wire.Posting) wire.Outcome {
 		switch draw, covered := t.cover(p.Account); {
 		case covered:
 			outcome.Tag, outcome.Draws = wire.Drew, append(outcome.Draws, draw)
-		case !s.genesis.IsProtocol9():
+		case s.charter.Version != 9:
 			short = append(short, wire.Shortfall{Account: p.Account, Shortfall: t.need(p.Account).Uint64()})
 		default:
 			return naming(wire.InsufficientFunds, p.Account)

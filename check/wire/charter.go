@@ -186,14 +186,28 @@ func (c *Charter) apply(o Order, joining []Contribution) bool {
 
 // Approves says whether a decree's signatures are all good, and of enough distinct councillors.
 func (c *Charter) Approves(d *Decree) bool {
-	message := Message("tidewater/decree", d.Chain, d.Digest())
-	for i, a := range d.Approvals {
-		if a.Validator >= uint64(len(c.Councillors)) || (i > 0 && a.Validator <= d.Approvals[i-1].Validator) ||
-			!ed25519consensus.Verify(c.Councillors[a.Validator].Key[:], message, a.Signature[:]) {
+	councillors := c.councillors()
+	return areSigned(Message("tidewater/decree", d.Chain, d.Digest()), d.Approvals, councillors, max(1, int(c.Threshold)))
+}
+
+func (c *Charter) councillors() map[uint64]Member {
+	byNumber := map[uint64]Member{}
+	for number, member := range c.Councillors {
+		byNumber[uint64(number)] = member
+	}
+	return byNumber
+}
+
+// areSigned says whether the votes are all good, and of enough members, in rising order.
+func areSigned(message []byte, votes []Vote, members map[uint64]Member, needed int) bool {
+	for i, vote := range votes {
+		member, isMember := members[vote.Validator]
+		if !isMember || (i > 0 && vote.Validator <= votes[i-1].Validator) ||
+			!ed25519consensus.Verify(member.Key[:], message, vote.Signature[:]) {
 			return false
 		}
 	}
-	return len(d.Approvals) >= max(1, int(c.Threshold))
+	return len(votes) >= needed
 }
 
 // Set appends a set as a bitmap.

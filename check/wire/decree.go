@@ -231,7 +231,7 @@ func (r *Reader) text() string {
 func readDecree(r *Reader) *Decree {
 	d := &Decree{r.digest(), r.u64(), r.digest(), Time{r.u64(), r.u64()},
 		listOfAtMost(r, MaxOrders, readOrder), listOfAtMost(r, MaxOrders, readContribution),
-		listOfAtMost(r, MaxCouncillors, func(r *Reader) Vote { return Vote{uint64(r.byte()), [64]byte(r.raw(64))} })}
+		listOfAtMost(r, MaxCouncillors, readApproval)}
 	parameters := 0
 	for _, o := range d.Orders {
 		parameters += len(o.Parameters)
@@ -248,15 +248,7 @@ func readOrder(r *Reader) Order {
 	case NewCouncil:
 		o.Threshold, o.Size = r.byte(), r.byte()
 	case Set:
-		o.Parameters = map[string]uint64{}
-		names := list(r, func(r *Reader) string {
-			name := r.text()
-			o.Parameters[name] = r.u64()
-			return name
-		})
-		if !slices.IsSorted(names) || len(names) != len(o.Parameters) {
-			r.fail("parameters whose names do not rise")
-		}
+		o.Parameters = readParameters(r)
 	case List:
 		o.Asset.Name, o.Asset.Decimals, o.Number, o.Asset.Outstanding = r.text(), r.byte(), r.u16(), r.u64()
 		o.Asset.Kind, o.Asset.Issuer = r.option(1), r.option(math.MaxUint16)
@@ -277,4 +269,19 @@ func readContribution(r *Reader) (c Contribution) {
 	c.TestKey, c.Key, c.Serial, c.Name = r.bool(), r.digest(), r.u64(), r.text()
 	c.FreeFrom, c.Signature = r.option(math.MaxUint64), [64]byte(r.raw(64))
 	return c
+}
+
+func readApproval(r *Reader) Vote { return Vote{uint64(r.byte()), [64]byte(r.raw(64))} }
+
+func readParameters(r *Reader) map[string]uint64 {
+	parameters := map[string]uint64{}
+	names := list(r, func(r *Reader) string {
+		name := r.text()
+		parameters[name] = r.u64()
+		return name
+	})
+	if !slices.IsSorted(names) || len(names) != len(parameters) {
+		r.fail("parameters whose names do not rise")
+	}
+	return parameters
 }

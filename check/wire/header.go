@@ -34,13 +34,19 @@ func (h Header) Time() Time { return Time{h.Setbacks, h.Timestamp} }
 
 // Digest is what validators sign.
 func (h Header) Digest() Digest {
-	domain, w := "tidewater/header", Writer{}
 	if h.IsExtended {
-		domain, w = "tidewater/header-10", w.Byte(0).Uint(h.Version).Uint(h.Epoch).Uint(h.Setbacks).Raw(h.History[:])
+		return Hash("tidewater/header-10", Writer{}.header(h))
+	}
+	return Hash("tidewater/header", Writer{}.header(h))
+}
+
+func (w Writer) header(h Header) Writer {
+	if h.IsExtended {
+		w = w.Byte(0).Uint(h.Version).Uint(h.Epoch).Uint(h.Setbacks).Raw(h.History[:])
 		w = w.Uint(h.Checkpoint).Raw(h.Ripening[:]).Raw(h.Body[:])
 	}
 	w = w.Uint(h.Height).Raw(h.Previous[:]).Uint(h.Timestamp).Uint(h.FirstPosition).Uint(h.Transactions)
-	return Hash(domain, w, h.Order[:], h.Results[:], h.State[:], h.Resume[:])
+	return w.Raw(h.Order[:]).Raw(h.Results[:]).Raw(h.State[:]).Raw(h.Resume[:])
 }
 
 // History is the tree of a chain's headers, as the roots of its full subtrees, largest first.
@@ -97,31 +103,40 @@ func readHeader(r *Reader) Header {
 
 // ReadCertified reads a certified header.
 func ReadCertified(r *Reader) *Certified {
-	return &Certified{readHeader(r), list(r, readHeader),
-		list(r, func(r *Reader) Vote { return Vote{r.u16(), [64]byte(r.raw(64))} })}
+	return &Certified{readHeader(r), list(r, readHeader), list(r, readVote)}
 }
 
-// Verifier checks signatures against a genesis, each distinct one once. Goroutines may share it.
+func readVote(r *Reader) Vote { return Vote{r.u16(), [64]byte(r.raw(64))} }
+
+// Verifier checks signatures against a genesis and its hand-overs, each distinct one once. Goroutines may share it.
 type Verifier struct {
 	Genesis *Genesis
 	Chain   Digest
-	good    sync.Map
+	// PassesGivenUp is for a caller that asks GivenUpBy itself, of every header.
+	PassesGivenUp bool
+
+	good      sync.Map
+	mutex     sync.RWMutex
+	epochs    []epoch
+	handOvers []*HandOver
 }
 
 // NewVerifier makes the verifier of one chain.
-func NewVerifier(g *Genesis) *Verifier { return &Verifier{Genesis: g, Chain: g.ChainID()} }
+func NewVerifier(g *Genesis) *Verifier {
+	return &Verifier{Genesis: g, Chain: g.ChainID(), epochs: []epoch{{id: g.ChainID(), charter: g.FirstCharter()}}}
+}
 
-func (v *Verifier) signed(kind string, key, digest Digest, signature [64]byte) bool {
+func (v *Verifier) signed(message []byte, key Digest, signature [64]byte) bool {
 	type claim struct {
-		kind        string
-		key, digest Digest
-		signature   [64]byte
+		message   string
+		key       Digest
+		signature [64]byte
 	}
-	c := claim{kind, key, digest, signature}
+	c := claim{string(message), key, signature}
 	if _, known := v.good.Load(c); known {
 		return true
 	}
-	if !ed25519consensus.Verify(key[:], Message(kind, v.Chain, digest), signature[:]) {
+	if !ed25519consensus.Verify(key[:], message, signature[:]) {
 		return false
 	}
 	v.good.Store(c, nil)
@@ -141,7 +156,7 @@ func (v *Verifier) Batch(b *Batch) error {
 		switch {
 		case signer >= uint64(len(v.Genesis.Venues)):
 			return errors.New("unknown_venue")
-		case !v.signed(b.domain(), v.Genesis.Venues[signer], digest, b.Signatures[i]):
+		case !v.signed(Message(b.domain(), v.Chain, digest), v.Genesis.Venues[signer], b.Signatures[i]):
 			return errors.New("bad_signature")
 		}
 	}
@@ -153,8 +168,9 @@ func (v *Verifier) Certified(c *Certified) error {
 	if len(c.Descendants) > 64 {
 		return errors.New("too many descendants")
 	}
-	if c.IsExtended == v.Genesis.IsProtocol9() || c.IsExtended && (c.Version != uint64(v.Genesis.Version) || c.Epoch != 0) {
-		return errors.New("the header is not of this chain's first epoch")
+	epoch, isKnown := v.epoch(c.Epoch)
+	if !isKnown || !epoch.holds(c.Header) {
+		return errors.New("the header does not fit a known epoch")
 	}
 	digest := c.Digest()
 	for _, descendant := range c.Descendants {
@@ -170,9 +186,12 @@ func (v *Verifier) Certified(c *Certified) error {
 		if vote.Validator >= uint64(len(v.Genesis.Validators)) || (i > 0 && vote.Validator <= c.Votes[i-1].Validator) {
 			return errors.New("the signers are unknown or do not rise")
 		}
-		if !v.signed("tidewater/header", v.Genesis.Validators[vote.Validator].Key, digest, vote.Signature) {
+		if !v.signed(MessageIn("tidewater/header", epoch.id, c.Epoch, digest), v.Genesis.Validators[vote.Validator].Key, vote.Signature) {
 			return fmt.Errorf("the signature of validator %d is false", vote.Validator)
 		}
+	}
+	if !v.PassesGivenUp && v.GivenUpBy(c.Header) != nil {
+		return ErrGivenUp
 	}
 	return nil
 }

@@ -61,26 +61,26 @@ func readTradeOutcome(r *Reader) Outcome {
 // needsProtocol10 is true of a net and of a decree, each of which is alone in its batch.
 func needsProtocol10(tx Tx) bool { return tx.Kind >= Net }
 
-// checkKinds refuses a batch that has a net or a decree, on a chain that has none.
+// checkKinds refuses a batch of protocol 9 that has a net or a decree, or whose chain never ran that protocol.
 func (v *Verifier) checkKinds(b *Batch) error {
-	if v.Genesis.IsProtocol9() && slices.ContainsFunc(b.Txs, needsProtocol10) || b.IsProtocol9 && !v.Genesis.IsProtocol9() {
+	if b.IsProtocol9 && (slices.ContainsFunc(b.Txs, needsProtocol10) || !v.Genesis.IsProtocol9()) {
 		return errors.New("malformed_batch")
 	}
 	return nil
 }
 
-// checkOutcomes refuses results that have a later protocol's outcome, on a chain of protocol 9.
-func (v *Verifier) checkOutcomes(results ...Result) error {
+// checkOutcomes refuses results that have a later protocol's outcome, at a height of protocol 9.
+func (h Header) checkOutcomes(results ...Result) error {
 	isNew := func(o Outcome) bool { return o.Tag == Netted || o.Tag == Listed || o.Tag >= Short }
 	for _, result := range results {
-		if v.Genesis.IsProtocol9() && slices.ContainsFunc(result.Outcomes, isNew) {
+		if !h.IsExtended && slices.ContainsFunc(result.Outcomes, isNew) {
 			return errors.New("an outcome that this chain does not have")
 		}
 	}
 	return nil
 }
 
-// isRootOf says whether a summary has this chain's form, and is of that state.
-func (v *Verifier) isRootOf(s Summary, state Digest) bool {
-	return s.HasCouncil != v.Genesis.IsProtocol9() && s.Root() == state
+// hasState says whether a summary has the form of this height's protocol, and is of its state.
+func (h Header) hasState(s Summary) bool {
+	return s.HasCouncil == h.IsExtended && s.Root() == h.State
 }

@@ -36,6 +36,7 @@ Edits that only rename `valid_until` are left out. So are those that replace a t
 
 | Where | Old | New |
 | --- | --- | --- |
-| The judge: time never falls | The timestamp. | The pair, and no setback but at a hand-over, so it is as strict. |
+| The judge: time never falls | The timestamp. | The pair, and no setback but at a hand-over or in a run that makes a clock slow. |
+| The judge: no height is stamped before the run | Always. | **Not after a setback, in a run that makes a clock slow,** since the time now follows most clocks. The upper bounds stay. |
 | The load | Every batch lived 30 s. Those sent once, and decrees, an hour. | The ordinary batches of odd-numbered venues, those sent once and decrees have no deadline. The seed's draws are unchanged. |
 | The judge, only on a run with hand-overs | | A `dropped` or `not_held` reply between an epoch's base and its end is not judged, since it may be of a dropped height. |

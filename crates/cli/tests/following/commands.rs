@@ -4,6 +4,8 @@ use std::fs;
 use std::time::Duration;
 
 use serde_json::{Value, json};
+use tidewater_node::wall_clock;
+use tidewater_types::Time;
 
 use crate::in_time;
 use crate::stage::{Role, Stage};
@@ -149,4 +151,35 @@ async fn a_running_indexer_and_exporter_carry_on_through_a_hand_over() {
     until(|| have_reached(5, ".epoch-1")).await;
     assert_eq!(rows(&stage, "books.db", "SELECT * FROM transactions").unwrap().len(), 2);
     assert_eq!(stage.succeeds("audit --history log").await["transactions"], 2);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_spell_of_fast_clocks_is_booked_at_its_setback_whenever_the_books_are_made() {
+    const YEAR_MS: u64 = 365 * 24 * 3_600_000;
+    let (stage, chain) = Stage::start().await;
+    chain.idle_from((wall_clock() + YEAR_MS).into(), 37);
+    let _live = stage.spawn("index --books live.db");
+    let times = |books| rows(&stage, books, "SELECT timestamp FROM heights ORDER BY height");
+    let has = |heights: usize| times("live.db").is_ok_and(|times| times.len() > heights);
+    until(|| has(2)).await;
+    assert!(!has(3), "it did not wait at the leap");
+
+    let healed = wall_clock();
+    chain.idle_from(Time { setbacks: 1, ms: healed + YEAR_MS / 2 }, 10);
+    chain.idle_from(Time { setbacks: 2, ms: healed }, 21);
+    until(|| has(70)).await;
+    let due = format!(
+        "SELECT * FROM heights WHERE height > 2 AND timestamp = {healed} + MAX(0, height - 50)"
+    );
+    assert_eq!(rows(&stage, "live.db", &due).unwrap().len(), 68);
+
+    stage.succeeds("index --books again.db --until 70").await;
+    stage.succeeds("history export log --until 70").await;
+    chain.prune_below(70);
+    // This one is interrupted inside the leap.
+    stage.succeeds("index --books exported.db --history log --until 20").await;
+    stage.succeeds("index --books exported.db --history log --until 70").await;
+    for books in ["again.db", "exported.db"] {
+        assert_eq!(times(books).unwrap(), times("live.db").unwrap(), "{books}");
+    }
 }

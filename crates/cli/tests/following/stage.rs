@@ -72,6 +72,13 @@ impl Branch {
         self.clone()
     }
 
+    /// Adds empty heights, a millisecond apart from `first` on.
+    pub fn idle_from(&self, first: Time, count: u64) {
+        let mut heights = self.lock();
+        let chain = heights.chain.latest();
+        (0..count).for_each(|step| heights.add_at(&chain, first + step, Vec::new()));
+    }
+
     /// Adds a height with one payment, under this id.
     pub fn pay(&self, id: u64) -> Self {
         let mut heights = self.lock();
@@ -99,7 +106,7 @@ impl Branch {
         theirs.chain.follow_all(&ours.chain.hand_overs()).unwrap();
         for record in &ours.records[..height as usize] {
             let chain = theirs.chain.place(record.header()).unwrap();
-            theirs.add_at(&chain, record.header().timestamp, record.batches.clone());
+            theirs.add_at(&chain, record.header().time(), record.batches.clone());
         }
         drop(theirs);
         fork
@@ -122,20 +129,22 @@ impl Branch {
 impl Heights {
     fn add(&mut self, batches: Vec<Batch>) {
         // As on a real chain, a height's time is before that of any client that starts after it.
-        self.add_at(&self.chain.latest(), wall_clock() - 1, batches);
+        self.add_at(&self.chain.latest(), (wall_clock() - 1).into(), batches);
     }
 
-    fn add_at(&mut self, chain: &Chain, timestamp: Timestamp, batches: Vec<Batch>) {
+    fn add_at(&mut self, chain: &Chain, time: Time, batches: Vec<Batch>) {
         let last = self.records.last().map(HeightRecord::header);
         self.state.enter_epoch(chain);
         let extension = chain.extension_after(last, self.state.leave_header(last));
+        let extension =
+            extension.map(|it| Extension { setbacks: it.setbacks.max(time.setbacks), ..it });
         let first_position = last.map(Header::next_position).unwrap_or_default();
-        let block = Block { time: timestamp.into(), first_position, batches: &batches };
+        let block = Block { time, first_position, batches: &batches };
         let results = reference::execute(&mut self.state, block).results;
         let header = Header {
             height: Height(self.records.len() as u64 + 1),
             previous: last.map_or(chain.id(), Header::digest),
-            timestamp,
+            timestamp: time.ms,
             first_position,
             transactions: results.iter().map(|result| result.outcomes.len() as u64).sum(),
             order: Batch::order_digest(&batches),

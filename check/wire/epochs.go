@@ -1,0 +1,169 @@
+package wire
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+)
+
+// HandOver ends an epoch at its base, and begins the next.
+type HandOver struct {
+	Previous Digest
+	Base     Header
+	Charter  *Charter
+	Preview  []string
+	GivesUp  bool
+	Tokens   []Token
+
+	Validators, Councillors []Vote
+}
+
+// Token is the random number of one validator's report.
+type Token struct {
+	Validator uint64
+	Digest
+}
+
+// ErrGivenUp is said of a header that is truly certified, but that a hand-over has gone on without.
+var ErrGivenUp = errors.New("given_up")
+
+// Digest is what is signed, and what names the new epoch.
+func (h *HandOver) Digest() Digest {
+	w := Writer{}.Raw(h.Previous[:]).header(h.Base).Charter(h.Charter).Count(len(h.Preview))
+	for _, name := range h.Preview {
+		w = w.Text(name)
+	}
+	w = w.Bool(h.GivesUp).Count(len(h.Tokens))
+	for _, token := range h.Tokens {
+		w = w.Uint(token.Validator).Raw(token.Digest[:])
+	}
+	return Hash("tidewater/hand-over", w)
+}
+
+// ReadHandOvers reads the answer of /v1/epochs.
+func ReadHandOvers(r *Reader) []*HandOver {
+	return list(r, func(r *Reader) *HandOver {
+		return &HandOver{r.digest(), readHeader(r), readCharter(r), list(r, (*Reader).text), r.bool(),
+			listOfAtMost(r, MaxValidators, func(r *Reader) Token { return Token{r.u16(), r.digest()} }),
+			listOfAtMost(r, MaxValidators, readVote), listOfAtMost(r, MaxCouncillors, readApproval)}
+	})
+}
+
+func readCharter(r *Reader) *Charter {
+	member := func(r *Reader) Member { return Member{r.digest(), r.text()} }
+	c := &Charter{Epoch: r.u64(), Version: r.u32(), Parameters: readParameters(r), Validators: map[uint64]Member{}, Removed: Numbers{}}
+	numbers := list(r, func(r *Reader) uint64 {
+		number := r.u16()
+		c.Validators[number] = member(r)
+		return number
+	})
+	if !slices.Equal(numbers, c.Sitting()) {
+		r.fail("validators whose numbers do not rise")
+	}
+	c.Venues = list(r, member)
+	for at, bits := range r.bytes() {
+		for bit := range 8 {
+			if bits>>bit&1 == 1 {
+				c.Removed[uint64(8*at+bit)] = true
+			}
+		}
+	}
+	c.Series = list(r, func(r *Reader) Series { return Series{r.u16(), r.u64(), r.u64()} })
+	c.Threshold, c.Councillors = r.byte(), listOfAtMost(r, MaxCouncillors, member)
+	return c
+}
+
+// HandOvers are those that have been followed. The one at each index ends the epoch of that number.
+func (v *Verifier) HandOvers() []*HandOver {
+	v.mutex.RLock()
+	defer v.mutex.RUnlock()
+	return v.handOvers
+}
+
+// epoch is what a header is verified against.
+type epoch struct {
+	id      Digest
+	charter *Charter
+	base    *Header // nil in epoch 0
+}
+
+func (v *Verifier) epoch(number uint64) (e epoch, isKnown bool) {
+	v.mutex.RLock()
+	defer v.mutex.RUnlock()
+	if number >= uint64(len(v.epochs)) {
+		return e, false
+	}
+	return v.epochs[number], true
+}
+
+// holds says whether a header has this epoch's number and format, and comes after its base.
+func (e epoch) holds(h Header) bool {
+	c, b := e.charter, e.base
+	return h.Epoch == c.Epoch && h.IsExtended == (c.Version != 9) && (!h.IsExtended || h.Version == c.Version) &&
+		h.Setbacks >= c.Epoch<<32 &&
+		(b == nil || h.Height > b.Height && h.FirstPosition >= b.FirstPosition+b.Transactions &&
+			(h.Height > b.Height+1 || h.Previous == b.Digest()))
+}
+
+// Follow verifies hand-overs, in order, and adds the epochs that are new. One goroutine calls it.
+func (v *Verifier) Follow(handOvers ...*HandOver) error {
+	for _, h := range handOvers {
+		id := h.Digest()
+		known, isKnown := v.epoch(h.Charter.Epoch)
+		if isKnown && known.id == id {
+			continue
+		}
+		if err := v.checkHandOver(h); err != nil {
+			return fmt.Errorf("the hand-over to epoch %d %w", h.Charter.Epoch, err)
+		}
+		if isKnown {
+			return fmt.Errorf("forked: two hand-overs begin epoch %d", h.Charter.Epoch)
+		}
+		v.mutex.Lock()
+		v.handOvers, v.epochs = append(v.handOvers, h), append(v.epochs, epoch{id, h.Charter, &h.Base})
+		v.mutex.Unlock()
+	}
+	return nil
+}
+
+func (v *Verifier) checkHandOver(h *HandOver) error {
+	ending, isKnown := v.epoch(h.Charter.Epoch - 1)
+	if !isKnown || h.Previous != ending.id {
+		return errors.New("does not follow the one before")
+	}
+	old, next := ending.charter, h.Charter
+	size, threshold := len(next.Councillors), int(next.Threshold)
+	keepsCouncil := next.Threshold == old.Threshold && slices.Equal(next.Councillors, old.Councillors)
+	foundsCouncil := len(old.Councillors) == 0 && size < 2*threshold && threshold <= size
+	message := Message("tidewater/hand-over", v.Chain, h.Digest())
+	switch {
+	case !ending.holds(h.Base) && (ending.base == nil || *ending.base != h.Base):
+		return errors.New("has a base outside the epoch that it ends")
+	case !maps.Equal(next.Validators, old.Validators) || !slices.Equal(next.Venues, old.Venues) ||
+		!maps.Equal(next.Removed, old.Removed) || !slices.Equal(next.Series, old.Series):
+		return errors.New("changes the validators or the venues")
+	case !keepsCouncil && !foundsCouncil:
+		return errors.New("changes the council")
+	case next.Version != 10 || len(h.Preview) > 0 && !v.Genesis.Test:
+		return errors.New("is for another version of the protocol")
+	case !areSigned(message, h.Validators, old.Validators, len(old.Validators)-old.MaxFaulty()):
+		return errors.New("is not signed by a quorum")
+	case !areSigned(message, h.Councillors, old.councillors(), int(old.Threshold)):
+		return errors.New("is not signed by enough councillors")
+	}
+	return nil
+}
+
+// GivenUpBy gives the hand-over that went on without a header, or nil.
+//
+// A lower header of an epoch that gave heights up counts only if it is in the log that leads to the
+// base. The judge holds every header against that log, so it needs no other anchor.
+func (v *Verifier) GivenUpBy(h Header) *HandOver {
+	if all := v.HandOvers(); h.Epoch < uint64(len(all)) {
+		if end := all[h.Epoch]; h.Height >= end.Base.Height && h != end.Base {
+			return end
+		}
+	}
+	return nil
+}
