@@ -13,8 +13,8 @@ use tidewater_store::{SimulatedDisk, initialise, open};
 use tidewater_types::api::*;
 use tidewater_types::*;
 use tidewater_validator::{
-    CheckpointWrite, Execution, Fetch, Hinted, Holdings, Message, Parcel, Query, Record, Request,
-    TwinCharge, Words,
+    CheckpointWrite, Chunk, Execution, Fetch, Hinted, Holdings, Item, Message, Parcel, Record,
+    Request, TwinCharge, Words, serve,
 };
 
 fn main() {
@@ -149,12 +149,6 @@ fn messages() -> Vec<Message> {
     let [first, second] = [0, 5].map(|at| WORLD.vertices[at].vertex.clone());
     let hinted = Hinted { hints: vec![first.citation()], vertex: second };
     let (height, round) = (Height(300), Round(1));
-    let request = |query| Message::Request(Request { id: 1, query, offset: 0 });
-    let reply = |bytes: Bytes| Message::Reply {
-        id: u64::from_le_bytes(SALT) + 1,
-        total: bytes.len() as u64,
-        bytes,
-    };
     let slot = Slot { round, author: ValidatorId(3) };
     let [twin, other] = [1, 2].map(|salt| {
         Vertex::sign(&WORLD.chain, &key(3), Draft { slot, salt: [salt; 8], ..Draft::default() })
@@ -180,12 +174,22 @@ fn messages() -> Vec<Message> {
         Message::Witness(WORLD.records[0].certified.clone()),
         Message::Challenge(SALT),
         Message::Answer { challenge: SALT, forgotten: false, mine: Some(hinted), yours: None },
-        request(Query::Heights { from: height, count: 2 }),
-        request(Query::Checkpoint(height)),
-        request(Query::Newest),
-        request(Query::Piece { height, index: 0 }),
-        reply(WORLD.records[0].encode()),
+        Message::Request(request()),
+        Message::decode(&serve(request(), &*WORLD)).unwrap(),
+        Message::Reply(tidewater_validator::Reply {
+            id: 0,
+            answers: vec![tidewater_validator::Answer::TooLong(3 << 20)],
+        }),
     ]
+}
+
+/// It has the id of the first request that the validator makes, and begins with the same chunk.
+fn request() -> Request {
+    let (first, last) = (Height(1), WORLD.last().height());
+    let items = [Item::Record(first), Item::Manifest(last), Item::Piece(last, 0)].map(Chunk::Item);
+    let parts = [Chunk::Body(first, 0), Chunk::Slice(Item::Piece(last, 0), 0)];
+    let id = (u64::from_le_bytes(SALT) & !1) + 2;
+    Request { id, named: Height(0), room: 1 << 20, chunks: [&items[..], &parts].concat() }
 }
 
 fn replies() -> Vec<Reply> {

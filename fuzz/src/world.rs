@@ -247,3 +247,17 @@ impl World {
         answers.chain(parcels).chain(proposals).chain(signatures).collect()
     }
 }
+
+impl tidewater_validator::History for World {
+    fn height(&self, height: Height) -> Option<Arc<HeightRecord>> {
+        self.records.iter().find(|record| record.height() == height).cloned()
+    }
+
+    fn checkpoint(&self, height: Height) -> Option<(Arc<HeightRecord>, Bytes)> {
+        (height == self.last().height()).then(|| (self.last().clone(), self.manifest.clone()))
+    }
+
+    fn piece(&self, _: Height, index: u32) -> Option<Bytes> {
+        self.pieces.iter().find(|piece| piece.0 == index).map(|piece| piece.1.clone())
+    }
+}

@@ -16,12 +16,10 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 | D4 | [Liars could take a validator past 800 MB through its links](ordering/D4-link-memory.md) | partly mended | version 5 of the links; a message of over 218 KiB may wait for another lane's; an answer may be dropped when peers leave 32 MiB unread; the advice is 8 GiB for everything, and no longer 2 GB |
 | D6 | [Overload alone took validators past their bound on memory](mempool/D6-overload-memory.md) | partly mended | the heap grows by small pages after the start, which an earlier trial put at 3% of the processor time, and 14% under `pests`; beyond 8 MiB, batches that wait are decoded again, which by an earlier measure is about 20 ns a transaction |
 | H13 | [Beyond its capacity, a chain that is short of CPU commits less](mempool/H13-overload-collapses.md) | partly mended | while 4 MiB are under way, liars can add 16 rounds to the wait of a batch that they sit on, or 32 with a hostile venue; at 200,000 tx/s among 13, `smother` took p99 from 2.1 to 3.2 s, and at 40,000 nothing changed |
-| H17 | [Liars could stretch the fetching of a checkpoint, and of long heights](catching-up/H17-stretched-catching-up.md) | partly mended | with no liars, heights of 40 MiB took 440 s to fetch and not 244 (at the default limit of 16 MiB, no longer than before); one more long answer may be in memory; with no liars, a checkpoint that few peers hold took 160 s and not 132 beside other offers |
 | P13 | [More than f lost disks stop the chain, and the override could contradict receipts](disks/P13-more-than-f-lost-disks.md) | partly mended | none beyond that of A4 |
 | S4 | [A copy of a credential from the future works after a restart](api/S4-credential-from-the-future.md) | partly mended | a file in the data folder, of up to about 220 kB for each venue, and an unsynced write for each signed credential |
 | S5 | [A flood from many addresses can keep a venue's new connections out](api/S5-floods-from-many-addresses.md) | partly mended | while over 256 addresses hold strangers' connections, one from a new address waits in line, about 2 ms for each address ahead of it |
 |  | [Hostile venues make an honest venue's reads take many times as long](api/reads-wait-beside-hostile-venues.md) | partly mended | one more thread, which took 2 to 7 MB; the API can now take about 1.4 cores and not one, beside its workers; speed: forty venues that read as fast as they could got a third fewer answers on an overloaded machine |
-|  | [A liar that drips pruned heights puts off the checkpoint that all the honest offer](catching-up/dripped-heights-put-off-a-checkpoint.md) | open | none yet |
 |  | [With 150 validators on one disk, a cycle is no longer always final in under a second](disks/a-third-sync-slows-a-shared-disk.md) | open | none yet |
 |  | [One lost disk beside `f` convicted liars stopped the chain, though they went on signing](disks/convicts-beside-a-lost-disk.md) | partly mended | none within `f` faults. Beyond them, liars can have up to a third of a stock cited by each honest validator, and by arithmetic prolong that stall by up to 14 minutes |
 |  | [A liar that alone holds certified heights can stretch a start by 30 s for each](disks/dripped-heights.md) | open | none |
@@ -67,6 +65,7 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 | B8 | [A validator that came back could chase the chain for ever](catching-up/B8-catching-up.md) | mended | a validator that is catching up also checks and parks the broadcasts of up to 96 rounds, and signs nothing while it is 16 rounds behind; no format changes |
 | B9 | [An archive that fell behind the others' retention never caught up](catching-up/B9-archive-never-catches-up.md) | mended | none; other validators fetch as before |
 | C3 | [A restarted validator fetched rounds from each near liar in turn](catching-up/C3-slow-sources.md) | mended | every other request for whole rounds goes to a peer that may be far away |
+| H17 | [Liars could stretch the fetching of a checkpoint, and of long heights](catching-up/H17-stretched-catching-up.md) | mended | with no liars, heights of 40 MiB took 440 s to fetch and not 244 (at the default limit of 16 MiB, no longer than before); one more long answer may be in memory; with no liars, a checkpoint that few peers hold took 160 s and not 132 beside other offers |
 |  | [A busy validator fetched parcels that it already had](catching-up/a-busy-validator-fetches-what-it-has.md) | mended | none seen; the simulator's check for spinning now ends a deep overload sooner |
 |  | [A link that went for a moment let old images fork beside the only peer with the heights](catching-up/a-certificate-is-asked-for-once.md) | mended | availability: a start waits its 2 s for a peer that claimed more heights and then lost its link |
 |  | [A validator that had executed a checkpoint's height could never get past it, which halted the heights](catching-up/a-certificate-that-cannot-be-used.md) | mended | in that case it downloads a checkpoint whose state it has, and its log lacks the heights before it, as after any checkpoint |
@@ -77,6 +76,7 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 |  | [Liars kept a validator on their own checkpoint, though all the honest offered the one that it needed](catching-up/an-ordered-checkpoint-is-no-rival.md) | mended | none |
 |  | [Validators that had yet to reach a height were taken to have pruned it](catching-up/behind-is-taken-for-pruned.md) | mended | the refusal of a lookup has a new field |
 |  | [Over a narrow link, copies of a large height kept each other from arriving](catching-up/copies-of-a-height-crowd-each-other.md) | mended | none; in Rust, a call that needs another signing's batch now waits for it as it does for a receipt, and no longer ends after `read_timeout` |
+|  | [A liar that drips pruned heights puts off the checkpoint that all the honest offer](catching-up/dripped-heights-put-off-a-checkpoint.md) | mended | none yet |
 |  | [After a bad network a returning validator asked only the liars, who kept it behind](catching-up/liars-are-asked-alone.md) | mended | while at most `f` of the peers that have the next height owe nothing, peers are simply asked in turn, as they were before |
 |  | [Liars could fill the queue of the thread that serves history](catching-up/liars-fill-the-history-queue.md) | mended | a request that still waits when its peer sends the next is not answered |
 |  | [Liars that knew a validator's clock won every lot for its fetches, and so halted the heights](catching-up/liars-foresee-the-lot.md) | mended | none seen |

@@ -1,6 +1,6 @@
 # A certified size for every height
 
-**State:** in force
+**State:** partly superseded by [103](103-one-fetcher.md)
 **Area:** catching-up
 **Decision:** The ordering state certifies each height's load, which bounds an answer before it is read.
 **Cost:** A liar can still claim five times the size of a large height.

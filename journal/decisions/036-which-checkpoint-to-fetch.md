@@ -1,6 +1,6 @@
 # Which checkpoint to fetch
 
-**State:** in force
+**State:** superseded by [103](103-one-fetcher.md)
 **Area:** catching-up
 **Decision:** A validator fetches the highest checkpoint that `f + 1` peers offer, and otherwise tries each peer's in turn.
 **Cost:** Without such a checkpoint, each liar gets a turn.

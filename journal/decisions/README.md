@@ -14,8 +14,9 @@ They are numbered in order of time. `scripts/check_journal.py --write` makes thi
 
 |  | Page | Decision | State |
 | --- | --- | --- | --- |
-| 032 | [A certified size for every height](032-a-certified-size.md) | The ordering state certifies each height's load, which bounds an answer before it is read. | in force |
-| 036 | [Which checkpoint to fetch](036-which-checkpoint-to-fetch.md) | A validator fetches the highest checkpoint that `f + 1` peers offer, and otherwise tries each peer's in turn. | in force |
+| 032 | [A certified size for every height](032-a-certified-size.md) | The ordering state certifies each height's load, which bounds an answer before it is read. | partly superseded by [103](103-one-fetcher.md) |
+| 103 | [Catching up through one fetcher](103-one-fetcher.md) | Headers name the checkpoint to fetch, and commit to each 128 kB of their height. Each peer has one request open, and a late chunk is asked of up to `f + 1`. No request is given up, and no peer is ranked. | in force |
+| 036 | [Which checkpoint to fetch](036-which-checkpoint-to-fetch.md) | A validator fetches the highest checkpoint that `f + 1` peers offer, and otherwise tries each peer's in turn. | superseded by [103](103-one-fetcher.md) |
 
 ## Clients
 

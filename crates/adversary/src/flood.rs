@@ -12,7 +12,8 @@ use rand::RngExt;
 use tidewater_consensus::ParcelId;
 use tidewater_types::{Height, Round, ValidatorSet};
 use tidewater_validator::{
-    Effect, Fetch, Holdings, MAX_MESSAGE_BYTES, Message, Query, Record, Request, Urgency,
+    Answer, Effect, Fetch, Holdings, Item, MAX_MESSAGE_BYTES, Message, Record, Reply, Request,
+    Urgency,
 };
 
 use super::Lie;
@@ -40,7 +41,7 @@ impl Flood {
     fn wave(&self, stage: &mut Stage) -> Vec<Message> {
         let far = self.round + (1 << stage.random.random_range(8..64));
         let near = self.round + stage.random.random_range(2..48);
-        let query = Query::Heights { from: self.height - 8, count: 1 };
+        let item = Item::Record(self.height - 8);
         let allowed = stage.limits.small_twins_per_s / WAVES_PER_S as usize;
         let relayed = allowed.min(if stage.role.is_flat_out() { MOST_DANGLING } else { DANGLING });
         let mut wave = vec![
@@ -52,7 +53,7 @@ impl Flood {
                 subscribes: true,
             }),
             Message::FetchParcels(self.parcels.iter().copied().collect()),
-            Message::Request(Request { id: stage.random.random(), query, offset: 0 }),
+            Message::Request(Request::of(stage.random.random(), item)),
             Message::Challenge(stage.random.random()),
         ];
         wave.extend(
@@ -88,7 +89,7 @@ impl Lie for Flood {
                 // As long as a link allows, or sometimes longer.
                 let too_long = stage.random.random_ratio(1, 4);
                 let bytes = vec![0xff; MAX_MESSAGE_BYTES - if too_long { 0 } else { 64 }].into();
-                let message = Message::Reply { id: 0, total: 0, bytes };
+                let message = Message::Reply(Reply { id: 0, answers: vec![Answer::Whole(bytes)] });
                 stage.lie(Speech { to: hit, message, urgency: Urgency::Now });
             }
         }

@@ -133,18 +133,14 @@ impl History for Doctored<'_> {
     }
 
     /// Some are left true, so that it is asked for the pieces.
-    fn checkpoint(&self) -> Option<(Arc<HeightRecord>, Bytes)> {
-        let (record, manifest) = self.history.checkpoint()?;
+    fn checkpoint(&self, height: Height) -> Option<(Arc<HeightRecord>, Bytes)> {
+        let (record, manifest) = self.history.checkpoint(height)?;
         let kind = self.random.borrow_mut().random_range(0..3);
         Some(match kind {
             0 => (self.alter(record), manifest),
             1 => (record, spoil(&manifest, &mut *self.random.borrow_mut())),
             _ => (record, manifest),
         })
-    }
-
-    fn latest(&self) -> Option<Arc<CertifiedHeader>> {
-        self.history.latest()
     }
 
     fn piece(&self, height: Height, index: u32) -> Option<Bytes> {

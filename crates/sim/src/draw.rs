@@ -19,6 +19,7 @@ use tidewater_workload::Behaviour;
 use super::bounds::Bounds;
 use super::path::{Links, Map};
 use super::plan::{Crash, Fault, Harm, Moment, Plan, Traitor, ms, pick};
+use super::vice::Vice;
 
 /// How many kinds of incident [`Plan::draw_incident`] knows.
 const KINDS: u32 = 16;
@@ -41,6 +42,9 @@ pub enum Rigour {
     /// The same faults, but `f` liars all try to stop the heights. In half the seeds they are the first
     /// to lead.
     Stalls,
+    /// The same faults, and then an outage that is long enough for checkpoints to ripen and heights to
+    /// be pruned. The traitors serve history badly.
+    Returns,
 }
 
 impl Rigour {
@@ -100,6 +104,9 @@ impl Plan {
         }
         if rigour == Rigour::Stalls {
             plan.draw_stallers(rng);
+        }
+        if rigour == Rigour::Returns {
+            plan.draw_return(rng);
         }
         let needs_time = matches!(rigour, Rigour::Cargo | Rigour::Stalls);
         let is_bounded = rigour != Rigour::Modest || plan.traitors.is_empty();
@@ -195,6 +202,28 @@ impl Plan {
             crew |= self.any(1, rng);
         }
         self.traitors = crew.iter().map(|id| (id, kind)).collect();
+    }
+
+    /// In half the seeds more go down just as those return, so that the chain may
+    /// wait for them, and makes no more checkpoints.
+    fn draw_return(&mut self, rng: &mut impl Rng) {
+        let most = Committee::of(self.size).max_faulty();
+        let crew = self.any(pick(rng, &[most.saturating_sub(1), most]), rng);
+        let source = |id| (id, Traitor::BadSource(pick(rng, Vice::value_variants())));
+        self.traitors = crew.iter().map(source).collect();
+        let (at, lasts) = (self.calm.mul_f64(rng.random()), ms(rng.random_range(8000..20_000)));
+        let harm = pick(rng, &[None, Some(Harm::Wipe), Some(Harm::Damage)]);
+        let crash = Crash { moment: Moment::Now, power_cut: rng.random(), harm };
+        self.add(at, lasts, self.any(pick(rng, &[1, most]), rng), Fault::Crash(crash));
+        if rng.random() {
+            let victims = self.any(pick(rng, &[1, most, self.size]), rng);
+            self.add(
+                at + lasts - ms(1),
+                ms(2000),
+                victims,
+                Fault::Crash(Crash { harm: None, ..crash }),
+            );
+        }
     }
 
     /// Leaves the liars alone with the chain at first, so that the bounds cover their onset.

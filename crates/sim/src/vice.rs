@@ -5,7 +5,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use clap::ValueEnum;
 use tidewater_types::Wire;
-use tidewater_validator::{Message, Query, Request};
+use tidewater_validator::{Answer, Message, Reply, Request};
 
 /// How such a liar answers.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
@@ -29,9 +29,7 @@ impl Vice {
     ) -> Option<(Bytes, Duration)> {
         match self {
             Self::Drip => {
-                if let Query::Heights { count, .. } = &mut request.query {
-                    *count = 1;
-                }
+                request.chunks.truncate(1);
                 Some((serve(request), Duration::from_millis(700)))
             }
             Self::Falsify => {
@@ -39,10 +37,10 @@ impl Vice {
                 *reply.last_mut()? ^= 1;
                 Some((reply.into(), Duration::ZERO))
             }
-            Self::Deny => Some((
-                Message::Reply { id: request.id, total: 0, bytes: Bytes::new() }.encode(),
-                Duration::ZERO,
-            )),
+            Self::Deny => {
+                let answers = vec![Answer::Lacking; request.chunks.len()];
+                Some((Message::Reply(Reply { id: request.id, answers }).encode(), Duration::ZERO))
+            }
             Self::Stall => None,
         }
     }

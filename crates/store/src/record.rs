@@ -46,13 +46,6 @@ pub struct KeptWitness {
 }
 wire_struct!(KeptWitness { shown, ours });
 
-impl KeptWitness {
-    /// The header that was shown, unless it contradicts the validator's.
-    pub fn ahead(self) -> Option<Arc<CertifiedHeader>> {
-        self.ours.is_none().then_some(self.shown)
-    }
-}
-
 /// Bytes that the ordering core needs back after a restart.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct CoreRecord {

@@ -107,9 +107,6 @@ pub(crate) trait Core: Send {
     /// Whether its next round is overdue.
     fn is_stalled(&self, now: Duration) -> bool;
 
-    /// Whether rounds have stalled for the peers too, and not only here.
-    fn is_chain_stalled(&self, cx: &Context) -> bool;
-
     /// Whether it cannot order the next heights itself, and needs them from peers.
     fn is_left_behind(&self, peers: &Peers) -> bool;
 

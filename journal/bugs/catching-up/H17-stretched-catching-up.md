@@ -1,6 +1,6 @@
 # H17: Liars could stretch the fetching of a checkpoint, and of long heights
 
-**State:** partly mended
+**State:** mended
 **Cost:** with no liars, heights of 40 MiB took 440 s to fetch and not 244 (at the default limit of 16 MiB, no longer than before); one more long answer may be in memory; with no liars, a checkpoint that few peers hold took 160 s and not 132 beside other offers
 
 ## How it showed
@@ -33,8 +33,11 @@ In scripts of one validator among 150, with 49 liars that are neighbours:
 ## The test
 `finality/catch_up/tests/pace.rs`, in `tidewater-validator`, has each row, `false_offers_cost_seconds`, and `a_slow_download_ends_though_others_are_on_offer` for the cost. All are scripts: no real validator was run.
 
-## What is left
+## What that left
 The offer with the most sponsors goes first. So if only a few honest peers offer any one checkpoint, the liars can make many larger groups, and each group's turn is twice as long as the last.
-By arithmetic that is still hours at 150 validators. It ends as soon as `f + 1` agree. `liars_get_no_long_turns_while_few…` has five honest holders, is not done in 400 s, and is expected to fail.
+By arithmetic that is still hours at 150 validators. It ends as soon as `f + 1` agree. `liars_get_no_long_turns_while_few…` has five honest holders, and was not done in 400 s.
 
 Doubling only once every offer has had a turn would shorten that, but honest offers would then throw away each other's progress in every round. It was not built.
+
+## The end of it
+Offers and turns went when [catching up was replaced](../../decisions/103-one-fetcher.md), since headers now name the checkpoint. That script takes 4 to 108 s, by the liars' vice, and is an ordinary test in `finality/catch_up/tests/checkpoints.rs`.

@@ -1,6 +1,6 @@
 # A liar that drips pruned heights puts off the checkpoint that all the honest offer
 
-**State:** open
+**State:** mended
 **Cost:** none yet
 
 ## How it showed
@@ -10,11 +10,13 @@ A liar that gives one height each time that the manifest is asked for makes it 3
 ## The cause
 A checkpoint that is no quicker than replaying is taken only while the next height seems pruned, and each height that comes begins that question afresh.
 
-## What is left
+## How far it went
 Every step costs the liar a true height, so this ends. It needs the honest to have pruned heights that are quicker to replay than a checkpoint is to restore, so keep `retention_mb` [large enough](../../../docs/storage.md#retention).
 With 20 million accounts that is up to 5,256 idle heights, and by arithmetic under two hours.
 
-No fix was built. Remembering that heights seemed pruned would shorten it, but honest peers also lack a height that they have yet to certify, so it could bring needless checkpoints.
+## The fix
+Since [catching up was replaced](../../decisions/103-one-fetcher.md), a validator remembers the highest height that each peer has lacked, of those that a named checkpoint covers. A dripped height no longer clears that.
+We had feared needless checkpoints, since honest peers also lack a height that they have yet to certify. But a named checkpoint is 64 heights old.
 
 ## The test
-`heights_that_a_liar_drips_do_not_put_off_a_checkpoint_that_all_offer`, in `finality/catch_up/tests/pace.rs` of `tidewater-validator`, is expected to fail. No real validator was run.
+`heights_that_a_liar_drips_do_not_put_off_a_checkpoint`, in `finality/catch_up/tests/checkpoints.rs` of `tidewater-validator`. No real validator was run.

@@ -15,3 +15,6 @@ A validator that has no ripe checkpoint, and has pruned, offers its newest. That
 
 ## The test
 `a_chain_goes_on_whose_validators_have_pruned_to_an_unripe_checkpoint` in the validator's tests, and `a_folder_that_was_pruned_to_an_unripe_checkpoint_offers_that` in the store's. The check's run on real processes now goes on 2.7 s after the upgrade.
+
+## Since then
+The exception and both tests went when [catching up was replaced](../../decisions/103-one-fetcher.md). A folder of `a7e4c72` now runs only after a migration, whose base is a checkpoint that any validator may take at once.

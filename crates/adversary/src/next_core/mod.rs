@@ -311,8 +311,8 @@ impl Participant for NextLiar {
                     self.pen.role.count(1);
                     continue;
                 }
-                (&Effect::Serve(peer, request), Some(tactic)) => {
-                    self.serve(tactic, peer, request);
+                (Effect::Serve(peer, request), Some(tactic)) => {
+                    self.serve(tactic, *peer, request.clone());
                     continue;
                 }
                 _ => {

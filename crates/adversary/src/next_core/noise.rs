@@ -13,7 +13,9 @@ use tidewater_ordering::{
     SignedHead, Twins, Vertex, Want, Wishes,
 };
 use tidewater_types::{Batch, Digest, Height, HeightRecord, Kind, Round, Slot, ValidatorSet};
-use tidewater_validator::{Config, MAX_MESSAGE_BYTES, Message, Parcel, Query, Request};
+use tidewater_validator::{
+    Answer, Config, Item, MAX_MESSAGE_BYTES, Message, Parcel, Reply, Request,
+};
 
 use super::author::invented;
 use super::pen::{Pen, unwrap, wrap};
@@ -147,15 +149,15 @@ impl Noisemaker {
         ] {
             tell(pen, &message);
         }
-        let query = Query::Heights { from: self.height - 8, count: 1 };
-        let request = Request { id: pen.random.random(), query, offset: 0 };
+        let item = Item::Record(self.height - 8);
+        let request = Request::of(pen.random.random(), item);
         pen.lie(pen.victims(), &Message::Request(request));
 
         let is_hit = |_: &_| pen.random.random_ratio(1, OVERSIZED_ONE_IN);
         let hit: ValidatorSet = (everyone - pen.liars).iter().filter(is_hit).collect();
         if !hit.is_empty() {
             let bytes = vec![0xff; MAX_MESSAGE_BYTES - 64].into();
-            pen.lie(hit, &Message::Reply { id: 0, total: 0, bytes });
+            pen.lie(hit, &Message::Reply(Reply { id: 0, answers: vec![Answer::Whole(bytes)] }));
         }
     }
 }

@@ -20,11 +20,13 @@ use tidewater_ledger::{State, rules};
 use tidewater_node::{Emulation, KeyFile, NodeConfig, save_genesis};
 use tidewater_transport::{Emulator, Event, Greeter, Mesh};
 use tidewater_types::{
-    AccountId, Batch, Certificate, CertifiedHeader, Chain, Digest, Frontier, Genesis, Header,
-    Height, HeightRecord, Kind, LedgerFile, Outcome, Position, Round, SecretKey, Timestamp,
-    Transaction, ValidatorEntry, ValidatorId, VenueId, Versions, Wire,
+    AccountId, Batch, Certificate, CertifiedHeader, Chain, Digest, Extension, Frontier, Genesis,
+    Header, Height, HeightRecord, Kind, LedgerFile, Outcome, Outline, Position, Round, SecretKey,
+    Timestamp, Transaction, ValidatorEntry, ValidatorId, VenueId, Versions, Wire,
 };
-use tidewater_validator::{History, MAX_MESSAGE_BYTES, Message, Query, RIPE_AFTER, Request, serve};
+use tidewater_validator::{
+    Answer, History, Item, MAX_MESSAGE_BYTES, Message, RIPE_AFTER, Reply, Request, serve,
+};
 
 /// Half of what `docs/operations.md` says to allow. It limits the address space, which is more than is resident.
 const LIMIT_BYTES: u64 = 4 << 30;
@@ -207,10 +209,12 @@ impl Peers {
 
     fn serve(&self, meshes: &mut [Mesh]) {
         for turn in (0..).take_while(|_| !self.is_over.load(Relaxed)) {
-            let height = HEIGHTS[self.offered.load(Relaxed)];
+            let nth = self.offered.load(Relaxed);
+            let height = HEIGHTS[nth];
             for mesh in meshes.iter_mut() {
                 if turn % 100 == 0 {
                     send(mesh, Message::Progress { height, round: Round(0) }.encode());
+                    send(mesh, Message::Witness(self.later[nth].certified.clone()).encode());
                 }
                 for event in turn_of(mesh) {
                     let Event::Message(_, message) = event else { continue };
@@ -230,7 +234,7 @@ impl Peers {
     /// Each liar sends nine tenths of a long message and asks for pieces, and then all are silent for a second.
     fn lie(&self, meshes: &mut [Mesh]) {
         let bytes = vec![7; MAX_MESSAGE_BYTES - 64].into();
-        let long = Message::Reply { id: 0, total: 1, bytes }.encode();
+        let long = Message::Reply(Reply { id: 0, answers: vec![Answer::Whole(bytes)] }).encode();
         while !self.is_over.load(Relaxed) {
             meshes.iter_mut().for_each(|mesh| send(mesh, long.clone()));
             let sent = |mesh: &Mesh| mesh.traffic().sent_bytes - mesh.traffic().lost_bytes;
@@ -244,8 +248,8 @@ impl Peers {
             }
             for (mesh, id) in meshes.iter_mut().zip(0..) {
                 for height in HEIGHTS.into_iter().cycle().take(4) {
-                    let query = Query::Piece { height, index: 0 };
-                    send(mesh, Message::Request(Request { id, query, offset: 0 }).encode());
+                    let request = Request::of(id, Item::Piece(height, 0));
+                    send(mesh, Message::Request(request).encode());
                 }
                 mesh.flush(Instant::now());
             }
@@ -260,14 +264,9 @@ impl History for Peers {
         None
     }
 
-    fn checkpoint(&self) -> Option<(Arc<HeightRecord>, Bytes)> {
-        let record = self.records[self.offered.load(Relaxed)].clone();
-        let frontier = frontier_before(record.height()).encode();
-        Some((record, [frontier, self.manifest.clone()].concat().into()))
-    }
-
-    fn latest(&self) -> Option<Arc<tidewater_types::CertifiedHeader>> {
-        Some(self.later[self.offered.load(Relaxed)].certified.clone())
+    fn checkpoint(&self, height: Height) -> Option<(Arc<HeightRecord>, Bytes)> {
+        let record = self.records.iter().find(|record| record.height() == height)?.clone();
+        Some((record, [frontier_before(height).encode(), self.manifest.clone()].concat().into()))
     }
 
     fn piece(&self, _: Height, index: u32) -> Option<Bytes> {
@@ -330,6 +329,9 @@ fn frontier_before(height: Height) -> Frontier {
 
 /// A certified height with no batches.
 fn record(chain: &Chain, height: Height, state: Digest, resume: &Bytes) -> Arc<HeightRecord> {
+    let named = HEIGHTS.into_iter().rfind(|due| *due + RIPE_AFTER <= height).unwrap_or_default();
+    let body = Outline::of(&Outline::body(resume, &[], &[])).digest();
+    let extension = chain.extension_after(None, &frontier_before(height));
     let header = Header {
         height,
         previous: Digest::default(),
@@ -340,7 +342,7 @@ fn record(chain: &Chain, height: Height, state: Digest, resume: &Bytes) -> Arc<H
         results: HeightRecord::results_tree(&[]).root(),
         state,
         resume: Header::resume_digest(resume),
-        extension: chain.extension_after(None, &frontier_before(height)),
+        extension: extension.map(|it| Extension { checkpoint: named, body, ..it }),
     };
     let sign = |id| (ValidatorId(id), key(id).sign(Kind::Header, chain, header.digest()));
     let signatures = (FIRST_UP..FIRST_LIAR).map(sign).collect();

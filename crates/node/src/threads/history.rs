@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 
 use tidewater_store::{Scrubber, StoreReader};
 use tidewater_types::{CertifiedHeader, Chain, ValidatorId};
-use tidewater_validator::{Query, Request, Witness, serve};
+use tidewater_validator::{Request, Witness, serve};
 
 use super::{Inbox, Input};
 
@@ -30,14 +30,12 @@ pub(crate) enum Errand {
 enum Kind {
     #[default]
     Request,
-    Survey,
     Witness,
 }
 
 impl Errand {
     fn kind(&self) -> Kind {
         match self {
-            Self::Serve(Request { query: Query::Newest, .. }) => Kind::Survey,
             Self::Serve(_) => Kind::Request,
             Self::Compare(_) => Kind::Witness,
         }
@@ -58,8 +56,13 @@ struct Turns {
 impl Turns {
     /// Takes in what has `come`, and gives the request that is to be served now.
     fn next(&mut self, come: impl Iterator<Item = Asked>) -> Option<Asked> {
-        let place = |(peer, errand): Asked| ((peer, errand.kind()), errand);
-        self.waiting.extend(come.map(place));
+        for (peer, errand) in come {
+            // A probe's reply would tell the peer that its request was lost.
+            let is_probe = matches!(&errand, Errand::Serve(request) if request.chunks.is_empty());
+            if !(is_probe && self.waiting.contains_key(&(peer, Kind::Request))) {
+                self.waiting.insert((peer, errand.kind()), errand);
+            }
+        }
         let places = || self.waiting.keys().copied();
         self.last = places().find(|place| *place > self.last).or_else(|| places().next())?;
         Some((self.last.0, self.waiting.remove(&self.last)?))
@@ -107,6 +110,7 @@ pub(crate) fn run(
 #[cfg(test)]
 mod tests {
     use tidewater_types::Height;
+    use tidewater_validator::Item;
 
     use super::*;
 
@@ -114,18 +118,16 @@ mod tests {
     #[test]
     fn liars_that_keep_the_thread_busy_cost_another_peer_one_turn_each() {
         let (honest, (sender, asked), mut turns) = (ValidatorId(20), queue(), Turns::default());
-        let heights = Query::Heights { from: Height(1), count: 1 };
         let (mut served, mut longest_ms) = (0, 0);
         for now_ms in 0..120_000 {
             for peer in (0..50).map(ValidatorId) {
-                let ask = |query| {
-                    _ = sender
-                        .try_send((peer, Errand::Serve(Request { id: now_ms, query, offset: 0 })))
-                };
-                if peer == honest && now_ms % 5000 == 0 {
-                    [heights, Query::Newest].into_iter().for_each(ask);
+                let ask = |request| _ = sender.try_send((peer, Errand::Serve(request)));
+                let request = Request::of(now_ms, Item::Record(Height(1)));
+                if peer == honest && now_ms % 2500 == 0 {
+                    let probe = Request { id: 0, chunks: Vec::new(), ..request };
+                    [request, probe].into_iter().for_each(ask);
                 } else if peer != honest && now_ms % 1176 == 24 * u64::from(peer.0) % 1176 {
-                    ask(heights);
+                    ask(request);
                 }
             }
             if now_ms % 31 == 0

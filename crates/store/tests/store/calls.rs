@@ -203,9 +203,13 @@ fn ensure(holds: bool, what: impl FnOnce() -> String) -> Result<(), String> {
 
 /// A disk with times of birth, on which a liar's parcels have filled some segments.
 fn disk_with(rounds: u64, retention: Retention) -> SimulatedDisk {
+    disk_made_with(rounds, &options(retention))
+}
+
+fn disk_made_with(rounds: u64, options: &Options) -> SimulatedDisk {
     let disk = new_disk();
     disk.keep_births(BORN);
-    let mut store = start(&disk, retention);
+    let mut store = open(Arc::new(disk.clone()), options).unwrap();
     (1..=rounds).for_each(|round| play_round(&mut store, round, &mut 0).unwrap());
     disk
 }
@@ -236,8 +240,9 @@ fn check_start(store: &Store, synced: u64) -> Result<(), String> {
 }
 
 /// A start, and then load, with the scrubber, a checkpoint of its own and one from peers.
-fn no_fault_loses_anything(retention: Retention, keeps_all: bool, rounds: Range<u64>) {
-    let options = options(retention);
+fn no_fault_loses_anything(options: Options, keeps_all: bool, rounds: Range<u64>) {
+    let Options { retention, ripe_after, .. } = options;
+    let from_peers = (64 + ripe_after).min(ROUNDS) / CHECKPOINT_HEIGHTS * CHECKPOINT_HEIGHTS;
     let life = |disk: &Failing, synced: &mut u64| {
         let Ok(mut store) = disk.open_store(&options) else { return Ok(()) };
         check_start(&store, *synced)?;
@@ -247,13 +252,14 @@ fn no_fault_loses_anything(retention: Retention, keeps_all: bool, rounds: Range<
             .try_for_each(|round| {
                 play_round(&mut store, round, synced).map(|()| scrubber.step()).map(drop)
             })
-            .and_then(|()| SCRIPT.scene(64).write_checkpoint(&mut store));
+            .and_then(|()| SCRIPT.scene(from_peers).write_checkpoint(&mut store));
         Ok::<_, String>(())
     };
     let restart = |disk: &Failing, synced: u64| {
         let store = disk.open_store(&options).map_err(|error| error.to_string())?;
         check_start(&store, synced)?;
         let covered = store.reader.newest_checkpoint().filter(|_| !keeps_all).unwrap_or_default();
+        ensure(serves_any_peer(&store, ripe_after), || "it has pruned too much".into())?;
         for round in covered.0 + 1..=synced {
             let is_held = store.reader.height(Height(round)).is_some();
             ensure(is_held, || format!("height {round} is lost"))?;
@@ -262,7 +268,7 @@ fn no_fault_loses_anything(retention: Retention, keeps_all: bool, rounds: Range<
         Ok::<_, String>(replayed(&store).min(last_signed(&store).unwrap()))
     };
     with_each_fault(
-        || disk_with(rounds.start - 1, retention),
+        || disk_made_with(rounds.start - 1, &options),
         |disk, seed| {
             let mut synced = rounds.start - 1;
             life(disk, &mut synced)?;
@@ -278,12 +284,18 @@ fn no_fault_loses_anything(retention: Retention, keeps_all: bool, rounds: Range<
 
 #[test]
 fn no_failed_call_costs_a_height_or_a_vertex_while_segments_are_pruned_and_compacted() {
-    no_fault_loses_anything(Retention::Bytes(0), false, 26..36);
+    no_fault_loses_anything(options(Retention::Bytes(0)), false, 26..36);
+}
+
+/// The first checkpoint ripens during these rounds, and the fifth is written.
+#[test]
+fn no_failed_call_costs_a_height_or_a_vertex_while_a_checkpoint_ripens() {
+    no_fault_loses_anything(ripening(Retention::Bytes(0), 64), false, 79..83);
 }
 
 #[test]
 fn no_failed_call_costs_a_height_or_a_vertex_where_all_are_kept() {
-    no_fault_loses_anything(Retention::Bytes(4 << 20), true, 19..22);
+    no_fault_loses_anything(options(Retention::Bytes(4 << 20)), true, 19..22);
 }
 
 /// A start that fails to read must not destroy the sign, either.

@@ -239,8 +239,27 @@ pub fn parcels_of(rounds: std::ops::RangeInclusive<u64>) -> Vec<Parcel> {
     rounds.flat_map(|round| SCRIPT.scene(round).parcels.clone()).collect()
 }
 
+/// With this a checkpoint is pruned to at once, so that short scripts reach pruning. The tests of
+/// faults also run with [`RIPENINGS`].
 pub fn options(retention: Retention) -> Options {
     Options { chain: SCRIPT.chain.clone(), validator: ME, retention, ripe_after: 0, threads: 1 }
+}
+
+/// How long a checkpoint takes to ripen: at once, before the next is due, and as in a validator.
+pub const RIPENINGS: [u64; 3] = [0, 8, 64];
+
+pub fn ripening(retention: Retention, ripe_after: u64) -> Options {
+    Options { ripe_after, ..options(retention) }
+}
+
+/// Whether a peer at any height can go on, from the log or by a checkpoint that is ripe.
+pub fn serves_any_peer(store: &Store, ripe_after: u64) -> bool {
+    let logged = store.reader.retained().map_or(0, |held| held.end().0);
+    let last = logged.max(store.reader.newest_checkpoint().unwrap_or_default().0);
+    let is_held = |height: &u64| store.reader.checkpoint_at(Height(*height)).is_some();
+    let ripe = (1..=last.saturating_sub(ripe_after)).rfind(is_held).unwrap_or(0);
+    // A checkpoint has the record of its own height, and peers are served that too.
+    (ripe + 1..=logged).all(|at| store.reader.height(Height(at)).is_some() || is_held(&at))
 }
 
 pub fn new_disk() -> SimulatedDisk {
@@ -255,8 +274,13 @@ pub fn start(disk: &SimulatedDisk, retention: Retention) -> Store {
 
 /// A disk that has seen the first `rounds` rounds, all synced.
 pub fn disk_after(rounds: u64, retention: Retention) -> SimulatedDisk {
+    disk_played(rounds, &options(retention))
+}
+
+/// The same, with any options.
+pub fn disk_played(rounds: u64, options: &Options) -> SimulatedDisk {
     let disk = new_disk();
-    let mut store = start(&disk, retention);
+    let mut store = open(Arc::new(disk.clone()), options).unwrap();
     assert_eq!(play(&mut store, 1..=rounds), rounds);
     store.log.sync().unwrap();
     disk

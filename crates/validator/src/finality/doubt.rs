@@ -13,7 +13,7 @@ use super::catch_up::BEHIND_HEIGHTS;
 use crate::Message;
 use crate::context::Context;
 
-/// It takes about 11 times `answer_within` to turn from pruned heights to a checkpoint.
+/// Long enough to turn from pruned heights to a checkpoint, and to fetch a small one.
 const PATIENCE_IN_ANSWERS: u32 = 30;
 
 /// Why a validator that has the answers to its challenge should not sign yet.

@@ -1,4 +1,4 @@
-//! Which heights are checkpointed, how history is sliced, and when reads open.
+//! Which heights are checkpointed, what a reply holds, and when reads open.
 
 use tidewater_consensus::Load;
 use tidewater_ledger::State;
@@ -66,12 +66,8 @@ impl History for Logged {
         self.0.get(height.0 as usize - 1).cloned()
     }
 
-    fn checkpoint(&self) -> Option<(Arc<HeightRecord>, Bytes)> {
+    fn checkpoint(&self, _: Height) -> Option<(Arc<HeightRecord>, Bytes)> {
         None
-    }
-
-    fn latest(&self) -> Option<Arc<CertifiedHeader>> {
-        self.0.last().map(|record| record.certified.clone())
     }
 
     fn piece(&self, _: Height, _: u32) -> Option<Bytes> {
@@ -80,25 +76,27 @@ impl History for Logged {
 }
 
 #[test]
-fn an_answer_has_the_heights_that_fit_a_slice_or_else_one_alone() {
+fn a_reply_answers_what_fits_its_room_and_is_never_longer_than_it_cost() {
     let chain = config(4).chain;
     let wide = batch(&chain, 0, 11_000);
     let height =
         |(height, batches)| record(&chain, height, &Bytes::new(), &vec![wide.clone(); batches]);
-    let log = Logged((1..).zip([7, 7, 20, 1]).map(height).map(Arc::new).collect());
-    let sizes = Vec::from_iter(log.0.iter().map(|record| record.encode().len()));
-    let served = |from, offset| {
-        let query = Query::Heights { from: Height(from), count: 9 };
-        match Message::decode(&serve(Request { id: 0, query, offset }, &log)) {
-            Ok(Message::Reply { total, bytes, .. }) => (total as usize, bytes.len()),
-            other => panic!("{other:?}"),
-        }
+    let log = Logged((1..).zip([7, 7, 70, 70]).map(height).map(Arc::new).collect());
+    let answered = |room, chunks: &[Chunk]| {
+        let request = Request { id: u64::MAX, named: Height(0), room, chunks: chunks.to_vec() };
+        let (cost, reply) = (request.cost(), serve(request, &log));
+        assert!(reply.len() <= cost.min(crate::MAX_MESSAGE_BYTES));
+        let Ok(Message::Reply(reply)) = Message::decode(&reply) else { panic!("it is no reply") };
+        reply.answers.len()
     };
-    assert_eq!(served(1, 0), (sizes[0] + sizes[1], sizes[0] + sizes[1]));
-    assert_eq!(served(3, 0), (sizes[2], SLICE_BYTES));
-    assert_eq!(served(3, SLICE_BYTES as u64), (sizes[2], sizes[2] - SLICE_BYTES));
-    assert_eq!(served(3, u64::MAX), (sizes[2], 0));
-    assert_eq!(served(5, 0), (0, 0));
+    let records = [1, 2, 3, 4, 5, 6].map(|height| Chunk::Item(Item::Record(Height(height))));
+    assert_eq!([0, 1, 1 << 20, usize::MAX].map(|room| answered(room, &records)), [0, 1, 2, 3]);
+    assert_eq!(answered(1 << 20, &records[4..]), 2);
+    let body = Vec::from_iter((0..70).map(|index| Chunk::Body(Height(3), index)));
+    assert_eq!(answered(usize::MAX, &body), 15);
+    // Each of these has a long height read, for an answer of one byte.
+    let beyond = [3, 4].map(|height| Chunk::Body(Height(height), u32::MAX)).repeat(100);
+    assert_eq!(answered(usize::MAX, &beyond), 1);
 }
 
 #[test]

@@ -142,6 +142,11 @@ impl Witnesses {
         self.spread
     }
 
+    /// The highest certified header that is known here.
+    pub(super) fn highest_header(&self) -> Option<&Header> {
+        self.ahead.values().next_back().or(self.recent.back()).map(|highest| &highest.header)
+    }
+
     /// What a peer is shown when it connects.
     pub(super) fn highest(&self) -> Option<Arc<CertifiedHeader>> {
         self.ahead.values().next_back().or(self.recent.back()).map(|highest| as_signed(highest))

@@ -126,7 +126,8 @@ impl Host {
     fn stamp(&mut self, now: Now, parts: &mut Parts) -> Option<Timestamp> {
         let Parts { cx, clock, finality, .. } = parts;
         clock.see_certified(finality.timestamp(), now.elapsed);
-        let stamp = clock.step(now, self.is_chain_stalled(cx), cx);
+        let is_chain_stalled = self.is_stalled(cx.now) && cx.peers.round() <= self.top() + 1;
+        let stamp = clock.step(now, is_chain_stalled, cx);
         // A peer that was catching up may hold heights that an old image of our disk lacks, and no
         // vertex of ours to show for them.
         let may_sign = self.proposed > Round(0)
@@ -375,10 +376,6 @@ impl Core for Host {
 
     fn is_stalled(&self, now: Duration) -> bool {
         now >= self.stalls_at
-    }
-
-    fn is_chain_stalled(&self, cx: &Context) -> bool {
-        self.is_stalled(cx.now) && cx.peers.round() <= self.top() + 1
     }
 
     fn is_left_behind(&self, _: &Peers) -> bool {

@@ -193,10 +193,6 @@ impl Core for Ordering {
         self.is_stalled(now)
     }
 
-    fn is_chain_stalled(&self, cx: &Context) -> bool {
-        self.is_chain_stalled(cx)
-    }
-
     fn is_left_behind(&self, peers: &Peers) -> bool {
         self.is_left_behind(peers)
     }

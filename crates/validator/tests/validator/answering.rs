@@ -7,7 +7,7 @@ use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tidewater_consensus::{Draft, Slot, Vertex};
 use tidewater_types::{Height, Round, ValidatorId, ValidatorSet, Wire};
-use tidewater_validator::{Fetch, Hinted, Holdings, MAX_MESSAGE_BYTES, Message, Query, Request};
+use tidewater_validator::{Fetch, Hinted, Holdings, Item, MAX_MESSAGE_BYTES, Message, Request};
 
 use crate::liars::Liars;
 use crate::network::{Network, key};
@@ -137,29 +137,21 @@ fn each_vertex_that_a_request_asks_about_is_paid_for_though_none_is_sent() {
 }
 
 #[test]
-fn a_full_slice_of_history_fits_a_message() {
-    let reply = Message::Reply { id: u64::MAX, total: u64::MAX, bytes: vec![0; 2 << 20].into() };
-    assert!((reply.encode().len()..3 << 20).contains(&MAX_MESSAGE_BYTES));
-}
-
-#[test]
-fn history_is_served_at_an_equal_share_of_256_mib_a_second_and_an_offer_costs_a_sixteenth() {
-    let heights = Query::Heights { from: Height(1), count: 1 };
-    // The share is two slices a second, after four at once. One that asks faster is soon refused all.
-    for (query, every_ms, asked, served) in [
-        (heights, 0, 99, 4),
-        (Query::Newest, 0, 99, 64),
-        (heights, 500, 30, 30),
-        (heights, 250, 30, 8),
-    ] {
+fn history_is_served_at_an_equal_share_of_256_mib_a_second_and_a_probe_costs_a_sixteenth() {
+    let full = Request::MAX_ROOM;
+    // The share is two full replies a second, after four at once. One that asks faster is soon refused all.
+    for (room, every_ms, asked, served) in
+        [(full, 0, 99, 4), (0, 0, 99, 64), (full, 500, 30, 30), (full, 250, 30, 8)]
+    {
         let mut network = Network::of(64);
         network.start_holding(0, &[]);
         for id in 0..asked {
-            network.say(1, 0, Message::Request(Request { id, query, offset: 0 }));
+            let request = Request { room, ..Request::of(id, Item::Record(Height(1))) };
+            network.say(1, 0, Message::Request(request));
             network.run_ms(every_ms);
         }
         network.run_ms(10);
-        assert_eq!(network.served, served, "{query:?} every {every_ms} ms");
+        assert_eq!(network.served, served, "{room} bytes every {every_ms} ms");
     }
 }
 

@@ -2,12 +2,12 @@
 
 use tidewater_types::protocol::MAX_HEIGHT_WEIGHT;
 use tidewater_types::{
-    AccountId, CertifiedHeader, Height, Posting, Protocol, Round, Transaction, Wire,
+    AccountId, CertifiedHeader, Height, Outline, Posting, Protocol, Round, Transaction, Wire,
 };
-use tidewater_validator::{Message, Query, Request, Tuning};
+use tidewater_validator::{Answer, Chunk, Message, Reply, Tuning};
 
 use crate::liars::Liars;
-use crate::network::Network;
+use crate::network::{Network, first_height};
 
 #[test]
 fn a_silent_source_does_not_hold_things_up_for_longer_each_time() {
@@ -29,7 +29,8 @@ fn a_silent_source_does_not_hold_things_up_for_longer_each_time() {
 #[test]
 fn an_archive_never_skips_history_by_a_checkpoint() {
     for archive in [false, true] {
-        let mut network = Network::of(4);
+        let protocol = Protocol { checkpoint_heights: 300, ..Protocol::default() };
+        let mut network = Network::with_protocol(4, protocol);
         network.archive = archive;
         (0..3).for_each(|id| network.start(id));
         network.run_ms(40_000);
@@ -38,6 +39,7 @@ fn an_archive_never_skips_history_by_a_checkpoint() {
         network.run_ms(2000);
         assert!(network.status(3).certified_height > far_ahead);
         assert_eq!(network.checkpoint_asked_for, !archive);
+        assert_eq!(network.records(3).zip(1..).all(|(it, at)| it.height().0 == at), archive);
     }
 }
 
@@ -117,31 +119,28 @@ fn a_checkpoint_is_taken_from_the_only_honest_validator_that_is_ahead() {
     assert!(network.height(1) > before + 100, "the chain has stopped");
 }
 
-/// The liar answers with full slices for as long as it is asked, after a true start.
+/// The liar begins each height truly, with its certified header.
 #[test]
-fn a_false_total_is_not_believed_beyond_what_the_certified_height_allows() {
+fn a_length_that_the_certified_header_does_not_bear_out_is_not_believed() {
     let (liar, absentee, mut network) = (5, 6, Network::of(7));
     (0..5).for_each(|id| network.start(id));
     network.run_ms(10_000);
     network.start(absentee);
     (0..5).for_each(|id| network.cut(id, absentee));
     let boast = Message::Progress { height: Height(u64::MAX), round: Round(0) };
-    let mut furthest = None;
+    let mut asked = Vec::new();
     network.run_ms_with(30_000, |network| {
         network.say(liar, absentee, boast.clone());
-        for (_, _, Request { id, query, offset }) in network.history_requests() {
-            let Query::Heights { from, .. } = query else { continue };
-            let mut bytes = network.record(0, from).encode().to_vec();
-            bytes.resize(2 << 20, 0);
-            network.say(
-                liar,
-                absentee,
-                Message::Reply { id, total: 60 << 20, bytes: bytes.into() },
-            );
-            furthest = furthest.max(Some(offset));
+        for (_, _, request) in network.history_requests() {
+            let Some(height) = first_height(&request) else { continue };
+            let certified = network.record(0, height).certified.clone();
+            let outline = Outline::of(&vec![0; 60 << 20]);
+            let answers = vec![Answer::Outlined { certified, outline, first: Default::default() }];
+            network.say(liar, absentee, Message::Reply(Reply { id: request.id, answers }));
+            asked.extend(request.chunks);
         }
     });
-    assert_eq!(furthest, Some(0));
+    assert!(!asked.is_empty() && asked.iter().all(|chunk| matches!(chunk, Chunk::Item(_))));
 }
 
 /// One validator returns to find its heights pruned. The liar then leaves for good, and the other
@@ -179,13 +178,13 @@ fn pruned_heights_are_passed_by_a_checkpoint() {
 }
 
 #[test]
-fn a_checkpoint_that_only_a_departed_liar_offered_costs_a_retry() {
+fn a_checkpoint_that_a_departed_liar_began_is_finished_by_the_rest() {
     assert_eq!(absences_that_halt(true), []);
 }
 
-/// The liars stay, and offer a later checkpoint every time that they are asked.
+/// The liars stay, and serve the manifest but none of the pieces.
 #[test]
-fn liars_that_keep_offering_checkpoints_of_their_own_delay_nobody() {
+fn liars_that_begin_a_checkpoint_and_keep_back_its_pieces_delay_nobody() {
     let protocol = Protocol { checkpoint_heights: 64, ..Protocol::default() };
     for absentee in [0, 4, 6] {
         let mut network = Network::with_protocol(10, protocol);
@@ -203,7 +202,7 @@ fn liars_that_keep_offering_checkpoints_of_their_own_delay_nobody() {
     }
 }
 
-/// No `f + 1` peers agree, so the liars' checkpoint cannot be told from the true one but by trying.
+/// More than `f` peers lack it, and the liars serve only its manifest.
 #[test]
 fn a_checkpoint_that_one_honest_validator_holds_is_found_among_the_liars() {
     let protocol = Protocol { checkpoint_heights: 64, ..Protocol::default() };
@@ -260,9 +259,7 @@ fn lost_heights_are_fetched_from_the_one_peer_that_holds_them() {
         network.mend(0, lost.clone());
         network.run_ms_with(1000, |network| {
             for (from, liar, request) in network.history_requests() {
-                let bytes = forged.encode();
-                let reply = Message::Reply { id: request.id, total: bytes.len() as u64, bytes };
-                network.say(liar, from, reply);
+                network.reply(liar, from, &request, Some(forged.encode()));
             }
         });
     }
@@ -282,8 +279,8 @@ fn a_peers_copy_of_a_height_that_is_being_executed_here_waits_for_the_result() {
     network.start_holding(0, &Vec::from_iter((1..=4).flat_map(|round| source.proposals(round))));
     network.say(1, 0, Message::Progress { height: Height(1), round: Round(0) });
     network.run_ms(700);
-    let (.., Request { id, .. }) = network.history_requests()[0];
-    network.say(1, 0, Message::Reply { id, total: bytes.len() as u64, bytes });
+    let (.., request) = network.history_requests().remove(0);
+    network.reply(1, 0, &request, Some(bytes));
     network.run_ms(100);
     assert_eq!((network.status(0).ordered_height.0, network.height(0)), (1, 0));
     network.stuck.clear();

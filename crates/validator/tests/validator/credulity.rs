@@ -2,7 +2,7 @@
 
 use tidewater_consensus::Vertex;
 use tidewater_types::{Height, Protocol, Wire};
-use tidewater_validator::{Message, Phase, Query, Request};
+use tidewater_validator::{Item, Message, Phase, Request};
 
 use crate::liars::Liars;
 use crate::network::{Network, plain};
@@ -109,7 +109,7 @@ fn served_forgeries(pruning: bool) -> u64 {
     network.link(0, true);
     network.run_ms(5000);
     let served = network.served;
-    assert!(served > 0 && network.checkpoint_asked_for == pruning, "it was not tempted");
+    assert!(served > 0 && (network.checkpoints_served > 0) == pruning, "it was not tempted");
     assert!(network.records(0).all(|record| record.verify(&network.chain).is_ok()));
     assert!(network.height(0) < own + 10, "it went on from a forgery");
 
@@ -133,8 +133,8 @@ fn an_uncertified_checkpoint_is_refused() {
 fn a_flood_of_requests_for_history_is_mostly_not_served() {
     let mut network = Network::of(4);
     network.start(0);
-    let query = Query::Heights { from: Height(1), count: 1 };
-    (0..1000).for_each(|id| network.say(1, 0, Message::Request(Request { id, query, offset: 0 })));
+    let item = Item::Record(Height(1));
+    (0..1000).for_each(|id| network.say(1, 0, Message::Request(Request::of(id, item))));
     network.run_ms(100);
     assert!((1..100).contains(&network.served), "{} were served", network.served);
 }

@@ -4,10 +4,10 @@ use std::collections::BTreeMap;
 
 use tidewater_consensus::Equivocation;
 use tidewater_types::{Header, Height, Round, Wire};
-use tidewater_validator::{Hinted, Message, Phase, Query, Record, Request, Tuning};
+use tidewater_validator::{Hinted, Message, Phase, Record, Tuning};
 
 use crate::lost_disk::payment;
-use crate::network::{Network, plain};
+use crate::network::{Network, first_height, plain};
 
 fn patient(size: u16) -> Network {
     let mut network = Network::of(size);
@@ -216,18 +216,14 @@ fn beside_dripped_heights() -> Network {
     network.tell(3, 0..3, Message::Certificate(certified));
     let mut due_ms = BTreeMap::new();
     network.run_ms_with(300_000, |network| {
-        for (to, _, Request { id, query, .. }) in network.history_requests() {
+        for (to, _, request) in network.history_requests() {
             let (now_ms, due_ms) = (network.now_ms(), due_ms.entry(to).or_insert(0));
-            let bytes = match query {
-                Query::Heights { from, .. }
-                    if now_ms >= *due_ms && from.0 == network.height(to) + 1 =>
-                {
-                    *due_ms = now_ms + 20_000;
-                    earlier.record(3, from).encode()
-                }
-                _ => Default::default(),
-            };
-            network.say(3, to, Message::Reply { id, total: bytes.len() as u64, bytes });
+            let is_due = |from: &Height| now_ms >= *due_ms && from.0 == network.height(to) + 1;
+            let bytes = first_height(&request).filter(is_due).map(|from| {
+                *due_ms = now_ms + 20_000;
+                earlier.record(3, from).encode()
+            });
+            network.reply(3, to, &request, bytes);
         }
     });
     assert!(network.height(0) > 10, "{}", network.height(0));

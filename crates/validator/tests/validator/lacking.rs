@@ -4,10 +4,10 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use tidewater_types::{Height, Round, ValidatorId};
-use tidewater_validator::{Message, Query};
+use tidewater_validator::Message;
 
 use crate::liars::Liars;
-use crate::network::Network;
+use crate::network::{Network, first_height};
 
 const VICTIM: u16 = 42;
 const LIARS: Range<u16> = 43..64;
@@ -57,9 +57,8 @@ fn a_peer_that_once_lacked_a_height_is_asked_for_it_again() {
     let mut answers = 0;
     assert!(LIARS.cycle().take(40).any(|liar| {
         for (_, to, request) in network.history_requests() {
-            if matches!(request.query, Query::Heights { .. }) {
-                let reply = Message::Reply { id: request.id, total: 1, bytes: Bytes::new() };
-                network.say(to, VICTIM, reply);
+            network.reply(to, VICTIM, &request, Some(Bytes::new()));
+            if first_height(&request).is_some() {
                 network.say(to, VICTIM, claim(0));
                 answers += 1;
             }

@@ -5,12 +5,11 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::Bytes;
 use tidewater_consensus::Vertex;
 use tidewater_types::{
     AccountId, CertifiedHeader, Header, Height, Posting, Round, Transaction, Wire,
 };
-use tidewater_validator::{Message, Query, RIPE_AFTER, Record, Request, Tuning};
+use tidewater_validator::{Message, RIPE_AFTER, Record, Tuning};
 
 use crate::lost_disk::payment;
 use crate::network::{Network, plain};
@@ -418,19 +417,11 @@ fn an_override_that_was_left_on_gives_up_no_later_parcel() {
 }
 
 /// Validator 0 has the only disk that is left, and has pruned its first heights. Returns its last.
-/// Unless `is_ripe`, it has pruned to a checkpoint at once, as the first release did.
-fn pruned(
-    is_ripe: bool,
-    size: u16,
-    wiped: Range<u16>,
-    configure: impl Fn(&mut Network),
-) -> (Network, Header) {
+fn pruned(size: u16, wiped: Range<u16>, configure: impl Fn(&mut Network)) -> (Network, Header) {
     let mut network = Network::of(size);
     network.pruning = true;
-    network.hasty.extend((!is_ripe).then_some(0));
     (0..wiped.end).for_each(|id| network.start(id));
-    let age = if is_ripe { RIPE_AFTER } else { 0 };
-    while network.checkpoint(0).is_none_or(|at| (at + age).0 > network.height(0)) {
+    while network.checkpoint(0).is_none_or(|at| (at + RIPE_AFTER).0 > network.height(0)) {
         network.run_ms(1000);
     }
     network.link(0, false);
@@ -443,18 +434,17 @@ fn pruned(
     (network, last)
 }
 
-/// Runs for a second in which the `liars` claim more than there is, and each offers a checkpoint of its own. They
-/// answer other requests with nonsense, or not at all.
+/// Runs for a second in which the `liars` claim more than there is. They answer
+/// requests with nonsense, or not at all.
 fn run_beside_false_offers(network: &mut Network, liars: Range<u16>, are_silent: bool) {
     for liar in liars.clone() {
         let claim = Message::Progress { height: Height(99_999), round: Round(0) };
         network.tell(liar, 0..liars.start, claim);
     }
     network.run_ms_with(1000, |network| {
-        for (from, liar, Request { id, query, .. }) in network.history_requests() {
-            if query == Query::Newest || !are_silent {
-                let bytes = Height(90_000 + u64::from(liar)).encode();
-                network.say(liar, from, Message::Reply { id, total: bytes.len() as u64, bytes });
+        for (from, liar, request) in network.history_requests() {
+            if !are_silent {
+                network.reply(liar, from, &request, Some(Height(90_000).encode()));
             }
         }
     });
@@ -475,99 +465,59 @@ fn reach(network: &mut Network, last: Header, liars: Range<u16>, are_silent: boo
 
 #[test]
 fn archives_do_not_contradict_heights_that_the_only_disk_has_pruned() {
-    for is_ripe in [false, true] {
-        let (mut network, last) = pruned(is_ripe, 4, 1..4, |network| network.archive = true);
-        assert!(reach(&mut network, last, 4..4, true) && resumes(&mut network, 30));
-        assert_eq!(*network.record(3, last.height).header(), last);
-    }
+    let (mut network, last) = pruned(4, 1..4, |network| network.archive = true);
+    assert!(reach(&mut network, last, 4..4, true) && resumes(&mut network, 30));
+    assert_eq!(*network.record(3, last.height).header(), last);
 }
 
 #[test]
 fn long_timeouts_do_not_use_up_the_wait_for_the_only_disk() {
-    for is_ripe in [false, true] {
-        let slow = |network: &mut Network| network.tuning.answer_within = Duration::from_secs(40);
-        let (mut network, last) = pruned(is_ripe, 4, 1..4, slow);
-        assert!(reach(&mut network, last, 4..4, true));
-    }
+    let slow = |network: &mut Network| network.tuning.answer_within = Duration::from_secs(40);
+    let (mut network, last) = pruned(4, 1..4, slow);
+    assert!(reach(&mut network, last, 4..4, true));
 }
 
 #[test]
 fn a_false_offer_of_a_checkpoint_does_not_hide_the_only_true_one() {
-    for is_ripe in [false, true] {
-        for are_silent in [true, false] {
-            let (mut network, last) = pruned(is_ripe, 7, 1..6, |_| ());
-            assert!(reach(&mut network, last, 6..7, are_silent));
-        }
+    for are_silent in [true, false] {
+        let (mut network, last) = pruned(7, 1..6, |_| ());
+        assert!(reach(&mut network, last, 6..7, are_silent));
     }
 }
 
 /// Long timeouts stand in for many liars.
 #[test]
 fn liars_that_take_turns_with_false_offers_do_not_use_up_the_wait_for_the_only_disk() {
-    for is_ripe in [false, true] {
-        let slow = |network: &mut Network| network.tuning.answer_within = Duration::from_secs(20);
-        let (mut network, last) = pruned(is_ripe, 10, 1..7, slow);
-        assert!(reach(&mut network, last, 7..10, true));
-    }
-}
-
-/// Before the heights seem pruned, all the liars offer a true checkpoint that is too early to be worth taking.
-#[test]
-fn an_offer_that_is_declined_does_not_use_up_the_wait_for_the_only_disk() {
-    for is_ripe in [false, true] {
-        let slow = |network: &mut Network| network.tuning.answer_within = Duration::from_secs(20);
-        let (mut network, last) = pruned(is_ripe, 10, 1..7, slow);
-        let early = (network.record(0, Height(1)).clone(), Bytes::new());
-        let early = (early, network.record(0, Height(1) + RIPE_AFTER).certified.clone()).encode();
-        let mut declined = BTreeSet::new();
-        for liar in 7..10 {
-            network.tell(liar, 0..7, Message::Progress { height: Height(99_999), round: Round(0) });
-        }
-        network.run_ms_with(30_000, |network| {
-            for (from, liar, Request { id, query, .. }) in network.history_requests() {
-                let bytes = match query {
-                    Query::Newest => Height(1).encode(),
-                    Query::Checkpoint(_) if declined.insert(from) => early.clone(),
-                    _ if liar == 7 => Bytes::new(),
-                    _ => continue,
-                };
-                network.say(liar, from, Message::Reply { id, total: bytes.len() as u64, bytes });
-            }
-        });
-        assert_eq!(declined.len(), 6);
-        assert!(reach(&mut network, last, 7..10, true));
-    }
+    let slow = |network: &mut Network| network.tuning.answer_within = Duration::from_secs(20);
+    let (mut network, last) = pruned(10, 1..7, slow);
+    assert!(reach(&mut network, last, 7..10, true));
 }
 
 /// A bad answer stands in for a late one.
 #[test]
 fn the_only_disk_is_still_waited_for_after_it_has_failed_its_first_turn() {
-    for is_ripe in [false, true] {
-        let slow = |network: &mut Network| network.tuning.answer_within = Duration::from_secs(20);
-        let (mut network, last) = pruned(is_ripe, 10, 1..7, slow);
-        (network.forging, network.manifests_served) = (true, 0);
-        while network.manifests_served < 6 {
-            run_beside_false_offers(&mut network, 7..10, true);
-            assert!((1..7).all(|id| network.status(id).proposals == 0));
-        }
-        network.forging = false;
-        assert!(reach(&mut network, last, 7..10, true));
+    let slow = |network: &mut Network| network.tuning.answer_within = Duration::from_secs(20);
+    let (mut network, last) = pruned(10, 1..7, slow);
+    (network.forging, network.checkpoints_served) = (true, 0);
+    while network.checkpoints_served < 6 {
+        run_beside_false_offers(&mut network, 7..10, true);
+        assert!((1..7).all(|id| network.status(id).proposals == 0));
     }
+    network.forging = false;
+    assert!(reach(&mut network, last, 7..10, true));
 }
 
 #[test]
 fn the_only_disk_is_waited_for_however_many_turns_it_fails() {
-    for is_ripe in [false, true] {
-        let slow = |network: &mut Network| network.tuning.answer_within = Duration::from_secs(20);
-        let (mut network, last) = pruned(is_ripe, 10, 1..7, slow);
-        (network.forging, network.manifests_served) = (true, 0);
-        while network.manifests_served < 3 * 6 {
-            run_beside_false_offers(&mut network, 7..10, true);
-            assert!((1..7).all(|id| network.status(id).proposals == 0));
-        }
-        network.forging = false;
-        assert!(reach(&mut network, last, 7..10, true));
+    let slow = |network: &mut Network| network.tuning.answer_within = Duration::from_secs(20);
+    let (mut network, last) = pruned(10, 1..7, slow);
+    (network.forging, network.checkpoints_served) = (true, 0);
+    while network.checkpoints_served < 3 * 6 {
+        run_beside_false_offers(&mut network, 7..10, true);
+        assert!((1..7).all(|id| network.status(id).proposals == 0));
     }
+    network.forging = false;
+    assert!(reach(&mut network, last, 7..10, true));
 }
 
 /// Validator 3 has the only heights that are left. The others are wiped, and nothing that it serves reaches them.
@@ -748,8 +698,8 @@ fn a_liar_with_a_false_offer_does_not_block_the_override() {
         let mut told = BTreeSet::new();
         while told.len() < 3 {
             network.run_ms(10);
-            for (from, _, Request { id, .. }) in network.history_requests() {
-                network.say(3, from, Message::Reply { id, total: 0, bytes: Default::default() });
+            for (from, _, request) in network.history_requests() {
+                network.reply(3, from, &request, None);
                 told.insert(from);
             }
         }

@@ -3,10 +3,10 @@
 use std::ops::Range;
 
 use tidewater_types::{Height, Kind, Protocol, Round, Transaction, ValidatorId, Wire};
-use tidewater_validator::{HeaderSignature, Message, Query, Request};
+use tidewater_validator::{HeaderSignature, Message};
 
 use crate::liars::Liars;
-use crate::network::{Network, key};
+use crate::network::{Network, first_height, key};
 
 const CHECKPOINT: u64 = 64;
 
@@ -110,7 +110,7 @@ fn a_checkpoint_is_taken_whose_certificate_rests_on_a_height_that_cannot_be_comp
     assert!(network.checkpoint(VICTIM) > Some(Height(CHECKPOINT)));
 }
 
-/// One honest validator executes a height, and only the liar gets that signature. The liar offers its
+/// One honest validator executes a height, and only the liar gets that signature. The liar serves its
 /// checkpoint at once, so that the rest would pass the height by that. The first is away meanwhile,
 /// and would come back to a later checkpoint. Until then large messages do not reach the archive.
 /// Nobody prunes.
@@ -124,7 +124,6 @@ fn offered_a_way_past_a_height() -> (Network, Height) {
         network.start(id);
     }
     network.run_ms(1000);
-    network.hasty.insert(liar);
     network.starved = [other, archive].into();
     network.stuck.insert(liar);
     network.submit(liar, &network.batch(0, u64::MAX, &[Transaction::Noop {}]), 0);
@@ -142,6 +141,8 @@ fn offered_a_way_past_a_height() -> (Network, Height) {
     network.forget_heights(liar, &(Height(1)..=Height(32)));
     network.boasters.clear();
     network.run_ms(1000);
+    let shown = network.records(liar).next_back().unwrap().certified.clone();
+    network.say(liar, other, Message::Witness(shown));
     network.starved.remove(&other);
     let until_ms = network.now_ms() + 120_000;
     while network.height(other) < 100 && network.now_ms() < until_ms {
@@ -206,16 +207,9 @@ fn an_archive_gets_every_height_from_a_holder_that_was_away_and_then_prunes() {
             network.mend(archive, Height(first_lacking)..=Height(first_lacking + 255));
         }
         network.run_ms_with(1000, |network| {
-            for (asker, _, Request { id, query, .. }) in network.history_requests() {
-                if let Query::Heights { from, .. } = query
-                    && let Some(bytes) = copies.get(from.0 as usize - 1).cloned()
-                {
-                    network.say(
-                        liar,
-                        asker,
-                        Message::Reply { id, total: bytes.len() as u64, bytes },
-                    );
-                }
+            for (asker, _, request) in network.history_requests() {
+                let bytes = first_height(&request).and_then(|at| copies.get(at.0 as usize - 1));
+                network.reply(liar, asker, &request, bytes.cloned());
             }
         });
     }
@@ -272,23 +266,4 @@ fn goes_on_beside_liars_that_drop_their_links(period: u64, apart: u64) {
         network.height(0) > stopped_at + 4
     });
     assert!(goes_on);
-}
-
-/// As the first release could leave them. Validator 2 stays down, so no checkpoint ripens without 3.
-#[test]
-fn a_chain_goes_on_whose_validators_have_pruned_to_an_unripe_checkpoint() {
-    let protocol = Protocol { checkpoint_heights: CHECKPOINT, ..Protocol::default() };
-    let mut network = Network::with_protocol(4, protocol);
-    network.pruning = true;
-    network.hasty.extend(0..3);
-    (0..4).for_each(|id| network.start(id));
-    network.run_ms(500);
-    network.link(3, false);
-    while network.height(0) < CHECKPOINT + 40 {
-        network.run_ms(100);
-    }
-    network.link(3, true);
-    network.link(2, false);
-    network.run_ms(30_000);
-    assert!(network.height(3) > 2 * CHECKPOINT);
 }

@@ -1,238 +1,193 @@
-//! Fetching one checkpoint: its record and manifest from a sponsor, then pieces from many peers.
+//! Fetching one checkpoint: its record, then its manifest, then its pieces. Execution checks the
+//! manifest against the record's state root, and each piece against the manifest.
 //!
-//! Execution checks each piece against the certified state root. This keeps track of which are in, and
-//! of who has failed to bring any. A download that `f + 1` peers may hold has no overall timeout, since liars
-//! could use that up by answering slowly. It is abandoned as hopeless only once every peer has failed it.
+//! Headers say which checkpoint to fetch, so no peer can offer one of its own. But a validator skips
+//! a checkpoint that falls due while it is stopped or still writing the last, so all may lack the
+//! one that is named. The search then goes back through the earlier ones.
+//!
+//! Invariant: a download is left only if an honest peer lacks its checkpoint, or all that are linked.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::Bytes;
-use tidewater_types::{Committee, Height, HeightRecord, ValidatorId, ValidatorSet};
+use tidewater_types::{Chain, Height, HeightRecord, ValidatorId, ValidatorSet};
 
-use super::offers::Offer;
-use super::requests::Requests;
-use crate::Query;
+use super::records::Records;
+use super::{Falsehood, MeanBytes, collected_after};
 use crate::finality::execution::Task;
-use crate::outbox::Outbox;
+use crate::finality::history::{Answer, Chunk, Item, MAX_CHUNKS};
 use crate::peers::Peers;
 
-/// The most pieces that may wait for execution to check them.
-const MAX_BEING_CHECKED: usize = 32;
+/// Each lap of the search may go back by this many more checkpoints than the last.
+const STEPS_IN_A_LAP: u32 = 8;
 
-pub(super) struct Download {
-    pub(super) height: Height,
-    /// The peers that have said they hold it.
-    pub(super) sponsors: ValidatorSet,
-    stage: Stage,
-    /// The peers that have since said they do not.
-    lacking: ValidatorSet,
-    /// The peers that were late or false since the last good piece.
-    failed: ValidatorSet,
-    /// The peers whose link has gone during a request since then.
-    interrupted: ValidatorSet,
-    /// When its pace was first looked at, and since when it has been in doubt and had a rival.
-    began: Option<Duration>,
-    contested_since: Option<Duration>,
+/// Goes to execution with a manifest or a piece, and comes back with the verdict.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Ticket {
+    pub(super) peer: ValidatorId,
+    /// When its download began.
+    download: Duration,
 }
 
 enum Stage {
-    AwaitingManifest,
-    /// Execution is checking the manifest that this peer sent.
-    CheckingManifest(Arc<HeightRecord>, ValidatorId),
-    Pieces {
-        record: Arc<HeightRecord>,
-        count: u32,
-        missing: BTreeSet<u32>,
-        being_checked: BTreeMap<u32, ValidatorId>,
-    },
+    Record(Records),
+    Manifest(Arc<HeightRecord>),
+    Pieces { record: Arc<HeightRecord>, missing: BTreeSet<u32>, mean: MeanBytes },
+}
+
+/// How far the search for a checkpoint that some peer holds has come.
+///
+/// A silent peer may be a liar, or the only holder. So the search waits for those before each step
+/// back. It begins again from the named checkpoint in laps, each more patient than the last.
+#[derive(Clone, Copy)]
+struct Search {
+    named: Height,
+    lap: u32,
+    waits: u32,
+}
+
+pub(super) struct Download {
+    pub(super) height: Height,
+    stage: Stage,
+    search: Search,
+    began_at: Duration,
+    /// When something last verified.
+    progress_at: Duration,
+    /// The peers whose last word was that they lack it.
+    lacking: ValidatorSet,
 }
 
 impl Download {
-    pub(super) fn new(Offer { height, sponsors }: Offer) -> Self {
-        let (lacking, failed, interrupted, began, contested_since) = Default::default();
-        let stage = Stage::AwaitingManifest;
-        Self { height, sponsors, stage, lacking, failed, interrupted, began, contested_since }
+    /// Starts on the checkpoint that is `named`.
+    pub(super) fn new(named: Height, now: Duration) -> Self {
+        Self::of(named, Search { named, lap: 1, waits: 0 }, now)
     }
 
-    /// The download of the later checkpoint that `from` has sent in its place. What the other peers have failed still
-    /// counts, or two liars could supersede each other's false manifests for ever.
-    pub(super) fn successor(&self, height: Height, from: ValidatorId) -> Self {
-        let sponsors = [from].into_iter().collect();
-        let (failed, contested_since) = (self.failed - sponsors, self.contested_since);
-        Self { failed, contested_since, ..Self::new(Offer { height, sponsors }) }
+    fn of(height: Height, search: Search, now: Duration) -> Self {
+        let (stage, lacking) = (Stage::Record(Records::default()), ValidatorSet::default());
+        Self { height, stage, search, began_at: now, progress_at: now, lacking }
     }
 
-    pub(super) fn awaits_manifest(&self) -> bool {
-        matches!(self.stage, Stage::AwaitingManifest)
-    }
-
-    /// Its verified record, while a manifest for that stands.
+    /// Its verified record.
     pub(super) fn record(&self) -> Option<&Arc<HeightRecord>> {
         match &self.stage {
-            Stage::AwaitingManifest => None,
-            Stage::CheckingManifest(record, _) | Stage::Pieces { record, .. } => Some(record),
+            Stage::Record(_) => None,
+            Stage::Manifest(record) | Stage::Pieces { record, .. } => Some(record),
         }
     }
 
-    /// Its record, once every piece is in.
-    pub(super) fn complete(&self) -> Option<&Arc<HeightRecord>> {
-        let Stage::Pieces { record, missing, .. } = &self.stage else { return None };
-        missing.is_empty().then_some(record)
+    pub(super) fn is_complete(&self) -> bool {
+        matches!(&self.stage, Stage::Pieces { missing, .. } if missing.is_empty())
     }
 
-    /// Whether it may be that only liars hold it. They cannot make this so of a checkpoint that
-    /// `f + 1` honest peers hold.
-    pub(super) fn is_doubtful(&self, committee: Committee, connected: ValidatorSet) -> bool {
-        (self.sources(connected) - self.lacking).len() < committee.one_honest()
-    }
-
-    /// Whether all its sponsors, or `f + 1` of them and so an honest one, now lack it or have failed.
-    /// Other peers do not count, or liars could stand in for a few honest sponsors.
-    pub(super) fn is_superseded(&self, committee: Committee) -> bool {
-        let gone = (self.lacking | self.failed) & self.sponsors;
-        gone.len() >= self.sponsors.len().min(committee.one_honest())
-    }
-
-    /// Whether there is nobody left to ask. With no links at all, the pieces so far are kept.
-    pub(super) fn is_hopeless(&self, connected: ValidatorSet) -> bool {
-        let is_checking = match &self.stage {
-            Stage::AwaitingManifest => false,
-            Stage::CheckingManifest(..) => true,
-            Stage::Pieces { missing, being_checked, .. } => {
-                missing.is_empty() || !being_checked.is_empty()
-            }
-        };
-        !is_checking
-            && !connected.is_empty()
-            && (self.sources(connected) - self.lacking - self.failed).is_empty()
-    }
-
-    /// Whether it is more than an eighth of its `turn` behind the pace that would finish in that time. So one
-    /// that is much too slow ends early, and little is thrown away. It has no turn while it is not contested.
-    ///
-    /// The turn grows to twice the time that it had run until then. Otherwise a liar could make its offer when
-    /// a long download is nearly done, and do so again for each doubling.
-    pub(super) fn falls_behind(&mut self, turn: Option<&mut Duration>, now: Duration) -> bool {
-        let began = *self.began.get_or_insert(now);
-        self.contested_since = turn.is_some().then(|| self.contested_since.unwrap_or(now));
-        let Some((turn, since)) = turn.zip(self.contested_since) else { return false };
-        *turn = (*turn).max(2 * since.saturating_sub(began));
-        let earned = match &self.stage {
-            Stage::Pieces { missing, .. } if missing.is_empty() => return false,
-            Stage::Pieces { count, missing, .. } => *turn / *count * (count - missing.len() as u32),
-            _ => Duration::ZERO,
-        };
-        now.saturating_sub(since) > earned + *turn / 8
-    }
-
-    /// Whether some peer lacks it and has never offered it. That peer may only have been slower to write it.
-    pub(super) fn was_asked_too_soon(&self) -> bool {
-        !(self.lacking - self.sponsors).is_empty()
-    }
-
-    /// Each peer is believed once, so that liars cannot keep a download alive by changing their word.
-    pub(super) fn add_sponsor(&mut self, peer: ValidatorId) {
-        if self.sponsors.insert(peer) {
-            self.lacking.remove(peer);
-        }
-    }
-
-    /// Asks peers `among` these for what is missing and not on its way.
-    ///
-    /// The more peers have been slow since the last good piece, the more are asked at once, as far as there is
-    /// room. Otherwise `f` liars in a row could each sit on the manifest, or on the last piece, for a second.
-    pub(super) fn ask(
-        &self,
-        among: ValidatorSet,
-        requests: &mut Requests,
-        peers: &mut Peers,
+    /// The download that should replace this one, if any, for a validator that needs `next`.
+    pub(super) fn successor(
+        &mut self,
+        (next, named): (Height, Height),
+        patience: Duration,
+        peers: &Peers,
         now: Duration,
-    ) {
-        let (height, under_way) = (self.height, Vec::from_iter(requests.under_way(now)));
-        let wanted: Vec<_> = match &self.stage {
-            Stage::AwaitingManifest => vec![Query::Checkpoint(height)],
-            Stage::CheckingManifest(..) => Vec::new(),
-            Stage::Pieces { missing, being_checked, .. } => (missing.iter())
-                .filter(|index| !being_checked.contains_key(index))
-                .take(MAX_BEING_CHECKED.saturating_sub(being_checked.len()))
-                .map(|&index| Query::Piece { height, index })
-                .collect(),
-        };
-        let untried = self.sources(peers.connected() & among) - self.lacking - self.failed;
-        let due = wanted.iter().filter(|query| !under_way.contains(query));
-        let copies = 1 + self.failed.len() / wanted.len().max(1);
-        for &query in (0..copies).flat_map(|_| due.clone()) {
-            if !requests.ask(query, peers, |peer, _| untried.contains(peer), now) {
-                break;
-            }
+    ) -> Option<Self> {
+        let connected = peers.connected();
+        let do_all_lack = !connected.is_empty() && (connected - self.lacking).is_empty();
+        if self.is_complete() || !(do_all_lack || peers.has_one_honest(self.lacking)) {
+            return None;
         }
+        if named > self.search.named {
+            return Some(Self::new(named, now));
+        }
+        if now >= self.progress_at + patience * self.search.lap {
+            (self.search.waits, self.progress_at) = (self.search.waits + 1, now);
+        } else if !do_all_lack || matches!(self.stage, Stage::Pieces { .. }) {
+            return None;
+        }
+        let mut earlier = self.record().map(|record| record.header().previous_checkpoint());
+        if self.search.waits > STEPS_IN_A_LAP * self.search.lap {
+            (self.search.lap, self.search.waits, earlier) = (self.search.lap + 1, 0, None);
+        }
+        let height = earlier.filter(|earlier| *earlier >= next).unwrap_or(self.search.named);
+        (height != self.height).then(|| Self::of(height, self.search, now))
+    }
+
+    pub(super) fn wanted(&mut self) -> Vec<(Chunk, usize)> {
+        let height = self.height;
+        match &mut self.stage {
+            Stage::Record(records) => records.wanted([height].into_iter()),
+            Stage::Manifest(_) => vec![(Chunk::Item(Item::Manifest(height)), 0)],
+            Stage::Pieces { missing, mean, .. } => (missing.iter().take(MAX_CHUNKS))
+                .map(|index| (Chunk::Item(Item::Piece(height, *index)), mean.get()))
+                .collect(),
+        }
+    }
+
+    /// Whether it is what this download is fetching now.
+    pub(super) fn needs(&self, item: Item) -> bool {
+        item.height() == self.height
+            && match (&self.stage, item) {
+                (Stage::Record(_), Item::Record(_)) | (Stage::Manifest(_), Item::Manifest(_)) => {
+                    true
+                }
+                (Stage::Pieces { missing, .. }, Item::Piece(_, index)) => missing.contains(&index),
+                _ => false,
+            }
     }
 
     pub(super) fn note_lacking(&mut self, peer: ValidatorId) {
         self.lacking.insert(peer);
     }
 
-    pub(super) fn note_failure(&mut self, peer: ValidatorId) {
-        self.failed.insert(peer);
-    }
-
-    /// The first may be the fault of our own network. If none counted, two liars could drop their links in turn for ever.
-    pub(super) fn note_interruption(&mut self, peer: ValidatorId) {
-        if !self.interrupted.insert(peer) {
-            self.note_failure(peer);
-        }
-    }
-
-    /// Execution has been given the manifest that `from` sent with this verified record.
-    pub(super) fn receive_manifest(&mut self, from: ValidatorId, record: Arc<HeightRecord>) {
-        assert!(self.awaits_manifest() && record.height() == self.height);
-        self.stage = Stage::CheckingManifest(record, from);
-    }
-
-    /// Takes execution's verdict on the manifest, and returns who sent it if it was false.
-    pub(super) fn manifest_checked(&mut self, pieces: Option<u32>) -> Option<ValidatorId> {
-        let Stage::CheckingManifest(record, source) = &self.stage else { return None };
-        let (record, source) = (record.clone(), *source);
-        self.stage = pieces.map_or(Stage::AwaitingManifest, |pieces| Stage::Pieces {
-            record,
-            count: pieces,
-            missing: (0..pieces).collect(),
-            being_checked: BTreeMap::new(),
-        });
-        pieces.is_none().then_some(source)
-    }
-
-    pub(super) fn receive_piece(
+    /// Takes a chunk that it [needs](Self::needs). Returns the task that will check it, if it
+    /// cannot be checked here.
+    pub(super) fn receive(
         &mut self,
-        from: ValidatorId,
-        index: u32,
-        bytes: Bytes,
-        outbox: &mut Outbox,
-    ) {
-        if let Stage::Pieces { missing, being_checked, .. } = &mut self.stage
-            && missing.contains(&index)
-            && !being_checked.contains_key(&index)
+        peer: ValidatorId,
+        (chunk, answer): (Chunk, &Answer),
+        chain: &Chain,
+        now: Duration,
+    ) -> Result<Option<Task>, Falsehood> {
+        self.lacking.remove(peer);
+        let ticket = Ticket { peer, download: self.began_at };
+        match (&mut self.stage, chunk.item(), answer) {
+            (Stage::Record(records), ..) => {
+                records.receive(chunk, answer, chain)?;
+                if let Some(record) = records.take(self.height) {
+                    (self.stage, self.progress_at) = (Stage::Manifest(record), now);
+                }
+                Ok(None)
+            }
+            (Stage::Manifest(record), _, Answer::Whole(manifest)) => {
+                let (record, manifest) = (record.clone(), manifest.clone());
+                let collected = collected_after(&record, chain)?;
+                Ok(Some(Task::Restore { ticket, record, collected, manifest }))
+            }
+            (Stage::Pieces { mean, .. }, Item::Piece(_, index), Answer::Whole(bytes)) => {
+                mean.add(bytes.len());
+                Ok(Some(Task::Piece { ticket, index, bytes: bytes.clone() }))
+            }
+            _ => Err(Falsehood),
+        }
+    }
+
+    /// Execution has found a manifest true.
+    pub(super) fn add_manifest(&mut self, ticket: Ticket, pieces: u32, now: Duration) {
+        if let Stage::Manifest(record) = &self.stage
+            && ticket.download == self.began_at
         {
-            being_checked.insert(index, from);
-            outbox.execute(Task::Piece { height: self.height, index, bytes });
+            tracing::info!(height = %self.height, "fetching a checkpoint");
+            let (record, missing) = (record.clone(), (0..pieces).collect());
+            self.stage = Stage::Pieces { record, missing, mean: MeanBytes::default() };
+            self.progress_at = now;
         }
     }
 
-    /// Takes execution's verdict on a piece, and returns who sent it if it was false.
-    pub(super) fn piece_checked(&mut self, index: u32, good: bool) -> Option<ValidatorId> {
-        let Stage::Pieces { missing, being_checked, .. } = &mut self.stage else { return None };
-        let source = being_checked.remove(&index)?;
-        if good {
-            missing.remove(&index);
-            (self.failed, self.interrupted) = Default::default();
+    /// Execution has found a piece true.
+    pub(super) fn add_piece(&mut self, ticket: Ticket, index: u32, now: Duration) {
+        if let Stage::Pieces { missing, .. } = &mut self.stage
+            && ticket.download == self.began_at
+            && missing.remove(&index)
+        {
+            self.progress_at = now;
         }
-        (!good).then_some(source)
-    }
-
-    /// A peer that has written a newer checkpoint still serves the pieces of this one.
-    fn sources(&self, connected: ValidatorSet) -> ValidatorSet {
-        if self.awaits_manifest() { connected & self.sponsors } else { connected }
     }
 }

@@ -1,87 +1,78 @@
 //! Repair (*mending*) of the log: fetching again the certified heights that this validator's own disk
 //! has lost.
 //!
-//! The store names a run of them now and then, for as long as any is lacking, so nothing here needs
-//! a timer or a retry.
+//! The store names a run of them each second, for as long as any is lacking. One run is fetched at a
+//! time. Perhaps no peer holds it, so it makes way for the next once nothing has come for a while.
 
-use std::collections::BTreeMap;
-use std::ops::RangeInclusive;
+use std::collections::BTreeSet;
+use std::ops::Range;
 use std::time::Duration;
 
-use bytes::Bytes;
-use tidewater_consensus::Resume;
-use tidewater_types::{Chain, Height, ValidatorId, ValidatorSet};
+use tidewater_types::{Chain, Height, ValidatorSet};
 
-use super::FAR_BEHIND_HEIGHTS;
-use super::heights::verified;
-use super::requests::Requests;
-use crate::outbox::Outbox;
-use crate::peers::Peers;
-use crate::{Effect, Query, Record};
+use super::records::Records;
+use super::{Falsehood, collected_after};
+use crate::context::Context;
+use crate::finality::history::{Answer, Chunk, Item, MAX_CHUNKS};
+use crate::{Effect, Record};
 
 #[derive(Default)]
 pub(super) struct Mending {
-    wanted: Option<RangeInclusive<Height>>,
-    /// The requests that are out, by peer.
-    asked: BTreeMap<ValidatorId, Query>,
-    /// The last peer to help. Old heights may be held by one archive among all the peers.
-    helper: Option<ValidatorId>,
-    /// The peers that have been asked since then.
-    tried: ValidatorSet,
+    missing: BTreeSet<Height>,
+    records: Records,
+    /// When the run was taken up, or a height of it last came.
+    progress_at: Duration,
+    /// The peers that had nothing when they were asked for this run. They are not asked again.
+    pub(super) lacking: ValidatorSet,
 }
 
 impl Mending {
-    pub(super) fn want(&mut self, heights: RangeInclusive<Height>) {
-        self.wanted = Some(heights);
-    }
-
-    /// Asks one peer for what is wanted below `next`. The rest comes by catching up.
-    pub(super) fn ask(
-        &mut self,
-        next: Height,
-        requests: &mut Requests,
-        peers: &mut Peers,
-        now: Duration,
-    ) {
-        let Some((from, last)) = self.wanted.take().map(RangeInclusive::into_inner) else { return };
-        let count = next.min(last + 1).since(from).min(FAR_BEHIND_HEIGHTS) as u16;
-        if count == 0 {
-            return;
-        }
-        if (peers.connected() - self.tried).is_empty() {
-            self.tried = ValidatorSet::default();
-        }
-        let (query, helper) = (Query::Heights { from, count }, self.helper.take());
-        let asked = (requests.ask_whom(query, peers, |peer, _| Some(peer) == helper, now))
-            .or_else(|| requests.ask_whom(query, peers, |peer, _| !self.tried.contains(peer), now));
-        if let Some(peer) = asked {
-            self.tried.insert(peer);
-            self.asked.insert(peer, query);
+    /// Takes up a run, unless one is under way.
+    pub(super) fn want(&mut self, run: Range<Height>, now: Duration) {
+        if self.missing.is_empty() {
+            let missing = (run.start.0..run.end.0).take(MAX_CHUNKS).map(Height).collect();
+            *self = Self { missing, progress_at: now, ..Self::default() };
         }
     }
 
-    /// Whether an answer is to a request of this module's.
-    pub(super) fn has_asked(&self, peer: ValidatorId, query: Query) -> bool {
-        self.asked.get(&peer) == Some(&query)
+    pub(super) fn wanted(&mut self, patience: Duration, now: Duration) -> Vec<(Chunk, usize)> {
+        if now >= self.progress_at + patience {
+            *self = Self::default();
+        }
+        self.records.wanted(self.missing.iter().copied())
     }
 
-    /// Logs the records of an answer again. Returns `None` if any is false.
+    /// Keeps the run while one of its heights is coming in slices, which has its own limit.
+    pub(super) fn keep(&mut self, now: Duration) {
+        self.progress_at = now;
+    }
+
+    pub(super) fn needs(&self, item: Item) -> bool {
+        matches!(item, Item::Record(height) if self.missing.contains(&height))
+    }
+
+    /// Takes a chunk that it [needs](Self::needs), and logs the height again if it is now whole.
     pub(super) fn receive(
         &mut self,
-        peer: ValidatorId,
-        (from, count): (Height, u16),
-        answer: &Bytes,
+        chunk: Chunk,
+        answer: &Answer,
         chain: &Chain,
-        outbox: &mut Outbox,
-    ) -> Option<()> {
-        let records = verified(from, count, answer, chain)?;
-        self.asked.retain(|_, query| *query != Query::Heights { from, count });
-        self.helper = Some(peer);
-        tracing::info!(%from, count = records.len(), "mended heights that the disk had lost");
-        for (record, _) in records {
-            let collected = Resume::of(chain, record.header(), &record.resume).ok()?.collected;
-            outbox.push(Effect::Append(Record::Height { record: record.into(), collected }));
+        cx: &mut Context,
+    ) -> Result<(), Falsehood> {
+        let height = chunk.item().height();
+        let before = self.records.wanted([height].into_iter());
+        self.records.receive(chunk, answer, chain)?;
+        if self.records.wanted([height].into_iter()) != before {
+            self.progress_at = cx.now;
         }
-        Some(())
+        if let Some(record) = self.records.take(height) {
+            let collected = collected_after(&record, chain)?;
+            cx.outbox.push(Effect::Append(Record::Height { record, collected }));
+            self.missing.remove(&height);
+            if self.missing.is_empty() {
+                tracing::info!(last = %height, "mended heights that the disk had lost");
+            }
+        }
+        Ok(())
     }
 }

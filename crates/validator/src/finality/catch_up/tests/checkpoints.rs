@@ -1,399 +1,261 @@
-//! Choosing a checkpoint and keeping to it. Of the six peers, any three include an honest one.
+//! Choosing a checkpoint, and fetching it. It has 200 MB, unless a test says otherwise.
 
-use tidewater_types::Position;
+use tidewater_types::{Genesis, HandOver, Plan};
 
+use super::heights::mend_for_s;
 use super::*;
-use crate::fixture::certify;
+use crate::fixture::key;
 
-impl Absentee {
-    /// Far behind, with peer `n + 1` offering `newest[n]`. It has been told nothing else.
-    fn offered(newest: [u64; 6]) -> Self {
-        let mut absentee = Self::among(7, 9000);
-        let asked = absentee.after_ms(0);
-        // Nobody claims a height from now on, so that no request for heights keeps a peer busy.
-        for one in asked.iter().filter(|(_, request)| request.query != Query::Newest) {
-            absentee.answer(*one, Bytes::new());
-        }
-        absentee.catch_up.pruned.peers = absentee.peers.connected();
-        (1..7).for_each(|id| absentee.peers.get_mut(ValidatorId(id)).height = Height(0));
-        absentee.offer(newest);
-        absentee
-    }
+/// The checkpoint that headers name.
+const AT: u64 = 5000;
 
-    fn offer(&mut self, newest: [u64; 6]) {
-        let survey = Request { id: 0, query: Query::Newest, offset: 0 };
-        (1..).zip(newest).for_each(|(peer, at)| self.answer((peer, survey), Height(at).encode()));
-    }
-
-    /// Like [`Absentee::after_ms`], without the surveys.
-    fn fetches_after_ms(&mut self, ms: u64) -> Vec<Asked> {
-        let mut asked = self.after_ms(ms);
-        asked.retain(|(_, request)| request.query != Query::Newest);
-        asked
-    }
-
-    fn send_manifest(&mut self, asked: Asked, height: u64) {
-        let record = record(&self.chain, height, &self.resume, &[]);
-        self.answer(asked, self.checkpoint(record, Bytes::from("manifest")));
-    }
-
-    /// Has it take a true manifest of height 1000, and returns its requests for the pieces.
-    fn begin_pieces(&mut self, pieces: u32) -> Vec<Asked> {
-        let asked = self.fetches_after_ms(10)[0];
-        self.send_manifest(asked, 1000);
-        assert_eq!(self.fetches_after_ms(10), []);
-        self.catch_up.manifest_checked(Height(1000), Some(pieces), self.now);
-        self.fetches_after_ms(100)
-    }
-
-    fn send_piece(&mut self, asked: Asked, good: bool) {
-        let Query::Piece { height, index } = asked.1.query else { panic!("{asked:?}") };
-        self.answer(asked, "piece");
-        self.catch_up.piece_checked(height, index, good, self.now);
-    }
-
-    fn is_downloading(&mut self, height: u64) -> bool {
-        self.catch_up.checkpoints.download_of(Height(height)).is_some()
-    }
+/// Among peers that have pruned the heights up to the checkpoint. Those for which `holds` is true
+/// at a time have the checkpoint.
+fn pruned(size: u16, holds: impl Fn(u16, u64) -> bool + 'static) -> Scene {
+    let mut scene = Scene::among(size, 9000);
+    scene.past.every = AT;
+    scene.holds = Box::new(move |peer, item, now_ms| match item {
+        Item::Record(height) => height > Height(AT),
+        _ => holds(peer, now_ms),
+    });
+    scene
 }
 
+/// At 40,000 transactions a second a checkpoint is due every 1,800 heights. The return is at the
+/// worst moment, just before the next is ripe. An archive must replay everything.
 #[test]
-fn checkpoints_are_asked_about_from_256_heights_behind_and_once_a_second() {
-    let surveys = |absentee: &mut Absentee, ms| {
-        absentee.after_ms(ms).iter().filter(|(_, request)| request.query == Query::Newest).count()
-    };
-    assert_eq!(surveys(&mut Absentee::among(7, 257), 0), 0);
-    let mut absentee = Absentee::among(7, 258);
-    assert_eq!([0, 999, 1].map(|ms| surveys(&mut absentee, ms)), [6, 0, 6]);
-}
-
-#[test]
-fn a_height_is_taken_for_pruned_when_three_lack_it_or_one_has_for_ten_seconds() {
-    for (lacking, surveyed_after_ms) in [(3, 0), (2, 10_000), (1, 10_000)] {
-        let mut absentee = Absentee::among(7, 100);
-        let (began, query) = (absentee.now, Query::Heights { from: Height(1), count: 1 });
-        (1..=lacking).for_each(|id| {
-            absentee.catch_up.note_lacking(ValidatorId(id), query, absentee.at, began);
+fn one_that_was_away_for_ten_minutes_is_current_within_30_s_among_48_liars() {
+    for is_archive in [false, true] {
+        let mut scene = Scene::with(Config { archive: is_archive, ..config(150) }, 5400);
+        (scene.heights_per_s, scene.past.every) = (9, 1800);
+        scene.past.load();
+        scene.within_s(30, Scene::is_current, |asked| match usize::from(asked.peer) {
+            liar @ ..=48 => VICES[liar % VICES.len()].clone(),
+            _ => HONEST,
         });
-        let mut asked = absentee.after_ms(0);
-        while !asked.iter().any(|(_, request)| request.query == Query::Newest) {
-            assert!(absentee.now < began + Duration::from_secs(11));
-            asked = absentee.after_ms(500);
-        }
-        assert_eq!((absentee.now - began).as_millis(), surveyed_after_ms);
+        assert_eq!(scene.checkpoint_taken, (!is_archive).then_some(3600));
     }
 }
 
 #[test]
-fn an_offer_that_only_liars_may_hold_is_tried_once_all_have_had_a_second_to_agree() {
-    let mut absentee = Absentee::offered([0, 0, 0, 0, 2000, 2000]);
-    assert_eq!(absentee.fetches_after_ms(999), []);
-    let asked = absentee.fetches_after_ms(1);
-    assert!(matches!(asked[..], [(5 | 6, Request { query: Query::Checkpoint(Height(2000)), .. })]));
-}
-
-#[test]
-fn no_offer_takes_a_validator_from_a_checkpoint_that_an_honest_peer_holds() {
-    let mut absentee = Absentee::offered([1000, 1000, 1000, 0, 0, 0]);
-    absentee.after_ms(10);
-    absentee.offer([1000, 1000, 1000, 2000, 2000, 2000]);
-    absentee.after_ms(10);
-    assert!(absentee.is_downloading(1000));
-}
-
-#[test]
-fn one_that_only_liars_may_hold_gives_way_to_any_that_is_vouched_for() {
-    for vouched in [1000, 3000] {
-        let mut absentee = Absentee::offered([0, 0, 0, 0, 2000, 2000]);
-        absentee.after_ms(1000);
-        assert!(absentee.is_downloading(2000));
-        absentee.offer([vouched, vouched, 0, 0, vouched, 2000]);
-        absentee.after_ms(10);
-        assert!(absentee.is_downloading(vouched));
-    }
-}
-
-/// Otherwise they could vouch for two checkpoints in turn, each with one honest holder, for ever.
-#[test]
-fn sponsors_that_disown_a_checkpoint_are_followed_only_to_a_later_one() {
-    for (other, is_followed) in [(500, false), (2000, true)] {
-        let mut absentee = Absentee::offered([1000, 1000, 1000, 0, 0, 0]);
-        let asked = absentee.fetches_after_ms(10)[0];
-        absentee.answer(asked, Bytes::new());
-        absentee.offer([other, other, 1000, other, 0, 0]);
-        absentee.after_ms(10);
-        assert!(absentee.is_downloading(if is_followed { other } else { 1000 }));
+fn a_checkpoint_takes_seconds_whatever_49_liars_do() {
+    for vice in &VICES {
+        pruned(150, |_, _| true).within_s(10, Scene::has_checkpoint, lying(49, vice));
     }
 }
 
 #[test]
-fn a_later_manifest_is_taken_only_when_more_sponsors_than_could_lie_have_moved_on() {
-    let mut absentee = Absentee::offered([1000; 6]);
-    for moved_on in 1..=3 {
-        let asked = absentee.fetches_after_ms(10)[0];
-        absentee.send_manifest(asked, 2000);
-        assert_eq!(absentee.is_downloading(2000), moved_on == 3);
+fn liars_that_sit_on_the_last_piece_cost_seconds_wherever_they_stand() {
+    for first in (1..=101).step_by(4) {
+        let mut scene = pruned(150, |_, _| true);
+        scene.past.fill_pieces(230_000);
+        scene.within_s(15, Scene::has_checkpoint, |asked| match asked.first.item() {
+            Item::Piece(_, 313) if (first..first + 49).contains(&asked.peer) => Act::Stall,
+            _ => HONEST,
+        });
     }
 }
 
-/// One of the two sponsors lies, and so does peer 5.
 #[test]
-fn a_liars_false_height_does_not_count_as_a_sponsor_that_has_moved_on() {
-    let mut absentee = Absentee::offered([1000, 1000, 0, 0, 0, 0]);
-    absentee.catch_up.pruned.peers.remove(ValidatorId(5));
-    absentee.peers.get_mut(ValidatorId(5)).height = Height(9000);
-    absentee.at.stalled = true;
-    let [manifest, heights @ (5, _)] = absentee.fetches_after_ms(1000)[..] else { panic!() };
-    absentee.answer(heights, "false");
-    absentee.send_manifest(manifest, 2000);
-    assert!(absentee.is_downloading(1000));
+fn peers_that_finish_a_checkpoint_after_they_were_asked_for_it_are_asked_again() {
+    let mut scene = pruned(150, |peer, now_ms| peer <= 50 || now_ms >= 60_000);
+    scene.within_s(60 + 30, Scene::has_checkpoint, lying(49, &Act::Stall));
+}
+
+#[test]
+fn liars_get_no_long_turns_while_few_honest_peers_have_a_checkpoint() {
+    for vice in &VICES {
+        let mut scene = pruned(150, |peer, _| peer <= 54);
+        scene.within_s(200, Scene::has_checkpoint, lying(49, vice));
+        assert_eq!(scene.wasted_downloads, 0);
+    }
+}
+
+#[test]
+fn a_checkpoint_that_few_hold_is_never_begun_again() {
+    for (size, holders, limit_s) in [(150, 3, 135), (150, 1, 400), (64, 1, 400), (7, 1, 400)] {
+        let mut scene = pruned(size, move |peer, _| (2..2 + holders).contains(&peer));
+        scene.at.stalled = true;
+        scene.within_s(limit_s, Scene::has_checkpoint, lying(1, &Act::Stall));
+        assert_eq!(scene.wasted_downloads, 0);
+    }
+}
+
+/// The checkpoint is no quicker than replaying, and only the liars still have the heights.
+#[test]
+fn heights_that_a_liar_drips_do_not_put_off_a_checkpoint() {
+    for (liars, holders, limit_s) in [(1, 148, 60), (49, 100, 60), (1, 3, 200)] {
+        let mut scene = Scene::among(150, 250 + 64);
+        scene.past.every = 250;
+        scene.holds = Box::new(move |peer, item, _| match item {
+            Item::Record(height) => peer <= liars || height > Height(250),
+            _ => peer >= 150 - holders,
+        });
+        let drip = Act::Drip(LAST_MOMENT_MS);
+        scene.within_s(limit_s, |it| it.reached() >= 250, lying(liars, &drip));
+    }
+}
+
+#[test]
+fn a_checkpoint_that_only_liars_hold_does_not_hold_up_the_heights() {
+    for vice in &VICES {
+        let mut scene = Scene::among(150, 1064);
+        scene.past.every = 1000;
+        scene.past.load();
+        scene.holds = Box::new(|peer, item, _| peer <= 49 || matches!(item, Item::Record(_)));
+        scene.within_s(40, Scene::is_current, |asked| match asked.first.item() {
+            Item::Piece(_, 313) if asked.peer <= 49 => Act::Stall,
+            Item::Piece(..) if asked.peer <= 49 => vice.clone(),
+            _ => HONEST,
+        });
+        assert_eq!((scene.checkpoint_taken, scene.wasted_downloads), (None, 1), "{vice:?}");
+    }
 }
 
 #[test]
 fn a_checkpoint_is_restored_only_if_that_is_quicker_than_replaying() {
-    // A height costs a thousand transactions, and a checkpoint of no accounts 256 heights.
-    for (height, position, is_quicker) in
-        [(256, 0, false), (257, 0, true), (200, 56_000, false), (200, 56_001, true)]
-    {
-        let mut absentee = Absentee::offered([height; 6]);
-        let asked = absentee.fetches_after_ms(10)[0];
-        absentee.catch_up.pruned = Pruned::default();
-        let mut record = record(&absentee.chain, height, &absentee.resume, &[]);
-        let header = Header { first_position: Position(position), ..*record.header() };
-        record.certified = certify(&absentee.chain, header);
-        absentee.answer(asked, absentee.checkpoint(record, Bytes::new()));
-        assert_eq!(absentee.is_downloading(height), is_quicker);
+    for (at, transactions, is_quicker) in [(256, 0, false), (257, 0, true), (100, 2000, true)] {
+        let mut scene = Scene::among(7, at + 64);
+        (scene.past.every, scene.past.transactions_in_a_height) = (at, transactions);
+        scene.past.pieces = 3;
+        scene.within_s(5, Scene::is_current, lying(2, &Act::Deny));
+        assert_eq!(scene.has_checkpoint(), is_quicker);
     }
 }
 
 #[test]
-fn of_a_checkpoint_that_is_already_ordered_only_the_certificate_is_taken() {
-    let mut absentee = Absentee::offered([30; 6]);
-    absentee.at.ordered = Height(30);
-    let asked = absentee.fetches_after_ms(10)[0];
-    absentee.send_manifest(asked, 30);
-    assert_eq!(absentee.catch_up.take_certificate().unwrap().header.height, Height(30));
-    assert_eq!(absentee.fetches_after_ms(999), []);
-    assert_eq!(absentee.fetches_after_ms(1).len(), 1);
+fn a_checkpoint_is_not_taken_before_it_is_ripe() {
+    let mut scene = pruned(7, |_, _| true);
+    (scene.network, scene.past.pieces) = (AT + 63, 3);
+    scene.run_ms(60_000, |_| HONEST);
+    assert_eq!(scene.reached(), 0);
+    scene.network += 1;
+    scene.within_s(63, Scene::has_checkpoint, |_| HONEST);
 }
 
 #[test]
-fn whoever_sends_a_false_manifest_is_not_asked_for_the_next_try() {
-    let mut absentee = Absentee::offered([1000, 0, 0, 0, 0, 0]);
-    let asked = absentee.fetches_after_ms(1000)[0];
-    absentee.send_manifest(asked, 1000);
-    absentee.catch_up.manifest_checked(Height(1000), None, absentee.now);
-    assert_eq!(absentee.fetches_after_ms(9999), []);
-    assert!(matches!(absentee.tasks[..], [Task::Restore { .. }, Task::Abandon]));
+fn a_checkpoint_of_the_very_next_height_is_a_way_past_that_height() {
+    let mut scene = pruned(7, |_, _| true);
+    (scene.at.tip, scene.at.ordered) = (Some(scene.past.header(AT - 1)), Height(AT - 1));
+    scene.within_s(1, |it| it.reached() >= AT, |_| HONEST);
 }
 
+/// It has executed the checkpoint's height, and the heights before that are pruned.
 #[test]
-fn a_checkpoints_record_may_be_as_long_as_its_height_allows_and_the_manifest_too() {
-    for (total, goes_on) in [((5 << 20) + 4096, true), (1 << 30, false)] {
-        let mut absentee = Absentee::offered([1000; 6]);
-        absentee.resume = resume(&absentee.chain, Load { of_last_height: 1 << 20, total: 1 << 20 });
-        let (asked, mut slice) =
-            (absentee.fetches_after_ms(10)[0], absentee.heights(1000..=1000, 0));
-        slice.resize(SLICE_BYTES, 0);
-        absentee.send_slice(asked, total, slice.into());
-        assert_eq!(absentee.fetches_after_ms(100)[0].1.offset > 0, goes_on);
+fn the_certificate_of_a_checkpoint_that_is_already_ordered_comes_first() {
+    for (vice, last_holder) in VICES.iter().flat_map(|vice| [(vice, 149), (vice, 50)]) {
+        let mut scene = pruned(150, move |peer, _| (50..=last_holder).contains(&peer));
+        (scene.at.tip, scene.at.ordered) = (Some(scene.past.header(AT - 30)), Height(AT));
+        scene.within_s(30, |it| it.catch_up.certificate.is_some(), lying(49, vice));
+        assert_eq!(scene.catch_up.take_certificate().unwrap().header.height, Height(AT));
+        assert!(!scene.is_restoring);
+    }
+}
+
+/// Several more are named meanwhile.
+#[test]
+fn liars_cannot_take_a_validator_from_a_checkpoint_that_the_honest_hold() {
+    for vice in &VICES {
+        let mut scene = pruned(7, |_, _| true);
+        (scene.heights_per_s, scene.past.pieces) = (2000, 60);
+        let slowly = |it: Asked| if it.peer <= 2 { vice.clone() } else { Act::Serve(5000) };
+        scene.within_s(100, Scene::has_checkpoint, slowly);
+        assert_eq!((scene.checkpoint_taken, scene.wasted_downloads), (Some(AT), 0));
     }
 }
 
 #[test]
-fn heights_are_still_asked_for_while_a_manifest_is_awaited() {
-    let mut absentee = Absentee::offered([1000; 6]);
-    absentee.after_ms(10);
-    (1..7).for_each(|id| absentee.peers.get_mut(ValidatorId(id)).height = Height(9000));
-    let asked = absentee.fetches_after_ms(500);
-    assert!(matches!(asked[..], [(_, Request { query: Query::Heights { .. }, .. })]));
+fn a_checkpoint_that_the_honest_have_removed_makes_way_for_the_next() {
+    let mut scene = pruned(7, |_, _| true);
+    scene.run_ms(2000, lying(2, &Act::Stall));
+    scene.network = 2 * AT + 64;
+    scene.holds = Box::new(|_, item, _| item.height() >= Height(2 * AT));
+    scene.within_s(15, Scene::has_checkpoint, lying(2, &Act::Stall));
+    assert_eq!((scene.checkpoint_taken, scene.wasted_downloads), (Some(2 * AT), 1));
 }
 
+/// They were stopped, or still writing an earlier one, to which they have pruned. The chain waits
+/// for this validator, so no later one will come. The liars hold them all but for one piece.
 #[test]
-fn heights_do_not_wait_for_a_checkpoint_while_the_chain_is_stalled() {
-    for is_chain_stalled in [false, true] {
-        let mut absentee = Absentee::offered([1000, 1000, 1000, 0, 0, 0]);
-        // The one peer that has the next height is also busy with a piece, and more pieces are wanted.
-        let piece = absentee.begin_pieces(20)[0];
-        absentee.peers.get_mut(ValidatorId(piece.0)).height = Height(1000);
-        (absentee.at.stalled, absentee.at.is_chain_stalled) = (true, is_chain_stalled);
-        absentee.send_piece(piece, true);
-        let asked = absentee.fetches_after_ms(1000);
-        let is_for_heights = |(_, request): &Asked| matches!(request.query, Query::Heights { .. });
-        assert_eq!(asked.iter().any(is_for_heights), is_chain_stalled);
+fn an_earlier_checkpoint_is_found_if_the_honest_have_skipped_those_that_are_named() {
+    for (vice, skipped) in VICES.iter().flat_map(|vice| [(vice, 1), (vice, 10)]) {
+        let mut scene = Scene::among(7, 100 * (1 + skipped) + 64);
+        (scene.past.every, scene.past.pieces) = (100, 3);
+        scene.holds = Box::new(|peer, item, _| match item {
+            Item::Record(height) => height > Height(100),
+            Item::Piece(_, 2) if peer <= 2 => false,
+            _ => peer <= 2 || item.height() == Height(100),
+        });
+        scene.within_s(20 * skipped, Scene::has_checkpoint, lying(2, vice));
     }
 }
 
 #[test]
-fn pieces_come_from_every_peer_and_a_false_one_is_fetched_from_another() {
-    let mut absentee = Absentee::offered([1000, 1000, 1000, 0, 0, 0]);
-    let asked = absentee.begin_pieces(6);
-    assert_eq!(peers_of(&asked), [1, 2, 3, 4, 5, 6]);
-    asked.iter().rev().for_each(|one| absentee.send_piece(*one, one.0 != 2));
-    assert!(absentee.catch_up.take_checkpoint(Height(0)).is_none());
-
-    let [again] = absentee.fetches_after_ms(100)[..] else { panic!("one piece is missing") };
-    assert!(again.0 != 2 && again.1.query == asked[1].1.query);
-    absentee.send_piece(again, true);
-    assert!(absentee.catch_up.take_checkpoint(Height(1000)).is_none());
-    assert!(absentee.catch_up.take_checkpoint(Height(999)).is_some());
-}
-
-#[test]
-fn no_more_than_32_pieces_wait_to_be_checked_and_nothing_else_is_asked_for_meanwhile() {
-    let mut absentee = Absentee::offered([1000; 6]);
-    let mut asked = absentee.begin_pieces(100);
-    (1..7).for_each(|id| absentee.peers.get_mut(ValidatorId(id)).height = Height(9000));
-    while !asked.is_empty() {
-        assert!(asked.iter().all(|(_, request)| matches!(request.query, Query::Piece { .. })));
-        asked.iter().for_each(|one| absentee.answer(*one, "piece"));
-        asked = absentee.after_ms(500);
+fn a_download_outlives_any_number_of_lost_links() {
+    let mut scene = pruned(7, |_, _| true);
+    for _ in 0..4 {
+        scene.run_ms(1000, |_| HONEST);
+        scene.unlinked = (1..7).map(ValidatorId).collect();
+        scene.run_ms(20_000, |_| HONEST);
+        scene.unlinked = ValidatorSet::default();
     }
-    assert_eq!(absentee.tasks.iter().filter(|task| matches!(task, Task::Piece { .. })).count(), 32);
+    scene.within_s(90, Scene::has_checkpoint, |_| HONEST);
+    assert_eq!(scene.wasted_downloads, 0);
 }
 
 #[test]
-fn a_download_is_given_up_only_when_every_peer_has_failed_it_and_nothing_is_being_checked() {
-    let mut absentee = Absentee::offered([1000; 6]);
-    let mut asked = absentee.begin_pieces(6);
-    let last = asked.pop().unwrap();
-    asked.iter().for_each(|one| absentee.send_piece(*one, false));
-    absentee.answer(last, "piece");
-    absentee.peers.disconnect(ValidatorId(last.0));
-    absentee.after_ms(10);
-    assert!(!matches!(absentee.tasks.last(), Some(Task::Abandon)));
-
-    absentee.send_piece(last, false);
-    absentee.after_ms(10);
-    assert!(matches!(absentee.tasks.last(), Some(Task::Abandon)));
+fn pieces_are_not_fetched_faster_than_they_are_checked() {
+    let mut scene = pruned(150, |_, _| true);
+    scene.within_s(2, |it| it.is_restoring, |_| HONEST);
+    scene.is_execution_stuck = true;
+    scene.run_ms(60_000, |_| HONEST);
+    let length = |task: &Task| if let Task::Piece { bytes, .. } = task { bytes.len() } else { 0 };
+    let waiting: usize = scene.tasks.iter().map(length).sum();
+    assert!((1..=130 << 20).contains(&waiting), "{waiting} bytes");
+    scene.is_execution_stuck = false;
+    scene.within_s(70, Scene::has_checkpoint, |_| HONEST);
+    assert_eq!(scene.wasted_downloads, 0);
 }
 
+/// The liars are always the first to say that they hold one. Each may waste one turn.
 #[test]
-fn a_download_that_the_graph_has_overtaken_is_abandoned() {
-    let mut absentee = Absentee::offered([1000; 6]);
-    absentee.begin_pieces(6);
-    for ordered in [999, 1000] {
-        absentee.at.ordered = Height(ordered);
-        absentee.after_ms(10);
-        assert_eq!(matches!(absentee.tasks.last(), Some(Task::Abandon)), ordered == 1000);
+fn pieces_that_are_too_long_for_a_reply_come_in_slices() {
+    for vice in &VICES {
+        let mut scene = pruned(10, |_, _| true);
+        scene.past.pieces = 6;
+        scene.past.fill_pieces(5 << 20);
+        scene.within_s(25, Scene::has_checkpoint, |asked| match asked.first {
+            _ if asked.peer > 3 => HONEST,
+            Chunk::Slice(..) => vice.clone(),
+            _ => Act::Serve(0),
+        });
     }
 }
 
 #[test]
-fn a_checkpoint_of_the_very_next_height_is_taken_and_one_that_is_passed_is_not() {
-    let mut absentee = Absentee::offered([1; 6]);
-    let asked = absentee.fetches_after_ms(10)[0];
-    absentee.after_ms(10);
-    absentee.send_manifest(asked, 1);
-    absentee.after_ms(10);
-    assert!(matches!(absentee.tasks[..], [Task::Restore { .. }]));
-
-    let mut absentee = Absentee::offered([1; 6]);
-    absentee.after_ms(10);
-    absentee.reach(5);
-    absentee.after_ms(10);
-    assert!(!absentee.is_downloading(1));
+fn a_slow_peer_has_long_enough_for_its_slices_in_the_end() {
+    let mut scene = pruned(4, |peer, _| peer == 3);
+    scene.past.pieces = 1;
+    scene.past.fill_pieces(5 << 20);
+    scene.within_s(120, Scene::has_checkpoint, |_| Act::Serve(3000));
 }
 
-/// Peers 5 and 6 lie, and get the first turn. Each request to one of them goes to `play`. Peer 1 has the only true checkpoint.
-fn the_only_honest_sponsor_gets_a_turn(mut play: impl FnMut(&mut Absentee, Asked)) -> bool {
-    let mut absentee = Absentee::offered([1000, 0, 0, 0, 2000, 2000]);
-    (0..36_000).any(|_| {
-        for asked in absentee.fetches_after_ms(100) {
-            match asked {
-                (1, Request { query: Query::Checkpoint(Height(1000)), .. }) => return true,
-                (5 | 6, _) => play(&mut absentee, asked),
-                _ => absentee.answer(asked, Bytes::new()),
-            }
-        }
-        false
-    })
-}
-
-/// Each has moved on to a later height, whose manifest proves false. By then the other has offered that height too.
+/// The new epoch has made no height, and those of protocol 9 are too long for a reply.
 #[test]
-fn two_liars_cannot_keep_their_turn_by_superseding_each_other() {
-    assert!(the_only_honest_sponsor_gets_a_turn(|absentee, asked| {
-        let Query::Checkpoint(Height(height)) = asked.1.query else { panic!("{asked:?}") };
-        absentee.send_manifest(asked, height + 1);
-        absentee.catch_up.manifest_checked(Height(height + 1), None, absentee.now);
-        absentee.offer([1000, 0, 0, 0, height + 1, height + 1]);
-    }));
-}
+fn a_wiped_archive_starts_from_the_base_of_a_migration_and_mends_the_heights_below() {
+    let fresh = config(4);
+    let genesis = Genesis { protocol_version: 9, ..fresh.chain.genesis().clone() };
+    let old = Chain::new(genesis).unwrap();
+    let mut past = Past::new(fresh.chain.clone());
+    past.fill_heights(20, 11_000);
+    let plan = Plan::after(&old, Header { extension: None, ..past.header(3) });
+    let validators = (0..3).map(|id| (ValidatorId(id), plan.sign(&old, &key(id)))).collect();
+    old.follow(HandOver { plan, validators, councillors: Vec::new() }.into()).unwrap();
+    (past.chain, past.pieces) = (old.latest().into(), 3);
 
-/// Whichever is asked drops its link. The other is linked meanwhile.
-#[test]
-fn two_liars_cannot_keep_their_turn_by_dropping_their_links() {
-    for sends_manifest in [false, true] {
-        assert!(the_only_honest_sponsor_gets_a_turn(|absentee, asked| {
-            if sends_manifest && asked.1.query == Query::Checkpoint(Height(2000)) {
-                absentee.send_manifest(asked, 2000);
-                return absentee.catch_up.manifest_checked(Height(2000), Some(1), absentee.now);
-            }
-            absentee.peers.disconnect(ValidatorId(asked.0));
-            absentee.peers.connect(ValidatorId(5 + 6 - asked.0));
-        }));
-    }
-}
-
-#[test]
-fn a_download_outlives_any_number_of_lost_links_while_pieces_come_between_them() {
-    let mut absentee = Absentee::offered([1000; 6]);
-    let mut asked = absentee.begin_pieces(100);
-    for _ in 0..3 {
-        absentee.send_piece(asked[0], true);
-        absentee.after_ms(100);
-        (1..7).for_each(|id| absentee.peers.disconnect(ValidatorId(id)));
-        absentee.after_ms(1000);
-        (1..7).for_each(|id| absentee.peers.connect(ValidatorId(id)));
-        asked = absentee.fetches_after_ms(1000);
-    }
-    assert!(!absentee.tasks.iter().any(|task| matches!(task, Task::Abandon)));
-}
-
-/// In a stall, with peer `n + 1` offering `newest[n]`. Each other request goes to `play`, until peer 1 is asked for its checkpoint.
-fn peer_1_gets_a_turn_in_a_stall(
-    size: u16,
-    newest: [u64; 6],
-    mut play: impl FnMut(&mut Absentee, Asked),
-) -> bool {
-    let mut absentee = Absentee::among(size, 0);
-    (absentee.at.stalled, absentee.at.is_chain_stalled) = (true, true);
-    (1..)
-        .zip(newest)
-        .for_each(|(id, at)| absentee.peers.get_mut(ValidatorId(id)).height = Height(at));
-    (0..36_000).any(|_| {
-        absentee.offer(newest);
-        for asked in absentee.fetches_after_ms(100) {
-            match asked {
-                (1, Request { query: Query::Checkpoint(Height(1000)), .. }) => return true,
-                _ => play(&mut absentee, asked),
-            }
-        }
-        false
-    })
-}
-
-/// Nobody lies. Among many, a peer's budget takes longer to allow another request than that peer rests from heights.
-#[test]
-fn the_only_disk_is_asked_for_its_checkpoint_in_a_committee_of_any_size() {
-    for size in [7, 31, 64, 150] {
-        let lack = |absentee: &mut Absentee, asked| absentee.answer(asked, Bytes::new());
-        assert!(peer_1_gets_a_turn_in_a_stall(size, [1000, 0, 0, 0, 0, 0], lack), "{size}");
-    }
-}
-
-/// Each says that it lacks the heights, and is gone before it can be asked for its checkpoint. The other is linked meanwhile.
-#[test]
-fn two_liars_cannot_keep_their_turn_by_leaving_between_requests() {
-    assert!(peer_1_gets_a_turn_in_a_stall(7, [1000, 0, 0, 0, 2000, 2000], |absentee, asked| {
-        absentee.answer(asked, Bytes::new());
-        if asked.0 >= 5 {
-            let other = ValidatorId(5 + 6 - asked.0);
-            absentee.peers.disconnect(ValidatorId(asked.0));
-            absentee.now += Duration::from_millis(300);
-            absentee.peers.connect(other);
-            absentee.peers.get_mut(other).height = Height(2000);
-        }
-    }));
+    let mut scene = Scene::with(Config { chain: past.chain.clone(), archive: true, ..fresh }, 3);
+    scene.past = past;
+    scene.within_s(3, Scene::has_checkpoint, lying(1, &Act::Stall));
+    mend_for_s(&mut scene, &[1..=2], 15, lying(1, &Act::Falsify(0)));
+    assert_eq!((scene.checkpoint_taken, scene.mended), (Some(3), [1, 2].into()));
 }

@@ -1,117 +1,299 @@
-//! Whom a validator that is behind asks for what, with the test speaking for all its peers.
+//! One validator's catching up, with the test speaking for all its peers.
+//!
+//! Peers answer with the real [`serve`], over a link of 1 Gbit/s into the validator. Every step of
+//! every test checks the bounds on requests and on memory.
 
 mod checkpoints;
 mod heights;
-mod pace;
+mod past;
 
-use tidewater_consensus::Load;
+use std::collections::{BTreeSet, VecDeque};
+
+use bytes::Bytes;
 use tidewater_types::Wire;
 
+use self::past::{Holding, Past};
 use super::*;
-use crate::finality::{RIPE_AFTER, SLICE_BYTES, Task};
-use crate::fixture::{batch, certify, config, header, record, resume};
-use crate::{Effect, Job, Message, Request};
+use crate::finality::history::{Answer, Reply, serve};
+use crate::fixture::config;
+use crate::outbox::Outbox;
+use crate::{Effect, Job, Record};
 
-/// Validator 0.
-struct Absentee {
-    chain: Arc<Chain>,
-    catch_up: CatchUp,
-    peers: Peers,
-    at: Standpoint,
-    now: Duration,
-    outbox: Outbox,
-    /// What it has handed to execution.
-    tasks: Vec<Task>,
-    /// The ordering state of every height.
-    resume: Bytes,
+const STEP_MS: u64 = 20;
+const ROUND_TRIP_MS: u64 = 200;
+/// Just before the peer would be probed.
+const LAST_MOMENT_MS: u64 = 950;
+const LINK_BYTES_PER_US: u64 = 125;
+/// What execution gets through in a step: heights at 40,000 transactions a second, or pieces.
+const JOBS_IN_A_STEP: usize = 8;
+
+/// How a peer treats a request. Each answer takes so many milliseconds.
+#[derive(Clone, Debug)]
+enum Act {
+    Serve(u64),
+    /// Serves the least that is true.
+    Drip(u64),
+    Falsify(u64),
+    Deny,
+    Stall,
+    /// Drops its link, and links again.
+    HangUp(u64),
+    /// Gives this answer at once.
+    Say(Answer),
 }
 
-/// A request, and who was sent it.
-type Asked = (u16, Request);
+const HONEST: Act = Act::Serve(ROUND_TRIP_MS);
+const VICES: [Act; 7] = [
+    Act::Drip(LAST_MOMENT_MS),
+    Act::Drip(0),
+    Act::Falsify(LAST_MOMENT_MS),
+    Act::Falsify(0),
+    Act::Deny,
+    Act::Stall,
+    Act::HangUp(80),
+];
 
-impl Absentee {
-    /// At the genesis, among peers that all claim to have reached `height`.
-    fn among(size: u16, height: u64) -> Self {
-        let config = config(size);
-        let mut peers = Peers::new(config.chain.committee(), config.id, config.tuning);
-        for id in (1..size).map(ValidatorId) {
-            peers.connect(id);
-            peers.get_mut(id).height = Height(height);
-        }
+/// A request as its peer sees it.
+#[derive(Clone, Copy)]
+struct Asked {
+    peer: u16,
+    first: Chunk,
+    now_ms: u64,
+    /// The asker's height.
+    reached: u64,
+}
+
+/// Validator 0, at the genesis, and its peers.
+struct Scene {
+    past: Past,
+    /// The height that the peers claim at first.
+    network: u64,
+    heights_per_s: u64,
+    /// Whether a peer holds an item, at a time in milliseconds.
+    holds: Box<dyn Fn(u16, Item, u64) -> bool>,
+    is_execution_stuck: bool,
+    unlinked: ValidatorSet,
+    at: Standpoint,
+
+    catch_up: CatchUp,
+    cx: Context,
+    now_ms: u64,
+    /// Each peer's replies on their way, with when they are due. `None` drops the link.
+    post: BTreeMap<u16, VecDeque<(u64, Option<Bytes>)>>,
+    link_free_at_us: u64,
+    /// The requests that have had no reply.
+    open: BTreeMap<u16, Vec<Chunk>>,
+    tasks: VecDeque<Task>,
+
+    requests: u64,
+    received_bytes: usize,
+    /// How many downloads were given up after their manifests had come.
+    wasted_downloads: u64,
+    is_restoring: bool,
+    checkpoint_taken: Option<u64>,
+    mended: BTreeSet<u64>,
+}
+
+impl Scene {
+    fn among(size: u16, network: u64) -> Self {
+        Self::with(config(size), network)
+    }
+
+    fn archive(size: u16, network: u64) -> Self {
+        Self::with(Config { archive: true, ..config(size) }, network)
+    }
+
+    fn with(config: Config, network: u64) -> Self {
+        let peers = Peers::new(config.chain.committee(), config.tuning);
         Self {
+            past: Past::new(config.chain.clone()),
+            network,
+            heights_per_s: 0,
+            holds: Box::new(|_, _, _| true),
+            is_execution_stuck: false,
+            unlinked: ValidatorSet::default(),
+            at: Standpoint { is_held_up: true, ..Standpoint::default() },
             catch_up: CatchUp::new(&config),
-            peers,
-            at: Standpoint {
-                tip: None,
-                ordered: Height(0),
-                awaited: Height(0),
-                stalled: false,
-                is_chain_stalled: false,
-                is_held_up: false,
-            },
-            now: Duration::from_secs(100),
-            outbox: Outbox::default(),
-            tasks: Vec::new(),
-            resume: resume(&config.chain, Load::default()),
-            chain: config.chain,
+            cx: Context { now: Duration::ZERO, peers, outbox: Outbox::default() },
+            now_ms: 0,
+            post: BTreeMap::new(),
+            link_free_at_us: 0,
+            open: BTreeMap::new(),
+            tasks: VecDeque::new(),
+            requests: 0,
+            received_bytes: 0,
+            wasted_downloads: 0,
+            is_restoring: false,
+            checkpoint_taken: None,
+            mended: BTreeSet::new(),
         }
     }
 
-    /// One that takes no checkpoints.
-    fn archive(mut self) -> Self {
-        self.catch_up.takes_checkpoints = false;
-        self
+    fn reached(&self) -> u64 {
+        self.at.next().0 - 1
     }
 
-    /// Lets time pass, and returns what it then asks.
-    fn after_ms(&mut self, ms: u64) -> Vec<Asked> {
-        self.now += Duration::from_millis(ms);
-        self.catch_up.ask(self.at, &mut self.peers, &mut self.outbox, self.now);
-        let mut asked = Vec::new();
-        for effect in self.outbox.take() {
+    fn chain_height(&self) -> u64 {
+        self.network + self.now_ms * self.heights_per_s / 1000
+    }
+
+    /// Whether it is near enough to follow the graph.
+    fn is_current(&self) -> bool {
+        self.reached() + BEHIND_HEIGHTS >= self.chain_height()
+    }
+
+    fn has_checkpoint(&self) -> bool {
+        self.checkpoint_taken.is_some()
+    }
+
+    /// Runs until it `is_done`, which must be within `limit_s` of the start.
+    #[track_caller]
+    fn within_s(&mut self, limit_s: u64, is_done: fn(&Self) -> bool, act: impl Fn(Asked) -> Act) {
+        while !is_done(self) {
+            assert!(self.now_ms < limit_s * 1000, "at height {} after {limit_s} s", self.reached());
+            self.step(&act);
+        }
+        println!("{} ms, {} MB", self.now_ms, self.received_bytes / 1_000_000);
+    }
+
+    fn run_ms(&mut self, ms: u64, act: impl Fn(Asked) -> Act) {
+        (0..ms / STEP_MS).for_each(|_| self.step(&act));
+    }
+
+    fn step(&mut self, act: &dyn Fn(Asked) -> Act) {
+        self.now_ms += STEP_MS;
+        self.cx.now = Duration::from_millis(self.now_ms);
+        for peer in self.past.chain.committee().members().skip(1) {
+            self.cx.peers.connect(peer);
+            self.cx.peers.get_mut(peer).height = Height(self.chain_height());
+        }
+        self.unlinked.iter().for_each(|peer| self.hang_up(peer.0));
+        self.deliver();
+        if !self.is_execution_stuck {
+            (0..JOBS_IN_A_STEP).for_each(|_| self.execute());
+        }
+        self.at.witness = Some(self.past.header(self.chain_height()));
+        self.catch_up.ask(self.at, &mut self.cx);
+        for effect in self.cx.outbox.take() {
             match effect {
                 Effect::Send(to, bytes) => match Message::decode(&bytes) {
-                    Ok(Message::Request(request)) => asked.push((to.0, request)),
+                    Ok(Message::Request(request)) => self.hear(to.0, request, act),
                     other => panic!("{other:?}"),
                 },
-                Effect::Execute(Job(task)) => self.tasks.push(task),
-                _ => {}
+                Effect::Execute(Job(task)) => self.tasks.push_back(task),
+                Effect::Append(Record::Height { record, .. }) => {
+                    assert!(record == self.past.record(record.height().0));
+                    self.mended.insert(record.height().0);
+                }
+                other => panic!("{other:?}"),
             }
         }
-        asked
+        let held = self.catch_up.heights.bytes();
+        assert!(held <= (49 << 20) + self.past.body_bytes(), "it holds {held} bytes of heights");
     }
 
-    /// Sends the slice of `answer` that was asked for.
-    fn answer(&mut self, asked: Asked, answer: impl Into<Bytes>) {
-        let (answer, from) = (answer.into(), asked.1.offset as usize);
-        let slice = answer.slice(from..answer.len().min(from + SLICE_BYTES));
-        self.send_slice(asked, answer.len() as u64, slice);
+    fn hear(&mut self, peer: u16, request: Request, act: &dyn Fn(Asked) -> Act) {
+        self.requests += 1;
+        let is_probe = request.chunks.is_empty();
+        if !is_probe {
+            let earlier = self.open.insert(peer, request.chunks.clone());
+            assert_eq!(earlier, None, "peer {peer} has two requests open");
+            let copies = self.open.values().filter(|it| it.first() == request.chunks.first());
+            // A checkpoint that is tried again may still be asked of those that stalled last time.
+            let most = self.past.chain.committee().one_honest();
+            assert!(self.wasted_downloads > 0 || copies.count() <= most);
+        }
+        let (id, now_ms, count) = (request.id, self.now_ms, request.chunks.len());
+        let Some(&first) = self.open.get(&peer).and_then(|it| it.first()) else { return };
+        let history = Holding { past: &self.past, holds: &|item| (self.holds)(peer, item, now_ms) };
+        let say = |answers| Some(Message::Reply(Reply { id, answers }).encode());
+        let (delay_ms, reply) = match act(Asked { peer, first, now_ms, reached: self.reached() }) {
+            Act::Stall => return,
+            _ if is_probe => (ROUND_TRIP_MS, say(Vec::new())),
+            Act::Serve(ms) => (ms, Some(serve(request, &history))),
+            Act::Drip(ms) => (ms, Some(serve(least(request), &history))),
+            Act::Falsify(ms) => {
+                let mut reply = serve(least(request), &history).to_vec();
+                *reply.last_mut().unwrap() ^= 1;
+                (ms, Some(reply.into()))
+            }
+            Act::Deny => (0, say(vec![Answer::Lacking; count])),
+            Act::HangUp(ms) => (ms, None),
+            Act::Say(answer) => (0, say(vec![answer])),
+        };
+        self.post.entry(peer).or_default().push_back((now_ms + delay_ms, reply));
     }
 
-    fn send_slice(&mut self, (peer, request): Asked, total: u64, slice: Bytes) {
-        let reply = (request.id, total, slice);
-        self.catch_up.reply(ValidatorId(peer), reply, self.at, &mut self.outbox, self.now);
+    fn deliver(&mut self) {
+        let fronts = |post: &BTreeMap<u16, VecDeque<(u64, _)>>| {
+            post.iter().filter_map(|(peer, queue)| Some((queue.front()?.0, *peer))).min()
+        };
+        self.link_free_at_us = self.link_free_at_us.max((self.now_ms - STEP_MS) * 1000);
+        while self.link_free_at_us < self.now_ms * 1000
+            && let Some((_, peer)) = fronts(&self.post).filter(|(due_ms, _)| *due_ms <= self.now_ms)
+        {
+            let Some((_, Some(bytes))) = self.post.get_mut(&peer).unwrap().pop_front() else {
+                self.hang_up(peer);
+                continue;
+            };
+            self.link_free_at_us += bytes.len() as u64 / LINK_BYTES_PER_US;
+            self.received_bytes += bytes.len();
+            if let Ok(Message::Reply(reply)) = Message::decode(&bytes) {
+                self.open.remove(&peer);
+                let tip = Height(self.reached());
+                self.catch_up.reply(ValidatorId(peer), reply, tip, &mut self.cx);
+            }
+        }
     }
 
-    /// The answer to a request for a ripe checkpoint.
-    fn checkpoint(&self, record: HeightRecord, manifest: Bytes) -> Bytes {
-        let later = header(record.height().0 + RIPE_AFTER, &self.resume, &[]);
-        ((record, manifest), certify(&self.chain, later)).encode()
+    fn hang_up(&mut self, peer: u16) {
+        self.cx.peers.disconnect(ValidatorId(peer));
+        self.post.remove(&peer);
+        self.open.remove(&peer);
     }
 
-    fn reach(&mut self, height: u64) {
-        (self.at.tip, self.at.ordered) = (Some(header(height, &self.resume, &[])), Height(height));
-    }
-
-    /// Some heights end to end, each with this many batches of about 130 kB.
-    fn heights(&self, heights: RangeInclusive<u64>, batches: usize) -> Vec<u8> {
-        let batches = vec![batch(&self.chain, 0, 11_000); batches];
-        heights
-            .flat_map(|height| record(&self.chain, height, &self.resume, &batches).encode())
-            .collect()
+    /// Stands in for execution, and does one job.
+    fn execute(&mut self) {
+        let (now, tip) = (self.cx.now, Height(self.reached()));
+        let record = match self.tasks.pop_front() {
+            Some(Task::Restore { ticket, manifest, .. }) => {
+                self.is_restoring |= Past::is_true(&manifest);
+                let pieces = Past::is_true(&manifest).then_some(self.past.pieces);
+                return self.catch_up.manifest_checked(ticket, pieces, now);
+            }
+            Some(Task::Piece { ticket, index, bytes }) => {
+                assert!(self.is_restoring, "a piece has come with no manifest");
+                return self.catch_up.piece_checked(ticket, index, Past::is_true(&bytes), now);
+            }
+            Some(Task::Abandon) => {
+                self.wasted_downloads += u64::from(std::mem::take(&mut self.is_restoring));
+                return;
+            }
+            Some(other) => panic!("{other:?}"),
+            None => match self.catch_up.take_checkpoint(tip) {
+                Some(record) => {
+                    Some(record).inspect(|it| self.checkpoint_taken = Some(it.height().0))
+                }
+                None => self.catch_up.take_height(tip + 1),
+            },
+        };
+        if let Some(record) = record {
+            assert!(record == self.past.record(record.height().0), "it took a false record");
+            (self.at.tip, self.at.ordered) = (Some(*record.header()), record.height());
+        }
     }
 }
 
-fn peers_of(asked: &[Asked]) -> Vec<u16> {
-    asked.iter().map(|(peer, _)| *peer).collect()
+/// The first `liars` peers have this `vice`. They are neighbours, so they are met all in a row.
+fn lying(liars: u16, vice: &Act) -> impl Fn(Asked) -> Act {
+    move |asked| if asked.peer <= liars { vice.clone() } else { HONEST }
+}
+
+/// The smallest part of a request that gets a true answer with some bytes.
+fn least(mut request: Request) -> Request {
+    request.chunks.truncate(1);
+    if matches!(request.chunks[0].item(), Item::Record(_)) {
+        request.room = CHUNK_BYTES;
+    }
+    request
 }
