@@ -658,8 +658,8 @@ def clocks():
         chain.healthy(2)
         set_clocks(0, 0, 1, 2)
         time.sleep(5)
-        hold("P21 three clocks that were fast at a start leave the time right", lead_s() < 1, lead_s(), known="A7")
-        hold("P27 no draft settles late while the time stands still", not settles_late(2))
+        hold("P21 three clocks that were fast at a start leave the time right", lead_s() < 1, lead_s())
+        hold("P27 no draft settles late once the time has been set back", not settles_late(2))
 
 
 def drafts():
@@ -740,7 +740,6 @@ def drafts():
         chain.start(*everyone)
         moves()
         stands("all 66 s on", 0)
-        time.sleep(35)  # The chain waits for 30 s before it believes them.
         moves()
         chain.rest()
         time.sleep(5)

@@ -58,6 +58,17 @@ groups:
         labels: { severity: warning }
         annotations: { summary: "{{ $value }} more validators can be lost.", runbook: A stalled chain }
 
+      - alert: ClockWrong
+        expr: abs(tidewater_clock_error_seconds) > 1
+        for: 1m
+        labels: { severity: warning }
+        annotations: { summary: "Its clock is {{ $value }} s from most others.", runbook: Clocks }
+
+      - alert: TimeSetBack
+        expr: tidewater_setbacks > min_over_time(tidewater_setbacks[1h])
+        labels: { severity: warning }
+        annotations: { summary: Most clocks were or are wrong. Open drafts have expired., runbook: Clocks }
+
       - alert: PeerOfAnotherVersion
         expr: tidewater_peers_incompatible > 0
         labels: { severity: warning }

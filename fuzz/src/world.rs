@@ -134,6 +134,7 @@ fn graph(chain: &Chain, parcels: &[Parcel]) -> Graph {
                 layers: layers.clone(),
                 accusations: ValidatorSet::default(),
                 convicts: ValidatorSet::default(),
+                seen: Round(0),
                 complaints: ValidatorSet::default(),
                 acks: Vec::from_iter(parcels.get(round.0 as usize - 1).and_then(Parcel::id)),
             };
@@ -153,7 +154,7 @@ fn heights(
     let mut orderer = Orderer::genesis(chain.committee(), *chain.protocol());
     let mut records: Vec<Arc<HeightRecord>> = Vec::new();
     while let Some(commit) = orderer.next(graph) {
-        let (last, timestamp) = (records.last().map(|last| last.header()), commit.timestamp);
+        let (last, timestamp) = (records.last().map(|last| last.header()), commit.time.ms);
         let first_position = last.map(Header::next_position).unwrap_or_default();
         let batches: Vec<_> =
             commit.parcels.iter().map(|id| carried[id.slot.round.0 as usize - 1].clone()).collect();

@@ -9,7 +9,6 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 
 |  | What happened | State | What the fix cost |
 | --- | --- | --- | --- |
-| A7 | [A clock that was fast for a second left the chain's time a year ahead](time/A7-clock-jump.md) | partly mended | protocol and links change; availability: the chain waits up to 30 s after a quorum's clocks leap, and beside `f` dead for as long as the others' clocks differ at a start; a signer whose clock is over 2 s slow must reach a quorum of a moving chain to sign a draft; no draft commits while the time stands still, nor afterwards if it is from before; the ordering state grows by up to 22 bytes; a draft of over a minute must have a date |
 | B3 | [Liars that led every third round halted the chain](ordering/B3-liars-lead-every-third-round.md) | partly mended | protocol: the ordering state holds a drawn seed. The graph may hold 294 rounds at 150 validators, and not 192. In a stall every vertex is echoed. |
 | B6 | [One liar and one failed disk stopped the heights for ever](disks/B6-lost-parcel-halts.md) | partly mended | protocol change; speed: a parcel waits for one more acknowledgement below ten validators, and at `n = 3f + 1` while `f` are absent |
 | C5 | [Liars can make a cycle wait for longer than 6 s](ordering/C5-waits-over-six-seconds.md) | partly mended | none beyond that of lockstep |
@@ -32,12 +31,7 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 |  | [On the next core, liars' requests can fill an uplink](ordering/requests-fill-the-uplink.md) | open | none yet |
 |  | [A stall of weeks in which rounds go on ended the chain](ordering/stall-uses-up-the-graph.md) | partly mended | memory: a stall of a year adds about 115 rounds to the graph, and none adds more than 352 |
 |  | [One vertex can cite more twins than an answer's sure part holds](ordering/twins-outgrow-the-sure-part.md) | partly mended | none was seen |
-|  | [Beside f liars, a draft can expire while a booted validator holds it back](time/a-boot-holds-drafts-back.md) | open | none |
-|  | [A stopped chain waits 30 s more after the slow clock that held it up is put right](time/a-clock-put-right-is-on-trial.md) | open | none |
-|  | [A machine whose uptime stood still hides lost time, and an old draft settles](time/an-image-hides-lost-time.md) | partly mended | availability: a pause of over 4 s counts as a start of that machine, and so does a leap of its clock that a quorum bears out, so every open draft ends if a quorum's clocks leap |
-|  | [Liars and one far validator keep every draft out](time/far-validator-keeps-drafts-out.md) | open | none yet |
-|  | [A liar and a fast clock end every draft, if the other clocks differ a little](time/skewed-clocks-end-drafts.md) | partly mended | a clock that is 1 to 2 s ahead of the agreed time is stamped up to 1 s low, if `f + 1` peers say that it is no later; a loss of up to 3 s is not recorded, so validators whose machines start again forget that much |
-|  | [Validators that start together end good drafts](time/starts-end-good-drafts.md) | partly mended | one more file in the data folder, written with each write to the log and synced only when time is lost; a process that starts again with an old note reports lost time until a standstill is recorded, and holds back drafts from before |
+|  | [Liars and one far validator keep every draft out](time/far-validator-keeps-drafts-out.md) | partly mended | that of a time that heals |
 
 ## Closed: api
 
@@ -275,8 +269,11 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 
 |  | What happened | State | What the fix cost |
 | --- | --- | --- | --- |
+| A7 | [A clock that was fast for a second left the chain's time a year ahead](time/A7-clock-jump.md) | mended | that of a time that heals |
 | B13 | [A validator that started with a fast clock refused every credential](time/B13-clock-at-start.md) | mended | a credential that was taken while the clock was fast can be taken once more, when its time comes, by a later run of that validator that has lost or dropped its record of them |
 |  | [A boot made the only witness forget a loss that it had already seen](time/a-boot-forgets-a-known-loss.md) | mended | 32 more bytes in the note; a boot no longer ends the reports of a validator whose loss was never recorded; speed: two more syncs whenever the running time is over 3 s ahead of the stamps and has gained a second on them, as after any such stall, and once a second while the time stands still; the file then takes a second page |
+|  | [Beside f liars, a draft can expire while a booted validator holds it back](time/a-boot-holds-drafts-back.md) | mended | that of a time that heals |
+|  | [A stopped chain waits 30 s more after the slow clock that held it up is put right](time/a-clock-put-right-is-on-trial.md) | mended | that of a time that heals |
 |  | [At a first start, validators warned that right clocks were 57 years off](time/a-false-warning-of-the-clock.md) | mended | none |
 |  | [A liar and a clock that was 1.6 s fast could end every draft](time/a-fast-clock-ends-drafts.md) | mended | a loss of up to about 2 s is not recorded, where it was 1 s, so validators that start forget that much |
 |  | [A validator that had lost its log did not report it, and a liar settled an old draft](time/a-restored-witness-reports-nothing.md) | mended | a validator that has forgotten what it signed acknowledges no draft and reports lost time for 16 heights, as after a boot, so beside `f` liars it ends the open drafts; so does one that first starts after the chain has, or whose process starts again within those heights; a failed write of the note stops the validator |
@@ -285,11 +282,14 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 |  | [A start forgot time that was lost in a stall, so an old draft committed late](time/a-start-forgets-lost-time.md) | mended | protocol change; availability: every open draft ends if more than `f` validators' machines start together, or one does beside `f` liars, and so does one that is made in about the next second; after such a start a validator acknowledges no parcel with a draft for up to 16 heights |
 |  | [A start at a chain's first heights was not reported, and an old draft settled](time/a-young-chain-reports-no-start.md) | mended | what a start costs it now costs at heights 0 and 1 too, for a validator that has signed before or may have |
 |  | [Once a quorum's clocks had been fast, one clock could always take the time there again](time/agreed-time-stays-ahead.md) | mended | availability: if most clocks are slow for so long that the chain's time moves with them, then putting them right is a leap, and the chain waits up to 30 s |
+|  | [A machine whose uptime stood still hides lost time, and an old draft settles](time/an-image-hides-lost-time.md) | mended | that of a time that heals |
 |  | [A clock that was put right kept its validator silent for 30 s](time/clock-put-right.md) | mended | none |
 |  | [Validators that had been cut off helped liars to settle an old draft](time/cut-off-validators-take-an-old-draft.md) | mended | protocol and format change: up to three more bytes in the acknowledgement of a draft; availability: a draft needs `n − f` validators that acknowledge it, where `f + 2` could be enough, so liars and one far validator keep it out; speed: a draft waits for those, drafts and plain batches take turns at a carrier, and liars that carry a draft can have suspects cited and echoed at any size of committee (up to 52 ms more at the median, at 7 and 13 validators; larger ones were not measured) |
 |  | [A short leap of the clocks could escape its trial](time/leap-without-trial.md) | mended | availability: after a quorum's clocks leap by less than 34 s, the chain waits up to 4 s longer |
 |  | [Liars could end every draft by making one validator skip rounds](time/liars-end-drafts-by-skipped-rounds.md) | mended | none |
-|  | [After a restart, co-signed batches that were signed later expired over and over](time/undated-batches-seem-old.md) | mended | a `Sender`'s co-signed batch that is signed again lives for a minute, so if that one is ended too, it waits that long |
+|  | [A liar and a fast clock end every draft, if the other clocks differ a little](time/skewed-clocks-end-drafts.md) | mended | that of a time that heals |
+|  | [Validators that start together end good drafts](time/starts-end-good-drafts.md) | mended | that of a time that heals |
+|  | [After a restart, co-signed batches that were signed later expired over and over](time/undated-batches-seem-old.md) | mended | that of a time that heals |
 
 ## Closed: tools
 

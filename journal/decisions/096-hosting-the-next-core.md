@@ -56,6 +56,8 @@ Liars that acknowledge those parcels themselves, or show each to one validator, 
 A first version gave each of four validators 128 places for the unattested, so that one liar could add 5 kB to every height. It is now 16.
 
 ## Drafts
+[A time that heals](097-a-time-that-heals.md) has since replaced these rules.
+
 The released protocol's promise rests on this: whoever helped to commit a height had seen its time. **In the next core that is
 false,** since a validator votes for an anchor without its parents, and may learn the time only after a stall.
 

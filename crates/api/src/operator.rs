@@ -42,6 +42,9 @@ struct EvidenceJson {
 #[derive(Serialize)]
 struct Health {
     height: Height,
+    setbacks: u64,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    warning: Option<String>,
 }
 
 /// Read this validator's status
@@ -89,7 +92,7 @@ pub(super) async fn evidence(api: Api) -> Result<Response, Refusal> {
 ///
 /// Fails while it is starting, serves no reads, is behind its peers, or has certified nothing for 5 s,
 /// or whatever time its operator has set. It also fails once it has held batches for twice as long
-/// with none being ordered.
+/// with none being ordered. A wrong clock gives only a warning, since the validator still works.
 #[utoipa::path(
     get,
     path = "/health",
@@ -104,7 +107,12 @@ pub(super) async fn health(api: Api) -> Result<Response, Refusal> {
     let quiet_for = api.node.recent().grew_at().map(|grew_at| grew_at.elapsed());
     match ailment(&status, quiet_for, api.timers.unhealthy_after) {
         Some(ailment) => Err(Refusal::not_ready(ailment)),
-        None => Ok(Json(Health { height: status.certified_height }).into_response()),
+        None => Ok(Json(Health {
+            height: status.certified_height,
+            setbacks: status.setbacks,
+            warning: status.clock_warning(),
+        })
+        .into_response()),
     }
 }
 

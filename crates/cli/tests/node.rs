@@ -220,21 +220,6 @@ fn a_disk_that_takes_no_more_stops_it_until_the_cause_is_gone() {
     eventually(|| metric(api, "serves_reads") == 1.0);
 }
 
-/// It would otherwise go on, and its next start would believe the note that it had failed to replace.
-#[cfg(target_os = "linux")]
-#[test]
-fn so_does_a_note_of_the_running_time_that_cannot_be_opened_or_written() {
-    for (target, code) in [("/dev/full", "disk_full"), ("/", "disk_failed")] {
-        let site = Site::new();
-        let note = site.path("data").join("running-time");
-        std::os::unix::fs::symlink(target, &note).unwrap();
-        assert!(site.fails(code).contains("running-time"));
-        fs::remove_file(note).unwrap();
-        let (_process, api) = site.start();
-        eventually(|| metric(api, "serves_reads") == 1.0);
-    }
-}
-
 #[test]
 fn a_bad_config_is_refused_by_name() {
     let mut site = Site::new();

@@ -12,7 +12,6 @@ mod heap;
 mod logging;
 mod metrics;
 mod node;
-mod note;
 mod participant;
 mod port;
 mod threads;

@@ -22,12 +22,9 @@ pub struct Tuning {
     /// what it may lack, and retransmits what they may lack.
     pub stall: Duration,
     /// At a start, how long the other peers are given to link and answer, once enough have answered. Any of
-    /// them may be the only one that knows this disk to be an old one.
+    /// them may be the only one that knows this disk to be an old one. It is also the longest wait for most
+    /// clocks to agree, after a start or a step of the wall clock.
     pub hear_all_within: Duration,
-    /// How far its wall clock may be ahead of what a quorum's clocks have borne out, and still go into a vertex.
-    pub clock_slack: Duration,
-    /// How long a quorum's clocks must stand by a large leap forward before it is believed.
-    pub clock_trial: Duration,
 
     /// The longest that a vertex waits to be checked together with others.
     pub check_within: Duration,
@@ -151,8 +148,6 @@ impl Default for Tuning {
             tick: ms(100),
             stall: ms(600),
             hear_all_within: ms(2000),
-            clock_slack: ms(2000),
-            clock_trial: ms(30_000),
             check_within: ms(90),
             fetch_after: ms(20),
             widen_after: ms(100),

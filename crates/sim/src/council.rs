@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use rand::{Rng, RngExt};
 use tidewater_types::state::CouncilState;
-use tidewater_types::{Council, Decree, NewAsset, Order, SecretKey, Time, Timestamp, VenueId};
+use tidewater_types::{Council, Decree, NewAsset, Order, SecretKey, Time, VenueId};
 
 use super::venues::{VENUES, key};
 
@@ -22,7 +22,7 @@ pub(super) fn council() -> Council {
 }
 
 /// One order, in a decree that may expire on the way.
-pub(super) fn draw(state: &CouncilState, clock: Timestamp, rng: &mut impl Rng) -> Arc<Decree> {
+pub(super) fn draw(state: &CouncilState, clock: Time, rng: &mut impl Rng) -> Arc<Decree> {
     let venue = VenueId(rng.random_range(1..VENUES));
     let order = if rng.random_ratio(1, 3) {
         let name = format!("BOND-{}", state.serial);
@@ -39,15 +39,15 @@ pub(super) fn draw(state: &CouncilState, clock: Timestamp, rng: &mut impl Rng) -
 pub(super) fn resume_all(state: &CouncilState) -> Option<Arc<Decree>> {
     let suspended = (0..VENUES).map(VenueId).filter(|&venue| state.suspended.contains(venue));
     let orders = Vec::from_iter(suspended.map(Order::Resume));
-    (!orders.is_empty()).then(|| approved(state, orders, Timestamp(u64::MAX)))
+    (!orders.is_empty()).then(|| approved(state, orders, Time::MAX))
 }
 
-fn approved(state: &CouncilState, orders: Vec<Order>, until: Timestamp) -> Arc<Decree> {
+fn approved(state: &CouncilState, orders: Vec<Order>, until: Time) -> Arc<Decree> {
     let mut decree = Decree {
         chain: state.chain,
         serial: state.serial + 1,
         hand_over: state.hand_over,
-        deadline: Time::from(until),
+        deadline: until,
         orders,
         contributions: Vec::new(),
         signatures: Vec::new(),

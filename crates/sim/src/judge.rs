@@ -40,6 +40,10 @@ pub enum Promise {
     KeptParcels,
     /// An honest validator that is current holds a quorum's vertices of the round before when it signs.
     CitesAQuorum,
+    /// The chain's time is right beside a few wrong clocks, and heals after any number.
+    RightTime,
+    /// Nothing commits that has expired, came late, or needed a round begun after its deadline.
+    Deadlines,
     /// No validator halts, panics or spins.
     NoHalt,
     /// Once the faults end, every batch is answered and every honest validator takes part.
@@ -176,6 +180,11 @@ impl Judge {
         self.first_sent.entry(batch.digest()).or_insert(now);
     }
 
+    /// When a batch that has committed first left its venue.
+    pub(super) fn first_sent(&self, batch: &Batch) -> Duration {
+        self.first_sent[&batch.digest()]
+    }
+
     /// A validator's disk has been damaged, rolled back or wiped.
     pub(super) fn harmed(&mut self, validator: ValidatorId) {
         self.forgetful.insert(validator);
@@ -305,7 +314,7 @@ impl Judge {
         let follows = height == self.height() + 1
             && header.previous == last.map_or(self.chain.id(), |last| last.digest())
             && header.first_position == last.map(|last| last.next_position()).unwrap_or_default()
-            && last.is_none_or(|last| last.timestamp <= header.timestamp);
+            && last.is_none_or(|last| last.time() <= header.time());
         Promise::OneLog
             .holds_if(follows, || format!("height {height} does not follow the last"))?;
 

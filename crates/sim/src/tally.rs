@@ -16,6 +16,10 @@ pub enum Count {
     Receipts,
     /// Ordered batches that took no position.
     DroppedBatches,
+    /// Batches with a deadline that committed.
+    DeadlinesMet,
+    /// Times that the chain's time was set back.
+    Setbacks,
     /// Trades of committed nets that settled.
     TradesSettled,
     /// Trades of committed nets that failed.

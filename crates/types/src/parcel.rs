@@ -32,9 +32,9 @@ pub fn weight_of(batch: &Batch) -> usize {
     weight.min(MAX_PARCEL_WEIGHT as usize)
 }
 
-/// Whether a batch is co-signed.
-pub fn is_draft(batch: &Batch) -> bool {
-    batch.signature_count() > 1
+/// Whether a batch can expire.
+pub fn has_deadline(batch: &Batch) -> bool {
+    batch.terms().deadline.is_some()
 }
 
 /// A signed parcel, as its carrier wrote it. Decoding checks nothing but its size.
@@ -113,8 +113,8 @@ impl Parcel {
         let weight = u32::try_from(batches.iter().map(weight_of).sum::<usize>()).ok()?;
         (1..=MAX_PARCEL_WEIGHT).contains(&weight).then(|| {
             let (slot, weight) = (self.slot, weight.max(MIN_PARCEL_WEIGHT));
-            let has_draft = batches.iter().any(is_draft);
-            let id = ParcelId { slot, weight, has_draft, digest: digest(slot, &self.contents) };
+            let has_deadline = batches.iter().any(has_deadline);
+            let id = ParcelId { slot, weight, has_deadline, digest: digest(slot, &self.contents) };
             Opened { id, parcel: self, batches }
         })
     }

@@ -20,13 +20,13 @@ pub struct ParcelId {
     pub slot: Slot,
     /// What it costs to check, hold and execute.
     pub weight: u32,
-    /// Whether it holds a co-signed batch, and so needs a quorum's acknowledgements.
-    pub has_draft: bool,
+    /// Whether it holds a batch with a deadline, and so needs timely acknowledgements.
+    pub has_deadline: bool,
     /// The digest of its slot and its batches.
     pub digest: Digest,
 }
 
-/// No parcel weighs nearly so much, so `has_draft` goes in this bit of the weight, and costs other parcels no byte.
+/// No parcel weighs nearly so much, so `has_deadline` goes in this bit of the weight, and costs other parcels no byte.
 const DRAFT_BIT: u32 = 1 << 31;
 
 impl Wire for ParcelId {
@@ -34,14 +34,14 @@ impl Wire for ParcelId {
 
     fn put(&self, out: &mut Vec<u8>) {
         self.slot.put(out);
-        (self.weight | if self.has_draft { DRAFT_BIT } else { 0 }).put(out);
+        (self.weight | if self.has_deadline { DRAFT_BIT } else { 0 }).put(out);
         self.digest.put(out);
     }
 
     #[inline]
     fn take(reader: &mut Reader<'_>) -> Result<Self, DecodeError> {
         let (slot, weight, digest): (_, u32, _) = (reader.take()?, reader.take()?, reader.take()?);
-        Ok(Self { slot, weight: weight & !DRAFT_BIT, has_draft: weight >= DRAFT_BIT, digest })
+        Ok(Self { slot, weight: weight & !DRAFT_BIT, has_deadline: weight >= DRAFT_BIT, digest })
     }
 }
 
@@ -53,7 +53,7 @@ impl ParcelId {
 
     /// An id that sorts before every parcel of `slot`, and after every parcel of earlier slots.
     pub fn before(slot: Slot) -> Self {
-        Self { slot, weight: 0, has_draft: false, digest: Digest::default() }
+        Self { slot, weight: 0, has_deadline: false, digest: Digest::default() }
     }
 
     /// An id that sorts after every parcel up to `round`, and before all later ones.

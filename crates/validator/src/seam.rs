@@ -9,9 +9,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use tidewater_consensus::{Acknowledgements, Resume};
 use tidewater_store::CoreRecord;
-use tidewater_types::{
-    Height, HeightRecord, ParcelId, Round, Timestamp, ValidatorId, ValidatorSet,
-};
+use tidewater_types::{Height, HeightRecord, ParcelId, Round, Time, ValidatorId, ValidatorSet};
 
 use crate::clock::Clock;
 use crate::context::Context;
@@ -56,7 +54,7 @@ pub(crate) trait Core: Send {
     /// Takes what it had withheld until the log was synced.
     fn synced(&mut self, withheld: Withheld, cx: &mut Context);
 
-    /// Takes a height that is certified and has gone to the log, and tells the drafts its time.
+    /// Takes a height that is certified and has gone to the log.
     fn certified(&mut self, record: &HeightRecord, after: &Resume, parts: &mut Parts);
 
     /// Steps the parcels, signs what is due, and hands over every height that there is room for.
@@ -84,18 +82,6 @@ pub(crate) trait Core: Send {
     /// The highest round that a quorum has reached.
     fn top(&self) -> Round;
 
-    /// Whether it can use a note of the running time after a start. One that cannot must hold back
-    /// the drafts from before that start.
-    fn keeps_notes(&self) -> bool {
-        false
-    }
-
-    /// If it keeps notes, the latest time of any height that its logged vertices can have helped
-    /// to commit.
-    fn reached_time(&self) -> Timestamp {
-        Timestamp(0)
-    }
-
     /// Whether a parcel of `round` is too far ahead to keep.
     fn is_beyond_horizon(&self, round: Round, peers: &Peers) -> bool;
 
@@ -119,11 +105,9 @@ pub(crate) trait Core: Send {
 /// A height that is ordered, and waits for its parcels or for room in execution.
 pub(crate) struct Decided {
     pub(crate) height: Height,
-    pub(crate) timestamp: Timestamp,
+    pub(crate) time: Time,
     /// In the order in which their batches run.
     pub(crate) parcels: Vec<ParcelId>,
-    /// The last standstill. Co-signed batches that are dated no later are left out.
-    pub(crate) stood_still_at: Option<Timestamp>,
     pub(crate) resume: Bytes,
 }
 
@@ -143,11 +127,10 @@ impl Parts {
         let Self { cx, parcels, finality, ordered, .. } = self;
         while finality.can_execute()
             && let Some(next) = ordered.front()
-            && let Some((batches, carriers)) =
-                parcels.unpack((&next.parcels, next.stood_still_at), lost_until, cx.now)
-            && let Some(Decided { height, timestamp, resume, .. }) = ordered.pop_front()
+            && let Some((batches, carriers)) = parcels.unpack(&next.parcels, lost_until, cx.now)
+            && let Some(Decided { height, time, resume, .. }) = ordered.pop_front()
         {
-            finality.execute(Ordered { height, timestamp, batches, resume, carriers }, cx);
+            finality.execute(Ordered { height, time, batches, resume, carriers }, cx);
         }
         for waiting in ordered.iter().take(HEIGHTS_FETCHED_FOR) {
             parcels.need(&waiting.parcels, cx.now);

@@ -27,6 +27,10 @@ pub struct Status {
     pub certified_height: Height,
     /// That height's timestamp.
     pub certified_timestamp: Timestamp,
+    /// How often the chain's time had been set back in its epoch by that height.
+    pub setbacks: u64,
+    /// How far its wall clock is certainly ahead of most that it hears. Negative if it is behind.
+    pub clock_error_ms: i64,
     /// The height that `f + 1` peers say they have reached.
     pub network_height: Height,
     /// A higher height whose certificate it has been shown. It signs no header below that.
@@ -78,6 +82,20 @@ pub struct Status {
     /// The latest proof against each validator that has signed twins.
     #[serde(skip)]
     pub evidence: Vec<Equivocation>,
+}
+
+impl Status {
+    /// What to tell the operator, if this machine's clock is wrong.
+    pub fn clock_warning(&self) -> Option<String> {
+        let side = if self.clock_error_ms > 0 { "ahead of" } else { "behind" };
+        let seconds = self.clock_error_ms.unsigned_abs() as f64 / 1e3;
+        (seconds > 1.0).then(|| {
+            format!(
+                "this machine's clock is at least {seconds:.1} s {side} most validators' clocks; \
+                 see \"Clocks\" in docs/operations.md"
+            )
+        })
+    }
 }
 
 /// What a validator is doing.

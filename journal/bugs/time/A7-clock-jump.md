@@ -1,7 +1,10 @@
 # A7: A clock that was fast for a second left the chain's time a year ahead
 
-**State:** partly mended
-**Cost:** protocol and links change; availability: the chain waits up to 30 s after a quorum's clocks leap, and beside `f` dead for as long as the others' clocks differ at a start; a signer whose clock is over 2 s slow must reach a quorum of a moving chain to sign a draft; no draft commits while the time stands still, nor afterwards if it is from before; the ordering state grows by up to 22 bytes; a draft of over a minute must have a date
+**State:** mended
+**Cost:** that of [a time that heals](../../decisions/097-a-time-that-heals.md)
+
+The chain's time now falls again when the clocks do, and a start waits for no clock. What is left is [proved to be impossible](../../../docs/time.md#limits).
+[The ported tests](../../reviews/tests-of-a-time-that-heals.md) show it. The rest of this page is of protocol 9.
 
 ## How it showed
 Two clocks of four were a year fast for two seconds. One of the two stands for a liar. When all were right again the chain's time was still a year ahead, and stood still.

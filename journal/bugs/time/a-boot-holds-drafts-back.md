@@ -1,7 +1,10 @@
 # Beside f liars, a draft can expire while a booted validator holds it back
 
-**State:** open
-**Cost:** none
+**State:** mended
+**Cost:** that of [a time that heals](../../decisions/097-a-time-that-heals.md)
+
+No validator holds a draft back any more.
+[The ported tests](../../reviews/tests-of-a-time-that-heals.md) show it. The rest of this page is of protocol 9.
 
 ## How it showed
 With `TIMES=6`, `where_clocks_are_right_no_parcel_is_refused_and_only_starts_make_a_standstill` fails at seven validators and seed 5. One validator never acknowledged two parcels of live drafts.

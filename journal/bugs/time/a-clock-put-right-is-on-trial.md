@@ -1,7 +1,10 @@
 # A stopped chain waits 30 s more after the slow clock that held it up is put right
 
-**State:** open
-**Cost:** none
+**State:** mended
+**Cost:** that of [a time that heals](../../decisions/097-a-time-that-heals.md)
+
+No leap is on trial any more.
+[The ported tests](../../reviews/tests-of-a-time-that-heals.md) show it. The rest of this page is of protocol 9.
 
 ## How it showed
 [In the simulator](../../measurements/ten-thousand-seeds.md) a chain took 32 s to recover, where 60 are allowed. Ten clocks were an hour slow for 1.7 s, before the first height. Once they were right, the five honest

@@ -1,7 +1,10 @@
 # A machine whose uptime stood still hides lost time, and an old draft settles
 
-**State:** partly mended
-**Cost:** availability: a pause of over 4 s counts as a start of that machine, and so does a leap of its clock that a quorum bears out, so every open draft ends if a quorum's clocks leap
+**State:** mended
+**Cost:** that of [a time that heals](../../decisions/097-a-time-that-heals.md)
+
+No validator tracks lost time any more. A signer refuses a deadline that is too distant by its own clock, and a draft that is signed regardless keeps its stated deadline.
+[The ported tests](../../reviews/tests-of-a-time-that-heals.md) show it. The rest of this page is of protocol 9.
 
 ## How it showed
 In memory, with four validators. Two honest ones and a liar took the time 100 s ahead while the third was cut off. The chain then stalled until right clocks had reached its time.

@@ -1,7 +1,11 @@
 # Liars and one far validator keep every draft out
 
-**State:** open
-**Cost:** none yet
+**State:** partly mended
+**Cost:** that of [a time that heals](../../decisions/097-a-time-that-heals.md)
+
+A draft now needs no more acknowledgements than any other batch. What is left is the case of four validators, where every batch needs the far one:
+`a_payment_settles_beside_a_liar_of_four_and_an_honest_validator_that_is_seconds_away` is expected to fail.
+[The ported tests](../../reviews/tests-of-a-time-that-heals.md) show it. The rest of this page is of protocol 9.
 
 ## How it showed
 In memory, with rounds of 100 ms. `f` liars sign in every round and acknowledge nothing. One honest validator is far from everyone, and all clocks are right.

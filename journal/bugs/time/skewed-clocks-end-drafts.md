@@ -1,7 +1,10 @@
 # A liar and a fast clock end every draft, if the other clocks differ a little
 
-**State:** partly mended
-**Cost:** a clock that is 1 to 2 s ahead of the agreed time is stamped up to 1 s low, if `f + 1` peers say that it is no later; a loss of up to 3 s is not recorded, so validators whose machines start again forget that much
+**State:** mended
+**Cost:** that of [a time that heals](../../decisions/097-a-time-that-heals.md)
+
+Only a setback ends drafts now, and there is none while most validators are honest and have right clocks. A liar and a wrong clock among four are beyond that.
+[The ported tests](../../reviews/tests-of-a-time-that-heals.md) show it. The rest of this page is of protocol 9.
 
 ## How it showed
 In memory, with four validators. Two clocks were 400 ms apart, and a third was 1,980 ms ahead of the faster. Every 4 s a liar stamped the far future for a moment, and it always reported lost time.

@@ -1,7 +1,10 @@
 # Validators that start together end good drafts
 
-**State:** partly mended
-**Cost:** one more file in the data folder, written with each write to the log and synced only [when time is lost](a-boot-forgets-a-known-loss.md); a process that starts again with an old note reports lost time until a standstill is recorded, and holds back drafts from before
+**State:** mended
+**Cost:** that of [a time that heals](../../decisions/097-a-time-that-heals.md)
+
+A start no longer ends any draft.
+[The ported tests](../../reviews/tests-of-a-time-that-heals.md) show it. The rest of this page is of protocol 9.
 
 ## How it showed
 Two fault tests failed with [the fix for a late draft](a-start-forgets-lost-time.md). Clocks are right, and more than `f` validators start within about 16 heights. A checkpoint counted as a start, and `f` liars can supply all but one.

@@ -1,7 +1,10 @@
 # After a restart, co-signed batches that were signed later expired over and over
 
 **State:** mended
-**Cost:** a `Sender`'s co-signed batch that is signed again lives for a minute, so if that one is ended too, it waits that long
+**Cost:** that of [a time that heals](../../decisions/097-a-time-that-heals.md)
+
+Batches no longer have dates.
+[The ported tests](../../reviews/tests-of-a-time-that-heals.md) show it. The rest of this page is of protocol 9.
 
 ## How it showed
 In the lab, two or all of four validators started again under a trace with co-signed lines. In three runs those lines waited for 41 or 61 s, even ones that fell due 10 s after the chain had resumed.

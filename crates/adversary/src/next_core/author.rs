@@ -65,9 +65,7 @@ impl Author {
     fn body(&mut self, tactic: Tactic, round: Round, face: Face, pen: &Pen, view: &View) -> Body {
         let payload = match tactic.acks {
             _ if face == Face::Second => invented(round, pen),
-            Acks::Honest => {
-                Statement { reports_lost_time: false, acks: self.acks.clone() }.payload()
-            }
+            Acks::Honest => Statement { acks: self.acks.clone() }.payload(),
             Acks::None => Bytes::new(),
             Acks::Invented => invented(round, pen),
         };
@@ -111,12 +109,12 @@ pub(super) fn invented(round: Round, pen: &Pen) -> Bytes {
         ParcelId {
             slot: Slot { round, author: *author },
             weight: 1 << 18,
-            has_draft: false,
+            has_deadline: false,
             digest,
         }
     };
     let acks = (0..Statement::MAX_ACKS as u8).zip(carriers.iter().cycle()).map(invent).collect();
-    Statement { reports_lost_time: true, acks }.encode()
+    Statement { acks }.encode()
 }
 
 /// A leader pings three times in the sixth of a timeout for which it may be silent.

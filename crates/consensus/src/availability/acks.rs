@@ -101,7 +101,7 @@ mod tests {
     /// Headers depend on these bytes, and no parcel of the vectors has a draft.
     #[test]
     fn the_bytes_of_a_drafts_acknowledgement_are_pinned() {
-        let id = ParcelId { weight: 4096, has_draft: true, ..ParcelId::after(Round(0)) };
+        let id = ParcelId { weight: 4096, has_deadline: true, ..ParcelId::after(Round(0)) };
         assert_eq!(id.encode(), [&[1, 0, 0x80, 0xa0, 0x80, 0x80, 0x08][..], &[0; 32]].concat());
         assert_eq!(ParcelId::decode(&id.encode()), Ok(id));
     }

@@ -8,7 +8,6 @@ mod readiness;
 mod resume;
 mod round_robin;
 mod selector;
-mod standstill;
 mod statement;
 mod tallies;
 
@@ -17,5 +16,4 @@ pub(crate) use readiness::Readiness;
 pub use resume::{Load, Resume};
 pub(crate) use round_robin::RoundRobin;
 pub use selector::{Anchored, Selected, Selector, Stated};
-pub(crate) use standstill::Standstill;
 pub use statement::Statement;

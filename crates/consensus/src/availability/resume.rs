@@ -1,9 +1,7 @@
 //! What the rest of a validator knows of the order after one height, whichever core made it.
 
 use bytes::Bytes;
-use tidewater_types::{
-    Chain, DecodeError, Header, Height, Round, Timestamp, ValidatorSet, wire_struct,
-};
+use tidewater_types::{Chain, DecodeError, Header, Height, Round, ValidatorSet, wire_struct};
 
 use super::{Acknowledgements, Readiness, RoundRobin, Selector};
 use crate::{Orderer, ParcelId, Slot};
@@ -31,8 +29,6 @@ pub struct Resume {
     pub collected: Round,
     /// How much has been ordered.
     pub load: Load,
-    /// The last standstill. Co-signed batches that are dated no later are left out of heights.
-    pub stood_still_at: Option<Timestamp>,
     pub(crate) round_robin: RoundRobin,
     pub(crate) readiness: Readiness,
 }
@@ -78,9 +74,9 @@ impl Resume {
         self.readiness.select(open.map(|id| (id, acks.of(&id))))
     }
 
-    /// Whether `parcel`, with these `holders`, would have been common at this height. A scarce one
+    /// Whether a parcel with these `holders` would have been common at this height. A scarce one
     /// may never find room.
-    pub fn is_common(&self, parcel: &ParcelId, holders: ValidatorSet) -> bool {
-        self.readiness.is_common(parcel, holders)
+    pub fn is_common(&self, holders: ValidatorSet) -> bool {
+        self.readiness.is_common(holders)
     }
 }

@@ -37,6 +37,9 @@ impl RoundRobin {
     }
 
     /// Fills a height from `ready`, which are in rising order and whose slots are not taken.
+    ///
+    /// Parcels with deadlines have no better claim to a place. But they run first, so that a late
+    /// withdrawal cannot overtake a draft in its height.
     pub(crate) fn take(
         &mut self,
         mut ready: Vec<ParcelId>,
@@ -70,6 +73,7 @@ impl RoundRobin {
         let least = waiting.first().map_or(u64::MAX, |(lead, _)| *lead);
         let ahead = leads.into_iter().filter(|(_, lead)| *lead > least);
         self.leads = ahead.map(|(carrier, lead)| (carrier, lead - least)).collect();
+        taken.sort_by_key(|parcel| !parcel.has_deadline);
         taken
     }
 

@@ -9,14 +9,14 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use tidewater_types::protocol::MAX_ACK_LEAD_MS;
 use tidewater_types::{
-    Chain, Committee, DecodeError, Height, ParcelId, Protocol, Round, Slot, Timestamp, ValidatorId,
-    ValidatorSet, Wire, wire_struct,
+    Chain, Committee, DecodeError, Height, ParcelId, Protocol, Round, Slot, Time, Timestamp,
+    ValidatorId, ValidatorSet, Wire, wire_struct,
 };
 
 use super::tallies::Tallies;
-use super::{Load, Readiness, Resume, RoundRobin, Standstill, Statement};
+use super::{Load, Readiness, Resume, RoundRobin, Statement};
+use crate::time::{ChainClock, Reading};
 
 /// An author is present if the anchor orders a vertex of its from this many rounds back, or later.
 /// A leader may leave an honest vertex out for three anchors.
@@ -40,8 +40,8 @@ pub struct Anchored {
     pub round: Round,
     /// No later anchor orders a vertex of this round or below. Parcels lapse at the same round.
     pub collected: Round,
-    /// The stamps of its parents, which are a quorum or more.
-    pub parents: BTreeMap<ValidatorId, Timestamp>,
+    /// Its parents, which are a quorum or more.
+    pub parents: BTreeMap<ValidatorId, Reading>,
     /// The vertices that it newly orders, by round.
     pub vertices: Vec<Stated>,
     /// The core's own state after it, which only the core reads.
@@ -51,8 +51,8 @@ pub struct Anchored {
 /// What a height holds.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Selected {
-    /// Its time.
-    pub timestamp: Timestamp,
+    /// Its time, which counts only this epoch's setbacks.
+    pub time: Time,
     /// Its parcels in the order in which their batches run, each with those who hold it.
     pub parcels: Vec<(ParcelId, ValidatorSet)>,
     /// The state after it, for [`Selector::resume`].
@@ -62,26 +62,15 @@ pub struct Selected {
 #[derive(Clone, Debug, Default)]
 struct State {
     height: Height,
-    timestamp: Timestamp,
+    clock: ChainClock,
     round: Round,
     collected: Round,
     load: Load,
     round_robin: RoundRobin,
     tallies: Tallies,
     core: Bytes,
-    standstill: Standstill,
 }
-wire_struct!(State {
-    height,
-    timestamp,
-    round,
-    collected,
-    load,
-    round_robin,
-    tallies,
-    core,
-    standstill
-});
+wire_struct!(State { height, clock, round, collected, load, round_robin, tallies, core });
 
 /// Turns committed anchors into heights.
 #[derive(Clone, Debug)]
@@ -125,10 +114,9 @@ impl Selector {
 
     /// What the rest of a validator may know of the last height.
     pub fn summary(&self) -> Resume {
-        let State { height, round, collected, load, standstill, .. } = self.state;
+        let State { height, round, collected, load, .. } = self.state;
         let (round_robin, readiness) = (self.state.round_robin.clone(), self.readiness);
-        let stood_still_at = standstill.at;
-        Resume { height, round, collected, load, stood_still_at, round_robin, readiness }
+        Resume { height, round, collected, load, round_robin, readiness }
     }
 
     /// Makes the next height.
@@ -139,13 +127,10 @@ impl Selector {
         assert!(vertices.iter().all(|vertex| vertex.slot.round <= round));
 
         let recent = vertices.iter().filter(|vertex| vertex.slot.round + PRESENT_ROUNDS >= round);
-        let mut present = BTreeMap::from_iter(recent.clone().map(|it| (it.slot.author, it.stamp)));
-        present.extend(&parents);
-        let reporters = recent.filter(|vertex| vertex.statement.reports_lost_time);
-        self.tell_time(&parents, &present, reporters.map(|vertex| vertex.slot.author).collect());
+        let present = recent.map(|it| it.slot.author).chain(parents.keys().copied()).collect();
+        self.state.clock.advance(round, parents.into_values().collect());
         self.count(&vertices);
-        self.readiness =
-            Readiness::new(self.committee, &self.protocol, present.into_keys().collect());
+        self.readiness = Readiness::new(self.committee, &self.protocol, present);
 
         let State { round_robin, tallies, .. } = &mut self.state;
         let ready = self.readiness.select(tallies.iter());
@@ -158,55 +143,31 @@ impl Selector {
         state.load = Load { of_last_height: weight, total: state.load.total + weight };
         state.height = state.height + 1;
         (state.round, state.collected, state.core) = (round, collected, core);
-        Selected { timestamp: state.timestamp, parcels, resume: state.encode() }
+        Selected { time: state.clock.time(), parcels, resume: state.encode() }
     }
 
-    /// Moves the time to the median of the parents' stamps, if that is later.
-    fn tell_time(
-        &mut self,
-        parents: &BTreeMap<ValidatorId, Timestamp>,
-        present: &BTreeMap<ValidatorId, Timestamp>,
-        reporters: ValidatorSet,
-    ) {
-        // Liars and one slow clock can be most of the parents, but not of all who are present.
-        let (of_parents, of_present) = (median(parents), median(present));
-        let lags = of_present.since(of_parents) > MAX_ACK_LEAD_MS / 2;
-        let median = if lags { of_present } else { of_parents };
-        let State { timestamp, standstill, .. } = &mut self.state;
-        *timestamp = median.max(*timestamp);
-        standstill.advance(*timestamp, median);
-        if reporters.len() >= self.committee.one_honest() {
-            standstill.at = Some(*timestamp);
-        }
-    }
-
-    /// Counts the acknowledgements of open parcels.
-    ///
-    /// A height may have a time from before a stall, and must not order what came during it. So a
-    /// vertex that is stamped well after the height counts only for parcels that others have
-    /// already attested in time.
+    /// Counts the acknowledgements of open parcels. One that is not timely counts only once `f + 1`
+    /// timely ones have.
     fn count(&mut self, vertices: &[Stated]) {
-        let State { timestamp, collected, round_robin, tallies, .. } = &mut self.state;
-        let (timely, late): (Vec<_>, Vec<_>) =
-            vertices.iter().partition(|vertex| vertex.stamp.since(*timestamp) <= MAX_ACK_LEAD_MS);
-        for (vertices, least_holders) in [(timely, 0), (late, self.committee.one_honest())] {
-            for Stated { slot, statement, .. } in vertices {
-                for parcel in &statement.acks {
-                    if self.committee.contains(parcel.carrier())
-                        && round_robin.is_open(parcel.slot, *collected)
-                        && tallies.of(parcel).len() >= least_holders
-                    {
-                        tallies.add(*parcel, slot.author);
-                    }
+        let State { clock, collected, round_robin, tallies, .. } = &mut self.state;
+        let is_open = |parcel: &&ParcelId| {
+            self.committee.contains(parcel.carrier())
+                && round_robin.is_open(parcel.slot, *collected)
+        };
+        let mut late = Vec::new();
+        for Stated { slot, stamp, statement } in vertices {
+            for parcel in statement.acks.iter().filter(is_open) {
+                if clock.is_timely(parcel, *stamp) {
+                    tallies.add(*parcel, slot.author);
+                } else {
+                    late.push((*parcel, slot.author));
                 }
             }
         }
+        for (parcel, author) in late {
+            if tallies.of(&parcel).len() >= self.committee.one_honest() {
+                tallies.add(parcel, author);
+            }
+        }
     }
-}
-
-/// Most of a quorum is honest, so the median of its clocks lies between two honest ones.
-fn median(stamps: &BTreeMap<ValidatorId, Timestamp>) -> Timestamp {
-    let mut stamps = Vec::from_iter(stamps.values().copied());
-    let middle = stamps.len() / 2;
-    *stamps.select_nth_unstable(middle).1
 }

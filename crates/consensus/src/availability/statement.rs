@@ -3,21 +3,19 @@
 use bytes::Bytes;
 use tidewater_types::{ParcelId, Round, Wire, wire_struct};
 
-/// What a validator says about parcels and the time in one vertex.
+/// What a validator says about parcels in one vertex.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Statement {
-    /// True if its author's monotonic clock has run ahead of the stamps, or may have.
-    pub reports_lost_time: bool,
     /// The parcels that its author has checked and logged.
     pub acks: Vec<ParcelId>,
 }
-wire_struct!(Statement { reports_lost_time, acks[Statement::MAX_ACKS] });
+wire_struct!(Statement { acks[Statement::MAX_ACKS] });
 
 impl Statement {
     /// The most acknowledgements in one.
     pub const MAX_ACKS: usize = 75;
     /// The longest payload. An id has a round, an author, a weight and a digest.
-    pub const MAX_BYTES: usize = 2 + Self::MAX_ACKS * (10 + 2 + 5 + 32);
+    pub const MAX_BYTES: usize = 1 + Self::MAX_ACKS * (10 + 2 + 5 + 32);
 
     /// Its bytes. One that says nothing has none, so that the chain can go idle.
     pub fn payload(&self) -> Bytes {

@@ -116,5 +116,5 @@ pub fn slot(round: u64, author: usize) -> Slot {
 
 /// The name of a parcel. Those that differ only in `twin` are twins.
 pub fn parcel(slot: Slot, twin: u8) -> ParcelId {
-    ParcelId { slot, weight: MIN_PARCEL_WEIGHT, has_draft: false, digest: Digest([twin; 32]) }
+    ParcelId { slot, weight: MIN_PARCEL_WEIGHT, has_deadline: false, digest: Digest([twin; 32]) }
 }

@@ -13,7 +13,7 @@ use tidewater_consensus::{
     Citation, Commit, Decision, Draft, Graph, Orderer, ParcelId, Valid, Verdict, Vertex, decide,
 };
 use tidewater_types::protocol::MAX_PARCEL_WEIGHT;
-use tidewater_types::{Protocol, Round, Timestamp, ValidatorId};
+use tidewater_types::{Protocol, Round, Time, ValidatorId};
 
 use crate::hostile::hostile_graph;
 use tidewater_consensus::testing::{Built, Fixture, all_anchors, slot};
@@ -23,7 +23,7 @@ const VIEWS: usize = 6;
 /// One height, as the first view to reach it ordered it.
 #[derive(Debug, PartialEq)]
 struct Ordered {
-    timestamp: Timestamp,
+    time: Time,
     vertices: Vec<Citation>,
     parcels: Vec<ParcelId>,
     resume: Bytes,
@@ -101,9 +101,9 @@ impl Search<'_> {
         let is_backup = |last: &[Decision; 2]| last[0].slot.round == last[1].slot.round;
         self.coverage.backups += u64::from(commit.decisions.last_chunk().is_some_and(is_backup));
         let vertices = commit.vertices.iter().map(Vertex::citation).collect();
-        let Commit { height, timestamp, parcels, resume, .. } = commit;
+        let Commit { height, time, parcels, resume, .. } = commit;
         self.coverage.parcels += parcels.len() as u64;
-        let ordered = Ordered { timestamp, vertices, parcels, resume };
+        let ordered = Ordered { time, vertices, parcels, resume };
         match self.log.get(height.0 as usize - 1) {
             None => self.log.push(ordered),
             Some(first) => {
@@ -134,7 +134,7 @@ fn search(seed: u64, coverage: &mut Coverage) {
     let mut search = Search { seed, rng, fixture, log: Vec::new(), coverage };
     (0..VIEWS).for_each(|_| search.view(&all));
 
-    assert!(search.log.is_sorted_by_key(|height| height.timestamp), "seed {seed}");
+    assert!(search.log.is_sorted_by_key(|height| height.time), "seed {seed}");
     let mut slots: Vec<_> =
         search.log.iter().flat_map(|height| &height.vertices).map(|at| at.slot).collect();
     slots.sort();

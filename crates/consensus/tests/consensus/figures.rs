@@ -44,5 +44,5 @@ figures!(
 fn the_f_fastest_or_slowest_clocks_do_not_set_the_time() {
     let mut figure = Figure::run("validators a b c d e f g\nrounds 1-4: all cite all");
     let first = figure.orderer.next(&figure.graph).unwrap();
-    assert!((102..=104).contains(&first.timestamp.0), "{:?}", first.timestamp);
+    assert!((102..=104).contains(&first.time.ms.0), "{:?}", first.time.ms);
 }

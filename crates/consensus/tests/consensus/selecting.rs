@@ -1,10 +1,12 @@
 //! Which parcels the heights of the next core take, and when.
 
 use tidewater_consensus::testing::Fixture;
-use tidewater_consensus::{Anchored, ParcelId, Selected, Selector, Slot, Stated, Statement};
+use tidewater_consensus::{
+    Anchored, ParcelId, Reading, Selected, Selector, Slot, Stated, Statement,
+};
 use tidewater_types::{Chain, Digest, Protocol, Round, Timestamp, ValidatorId, Wire};
 
-/// Seven validators, of whom two may lie. A parcel needs four, or five if it has a draft.
+/// Seven validators, of whom two may lie. A parcel needs four.
 const SIZE: u16 = 7;
 
 /// Makes each height twice: from memory, and from nothing but the last height's bytes.
@@ -31,7 +33,9 @@ impl Heights {
         let anchored = Anchored {
             round: self.round + 1,
             collected: self.round + 1 - 32,
-            parents: (0..SIZE).map(|id| (ValidatorId(id), Timestamp(time_ms))).collect(),
+            parents: (0..SIZE)
+                .map(|id| (ValidatorId(id), Reading { stamp: Timestamp(time_ms), seen: Round(0) }))
+                .collect(),
             vertices: vertices.into_iter().map(stated).collect(),
             core: self.round.encode(),
         };
@@ -51,11 +55,11 @@ impl Heights {
 
 fn parcel(carrier: u16, twin: u8) -> ParcelId {
     let slot = Slot { round: Round(1), author: ValidatorId(carrier) };
-    ParcelId { slot, weight: 4096, has_draft: false, digest: Digest([twin; 32]) }
+    ParcelId { slot, weight: 4096, has_deadline: false, digest: Digest([twin; 32]) }
 }
 
 fn acks(ids: impl IntoIterator<Item = ParcelId>) -> Statement {
-    Statement { reports_lost_time: false, acks: ids.into_iter().collect() }
+    Statement { acks: ids.into_iter().collect() }
 }
 
 #[test]
@@ -69,13 +73,6 @@ fn acknowledgements_add_up_across_heights_and_a_slot_is_ordered_once() {
 }
 
 #[test]
-fn a_draft_needs_a_quorum() {
-    let (mut heights, draft) = (Heights::new(), ParcelId { has_draft: true, ..parcel(0, 0) });
-    assert_eq!(heights.acknowledge(0..4, draft), []);
-    assert_eq!(heights.acknowledge(4..5, draft), [draft]);
-}
-
-#[test]
 fn a_parcel_lapses_with_its_round() {
     let (mut heights, id) = (Heights::new(), parcel(0, 0));
     heights.acknowledge(0..3, id);
@@ -84,22 +81,13 @@ fn a_parcel_lapses_with_its_round() {
 }
 
 #[test]
-fn a_height_with_a_time_from_before_a_stall_orders_nothing_that_came_during_it() {
-    let (mut heights, id, day_ms) = (Heights::new(), parcel(0, 0), 86_400_000);
+fn a_height_with_a_time_from_before_a_stall_orders_nothing_with_a_deadline_that_came_during_it() {
+    let (mut heights, plain, day_ms) = (Heights::new(), parcel(0, 0), 86_400_000);
+    let draft = ParcelId { has_deadline: true, ..parcel(1, 0) };
     let stamp = |author| if author < 2 { 0 } else { day_ms };
-    let vertices = || Vec::from_iter((0..SIZE).map(|author| (author, stamp(author), acks([id]))));
-    assert_eq!(heights.next(0, vertices()), [], "two liars gave it an early stamp");
-    assert_eq!(heights.next(day_ms, vertices()), [id]);
-}
-
-#[test]
-fn lost_time_is_recorded_only_once_an_honest_validator_reports_it() {
-    let mut heights = Heights::new();
-    let report = Statement { reports_lost_time: true, acks: Vec::new() };
-    for (reporters, recorded) in [(2, None), (3, Some(Timestamp(900)))] {
-        heights.next(900, (0..reporters).map(|author| (author, 900, report.clone())).collect());
-        assert_eq!(heights.selector.summary().stood_still_at, recorded);
-    }
+    let vertices = || Vec::from_iter((0..SIZE).map(|id| (id, stamp(id), acks([plain, draft]))));
+    assert_eq!(heights.next(0, vertices()), [plain], "two liars gave them an early stamp");
+    assert_eq!(heights.next(day_ms, vertices()), [draft]);
 }
 
 #[test]
@@ -147,6 +135,6 @@ fn a_payload_that_is_malformed_or_names_a_later_round_acknowledges_nothing() {
     assert!(Statement::default().payload().is_empty());
 
     let slot = Slot { round: Round(u64::MAX), author: ValidatorId(255) };
-    let longest = ParcelId { slot, has_draft: true, ..parcel(0, 0) };
+    let longest = ParcelId { slot, has_deadline: true, ..parcel(0, 0) };
     assert!(acks([longest; Statement::MAX_ACKS]).payload().len() <= Statement::MAX_BYTES);
 }

@@ -310,7 +310,6 @@ impl Network {
             Effect::Certified { record, .. } => self.certified.push(record),
             Effect::EpochEnded => self.ended.push(id),
             Effect::Forked(_) | Effect::Halt(_) => panic!("validator {id}: {effect:?}"),
-            Effect::Note { .. } => {}
         }
     }
 }

@@ -70,7 +70,7 @@ impl Replay {
         let follows = header.height == height
             && header.previous == previous
             && header.first_position == self.transactions()
-            && self.last.is_none_or(|last| last.timestamp <= header.timestamp);
+            && self.last.is_none_or(|last| last.time() <= header.time());
         if !follows {
             let evidence =
                 format!("{header:?} does not follow {:?}, which is {previous}", self.last);

@@ -150,6 +150,7 @@ impl Metrics {
                 .count()
         };
         let certified_s = status.certified_timestamp.0 as f64 / 1e3;
+        let clock_error_s = status.clock_error_ms as f64 / 1e3;
         let bulk_s = self.bulk_microseconds.load(Relaxed) as f64 / 1e6;
         let committee = Committee::of(status.peers.len());
         let strikes = status.peers[status.validator.index()].strikes;
@@ -174,6 +175,12 @@ impl Metrics {
             ("ordered_height", "Last height ordered", status.ordered_height.0 as f64),
             ("certified_height", "Last height certified", status.certified_height.0 as f64),
             ("certified_timestamp_seconds", "That height's timestamp", certified_s),
+            (
+                "setbacks",
+                "Times that the chain's time has fallen in this epoch",
+                status.setbacks as f64,
+            ),
+            ("clock_error_seconds", "This clock's lead over most others", clock_error_s),
             ("network_height", "Height that f + 1 peers report", status.network_height.0 as f64),
             ("queued_bytes", "Batches waiting to be ordered", status.queued_bytes as f64),
             (

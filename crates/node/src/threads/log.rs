@@ -6,12 +6,10 @@ use std::sync::mpsc::{self, Receiver, SyncSender};
 use std::time::{Duration, Instant};
 
 use tidewater_store::LogWriter;
-use tidewater_types::Timestamp;
-use tidewater_validator::{Now, Record, Unsent};
+use tidewater_validator::{Record, Unsent};
 
 use super::{Inbox, Input};
 use crate::metrics::Metrics;
-use crate::note::NoteFile;
 
 /// Ordering blocks only when the disk has fallen this many chunks behind.
 const CHUNKS_IN_FLIGHT: usize = 256;
@@ -20,19 +18,10 @@ const CHUNK_RECORDS: usize = 1024;
 const HEIGHT_DELAY: Duration = Duration::from_millis(40);
 const VERTEX_DELAY: Duration = Duration::from_millis(500);
 
-/// The fields of an [`Effect::Note`](tidewater_validator::Effect::Note).
-struct Note {
-    running: Timestamp,
-    at: Now,
-    is_sure: bool,
-    must_last: bool,
-}
-
 /// Records to append, and what waits for them to be synced.
 pub(crate) struct Chunk {
     records: Vec<Record>,
     unsent: Option<Unsent>,
-    note: Option<Note>,
 }
 
 /// The ordering thread's side. It gathers records, so that a round wakes the log about once.
@@ -40,13 +29,12 @@ pub(crate) struct LogQueue {
     sender: SyncSender<Chunk>,
     records: Vec<Record>,
     due: Option<Instant>,
-    note: Option<Note>,
 }
 
 impl LogQueue {
     pub fn new() -> (Self, Receiver<Chunk>) {
         let (sender, chunks) = mpsc::sync_channel(CHUNKS_IN_FLIGHT);
-        (Self { sender, records: Vec::new(), due: None, note: None }, chunks)
+        (Self { sender, records: Vec::new(), due: None }, chunks)
     }
 
     pub fn append(&mut self, record: Record, now: Instant) {
@@ -57,12 +45,6 @@ impl LogQueue {
         if self.records.len() >= CHUNK_RECORDS {
             self.hand_over(None);
         }
-    }
-
-    /// It goes with the next records.
-    pub fn note(&mut self, running: Timestamp, at: Now, is_sure: bool, must_last: bool) {
-        let must_last = must_last || self.note.as_ref().is_some_and(|earlier| earlier.must_last);
-        self.note = Some(Note { running, at, is_sure, must_last });
     }
 
     pub fn sync(&mut self, unsent: Unsent) {
@@ -82,9 +64,9 @@ impl LogQueue {
 
     fn hand_over(&mut self, unsent: Option<Unsent>) {
         self.due = None;
-        let (records, note) = (mem::take(&mut self.records), self.note.take());
+        let records = mem::take(&mut self.records);
         // If the log's thread has failed, it has said why, and nothing unsynced will be sent.
-        let _ = self.sender.send(Chunk { records, unsent, note });
+        let _ = self.sender.send(Chunk { records, unsent });
     }
 }
 
@@ -97,19 +79,11 @@ impl Drop for LogQueue {
 /// Runs until the ordering thread has stopped, and then syncs what is left.
 pub(crate) fn run(
     mut log: LogWriter,
-    notes: Option<NoteFile>,
     chunks: &Receiver<Chunk>,
     ordering: &Inbox,
     metrics: &Metrics,
 ) -> io::Result<()> {
-    for Chunk { records, unsent, note } in chunks {
-        // Once its vertex is in the log, only the note says that a validator had forgotten.
-        if let (Some(notes), Some(Note { running, at, is_sure, must_last })) = (&notes, note) {
-            notes.write(running, at, is_sure)?;
-            if must_last {
-                notes.make_last(running, at)?;
-            }
-        }
+    for Chunk { records, unsent } in chunks {
         records.into_iter().try_for_each(|record| log.append(record))?;
         if let Some(unsent) = unsent {
             let started = Instant::now();
@@ -118,21 +92,4 @@ pub(crate) fn run(
         }
     }
     log.sync()
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_note_that_replaces_one_that_must_last_must_last_too() {
-        let (mut queue, chunks) = LogQueue::new();
-        let at = Now { elapsed: Duration::ZERO, timestamp: Timestamp(0) };
-        for first in [true, false] {
-            queue.note(Timestamp(1), at, true, first);
-            queue.note(Timestamp(2), at, true, false);
-            queue.hand_over(None);
-            assert_eq!(chunks.recv().unwrap().note.unwrap().must_last, first);
-        }
-    }
 }

@@ -257,9 +257,6 @@ impl Outlets {
                 self.metrics.certified(&record);
                 self.recent.push(Certified::new(record, dropped));
             }
-            Effect::Note { running, at, is_sure, must_last } => {
-                self.log.note(running, at, is_sure, must_last)
-            }
             Effect::Halt(halt) => return Err(halt.into()),
             Effect::EpochEnded => return Err(NodeError::EpochEnded),
         }

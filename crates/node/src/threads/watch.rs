@@ -1,4 +1,4 @@
-//! A watchdog that logs when peers are lost and when the chain stalls, and when that is over.
+//! A watchdog that logs lost peers, stalls and their ends, a wrong clock and setbacks.
 //!
 //! It looks at the status once a second, so no peer can make it write more than a line or two in one.
 
@@ -24,6 +24,9 @@ pub(super) struct Watch {
     grew_at: Instant,
     /// When the present stall was last reported.
     stall_reported: Option<Instant>,
+    clock_reported: Option<Instant>,
+    /// `None` until it is current, since older setbacks are no news.
+    setbacks: Option<u64>,
 }
 
 impl Watch {
@@ -38,6 +41,8 @@ impl Watch {
             height: Height(0),
             grew_at: now,
             stall_reported: None,
+            clock_reported: None,
+            setbacks: None,
         }
     }
 
@@ -58,6 +63,24 @@ impl Watch {
             tracing::info!(phase = ?status.phase, height = %status.certified_height, "now");
         }
         self.report_stall(status, linked, quorum, now);
+        self.report_time(status, now);
+    }
+
+    fn report_time(&mut self, status: &Status, now: Instant) {
+        if let Some(warning) = status.clock_warning()
+            && self.clock_reported.is_none_or(|reported| now - reported >= REPEAT_EVERY)
+        {
+            self.clock_reported = Some(now);
+            tracing::warn!("{warning}");
+        }
+        if status.serves_reads
+            && self.setbacks.replace(status.setbacks).is_some_and(|before| before < status.setbacks)
+        {
+            tracing::warn!(
+                setbacks = status.setbacks,
+                "the chain's time was set back, which ends every open draft; see \"Clocks\" in docs/operations.md"
+            );
+        }
     }
 
     fn report_links(&mut self, status: &Status, linked: usize, quorum: usize, now: Instant) {

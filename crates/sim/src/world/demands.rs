@@ -97,10 +97,6 @@ impl World<'_> {
             self.hosts[host].probe = Some(probe.digest());
             self.submit(host, &probe, Duration::ZERO);
         }
-        let horizon = self.true_time() + RECOVERY_LIMIT.as_millis() as u64;
-        for batch in self.venues.cancel_stranded(horizon, self.agenda.now()) {
-            self.send_batch(&batch);
-        }
     }
 
     fn begin_watch(&mut self) {

@@ -8,7 +8,7 @@ use rand::RngExt;
 use rand::seq::IteratorRandom;
 use rand_chacha::ChaCha8Rng;
 use tidewater_types::state::CouncilState;
-use tidewater_types::{AccountId, Batch, Decree, Verified};
+use tidewater_types::{AccountId, Batch, Decree, Time, Verified};
 
 use super::World;
 use super::demands::Act;
@@ -27,10 +27,10 @@ impl World<'_> {
         let now = self.agenda.now();
         match self.act {
             Act::Trouble => {
-                // Skewed clocks may have taken the chain's time ahead, and it never comes back.
-                let chain_time = self.judge.log().last().map(|record| record.header().timestamp);
-                let clock = self.true_time().max(chain_time.unwrap_or_default());
-                let batch = self.venues.draw(clock, now, &mut self.rng);
+                let last = self.judge.log().last().map(|record| record.header().time());
+                let certified = last.unwrap_or_default();
+                let clock = Time { ms: self.true_time(), ..certified }.max(certified);
+                let batch = self.venues.draw(clock, certified, now, &mut self.rng);
                 self.send_batch(&batch);
                 if self.plan.numbered {
                     let batch = self.venues.contest(clock, now, &mut self.rng);

@@ -8,6 +8,7 @@ mod incidents;
 mod load;
 mod overhear;
 mod threads;
+mod time;
 mod wiring;
 
 use std::hash::{DefaultHasher, Hash, Hasher};
@@ -25,6 +26,7 @@ use self::demands::{Act, SETTLING};
 use self::hosts::Host;
 use super::agenda::{Agenda, Event};
 use super::bounds::Refusals;
+use super::clocks::Timekeeper;
 use super::cycles::Cycles;
 use super::gauges::Gauges;
 use super::judge::{Judge, Verdict, Violation};
@@ -72,6 +74,7 @@ pub(super) struct World<'a> {
     venues: Venues,
     pub cycles: Cycles,
     pub judge: Judge,
+    timekeeper: Timekeeper,
     act: Act,
     /// Since when waits are bounded.
     calm_since: Option<Duration>,
@@ -103,6 +106,7 @@ impl<'a> World<'a> {
             agenda: Agenda::default(),
             current: Vec::new(),
             act: Act::Trouble,
+            timekeeper: Timekeeper::new(plan),
             calm_since: Some(SETTLING),
             recovered_at: None,
             waits: Waits::default(),

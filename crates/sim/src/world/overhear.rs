@@ -105,7 +105,7 @@ impl World<'_> {
             // The next core does its own asking, which its own tests follow.
             Message::CoreVertex(_) | Message::Core(_) => {}
             // These answer no request that is followed here.
-            Message::AskTime | Message::Time { .. } => {}
+            Message::AskTime(_) | Message::Time { .. } => {}
             Message::AskCertificate | Message::Certificate(_) | Message::Witness(_) => {}
             Message::HandOver(_) => {}
             _ => self.refusals.answered((to, from)),

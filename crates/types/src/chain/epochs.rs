@@ -221,7 +221,7 @@ impl Chain {
     }
 
     /// A hand-over sets the time back, so that every deadline of an earlier epoch has passed.
-    fn first_setbacks(&self) -> u64 {
+    pub fn first_setbacks(&self) -> u64 {
         self.epoch().0 << u32::BITS
     }
 

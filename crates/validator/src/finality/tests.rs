@@ -104,8 +104,8 @@ fn reads_open_with_the_first_height_that_says_so_and_stay_open() {
     let chain = config(4).chain;
     let mut execution = Execution::new(chain.clone(), 1, State::genesis(chain.genesis()), None);
     let read_at = [false, true, false].map(|opens_reads| {
-        let (timestamp, batches, resume) = Default::default();
-        execution.run(Job(Task::Execute { timestamp, batches, resume, opens_reads }));
+        let (time, batches, resume) = Default::default();
+        execution.run(Job(Task::Execute { time, batches, resume, opens_reads }));
         execution.read(|_| ()).map(|(height, ())| height.0)
     });
     assert_eq!(read_at, [None, Some(2), Some(3)]);
@@ -117,7 +117,7 @@ fn a_replay_that_does_not_end_as_its_header_says_halts() {
     let start = || Execution::new(chain.clone(), 1, State::genesis(chain.genesis()), None);
     let batches = vec![batch(&chain, 0, 2), batch(&chain, 1, 2)];
     let Computed { header, executed, .. } =
-        start().execute(Timestamp(0), batches.clone(), Bytes::new());
+        start().execute(Time::default(), batches.clone(), Bytes::new());
     let replay = |header, results| {
         let (certified, resume) = (crate::fixture::certify(&chain, header), Bytes::new());
         let (mut execution, batches) = (start(), batches.clone());

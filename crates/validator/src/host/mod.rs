@@ -8,14 +8,15 @@
 //! A parcel is in the log before the vertex that acknowledges it. An acknowledgement that `f + 1`
 //! share is repeated until a height has counted it, or its parcel's slot is closed.
 
-mod dates;
 mod status;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
-use tidewater_consensus::{Acknowledgements, Anchored, Resume, Selector, Stated, Statement};
+use tidewater_consensus::{
+    Acknowledgements, Anchored, Reading, Resume, Selector, Stated, Statement,
+};
 use tidewater_ordering::{
     self as ordering, Commit, Epoch, Outlook, Output, Params, Payload, Standing, Traffic,
 };
@@ -24,7 +25,6 @@ use tidewater_types::{
     HeightRecord, ParcelId, Round, Slot, Timestamp, ValidatorId, ValidatorSet, Wire,
 };
 
-use self::dates::Dates;
 use self::status::Shown;
 use crate::context::Context;
 use crate::disk::Withheld;
@@ -58,7 +58,6 @@ pub(crate) struct Host {
     acks: Acknowledgements,
     /// The open parcels that we have acknowledged, each with the first round in which we did.
     acknowledged: BTreeMap<ParcelId, Round>,
-    dates: Dates,
     /// The round of our last vertex since this start, or 0.
     proposed: Round,
     /// Until when a peer's bare claim to be ahead holds back our first vertex.
@@ -84,7 +83,6 @@ impl Host {
         let selector =
             last.map_or_else(|| Selector::genesis(chain), |it| selector_after(it, config));
         let resume = selector.summary();
-        let time = last.map(|last| last.header().timestamp).unwrap_or_default();
 
         let mut records = Vec::from_iter(logged.iter().map(|record| record.bytes.clone()));
         // The last promise outlives its round, and then is not among the others.
@@ -112,7 +110,6 @@ impl Host {
             selector,
             acks: Acknowledgements::new(chain.committee()),
             acknowledged: BTreeMap::new(),
-            dates: Dates::new(resume.height, time, matches!(memory, Memory::NeverSigned)),
             resume,
             proposed: Round(0),
             doubts_until: cx.now + config.tuning.hear_all_within,
@@ -125,9 +122,7 @@ impl Host {
     /// The time for a vertex, or `None` if none may be signed now.
     fn stamp(&mut self, now: Now, parts: &mut Parts) -> Option<Timestamp> {
         let Parts { cx, clock, finality, .. } = parts;
-        clock.see_certified(finality.timestamp(), now.elapsed);
-        let is_chain_stalled = self.is_stalled(cx.now) && cx.peers.round() <= self.top() + 1;
-        let stamp = clock.step(now, is_chain_stalled, cx);
+        let stamp = clock.step(now, cx);
         // A peer that was catching up may hold heights that an old image of our disk lacks, and no
         // vertex of ours to show for them.
         let may_sign = self.proposed > Round(0)
@@ -148,9 +143,8 @@ impl Host {
             certified: finality.highest_certified(),
         };
         let seen = &self.acks;
-        let Self { config, core, selector, resume, acknowledged, dates, proposed, .. } = self;
+        let Self { config, core, selector, resume, acknowledged, proposed, .. } = self;
         core.step(cx.now, outlook, |round| {
-            let stamp = stamp.expect("no vertex is signed without a stamp");
             // Once overdue it goes in every vertex, so that all who repeat it do so in one height.
             for (id, since) in acknowledged.iter() {
                 let is_overdue = *since + u64::from(ROUNDS_TO_COUNT) <= resume.round;
@@ -160,15 +154,12 @@ impl Host {
                     parcels.acknowledge_again(id);
                 }
             }
-            let reports_lost_time = parcels.overdue.reports_lost_time(stamp);
-            let acks =
-                parcels.acknowledge((round, Statement::MAX_ACKS), stamp, Timestamp(0), resume);
+            let acks = parcels.acknowledge(round, Statement::MAX_ACKS, resume);
             for id in &acks {
                 acknowledged.entry(*id).or_insert(round);
             }
-            dates.signs(round, cx.now);
             *proposed = round;
-            Statement { reports_lost_time, acks }.payload()
+            Statement { acks }.payload()
         })
     }
 
@@ -222,12 +213,8 @@ impl Host {
     fn follow(&mut self, parts: &mut Parts) {
         let Parts { cx, parcels, .. } = parts;
         let before = std::mem::replace(&mut self.standing, self.core.status());
-        if self.standing.standing == Standing::Forgotten {
-            if before.standing != Standing::Forgotten {
-                warn_of_forgetting();
-            }
-            parcels.overdue.forgot();
-            self.dates.forgot();
+        if self.standing.standing == Standing::Forgotten && before.standing != Standing::Forgotten {
+            warn_of_forgetting();
         }
         if self.standing.term > before.term {
             tracing::debug!(term = self.standing.term, "entered a term");
@@ -251,7 +238,11 @@ impl Host {
         let selected = self.selector.next(Anchored {
             round: rank.round,
             collected: commit.resume.collected(),
-            parents: commit.parents.iter().map(|parent| (parent.author, parent.stamp)).collect(),
+            parents: commit
+                .parents
+                .iter()
+                .map(|it| (it.author, Reading { stamp: it.stamp, seen: it.commit.round }))
+                .collect(),
             vertices: commit.vertices.iter().map(stated).collect(),
             core: commit.resume.encode(),
         });
@@ -271,9 +262,8 @@ impl Host {
         if self.core.is_current(&commit.resume) {
             parts.finality.open_reads_from(height);
         }
-        let (timestamp, resume) = (selected.timestamp, selected.resume);
-        let stood_still_at = self.resume.stood_still_at;
-        parts.ordered.push_back(Decided { height, timestamp, parcels, stood_still_at, resume });
+        let (time, resume) = (selected.time, selected.resume);
+        parts.ordered.push_back(Decided { height, time, parcels, resume });
     }
 
     fn take_summary(&mut self) {
@@ -304,10 +294,6 @@ impl Core for Host {
     }
 
     fn certified(&mut self, record: &HeightRecord, after: &Resume, parts: &mut Parts) {
-        let time = record.header().timestamp;
-        let seen_at = self.dates.certified((after.height, after.round), time, parts.cx.now);
-        parts.parcels.overdue.certified(time, after, seen_at);
-
         let selector = selector_after(record, &self.config);
         let state = core_state(&selector);
         self.core.certified(&state);
@@ -333,8 +319,6 @@ impl Core for Host {
             proposed: self.proposed,
         };
         parts.parcels.step(progress, &mut parts.cx);
-        parts.parcels.overdue.step(self.top(), now.timestamp, now.elapsed);
-        parts.parcels.overdue.know_only(self.dates.known());
 
         let stamp = self.stamp(now, parts);
         for output in self.step_core(stamp, parts) {

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use tidewater_consensus::{Acknowledgements, Commit, Orderer, Resume};
 use tidewater_store::CoreRecord;
-use tidewater_types::{HeightRecord, Round, Timestamp, ValidatorId, ValidatorSet};
+use tidewater_types::{HeightRecord, Round, ValidatorId, ValidatorSet};
 
 use super::Ordering;
 use crate::context::Context;
@@ -44,8 +44,8 @@ impl Ordering {
             if opens_reads {
                 finality.open_reads_from(commit.height);
             }
-            let Commit { height, timestamp, parcels, stood_still_at, resume, .. } = commit;
-            ordered.push_back(Decided { height, timestamp, parcels, stood_still_at, resume });
+            let Commit { height, time, parcels, resume, .. } = commit;
+            ordered.push_back(Decided { height, time, parcels, resume });
         }
         let progress = Progress {
             resume: &self.resume,
@@ -67,23 +67,14 @@ impl Ordering {
         if finality.is_outdone() {
             self.renew_wait_for_rounds(cx);
         }
-        let is_stalled = self.is_chain_stalled(cx);
-        clock.see_certified(finality.timestamp(), now.elapsed);
         let now = clock
-            .step(now, is_stalled, cx)
+            .step(now, cx)
             .filter(|_| !(is_led && self.is_overridden() || finality.is_outdone()))
             .map(|timestamp| Now { timestamp, ..now });
         let doubt = if self.may_clear() { finality.doubt(cx) } else { Doubt::None };
         self.try_clear(doubt, cx);
-        if self.has_forgotten() {
-            parcels.overdue.forgot();
-        }
-        let reports = now.is_some_and(|now| parcels.overdue.reports_lost_time(now.timestamp));
-        let stamp = now.map(|now| now.timestamp).unwrap_or_default();
         let most = self.config.chain.committee().size();
-        let acks =
-            |round, reached, resume: &_| parcels.acknowledge((round, most), stamp, reached, resume);
-        self.propose(acks, now, reports, cx);
+        self.propose(|round, resume| parcels.acknowledge(round, most, resume), now, cx);
     }
 }
 
@@ -131,14 +122,12 @@ impl Core for Ordering {
         }
     }
 
-    fn certified(&mut self, record: &HeightRecord, after: &Resume, parts: &mut Parts) {
-        parts.parcels.overdue.certified(record.header().timestamp, after, parts.cx.now);
+    fn certified(&mut self, record: &HeightRecord, after: &Resume, _: &mut Parts) {
         self.certified(after, &record.resume);
     }
 
     fn step(&mut self, now: Now, parts: &mut Parts) -> Result<(), Halt> {
         self.order(parts);
-        parts.parcels.overdue.step(self.top(), now.timestamp, now.elapsed);
         // No parcel is given up while a peer may have certified more.
         let is_led = self.config.trust_forgotten_peers && parts.finality.is_led(&parts.cx);
         parts.execute(self.lost_until().filter(|_| !is_led).unwrap_or_default());
@@ -175,14 +164,6 @@ impl Core for Ordering {
 
     fn top(&self) -> Round {
         self.top()
-    }
-
-    fn keeps_notes(&self) -> bool {
-        true
-    }
-
-    fn reached_time(&self) -> Timestamp {
-        self.reached_time()
     }
 
     fn is_beyond_horizon(&self, round: Round, peers: &Peers) -> bool {

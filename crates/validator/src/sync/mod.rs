@@ -10,7 +10,7 @@ mod serve;
 mod tests;
 mod twins;
 
-pub(crate) use fetch::{Fetcher, is_rounds_behind};
+pub(crate) use fetch::Fetcher;
 pub use holdings::Holdings;
 pub(crate) use intake::{HORIZON_ROUNDS, Intake, Via, is_in_reach};
 pub(crate) use parking::{Parked, Parking};

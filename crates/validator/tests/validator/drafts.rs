@@ -1,566 +1,346 @@
-//! A draft is an option for whoever holds it, so it must end in time even if the chain's time stands still.
+//! A draft is an option for whoever holds it. A late one must never settle, and a good one should.
 
-mod ended;
-mod images;
-mod notes;
-mod quorum;
-mod young;
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use tidewater_types::{AccountId, Batch, Posting, Transaction};
 
-use std::collections::BTreeSet;
+use crate::scene::{DAY, EARLIEST, LATEST, Scene, YEAR, play};
 
-use tidewater_consensus::Orderer;
-use tidewater_types::{
-    Batch, BatchTerms, Part, Protocol, Timestamp, Transaction, ValidatorId, ValidatorSet, VenueId,
-};
-use tidewater_validator::Message;
+const AHEAD: i64 = 100_000;
 
-use crate::liars::Liars;
-use crate::network::{Network, cosigner_key, venue_key};
-use crate::overriding::Dice;
-
-const AHEAD_MS: u64 = 100_000;
-
-/// A chain that has run with fast clocks, which have just been put right, and a draft of `life_ms` from just before.
-fn stuck(life_ms: u64) -> (Network, Batch) {
-    let mut network = Network::of(4);
-    network.keeps_logs = true;
-    network.fast.extend((0..3).map(|id| (id, AHEAD_MS)));
-    (0..3).for_each(|id| network.start(id));
-    network.run_ms(3000);
-    let draft = draft(&network, 0, time_ms(&network) + life_ms);
-    network.fast.clear();
-    (network, draft)
-}
-
-/// The same with a draft that says when it was made. No cosigner signs any other that lives for over a minute.
-fn stuck_with_a_date(life_ms: u64) -> (Network, Batch) {
-    let (network, _) = stuck(life_ms);
-    let draft = dated(&network, 0, time_ms(&network) + life_ms);
-    (network, draft)
-}
-
-pub fn draft(network: &Network, nonce: u64, valid_until: u64) -> Batch {
-    signed(network, nonce, valid_until, None)
-}
-
-pub fn dated(network: &Network, nonce: u64, valid_until: u64) -> Batch {
-    dated_at(network, nonce, time_ms(network), valid_until)
-}
-
-fn dated_at(network: &Network, nonce: u64, date: u64, valid_until: u64) -> Batch {
-    let cycle = Part::dating(Timestamp(date));
-    signed(network, nonce << 20, valid_until, Some(Part { cycle, spare: 0, numbers: vec![nonce] }))
-}
-
-fn signed(network: &Network, nonce: u64, valid_until: u64, part: Option<Part>) -> Batch {
-    let terms: BatchTerms = *network.batch(nonce, valid_until, &[Transaction::Noop {}]).terms();
-    let (chain, cosigner) = (&network.chain, VenueId(1));
-    let draft =
-        Batch::of_cycle(chain, &venue_key(), terms, part, &[cosigner], &[Transaction::Noop {}]);
-    draft.unwrap().cosigned(chain, cosigner, &cosigner_key()).unwrap()
-}
-
-pub fn time_ms(network: &Network) -> u64 {
-    network.records(0).next_back().unwrap().header().timestamp.0
-}
-
-pub fn committed(network: &Network) -> usize {
-    network.records(0).map(|record| record.results.len()).sum()
-}
-
-/// Whether each parcel that one honest validator has acknowledged is soon acknowledged by all. One that is held back until
-/// it lapses is not counted as refused.
-fn none_is_held_back(network: &mut Network, liars: &mut Liars) -> bool {
-    let honest = 0..liars.ids.start;
-    let acks_of = |network: &Network, id| -> BTreeSet<_> {
-        let vertices = network.proposed.values().filter_map(|round| round.get(&id));
-        vertices.flat_map(|(vertex, _)| vertex.acks().to_vec()).collect()
-    };
-    let all: BTreeSet<_> = honest.clone().flat_map(|id| acks_of(network, id)).collect();
-    liars.run_ms(network, 5000, honest.clone(), &[]);
-    !all.is_empty() && honest.into_iter().all(|id| acks_of(network, id).is_superset(&all))
-}
-
-/// Has the liar carry and acknowledge the draft.
-fn carry_as_liar(network: &mut Network, liar: &mut Liars, draft: &Batch) {
-    let parcel = network.parcel(liar.round + 1, 3, &[draft.bytes().clone()]);
-    let id = parcel.id().unwrap();
-    network.tell(3, 0..3, Message::Parcel(parcel));
-    liar.run_ms(network, 2000, 0..3, &[id]);
-}
-
+/// Too few validators have signed a round before the stop for it to end, so the next height has a
+/// time from before the stop. The liars have acknowledged their parcel already.
 #[test]
-fn a_draft_commits_while_the_time_stands_still_only_within_its_life() {
-    for (life_ms, held_ms, commits) in
-        [(10_000, 2000, 1), (10_000, 13_000, 0), (10_000, 40_000, 0), (70_000, 90_000, 0)]
-    {
-        let (mut network, draft) = stuck(life_ms);
-        network.run_ms(held_ms);
-        network.submit(0, &draft, 0);
-        network.submit(0, &network.batch(1, time_ms(&network) + 1000, &[Transaction::Noop {}]), 0);
-        network.run_ms(2000);
-        assert_eq!(committed(&network), commits + 1, "held for {held_ms} ms");
+fn a_draft_that_honest_validators_first_see_after_its_deadline_never_settles() {
+    for (size, hidden_ms) in [4, 7].into_iter().flat_map(|it| [200, 330, 460].map(|ms| (it, ms))) {
+        play(size, |it| {
+            it.lie(EARLIEST, -DAY);
+            it.start(0..size);
+            it.run(3000);
+            let draft = it.draft(10_000);
+            it.hide(&draft);
+            it.run(hidden_ms);
+            // These wait for answers about their clocks, and so sign the round only after the stop.
+            let away = 1..size / 3 + 2;
+            it.far(away.clone(), 1000);
+            it.set(away.clone(), 1500);
+            it.run(500);
+            it.stall(DAY);
+            it.far(away.clone(), 0);
+            it.set(away, 0);
+            // At seven, one clock has also stopped with the chain.
+            it.set(4..it.quorum, -DAY);
+            it.reveal();
+            it.run(8000);
+            assert!(it.was_ordered(&draft) && !it.has_settled(&draft), "{hidden_ms} ms");
+            it.has_the_time(0);
+        });
     }
 }
 
-/// No rounds pass in a stall, so they cannot show that the time stands still.
+/// A stall leaves the fate of a draft open if it came in time. But it must be decided by a height
+/// whose time, and so whose round, is from before the stall.
 #[test]
-fn a_draft_of_over_a_minute_does_not_commit_after_a_stall_in_which_the_clocks_were_put_right() {
-    let (mut network, draft) = stuck(70_000);
-    network.run_ms(500);
-    network.freeze_ms(90_000);
-    network.submit(0, &draft, 0);
-    network.run_ms(2000);
-    assert_eq!(committed(&network), 0);
+fn after_a_stall_a_draft_settles_only_by_a_round_that_had_begun_and_only_if_it_came_in_time() {
+    for before_ms in (0..400).step_by(50) {
+        play(4, |it| {
+            it.start(0..3);
+            it.run(5000);
+            let (early, late) = (it.draft(10_000), it.draft(10_000));
+            it.submit(0, &early);
+            it.run(before_ms);
+            let begun = (0..3).map(|role| it.status(role).proposed_round).max().unwrap();
+            it.stall(40_000);
+            assert!(!it.settles(1, &late, 5000));
+            assert!(it.anchor_of(&early).is_none_or(|round| round <= begun + 1), "{before_ms} ms");
+        });
+    }
 }
 
+/// The first height after the stall may have a time from before it, and then does not count the
+/// acknowledgements that it orders. The parcel needs all three, and must not wait until it lapses.
 #[test]
-fn a_liar_cannot_carry_a_draft_after_its_life_even_when_the_clocks_reach_it() {
-    for (held_ms, commits) in [(2000, 1), (13_000, 0), (AHEAD_MS + 2000, 0), (AHEAD_MS + 8500, 0)] {
-        let ((mut network, draft), mut liar) = (stuck(10_000), Liars::new(3..4));
-        liar.run_ms(&mut network, held_ms, 0..3, &[]);
-        carry_as_liar(&mut network, &mut liar, &draft);
-        assert_eq!(committed(&network), commits, "held for {held_ms} ms");
+fn a_good_draft_that_comes_just_after_a_stall_settles_at_once() {
+    for busy_ms in (100..400).step_by(20) {
+        play(4, |it| {
+            it.start(0..3);
+            it.run(5000);
+            it.far([1], 40);
+            let payment = it.payment();
+            it.submit(0, &payment);
+            it.run(busy_ms);
+            it.stall(10_000);
+            let draft = it.draft(10_000);
+            assert!(it.settles(1, &draft, 2000), "stalled {busy_ms} ms after a payment");
+        });
     }
 }
 
 #[test]
-fn drafts_commit_again_a_minute_after_the_time_has_begun_to_move() {
-    let (mut network, _) = stuck(0);
-    network.run_ms(AHEAD_MS + 60_000);
-    network.submit(0, &draft(&network, 0, time_ms(&network) + 10_000), 0);
-    network.run_ms(2000);
-    assert_eq!(committed(&network), 1);
-}
-
-/// All but validator 0 have only just seen the stuck time, after `held_ms`.
-fn committed_by_those_that_have_just_caught_up(held_ms: u64) -> usize {
-    let (mut network, draft) = stuck(10_000);
-    network.run_ms(held_ms - 5000);
-    network.start(3);
-    network.run_ms(1000);
-    network.restart(2);
-    network.run_ms(2000);
-    network.restart(1);
-    network.run_ms(2000);
-    network.submit(3, &draft, 0);
-    network.run_ms(2000);
-    committed(&network)
-}
-
-#[test]
-fn a_draft_does_not_outlive_its_review_at_validators_that_have_only_just_caught_up() {
-    assert_eq!(committed_by_those_that_have_just_caught_up(25_000), 0);
-}
-
-/// Its clock is an hour slow, so to it the chain's time is always ahead. But that time moves.
-#[test]
-fn drafts_commit_beside_f_dead_and_one_slow_clock() {
-    let mut network = Network::of(4);
-    network.fast.extend((0..3).map(|id| (id, 3_600_000)));
-    (0..3).for_each(|id| network.start(id));
-    network.run_ms(3000);
-    network.fast.remove(&2);
-    for nonce in 0..3 {
-        network.run_ms(5000);
-        network.submit(2, &draft(&network, nonce, time_ms(&network) + 10_000), 0);
-    }
-    network.run_ms(2000);
-    assert_eq!(committed(&network), 3);
-}
-
-#[test]
-fn a_draft_of_over_a_minute_does_not_commit_when_the_time_moves_again() {
-    let (mut network, draft) = stuck_with_a_date(70_000);
-    network.run_ms(AHEAD_MS + 2000);
-    network.submit(0, &draft, 0);
-    network.run_ms(2000);
-    assert_eq!(committed(&network), 0);
-}
-
-/// In a stall only the monotonic clocks can tell, and after a start only the ordering state.
-#[test]
-fn when_the_time_moves_again_no_liar_gets_an_old_draft_through_and_a_new_one_commits_at_once() {
-    for stalls in [false, true] {
-        let ((mut network, old), mut liar) = (stuck_with_a_date(70_000), Liars::new(3..4));
-        if stalls {
-            network.freeze_ms(AHEAD_MS);
-        } else {
-            liar.run_ms(&mut network, AHEAD_MS, 0..3, &[]);
-            (0..3).for_each(|id| network.start_damaged(id, |_| ()));
+fn a_withdrawal_does_not_overtake_a_draft_in_its_height() {
+    play(4, |it| {
+        it.start(0..4);
+        it.run(3000);
+        let mut shared = 0;
+        for turn in 0..8 {
+            let draft = it.draft(10_000);
+            let withdrawal = it.withdrawal(&draft);
+            it.submit(1 + turn % 2, &draft);
+            it.submit(2 - turn % 2, &withdrawal);
+            it.run(1030);
+            let mut heights = it.network.records(it.id(0)).map(|record| &record.batches);
+            if heights.any(|batches| batches.contains(&draft) && batches.contains(&withdrawal)) {
+                assert!(it.has_settled(&draft));
+                shared += 1;
+            }
         }
-        network.submit(0, &old, 0);
-        liar.run_ms(&mut network, 3000, 0..3, &[]);
-        carry_as_liar(&mut network, &mut liar, &old);
-        assert_eq!(committed(&network), 0, "stalls: {stalls}");
-        let new = dated(&network, 1, time_ms(&network) + 10_000);
-        carry_as_liar(&mut network, &mut liar, &new);
-        assert_eq!(committed(&network), 1, "stalls: {stalls}");
-    }
-}
-
-#[test]
-fn a_long_draft_outlasts_stalls_starts_and_f_wrong_clocks() {
-    let mut network = Network::of(4);
-    network.keeps_logs = true;
-    network.fast.extend((0..4).map(|id| (id, AHEAD_MS)));
-    (0..4).for_each(|id| network.start(id));
-    network.run_ms(3000);
-    let draft = dated(&network, 0, time_ms(&network) + 300_000);
-    for wrong_ms in [0, 2 * AHEAD_MS, 0] {
-        network.fast.insert(3, wrong_ms);
-        network.run_ms(8000);
-        network.freeze_ms(80_000);
-        network.start_damaged(2, |_| ());
-    }
-    network.submit(0, &draft, 0);
-    network.run_ms(10_000);
-    assert_eq!(committed(&network), 1);
-}
-
-/// They have not seen how long the time stood still, but the ordering state says that it did.
-#[test]
-fn a_draft_does_not_commit_at_validators_that_catch_up_just_as_the_time_moves_again() {
-    assert_eq!(committed_by_those_that_have_just_caught_up(AHEAD_MS + 1000), 0);
-}
-
-/// Their disks and clocks are just as after a stop of a second.
-#[test]
-fn a_draft_does_not_commit_after_a_stop_that_lasted_until_the_clocks_reached_the_time() {
-    let (mut network, draft) = stuck_with_a_date(10_000);
-    network.freeze_ms(AHEAD_MS + 1000);
-    (0..3).for_each(|id| network.start_damaged(id, |_| ()));
-    network.submit(0, &draft, 0);
-    network.run_ms(5000);
-    assert_eq!(committed(&network), 0);
-}
-
-/// Whether there will be a stall is not known when the votes are cast.
-#[test]
-#[should_panic(expected = "known issue A7")]
-fn a_draft_that_was_acknowledged_in_time_does_not_commit_after_a_stall() {
-    let late = (0..400).step_by(50).filter(|&before_ms| {
-        let mut network = Network::of(4);
-        (0..3).for_each(|id| network.start(id));
-        network.run_ms(3000);
-        network.submit(0, &draft(&network, 0, time_ms(&network) + 10_000), 0);
-        network.run_ms(before_ms);
-        let in_time = committed(&network);
-        network.freeze_ms(40_000);
-        network.run_ms(3000);
-        committed(&network) > in_time
+        assert!(shared > 4, "only {shared} shared a height");
     });
-    assert_eq!(late.count(), 0, "known issue A7");
 }
 
-/// The time of validator 0's last standstill. Each must come within 32 heights of more than `f` validators' `starts`, which
-/// are heights and ids. A draft from before those could be overdue, as in the test of a stop above.
-fn standstill_after(network: &Network, starts: &[(u64, u16)]) -> Option<Timestamp> {
-    let mut last = None;
-    for record in network.records(0) {
-        let at = Orderer::resume(&network.chain, &record.resume).unwrap().stood_still_at();
-        let recent =
-            starts.iter().filter(|(from, _)| (*from..from + 32).contains(&record.height().0));
-        let started: ValidatorSet = recent.map(|(_, id)| ValidatorId(*id)).collect();
-        assert!(at == last || started.len() > network.chain.committee().max_faulty(), "{at:?}");
-        last = at;
-    }
-    last
+/// Runs for a while with every honest clock fast, and then puts them right.
+fn run_ahead(it: &mut Scene) {
+    it.lie(EARLIEST, AHEAD);
+    it.set(0..it.quorum, AHEAD);
+    it.start(0..it.size);
+    it.run(3000);
+    it.has_the_time(AHEAD);
+    it.set(0..it.quorum, 0);
 }
 
-/// At most `f` clocks leap either way. The chain stalls, and some or all start again. Each draft and each plain batch is
-/// then given to one validator whose clock is right, once. Only if more than `f` starts have ended the draft is a new one made.
+/// Gives a draft to an honest carrier and to a liar. It must be dropped, and a new one must settle.
+#[track_caller]
+fn is_dropped(it: &mut Scene, draft: &Batch) {
+    it.carry_as_liar(&[draft]);
+    assert!(!it.settles(0, draft, 8000));
+    it.carry_as_liar(&[draft]);
+    it.run(2000);
+    assert!(it.was_ordered(draft) && !it.has_settled(draft));
+    it.trades_within(2000);
+}
+
 #[test]
-fn only_starts_end_a_good_trade_while_at_most_f_clocks_are_wrong() {
-    const TRUE_MS: u64 = 1 << 40;
+fn a_setback_ends_every_earlier_draft_for_good_and_no_payment() {
+    for (held, boots) in [(0, false), (AHEAD - 10_000, false), (AHEAD - 10_000, true)] {
+        play(4, |it| {
+            run_ahead(it);
+            let (draft, payment) = (it.draft(YEAR), it.payment());
+            (0..2).for_each(|_| it.pays_within(2000));
+            assert_eq!(it.time().setbacks, 1);
+            it.stall(held);
+            it.boot((0..3).filter(|_| boots));
+            is_dropped(it, &draft);
+            assert!(it.settles(0, &payment, 2000));
+        });
+    }
+}
+
+#[test]
+fn no_carrier_is_blamed_for_batches_that_a_setback_ends_on_their_way() {
+    play(4, |it| {
+        run_ahead(it);
+        it.network.parcels_late_ms = 1500;
+        let posting = |account| Posting { account: AccountId(account), delta: i64::MAX };
+        let heavy = [Transaction::Settle((0..7000).map(posting).collect())];
+        let batches = [0, 1, 2].map(|at| it.network.batch((1 << 30) + at, u64::MAX - 1, &heavy));
+        batches.iter().for_each(|batch| it.submit(1, batch));
+        it.run(4000);
+        assert_eq!((it.time().setbacks, it.status(0).parcels_refused), (1, 0));
+        assert!(batches.iter().all(|batch| it.was_ordered(batch) && !it.has_settled(batch)));
+    });
+}
+
+/// The clocks are put right in a stall that lasts until they have reached the chain's time, so there
+/// is no setback. A signer with a right clock would have seen how distant this deadline is.
+#[test]
+fn a_draft_from_a_time_that_was_ahead_keeps_its_stated_deadline_whatever_happens_in_a_stall() {
+    type Event = fn(&mut Scene);
+    let events: [(&str, u16, Event); 12] = [
+        ("nothing", 4, |_| ()),
+        ("one boots", 4, |it| it.boot([2])),
+        ("two boot", 4, |it| it.boot(1..3)),
+        ("all boot", 4, |it| it.boot(0..3)),
+        ("all boot twice", 4, |it| {
+            it.boot(0..3);
+            it.run(150);
+            it.boot(0..3);
+        }),
+        ("one was suspended", 4, |it| it.slept([1], AHEAD)),
+        ("all were suspended for a part", 4, |it| it.slept(0..3, AHEAD / 2)),
+        ("all were suspended as long as they were fast", 4, |it| it.slept(0..3, AHEAD)),
+        ("all were suspended throughout", 4, |it| it.slept(0..3, AHEAD + 13_000)),
+        ("one has an old disk", 4, |it| it.damage(1, 50)),
+        ("one has an empty disk", 4, |it| it.damage(1, 0)),
+        ("two are cut off, and another boots", 7, |it| {
+            it.boot([0]);
+            it.link(1..3, false);
+        }),
+    ];
+    for (name, size, event) in events {
+        println!("{name}");
+        play(size, |it| {
+            run_ahead(it);
+            let draft = it.draft(AHEAD + 10_000);
+            it.stall(AHEAD + 13_000);
+            event(it);
+            is_dropped(it, &draft);
+        });
+    }
+}
+
+#[test]
+fn a_validator_that_starts_from_a_checkpoint_knows_of_a_setback_and_joins_in_the_next() {
+    play(4, |it| {
+        it.network.pruning = true;
+        it.set(0..3, 2 * DAY);
+        it.start(0..3);
+        it.run(4000);
+        it.set(0..4, DAY);
+        while it.status(0).certified_height.0 < 300 {
+            it.pays_within(3000);
+        }
+        it.start([3]);
+        it.run(8000);
+        assert!(it.status(3).checkpoints_fetched > 0);
+        it.link([2], false);
+        it.set(0..4, 0);
+        (0..3).for_each(|_| it.pays_within(5000));
+        it.trades_within(2000);
+        assert_eq!(it.status(3).setbacks, 2);
+    });
+}
+
+#[test]
+fn a_draft_outlasts_stalls_boots_absences_and_suspensions_beside_a_liar() {
+    play(4, |it| {
+        it.lie(EARLIEST, EARLIEST);
+        it.abstain();
+        it.start(0..4);
+        it.pays_within(3000);
+        let draft = it.draft(400_000);
+        for (booted, stall, up_ms) in [
+            (0..3, 0, 20),
+            (2..3, 0, 300),
+            (1..3, 1500, 1000),
+            (0..3, 5000, 0),
+            (0..3, 200_000, 3000),
+        ] {
+            it.stall(stall);
+            it.boot(booted);
+            it.run(up_ms);
+        }
+        it.stall(80_000);
+        it.slept(0..3, 80_000);
+        for (boots, far_ms) in [(false, 150), (true, 400), (false, 0)] {
+            it.link([2], false);
+            it.run(6000);
+            it.link([2], true);
+            it.far([2], far_ms);
+            it.boot(boots.then_some(2));
+            it.run(4000);
+        }
+        assert!(it.settles(0, &draft, 2000));
+    });
+}
+
+#[test]
+fn a_draft_with_two_seconds_left_settles_after_a_boot_beside_a_liar_that_abstains() {
+    play(4, |it| {
+        it.lie(EARLIEST, EARLIEST);
+        it.abstain();
+        it.start(0..4);
+        it.run(3000);
+        let draft = it.draft(2000);
+        it.boot([2]);
+        assert!(it.settles(1, &draft, 3000));
+    });
+}
+
+#[test]
+fn drafts_settle_beside_f_that_are_dead_or_acknowledge_nothing() {
+    for (size, lie) in [5, 7, 9, 13].into_iter().flat_map(|size| [(size, false), (size, true)]) {
+        play(size, |it| {
+            it.lie(EARLIEST, EARLIEST);
+            it.abstain();
+            it.start(0..if lie { size } else { it.quorum });
+            it.run(5000);
+            let batches =
+                Vec::from_iter((0..it.quorum).flat_map(|_| [it.draft(10_000), it.payment()]));
+            (0..).zip(&batches).for_each(|(at, batch)| it.submit(at / 2, batch));
+            it.run(1000);
+            assert!(batches.iter().all(|batch| it.has_settled(batch)), "lie: {lie}");
+        });
+    }
+}
+
+#[test]
+fn a_draft_settles_beside_liars_and_an_honest_validator_that_is_seconds_away_or_cut_off() {
+    for (far_ms, is_linked) in [(800, true), (2500, true), (0, false)] {
+        play(7, |it| {
+            it.lie(EARLIEST, EARLIEST);
+            it.abstain();
+            it.start(0..7);
+            it.run(3000);
+            it.far([4], far_ms);
+            it.link([4], is_linked);
+            it.run(10_000);
+            it.trades_within(if is_linked { 10_000 } else { 1200 });
+        });
+    }
+}
+
+/// Among four, every parcel needs all three honest validators, and lapses before the far one answers.
+#[test]
+#[should_panic(expected = "known issue far-validator-keeps-drafts-out")]
+fn a_payment_settles_beside_a_liar_of_four_and_an_honest_validator_that_is_seconds_away() {
+    play(4, |it| {
+        it.lie(0, 0);
+        it.abstain();
+        it.start(0..4);
+        it.pays_within(3000);
+        it.far([2], 2500);
+        it.run(10_000);
+        let payment = it.payment();
+        assert!(it.settles(0, &payment, 40_000), "known issue far-validator-keeps-drafts-out");
+    });
+}
+
+/// Right clocks differ by up to half a second, and are just a majority. The other honest clocks and
+/// the liars' are set at will. Meanwhile the chain stalls, and validators boot, leave and are slow.
+#[test]
+fn no_good_draft_is_ended_or_kept_out_while_most_clocks_are_right() {
     let times = std::env::var("TIMES").map_or(1, |times| times.parse().unwrap());
-    for (size, seed) in
-        [1, 4, 7].into_iter().flat_map(|size| (0..times).map(move |seed| (size, seed)))
-    {
-        let (mut network, mut dice) = (Network::of(size), Dice(seed));
-        let wrong = network.chain.committee().max_faulty() as u16;
-        (network.keeps_logs, network.world) = (true, size > 1 && dice.below(2) == 0);
-        network.tuning.waits.min_round *= (size > 1 && seed % 4 > 0).into();
-        network.fast.extend((0..size).map(|id| (id, TRUE_MS + dice.below(500))));
-        (0..size).for_each(|id| network.start(id));
-        network.run_ms(2000);
-        let mut starts = Vec::new();
-        for turn in 0..5 {
-            for id in size - wrong..size {
-                let by = 1 << (9 + dice.below(20));
-                network.fast.insert(id, TRUE_MS + by * dice.below(3) - by);
+    for (size, seed) in [1, 4, 7, 13].into_iter().flat_map(|it| (0..times).map(move |n| (it, n))) {
+        println!("seed {seed}");
+        play(size, |it| {
+            let (mut dice, right) = (ChaCha8Rng::seed_from_u64(seed), size / 2 + 1);
+            it.lie(0, 0);
+            it.abstain();
+            it.network.world = size > 1 && dice.random();
+            (0..right).for_each(|role| it.set([role], dice.random_range(0..500)));
+            it.start(0..size);
+            it.pays_within(10_000);
+            let lasting = it.draft(DAY);
+            for _ in 0..6 {
+                let error = dice.random_range(-1..=1_i64) << dice.random_range(9..29);
+                it.set(right..it.quorum, error);
+                it.lie(
+                    [EARLIEST, LATEST][dice.random_range(0..2)],
+                    [error, 0, -error][dice.random_range(0..3)],
+                );
+                let (unlucky, mishap) = (dice.random_range(0..it.quorum), dice.random_range(0..3));
+                it.far([unlucky], if mishap == 0 { 1500 } else { 0 });
+                it.link((mishap == 1).then_some(unlucky), false);
+                it.run(10 << dice.random_range(0..10));
+                it.far([unlucky], 0);
+                it.link((mishap == 1).then_some(unlucky), true);
+                it.stall(10 << dice.random_range(0..16));
+                let booted = dice.random_range(0..3);
+                it.boot((0..it.quorum).filter(|_| dice.random_range(0..2) < booted));
+                it.trades_within(10_000);
             }
-            network.run_ms(10 << dice.below(8));
-            network.freeze_ms(10 << dice.below(16));
-            let restarted = dice.below(3);
-            for id in (0..size).filter(|_| dice.below(2) < restarted) {
-                starts.push((network.height(0), id));
-                network.start_damaged(id, |_| ());
-            }
-            let until = TRUE_MS + network.now_ms() + 10_000;
-            let carrier = dice.below((size - wrong).into()) as u16;
-            let mut trade = draft(&network, 2 * turn, until);
-            network.submit(carrier, &trade, 0);
-            network.submit(
-                carrier,
-                &network.batch(2 * turn + 1, until, &[Transaction::Noop {}]),
-                0,
-            );
-            let is_done = (0..100).any(|_| {
-                network.run_ms(100);
-                let ended = standstill_after(&network, &starts);
-                let is_left = network
-                    .records(0)
-                    .flat_map(|it| &it.batches)
-                    .all(|it| it.digest() != trade.digest());
-                if is_left
-                    && ended >= Some(trade.date())
-                    && ended < Some(Timestamp(time_ms(&network)))
-                {
-                    trade = dated(&network, 1 + turn, until);
-                    network.submit(carrier, &trade, 0);
-                }
-                committed(&network) as u64 == 2 * turn + 2
-            });
-            assert!(is_done, "{size} validators, seed {seed}, turn {turn}");
-        }
+            assert!(it.settles(0, &lasting, 10_000));
+            assert!((0..it.quorum).all(|role| it.status(role).parcels_refused == 0));
+        });
     }
-}
-
-#[test]
-fn a_checkpoint_brings_the_standstill_with_it() {
-    let protocol = Protocol { checkpoint_heights: 64, ..Protocol::default() };
-    let mut network = Network::with_protocol(4, protocol);
-    network.pruning = true;
-    network.fast.extend((0..3).map(|id| (id, 20_000)));
-    (0..3).for_each(|id| network.start(id));
-    network.run_ms(3000);
-    let old = dated(&network, 0, time_ms(&network) + 70_000);
-    network.fast.clear();
-    network.run_ms(40_000);
-    network.start(3);
-    network.run_ms(5000);
-    assert!(network.checkpoint_asked_for);
-
-    // Its peers would hold back the whole parcel.
-    network.submit(3, &old, 0);
-    network.submit(3, &dated(&network, 1, time_ms(&network) + 10_000), 0);
-    network.run_ms(2000);
-    assert_eq!((committed(&network), network.status(0).parcels_refused), (1, 0));
-    assert!(none_is_held_back(&mut network, &mut Liars::new(4..4)));
-}
-
-/// Two venues choose any dates and lives. The liars stamp the start of time, and the chain stalls and starts again.
-#[test]
-fn where_clocks_are_right_no_parcel_is_refused_and_only_starts_make_a_standstill() {
-    const TRUE_MS: u64 = 1 << 40;
-    let times = std::env::var("TIMES").map_or(1, |times| times.parse().unwrap());
-    for (size, seed) in [4, 7].into_iter().flat_map(|size| (0..times).map(move |seed| (size, seed)))
-    {
-        let (mut network, mut dice) = (Network::of(size), Dice(seed));
-        let honest = size - network.chain.committee().max_faulty() as u16;
-        let (mut liars, mut nonces) = (Liars::new(honest..size), 0..);
-        (network.keeps_logs, network.world) = (true, dice.below(2) == 0);
-        network.fast.extend((0..honest).map(|id| (id, TRUE_MS + dice.below(100))));
-        (0..honest).for_each(|id| network.start(id));
-        liars.run_ms(&mut network, 2000, 0..honest, &[]);
-        let mut starts = Vec::new();
-        for _ in 0..60 {
-            let now = TRUE_MS + network.now_ms();
-            for nonce in nonces.by_ref().take(3) {
-                let date = [0, now - dice.below(100_000), u64::MAX][dice.below(3) as usize];
-                let draft = dated_at(&network, nonce, date, now + dice.below(5000) - 1000);
-                network.submit(dice.below(honest.into()) as u16, &draft, 0);
-            }
-            liars.run_ms(&mut network, 10 << dice.below(7), 0..honest, &[]);
-            assert!((0..honest).all(|id| network.status(id).parcels_refused == 0), "seed {seed}");
-            match dice.below(8) {
-                0 => {
-                    let id = dice.below(honest.into()) as u16;
-                    starts.push((network.height(0), id));
-                    network.start_damaged(id, |_| ());
-                }
-                1 | 2 => network.freeze_ms(1000 << dice.below(8)),
-                _ => {}
-            }
-        }
-        standstill_after(&network, &starts);
-        assert!(committed(&network) > 0, "{size} validators, seed {seed}");
-        assert!(none_is_held_back(&mut network, &mut liars), "{size} validators, seed {seed}");
-    }
-}
-
-/// Fast clocks are put right in a stall that lasts until they have reached the chain's time. Then these start again.
-fn after_time_was_lost_in_a_stall(started: &[u16]) -> (Network, Batch, Liars) {
-    let ((mut network, old), mut liar) = (stuck_with_a_date(10_000), Liars::new(3..4));
-    network.freeze_ms(AHEAD_MS);
-    liar.run_ms(&mut network, 3000, 0..3, &[]);
-    started.iter().for_each(|&id| network.start_damaged(id, |_| ()));
-    liar.run_ms(&mut network, 2000, 0..3, &[]);
-    (network, old, liar)
-}
-
-#[test]
-fn a_liar_and_two_that_started_again_do_not_take_an_old_draft_after_time_was_lost_in_a_stall() {
-    let late = |started| {
-        let (mut network, old, mut liar) = after_time_was_lost_in_a_stall(started);
-        carry_as_liar(&mut network, &mut liar, &old);
-        committed(&network)
-    };
-    assert_eq!(late(&[2]), 0);
-    assert_eq!(late(&[1, 2]), 0);
-    assert_eq!(late(&[0, 1, 2]), 0);
-}
-
-/// Only its peers know that a draft with so old a date is overdue.
-#[test]
-fn a_standby_takes_over_from_a_carrier_whose_parcels_old_dates_spoil() {
-    let (mut network, _, mut liar) = after_time_was_lost_in_a_stall(&[2]);
-    liar.run_ms(&mut network, 120_000, 0..3, &[]);
-    for turn in 0..40 {
-        let until = time_ms(&network) + 30_000;
-        network.submit(2, &dated_at(&network, 1 + turn, 0, until), 0);
-        if turn < 20 {
-            let plain = network.batch(turn, until, &[Transaction::Noop {}]);
-            network.submit(2, &plain, 0);
-            network.submit(0, &plain, 130);
-        }
-        liar.run_ms(&mut network, 100, 0..3, &[]);
-    }
-    assert_eq!(committed(&network), 20);
-}
-
-/// These start again just as the stall ends, so only the others know that time was lost.
-fn started_as_the_stall_ends(started: &[u16]) -> (Network, Batch, Liars) {
-    let ((mut network, old), mut liar) = (stuck_with_a_date(10_000), Liars::new(3..4));
-    liar.run_ms(&mut network, 500, 0..3, &[]);
-    network.freeze_ms(AHEAD_MS);
-    started.iter().for_each(|&id| network.start_damaged(id, |_| ()));
-    (network, old, liar)
-}
-
-#[test]
-fn validators_that_started_in_the_stall_keep_an_old_draft_out_however_soon_it_comes() {
-    for wait_ms in (0..3000).step_by(150) {
-        let started = &[0, 1, 2][wait_ms as usize / 150 % 2..];
-        let (mut network, old, mut liar) = started_as_the_stall_ends(started);
-        liar.run_ms(&mut network, wait_ms, 0..3, &[]);
-        network.submit(1, &old, 0);
-        carry_as_liar(&mut network, &mut liar, &old);
-        liar.run_ms(&mut network, 3000, 0..3, &[]);
-        assert_eq!(committed(&network), 0, "after {wait_ms} ms");
-        let new = dated(&network, 1, time_ms(&network) + 10_000);
-        carry_as_liar(&mut network, &mut liar, &new);
-        assert_eq!(committed(&network), 1, "after {wait_ms} ms");
-    }
-}
-
-#[test]
-fn after_time_was_lost_old_dates_spoil_no_parcel_of_a_carrier_that_started_again() {
-    for (during, after) in [(&[][..], &[2][..]), (&[2], &[]), (&[1, 2], &[]), (&[1, 2], &[2])] {
-        let (mut network, _, mut liar) = started_as_the_stall_ends(during);
-        liar.run_ms(&mut network, 5000, 0..3, &[]);
-        after.iter().for_each(|&id| network.start_damaged(id, |_| ()));
-        for turn in 0..20 {
-            let until = time_ms(&network) + 30_000;
-            network.submit(2, &dated_at(&network, 1 + turn, 0, until), 0);
-            network.submit(2, &network.batch(turn, until, &[Transaction::Noop {}]), 0);
-            liar.run_ms(&mut network, 100, 0..3, &[]);
-        }
-        liar.run_ms(&mut network, 1000, 0..3, &[]);
-        let refused = network.status(0).parcels_refused;
-        assert_eq!((committed(&network), refused), (20, 0), "{during:?}, then {after:?}");
-        assert!(none_is_held_back(&mut network, &mut liar), "{during:?}, then {after:?}");
-    }
-}
-
-/// Clocks are right. A validator that has started reports too, but only for a moment.
-#[test]
-fn a_liar_that_reports_lost_time_ends_drafts_only_once_for_each_start() {
-    let (mut network, mut liar) = (Network::of(4), Liars::new(3..4));
-    network.keeps_logs = true;
-    liar.accusations.insert(ValidatorId(3));
-    (0..3).for_each(|id| network.start(id));
-    liar.run_ms(&mut network, 3000, 0..3, &[]);
-    for (nonce, starts, total) in [(0, false, 1), (1, true, 1), (2, false, 2)] {
-        let draft = dated(&network, nonce, time_ms(&network) + 60_000);
-        if starts {
-            network.start_damaged(2, |_| ());
-        }
-        liar.run_ms(&mut network, 5000, 0..3, &[]);
-        network.submit(0, &draft, 0);
-        liar.run_ms(&mut network, 2000, 0..3, &[]);
-        assert_eq!(committed(&network), total, "draft {nonce}");
-    }
-    assert!((0..3).all(|id| !network.suspects(0, id)));
-}
-
-/// The liar alone had that height's certificate before the stall, so nobody has carried its time on.
-#[test]
-fn a_draft_whose_date_is_certified_only_after_the_stall_does_not_commit() {
-    let ((mut network, _), mut liar) = (stuck(0), Liars::new(3..4));
-    let date = time_ms(&network) + 1;
-    network.freeze_ms(AHEAD_MS);
-    let old = dated_at(&network, 0, date, date + 10_000);
-    network.submit(0, &old, 0);
-    liar.run_ms(&mut network, 3000, 0..3, &[]);
-    assert_eq!(committed(&network), 0);
-}
-
-/// Its peers' reports could yet come. None does, so the draft commits, although it needs that acknowledgement.
-#[test]
-fn a_validator_that_has_started_acknowledges_a_draft_only_once_it_has_stopped_reporting() {
-    let mut network = Network::of(4);
-    network.keeps_logs = true;
-    (0..3).for_each(|id| network.start(id));
-    network.run_ms(3000);
-    network.start_damaged(2, |_| ());
-    network.submit(0, &dated(&network, 0, time_ms(&network) + 10_000), 0);
-    network.run_ms(3000);
-    let signed = network.proposed.values().filter_map(|round| round.get(&2));
-    let reports: Vec<_> = signed.filter(|(vertex, _)| vertex.reports_lost_time()).collect();
-    assert!(!reports.is_empty() && reports.iter().all(|(vertex, _)| vertex.acks().is_empty()));
-    assert_eq!(committed(&network), 1);
-}
-
-/// Validators 3 and 4 have right clocks, and are cut off while the others' are fast and for the stall that follows. The chain
-/// runs for `ahead_for_ms` before that. The liars are then silent for `wait_ms`, and send a draft. With those two they can have it ordered.
-fn committed_through_two_that_were_cut_off(ahead_for_ms: u64, wait_ms: u64) -> usize {
-    let (mut network, mut liars) = (Network::of(7), Liars::new(5..7));
-    (0..5).for_each(|id| network.start(id));
-    liars.run_ms(&mut network, 3000, 0..5, &[]);
-    liars.passed_over = [3, 4].map(ValidatorId).into_iter().collect();
-    (3..5).for_each(|id| network.link(id, false));
-    network.fast.extend((0..3).map(|id| (id, AHEAD_MS)));
-    while time_ms(&network) < AHEAD_MS {
-        assert!(network.now_ms() < 60_000, "the time has not gone ahead");
-        let time = Timestamp(network.now_ms() + AHEAD_MS);
-        (5..7)
-            .for_each(|id| network.tell(id, 0..3, Message::Time { earliest: time, latest: time }));
-        liars.run_ms(&mut network, 100, 0..5, &[]);
-    }
-    liars.run_ms(&mut network, ahead_for_ms, 0..5, &[]);
-    let old = dated(&network, 0, time_ms(&network) + 10_000);
-    network.fast.clear();
-    network.freeze_ms(AHEAD_MS);
-    (3..5).for_each(|id| network.link(id, true));
-    liars.passed_over = ValidatorSet::EMPTY;
-    network.run_ms(wait_ms);
-    let parcel = network.parcel(liars.round + 1, 5, &[old.bytes().clone()]);
-    network.tell(5, 0..5, Message::Parcel(parcel.clone()));
-    liars.run_ms(&mut network, 5000, 0..5, &[parcel.id().unwrap()]);
-    committed(&network)
-}
-
-#[test]
-fn two_that_were_cut_off_for_many_rounds_do_not_help_liars_to_an_old_draft() {
-    let waits_ms = [0, 50, 100, 150, 200, 300, 400, 600, 1000, 1500];
-    assert_eq!(waits_ms.map(|ms| committed_through_two_that_were_cut_off(5000, ms)), [0; 10]);
-    assert_eq!(committed_through_two_that_were_cut_off(10_000, 0), 0);
-}
-
-/// They see an ordinary stall.
-#[test]
-fn two_that_were_cut_off_for_a_few_rounds_do_not_help_liars_to_an_old_draft() {
-    assert_eq!(committed_through_two_that_were_cut_off(0, 0), 0);
 }

@@ -79,8 +79,11 @@ fn vouch(network: &mut Network, vouchers: Range<u16>, vertex: &Vertex) {
 fn a_validator_needs_no_peers_word_for_what_it_endorses_itself() {
     let mut network = stalled();
     let twins = [0, 1].map(|twin| network.vertex(1, 6, twin, &[]));
-    twins.iter().for_each(|twin| network.say(6, 0, Message::Relay(plain(twin))));
-    network.run_ms(20);
+    // They come one at a time, so that the second is the one that is charged for.
+    for twin in &twins {
+        network.say(6, 0, Message::Relay(plain(twin)));
+        network.run_ms(10);
+    }
     flood(&mut network, 2, 6..7, 0..0, |_| true);
     vouch(&mut network, 1..4, &twins[1]);
     assert_eq!(flood(&mut network, 2, 6..7, 0..0, |_| true), [1]);

@@ -168,7 +168,7 @@ fn a_parcel_with_one_false_signature_is_acknowledged_by_nobody() {
 /// A noop of venue 0, and the same with the signature of venue 1, its cosigner.
 fn draft_and_cosigned(network: &Network) -> [Batch; 2] {
     let (chain, noop) = (&network.chain, [Transaction::Noop {}]);
-    let terms = *network.batch(0, u64::MAX, &noop).terms();
+    let terms = *network.batch(0, u64::MAX - 1, &noop).terms();
     let draft = Batch::draft(chain, &venue_key(), terms, &[VenueId(1)], &noop).unwrap();
     [draft.clone(), draft.cosigned(chain, VenueId(1), &cosigner_key()).unwrap()]
 }
@@ -193,7 +193,7 @@ fn a_parcel_weighs_every_signature_and_reference() {
     let weight = |batch: &Batch| {
         network.parcel(1, 0, &vec![batch.bytes().clone(); 100]).id().unwrap().weight / 100
     };
-    let plain = network.batch(0, u64::MAX, &[Transaction::Noop {}]);
+    let plain = network.batch(0, u64::MAX - 1, &[Transaction::Noop {}]);
     let named = [Transaction::Noop {}.with_reference(Reference::new("T-4711").unwrap())];
     let named = Batch::sign(&network.chain, &venue_key(), *plain.terms(), &named).unwrap();
     assert_eq!(weight(&named), weight(&plain) + 7);

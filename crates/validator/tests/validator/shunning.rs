@@ -9,7 +9,6 @@ use tidewater_consensus::{Draft, Vertex};
 use tidewater_types::{Batch, Timestamp, Transaction};
 use tidewater_validator::Message;
 
-use crate::drafts::draft;
 use crate::network::{Network, plain};
 
 const SIZE: u16 = 64;
@@ -199,14 +198,13 @@ fn a_batch_is_ordered_although_those_who_cannot_be_cited_are_also_far_away() {
     assert!(rounds.is_some_and(|rounds| rounds < 25), "{rounds:?}");
 }
 
-/// A draft needs every honest validator, so one victim is enough.
 #[test]
 fn a_draft_is_ordered_although_some_who_acknowledge_it_cannot_be_cited() {
     for (victims, lag_ms) in [(1, 0), (10, 200)] {
         let mut scene = Scene::with_victims(victims);
         scene.network.far.extend((scene.others.end..SIZE).map(|id| (id, lag_ms)));
         (0..80).for_each(|_| scene.play(None));
-        let draft = draft(&scene.network, 0, scene.network.now_ms() + 60_000);
+        let draft = scene.network.draft(0, Timestamp(scene.network.now_ms() + 60_000).into());
         let rounds = rounds_to_order(scene, &draft);
         assert!(rounds.is_some_and(|rounds| rounds < 25), "{victims} victims: {rounds:?}");
     }

@@ -6,28 +6,36 @@ use bytes::Bytes;
 use tidewater_consensus::{Draft, Layer, ParcelId, Slot, Vertex};
 use tidewater_types::protocol::MIN_PARCEL_WEIGHT;
 use tidewater_types::{
-    AccountId, Batch, BatchTerms, Nonce, Posting, Round, Timestamp, Transaction, ValidatorId,
+    AccountId, Batch, BatchTerms, Nonce, Posting, Round, Time, Timestamp, Transaction, ValidatorId,
     VenueId,
 };
 use tidewater_validator::Parcel;
 
-use crate::network::{Network, key, venue_key};
+use crate::network::{Network, cosigner_key, key, venue_key};
 
 fn slot(round: u64, author: u16) -> Slot {
     Slot { round: Round(round), author: ValidatorId(author) }
 }
 
 impl Network {
-    /// Signs a batch of the only venue.
+    /// Signs a batch of the only venue. With `u64::MAX` it has no deadline.
     pub fn batch(&self, nonce: u64, valid_until: u64, transactions: &[Transaction]) -> Batch {
         let terms = BatchTerms {
             chain: self.chain.id(),
             venue: VenueId(0),
             first_nonce: Nonce(nonce),
-            deadline: Some(Timestamp(valid_until).into()),
+            deadline: (valid_until < u64::MAX).then(|| Timestamp(valid_until).into()),
             after: None,
         };
         Batch::sign(&self.chain, &venue_key(), terms, transactions).unwrap()
+    }
+
+    /// Signs a batch with a cosigner.
+    pub fn draft(&self, nonce: u64, deadline: Time) -> Batch {
+        let (chain, cosigner, noop) = (&self.chain, VenueId(1), [Transaction::Noop {}]);
+        let terms = BatchTerms { deadline: Some(deadline), ..*self.batch(nonce, 0, &noop).terms() };
+        let draft = Batch::of_cycle(chain, &venue_key(), terms, None, &[cosigner], &noop);
+        draft.unwrap().cosigned(chain, cosigner, &cosigner_key()).unwrap()
     }
 
     /// An expired batch of 84 kB.

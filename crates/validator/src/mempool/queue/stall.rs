@@ -5,7 +5,7 @@
 //! validators look unhealthy:
 //!
 //! - If it floods, the rate limiter holds it back only while its other batches are being ordered.
-//! - A standby's batch is meant to wait, and a draft may be held back, so neither counts.
+//! - A standby's batch is meant to wait, so it does not count.
 //! - A batch that has expired or lost its nonces leaves the queue, and its wait ends with it.
 //!
 //! Times here are real ones. The standbys' clock stops in a stall.
@@ -14,12 +14,12 @@ use std::time::Duration;
 
 use tidewater_types::Batch;
 
-use super::{Line, Queue, is_draft};
+use super::{Line, Queue};
 
 impl Queue {
     /// Begins the wait of a batch that was just submitted, unless it has begun or does not count.
     pub(crate) fn begin_wait(&mut self, batch: &Batch, now: Duration) {
-        let entry = self.entry(batch).filter(|it| !it.stage.is_standby() && !is_draft(batch));
+        let entry = self.entry(batch).filter(|it| !it.stage.is_standby());
         if let Some(entry) = entry {
             entry.waits_since.get_or_insert(now);
         }

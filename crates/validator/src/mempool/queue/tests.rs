@@ -1,4 +1,4 @@
-use tidewater_types::{BatchTerms, Height, Nonce, Timestamp, Transaction, ValidatorId};
+use tidewater_types::{BatchTerms, Height, Nonce, Time, Transaction, ValidatorId};
 
 use super::*;
 use crate::Parcel;
@@ -11,14 +11,9 @@ const AMPLE: Capacity = Capacity { weight: usize::MAX >> 8, takes_any: true, byt
 fn sized(venue: u16, nonce: u64, noops: usize) -> Batch {
     thread_local!(static CONFIG: Config = config(1));
     let (chain, first_nonce) = (CONFIG.with(|config| config.chain.clone()), Nonce(nonce));
-    let (venue_id, valid_until, after) = (VenueId(venue), Timestamp(0), None);
-    let terms = BatchTerms {
-        chain: chain.id(),
-        venue: venue_id,
-        first_nonce,
-        deadline: Some(valid_until.into()),
-        after,
-    };
+    let (venue_id, after) = (VenueId(venue), None);
+    let terms =
+        BatchTerms { chain: chain.id(), venue: venue_id, first_nonce, deadline: None, after };
     Batch::sign(&chain, &key(venue), terms, &vec![Transaction::Noop {}; noops]).unwrap()
 }
 
@@ -276,17 +271,18 @@ fn a_trickle_gets_no_more_parcels_than_its_window_has_least_charges() {
 
 fn draft(venue: u16, nonce: u64) -> Batch {
     let (chain, terms, other) = (config(1).chain, *batch(venue, nonce).terms(), VenueId(9));
+    let terms = BatchTerms { deadline: Some(Time::MAX), ..terms };
     Batch::of_cycle(&chain, &key(venue), terms, None, &[other], &[Transaction::Noop {}]).unwrap()
 }
 
 #[test]
-fn drafts_and_plain_batches_take_turns_and_after_a_lapse_so_do_the_venues_of_drafts() {
+fn batches_with_and_without_deadlines_take_turns_in_separate_parcels() {
     let mut queue = queue();
     let mut parcel = |new: &[Batch], lapsed| {
         assert!(new.iter().all(|batch| submit(&mut queue, batch, 0)));
         let at = slot(lapsed + 1, 0);
         let batches = queue.pack(at, Round(lapsed), AMPLE, |_| Elsewhere::Unseen, ms(0));
-        batches.iter().filter(|batch| !is_draft(batch)).for_each(|batch| queue.remove(batch));
+        batches.iter().filter(|batch| !has_deadline(batch)).for_each(|batch| queue.remove(batch));
         let mut nonces = Vec::from_iter(batches.iter().map(|batch| batch.terms().first_nonce.0));
         nonces.sort_unstable();
         nonces
@@ -294,9 +290,7 @@ fn drafts_and_plain_batches_take_turns_and_after_a_lapse_so_do_the_venues_of_dra
     assert_eq!(parcel(&[draft(0, 1), batch(0, 2), draft(1, 3), batch(2, 4)], 0), [2, 4]);
     assert_eq!(parcel(&[batch(3, 5)], 0), [1, 3]);
     assert_eq!(parcel(&[], 1), [5]);
-    let mut again = [parcel(&[], 1), parcel(&[], 1)];
-    again.sort();
-    assert_eq!(again, [[1], [3]]);
+    assert_eq!(parcel(&[], 1), [1, 3]);
 }
 
 fn accept(queue: &mut Queue, batch: &Batch, hold_ms: u64, at_ms: u64) {

@@ -16,7 +16,7 @@ pub const LIAR: usize = 0;
 
 const fn parcel(round: u64, carrier: u16, kilobytes: u32, digest: u8) -> ParcelId {
     let slot = Slot { round: Round(round), author: ValidatorId(carrier) };
-    ParcelId { slot, weight: kilobytes << 10, has_draft: false, digest: Digest([digest; 32]) }
+    ParcelId { slot, weight: kilobytes << 10, has_deadline: false, digest: Digest([digest; 32]) }
 }
 
 /// The liar's, for one slot. The first is the second under a false weight.

@@ -1,0 +1,86 @@
+//! The chain's time: the median of the stamps in each anchor's parents.
+//!
+//! The reading follows the median up at once. It follows it down only in a **setback**, which ends
+//! every earlier deadline. See `docs/time.md`.
+//!
+//! Invariants: the [`Time`] never falls. While honest stamps are right there is no setback, however
+//! late an anchor is: an author that has seen a height stamps later than that height's time.
+
+use tidewater_types::protocol::CLOCK_SLACK_MS;
+use tidewater_types::{ParcelId, Round, Time, Timestamp, wire_struct};
+
+/// What one of an anchor's parents says about the time.
+#[derive(Clone, Copy, Debug)]
+pub struct Reading {
+    /// Its author's clock.
+    pub stamp: Timestamp,
+    /// The round of the last anchor that its author had committed.
+    pub seen: Round,
+}
+
+/// The part of the ordering state that tells the time. It starts afresh in each epoch.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) struct ChainClock {
+    time: Time,
+    /// The round of the anchor that last moved it.
+    moved_in: Round,
+}
+wire_struct!(ChainClock { time, moved_in });
+
+impl ChainClock {
+    pub(crate) fn time(&self) -> Time {
+        self.time
+    }
+
+    /// Takes the anchor of `round`. Its `parents` are a quorum or more, so most are honest, and
+    /// their median lies between two honest stamps.
+    pub(crate) fn advance(&mut self, round: Round, mut parents: Vec<Reading>) {
+        let Time { setbacks, ms } = self.time;
+        let middle = parents.len() / 2;
+        let median = parents.select_nth_unstable_by_key(middle, |parent| parent.stamp).1.stamp;
+        // A parent that had not seen the time move may only be older than it.
+        let denies = |parent: &&Reading| {
+            ms.since(parent.stamp) > CLOCK_SLACK_MS && parent.seen >= self.moved_in
+        };
+        let falls = parents.iter().filter(denies).count() > middle;
+        let time = Time { setbacks: setbacks + u64::from(falls), ms: median };
+        if time > self.time {
+            *self = Self { time, moved_in: round };
+        }
+    }
+
+    /// Whether an acknowledgement with this `stamp` counts towards the `f + 1` timely ones that
+    /// `parcel` needs. The first height after a stall may have a time from before it, and must not
+    /// order a draft that came during it. No clock may hold up a parcel that has no deadline.
+    pub(crate) fn is_timely(&self, parcel: &ParcelId, stamp: Timestamp) -> bool {
+        !parcel.has_deadline || stamp.since(self.time.ms) <= CLOCK_SLACK_MS
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The time after an anchor with these parents, if the anchor of round 5 had moved it to 9 s.
+    fn after(parents: &[(u64, u64)]) -> (u64, u64) {
+        let reading = |&(ms, seen)| Reading { stamp: Timestamp(ms), seen: Round(seen) };
+        let mut clock = ChainClock::default();
+        clock.advance(Round(5), vec![reading(&(9000, 0)); 3]);
+        clock.advance(Round(9), parents.iter().map(reading).collect());
+        (clock.time.setbacks, clock.time.ms.0)
+    }
+
+    #[test]
+    fn the_time_rises_to_the_median_whatever_a_minority_stamps() {
+        assert_eq!(after(&[(u64::MAX, 5), (9100, 0), (9200, 0)]), (0, 9200));
+        assert_eq!(after(&[(0, 5), (9100, 0), (9200, 0)]), (0, 9100));
+    }
+
+    #[test]
+    fn a_setback_takes_most_parents_far_behind_a_time_that_they_have_seen() {
+        assert_eq!(after(&[(6000, 5), (6999, 5), (u64::MAX, 5)]), (1, 6999));
+        assert_eq!(after(&[(6000, 5), (7000, 5), (u64::MAX, 5)]), (0, 9000), "within the slack");
+        assert_eq!(after(&[(6000, 5), (6000, 4), (6000, 4)]), (0, 9000), "they are only old");
+        assert_eq!(after(&[(0, 5), (0, 5), (9000, 5), (9000, 5)]), (0, 9000), "half are not most");
+    }
+}

@@ -1,0 +1,65 @@
+//! Wrong clocks, liars and stalls, on both cores. The judge knows which promises each plan must keep.
+
+use tidewater_sim::Count::{self, *};
+use tidewater_sim::Fault::{self, Skew};
+use tidewater_sim::Traitor;
+
+use crate::script::*;
+
+const YEAR: i64 = 365 * 86_400_000;
+
+#[track_caller]
+fn on_both_cores(expected: &[Count], script: impl Fn() -> Script) {
+    script().keeps_its_promises_on(2, expected);
+    script().on_the_next_core().keeps_its_promises_on(2, expected);
+}
+
+/// With a skew, these stamp their clocks whatever the others say.
+fn beside_liars() -> Script {
+    validators(7).traitors(LEADERS, Traitor::FalseWitness)
+}
+
+#[test]
+fn a_stall_that_splits_a_round_commits_nothing_late_and_makes_no_setback() {
+    for (lie, stall) in [(-YEAR, Fault::Pause), (-YEAR, Fault::Hoarding), (YEAR, Fault::Pause)] {
+        on_both_cores(&[DeadlinesMet, DroppedBatches], || {
+            beside_liars()
+                .during(0..14_000, LEADERS, Skew(lie))
+                .during(3000..11_000, [0, 1], stall)
+                .during(4000..11_000, [2], stall)
+        });
+    }
+}
+
+#[test]
+fn f_liars_and_a_wrong_clock_do_not_move_the_time_even_across_a_stop() {
+    for error in [-YEAR, YEAR] {
+        on_both_cores(&[DeadlinesMet], || {
+            beside_liars()
+                .during(0..16_000, LEADERS, Skew(error))
+                .during(3000..16_000, [0], Skew(error))
+                .during(6000..11_000, 0..7, KILL)
+        });
+    }
+}
+
+#[test]
+fn most_clocks_fast_commit_nothing_late_and_the_time_heals() {
+    on_both_cores(&[Setbacks, DeadlinesMet], || {
+        validators(4).during(1000..4000, 0..3, Skew(YEAR)).load_until(6000)
+    });
+    on_both_cores(&[Setbacks], || {
+        validators(4).during(0..5000, 0..4, Skew(YEAR)).during(3000..7000, 0..4, KILL)
+    });
+}
+
+#[test]
+fn the_time_heals_after_any_clocks_at_all() {
+    on_both_cores(&[Setbacks], || {
+        beside_liars()
+            .during(1000..9000, LEADERS, Skew(-YEAR))
+            .during(1000..4000, [0, 1, 2, 4], Skew(YEAR))
+            .during(5000..9000, [1, 4], Skew(-100_000))
+            .during(6000..7000, [2], KILL)
+    });
+}
