@@ -8,7 +8,7 @@ use std::{io, mem};
 
 use tidewater_types::state::Profile;
 use tidewater_types::{
-    AccountId, CertifiedHeader, Chain, Digest, Height, HeightRecord, Timestamp, VenueId,
+    AccountId, CertifiedHeader, Chain, Digest, Header, Height, HeightRecord, Timestamp, VenueId,
 };
 
 use crate::balances::{Balances, last_brought_forward};
@@ -135,6 +135,11 @@ impl Bookkeeper {
             self.commit()?;
         }
         Ok(())
+    }
+
+    /// Closes the books, whose last header has been shown not to lead to this base of a hand-over.
+    pub fn give_up(mut self, base: &Header) -> Error {
+        hand_overs::close(&mut *self.database, base)
     }
 
     fn check_follows(&mut self, record: &HeightRecord) -> Result<(), Error> {

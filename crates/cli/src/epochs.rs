@@ -11,7 +11,7 @@ use tidewater_client::{Client, Error};
 use tidewater_settings::load_epochs;
 use tidewater_types::api::Identity;
 use tidewater_types::state::Pending;
-use tidewater_types::{Chain, Digest, Epoch, HandOver, Height, ProofError, ValidatorId};
+use tidewater_types::{Chain, Digest, Epoch, HandOver, Header, Height, ProofError, ValidatorId};
 
 use crate::output::{Failure, Format};
 use crate::venue::{Caller, Genesis, block_on};
@@ -44,6 +44,20 @@ impl Known {
 /// Has `chain` follow the hand-overs of whichever validators can be reached.
 pub fn follow(chain: &Arc<Chain>, identity: Option<Identity>) -> Result<(), Failure> {
     block_on(async { Ok(client_of(chain, identity)?.follow_epochs().await?) })
+}
+
+/// Asks the validators whether a verified header is of the chain's history.
+pub fn upholds(
+    chain: &Arc<Chain>,
+    identity: Option<Identity>,
+    header: &Header,
+) -> Result<bool, Failure> {
+    block_on(async {
+        let client = client_of(chain, identity)?;
+        // With no network this fails at once, where a read would go on trying.
+        client.ask_for_hand_overs().await?;
+        Ok(client.upholds(header).await?)
+    })
 }
 
 fn client_of(chain: &Arc<Chain>, identity: Option<Identity>) -> Result<Client, Error> {

@@ -246,7 +246,11 @@ impl Draft {
                 return Err(DraftError::FalseAccount(id, why));
             }
             let read = AccountRead::decode(read).map_err(|_| ProofError::Mismatch("encoding"));
-            let account = read.and_then(|read| read.verify(chain, id));
+            let account = read.and_then(|read| {
+                // On the lost side of a fork, the same number may have been another's account.
+                let is_anchored = chain.anchor_needed(&read.certified.header).is_none();
+                Ok(read.verify(chain, id)?.filter(|_| is_anchored))
+            });
             let account = account.map_err(|why| DraftError::FalseAccount(id, why))?;
             accounts.extend(account.map(|account| (id, account)));
         }

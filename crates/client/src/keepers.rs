@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, HashMap};
 
 use futures_util::{StreamExt, stream};
 use tidewater_types::state::layout::PAGE_ACCOUNTS;
-use tidewater_types::{AccountId, AssetId, VenueId};
+use tidewater_types::{AccountId, AssetId, Epoch, VenueId};
 
 use crate::{Client, Error};
 
@@ -21,6 +21,8 @@ pub(crate) struct Keepers {
     ranges: Vec<(u32, Kept)>,
     /// The last page is short, and is read again when it has grown.
     pages: HashMap<usize, Vec<Kept>>,
+    /// The newest epoch when they were read. A hand-over may give up the opening of an account.
+    epoch: Epoch,
 }
 
 impl Keepers {
@@ -29,7 +31,7 @@ impl Keepers {
             *end += range.count;
             Some((*end, (range.venue, range.asset)))
         });
-        Self { ranges: ranges.collect(), pages: HashMap::new() }
+        Self { ranges: ranges.collect(), pages: HashMap::new(), epoch: Epoch(0) }
     }
 
     pub fn get(&self, account: AccountId) -> Option<Kept> {
@@ -44,6 +46,10 @@ impl Keepers {
         client: &Client,
         accounts: impl Iterator<Item = AccountId>,
     ) -> Result<(), Error> {
+        let epoch = client.chain().latest().epoch();
+        if std::mem::replace(&mut self.epoch, epoch) != epoch {
+            self.pages.clear();
+        }
         let unknown = accounts.filter(|&account| self.get(account).is_none());
         let wanted: BTreeMap<_, _> = unknown.map(|id| (id.index() / PAGE_ACCOUNTS, id)).collect();
         let read = |(page, account)| async move { (page, client.keepers(account).await) };

@@ -26,6 +26,7 @@ mod booking;
 mod common;
 mod databases;
 mod generated;
+mod hand_overs;
 mod history;
 
 use tempfile::TempDir;

@@ -10,10 +10,11 @@ use serde::Serialize;
 use tidewater_books::{Bookkeeper, Settings};
 use tidewater_node::{Accounts, start_logging};
 use tidewater_types::api::Identity;
-use tidewater_types::{CertifiedHeader, Chain, Height, HeightRecord, Timestamp};
+use tidewater_types::{CertifiedHeader, Chain, HandOver, Height, HeightRecord, Timestamp};
 
 use super::Where;
 use crate::booking::Booking;
+use crate::epochs::upholds;
 use crate::feed::{Feed, Sink, across_hand_overs};
 use crate::operator::history::follow_epochs;
 use crate::output::{Failure, Format};
@@ -54,11 +55,17 @@ pub struct Options {
 #[derive(Serialize)]
 struct Ending {
     height: Height,
+    /// False if they end in an epoch that may have forked, and no validator showed on which side.
+    anchored: bool,
 }
 
 impl fmt::Display for Ending {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "The books are whole up to height {}.", self.height)
+        write!(f, "The books are whole up to height {}.", self.height)?;
+        if !self.anchored {
+            write!(f, " They are NOT ANCHORED: their epoch may have forked. Index up to its end.")?;
+        }
+        Ok(())
     }
 }
 
@@ -93,12 +100,39 @@ fn index_known_epochs(
     tracing::info!(height = %keeper.height(), "opened the books");
     let (first, history) = (keeper.height() + 1, options.history.clone());
     let booking = Some(Booking::after(keeper.height(), keeper.booked()));
-    let feed =
-        Feed { chain: chain.clone(), identity, first, until: options.until, history, booking };
+    let feed = Feed {
+        chain: chain.clone(),
+        identity: identity.clone(),
+        first,
+        until: options.until,
+        history,
+        booking,
+    };
     if !matches!(options.until, Some(When::At(until)) if keeper.has_passed(until)) {
         feed.pour(&mut keeper, COMMIT_AFTER)?;
     }
-    Ok(Ending { height: keeper.height() })
+    let height = keeper.height();
+    Ok(Ending { height, anchored: check_anchor(keeper, &chain, identity)? })
+}
+
+/// Books that stop short of a base have not met the height that would show them to be on the lost
+/// side of a fork. This closes them if they are, and gives false if nobody can tell.
+fn check_anchor(
+    keeper: Bookkeeper,
+    chain: &Arc<Chain>,
+    identity: Option<Identity>,
+) -> Result<bool, Failure> {
+    let Some(last) = keeper.last_certified().map(|last| last.header) else {
+        // Books of the first release kept no header.
+        let is_above =
+            |it: &Arc<HandOver>| it.plan.gives_up && it.plan.base.height > keeper.height();
+        return Ok(!chain.hand_overs().iter().any(is_above));
+    };
+    let Some(base) = chain.anchor_needed(&last) else { return Ok(true) };
+    match upholds(chain, identity, &last) {
+        Ok(false) => Err(keeper.give_up(&base).into()),
+        verdict => Ok(verdict.is_ok()),
+    }
 }
 
 impl Sink for Bookkeeper {

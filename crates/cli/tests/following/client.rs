@@ -2,8 +2,11 @@
 
 use std::time::Duration;
 
-use tidewater_client::{Client, Cycle, Error, LogStart, Options, Venue};
-use tidewater_types::{Epoch, Header, Height, Nonce, VenueId};
+use serde_json::json;
+use tidewater_client::{Client, Cycle, Draft, Error, LogStart, Options, Venue};
+use tidewater_types::{
+    AccountId, AssetId, Epoch, Header, Height, Nonce, Transaction, VenueId, Wire,
+};
 
 use crate::in_time;
 use crate::stage::{Role, Stage, payment};
@@ -154,4 +157,33 @@ async fn a_log_goes_back_over_empty_heights_and_stops_at_a_given_up_payment() {
         }
     };
     assert_eq!(in_time(next_payment).await, (Epoch(1), Height(6)));
+}
+
+/// Opens an account, which gets this number, and pays into it. Account 2 holds asset 1.
+fn open(account: u32, asset: u32) -> Vec<Transaction> {
+    let both = json!([{"open": {"asset": asset}}, {"settle": [[2 * asset, -1], [account, 1]]}]);
+    serde_json::from_value(both).unwrap()
+}
+
+#[tokio::test]
+async fn no_statement_or_draft_describes_an_account_by_an_opening_that_was_given_up() {
+    let (stage, old) = Stage::start().await;
+    old.commit(1, &open(3, 0)).commit(2, &open(4, 0));
+    let client = stage.client().await;
+    let mut statement = client.statement(VenueId(0), Height(3));
+    statement.next().await.unwrap();
+    let new = old.fork_at(3).idle(2).hand_over_at(5, true).commit(2, &open(4, 1));
+    stage.serve(&new);
+    client.ask_for_hand_overs().await.unwrap();
+
+    let mut assets = Vec::new();
+    while assets.is_empty() {
+        assets.extend(in_time(statement.next()).await.unwrap().movements.iter().map(|it| it.asset));
+    }
+    assert_eq!(assets, [AssetId(1); 2]);
+    for (branch, described) in [(&old, 0), (&new, 1)] {
+        let accounts = vec![(AccountId(4), branch.account(4).encode())];
+        let draft = Draft { accounts, ..new.batch().into() };
+        assert_eq!(draft.accounts(client.chain()).unwrap().len(), described);
+    }
 }

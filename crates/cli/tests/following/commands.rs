@@ -119,14 +119,14 @@ async fn books_exports_and_cursors_drop_empty_heights_above_the_base_and_go_on()
 #[tokio::test]
 async fn books_that_hold_given_up_history_are_closed_with_every_row() {
     // The payment at height 3 is above the base, or on a fork that ends below, at or above it.
-    for (last, base) in [(3, 2), (3, 5), (5, 5), (8, 5)] {
+    for (last, base, until) in [(3, 2, 10), (3, 5, 10), (3, 5, 3), (5, 5, 10), (8, 5, 10)] {
         let (stage, lost) = Stage::start().await;
         lost.pay(1).idle(5);
         stage.succeeds(&format!("index --books old.db --until {last}")).await;
         stage.succeeds("books balances 0 --books old.db --at 3").await;
         stage.serve(&lost.fork_at(2).pay(2).idle(2).hand_over_at(base, true).idle(9));
 
-        stage.fails("index --books old.db --until 10", "given_up").await;
+        stage.fails(&format!("index --books old.db --until {until}"), "given_up").await;
         stage.fails("books balances 0 --books old.db --at 3", "given_up").await;
         assert_eq!(rows(&stage, "old.db", "SELECT * FROM transactions").unwrap().len(), 1);
         assert_eq!(stage.succeeds("index --books new.db --until 10").await["height"], 10);

@@ -81,6 +81,21 @@ impl Branch {
 
     /// Adds a height with one payment, under this id.
     pub fn pay(&self, id: u64) -> Self {
+        self.commit(id, &[payment()])
+    }
+
+    /// A proof of an account, at the last height.
+    pub fn account(&self, id: u32) -> AccountRead {
+        self.lock().account(id)
+    }
+
+    /// The last height's first batch.
+    pub fn batch(&self) -> Batch {
+        self.lock().records.last().unwrap().batches[0].clone()
+    }
+
+    /// Adds a height with one batch, under this id.
+    pub fn commit(&self, id: u64, transactions: &[Transaction]) -> Self {
         let mut heights = self.lock();
         let terms = BatchTerms {
             chain: heights.chain.id(),
@@ -89,7 +104,7 @@ impl Branch {
             deadline: None,
             after: None,
         };
-        let batch = Batch::sign(&heights.chain, &venue_key(), terms, &[payment()]).unwrap();
+        let batch = Batch::sign(&heights.chain, &venue_key(), terms, transactions).unwrap();
         heights.add(vec![batch]);
         self.clone()
     }
@@ -161,6 +176,11 @@ impl Heights {
         self.records.push(HeightRecord { certified, resume: Bytes::new(), batches, results });
     }
 
+    fn account(&self, id: u32) -> AccountRead {
+        let certified = self.records.last().unwrap().certified.clone();
+        AccountRead { certified, proof: self.state.prove_account(AccountId(id)) }
+    }
+
     fn record(&self, height: u64) -> Option<&HeightRecord> {
         self.records.get(height.checked_sub(1)? as usize).filter(|_| height >= self.pruned_below)
     }
@@ -226,6 +246,7 @@ impl Heights {
             ["venues", _, "nonces", nonce] => {
                 Lookup::Committed(self.receipt(Nonce(nonce.parse().ok()?))??).encode().into()
             }
+            ["accounts", id] => self.account(id.parse().ok()?).encode().into(),
             ["batches"] => self.submit(Wire::decode(body).unwrap()),
             _ => return None,
         })
@@ -294,8 +315,9 @@ impl Stage {
             validators.push(ValidatorEntry { key: key(id).public(), address, api });
             tokio::spawn(serve(listener, id.into(), roles.clone()));
         }
-        let ledger = "assets = ['USD']\nvenues = 1\nopen_quota = 0\n\
-                      [[accounts]]\ncount = 2\nvenue = 0\nasset = 0\nbalance = 1000";
+        let ledger = "assets = ['USD', 'EUR']\nvenues = 1\nopen_quota = 2\n\
+                      [[accounts]]\ncount = 2\nvenue = 0\nasset = 0\nbalance = 1000\n\
+                      [[accounts]]\ncount = 1\nvenue = 0\nasset = 1\nbalance = 1000";
         let folder = TempDir::new().unwrap();
         std::fs::write(folder.path().join("ledger.toml"), ledger).unwrap();
         let ledger = tidewater_node::load_ledger(&folder.path().join("ledger.toml")).unwrap();
