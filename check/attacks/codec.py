@@ -123,11 +123,6 @@ def batches_in(request: bytes) -> list[Batch]:
     return [Batch.decode(one) for one in reader.listed(reader.sized)]
 
 
-def signing_of(batch: Batch) -> int:
-    """The number that all the batches of one signing share. It follows the chain id and the mark."""
-    return Reader(batch.encoded[34:]).unsigned()
-
-
 def split_frames(response: bytes) -> list[bytes]:
     frames = []
     while response:

@@ -9,7 +9,7 @@ from pathlib import Path
 import httpx
 from tidewater import Batch, Client, Genesis, nonces_of
 
-from codec import CYCLE_NONCES, batches_in, signing_of
+from codec import CYCLE_NONCES, batches_in
 from proxy import BINARY, standing_in
 
 _files = count()
@@ -37,7 +37,7 @@ class Keeper:
         return got.status_code, got.content
 
     def _passes(self, batch: Batch) -> bool:
-        signing = batch.nonces.start // CYCLE_NONCES, signing_of(batch)
+        signing = batch.nonces.start // CYCLE_NONCES, batch.signing
         if signing not in self._verdicts:
             self._verdicts[signing] = self._lets_through()
         return self._verdicts[signing]

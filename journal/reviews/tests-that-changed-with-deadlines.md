@@ -28,6 +28,8 @@ Edits that only rename `valid_until` are left out. So are those that replace a t
 | `test_journal.py`: `test_a_taken_nonce_does_not_lose_the_rest…` | The expired batch is signed again unasked. | `ExpiredError`, and it is paid after `renew`. |
 | `test_liars.py`: `test_an_old_proof_of_expiry…` | It does not date the next signing. | With the same clock and proof, the one signing is paid. |
 | `test_network.py`: `too_many_runs`, and no quorum | With a life of 1 s. | With none. The saved batch is paid as it is. |
+| `test_network.py`: `test_an_expired_batch_is_signed_again…` | It is, unasked. | `ExpiredError`, and it is paid after `renew`. |
+| `attacks/test_numbered.py` | The library signs again as lives of 50 ms and 1 s end. | The test repeats the id on `ExpiredError`. Same seeds, lives and assertions. |
 | `test_ids.py`: idle for a day | Its batch has 20 s left. | It has no deadline. |
 | `attacks/keeper.py`, `desk.py` | Signings are told apart by their time, and a fast clock's batch lives long. | By `signing`, and it has no deadline. |
 | `attacks/test_stuck_time.py`, two tests | Nobody signs while a time that is ahead stands still, even if liars show it moving. A slow clock can sign. | `test_fast_clocks.py`: nobody signs by a time that is ahead, moving or not, with no validator asked. **A slow clock needs a flag.** The liar `replay` is deleted. |

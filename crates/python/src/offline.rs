@@ -26,8 +26,8 @@ pub fn nonces_of(py: Python<'_>, number: Id) -> Object<'_> {
     Nonce::all_of(number.0).to_python(py)
 }
 
-/// The first nonce, its deadline's setbacks and time, and its `after`.
-type Terms = (Number<u64>, Number<u64>, Option<Number<u64>>, Option<Number<u64>>);
+/// A batch's signing, its first nonce, its deadline's setbacks and time, and its `after`.
+type Terms = (Number<u32>, Number<u64>, Number<u64>, Option<Number<u64>>, Option<Number<u64>>);
 
 #[pyfunction]
 pub fn sign_batch<'py>(
@@ -40,7 +40,7 @@ pub fn sign_batch<'py>(
 ) -> Object<'py> {
     let (py, chain, transactions) =
         (transactions.py(), &genesis.0, transactions.borrow_mut().take());
-    let ((venue, key), (first_nonce, setbacks, ms, after)) = (key.venue(chain)?, terms);
+    let ((venue, key), (signing, first_nonce, setbacks, ms, after)) = (key.venue(chain)?, terms);
     let terms = BatchTerms {
         chain: chain.id(),
         venue,
@@ -51,7 +51,9 @@ pub fn sign_batch<'py>(
     let part =
         part.map(|(cycle, spare, numbers)| Part { cycle: Digest(cycle), spare: spare.0, numbers });
     let cosigners = Vec::from_iter(cosigners.iter().map(|venue| VenueId(venue.0)));
-    let batch = py.detach(|| Batch::of_cycle(chain, &key, terms, part, &cosigners, &transactions));
+    let batch = py.detach(|| {
+        Batch::of_signing(signing.0, chain, &key, terms, part, &cosigners, &transactions)
+    });
     batch.map_err(Problem::from)?.to_python(py)
 }
 

@@ -234,6 +234,7 @@ impl ToPython for Batch {
             PyTuple::new(py, self.signers().cosigners.iter().map(|venue| venue.0))?,
             part.transpose()?,
             terms.deadline.map_or(0, |deadline| deadline.setbacks),
+            self.signing(),
         );
         make(py, "Batch", fields)
     }

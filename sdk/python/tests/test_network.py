@@ -19,6 +19,7 @@ from tidewater import (
     Batch,
     Client,
     Draw,
+    ExpiredError,
     Failed,
     Funder,
     Genesis,
@@ -135,12 +136,14 @@ async def test_a_long_ordered_cycle_commits_in_order_and_once(network: Network) 
         assert await balance(client, 1) == OPENING_BALANCE + 5000
 
 
-async def test_an_expired_batch_is_signed_again_and_a_superseded_one_is_not(network: Network) -> None:
+async def test_an_expired_batch_can_be_renewed_and_a_superseded_one_says_by_what(network: Network) -> None:
     async with Client(network.genesis) as client:
         venue = Sender(client, network.keys[0])
         expired = Batch.sign(network.genesis, network.keys[0], [PAYMENT], first_nonce=0, valid_until_ms=1)
         saved: list[Batch] = []
-        [receipt] = await venue.settle([expired], save=saved.append)
+        with pytest.raises(ExpiredError):
+            await venue.settle([expired], save=saved.append)
+        [receipt] = await venue.settle([venue.renew(expired)], save=saved.append)
         assert [batch.digest for batch in saved] == [expired.digest, receipt.result.batch]
 
         with pytest.raises(NonceTakenError) as error:

@@ -107,12 +107,15 @@ def test_decimals_put_the_point_in() -> None:
 @cases(BATCHES["valid"])
 def test_a_batch_is_signed_to_the_same_bytes(case: Any) -> None:
     fields, part = case["json"], case["json"].get("part")
+    setbacks, ms = fields.get("deadline", (0, None))
     batch = Batch.sign(
         genesis,
         key,
         [transaction_of(tx) for tx in fields["txs"]],
         first_nonce=int(fields["first_nonce"]),
-        valid_until_ms=fields["valid_until"],
+        valid_until_ms=ms,
+        setbacks=setbacks,
+        signing=fields.get("signing", 0),
         after=fields["after"] and int(fields["after"]),
         cosigners=fields.get("cosigners", ()),
         part=part and Part(unhex(part["cycle"]), part["spare"], tuple(part["numbers"])),

@@ -158,7 +158,7 @@ def sign_batch(
     genesis: Genesis,
     key: Key,
     transactions: Transactions,
-    terms: tuple[int, int, int | None, int | None],
+    terms: tuple[int, int, int, int | None, int | None],
     cosigners: Sequence[int],
     part: Part | None,
 ) -> Batch: ...
