@@ -15,5 +15,7 @@ none() {
 none "These name a core's state" -wE 'Orderer|Graph|HORIZON_ROUNDS|tidewater_ordering' -- \
   crates/validator/src/{parcels,mempool,finality} crates/{store,workload}/src
 none "These name a core's records" -wE 'Hinted|Words|TwinCharge' -- crates/store/src
+none "These name the next data plane's state" -wE 'Plane|StripeId' -- \
+  crates/{validator,consensus,store}/src ':!crates/validator/src/coded.rs'
 none "These depend on the validator" tidewater-validator -- crates/{transport,store,settings}/Cargo.toml
 exit $status

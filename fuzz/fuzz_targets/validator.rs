@@ -56,8 +56,16 @@ fn start() -> Validator {
     };
     let (memory, core, parcels) = (Memory::NeverSigned, Vec::new(), Vec::new());
     let nonces = Default::default();
-    let recovered =
-        Recovered { memory, height: None, nonces, core, parcels, awaited: None, witness: None };
+    let recovered = Recovered {
+        memory,
+        height: None,
+        nonces,
+        core,
+        parcels,
+        stripes: Vec::new(),
+        awaited: None,
+        witness: None,
+    };
     let mut validator = Validator::new(config, recovered, at(0));
     (1..4).for_each(|peer| validator.connected(ValidatorId(peer)));
     validator

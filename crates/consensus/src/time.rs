@@ -49,11 +49,16 @@ impl ChainClock {
         }
     }
 
+    /// The latest stamp of a timely acknowledgement.
+    pub(crate) fn timely_until(&self) -> Timestamp {
+        self.time.ms + CLOCK_SLACK_MS
+    }
+
     /// Whether an acknowledgement with this `stamp` counts towards the `f + 1` timely ones that
     /// `parcel` needs. The first height after a stall may have a time from before it, and must not
     /// order a draft that came during it. No clock may hold up a parcel that has no deadline.
     pub(crate) fn is_timely(&self, parcel: &ParcelId, stamp: Timestamp) -> bool {
-        !parcel.has_deadline || stamp.since(self.time.ms) <= CLOCK_SLACK_MS
+        !parcel.has_deadline || stamp <= self.timely_until()
     }
 }
 

@@ -4,8 +4,10 @@ use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use bytes::Bytes;
-use tidewater_types::{Batch, Height, ValidatorId, Verified};
-use tidewater_validator::{Effect, Now, QueueFull, Report, Status, Synced, Validator, Witness};
+use tidewater_types::{Batch, Height, ValidatorId, VenueId, Verified};
+use tidewater_validator::{
+    Effect, Now, QueueFull, Refusal, Report, Status, Synced, Validator, Witness,
+};
 
 /// What the ordering thread drives: a [`Validator`], or something wrapped around one.
 pub trait Participant {
@@ -23,6 +25,8 @@ pub trait Participant {
     fn witness(&mut self, witness: Witness);
     /// See [`Validator::submit`].
     fn submit(&mut self, batch: Verified<Batch>, hold: Duration) -> Result<(), QueueFull>;
+    /// See [`Validator::carry`].
+    fn carry(&mut self, venue: VenueId, piece: &Bytes) -> Result<(), Refusal>;
     /// See [`Validator::mend`].
     fn mend(&mut self, heights: RangeInclusive<Height>);
     /// See [`Validator::step`].
@@ -60,6 +64,10 @@ impl Participant for Validator {
 
     fn submit(&mut self, batch: Verified<Batch>, hold: Duration) -> Result<(), QueueFull> {
         self.submit(batch, hold)
+    }
+
+    fn carry(&mut self, venue: VenueId, piece: &Bytes) -> Result<(), Refusal> {
+        self.carry(venue, piece)
     }
 
     fn mend(&mut self, heights: RangeInclusive<Height>) {

@@ -6,11 +6,12 @@ use std::collections::btree_map::OccupiedEntry;
 use std::time::Duration;
 
 use bytes::Bytes;
-use tidewater_types::ValidatorId;
+use tidewater_types::{ValidatorId, VenueId};
 
 use super::cycles::Turn;
 use super::network::{HostId, Session};
 use super::process::Thread;
+use super::world::Upload;
 
 pub(super) enum Event {
     /// One of a host's threads has work.
@@ -39,6 +40,8 @@ pub(super) enum Event {
     Defection(HostId),
     /// A venue of the steady load does or learns something.
     Venue(Turn),
+    /// The same for any venue's coded parcels.
+    Upload(VenueId, Upload),
 }
 
 #[derive(Default)]

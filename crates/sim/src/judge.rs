@@ -12,6 +12,7 @@ use std::time::Duration;
 use serde::Serialize;
 use tidewater_consensus::{ParcelId, Resume, Slot};
 use tidewater_ledger::{Block, State, reference};
+use tidewater_parcels::{Ack, Acks, Order, Stripe, StripeId};
 use tidewater_types::state::CouncilState;
 use tidewater_types::{
     AccountId, AccountProof, Batch, Chain, Digest, Height, HeightRecord, Nonce, Round, ValidatorId,
@@ -106,6 +107,8 @@ pub(super) struct Judge {
     last_read: Vec<Height>,
     /// What each has acknowledged since its disk was last harmed.
     acknowledged: Vec<BTreeSet<ParcelId>>,
+    /// The same with coded parcels: each stripe, which may be ordered after an anchor of this round.
+    acknowledged_stripes: Vec<BTreeMap<StripeId, Round>>,
     /// Those whose disks have been harmed since they last proposed.
     pub forgetful: ValidatorSet,
     /// Those that have started on a disk that was old and did not know it. They may sign twins.
@@ -136,6 +139,7 @@ impl Judge {
             reached: vec![Round(0); size],
             last_read: vec![Height(0); size],
             acknowledged: vec![BTreeSet::new(); size],
+            acknowledged_stripes: vec![BTreeMap::new(); size],
             forgetful: ValidatorSet::default(),
             rolled_back: ValidatorSet::default(),
             signed_twins: ValidatorSet::default(),
@@ -189,17 +193,32 @@ impl Judge {
     pub(super) fn harmed(&mut self, validator: ValidatorId) {
         self.forgetful.insert(validator);
         self.acknowledged[validator.index()].clear();
+        self.acknowledged_stripes[validator.index()].clear();
     }
 
     /// An honest validator has opened its disk.
     pub(super) fn started(&mut self, validator: ValidatorId, recovered: &Recovered) -> Verdict {
         self.remembers_vertices(validator, &recovered.memory)?;
-        let collected = recovered.height.as_ref().map_or(Round(0), |record| {
-            Resume::decode(&self.chain, &record.resume).expect("it was certified").collected
+        let (round, collected) = recovered.height.as_ref().map_or(Default::default(), |record| {
+            let resume = Resume::decode(&self.chain, &record.resume).expect("it was certified");
+            (resume.round, resume.collected)
         });
+        self.keeps_stripes(validator, round, recovered)?;
         let held: BTreeSet<_> = recovered.parcels.iter().filter_map(Parcel::id).collect();
         let mut owed = self.acknowledged[validator.index()].range(ParcelId::after(collected)..);
         let lost = owed.find(|parcel| !held.contains(parcel));
+        Promise::KeptParcels.holds_if(lost.is_none(), || {
+            format!("validator {validator} acknowledged {lost:?}, and its sound disk lacks it")
+        })
+    }
+
+    /// The disk's last height has an anchor of `round`.
+    fn keeps_stripes(&self, validator: ValidatorId, round: Round, disk: &Recovered) -> Verdict {
+        let stripes = disk.stripes.iter().filter_map(|(_, record)| Stripe::decode(record).ok());
+        let whole = stripes.filter(|stripe| stripe.open(None).is_some());
+        let held = BTreeSet::from_iter(whole.map(|stripe| stripe.label.id()));
+        let mut owed = self.acknowledged_stripes[validator.index()].iter();
+        let lost = owed.find(|(stripe, until)| round <= **until && !held.contains(stripe));
         Promise::KeptParcels.holds_if(lost.is_none(), || {
             format!("validator {validator} acknowledged {lost:?}, and its sound disk lacks it")
         })
@@ -233,7 +252,13 @@ impl Judge {
     /// An honest validator has let a vertex of its own out.
     pub(super) fn sent_vertex(&mut self, vertex: &SignedVertex) -> Verdict {
         let Slot { round, author } = vertex.slot;
-        if vertex.is_new {
+        if vertex.is_new && self.chain.protocol().preview.parcels {
+            let Acks { seen, ranges } = Acks::read(&vertex.payload);
+            for stripe in ranges.into_iter().flat_map(Ack::stripes) {
+                let until = self.acknowledged_stripes[author.index()].entry(stripe).or_default();
+                *until = (seen + Order::HORIZON).max(*until);
+            }
+        } else if vertex.is_new {
             self.acknowledged[author.index()].extend(&vertex.acks);
         }
         let last = self.last_sent[author.index()];

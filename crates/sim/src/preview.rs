@@ -13,6 +13,8 @@ use crate::plan::{Plan, Traitor, pick};
 use crate::venues;
 use crate::world::World;
 
+pub(super) const NEEDS_CORE: &str = "`parcels` needs the next core; give --preview core,parcels";
+
 impl Plan {
     /// The same network, load and incidents under `preview`. For the next core the seed draws the
     /// liars' behaviours again, and in half the seeds one of them leads the first term.
@@ -57,6 +59,19 @@ impl Plan {
         let epoch = Epoch { chain: venues::chain(self), first_leader: None, params: core_params() };
         let lot = |id: &_| Ticket::draw(&venues::validator_key(*id), epoch.lot_of(term)).lot();
         epoch.committee().members().min_by_key(lot).expect("a committee is not empty")
+    }
+
+    /// The chain id covers the previews, and seeds the lot. A leader's place and honesty decide more
+    /// than a data plane does, so this gives coded parcels the first leader of whole ones.
+    pub(super) fn keep_leader_across_planes(&mut self) {
+        if self.protocol.preview.parcels {
+            let mut whole = self.clone();
+            whole.protocol.preview.parcels = false;
+            let leader = whole.winner_of(1);
+            while self.winner_of(1) != leader {
+                self.renamings += 1;
+            }
+        }
     }
 
     /// Who leads the next core once this plan has been played for so long.

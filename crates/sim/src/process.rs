@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use tidewater_node::Participant;
+use tidewater_parcels::Work;
 use tidewater_store::{CheckpointWriter, LogWriter, Scrubber, StoreReader};
 use tidewater_types::{AccountId, CertifiedHeader, Chain, Effort, Height};
 use tidewater_validator::{
@@ -111,10 +112,11 @@ impl Process {
 
     /// Steps the validator, and says how long that takes and what it checked. Its effects are queued.
     pub(super) fn step(&mut self, now: Now) -> (Duration, Effort) {
-        let ((), checks) = self.counted(|process| {
-            Effort::of(|| process.queues.effects.extend(process.validator.step(now)))
+        let (((), checks), coding) = self.counted(|process| {
+            Work::of(|| Effort::of(|| process.queues.effects.extend(process.validator.step(now))))
         });
-        (cost::of_step(std::mem::take(&mut self.queues.received), checks), checks)
+        let received = std::mem::take(&mut self.queues.received);
+        (cost::of_step(received, checks) + cost::of_coding(coding), checks)
     }
 
     pub(super) fn serve(&mut self, request: Request) -> Bytes {

@@ -18,6 +18,8 @@ pub enum Record {
     Core(CoreRecord),
     /// A parcel that has been checked. It comes before the vertex that acknowledges it.
     Parcel(Parcel),
+    /// The same for a stripe, on a chain that previews `parcels`.
+    Stripe(StripeRecord),
     /// This validator may have signed vertices that it no longer knows of.
     Forgotten,
     /// Under the operators' override, the certificate of a height that is waited for. Only the last
@@ -55,6 +57,17 @@ pub struct CoreRecord {
     pub round: Round,
     /// The bytes.
     pub bytes: Bytes,
+}
+
+/// Bytes that end with some batches, each after its length. A height points at those.
+#[derive(Clone, Debug)]
+pub struct StripeRecord {
+    /// They are kept until a height's collection round reaches this.
+    pub round: Round,
+    /// What comes before the batches.
+    pub prefix: Bytes,
+    /// The batches.
+    pub batches: Vec<Bytes>,
 }
 
 /// The core's label for a record. The store treats all alike, but for [`CoreKind::Signed`].
@@ -118,6 +131,8 @@ pub struct Recovered {
     pub core: Vec<CoreRecord>,
     /// Logged parcels that name a round above it.
     pub parcels: Vec<Parcel>,
+    /// The round and all the bytes of each [`StripeRecord`] above it.
+    pub stripes: Vec<(Round, Bytes)>,
     /// The last [`Record::Awaited`], which may be damaged.
     pub awaited: Option<Arc<CertifiedHeader>>,
     /// The last [`Record::Witness`], which may be damaged.

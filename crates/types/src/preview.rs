@@ -19,6 +19,10 @@ pub struct Preview {
     /// The next ordering core, in which no round waits for a fetch. It is about a round
     /// slower when all is well. See `journal/decisions/096-hosting-the-next-core.md`.
     pub core: bool,
+    /// The next data plane, in which venues erasure-code their cycles over carriers drawn by lot,
+    /// so that lying carriers cost no time. It needs `core`. Only the simulator runs it, since the
+    /// API and the clients send no pieces yet. See `journal/decisions/100-coded-parcels.md`.
+    pub parcels: bool,
 }
 
 /// A name that is no preview's.
@@ -28,15 +32,22 @@ pub struct UnknownPreview(String);
 
 impl Preview {
     /// No preview.
-    pub const NONE: Self = Self { core: false };
+    pub const NONE: Self = Self { core: false, parcels: false };
     /// Only [`Self::core`].
-    pub const CORE: Self = Self { core: true };
+    pub const CORE: Self = Self { core: true, ..Self::NONE };
+    /// [`Self::parcels`], with the core that it needs.
+    pub const PARCELS: Self = Self { parcels: true, ..Self::CORE };
     /// Every part.
-    pub const ALL: Self = Self { core: true };
+    pub const ALL: Self = Self { core: true, parcels: true };
 
     /// Whether every part is off.
     pub fn is_none(&self) -> bool {
         *self == Self::NONE
+    }
+
+    /// Whether each part that is on has the parts that it needs.
+    pub fn is_whole(self) -> bool {
+        self.core || !self.parcels
     }
 
     /// The names of the parts that are on, in a fixed order. The chain id covers them.
@@ -50,8 +61,8 @@ impl Preview {
         other.names().iter().all(|name| names.contains(name))
     }
 
-    fn switches(&mut self) -> [(&'static str, &mut bool); 1] {
-        [("core", &mut self.core)]
+    fn switches(&mut self) -> [(&'static str, &mut bool); 2] {
+        [("core", &mut self.core), ("parcels", &mut self.parcels)]
     }
 }
 

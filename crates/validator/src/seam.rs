@@ -3,15 +3,18 @@
 //! There are two cores: [`crate::ordering`] for the released protocol, and [`crate::host`] for a
 //! chain that previews the next. Nothing else knows which one runs.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use bytes::Bytes;
 use tidewater_consensus::{Acknowledgements, Resume};
 use tidewater_store::CoreRecord;
-use tidewater_types::{Height, HeightRecord, ParcelId, Round, Time, ValidatorId, ValidatorSet};
+use tidewater_types::{
+    Height, HeightRecord, ParcelId, Round, Time, UsedNonces, ValidatorId, ValidatorSet, VenueId,
+};
 
 use crate::clock::Clock;
+use crate::coded::Coded;
 use crate::context::Context;
 use crate::disk::Withheld;
 use crate::finality::{Finality, Ordered};
@@ -116,21 +119,37 @@ pub(crate) struct Parts {
     pub(crate) cx: Context,
     pub(crate) clock: Clock,
     pub(crate) parcels: Parcels,
+    /// The next data plane, if the chain previews it. `parcels` is then given nothing.
+    pub(crate) coded: Option<Coded>,
     pub(crate) finality: Finality,
     pub(crate) ordered: VecDeque<Decided>,
 }
 
 impl Parts {
+    /// Takes the used nonces of a checkpoint, or of the state at a start.
+    pub(crate) fn set_nonces(&mut self, nonces: BTreeMap<VenueId, UsedNonces>) {
+        match &mut self.coded {
+            Some(coded) => coded.set_nonces(nonces),
+            None => self.parcels.jumped(nonces),
+        }
+    }
+
     /// Hands execution every ordered height whose parcels are here, and fetches for the others.
     /// Parcels from before the round `lost_until` are left out if nobody holds them.
     pub(crate) fn execute(&mut self, lost_until: Round) {
-        let Self { cx, parcels, finality, ordered, .. } = self;
+        let Self { cx, parcels, coded, finality, ordered, .. } = self;
         while finality.can_execute()
             && let Some(next) = ordered.front()
-            && let Some((batches, carriers)) = parcels.unpack(&next.parcels, lost_until, cx.now)
+            && let Some((batches, carriers)) = match coded {
+                Some(coded) => coded.unpack(next.height, cx.now),
+                None => parcels.unpack(&next.parcels, lost_until, cx.now),
+            }
             && let Some(Decided { height, time, resume, .. }) = ordered.pop_front()
         {
             finality.execute(Ordered { height, time, batches, resume, carriers }, cx);
+        }
+        if let Some(coded) = coded.as_mut().filter(|_| !ordered.is_empty()) {
+            coded.step(finality.is_behind(), cx);
         }
         for waiting in ordered.iter().take(HEIGHTS_FETCHED_FOR) {
             parcels.need(&waiting.parcels, cx.now);

@@ -28,6 +28,8 @@ pub struct SignedVertex {
     pub digest: Digest,
     /// The parcels that it acknowledges. A bare head shows none.
     pub acks: Vec<ParcelId>,
+    /// Its payload under the next core, in which the next data plane has its acknowledgements.
+    pub payload: Bytes,
     /// Whom it cites in the round that a quorum had to reach first. A bare head shows nobody.
     pub parents: ValidatorSet,
     /// True if its author is proposing it, and signed it since its [`Start`].
@@ -66,6 +68,7 @@ impl SignedVertex {
             slot: vertex.slot(),
             digest: vertex.digest(),
             acks: vertex.acks().to_vec(),
+            payload: Bytes::new(),
             parents: vertex.previous_round(),
             is_new,
         }
@@ -77,6 +80,7 @@ impl SignedVertex {
             slot: Slot { round, author },
             digest: vertex.head.digest(),
             acks: Statement::read(&vertex.body.payload, round).acks,
+            payload: vertex.body.payload.clone(),
             parents: vertex.cites(round - core_params().depth),
             is_new,
         }

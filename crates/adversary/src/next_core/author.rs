@@ -21,6 +21,8 @@ pub(super) struct Author {
     pub last: Round,
     /// What the real validator has acknowledged since then.
     acks: Vec<ParcelId>,
+    /// The same under the next data plane.
+    coded: tidewater_parcels::Acks,
     ticket: Option<(u64, Ticket)>,
 }
 
@@ -29,6 +31,10 @@ impl Author {
     pub fn replace(&mut self, unsent: &Vertex) {
         self.acks.extend(Statement::read(&unsent.body.payload, unsent.head.round).acks);
         self.acks.truncate(Statement::MAX_ACKS);
+        let coded = tidewater_parcels::Acks::read(&unsent.body.payload);
+        self.coded.seen = self.coded.seen.max(coded.seen);
+        self.coded.ranges.extend(coded.ranges);
+        self.coded.ranges.truncate(tidewater_parcels::Acks::MAX);
     }
 
     /// Signs each round as soon as any honest validator has, which hurries the others into it.
@@ -59,12 +65,14 @@ impl Author {
             }
             self.last = round;
             self.acks.clear();
+            self.coded.ranges.clear();
         }
     }
 
     fn body(&mut self, tactic: Tactic, round: Round, face: Face, pen: &Pen, view: &View) -> Body {
         let payload = match tactic.acks {
             _ if face == Face::Second => invented(round, pen),
+            Acks::Honest if pen.config.chain.protocol().preview.parcels => self.coded.payload(),
             Acks::Honest => Statement { acks: self.acks.clone() }.payload(),
             Acks::None => Bytes::new(),
             Acks::Invented => invented(round, pen),
@@ -102,6 +110,9 @@ fn marks(tactic: Tactic, round: Round, face: Face, pen: &Pen, view: &View) -> Ma
 
 /// The largest payload. Each liar invents other parcels, in the names of honest carriers.
 pub(super) fn invented(round: Round, pen: &Pen) -> Bytes {
+    if pen.config.chain.protocol().preview.parcels {
+        return super::pieces::invented(round, pen);
+    }
     let carriers = Vec::from_iter(pen.victims().iter());
     let invent = |(number, author): (u8, &ValidatorId)| {
         let mut digest = Digest([number; 32]);

@@ -11,6 +11,7 @@ mod author;
 mod lead;
 mod noise;
 mod pen;
+mod pieces;
 mod show;
 mod tactic;
 mod view;
@@ -25,11 +26,11 @@ use rand_chacha::ChaCha8Rng;
 use tidewater_node::Participant;
 use tidewater_ordering::{self as ordering, Vertex, Want};
 use tidewater_types::{
-    Batch, Domain, Height, Lane, Round, ValidatorId, ValidatorSet, Verified, Wire,
+    Batch, Domain, Height, Lane, Round, ValidatorId, ValidatorSet, VenueId, Verified, Wire,
 };
 use tidewater_validator::{
-    Config, Effect, History, Message, Now, QueueFull, Record, Report, Request, Status, Synced,
-    Validator, Witness,
+    Config, Effect, History, Message, Now, QueueFull, Record, Refusal, Report, Request, Status,
+    Synced, Validator, Witness,
 };
 use tidewater_workload::Behaviour;
 
@@ -162,7 +163,16 @@ impl NextLiar {
             _ => {}
         }
         let victims = to - self.pen.liars;
-        if !tactic.helps && is_help(&message, inner.as_ref()) {
+        if let Message::Piece(piece) = &message {
+            self.noisemaker.hoard.see(piece);
+        }
+        if !tactic.helps && matches!(message, Message::Piece(_)) {
+            // The liars all hide their pieces from the same `f`, who may then need repairs.
+            let hidden = victims.iter().take(self.pen.config.chain.committee().max_faulty());
+            let hidden = ValidatorSet::from_iter(hidden);
+            self.pen.count(hidden);
+            self.pen.send(to - hidden, &bytes);
+        } else if !tactic.helps && is_help(&message, inner.as_ref()) {
             self.pen.count(victims);
             self.pen.send(to - victims, &bytes);
         } else if tactic.noise == Noise::Forge
@@ -240,6 +250,7 @@ fn is_help(message: &Message, inner: Option<&ordering::Message>) -> bool {
             message,
             Message::Signature(_)
                 | Message::FetchedParcel(_)
+                | Message::Repair(_)
                 | Message::Time { .. }
                 | Message::Certificate(_)
                 | Message::Witness(_)
@@ -284,6 +295,14 @@ impl Participant for NextLiar {
             return Ok(());
         }
         self.validator.submit(batch, hold)
+    }
+
+    fn carry(&mut self, venue: VenueId, piece: &Bytes) -> Result<(), Refusal> {
+        if self.pen.role.sits_on_batches() {
+            self.pen.role.count(1);
+            return Ok(());
+        }
+        self.validator.carry(venue, piece)
     }
 
     fn mend(&mut self, heights: RangeInclusive<Height>) {

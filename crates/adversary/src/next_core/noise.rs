@@ -19,6 +19,7 @@ use tidewater_validator::{
 
 use super::author::invented;
 use super::pen::{Pen, unwrap, wrap};
+use super::pieces::{self, Hoard};
 use super::tactic::Noise;
 use super::view::{Face, View};
 use crate::forgery;
@@ -43,6 +44,7 @@ pub(super) struct Noisemaker {
     /// The smallest batch of each of the latest heights that had any.
     light: VecDeque<Batch>,
     clogged: Round,
+    pub hoard: Hoard,
 }
 
 impl Noisemaker {
@@ -55,11 +57,21 @@ impl Noisemaker {
 
     /// Sends a wave if one is due, and says when the next is.
     pub fn act(&mut self, noise: Noise, pen: &mut Pen, view: &View) -> Option<Duration> {
-        if noise == Noise::Clog {
+        let is_coded = pen.config.chain.protocol().preview.parcels;
+        if is_coded {
+            // A whole parcel would only have this liar ignored.
+            self.replay = None;
+        } else if noise == Noise::Clog {
             self.clog(pen, view);
         }
         if pen.now.elapsed >= self.next_wave {
             (self.next_wave, self.waves) = (pen.now.elapsed + WAVE_INTERVAL, self.waves + 1);
+            if matches!(noise, Noise::Clog | Noise::Forge | Noise::Flood) {
+                self.hoard.replay(self.waves as usize, pen);
+            }
+            if matches!(noise, Noise::Drain | Noise::Flood) {
+                self.hoard.beg(pen);
+            }
             match noise {
                 Noise::None | Noise::Clog => {}
                 Noise::Boast => self.boast(pen, view),
@@ -212,6 +224,8 @@ pub(super) fn falsify(message: &Message, pen: &mut Pen, view: &View) -> Option<M
             let forged = forgery::batch(&pen.config, &mut pen.random);
             Message::FetchedParcel(Parcel::sign(chain, key, real.slot(), &[forged]))
         }
+        Message::Piece(real) if is_punishable => Message::Piece(pieces::falsify(&real, pen)?),
+        Message::Repair(real) => Message::Repair(pieces::falsify(&real, pen)?),
         Message::Signature(mut signed) => {
             let false_digest = forgery::digest(signed.digest);
             signed.signature = key.sign(Kind::Header, chain, false_digest);

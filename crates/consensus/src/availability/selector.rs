@@ -69,8 +69,10 @@ struct State {
     round_robin: RoundRobin,
     tallies: Tallies,
     core: Bytes,
+    /// The next data plane's state, on a chain that previews it.
+    coded: Option<Bytes>,
 }
-wire_struct!(State { height, clock, round, collected, load, round_robin, tallies, core });
+wire_struct!(State { height, clock, round, collected, load, round_robin, tallies, core, coded });
 
 /// Turns committed anchors into heights.
 #[derive(Clone, Debug)]
@@ -139,7 +141,31 @@ impl Selector {
         round_robin.lapse(collected.since(floor));
         tallies.trim(self.committee, |id| round_robin.is_open(id.slot, collected));
 
-        let (state, weight) = (&mut self.state, taken.iter().map(|id| u64::from(id.weight)).sum());
+        let weight = taken.iter().map(|id| u64::from(id.weight)).sum();
+        Selected { parcels, ..self.close((round, collected), core, weight) }
+    }
+
+    /// Makes the next height under the next data plane. `pick` is given its number and the latest
+    /// timely stamp, and returns the weight that it orders and its own state.
+    pub fn next_coded(
+        &mut self,
+        anchored: Anchored,
+        pick: impl FnOnce(Height, Timestamp) -> (u64, Bytes),
+    ) -> Selected {
+        let Anchored { round, collected, parents, core, .. } = anchored;
+        self.state.clock.advance(round, parents.into_values().collect());
+        let (weight, coded) = pick(self.state.height + 1, self.state.clock.timely_until());
+        self.state.coded = Some(coded);
+        self.close((round, collected), core, weight)
+    }
+
+    /// The state that the last [`Selector::next_coded`] was given.
+    pub fn coded(&self) -> Option<&Bytes> {
+        self.state.coded.as_ref()
+    }
+
+    fn close(&mut self, (round, collected): (Round, Round), core: Bytes, weight: u64) -> Selected {
+        let (state, parcels) = (&mut self.state, Vec::new());
         state.load = Load { of_last_height: weight, total: state.load.total + weight };
         state.height = state.height + 1;
         (state.round, state.collected, state.core) = (round, collected, core);

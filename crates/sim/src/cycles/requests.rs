@@ -7,7 +7,7 @@ use tidewater_client::routing::{self, CHECK_TIMEOUT, Recipient, Setback};
 use tidewater_types::ValidatorId;
 use tidewater_types::api::{ApiError, Code};
 
-use super::{Cycles, Turn, bytes_of};
+use super::{Cycles, Turn};
 use crate::agenda::{Agenda, Event};
 
 /// How long a venue waits for a validator to take a part, and then for its answer.
@@ -158,12 +158,18 @@ impl Cycles {
         &mut self,
         number: usize,
         to: Recipient,
-        sent: Duration,
+        mut sent: Duration,
         agenda: &mut Agenda,
     ) {
-        let part = &mut self.parts[number];
+        let bytes = self.request_bytes(&self.parts[number].batches);
+        let (venue, part) = (self.parts[number].venue, &mut self.parts[number]);
+        self.uploaded_bytes += bytes as u64;
+        if !self.megabyte_takes.is_zero() {
+            let busy_until = &mut self.venues[venue].uplink_busy_until;
+            *busy_until = sent.max(*busy_until) + self.megabyte_takes.mul_f64(bytes as f64 / 1e6);
+            sent = *busy_until;
+        }
         let request = Request { part: number, to: to.validator, hold: to.hold, sent };
-        let (venue, bytes) = (part.venue, bytes_of(&part.batches));
         part.requests.push(request);
         part.journey.sent.push((sent, request.to));
         self.venues[venue].ranking.health.sending(request.to, bytes);

@@ -73,6 +73,9 @@ impl World<'_> {
     pub(super) fn take_turn(&mut self, turn: Turn) {
         match turn {
             Turn::Reaches(request) => self.hand_over(request),
+            Turn::Signed(part, listener) => {
+                self.upload(self.cycles.batches(part).to_vec(), listener)
+            }
             Turn::CheckArrives(check) => {
                 let host = check.of.index();
                 let (is_up, heard_from) =
@@ -87,7 +90,7 @@ impl World<'_> {
     }
 
     /// When a host will next answer a venue. That is in the past unless it is dark or paused.
-    fn heard_from(&self, host: HostId) -> Duration {
+    pub(super) fn heard_from(&self, host: HostId) -> Duration {
         let incidents = self.current.iter().map(|&number| &self.plan.incidents[number]);
         let pauses = incidents.filter(|it| {
             matches!(it.fault, Fault::Pause) && it.victims.contains(self.hosts[host].id)
@@ -106,7 +109,8 @@ impl World<'_> {
             return self.cycles.turn_away(request, Ending::Refused, &mut self.agenda);
         };
         // As the API does, a validator answers a batch that it has seen commit, and queues it no more.
-        if !self.cycles.has_committed(part, certified) {
+        // With coded parcels a request only asks for receipts.
+        if !self.cycles.has_committed(part, certified) && !self.plan.protocol.preview.parcels {
             let batches = self.cycles.batches(part).to_vec();
             if batches.iter().filter(|batch| !self.submit(host, batch, hold)).count() > 0 {
                 return self.cycles.turn_away(request, Ending::Busy, &mut self.agenda);
@@ -131,10 +135,17 @@ impl World<'_> {
     pub(super) fn submit(&mut self, host: HostId, batch: &Batch, hold: Duration) -> bool {
         let now = self.agenda.now();
         self.judge.venue_sent(batch, now);
-        let taken = self.tell(host, |validator| {
-            let own = Batch::parse(Bytes::copy_from_slice(batch.bytes())).expect("it is a batch");
-            validator.submit(Verified::vouch(own), hold).is_ok()
-        });
+        let taken = if self.plan.protocol.preview.parcels {
+            // The wait then runs from the venue's first byte, until this host has the answer.
+            self.upload(vec![batch.clone()], self.hosts[host].id);
+            Some(true)
+        } else {
+            self.tell(host, |validator| {
+                let own =
+                    Batch::parse(Bytes::copy_from_slice(batch.bytes())).expect("it is a batch");
+                validator.submit(Verified::vouch(own), hold).is_ok()
+            })
+        };
         assert!(taken != Some(false) || self.plan.rate > 0, "the queue is ample");
         let machine = &self.hosts[host];
         if let Some(process) = machine.process.as_ref().filter(|_| machine.traitor.is_none())

@@ -9,6 +9,7 @@ mod load;
 mod overhear;
 mod threads;
 mod time;
+mod uploads;
 mod wiring;
 
 use std::hash::{DefaultHasher, Hash, Hasher};
@@ -24,6 +25,8 @@ use tidewater_types::{Chain, Timestamp, ValidatorId};
 
 use self::demands::{Act, SETTLING};
 use self::hosts::Host;
+pub(super) use self::uploads::Upload;
+use self::uploads::Uploads;
 use super::agenda::{Agenda, Event};
 use super::bounds::Refusals;
 use super::clocks::Timekeeper;
@@ -72,6 +75,7 @@ pub(super) struct World<'a> {
     /// The numbers of the incidents that have begun and not ended.
     current: Vec<usize>,
     venues: Venues,
+    uploads: Uploads,
     pub cycles: Cycles,
     pub judge: Judge,
     timekeeper: Timekeeper,
@@ -102,6 +106,7 @@ impl<'a> World<'a> {
             hosts: ids.iter().map(|&id| Host::new(plan, &chain, id, &mut rng)).collect(),
             venues: Venues::new(chain.clone(), plan.awkward_nets),
             cycles: Cycles::new(chain.clone(), plan, &network, &mut rng),
+            uploads: Uploads::new(&chain, plan, &network),
             judge: Judge::new(chain.clone()),
             agenda: Agenda::default(),
             current: Vec::new(),
@@ -174,6 +179,7 @@ impl<'a> World<'a> {
                 Event::Begin(number) => self.begin(number),
                 Event::End(number) => self.end(number)?,
                 Event::Venue(turn) => self.take_turn(turn),
+                Event::Upload(venue, upload) => self.take_upload(venue, upload),
             }
         }
         Ok(())

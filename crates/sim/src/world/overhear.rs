@@ -87,7 +87,7 @@ impl World<'_> {
 
     fn follow_requests(&mut self, from: ValidatorId, to: ValidatorId, message: &Message) {
         match message {
-            Message::Fetch(_) | Message::FetchParcels(_) => {
+            Message::Fetch(_) | Message::FetchParcels(_) | Message::AskRepair(_) => {
                 self.fetches.push(self.agenda.now());
                 self.asked(from, to);
             }
@@ -96,6 +96,7 @@ impl World<'_> {
             Message::Signature(_)
             | Message::Proposal(_)
             | Message::Parcel(_)
+            | Message::Piece(_)
             | Message::Relay(_)
             | Message::StopRelays
             | Message::AskTwins(_)

@@ -26,6 +26,7 @@ use tidewater_types::{
 };
 
 use self::status::Shown;
+use crate::coded::Coded;
 use crate::context::Context;
 use crate::disk::Withheld;
 use crate::finality::{Doubt, Extent};
@@ -43,6 +44,7 @@ const HORIZON_ROUNDS: u64 = 16;
 
 /// The parameters of the next core. Every validator must have the same.
 pub fn core_params() -> Params {
+    const { assert!(tidewater_parcels::Acks::MAX_BYTES <= Statement::MAX_BYTES) };
     Params { max_payload: Statement::MAX_BYTES, ..Params::default() }
 }
 
@@ -80,8 +82,7 @@ impl Host {
         // The mempool tells time in rounds, and parcels lapse at the core's collection round. With
         // deeper rounds, its numbers and `ROUNDS_TO_COUNT` must be multiplied by the depth.
         assert_eq!(params.depth, 1, "parcels are timed for one round in each network delay");
-        let selector =
-            last.map_or_else(|| Selector::genesis(chain), |it| selector_after(it, config));
+        let selector = selector_at(last, config);
         let resume = selector.summary();
 
         let mut records = Vec::from_iter(logged.iter().map(|record| record.bytes.clone()));
@@ -136,15 +137,20 @@ impl Host {
 
     /// Steps the core, and fills each vertex that it signs.
     fn step_core(&mut self, stamp: Option<Timestamp>, parts: &mut Parts) -> Vec<Output> {
-        let Parts { cx, parcels, finality, .. } = parts;
+        let Parts { cx, parcels, coded, finality, .. } = parts;
+        let has_work = coded.as_ref().map_or_else(|| parcels.need_rounds(), Coded::needs_rounds);
         let outlook = Outlook {
             stamp,
-            is_waiting: parcels.need_rounds() || !finality.serves_reads(),
+            is_waiting: has_work || !finality.serves_reads(),
             certified: finality.highest_certified(),
         };
         let seen = &self.acks;
         let Self { config, core, selector, resume, acknowledged, proposed, .. } = self;
         core.step(cx.now, outlook, |round| {
+            *proposed = round;
+            if let Some(coded) = coded {
+                return coded.acknowledge(round, cx);
+            }
             // Once overdue it goes in every vertex, so that all who repeat it do so in one height.
             for (id, since) in acknowledged.iter() {
                 let is_overdue = *since + u64::from(ROUNDS_TO_COUNT) <= resume.round;
@@ -158,7 +164,6 @@ impl Host {
             for id in &acks {
                 acknowledged.entry(*id).or_insert(round);
             }
-            *proposed = round;
             Statement { acks }.payload()
         })
     }
@@ -171,6 +176,7 @@ impl Host {
                 cx.outbox.push(Effect::Append(Record::Core(CoreRecord { kind, round, bytes })));
             }
             Output::Sync(token) => cx.outbox.push(Effect::Sync(Unsent::new(Withheld::Core(token)))),
+            Output::Seen(_) if self.config.chain.protocol().preview.parcels => {}
             Output::Seen(payload) => {
                 let Stated { slot, statement, .. } = stated(&payload);
                 let committee = self.config.chain.committee();
@@ -235,7 +241,7 @@ impl Host {
     fn decide(&mut self, commit: Commit, parts: &mut Parts) {
         let (height, rank) = (commit.resume.height(), commit.resume.rank());
         self.shown.count(&commit, self.resume.round);
-        let selected = self.selector.next(Anchored {
+        let anchored = Anchored {
             round: rank.round,
             collected: commit.resume.collected(),
             parents: commit
@@ -243,9 +249,16 @@ impl Host {
                 .iter()
                 .map(|it| (it.author, Reading { stamp: it.stamp, seen: it.commit.round }))
                 .collect(),
-            vertices: commit.vertices.iter().map(stated).collect(),
+            vertices: Vec::new(),
             core: commit.resume.encode(),
-        });
+        };
+        let selected = match &mut parts.coded {
+            Some(coded) => coded.decide(&mut self.selector, anchored, &commit.vertices),
+            None => {
+                let vertices = commit.vertices.iter().map(stated).collect();
+                self.selector.next(Anchored { vertices, ..anchored })
+            }
+        };
         self.take_summary();
         assert_eq!(self.resume.height, height, "the selector takes every anchor once");
         assert_eq!(self.resume.collected, rank.round - life_rounds(&self.config));
@@ -303,6 +316,7 @@ impl Core for Host {
             parts.finality.open_reads_from(after.height);
         }
         if after.height > self.resume.height {
+            parts.coded.iter_mut().for_each(|coded| coded.jump(&selector));
             self.selector = selector;
             self.take_summary();
         }
@@ -318,7 +332,10 @@ impl Core for Host {
             top: self.top(),
             proposed: self.proposed,
         };
-        parts.parcels.step(progress, &mut parts.cx);
+        match &mut parts.coded {
+            Some(coded) => coded.step(parts.finality.is_behind(), &mut parts.cx),
+            None => parts.parcels.step(progress, &mut parts.cx),
+        }
 
         let stamp = self.stamp(now, parts);
         for output in self.step_core(stamp, parts) {
@@ -374,6 +391,12 @@ impl Core for Host {
         self.shown.describe(&self.core, self.config.chain.committee(), peers, status);
         (status.proposed_round, status.ordered_height) = (self.proposed, self.resume.height);
     }
+}
+
+/// The ordering state from which a validator starts.
+pub(crate) fn selector_at(last: Option<&HeightRecord>, config: &Config) -> Selector {
+    let last = last.filter(|last| last.header().epoch() == config.chain.epoch());
+    last.map_or_else(|| Selector::genesis(&config.chain), |it| selector_after(it, config))
 }
 
 fn selector_after(record: &HeightRecord, config: &Config) -> Selector {

@@ -1,0 +1,62 @@
+//! The sizes of parcels, and the bound of every buffer that holds them.
+
+use tidewater_types::{Chain, MAX_BATCH_BYTES};
+
+/// The sizes that follow from a chain's numbers of validators and venues.
+#[derive(Clone, Copy, Debug)]
+pub struct Limits {
+    /// How many validators there are.
+    pub validators: usize,
+    /// What a venue may have in a validator's pool, however full others have made it.
+    pub reserve_bytes: usize,
+    /// The longest stripe.
+    pub stripe_bytes: usize,
+    /// How much of one peer's unused pieces a validator keeps.
+    pub ring_bytes: usize,
+}
+
+impl Limits {
+    /// The longest parcel, and the widest window of a venue.
+    pub const PARCEL_BYTES: usize = 24 << 20;
+    /// The most stripes in a parcel.
+    pub const STRIPES: u8 = 128;
+    /// The most parcels that a venue has under way.
+    pub const OPEN_PARCELS: usize = 64;
+    /// Venues' pieces that wait to be forwarded.
+    pub const QUEUE_BYTES: usize = 32 << 20;
+    /// All venues' reserves together.
+    pub const RESERVES_BYTES: usize = 32 << 20;
+    /// The part of the pool that venues share.
+    pub const SHARED_BYTES: usize = 88 << 20;
+    /// Forwarding stops at this much of it, which leaves room for the pieces on their way.
+    pub const FORWARD_BYTES: usize = 64 << 20;
+    /// Stripes of certified heights, kept for peers that lack them.
+    pub const SERVED_BYTES: usize = 16 << 20;
+    /// How many ordered parcels a validator remembers, so that it ignores their replays.
+    pub const REMEMBERED: usize = 1 << 15;
+
+    /// The limits of a chain.
+    pub fn of(chain: &Chain) -> Self {
+        Self::new(chain.committee().size(), chain.charter().venues.len())
+    }
+
+    /// The limits for so many validators and venues.
+    pub fn new(validators: usize, venues: usize) -> Self {
+        const LENGTH_BYTES: usize = 3;
+        let reserve_bytes =
+            (Self::RESERVES_BYTES / venues.max(1)).max(MAX_BATCH_BYTES + LENGTH_BYTES);
+        // A small committee has few and long pieces. A ring holds at least three of the longest.
+        let ring_bytes = ((75 << 20) / validators).min(4 << 20);
+        Self { validators, reserve_bytes, stripe_bytes: reserve_bytes.min(1 << 20), ring_bytes }
+    }
+
+    /// The most that a validator's pieces and stripes take. Ordered stripes that are not yet
+    /// certified come on top, and its host bounds those.
+    pub fn memory_bytes(&self) -> usize {
+        Self::QUEUE_BYTES
+            + self.validators * self.ring_bytes
+            + Self::RESERVES_BYTES
+            + Self::SHARED_BYTES
+            + Self::SERVED_BYTES
+    }
+}

@@ -1,0 +1,339 @@
+//! The venue's side: cutting cycles into parcels, coding them, the lot, the window and widening.
+//!
+//! Its driver calls [`Sender::poll`], uploads the [`Shipment`], calls [`Sender::sent`], and reports
+//! each answer. A parcel that makes no progress goes back to its first unanswered stripe, as in
+//! go-back-N, and is coded for twice as many carriers.
+//!
+//! Invariants: a batch is sent until it is answered, and is never signed again. The stripes of one
+//! parcel are a chain, in which each batch names the one before in `after`.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use rand::seq::SliceRandom;
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha20Rng;
+use tidewater_types::protocol::MAX_PARCEL_WEIGHT;
+use tidewater_types::{Batch, Chain, Digest, SecretKey, ValidatorId, Wire, weight_of};
+
+use crate::stripe::packed_bytes;
+use crate::window::Window;
+use crate::{Fair, Limits, Piece, Shape, Stripe};
+
+/// Stripes aim at no more than this. Under overload, a small cycle waits while one is executed.
+const STRIPE_WEIGHT: usize = 480 << 10;
+
+/// One stripe, coded. All of it is uploaded before the next.
+#[derive(Clone, Debug)]
+pub struct Shipment {
+    /// Each carrier, with its encoded [`Piece`].
+    pub pieces: Vec<(ValidatorId, Bytes)>,
+    /// The digests of its batches.
+    pub batches: Vec<Digest>,
+    /// The validator that will have their receipts first.
+    pub listener: ValidatorId,
+}
+
+/// A stripe that has an unanswered batch.
+struct Open {
+    stripe: Stripe,
+    unanswered: Vec<Batch>,
+    /// When its last byte first left.
+    sent_at: Option<Duration>,
+    /// True from its shipment until its parcel times out.
+    is_under_way: bool,
+}
+
+struct Parcel {
+    stripes: Vec<Open>,
+    last_batch: Digest,
+    /// Every validator, in the order in which they become its carriers.
+    lot: Vec<ValidatorId>,
+    widenings: u32,
+    /// How often it has timed out since its last answer.
+    timeouts: u32,
+    /// From when the timeout runs, if a stripe is under way.
+    waits_since: Option<Duration>,
+}
+
+struct Cycle {
+    listener: ValidatorId,
+    /// The batches of each stripe of each parcel that has not begun.
+    waiting: VecDeque<Vec<Vec<Batch>>>,
+    parcels: Vec<Parcel>,
+}
+
+impl Cycle {
+    fn stripes(&self) -> impl Iterator<Item = &Open> {
+        self.parcels.iter().flat_map(|parcel| &parcel.stripes)
+    }
+
+    fn bytes_under_way(&self) -> usize {
+        self.stripes().filter(|it| it.is_under_way).map(|it| it.stripe.contents.len()).sum()
+    }
+
+    /// The length of its next stripe, which may be of a new parcel if one `may_begin`.
+    fn next_bytes(&self, may_begin: bool) -> Option<usize> {
+        let begun = self.stripes().find(|it| !it.is_under_way).map(|it| it.stripe.contents.len());
+        let new = self.waiting.front().filter(|_| may_begin);
+        begun.or_else(|| new.map(|runs| runs[0].iter().map(packed_bytes).sum()))
+    }
+}
+
+/// Sends one venue's cycles. It holds their batches until they are answered, and beside those the
+/// stripes of at most [`Limits::OPEN_PARCELS`] parcels.
+pub struct Sender {
+    chain: Arc<Chain>,
+    key: SecretKey,
+    limits: Limits,
+    rng: ChaCha20Rng,
+    window: Window,
+    /// By number, oldest first.
+    cycles: BTreeMap<u64, Cycle>,
+    cycle_of: BTreeMap<Digest, u64>,
+    submitted: u64,
+    fair: Fair<u64>,
+    /// The length of the stripe that is being uploaded, and since when.
+    uploading: Option<(usize, Duration)>,
+}
+
+impl Sender {
+    /// `seed` draws the carriers, so it must be random and secret.
+    pub fn new(chain: Arc<Chain>, key: SecretKey, seed: [u8; 32]) -> Self {
+        let limits = Limits::of(&chain);
+        Self {
+            chain,
+            key,
+            limits,
+            rng: ChaCha20Rng::from_seed(seed),
+            window: Window::new(&limits),
+            cycles: BTreeMap::new(),
+            cycle_of: BTreeMap::new(),
+            submitted: 0,
+            fair: Fair::default(),
+            uploading: None,
+        }
+    }
+
+    /// Takes the batches of one of this venue's cycles, in order, whose receipts will be awaited at
+    /// `listener`. A batch that is already here is left out.
+    pub fn submit(&mut self, mut batches: Vec<Batch>, listener: ValidatorId) {
+        self.submitted += 1;
+        batches.retain(|batch| {
+            let is_new = !self.cycle_of.contains_key(&batch.digest());
+            self.cycle_of.entry(batch.digest()).or_insert(self.submitted);
+            is_new
+        });
+        if !batches.is_empty() {
+            let waiting = cut(&batches, &self.limits);
+            self.cycles.insert(self.submitted, Cycle { listener, waiting, parcels: Vec::new() });
+        }
+    }
+
+    /// A new epoch has begun, whose validators know no earlier parcel. Every unanswered batch goes
+    /// into a new one.
+    pub fn enter_epoch(&mut self, chain: Arc<Chain>, listener: ValidatorId) {
+        self.limits = Limits::of(&chain);
+        (self.window, self.chain) = (Window::new(&self.limits), chain);
+        self.cycle_of.clear();
+        for Cycle { waiting, parcels, .. } in std::mem::take(&mut self.cycles).into_values() {
+            let begun = parcels.into_iter().flat_map(|it| it.stripes).map(|it| it.unanswered);
+            self.submit(begun.chain(waiting.into_iter().flatten()).flatten().collect(), listener);
+        }
+    }
+
+    /// A batch need not be sent any more: it has committed, never will, or was ordered and dropped.
+    /// One that was dropped may then be submitted again.
+    pub fn answered(&mut self, batch: Digest, now: Duration) {
+        let Some(number) = self.cycle_of.remove(&batch) else { return };
+        let cycle = self.cycles.get_mut(&number).expect("a cycle outlasts its batches");
+        let strike =
+            |run: &mut Vec<Batch>| run.extract_if(.., |it| it.digest() == batch).count() > 0;
+        let mut begun = cycle.parcels.iter_mut();
+        let found = begun.find_map(|parcel| {
+            Some((parcel.stripes.iter_mut().position(|it| strike(&mut it.unanswered))?, parcel))
+        });
+        match found {
+            Some((at, parcel)) if parcel.stripes[at].unanswered.is_empty() => {
+                let Open { stripe, sent_at, .. } = parcel.stripes.remove(at);
+                if let Some(sent_at) = sent_at {
+                    self.window.answered(stripe.contents.len(), now - sent_at);
+                }
+                let waits = parcel.stripes.iter().any(|it| it.is_under_way && it.sent_at.is_some());
+                (parcel.timeouts, parcel.waits_since) = (0, waits.then_some(now));
+            }
+            Some(_) => {}
+            // Another instance of the venue has sent it, or it has expired.
+            None => {
+                let mut rest = Vec::from_iter(cycle.waiting.drain(..).flatten().flatten());
+                strike(&mut rest);
+                cycle.waiting = cut(&rest, &self.limits);
+            }
+        }
+        cycle.parcels.retain(|parcel| !parcel.stripes.is_empty());
+        if cycle.parcels.is_empty() && cycle.waiting.is_empty() {
+            self.cycles.remove(&number);
+        }
+    }
+
+    /// How many bytes of stripes are under way.
+    pub fn bytes_under_way(&self) -> usize {
+        self.cycles.values().map(Cycle::bytes_under_way).sum()
+    }
+
+    /// When to call [`Sender::poll`] if nothing else happens first.
+    pub fn deadline(&self) -> Option<Duration> {
+        let parcels = self.cycles.values().flat_map(|cycle| &cycle.parcels);
+        let due = parcels.filter_map(|it| Some(it.waits_since? + self.window.timeout(it.timeouts)));
+        due.min().filter(|_| self.uploading.is_none())
+    }
+
+    /// The next stripe to upload, if the last has been [sent](Sender::sent) and the window has room.
+    pub fn poll(&mut self, now: Duration) -> Option<Shipment> {
+        if self.uploading.is_some() {
+            return None;
+        }
+        self.time_out(now);
+        let number = self.next_cycle()?;
+        let cycle = self.cycles.get_mut(&number)?;
+        if cycle.next_bytes(false).is_none() {
+            let runs = cycle.waiting.pop_front()?;
+            cycle.parcels.push(begin(runs, cycle.listener, &self.chain, &mut self.rng));
+        }
+        let (open, lot, widenings) = cycle.parcels.iter_mut().find_map(|parcel| {
+            let open = parcel.stripes.iter_mut().find(|it| !it.is_under_way)?;
+            Some((open, &parcel.lot, parcel.widenings))
+        })?;
+        let bytes = open.stripe.contents.len();
+        (open.is_under_way, self.uploading) = (true, Some((bytes, now)));
+        let carriers = &lot[..Shape::of_venue(bytes, lot.len(), widenings).total];
+        let pieces = Piece::deal(&open.stripe, carriers, &self.chain, &self.key);
+        Some(Shipment {
+            pieces: carriers.iter().copied().zip(pieces.iter().map(Wire::encode)).collect(),
+            batches: open.unanswered.iter().map(Batch::digest).collect(),
+            listener: cycle.listener,
+        })
+    }
+
+    /// The last byte of the last shipment has left, or its carrier has been given up.
+    pub fn sent(&mut self, now: Duration) {
+        let (bytes, since) = self.uploading.take().expect("a shipment was being uploaded");
+        self.window.uploaded(bytes, now - since);
+        for parcel in self.cycles.values_mut().flat_map(|cycle| &mut cycle.parcels) {
+            for open in parcel.stripes.iter_mut().filter(|it| it.is_under_way) {
+                open.sent_at.get_or_insert(now);
+                parcel.waits_since.get_or_insert(now);
+            }
+        }
+    }
+
+    /// Picks in fair order among the cycles whose next stripe has room. The last eighth of the
+    /// window, and of the parcels, is only for a cycle that has nothing under way.
+    fn next_cycle(&mut self) -> Option<u64> {
+        let (window, taken) = (self.window.bytes(), self.bytes_under_way());
+        let parcels: usize = self.cycles.values().map(|cycle| cycle.parcels.len()).sum();
+        assert!(parcels <= Limits::OPEN_PARCELS && taken <= Limits::PARCEL_BYTES);
+        self.fair.serve(self.cycles.iter().filter_map(|(&number, cycle)| {
+            let eighths = if cycle.bytes_under_way() == 0 { 8 } else { 7 };
+            let bytes = cycle.next_bytes(parcels < Limits::OPEN_PARCELS * eighths / 8)?;
+            (taken + bytes <= window * eighths / 8).then_some((number, bytes as u64, number))
+        }))
+    }
+
+    fn time_out(&mut self, now: Duration) {
+        for cycle in self.cycles.values_mut() {
+            cycle.parcels.retain_mut(|parcel| {
+                let timeout = self.window.timeout(parcel.timeouts);
+                if parcel.waits_since.take_if(|since| *since + timeout <= now).is_none() {
+                    return true;
+                }
+                self.window.timed_out();
+                (parcel.widenings, parcel.timeouts) = (parcel.widenings + 1, parcel.timeouts + 1);
+                parcel.stripes.iter_mut().for_each(|open| open.is_under_way = false);
+                // Validators ignore a parcel whose last nonce is used, so the rest need a new one.
+                let is_alive = self.cycle_of.contains_key(&parcel.last_batch);
+                if !is_alive {
+                    let rest =
+                        Vec::from_iter(parcel.stripes.drain(..).flat_map(|it| it.unanswered));
+                    for runs in cut(&rest, &self.limits).into_iter().rev() {
+                        cycle.waiting.push_front(runs);
+                    }
+                }
+                is_alive
+            });
+        }
+    }
+}
+
+/// Names a parcel, and draws its carriers.
+fn begin(
+    runs: Vec<Vec<Batch>>,
+    listener: ValidatorId,
+    chain: &Chain,
+    rng: &mut ChaCha20Rng,
+) -> Parcel {
+    let mut lot = Vec::from_iter(chain.committee().members());
+    lot.shuffle(rng);
+    let last_batch = runs.iter().flatten().next_back().expect("a parcel has a batch").digest();
+    let open =
+        |(stripe, unanswered)| Open { stripe, unanswered, sent_at: None, is_under_way: false };
+    let stripes = Stripe::pack(&runs, listener, rng.random()).into_iter().zip(runs).map(open);
+    Parcel {
+        stripes: stripes.collect(),
+        last_batch,
+        lot,
+        widenings: 0,
+        timeouts: 0,
+        waits_since: None,
+    }
+}
+
+/// Cuts batches into stripes of about equal weight, and joins those that are a chain into parcels.
+fn cut(batches: &[Batch], limits: &Limits) -> VecDeque<Vec<Vec<Batch>>> {
+    let follows = |a: &Batch, b: &Batch| b.terms().after.is_some_and(|it| a.nonces().contains(&it));
+    let mut parcels = VecDeque::<Vec<Vec<Batch>>>::new();
+    for mut rest in batches.chunk_by(|a, b| a.terms().deadline == b.terms().deadline) {
+        // Each stripe counts as its parcel's heaviest, so a short last one would waste room.
+        let weight: usize = rest.iter().map(weight_of).sum();
+        let bytes: usize = rest.iter().map(packed_bytes).sum();
+        let count = weight.div_ceil(STRIPE_WEIGHT).max(bytes.div_ceil(limits.stripe_bytes));
+        // The last batch of the last parcel and that parcel's length, if it is a chain.
+        let mut chain: Option<(&Batch, usize)> = None;
+        while !rest.is_empty() {
+            let run = split_off_stripe(&mut rest, weight.div_ceil(count), limits);
+            let bytes = run.iter().map(packed_bytes).sum::<usize>();
+            let is_chain = run.is_sorted_by(follows);
+            let joined = chain.filter(|(last, length)| {
+                is_chain && follows(last, &run[0]) && length + bytes <= Limits::PARCEL_BYTES
+            });
+            let has_room = |runs: &&mut Vec<_>| runs.len() < Limits::STRIPES.into();
+            let length = match joined.zip(parcels.back_mut().filter(has_room)) {
+                Some(((_, length), runs)) => {
+                    runs.push(run.to_vec());
+                    length + bytes
+                }
+                None => {
+                    parcels.push_back(vec![run.to_vec()]);
+                    bytes
+                }
+            };
+            chain = run.last().filter(|_| is_chain).map(|last| (last, length));
+        }
+    }
+    parcels
+}
+
+/// Takes batches until they weigh `aim`, or the next would not fit a stripe.
+fn split_off_stripe<'a>(rest: &mut &'a [Batch], aim: usize, limits: &Limits) -> &'a [Batch] {
+    let (mut weight, mut bytes) = (0, 0);
+    let fit = rest.iter().take_while(|batch| {
+        let is_short = weight < aim;
+        (weight, bytes) = (weight + weight_of(batch), bytes + packed_bytes(batch));
+        is_short && weight <= MAX_PARCEL_WEIGHT as usize && bytes <= limits.stripe_bytes
+    });
+    let count = fit.count();
+    assert!(count > 0, "any batch fits a stripe");
+    rest.split_off(..count).expect("they were counted")
+}

@@ -1,0 +1,196 @@
+//! Parcels and their stripes.
+//!
+//! Invariant: a [`StripeId`] fixes every byte of its stripe, even if the venue lies. Validators
+//! agree on ids alone, so two stripes under one id would fork the chain.
+
+use bytes::Bytes;
+use tidewater_types::protocol::{MAX_PARCEL_WEIGHT, MIN_PARCEL_WEIGHT};
+use tidewater_types::{
+    Batch, Digest, Domain, MerklePath, MerkleTree, Nonce, Reader, Time, UnpackedAllowance,
+    ValidatorId, VenueId, Wire, weight_of, wire_struct,
+};
+
+use crate::Limits;
+
+const HEAD: Domain = Domain::new("tidewater/parcel-head");
+const STRIPE: Domain = Domain::new("tidewater/stripe");
+
+/// What a venue says of a whole parcel.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Head {
+    /// Whose batches it holds.
+    pub venue: VenueId,
+    /// The last nonce of its last batch. Once that is used, validators ignore the parcel.
+    pub last_nonce: Nonce,
+    /// The deadline of each of its batches.
+    pub deadline: Option<Time>,
+    /// Where the venue waits for receipts. Header signatures are sent there at once.
+    pub listener: ValidatorId,
+    /// Random, so that batches which were ordered and dropped can be sent again under a new name.
+    pub salt: [u8; 8],
+    /// How many stripes it has.
+    pub stripes: u8,
+    /// What each counts as. None weighs more.
+    pub weight: u32,
+    /// The Merkle root of its stripes.
+    pub root: Digest,
+}
+wire_struct!(Head { venue, last_nonce, deadline, listener, salt, stripes, weight, root });
+
+impl Head {
+    /// The parcel's name.
+    pub fn name(&self) -> Name {
+        let Self { venue, stripes, weight, .. } = *self;
+        let (has_deadline, digest) = (self.deadline.is_some(), HEAD.hash_value(self));
+        Name { venue, stripes, weight, has_deadline, digest }
+    }
+}
+
+/// The digest of a [`Head`], with what ordering must know of it. Acknowledgements count together
+/// only if every field agrees. Names sort by venue first.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Name {
+    /// See [`Head::venue`].
+    pub venue: VenueId,
+    /// See [`Head::stripes`].
+    pub stripes: u8,
+    /// See [`Head::weight`].
+    pub weight: u32,
+    /// Whether it needs timely acknowledgements.
+    pub has_deadline: bool,
+    /// The digest.
+    pub digest: Digest,
+}
+wire_struct!(Name { venue, stripes, weight, has_deadline, digest });
+
+/// Enough of a name to tell it among the parcels that were lately ordered. Names are salted, so
+/// nobody can aim at another's, and a collision only delays a parcel.
+pub(crate) type Fingerprint = [u8; 8];
+
+impl Name {
+    pub(crate) fn is_valid(&self) -> bool {
+        (1..=Limits::STRIPES).contains(&self.stripes)
+            && (MIN_PARCEL_WEIGHT..=MAX_PARCEL_WEIGHT).contains(&self.weight)
+    }
+
+    pub(crate) fn fingerprint(&self) -> Fingerprint {
+        *self.digest.0.first_chunk().expect("a digest is longer")
+    }
+}
+
+/// Names one stripe.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct StripeId {
+    /// Its parcel.
+    pub name: Name,
+    /// Its place there, from 0.
+    pub index: u8,
+}
+wire_struct!(StripeId { name, index });
+
+/// What ties a stripe to its parcel.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Label {
+    /// The parcel.
+    pub head: Head,
+    /// The stripe's place.
+    pub index: u8,
+    /// From the stripe's digest to [`Head::root`].
+    pub path: MerklePath,
+}
+wire_struct!(Label { head, index, path });
+
+impl Label {
+    /// The stripe's id.
+    pub fn id(&self) -> StripeId {
+        StripeId { name: self.head.name(), index: self.index }
+    }
+}
+
+/// Some batches of one venue, which are coded, checked and ordered together.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Stripe {
+    /// Its parcel and place.
+    pub label: Label,
+    /// Each batch as its length and its signed bytes. They come last, so a log can point at them.
+    pub contents: Bytes,
+}
+wire_struct!(Stripe { label, contents });
+
+impl Stripe {
+    /// Makes a parcel with a stripe for each of `runs`, whose batches share a venue and a deadline.
+    pub fn pack(runs: &[Vec<Batch>], listener: ValidatorId, salt: [u8; 8]) -> Vec<Self> {
+        let join = |run: &Vec<Batch>| {
+            let mut contents = Vec::with_capacity(run.iter().map(packed_bytes).sum());
+            run.iter().for_each(|batch| batch.put(&mut contents));
+            Bytes::from(contents)
+        };
+        let contents = Vec::from_iter(runs.iter().map(join));
+        let tree = MerkleTree::new(contents.iter().map(|it| Self::digest(it)).collect());
+        let last = runs.iter().flatten().next_back().expect("a parcel has a batch");
+        let weights = runs.iter().map(|run| run.iter().map(weight_of).sum::<usize>() as u32);
+        let head = Head {
+            venue: last.terms().venue,
+            last_nonce: *last.nonces().end(),
+            deadline: last.terms().deadline,
+            listener,
+            salt,
+            stripes: runs.len().try_into().expect("a parcel has few stripes"),
+            weight: weights.fold(MIN_PARCEL_WEIGHT, u32::max),
+            root: tree.root(),
+        };
+        let stripe = |(contents, index): (Bytes, u8)| Self {
+            label: Label { head, index, path: tree.path(index.into()) },
+            contents,
+        };
+        contents.into_iter().zip(0..).map(stripe).collect()
+    }
+
+    fn digest(contents: &[u8]) -> Digest {
+        STRIPE.hash(contents)
+    }
+
+    /// Its batches, if it is the stripe that its label names and they are what the head says. No
+    /// signature is checked.
+    pub fn open(&self, allowance: Option<&UnpackedAllowance>) -> Option<Vec<Batch>> {
+        let Label { head, index, path } = &self.label;
+        let place = (usize::from(*index), usize::from(head.stripes));
+        if root_at(path, place, Self::digest(&self.contents)) != Some(head.root) {
+            return None;
+        }
+        let (mut reader, mut batches) = (Reader::new(&self.contents), Vec::new());
+        let mut room = head.weight as usize;
+        while !reader.is_empty() {
+            let batch = Batch::parse_keeping(reader.take().ok()?, allowance).ok()?;
+            room = room.checked_sub(weight_of(&batch))?;
+            if (batch.terms().venue, batch.terms().deadline) != (head.venue, head.deadline) {
+                return None;
+            }
+            batches.push(batch);
+        }
+        (!batches.is_empty()).then_some(batches)
+    }
+}
+
+/// At least what a batch adds to a stripe's length.
+pub(crate) fn packed_bytes(batch: &Batch) -> usize {
+    batch.bytes().len() + 3
+}
+
+/// The root that `path` gives for `leaf`, if it is the path of leaf `index` among `count`.
+pub(crate) fn root_at(
+    path: &MerklePath,
+    (index, count): (usize, usize),
+    leaf: Digest,
+) -> Option<Digest> {
+    let (mut at, mut width, mut sides, mut length) = (index, count, 0, 0);
+    while width > 1 {
+        if at ^ 1 < width {
+            sides |= (at as u64 & 1) << length;
+            length += 1;
+        }
+        (at, width) = (at / 2, width.div_ceil(2));
+    }
+    let is_in_place = index < count && (path.sides, path.siblings.len()) == (sides, length);
+    is_in_place.then(|| path.root(leaf))?
+}

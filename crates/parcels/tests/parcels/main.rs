@@ -1,0 +1,7 @@
+//! The data plane's promises, without an ordering core or a ledger.
+
+mod liars;
+mod order;
+mod sending;
+mod validators;
+mod world;

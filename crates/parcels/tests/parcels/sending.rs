@@ -1,0 +1,150 @@
+//! The venue's side.
+
+use std::collections::{BTreeSet, VecDeque};
+use std::time::Duration;
+
+use tidewater_parcels::{Limits, Piece, Sender, Shipment};
+use tidewater_types::{Batch, ValidatorId, VenueId, Wire};
+
+use crate::world::{World, chain, cycle, key, sign, terms};
+
+const LISTENER: ValidatorId = ValidatorId(0);
+
+/// Everything that a venue with an endless uplink sends at `now`.
+fn drain(sender: &mut Sender, now: Duration) -> Vec<Shipment> {
+    std::iter::from_fn(|| sender.poll(now).inspect(|_| sender.sent(now))).collect()
+}
+
+fn carriers(shipment: &Shipment) -> BTreeSet<ValidatorId> {
+    shipment.pieces.iter().map(|(carrier, _)| *carrier).collect()
+}
+
+#[test]
+fn a_parcel_without_progress_goes_to_ever_more_carriers_until_it_is_answered() {
+    let chain = chain(150, 1);
+    let (mut sender, batches) =
+        (Sender::new(chain.clone(), key(0), [0; 32]), cycle(&chain, 0, 0..1, 99));
+    sender.submit(batches.clone(), LISTENER);
+    let mut before = carriers(&drain(&mut sender, Duration::ZERO)[0]);
+    while before.len() < 150 {
+        let due = sender.deadline().unwrap();
+        assert!(sender.poll(due - Duration::from_millis(1)).is_none());
+        let now = carriers(&drain(&mut sender, due)[0]);
+        assert!(now.is_superset(&before) && now.len() == (2 * before.len()).min(150));
+        before = now;
+    }
+    sender.answered(batches[0].digest(), sender.deadline().unwrap());
+    assert_eq!((sender.deadline(), sender.bytes_under_way()), (None, 0));
+}
+
+#[test]
+fn each_parcel_has_its_own_lot_and_only_so_many_are_open() {
+    let chain = chain(150, 1);
+    let mut sender = Sender::new(chain.clone(), key(0), [0; 32]);
+    (0..200).for_each(|nonce| sender.submit(cycle(&chain, 0, nonce..nonce + 1, 99), LISTENER));
+    let lots = BTreeSet::from_iter(drain(&mut sender, Duration::ZERO).iter().map(carriers));
+    assert_eq!(lots.len(), Limits::OPEN_PARCELS);
+}
+
+#[test]
+fn a_small_cycle_passes_large_ones_that_have_filled_the_window() {
+    let chain = chain(4, 1);
+    let mut sender = Sender::new(chain.clone(), key(0), [0; 32]);
+    for first in [0, 1000] {
+        sender.submit(cycle(&chain, 0, first..first + 70, 220_000), LISTENER);
+    }
+    drain(&mut sender, Duration::ZERO);
+    assert!((Limits::PARCEL_BYTES / 2..=Limits::PARCEL_BYTES).contains(&sender.bytes_under_way()));
+    let small = cycle(&chain, 0, 2000..2003, 220_000);
+    sender.submit(small.clone(), LISTENER);
+    let sent = drain(&mut sender, Duration::ZERO).into_iter().flat_map(|it| it.batches);
+    assert!(sent.eq(small.iter().map(Batch::digest)));
+}
+
+#[test]
+fn a_thin_uplink_is_kept_busy_and_sends_nothing_twice() {
+    const BYTES_PER_S: f64 = 1.25e6;
+    let chain = chain(150, 60);
+    let (mut sender, batches) =
+        (Sender::new(chain.clone(), key(0), [0; 32]), cycle(&chain, 0, 0..300, 25_000));
+    sender.submit(batches.clone(), LISTENER);
+    let (mut now, mut idle) = (Duration::ZERO, Duration::ZERO);
+    let (mut answers, mut sent) = (VecDeque::new(), Vec::new());
+    while sent.len() < batches.len() {
+        while let Some((at, batch)) = answers.pop_front_if(|(at, _)| *at <= now) {
+            sender.answered(batch, at);
+        }
+        let Some(shipment) = sender.poll(now) else {
+            (idle, now) = (idle + (answers[0].0 - now), answers[0].0);
+            continue;
+        };
+        let bytes: usize = shipment.pieces.iter().map(|(_, piece)| piece.len()).sum();
+        now += Duration::from_secs_f64(bytes as f64 / BYTES_PER_S);
+        sender.sent(now);
+        assert!(sender.bytes_under_way() as f64 <= 2.0 * BYTES_PER_S);
+        answers.extend(shipment.batches.iter().map(|it| (now + Duration::from_millis(800), *it)));
+        sent.extend(shipment.batches);
+    }
+    assert!(sent.into_iter().eq(batches.iter().map(Batch::digest)));
+    assert!(idle < now / 20, "it was idle for {idle:?} of {now:?}");
+}
+
+#[test]
+fn in_a_stall_a_venue_repeats_only_one_stripe() {
+    let chain = chain(4, 1);
+    let mut sender = Sender::new(chain.clone(), key(0), [0; 32]);
+    sender.submit(cycle(&chain, 0, 0..40, 220_000), LISTENER);
+    let first = drain(&mut sender, Duration::ZERO).remove(0);
+    for _ in 0..10 {
+        let due = sender.deadline().unwrap();
+        let repeated = Vec::from_iter(drain(&mut sender, due).into_iter().map(|it| it.batches));
+        assert_eq!(repeated, std::slice::from_ref(&first.batches));
+    }
+}
+
+#[test]
+fn a_new_epoch_has_the_unanswered_batches_in_new_parcels() {
+    let (before, after) = (chain(4, 1), chain(7, 1));
+    let mut sender = Sender::new(before.clone(), key(0), [0; 32]);
+    let batches = cycle(&before, 0, 0..3, 99);
+    sender.submit(batches.clone(), LISTENER);
+    let old = drain(&mut sender, Duration::ZERO).remove(0);
+    sender.answered(batches[0].digest(), Duration::ZERO);
+    sender.enter_epoch(after, LISTENER);
+    let new = drain(&mut sender, Duration::ZERO).remove(0);
+    assert_eq!((&new.batches[..], new.pieces.len()), (&old.batches[1..], 7));
+    let [old, new] = [old, new].map(|it| Piece::decode(&it.pieces[0].1).unwrap().label.id());
+    assert_ne!(old, new);
+}
+
+#[test]
+fn the_rest_of_a_parcel_commits_when_a_rival_takes_its_last_nonce() {
+    let mut world = World::new(4, 0, 1);
+    let rival = cycle(&world.chain, 0, 1..2, 200);
+    world.submit(&rival);
+    world.run(2);
+    let batches = [0, 1].map(|nonce| sign(&world.chain, terms(&world.chain, 0, nonce), 100));
+    world.submit(&batches);
+    world.run(2);
+    let now = world.now();
+    world.senders.get_mut(&VenueId(0)).unwrap().answered(batches[1].digest(), now);
+    world.settle(&batches[0]);
+}
+
+#[test]
+fn a_venue_that_is_killed_in_mid_parcel_finishes_its_cycle_from_a_new_process() {
+    let mut world = World::new(4, 1, 1000);
+    let batches = cycle(&world.chain, 0, 0..6, 200_000);
+    let mut killed = Sender::new(world.chain.clone(), key(0), [9; 32]);
+    killed.submit(batches.clone(), LISTENER);
+    // Two stripes leave whole, and one piece of the third.
+    let pieces = drain(&mut killed, Duration::ZERO).into_iter().flat_map(|it| it.pieces).take(9);
+    for (carrier, piece) in pieces.filter(|(carrier, _)| carrier.0 < 3) {
+        world.planes[carrier.index()].carry(VenueId(0), &piece).unwrap();
+    }
+    world.run(3);
+    assert_eq!(world.committed, batches[..2]);
+    world.submit(&batches);
+    world.settle(&batches[5]);
+    assert!(world.committed.ends_with(&batches[2..]));
+}
