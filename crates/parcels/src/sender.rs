@@ -16,7 +16,9 @@ use rand::seq::SliceRandom;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha20Rng;
 use tidewater_types::protocol::MAX_PARCEL_WEIGHT;
-use tidewater_types::{Batch, Chain, Digest, SecretKey, ValidatorId, Wire, weight_of};
+use tidewater_types::{
+    Batch, Chain, Digest, Epoch, SecretKey, ValidatorId, VenueId, Wire, weight_of,
+};
 
 use crate::stripe::packed_bytes;
 use crate::window::Window;
@@ -25,6 +27,10 @@ use crate::{Fair, Limits, Piece, Shape, Stripe};
 /// Stripes aim at no more than this. Under overload, a small cycle waits while one is executed.
 const STRIPE_WEIGHT: usize = 480 << 10;
 
+/// After this many in a row a parcel gets a new name, in case its batches were dropped unnoticed.
+/// By then it has gone to every validator.
+const TIMEOUTS_OF_A_NAME: u32 = 7;
+
 /// One stripe, coded. All of it is uploaded before the next.
 #[derive(Clone, Debug)]
 pub struct Shipment {
@@ -32,8 +38,6 @@ pub struct Shipment {
     pub pieces: Vec<(ValidatorId, Bytes)>,
     /// The digests of its batches.
     pub batches: Vec<Digest>,
-    /// The validator that will have their receipts first.
-    pub listener: ValidatorId,
 }
 
 /// A stripe that has an unanswered batch.
@@ -49,9 +53,10 @@ struct Open {
 struct Parcel {
     stripes: Vec<Open>,
     last_batch: Digest,
+    /// True if a validator has said that it was ordered in vain.
+    is_dropped: bool,
     /// Every validator, in the order in which they become its carriers.
     lot: Vec<ValidatorId>,
-    widenings: u32,
     /// How often it has timed out since its last answer.
     timeouts: u32,
     /// From when the timeout runs, if a stripe is under way.
@@ -86,6 +91,7 @@ impl Cycle {
 /// stripes of at most [`Limits::OPEN_PARCELS`] parcels.
 pub struct Sender {
     chain: Arc<Chain>,
+    venue: VenueId,
     key: SecretKey,
     limits: Limits,
     rng: ChaCha20Rng,
@@ -101,10 +107,11 @@ pub struct Sender {
 
 impl Sender {
     /// `seed` draws the carriers, so it must be random and secret.
-    pub fn new(chain: Arc<Chain>, key: SecretKey, seed: [u8; 32]) -> Self {
+    pub fn new(chain: Arc<Chain>, venue: VenueId, key: SecretKey, seed: [u8; 32]) -> Self {
         let limits = Limits::of(&chain);
         Self {
             chain,
+            venue,
             key,
             limits,
             rng: ChaCha20Rng::from_seed(seed),
@@ -117,7 +124,7 @@ impl Sender {
         }
     }
 
-    /// Takes the batches of one of this venue's cycles, in order, whose receipts will be awaited at
+    /// Takes a cycle that this venue has signed or co-signed, whose receipts will be awaited at
     /// `listener`. A batch that is already here is left out.
     pub fn submit(&mut self, mut batches: Vec<Batch>, listener: ValidatorId) {
         self.submitted += 1;
@@ -144,8 +151,7 @@ impl Sender {
         }
     }
 
-    /// A batch need not be sent any more: it has committed, never will, or was ordered and dropped.
-    /// One that was dropped may then be submitted again.
+    /// A batch need not be sent any more: it has a final answer, or nobody waits for one.
     pub fn answered(&mut self, batch: Digest, now: Duration) {
         let Some(number) = self.cycle_of.remove(&batch) else { return };
         let cycle = self.cycles.get_mut(&number).expect("a cycle outlasts its batches");
@@ -178,6 +184,21 @@ impl Sender {
         }
     }
 
+    /// A validator says that a batch was ordered and dropped. That may be a lie, so its parcel gets
+    /// a new name only if it also times out.
+    pub fn dropped(&mut self, batch: Digest) {
+        let cycle = self.cycle_of.get(&batch).and_then(|number| self.cycles.get_mut(number));
+        for parcel in cycle.into_iter().flat_map(|cycle| &mut cycle.parcels) {
+            let mut batches = parcel.stripes.iter().flat_map(|open| &open.unanswered);
+            parcel.is_dropped |= batches.any(|it| it.digest() == batch);
+        }
+    }
+
+    /// The epoch for which it signs.
+    pub fn epoch(&self) -> Epoch {
+        self.chain.epoch()
+    }
+
     /// How many bytes of stripes are under way.
     pub fn bytes_under_way(&self) -> usize {
         self.cycles.values().map(Cycle::bytes_under_way).sum()
@@ -200,11 +221,11 @@ impl Sender {
         let cycle = self.cycles.get_mut(&number)?;
         if cycle.next_bytes(false).is_none() {
             let runs = cycle.waiting.pop_front()?;
-            cycle.parcels.push(begin(runs, cycle.listener, &self.chain, &mut self.rng));
+            cycle.parcels.push(begin(runs, self.venue, cycle.listener, &self.chain, &mut self.rng));
         }
         let (open, lot, widenings) = cycle.parcels.iter_mut().find_map(|parcel| {
             let open = parcel.stripes.iter_mut().find(|it| !it.is_under_way)?;
-            Some((open, &parcel.lot, parcel.widenings))
+            Some((open, &parcel.lot, parcel.timeouts))
         })?;
         let bytes = open.stripe.contents.len();
         (open.is_under_way, self.uploading) = (true, Some((bytes, now)));
@@ -213,7 +234,6 @@ impl Sender {
         Some(Shipment {
             pieces: carriers.iter().copied().zip(pieces.iter().map(Wire::encode)).collect(),
             batches: open.unanswered.iter().map(Batch::digest).collect(),
-            listener: cycle.listener,
         })
     }
 
@@ -250,10 +270,14 @@ impl Sender {
                     return true;
                 }
                 self.window.timed_out();
-                (parcel.widenings, parcel.timeouts) = (parcel.widenings + 1, parcel.timeouts + 1);
+                parcel.timeouts += 1;
+                parcel.lot.shuffle(&mut self.rng);
                 parcel.stripes.iter_mut().for_each(|open| open.is_under_way = false);
-                // Validators ignore a parcel whose last nonce is used, so the rest need a new one.
-                let is_alive = self.cycle_of.contains_key(&parcel.last_batch);
+                // Validators ignore a parcel that was ordered, or whose last nonce is used. What is
+                // left of it then needs a new name.
+                let is_alive = self.cycle_of.contains_key(&parcel.last_batch)
+                    && !parcel.is_dropped
+                    && parcel.timeouts < TIMEOUTS_OF_A_NAME;
                 if !is_alive {
                     let rest =
                         Vec::from_iter(parcel.stripes.drain(..).flat_map(|it| it.unanswered));
@@ -270,6 +294,7 @@ impl Sender {
 /// Names a parcel, and draws its carriers.
 fn begin(
     runs: Vec<Vec<Batch>>,
+    venue: VenueId,
     listener: ValidatorId,
     chain: &Chain,
     rng: &mut ChaCha20Rng,
@@ -279,12 +304,13 @@ fn begin(
     let last_batch = runs.iter().flatten().next_back().expect("a parcel has a batch").digest();
     let open =
         |(stripe, unanswered)| Open { stripe, unanswered, sent_at: None, is_under_way: false };
-    let stripes = Stripe::pack(&runs, listener, rng.random()).into_iter().zip(runs).map(open);
+    let stripes =
+        Stripe::pack(&runs, venue, listener, rng.random()).into_iter().zip(runs).map(open);
     Parcel {
         stripes: stripes.collect(),
         last_batch,
         lot,
-        widenings: 0,
+        is_dropped: false,
         timeouts: 0,
         waits_since: None,
     }
@@ -294,7 +320,8 @@ fn begin(
 fn cut(batches: &[Batch], limits: &Limits) -> VecDeque<Vec<Vec<Batch>>> {
     let follows = |a: &Batch, b: &Batch| b.terms().after.is_some_and(|it| a.nonces().contains(&it));
     let mut parcels = VecDeque::<Vec<Vec<Batch>>>::new();
-    for mut rest in batches.chunk_by(|a, b| a.terms().deadline == b.terms().deadline) {
+    let kind = |batch: &Batch| (batch.terms().venue, batch.terms().deadline);
+    for mut rest in batches.chunk_by(|a, b| kind(a) == kind(b)) {
         // Each stripe counts as its parcel's heaviest, so a short last one would waste room.
         let weight: usize = rest.iter().map(weight_of).sum();
         let bytes: usize = rest.iter().map(packed_bytes).sum();

@@ -18,8 +18,10 @@ const STRIPE: Domain = Domain::new("tidewater/stripe");
 /// What a venue says of a whole parcel.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Head {
-    /// Whose batches it holds.
+    /// Who sends it, and whose share it takes. That venue has signed or co-signed each batch.
     pub venue: VenueId,
+    /// The venue whose nonces its batches have.
+    pub owner: VenueId,
     /// The last nonce of its last batch. Once that is used, validators ignore the parcel.
     pub last_nonce: Nonce,
     /// The deadline of each of its batches.
@@ -35,7 +37,7 @@ pub struct Head {
     /// The Merkle root of its stripes.
     pub root: Digest,
 }
-wire_struct!(Head { venue, last_nonce, deadline, listener, salt, stripes, weight, root });
+wire_struct!(Head { venue, owner, last_nonce, deadline, listener, salt, stripes, weight, root });
 
 impl Head {
     /// The parcel's name.
@@ -118,8 +120,13 @@ pub struct Stripe {
 wire_struct!(Stripe { label, contents });
 
 impl Stripe {
-    /// Makes a parcel with a stripe for each of `runs`, whose batches share a venue and a deadline.
-    pub fn pack(runs: &[Vec<Batch>], listener: ValidatorId, salt: [u8; 8]) -> Vec<Self> {
+    /// Makes a parcel with a stripe for each of `runs`, whose batches share an owner and a deadline.
+    pub fn pack(
+        runs: &[Vec<Batch>],
+        venue: VenueId,
+        listener: ValidatorId,
+        salt: [u8; 8],
+    ) -> Vec<Self> {
         let join = |run: &Vec<Batch>| {
             let mut contents = Vec::with_capacity(run.iter().map(packed_bytes).sum());
             run.iter().for_each(|batch| batch.put(&mut contents));
@@ -130,7 +137,8 @@ impl Stripe {
         let last = runs.iter().flatten().next_back().expect("a parcel has a batch");
         let weights = runs.iter().map(|run| run.iter().map(weight_of).sum::<usize>() as u32);
         let head = Head {
-            venue: last.terms().venue,
+            venue,
+            owner: last.terms().venue,
             last_nonce: *last.nonces().end(),
             deadline: last.terms().deadline,
             listener,
@@ -163,7 +171,9 @@ impl Stripe {
         while !reader.is_empty() {
             let batch = Batch::parse_keeping(reader.take().ok()?, allowance).ok()?;
             room = room.checked_sub(weight_of(&batch))?;
-            if (batch.terms().venue, batch.terms().deadline) != (head.venue, head.deadline) {
+            if (batch.terms().venue, batch.terms().deadline) != (head.owner, head.deadline)
+                || !batch.signers().contains(head.venue)
+            {
                 return None;
             }
             batches.push(batch);

@@ -36,7 +36,7 @@ impl Past {
     /// Whether the ledger would refuse a parcel's last batch for good.
     pub(super) fn is_dead(&self, head: &Head) -> bool {
         head.deadline.is_some_and(|deadline| deadline < self.time)
-            || self.is_used(head.venue, head.last_nonce)
+            || self.is_used(head.owner, head.last_nonce)
     }
 
     pub(super) fn note_ordered(&mut self, parcel: Fingerprint, next: u8) {

@@ -174,7 +174,7 @@ impl Pool {
                 it.held.batches[0]
                     .terms()
                     .after
-                    .is_some_and(|after| past.is_used(name.venue, after))
+                    .is_some_and(|after| past.is_used(parcel.head.owner, after))
             };
             let admitted = parcel.stripes.iter().rfind(|(_, it)| follows(it));
             let next = order.ordered(name).max(admitted.map_or(0, |(index, _)| *index));
@@ -201,12 +201,12 @@ impl Pool {
     /// Lets more stripes be acknowledged, in fair order, as far as the pace allows.
     pub(super) fn grant(&mut self, order: &Order, past: &Past, pace: &mut Pace, now: Duration) {
         let wanted = self.parcels.values().filter(|parcel| parcel.is_wanted(past));
-        let ends = BTreeSet::from_iter(wanted.map(|it| (it.head.venue, it.head.last_nonce)));
+        let ends = BTreeSet::from_iter(wanted.map(|it| (it.head.owner, it.head.last_nonce)));
         // The ledger would drop a parcel that was ordered ahead of the one that it follows.
         let waits = |parcel: &Parcel| {
             let after = parcel.stripes.get(&0).and_then(|it| it.held.batches[0].terms().after);
-            let Head { venue, last_nonce, .. } = parcel.head;
-            after.is_some_and(|after| after < last_nonce && ends.contains(&(venue, after)))
+            let Head { owner, last_nonce, .. } = parcel.head;
+            after.is_some_and(|after| after < last_nonce && ends.contains(&(owner, after)))
         };
         let open = self.parcels.iter_mut().filter(|(_, it)| it.is_wanted(past) && !waits(it));
         let mut open = Vec::from_iter(open);

@@ -91,8 +91,9 @@ fn nobody_acknowledges_a_stripe_that_is_not_what_its_head_says() {
     let mut world = World::new(4, 1, 2);
     let chain = world.chain.clone();
     let batch = |venue, nonce| sign(&chain, terms(&chain, venue, nonce), 30_000);
-    let pack =
-        |batches: [Batch; 2]| Stripe::pack(&[batches.into()], ValidatorId(0), [0; 8]).remove(0);
+    let pack = |batches: [Batch; 2]| {
+        Stripe::pack(&[batches.into()], VenueId(0), ValidatorId(0), [0; 8]).remove(0)
+    };
     let draft = BatchTerms { deadline: Some(Time::default()), ..terms(&chain, 0, 0) };
     let unsigned = batch(0, 0).with_signature(VenueId(0), Signature([1; 64])).unwrap();
     let mut light = pack([batch(0, 0), batch(0, 1)]);
@@ -100,12 +101,12 @@ fn nobody_acknowledges_a_stripe_that_is_not_what_its_head_says() {
     let swapped = Stripe { contents: light.contents.clone(), ..pack([batch(0, 2), batch(0, 3)]) };
     let hidden =
         [sign(&chain, draft, 100), batch(1, 0), unsigned].map(|it| pack([it, batch(0, 1)]));
-    for stripe in hidden.iter().chain([&light, &swapped]) {
+    for stripe in hidden.iter().chain([&light, &swapped, &pack([batch(1, 0), batch(1, 1)])]) {
         world.hand(stripe, &ids(0..4));
         world.run(3);
     }
     assert_eq!(world.committed, []);
-    assert!(world.planes.iter().all(|it| it.gauges().refused == 5 && !it.is_waiting()));
+    assert!(world.planes.iter().all(|it| it.gauges().refused == 6 && !it.is_waiting()));
 }
 
 #[test]
@@ -129,7 +130,7 @@ fn replays_of_committed_and_of_dropped_parcels_take_no_room() {
     stripes.iter().for_each(|stripe| world.show(stripe, &ids(0..3)));
     world.run(100);
     // The first batch again, in a parcel that was never ordered.
-    stripes.extend(Stripe::pack(&[batches[..1].into()], ValidatorId(0), [1; 8]));
+    stripes.extend(Stripe::pack(&[batches[..1].into()], VenueId(0), ValidatorId(0), [1; 8]));
     stripes.iter().for_each(|stripe| world.show(stripe, &ids(0..3)));
     assert!(world.planes.iter().all(|plane| !plane.is_waiting()));
     assert_eq!(world.committed, batches);

@@ -4,7 +4,7 @@ use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
 use tidewater_parcels::{Limits, Piece, Sender, Shipment};
-use tidewater_types::{Batch, ValidatorId, VenueId, Wire};
+use tidewater_types::{Batch, BatchTerms, Time, Transaction, ValidatorId, VenueId, Wire};
 
 use crate::world::{World, chain, cycle, key, sign, terms};
 
@@ -23,14 +23,14 @@ fn carriers(shipment: &Shipment) -> BTreeSet<ValidatorId> {
 fn a_parcel_without_progress_goes_to_ever_more_carriers_until_it_is_answered() {
     let chain = chain(150, 1);
     let (mut sender, batches) =
-        (Sender::new(chain.clone(), key(0), [0; 32]), cycle(&chain, 0, 0..1, 99));
+        (Sender::new(chain.clone(), VenueId(0), key(0), [0; 32]), cycle(&chain, 0, 0..1, 99));
     sender.submit(batches.clone(), LISTENER);
     let mut before = carriers(&drain(&mut sender, Duration::ZERO)[0]);
     while before.len() < 150 {
         let due = sender.deadline().unwrap();
         assert!(sender.poll(due - Duration::from_millis(1)).is_none());
         let now = carriers(&drain(&mut sender, due)[0]);
-        assert!(now.is_superset(&before) && now.len() == (2 * before.len()).min(150));
+        assert_eq!(now.len(), (2 * before.len()).min(150));
         before = now;
     }
     sender.answered(batches[0].digest(), sender.deadline().unwrap());
@@ -40,7 +40,7 @@ fn a_parcel_without_progress_goes_to_ever_more_carriers_until_it_is_answered() {
 #[test]
 fn each_parcel_has_its_own_lot_and_only_so_many_are_open() {
     let chain = chain(150, 1);
-    let mut sender = Sender::new(chain.clone(), key(0), [0; 32]);
+    let mut sender = Sender::new(chain.clone(), VenueId(0), key(0), [0; 32]);
     (0..200).for_each(|nonce| sender.submit(cycle(&chain, 0, nonce..nonce + 1, 99), LISTENER));
     let lots = BTreeSet::from_iter(drain(&mut sender, Duration::ZERO).iter().map(carriers));
     assert_eq!(lots.len(), Limits::OPEN_PARCELS);
@@ -49,7 +49,7 @@ fn each_parcel_has_its_own_lot_and_only_so_many_are_open() {
 #[test]
 fn a_small_cycle_passes_large_ones_that_have_filled_the_window() {
     let chain = chain(4, 1);
-    let mut sender = Sender::new(chain.clone(), key(0), [0; 32]);
+    let mut sender = Sender::new(chain.clone(), VenueId(0), key(0), [0; 32]);
     for first in [0, 1000] {
         sender.submit(cycle(&chain, 0, first..first + 70, 220_000), LISTENER);
     }
@@ -66,7 +66,7 @@ fn a_thin_uplink_is_kept_busy_and_sends_nothing_twice() {
     const BYTES_PER_S: f64 = 1.25e6;
     let chain = chain(150, 60);
     let (mut sender, batches) =
-        (Sender::new(chain.clone(), key(0), [0; 32]), cycle(&chain, 0, 0..300, 25_000));
+        (Sender::new(chain.clone(), VenueId(0), key(0), [0; 32]), cycle(&chain, 0, 0..300, 25_000));
     sender.submit(batches.clone(), LISTENER);
     let (mut now, mut idle) = (Duration::ZERO, Duration::ZERO);
     let (mut answers, mut sent) = (VecDeque::new(), Vec::new());
@@ -92,7 +92,7 @@ fn a_thin_uplink_is_kept_busy_and_sends_nothing_twice() {
 #[test]
 fn in_a_stall_a_venue_repeats_only_one_stripe() {
     let chain = chain(4, 1);
-    let mut sender = Sender::new(chain.clone(), key(0), [0; 32]);
+    let mut sender = Sender::new(chain.clone(), VenueId(0), key(0), [0; 32]);
     sender.submit(cycle(&chain, 0, 0..40, 220_000), LISTENER);
     let first = drain(&mut sender, Duration::ZERO).remove(0);
     for _ in 0..10 {
@@ -105,7 +105,7 @@ fn in_a_stall_a_venue_repeats_only_one_stripe() {
 #[test]
 fn a_new_epoch_has_the_unanswered_batches_in_new_parcels() {
     let (before, after) = (chain(4, 1), chain(7, 1));
-    let mut sender = Sender::new(before.clone(), key(0), [0; 32]);
+    let mut sender = Sender::new(before.clone(), VenueId(0), key(0), [0; 32]);
     let batches = cycle(&before, 0, 0..3, 99);
     sender.submit(batches.clone(), LISTENER);
     let old = drain(&mut sender, Duration::ZERO).remove(0);
@@ -135,7 +135,7 @@ fn the_rest_of_a_parcel_commits_when_a_rival_takes_its_last_nonce() {
 fn a_venue_that_is_killed_in_mid_parcel_finishes_its_cycle_from_a_new_process() {
     let mut world = World::new(4, 1, 1000);
     let batches = cycle(&world.chain, 0, 0..6, 200_000);
-    let mut killed = Sender::new(world.chain.clone(), key(0), [9; 32]);
+    let mut killed = Sender::new(world.chain.clone(), VenueId(0), key(0), [9; 32]);
     killed.submit(batches.clone(), LISTENER);
     // Two stripes leave whole, and one piece of the third.
     let pieces = drain(&mut killed, Duration::ZERO).into_iter().flat_map(|it| it.pieces).take(9);
@@ -147,4 +147,39 @@ fn a_venue_that_is_killed_in_mid_parcel_finishes_its_cycle_from_a_new_process() 
     world.submit(&batches);
     world.settle(&batches[5]);
     assert!(world.committed.ends_with(&batches[2..]));
+}
+
+#[test]
+fn a_parcel_that_was_dropped_gets_a_new_name_whether_or_not_its_venue_is_told() {
+    let chain = chain(4, 1);
+    let batches = cycle(&chain, 0, 0..1, 99);
+    let [told, untold] = [true, false].map(|is_told| {
+        let mut sender = Sender::new(chain.clone(), VenueId(0), key(0), [0; 32]);
+        sender.submit(batches.clone(), LISTENER);
+        let send = |sender: &mut Sender| {
+            let due = sender.deadline().unwrap_or_default();
+            Piece::decode(&drain(sender, due)[0].pieces[0].1).unwrap().label.id()
+        };
+        let first = send(&mut sender);
+        if is_told {
+            sender.dropped(batches[0].digest());
+        }
+        assert!(sender.poll(Duration::ZERO).is_none());
+        (0..100).position(|_| send(&mut sender) != first)
+    });
+    assert!(told == Some(0) && untold > told);
+}
+
+#[test]
+fn a_cosigner_can_send_a_trade_of_another_venues() {
+    let mut world = World::new(4, 0, 2);
+    let (chain, cosigner) = (world.chain.clone(), VenueId(1));
+    let terms = BatchTerms { deadline: Some(Time::default()), ..terms(&chain, 0, 0) };
+    let draft = Batch::draft(&chain, &key(0), terms, &[cosigner], &[Transaction::Noop {}]).unwrap();
+    let trade = draft.cosigned(&chain, cosigner, &key(1)).unwrap();
+    // The cosigner has used its own nonce of that number.
+    world.submit(&cycle(&chain, 1, 0..1, 99));
+    world.run(2);
+    world.senders.get_mut(&cosigner).unwrap().submit(vec![trade.clone()], LISTENER);
+    assert_eq!(world.settle(&trade), 2);
 }

@@ -68,7 +68,12 @@ pub fn cycle(chain: &Chain, venue: u16, nonces: std::ops::Range<u64>, bytes: usi
 
 /// A parcel with a stripe for each batch.
 pub fn parcel(batches: &[Batch]) -> Vec<Stripe> {
-    Stripe::pack(&Vec::from_iter(batches.chunks(1).map(Vec::from)), ValidatorId(0), [0; 8])
+    Stripe::pack(
+        &Vec::from_iter(batches.chunks(1).map(Vec::from)),
+        batches[0].terms().venue,
+        ValidatorId(0),
+        [0; 8],
+    )
 }
 
 pub fn ids(range: std::ops::Range<u16>) -> Vec<ValidatorId> {
@@ -121,7 +126,8 @@ impl World {
     pub fn submit(&mut self, batches: &[Batch]) {
         let (venue, chain) = (batches[0].terms().venue, self.chain.clone());
         let seed = [self.round.0 as u8; 32];
-        let sender = self.senders.entry(venue).or_insert(Sender::new(chain, key(venue.0), seed));
+        let sender =
+            self.senders.entry(venue).or_insert(Sender::new(chain, venue, key(venue.0), seed));
         sender.submit(batches.to_vec(), ValidatorId(0));
     }
 

@@ -87,7 +87,7 @@ impl Uploads {
             seed[24..].copy_from_slice(&plan.seed.to_le_bytes());
             let place = id.checked_sub(venues::VENUES).unwrap_or(id);
             Venue {
-                sender: Sender::new(chain.clone(), venue_key(VenueId(id)), seed),
+                sender: Sender::new(chain.clone(), VenueId(id), venue_key(VenueId(id)), seed),
                 delays: network.delays_from_venue(place.into(), plan.size),
                 connections: vec![Connection::default(); plan.size],
                 polls_at: None,
