@@ -66,7 +66,8 @@ fn piece_scripts() -> [Bytes; 2] {
     use tidewater_parcels::{Ack, Acks, Message, Order, Piece, Stripe, Vote};
 
     let (chain, liar, none) = (&WORLD.chain, ValidatorId(1), Bytes::new);
-    let stripes = Stripe::pack(&[vec![WORLD.batches[0].clone()], vec![net()]], VenueId(0), liar, SALT);
+    let stripes =
+        Stripe::pack(&[vec![WORLD.batches[0].clone()], vec![net()]], VenueId(0), liar, SALT);
     let ranges = vec![Ack { name: stripes[0].label.head.name(), start: 0, end: 2 }];
     let acks = Acks { seen: Round(0), ranges };
     let votes = [3, 11, 19].map(|tag| (tag, acks.encode()));

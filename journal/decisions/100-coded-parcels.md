@@ -23,6 +23,7 @@ The model had no disks, restarts or false bytes. These were found on paper or by
 | Everyone restarts in mid-parcel. | Nobody knows where a range starts. | The ledger does, by the stripe's `after`. So only a chain is cut into stripes of one parcel. |
 | A dropped batch uses no nonce. | Liars replay it for ever, on its venue's share. | A validator remembers 32,768 ordered parcels, and names are salted. |
 | A parcel held only its own venue's batches. | The last cosigner could not submit a trade. | A parcel names both its sender and the owner of its nonces. |
+| An offline hand-over looked for batches only in parcels' records. | A folder of stripes passed for drained, and a receipt could be signed away. | It reads stripes' records too. |
 | A window of 2 s holds under two stripes at 10 Mbit/s. | The uplink was idle for 42% of a cycle. | The window has one stripe more. |
 | A cycle's second parcel can overtake its first. | The ledger drops all of it. | It waits for a pooled parcel that it follows. |
 

@@ -6,10 +6,11 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use tidewater_ledger::State;
 use tidewater_store::StoreReader;
-use tidewater_types::{Batch, Chain, Height, IncompatiblePeer, ValidatorId, Verified};
-use tidewater_validator::{Execution, QueueFull, Status, Witness};
+use tidewater_types::{Batch, Chain, Height, IncompatiblePeer, ValidatorId, VenueId, Verified};
+use tidewater_validator::{Execution, QueueFull, Refusal, Status, Witness};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
 
 use crate::Recent;
@@ -46,6 +47,9 @@ pub trait Backend: Send + Sync {
         hold: Duration,
         reply: Reply<Vec<Result<(), QueueFull>>>,
     );
+
+    /// Has the ordering thread carry a piece. See [`Handle::carry`].
+    fn carry(&self, venue: VenueId, piece: Bytes, reply: Reply<Result<(), Refusal>>);
 
     /// Shows the ordering thread a witness. It replies once the validator has acted on it.
     fn witness(&self, witness: Witness, reply: Reply<()>);
@@ -129,6 +133,15 @@ impl Handle {
     ) -> Result<Vec<Result<(), QueueFull>>, Stopped> {
         let send = |reply| self.0.backend.submit(batches, hold, reply);
         call(&self.0.ordering_calls, send).await
+    }
+
+    /// Hands over a piece of a coded parcel, from a caller who has proved to be `venue`.
+    pub async fn carry(
+        &self,
+        venue: VenueId,
+        piece: Bytes,
+    ) -> Result<Result<(), Refusal>, Stopped> {
+        call(&self.0.ordering_calls, |reply| self.0.backend.carry(venue, piece, reply)).await
     }
 
     /// Shows the validator a witness, and returns once it has acted on it.

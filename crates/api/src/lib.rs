@@ -7,6 +7,7 @@
 mod admit;
 mod allowance;
 mod checkpoints;
+mod coded;
 mod epochs;
 mod extract;
 #[cfg(test)]
@@ -90,8 +91,16 @@ pub fn routes(node: Handle, config: &NodeConfig, interface: Interface) -> Router
         .route_layer(unforked.clone())
         .route("/v1/epochs", get(epochs::epochs).post(witness::show_hand_overs))
         .merge(history);
-    let mut routes = Router::new()
-        .route("/v1/batches", post(submit::submit))
+    let submissions = if node.chain().protocol().preview.parcels {
+        let answers = post(coded::answers).route_layer(unforked.clone());
+        for_readers = for_readers.route("/v1/answers", answers);
+        Router::new()
+            .route("/v1/pieces", post(coded::carry))
+            .route("/v1/batches", post(coded::refuse_batches))
+    } else {
+        Router::new().route("/v1/batches", post(submit::submit))
+    };
+    let mut routes = submissions
         .route("/health", get(operator::health))
         .route_layer(unforked)
         .route("/v1/token", get(token::token))

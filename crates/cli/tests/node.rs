@@ -374,11 +374,3 @@ fn it_can_be_stopped_while_a_sighup_waits_for_the_genesis() {
     let (clean, said) = process.ending();
     assert!(clean && said.contains("stopped"), "{said}");
 }
-
-#[test]
-fn a_preview_that_only_the_simulator_runs_is_refused() {
-    let mut site = Site::new();
-    (site.genesis.test, site.genesis.protocol.preview) = (true, "core,parcels".parse().unwrap());
-    site.save();
-    assert!(site.fails("bad_config").contains("previews `parcels`"));
-}

@@ -20,6 +20,7 @@ use crate::denials::{Denials, WAIT_FOR_THE_REST};
 use crate::epochs::Following;
 use crate::link::Link;
 use crate::routing::{Order, Ranking};
+use crate::uploader::Uploader;
 use crate::window::Window;
 use crate::witness::Witnesses;
 use crate::{Distance, Error, Fault, Log, LogStart, Observation, Options, Remote, survey};
@@ -47,6 +48,8 @@ pub(crate) struct Shared {
     /// Tells whoever waits that a validator has gone down, come back, or been measured.
     pub(crate) health_news: watch::Sender<()>,
     window: Window,
+    /// Set by the first cycle on a chain that previews coded parcels.
+    pub(crate) uploader: OnceLock<Uploader>,
     certificates: Certificates,
     witnesses: Witnesses,
     following: Following,
@@ -98,6 +101,7 @@ impl Client {
             options,
             links,
             window: Window::default(),
+            uploader: OnceLock::new(),
             certificates: Certificates::default(),
             witnesses: Witnesses::default(),
             following: Following::new(),

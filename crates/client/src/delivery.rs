@@ -10,7 +10,7 @@ use std::time::Duration;
 use futures_util::future::BoxFuture;
 use futures_util::stream::FuturesUnordered;
 use futures_util::{FutureExt, StreamExt};
-use tidewater_types::api::{Answer, ApiError, Code, Progress, Reply};
+use tidewater_types::api::{Answer, ApiError, Awaited, Code, Progress, Reply};
 use tidewater_types::{Batch, DropReason, Proof, ValidatorId, ValidatorSet, VenueId};
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep_until};
@@ -93,7 +93,7 @@ pub(crate) async fn deliver(
         client: client.clone(),
         recipients: Recipients::sized(
             part,
-            bytes_of(&batches),
+            request_sizes(client, &batches).sum(),
             escape,
             &client.order(),
             Instant::now(),
@@ -111,14 +111,25 @@ pub(crate) async fn deliver(
     delivery.run().await
 }
 
-fn bytes_of(batches: &[Batch]) -> usize {
-    batches.iter().map(|batch| batch.bytes().len()).sum()
+/// What each batch adds to a request. One that travels in a coded parcel is only named there.
+pub(crate) fn request_sizes(client: &Client, batches: &[Batch]) -> impl Iterator<Item = usize> {
+    let is_coded = client.chain().latest().protocol().preview.parcels;
+    batches.iter().map(move |it| if is_coded { size_of::<Awaited>() } else { it.bytes().len() })
+}
+
+/// A cycle that is no longer awaited is no longer uploaded.
+impl Drop for Delivery<'_> {
+    fn drop(&mut self) {
+        if let Some(uploader) = self.client.0.uploader.get() {
+            self.batches.iter().for_each(|batch| uploader.answered(batch));
+        }
+    }
 }
 
 impl Delivery<'_> {
     async fn run(mut self) -> Result<Option<Vec<Settled>>, Error> {
         let mut health_news = self.client.0.health_news.subscribe();
-        self.recipients.first().to_vec().into_iter().for_each(|one| self.send(one));
+        self.recipients.first().to_vec().into_iter().try_for_each(|one| self.send(one))?;
         let mut give_up_at = None;
         while self.unanswered > 0 {
             self.client.check_unrivalled()?;
@@ -135,7 +146,7 @@ impl Delivery<'_> {
                 return Ok(None);
             }
             let more = self.recipients.poll(&self.client.ranking(), Instant::now());
-            more.into_iter().for_each(|one| self.send(one));
+            more.into_iter().try_for_each(|one| self.send(one))?;
             let deadline = self.recipients.deadline(&self.client.ranking());
             let deadline = give_up_at.into_iter().chain(stuck_at).fold(deadline, Instant::min);
             tokio::select! {
@@ -149,23 +160,37 @@ impl Delivery<'_> {
         }
         self.pass.answered();
         self.recipients.finish(&mut self.client.ranking(), Instant::now());
-        Ok(Some(self.settled.into_iter().flatten().collect()))
+        Ok(Some(self.settled.drain(..).flatten().collect()))
     }
 
     /// Sends every batch that has no answer, in order.
-    fn send(&mut self, Recipient { validator, hold, .. }: Recipient) {
+    fn send(&mut self, Recipient { validator, hold, .. }: Recipient) -> Result<(), Error> {
         let places: Vec<_> =
             (0..self.batches.len()).filter(|&place| self.settled[place].is_none()).collect();
         let batches: Vec<_> = places.iter().map(|&place| self.batches[place].clone()).collect();
+        let uploader = self.client.uploader_for(&batches)?;
+        uploader.inspect(|it| it.submit(batches.clone(), validator, self.client.chain()));
+        let is_coded = uploader.is_some();
         self.client.observe(Observation::Sent { validator, batches: &batches, hold });
-        self.client.ranking().health.sending(validator, bytes_of(&batches));
+        self.client
+            .ranking()
+            .health
+            .sending(validator, request_sizes(&self.client, &batches).sum());
         self.client.0.wakes_survey.notify_one();
 
         let (attempt, remote) =
             (Attempt { validator, places, holds_all: true }, self.client.validator(validator));
         let mark = self.pass.mark();
-        let request = async move { (attempt, mark, remote.submit(batches, hold, WAIT).await) };
+        let request = async move {
+            let replies = if is_coded {
+                remote.listen(batches, WAIT).await
+            } else {
+                remote.submit(batches, hold, WAIT).await
+            };
+            (attempt, mark, replies)
+        };
         self.uploading.push(request.boxed());
+        Ok(())
     }
 
     fn taken(&mut self, (attempt, mark, replies): Taken) {
@@ -245,6 +270,13 @@ impl Delivery<'_> {
             .and_then(|()| answer.verify_path(batch));
         self.client.observe(Observation::Answered { validator, batch, answer: &answer, verdict });
         verdict?;
+        if let Some(uploader) = self.client.0.uploader.get() {
+            uploader.answered(batch);
+            // A whole cycle is then one part, so its caller would hear of no progress until the end.
+            if matches!(answer, Answer::Committed(_)) {
+                self.news.note_receipt();
+            }
+        }
         if matches!(answer, Answer::Superseded(_)) {
             self.news.superseded.notify_one();
         }
@@ -266,6 +298,7 @@ impl Delivery<'_> {
                     let batch = self.batches[place].clone();
                     self.inquiry.push(self.client.clone().suspended_signer(batch).boxed());
                 }
+                self.client.0.uploader.get().inspect(|it| it.dropped(&self.batches[place]));
                 self.news.dropped.notify_one();
                 self.set_back(attempt, Setback::Dropped);
             }

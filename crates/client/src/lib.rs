@@ -59,6 +59,7 @@ mod statement;
 mod survey;
 mod throttle;
 mod tls;
+mod uploader;
 mod venue;
 mod window;
 mod witness;

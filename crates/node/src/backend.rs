@@ -4,10 +4,11 @@ use std::sync::Arc;
 use std::sync::mpsc::Sender;
 use std::time::Duration;
 
+use bytes::Bytes;
 use tidewater_api::{Backend, Reply};
 use tidewater_store::StoreReader;
-use tidewater_types::{Batch, IncompatiblePeer, Verified};
-use tidewater_validator::{Execution, QueueFull, Status, Witness};
+use tidewater_types::{Batch, IncompatiblePeer, VenueId, Verified};
+use tidewater_validator::{Execution, QueueFull, Refusal, Status, Witness};
 
 use crate::metrics::Metrics;
 use crate::threads::{Inbox, Input, Task};
@@ -27,6 +28,10 @@ impl Backend for Threads {
         reply: Reply<Vec<Result<(), QueueFull>>>,
     ) {
         self.ordering.send(Input::Submit { batches, hold, reply });
+    }
+
+    fn carry(&self, venue: VenueId, piece: Bytes, reply: Reply<Result<(), Refusal>>) {
+        self.ordering.send(Input::Carry { venue, piece, reply });
     }
 
     fn witness(&self, witness: Witness, reply: Reply<()>) {

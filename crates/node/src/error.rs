@@ -41,12 +41,6 @@ pub enum NodeError {
         "`{0}` does not work on a chain that previews the next core; remove it from the config file"
     )]
     ReleasedCoreOnly(&'static str),
-    /// The chain previews the next data plane, for which the API has no route yet.
-    #[error(
-        "this chain previews `parcels`, which runs only in `tidewater-lab sim` and `measure`; make a \
-         genesis without it"
-    )]
-    SimulatorOnly,
     /// An address cannot be listened on.
     #[error("cannot listen on {address} ({source}); free that address, or change `{setting}`")]
     Listen {
@@ -87,7 +81,6 @@ impl NodeError {
             Self::File(error) => error.code(),
             Self::MigrationNeeded => "migration_needed",
             Self::EpochEnded => "epoch_ended",
-            Self::SimulatorOnly => "bad_config",
             Self::NotAValidator(_) => "bad_key",
             Self::TestChainsOnly(_) | Self::ReleasedCoreOnly(_) => "bad_config",
             Self::Listen { source, .. } if source.kind() == io::ErrorKind::AddrInUse => {

@@ -7,8 +7,9 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use tidewater_types::wire::TRUSTED;
 use tidewater_types::{
-    CertifiedHeader, Height, HeightRecord, Parcel, Round, UsedNonces, VenueId, wire_struct,
+    CertifiedHeader, Height, HeightRecord, Parcel, Round, UsedNonces, VenueId, Wire, wire_struct,
 };
 
 /// One entry of the log. Entries become durable in the order that they were appended.
@@ -68,6 +69,16 @@ pub struct StripeRecord {
     pub prefix: Bytes,
     /// The batches.
     pub batches: Vec<Bytes>,
+}
+wire_struct!(StripeRecord { round, prefix, batches[TRUSTED] });
+
+impl StripeRecord {
+    /// Its round, and all its bytes in memory of their own.
+    pub(crate) fn join(self) -> (Round, Bytes) {
+        let mut bytes = self.prefix.to_vec();
+        self.batches.iter().for_each(|batch| batch.put(&mut bytes));
+        (self.round, bytes.into_boxed_slice().into())
+    }
 }
 
 /// The core's label for a record. The store treats all alike, but for [`CoreKind::Signed`].

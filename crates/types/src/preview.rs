@@ -20,8 +20,8 @@ pub struct Preview {
     /// slower when all is well. See `journal/decisions/096-hosting-the-next-core.md`.
     pub core: bool,
     /// The next data plane, in which venues erasure-code their cycles over carriers drawn by lot,
-    /// so that lying carriers cost no time. It needs `core`. Only the simulator runs it, since the
-    /// API and the clients send no pieces yet. See `journal/decisions/100-coded-parcels.md`.
+    /// so that lying carriers cost no time. Overload is fair too. It needs `core`, and validators
+    /// send two to three times as much. See `journal/decisions/100-coded-parcels.md`.
     pub parcels: bool,
 }
 

@@ -12,7 +12,7 @@ use tidewater_types::{Batch, ValidatorId};
 
 use super::is_chained;
 use super::obstacle::lasts;
-use crate::delivery::{News, deliver};
+use crate::delivery::{News, deliver, request_sizes};
 use crate::routing::{Part, Route};
 use crate::window::Offer;
 use crate::{Client, Error, Settled};
@@ -52,7 +52,7 @@ impl Client {
         batches: &[Batch],
         course: &Course<'_>,
     ) -> Result<Vec<Settled>, Error> {
-        let sizes = Vec::from_iter(batches.iter().map(|batch| batch.bytes().len()));
+        let sizes = Vec::from_iter(request_sizes(self, batches));
         let (is_chained, cycle_bytes) = (is_chained(batches), sizes.iter().sum());
         let route = Route { order: &self.order(), via: course.via, chained: is_chained };
         let load = |part: Part| Load { places: part.batches.clone(), part };

@@ -182,6 +182,13 @@ impl Network {
             after: None,
         };
         let batch = Batch::sign(&self.chain, &key(VENUE), terms, &[Transaction::Noop {}]).unwrap();
+        let (chain, venue, carrier) = (self.chain.latest(), VenueId(0), ValidatorId(id));
+        if chain.protocol().preview.parcels {
+            let stripe =
+                &tidewater_parcels::Stripe::pack(&[vec![batch]], venue, carrier, [0; 8])[0];
+            let piece = &tidewater_parcels::Piece::deal(stripe, &[carrier], &chain, &key(VENUE))[0];
+            return self.validator(id).carry(venue, &tidewater_types::Wire::encode(piece)).unwrap();
+        }
         self.validator(id).submit(Verified::vouch(batch), Duration::ZERO).unwrap();
     }
 

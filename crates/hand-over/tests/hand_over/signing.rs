@@ -11,7 +11,7 @@ const ALL: [u16; 4] = [0, 1, 2, 3];
 /// The drafter is a liar: it takes undrained reports, and says that its plan gives nothing up.
 #[test]
 fn no_quorum_signs_away_a_receipt_after_a_power_cut_under_load() {
-    for core in BOTH_CORES {
+    for core in BOTH_CORES.into_iter().chain([Preview::PARCELS]) {
         let (mut endangered, mut signed) = (0, 0);
         for seed in 0..24 {
             let mut network = Network::of(4, core, seed);
@@ -37,7 +37,7 @@ fn no_quorum_signs_away_a_receipt_after_a_power_cut_under_load() {
 
 #[test]
 fn heights_positions_and_used_nonces_go_on_through_two_hand_overs() {
-    for core in BOTH_CORES {
+    for core in BOTH_CORES.into_iter().chain([Preview::PARCELS]) {
         let mut network = Network::drained(4, core);
         for nonce in 1..3 {
             let base = network.hand_over(&ALL, false).plan().base;

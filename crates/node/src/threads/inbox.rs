@@ -12,8 +12,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use mio::Waker;
 use tidewater_api::Reply;
-use tidewater_types::{Batch, Chain, Height, ValidatorId, Verified};
-use tidewater_validator::{QueueFull, Report, Status, Synced, Witness};
+use tidewater_types::{Batch, Chain, Height, ValidatorId, VenueId, Verified};
+use tidewater_validator::{QueueFull, Refusal, Report, Status, Synced, Witness};
 
 pub(crate) enum Input {
     Synced(Synced),
@@ -28,6 +28,11 @@ pub(crate) enum Input {
         batches: Vec<Verified<Batch>>,
         hold: Duration,
         reply: Reply<Vec<Result<(), QueueFull>>>,
+    },
+    Carry {
+        venue: VenueId,
+        piece: Bytes,
+        reply: Reply<Result<(), Refusal>>,
     },
     Status(Reply<Arc<Status>>),
     /// The same chain, with the addresses that its genesis file now has.

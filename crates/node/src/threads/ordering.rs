@@ -195,6 +195,10 @@ impl<P: Participant> Driver<P> {
                 };
                 reply.send(batches.into_iter().map(submit).collect());
             }
+            Input::Carry { venue, piece, reply } => {
+                let verdict = self.validator.carry(venue, &piece);
+                reply.send(verdict.inspect_err(|_| self.outlets.metrics.refused(venue)));
+            }
             Input::Served(peer, answer) => {
                 self.outlets.mesh.offer(peer, answer, Lane::History, now)
             }

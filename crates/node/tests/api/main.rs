@@ -4,6 +4,7 @@ mod access;
 mod answers;
 mod bad_input;
 mod bounds;
+mod coded;
 mod cosigning;
 mod fairness;
 mod health;

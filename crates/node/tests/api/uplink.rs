@@ -54,8 +54,7 @@ async fn relay(mut near: TcpStream, mut far: TcpStream, free_at: Arc<Mutex<Insta
 }
 
 /// One copy of the cycle takes longer to upload than a request may take.
-async fn a_large_cycle_is_paid_once_and_a_small_one_passes_it(ordered: bool) {
-    let network = Network::start().await;
+async fn a_large_cycle_is_paid_once_and_a_small_one_passes_it(network: Network, ordered: bool) {
     let options = Options::default();
     let client = Client::connect(behind_a_thin_uplink(&network), options).await.unwrap();
     let venue =
@@ -82,10 +81,15 @@ async fn a_large_cycle_is_paid_once_and_a_small_one_passes_it(ordered: bool) {
 
 #[tokio::test]
 async fn an_ordered_cycle_gets_through_a_thin_uplink() {
-    a_large_cycle_is_paid_once_and_a_small_one_passes_it(true).await;
+    a_large_cycle_is_paid_once_and_a_small_one_passes_it(Network::start().await, true).await;
 }
 
 #[tokio::test]
 async fn an_unordered_cycle_gets_through_a_thin_uplink() {
-    a_large_cycle_is_paid_once_and_a_small_one_passes_it(false).await;
+    a_large_cycle_is_paid_once_and_a_small_one_passes_it(Network::start().await, false).await;
+}
+
+#[tokio::test]
+async fn coded_parcels_get_through_a_thin_uplink() {
+    a_large_cycle_is_paid_once_and_a_small_one_passes_it(crate::coded::start().await, true).await;
 }

@@ -234,7 +234,8 @@ impl Plane {
 
     /// Takes an encoded [`Piece`] to forward, from a caller who has proved to be `venue`.
     pub fn carry(&mut self, venue: VenueId, piece: &Bytes) -> Result<(), Refusal> {
-        let piece = Piece::decode(piece).map_err(Fault::from)?;
+        // A copy, since the caller's buffer may be much larger than what the queue is charged.
+        let piece = Piece::decode(&Bytes::copy_from_slice(piece)).map_err(Fault::from)?;
         let id = piece.label.id();
         if id.name.venue != venue {
             return Err(Refusal::OtherVenue(id.name.venue));

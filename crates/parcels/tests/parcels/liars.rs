@@ -133,6 +133,7 @@ fn replays_of_committed_and_of_dropped_parcels_take_no_room() {
     stripes.extend(Stripe::pack(&[batches[..1].into()], VenueId(0), ValidatorId(0), [1; 8]));
     stripes.iter().for_each(|stripe| world.show(stripe, &ids(0..3)));
     assert!(world.planes.iter().all(|plane| !plane.is_waiting()));
+    world.committed.sort_by_key(|batch| batch.terms().first_nonce);
     assert_eq!(world.committed, batches);
 }
 

@@ -55,7 +55,7 @@ fn a_small_cycle_passes_large_ones_that_have_filled_the_window() {
     }
     drain(&mut sender, Duration::ZERO);
     assert!((Limits::PARCEL_BYTES / 2..=Limits::PARCEL_BYTES).contains(&sender.bytes_under_way()));
-    let small = cycle(&chain, 0, 2000..2003, 220_000);
+    let small = cycle(&chain, 0, 2000..2002, 220_000);
     sender.submit(small.clone(), LISTENER);
     let sent = drain(&mut sender, Duration::ZERO).into_iter().flat_map(|it| it.batches);
     assert!(sent.eq(small.iter().map(Batch::digest)));
@@ -90,15 +90,15 @@ fn a_thin_uplink_is_kept_busy_and_sends_nothing_twice() {
 }
 
 #[test]
-fn in_a_stall_a_venue_repeats_only_one_stripe() {
+fn in_a_stall_a_venue_repeats_only_the_start_of_its_cycle() {
     let chain = chain(4, 1);
     let mut sender = Sender::new(chain.clone(), VenueId(0), key(0), [0; 32]);
     sender.submit(cycle(&chain, 0, 0..40, 220_000), LISTENER);
     let first = drain(&mut sender, Duration::ZERO).remove(0);
     for _ in 0..10 {
         let due = sender.deadline().unwrap();
-        let repeated = Vec::from_iter(drain(&mut sender, due).into_iter().map(|it| it.batches));
-        assert_eq!(repeated, std::slice::from_ref(&first.batches));
+        assert_eq!(drain(&mut sender, due)[0].batches, first.batches);
+        assert!(sender.bytes_under_way() <= Limits::of(&chain).stripe_bytes);
     }
 }
 

@@ -17,7 +17,7 @@ use crate::blocks::BlockReader;
 use crate::entry::{self, Entry, Kind};
 use crate::index::Summary;
 use crate::name::Name;
-use crate::{Replay, StoreError};
+use crate::{Replay, StoreError, StripeRecord};
 
 /// Why a folder is not drained.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -77,10 +77,14 @@ impl Stopped {
         Ok(found)
     }
 
-    /// An entry's batches, if it is a parcel that is not collected. `None` if it cannot be read.
+    /// An entry's batches, if it is an uncollected parcel or stripe. `None` if it cannot be read.
     fn open_batches(&self, entry: &Entry, collected: Round) -> Option<Vec<Batch>> {
-        if entry.kind != Kind::Parcel || entry.round()? <= collected {
+        if !matches!(entry.kind, Kind::Parcel | Kind::Stripe) || entry.round()? <= collected {
             return Some(Vec::new());
+        }
+        if entry.kind == Kind::Stripe {
+            let batches = StripeRecord::decode(&entry.body).ok()?.batches;
+            return batches.into_iter().map(|bytes| Batch::parse(bytes).ok()).collect();
         }
         if !self.is_released_format {
             return Some(entry.contents::<Parcel>()?.open()?.batches);

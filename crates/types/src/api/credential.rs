@@ -77,6 +77,11 @@ pub struct Identity {
 }
 
 impl Identity {
+    /// The key.
+    pub fn key(&self) -> &SecretKey {
+        &self.key
+    }
+
     /// The venue whose key this is, if the chain has one.
     pub fn venue(chain: &Chain, key: SecretKey) -> Option<Self> {
         let public = key.public();

@@ -5,6 +5,7 @@
 //! the header. `docs/api.md` lists the requests.
 
 mod answer;
+mod awaited;
 mod batch_json;
 mod credential;
 mod epochs;
@@ -14,6 +15,7 @@ mod stream;
 mod witness;
 
 pub use answer::{Answer, Progress, Reply};
+pub use awaited::Awaited;
 pub use batch_json::BatchJson;
 pub use credential::{AUTH_SCHEME, Credential, CredentialTerms, Delegation, Identity, Signer};
 pub use epochs::{Epochs, MAX_ANCESTORS, MAX_HAND_OVERS};

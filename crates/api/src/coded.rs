@@ -1,0 +1,74 @@
+//! The routes of a chain that previews coded parcels. A venue hands its pieces to their carriers,
+//! and asks any validator for the answers. Both are in binary only.
+
+use axum::body::Body;
+use axum::response::Response;
+use serde::Deserialize;
+use tidewater_types::Reader;
+use tidewater_types::api::{Awaited, Code, MAX_REQUEST_BATCHES, MAX_WAIT_MS};
+use tokio::time::Instant;
+
+use super::extract::{Format, Query, millis};
+use super::limits::CHECK_WEIGHT;
+use super::party::Party;
+use super::submit::{hold_share, receive, respond};
+use super::waiting::Waiting;
+use super::{Api, Refusal};
+
+#[derive(Default, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub(super) struct Options {
+    wait_ms: u64,
+}
+
+/// Takes one piece, to be forwarded to every validator.
+pub(super) async fn carry(api: Api, body: Body) -> Result<(), Refusal> {
+    let party = api.quota.party();
+    api.policy.check_submit(party, &[])?;
+    let Party::Venue(venue) = party else {
+        let code =
+            if party.venue().is_some() { Code::NotPermitted } else { Code::CredentialRequired };
+        let problem = format!("a piece is taken only from its venue, and you are {party}");
+        return Err(Refusal::new(code, format!("{problem}; connect with that venue's key")));
+    };
+    let (piece, _reserved) = receive(&api, body).await?;
+    // The ordering thread hashes and checks it, and the caller pays for that in its turn.
+    let weight = CHECK_WEIGHT + piece.len();
+    api.quota.work(0, move || ((), weight)).await;
+    api.quota.interrupt();
+    api.node.carry(venue, piece).await?.map_err(|why| {
+        let is_full = why == tidewater_validator::Refusal::Full;
+        Refusal::new(if is_full { Code::RetryLater } else { Code::BadRequest }, why)
+    })
+}
+
+/// Replies as a submission of the named batches would.
+pub(super) async fn answers(
+    api: Api,
+    Query(options): Query<Options>,
+    body: Body,
+) -> Result<Response, Refusal> {
+    let wait = millis("wait_ms", options.wait_ms, MAX_WAIT_MS)?;
+    let (body, reserved) = receive(&api, body).await?;
+    let length = body.len();
+    let parse = move || {
+        let mut reader = Reader::new(&body);
+        let batches = reader.list::<Awaited>(MAX_REQUEST_BATCHES, "number of batches");
+        (batches.ok().filter(|_| reader.is_empty()), length)
+    };
+    let batches = api.quota.work(length, parse).await.ok_or_else(|| {
+        Refusal::new(
+            Code::BadRequest,
+            format!("the body must name up to {MAX_REQUEST_BATCHES} batches"),
+        )
+    })?;
+    let (share, deadline) = (hold_share(&api, batches.len())?, Instant::now() + wait);
+    drop(reserved);
+    let waiting = Waiting::new(api.clone(), batches, Format::Binary).await;
+    Ok(respond(api, waiting, share, deadline, Format::Binary).await)
+}
+
+pub(super) async fn refuse_batches() -> Refusal {
+    let advice = "send coded pieces with the client library, or `tidewater submit`";
+    Refusal::new(Code::BadRequest, format!("this chain previews `parcels`; {advice}"))
+}
