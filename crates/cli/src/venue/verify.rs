@@ -16,8 +16,8 @@ use tidewater_books::Time;
 use tidewater_client::{Draft, Error};
 use tidewater_types::api::Lookup;
 use tidewater_types::{
-    AccountId, Batch, Instruction, Outcome, Placement, Receipt, SavedReceipt, Trade, Transaction,
-    VenueId, Wire,
+    AccountId, Batch, Instruction, Outcome, Placement, ProofError, Receipt, SavedReceipt, Trade,
+    Transaction, VenueId, Wire,
 };
 
 use super::assets::Assets;
@@ -76,7 +76,13 @@ fn verify(options: &Options) -> Result<Report, Failure> {
         let message = format!("{} proves nothing on this chain: {why}", path.display());
         Failure::new("false_receipt", message)
     };
-    let refuse = |why| epochs::explain(path.display(), why).unwrap_or_else(|| false_receipt(&why));
+    let refuse = |why| match (epochs::explain(path.display(), why), why) {
+        // Anyone can name an epoch, so that must not make a forgery seem less false.
+        (Some(failure), ProofError::UnknownEpoch(_)) => {
+            Failure { code: "false_receipt", ..failure }
+        }
+        (failure, _) => failure.unwrap_or_else(|| false_receipt(&why)),
+    };
     let (placement, receipt) = (saved.verify(&chain).map_err(refuse)?, saved.receipt);
     let chain = Arc::new(chain.latest());
     let batch = batch.map(Batch::try_from).transpose().map_err(|why| false_receipt(&why))?;
