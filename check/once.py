@@ -87,7 +87,7 @@ class Validators:
         self.start(victims)
 
     def play(self):
-        # Batches expire after 20 s, so the long outages make venues sign again.
+        # A batch has no deadline, so it must outlast the long outages.
         for fault in [
             ("kill", FAULTY, 4), ("pause", FAULTY, 6), ("kill", VALIDATORS, 1), ("pause", FAULTY + 1, 23),
             ("kill", FAULTY + 1, 3), ("kill", VALIDATORS, 23), ("wipe", FAULTY, 2), ("kill", 0, 5),

@@ -42,11 +42,6 @@ def listed(items: Iterable[bytes]) -> bytes:
     return unsigned(len(encoded)) + b"".join(encoded)
 
 
-def dating(date_ms: int) -> bytes:
-    """What a trade has for its part's `cycle`, to say that it was drafted at this time of the chain's."""
-    return b"\xff" * 24 + date_ms.to_bytes(8, "little")
-
-
 def encode_transaction(one: Transaction) -> bytes:
     """A `Settle` or a `Noop`."""
     ref = bytes([0x80 + len(one.ref)]) + one.ref.encode() if one.ref else b""

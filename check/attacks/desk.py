@@ -25,7 +25,7 @@ from tidewater import (
     nonces_of,
 )
 
-from codec import CYCLE_NONCES, dating
+from codec import CYCLE_NONCES
 from keeper import kept_from, unlucky_client
 from workspace import Workspace
 
@@ -71,8 +71,6 @@ async def offer(
 ) -> Draft:
     """A draft by a venue that has no journal, and takes any id of its own and any digest."""
     read = await client.latest_nonces(rogue.number)
-    if life_s > 60:  # Nobody signs so long a draft unless it has a date.
-        digest = dating(read.header.timestamp_ms)
     terms = {
         "valid_for_s": life_s,
         "chain_time_ms": read.header.timestamp_ms,

@@ -3,16 +3,20 @@
 If they are put right in a stall, a draft of "at most 10 s" by the chain's time could be kept for an hour.
 """
 
+import asyncio
 import json
 import shutil
+import sqlite3
 import subprocess
 import sys
+import time
 
 import pytest
-from tidewater import Client, InvalidError, Sender, Venue
+from tidewater import Client, InvalidError, Receipt, Sender, Venue
 
 from desk import Desk, offer, payment, wrong_clock
-from workspace import Workspace
+from workspace import HANG_S, Workspace
+from workspace import venue as signer
 
 pytestmark = [
     pytest.mark.anyio,
@@ -59,3 +63,26 @@ async def test_nobody_drafts_or_cosigns_by_a_time_that_is_ahead(workspace: Works
     async with Client(net.genesis()) as client:
         for number in 0, 1:
             assert await Desk(net, client, number).sign("journal", 1, early[number]) == "bad_draft"
+
+
+async def test_payments_trades_and_books_go_on_after_the_clocks_were_a_day_fast(workspace: Workspace) -> None:
+    net, chain, began_ms = workspace, None, 1000 * time.time()
+    net.write("pay.jsonl", json.dumps({"settle": [[0, -5], [1, 5]]}))
+    for number, ahead_s in enumerate([0, 86_400, 0]):
+        chain = start(net, ahead_s, chain)
+        assert net.json(f"submit pay.jsonl {signer(0)} --id {number}")["failures"] == []
+
+    async with Client(net.genesis()) as client, asyncio.timeout(HANG_S):
+        while not (await client.latest()).setbacks:
+            pass
+        with Desk(net, client, 0).open("trades") as north, Desk(net, client, 1).open("trades") as south:
+            await south.cosign(7, await north.draft(7, [payment(0, 5)], {1: 7}, valid_for_s=60), longest_s=60)
+            assert isinstance(await south.conclude(7), Receipt)
+    assert net.json(f"submit pay.jsonl {signer(0)} --id 3 --valid-for 60")["failures"] == []
+
+    net.run("index --books books.db --until now")
+    rows = sqlite3.connect(net.folder / "books.db").execute(
+        "SELECT timestamp FROM transactions ORDER BY position"
+    )
+    times = [began_ms, *(booked for (booked,) in rows), 1000 * time.time()]
+    assert (len(times), times) == (7, sorted(times))

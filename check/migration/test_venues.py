@@ -82,6 +82,10 @@ def test_an_open_draft_is_read_and_drafted_again_and_paid_once(chain: Consortium
     digest = draft_and_sign("old-draft")
     chain.upgrade()
     assert chain.run("cosign", "review", "old-draft", "--venue", 1)["digest"] == digest
+    assert chain.run("cosign", "review", "old-draft", "--venue", 1)["protocol_9"]
+    standby = [word if word != "theirs" else "standby" for word in cosigner]
+    late = chain.attempt("cosign", "sign", "old-draft", "--agree", digest, "--out", "late", *standby)
+    assert "must be drafted again" in late["error"]["message"]
     assert "expired" in json.dumps(chain.attempt("cosign", "settle", "old-draft", *drafter))
     assert chain.paid(0) == 0
 

@@ -16,6 +16,7 @@ Edits that only rename `valid_until` are left out. So are those that replace a t
 | `api/paying_once.rs`: `an_ordered_batch_behind_one_that_was_cancelled_by_hand…` | It expires, and stays unfinished. | The same, and then with no deadline it is `stranded`. |
 | `api/cosigning.rs`: `a_cosigner_gives_no_more_of_an_option…` | A batch dated after its proof is refused. | Dates are gone. A deadline with more setbacks than its proof is refused. |
 | `api/cosigning.rs`: `a_senders_cosigned_batch_is_not…`, two tests, one an expected failure | It does not seem old to validators. | Deleted. `no_clock_keeps_out_a_batch_whose_sender_has_every_key` has the same slow clock, and demands the receipt. |
+| `types/cosigning.rs`: the test of a batch's date | It reads as it was written. | Deleted with dates. |
 | `cli/tests/pruning.rs`: `the_end_of_a_pruned_cycle…` | The journal's batches expired by a slow clock. | They expire by a life of zero. Same assertions. |
 | `vectors/memory.rs`: `a_parsed_batch_holds_nothing_that_grows_with_it` | At most 192 bytes beside its own. | **Raised to 216,** for the longer terms. |
 

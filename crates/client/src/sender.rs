@@ -209,10 +209,7 @@ impl Sender {
     ) -> Result<Batch, Error> {
         let first_nonce = first.first_nonce + cut.start as u64;
         let after = (cycle.ordered && cut.start > 0).then(|| first_nonce - 1);
-        // Whoever holds every signer's key gives nobody an option, so that deadline need never pass.
-        let deadline =
-            first.deadline.or((!cycle.cosigners.is_empty()).then_some(Time::from(now() + 60_000)));
-        let terms = BatchTerms { first_nonce, deadline, after, ..first };
+        let terms = BatchTerms { first_nonce, after, ..first };
         let part = digest.map(|digest| cycle.part(digest, &cut));
         self.sign_batch(terms, part, &cycle.cosigners, &cycle.transactions[cut])
     }
@@ -225,7 +222,9 @@ impl Sender {
         cosigners: &[VenueId],
         transactions: &[Instruction],
     ) -> Result<Batch, Error> {
-        let chain = self.client().chain();
+        // A draft has a deadline already. Whoever holds every key gives no option, and needs no end.
+        let deadline = terms.deadline.or((!cosigners.is_empty()).then_some(Time::MAX));
+        let (chain, terms) = (self.client().chain(), BatchTerms { deadline, ..terms });
         let draft = Batch::of_signing(
             self.signing,
             chain,

@@ -112,7 +112,7 @@ impl Venue {
             let sender = &self.0.sender;
             sender.check_own_clock(deadline, valid_for)?;
             let terms = sender.terms(*Nonce::all_of(id).start(), Some(deadline));
-            let part = Some(Part { numbers, ..trade.part(Part::dating(time.ms), &cuts[0]) });
+            let part = Some(Part { numbers, ..trade.part(NO_CYCLE, &cuts[0]) });
             let batch = sender.sign_batch(terms, part, &trade.cosigners, &trade.transactions)?;
             self.record_signed(id, vec![batch.clone()]).await?;
             Draft::dated(batch, read)

@@ -15,7 +15,7 @@ use super::Venue;
 use crate::journal::Taker;
 use crate::{Cycle, Error, Settled};
 
-/// The digest in a batch that uses up ids under which no cycle has begun.
+/// The digest in a batch that uses up ids under which no cycle has begun, as a trade does.
 pub(super) const NO_CYCLE: Digest = Digest([0; 32]);
 
 impl Taker {

@@ -48,8 +48,7 @@ async fn forger(network: &Network) -> impl Fn(BatchTerms, i64, u64) -> Draft {
     let read = network.client().await.lookup(VenueId(0), Nonce(u64::MAX)).await.unwrap();
     let Lookup::Unused(read) = read else { panic!("nobody has used the last nonce") };
     move |terms, amount, id| {
-        let cycle = Part::dating(read.certified.header.timestamp);
-        let part = Some(Part { cycle, spare: 0, numbers: vec![id] });
+        let part = Some(Part { cycle: Digest::default(), spare: 0, numbers: vec![id] });
         let (chain, key) = (&network.chain, venue_key(0));
         let batch = Batch::of_cycle(chain, &key, terms, part, &[VenueId(1)], &trade(amount));
         Draft::dated(batch.unwrap(), read.clone())

@@ -93,21 +93,3 @@ fn in_json_an_empty_list_means_none_and_each_cosigner_has_a_signature() {
     assert!(with("cosigners", json!([3])).is_err());
     assert!(with("cosignatures", json!([Signature::BLANK])).is_err());
 }
-
-/// Signers and validators must read the same date. `test_vectors.py` has the same cases.
-#[test]
-fn a_date_has_the_bytes_that_the_format_gives() {
-    let (chain, mark) = (chain(), "ff".repeat(24));
-    let date = |cycle: Option<String>, until| {
-        let part =
-            |cycle| serde_json::from_value(json!({"cycle": cycle, "spare": 0, "numbers": [0]}));
-        let terms = BatchTerms { deadline: Some(Timestamp(until).into()), ..terms(&chain, 0) };
-        let (part, noop) = (cycle.map(|cycle| part(cycle).unwrap()), [Transaction::Noop {}]);
-        Batch::of_cycle(&chain, &key(0), terms, part, &[VenueId(1)], &noop).unwrap().date().0
-    };
-    let dated = format!("{mark}0102030405060708");
-    assert_eq!(Part::dating(Timestamp(0x0807_0605_0403_0201)).to_string(), dated);
-    assert_eq!(date(Some(dated), 5), 0x0807_0605_0403_0201);
-    assert_eq!(date(Some(format!("{}fe0102030405060708", &mark[2..])), 60_007), 7);
-    assert_eq!([date(None, 60_007), date(None, 5)], [7, 0]);
-}
