@@ -201,11 +201,11 @@ fn messages() -> Vec<Message> {
         Message::Challenge(SALT),
         Message::Answer { challenge: SALT, forgotten: false, mine: Some(hinted), yours: None },
         Message::Request(request()),
-        Message::decode(&serve(request(), &*WORLD)).unwrap(),
-        Message::Reply(tidewater_validator::Reply {
-            id: 0,
-            answers: vec![tidewater_validator::Answer::TooLong(3 << 20)],
-        }),
+        Message::decode(&serve(request(), &*WORLD)[0]).unwrap(),
+        Message::Reply(tidewater_validator::Reply::of(
+            0,
+            vec![tidewater_validator::Answer::TooLong(3 << 20)],
+        )),
     ]
 }
 
@@ -306,5 +306,9 @@ fn scripts() -> Vec<Bytes> {
     let answer = (u8::MAX, Message::FetchedParcel(WORLD.parcels[0].clone()).encode());
     let withheld = all().take(20).filter(|(tag, _)| !(3..5).contains(tag));
     let fetching = join(withheld.chain([(40, Bytes::new()), (40, Bytes::new()), answer]));
-    messages().iter().map(lie).chain([join(all()), fetching]).collect()
+    // After a stall the liar's claim is followed up, and it replies with the height.
+    let claim = Message::Progress { height: Height(1), round: Round(0) }.encode();
+    let reply = serve(Request::of(request().id, Item::Record(Height(1))), &*WORLD).remove(0);
+    let catching_up = join([(u8::MAX, claim), (100, Bytes::new()), (u8::MAX, reply)]);
+    messages().iter().map(lie).chain([join(all()), fetching, catching_up]).collect()
 }

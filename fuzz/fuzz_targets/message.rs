@@ -15,11 +15,14 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
             let _ = bounded(input, || Valid::logged(hinted.vertex, chain));
         }
         Some(Message::Request(request)) => {
-            let (asked, reply) = (request.chunks.len(), serve(request, &*WORLD));
-            assert!(reply.len() <= MAX_MESSAGE_BYTES);
-            assert!(
-                matches!(decode(&reply), Some(Message::Reply(it)) if it.answers.len() <= asked)
-            );
+            let asked = request.chunks.len();
+            for bytes in serve(request, &*WORLD) {
+                let Some(Message::Reply(reply)) = decode(&bytes) else { panic!("it is no reply") };
+                assert!(
+                    bytes.len() <= MAX_MESSAGE_BYTES
+                        && reply.skipped + reply.answers.len() <= asked
+                );
+            }
         }
         _ => {}
     }

@@ -122,6 +122,7 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
                     assert!(parcel.batches().unwrap().iter().all(is_true));
                     assert!(logged.insert(parcel.slot(), parcel.id().unwrap()).is_none());
                 }
+                Effect::Certified { record, .. } => assert!(record.verify(&WORLD.chain).is_ok()),
                 Effect::Sync(unsent) => validator.synced(unsent.sync(&mut Synced).unwrap()),
                 Effect::Halt(halt) => panic!("{halt}"),
                 _ => {}

@@ -12,11 +12,11 @@ The old catching up asked 16 peers at a time, and had to choose them well. Each 
 [The design](../designs/flow.md#catching-up) removes the choices: ask everyone, and let the chain say which checkpoint. It had only been modelled.
 
 ## Where the design was changed
-The figures in this section are simulated time, from the scripts in `finality/catch_up/tests`: one validator among 150, round trips of 200 ms, and one rule changed at a time.
+The figures in this section are simulated time, from the scripts in `finality/catch_up/tests`: one validator among 150, round trips of 200 ms, and one rule changed at a time. A request then had one reply, of at most 2 MiB.
 
 | The design | What was built, and why |
 | --- | --- |
-| A request is for one chunk | It is for an equal share of the window, up to 2 MiB. With one chunk, an archive that has one source got 9.0 heights a second, which is the chain's own pace. It now gets 13.6. Among four validators 130 ms apart, one chunk each is 3 MB/s by arithmetic, and 400,000 transactions a second make about 10. With 100 sources it makes no difference: 14.9 s against 15.2. |
+| A request is for one chunk | It is for an equal share of the window, up to 4 MiB. With one chunk, an archive that has one source got 9.0 heights a second, which is the chain's own pace. With a share it got 13.6. Among four validators 130 ms apart, one chunk each is 3 MB/s by arithmetic, and 400,000 transactions a second make about 10. With 100 sources it makes no difference: 14.9 s against 15.2. |
 | An idle peer at once gets the least-asked chunk, up to `f + 1` | The limit starts at one, and doubles every 100 ms. At once, 100 heights from 30 prompt peers brought 22 MB and not 8, and a validator that lacks one height would get 50 copies. Doubling costs 0.8 s of a return among 48 liars: 8.3 s against 7.5. A lone source also takes 89 s and not 63, since the others must first say that they lack each chunk. |
 | The same | No height is asked for twice while the next is at hand. An archive's return among 48 liars fetches 705 MB for 490 of heights. Without that it fetched 1,104, and was 0.9 s quicker. |
 | No timeouts | Links drop answers when memory is short, so a silent peer must be asked again. A repeated request would have a slow link carry everything many times. So the repeat is an empty **probe**. Replies come in order, so its reply shows a loss, and costs a few bytes. |
@@ -43,6 +43,7 @@ Old is `4652ff6f`. These are in the simulator, on `internet` and the same seeds.
 ```sh
 tidewater-lab measure away+drip+falsify+deny+stall --validators 31 --away-s 600 --rate 2000 --fault-at-s 2 --seeds 0..2
 tidewater-lab measure away away+drip away+falsify away+deny away+stall --validators 31 --away-s 30 --rate 10000 --fault-at-s 2
+tidewater-lab measure away+drip+falsify+deny+stall --validators 150 --away-s 15 --rate 4000 --fault-at-s 1
 tidewater-lab measure away --validators 4 --away-s 30 --rate 400000 --fault-at-s 1 --protocol checkpoint_transactions=100000000 --seeds 0..3
 ```
 
@@ -51,9 +52,24 @@ tidewater-lab measure away --validators 4 --away-s 30 --rate 400000 --fault-at-s
 | Ten minutes away, among 31 with 9 liars, s | 13.8, 14.3 | 13.7, 13.7 |
 | The most that any validator held in those runs, MB | 37, 39 | 10, 10 |
 | 30 s away: no liars, `drip`, `falsify`, `deny`, `stall`, s | 1.9, 2.5, 2.1, 1.9, 2.4 | 1.9, 2.1, 1.9, 1.9, 2.1 |
+| 15 s away, among 150 with 48 liars, s | 2.8 | 2.0 |
 | 30 s away at 400,000 a second among four, s | 33.4, 33.1, 22.0. The first two ran to the end. | 16.3, 16.8, 13.0 |
+| The same, with two replies to a request | | **10.6, 10.4, 9.6** |
 
 The first row is mostly the simulator's own 2 ms for each job of execution, over 5,700 heights.
+
+With one reply, catching up among four was 2.8 to 3.3 times as quick as the chain, which missed the target of three. Three peers gave 2 MiB each for a round trip or two. So a request for heights may now get two replies, which makes it **3.8 to 4.1 times**.
+The limit is then execution, at 4.5 times. The other rows are from before that change. It first cost an archive with one source its gain on the chain, since a peer charged for 4 MiB however little was asked. A request's room now follows what it lists, which came after the last row was measured.
+
+On real processes the same case is `scripts/measure_catching_up.sh`. **These runs settle nothing,** since the machine's load was 45 to 207 on 32 cores, and the builds had assertions on.
+
+| | Seconds to be current | The load at each run's end |
+| --- | --- | --- |
+| `a7e4c72` | 15.7, 14.3, 27.4 | 76, 46, 90 |
+| One reply, in turn with those | 24.0, 15.2, 12.9 | 81, 65, 52 |
+| Two replies | 32.5, 26.9, 30.7 | 182, 207, 173 |
+
+In those last runs the returning process used 19 to 24 s of CPU for all 55 s of load, which is about 1 µs for each transaction.
 
 Ten minutes of 150 validators at full load are too much for the simulator. So that case is a script, in which only the returning validator's catching up is real: 48 liars of every vice, 1 Gbit/s, and 2.5 ms to execute a height.
 It is current after **8.3 s** by a checkpoint of 200 MB, or **15.2 s** as an archive. That leaves out its start, its links, checking certificates and rejoining the graph.

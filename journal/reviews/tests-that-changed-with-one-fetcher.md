@@ -15,7 +15,7 @@ Every test that was changed or deleted when [catching up was replaced](../decisi
 
 ## `finality/catch_up/tests`
 All three files were replaced. The new harness serves real replies over a link of 1 Gbit/s, and a checkpoint has 200 MB, where its pieces had four bytes each.
-"Each vice" is seven runs: liars that drip or falsify (at once, or at the last moment), deny, stall, or drop their links. Every step of every test asserts one open request for each peer, at most `f + 1` for a chunk, and the bound on held heights.
+"Each vice" is seven runs: liars that drip or falsify (at once, or at the last moment), deny, stall, or drop their links. Every step of every test asserts one open request for each peer, at most `f + 1` for a chunk (until a download is left), and the bound on held heights.
 
 | Old test | Its promise | New test, and its demand |
 | --- | --- | --- |

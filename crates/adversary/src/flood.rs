@@ -89,7 +89,7 @@ impl Lie for Flood {
                 // As long as a link allows, or sometimes longer.
                 let too_long = stage.random.random_ratio(1, 4);
                 let bytes = vec![0xff; MAX_MESSAGE_BYTES - if too_long { 0 } else { 64 }].into();
-                let message = Message::Reply(Reply { id: 0, answers: vec![Answer::Whole(bytes)] });
+                let message = Message::Reply(Reply::of(0, vec![Answer::Whole(bytes)]));
                 stage.lie(Speech { to: hit, message, urgency: Urgency::Now });
             }
         }

@@ -78,7 +78,7 @@ impl Lie for Forge {
     fn serve(&mut self, stage: &mut Stage, peer: ValidatorId, request: Request) {
         let answer = forgery::answer(request, &*stage.history, &stage.config, &mut stage.random);
         stage.role.count(1);
-        stage.effects.push(Effect::Send(peer, answer));
+        stage.effects.extend(answer.into_iter().map(|reply| Effect::Send(peer, reply)));
     }
 
     fn observe(&mut self, effect: &Effect) {

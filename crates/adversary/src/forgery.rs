@@ -106,7 +106,7 @@ pub(super) fn answer(
     history: &dyn History,
     liar: &Config,
     random: &mut impl Rng,
-) -> Bytes {
+) -> Vec<Bytes> {
     serve(request, &Doctored { history, liar, random: RefCell::new(ChaCha8Rng::from_rng(random)) })
 }
 

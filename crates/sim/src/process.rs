@@ -119,9 +119,11 @@ impl Process {
         (cost::of_step(received, checks) + cost::of_coding(coding), checks)
     }
 
-    pub(super) fn serve(&mut self, request: Request) -> Bytes {
-        let reply = self.counted(|process| serve(request, &process.reader));
-        self.export(reply)
+    pub(super) fn serve(&mut self, request: Request) -> Vec<Bytes> {
+        let mut replies = self.counted(|process| serve(request, &process.reader));
+        let exported = replies.drain(..).map(|reply| self.export(reply)).collect();
+        self.discard(replies);
+        exported
     }
 
     /// Takes a client's header, as the API would.

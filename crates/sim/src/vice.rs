@@ -21,27 +21,29 @@ pub enum Vice {
 }
 
 impl Vice {
-    /// The reply and its delay. `serve` gives the true reply to a request.
+    /// The replies and their delay. `serve` gives the true replies to a request.
     pub(super) fn reply(
         self,
         mut request: Request,
-        serve: impl FnOnce(Request) -> Bytes,
-    ) -> Option<(Bytes, Duration)> {
-        match self {
+        serve: impl FnOnce(Request) -> Vec<Bytes>,
+    ) -> (Vec<Bytes>, Duration) {
+        let falsify = |reply: Bytes| {
+            let mut reply = reply.to_vec();
+            *reply.last_mut().expect("a message has a tag") ^= 1;
+            reply.into()
+        };
+        let replies = match self {
             Self::Drip => {
                 request.chunks.truncate(1);
-                Some((serve(request), Duration::from_millis(700)))
+                return (serve(request), Duration::from_millis(700));
             }
-            Self::Falsify => {
-                let mut reply = serve(request).to_vec();
-                *reply.last_mut()? ^= 1;
-                Some((reply.into(), Duration::ZERO))
-            }
+            Self::Falsify => serve(request).into_iter().map(falsify).collect(),
             Self::Deny => {
                 let answers = vec![Answer::Lacking; request.chunks.len()];
-                Some((Message::Reply(Reply { id: request.id, answers }).encode(), Duration::ZERO))
+                vec![Message::Reply(Reply::of(request.id, answers)).encode()]
             }
-            Self::Stall => None,
-        }
+            Self::Stall => Vec::new(),
+        };
+        (replies, Duration::ZERO)
     }
 }

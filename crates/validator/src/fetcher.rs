@@ -32,6 +32,8 @@ pub(crate) struct Ask<K> {
     pub(crate) id: u64,
     /// None in a probe.
     pub(crate) chunks: Vec<K>,
+    /// What they are likely to come to.
+    pub(crate) bytes: usize,
 }
 
 /// What a reply was worth.
@@ -162,7 +164,7 @@ impl<K: Copy + Ord> Fetcher<K> {
             (self.last_asked, self.last_id) = (peer.index(), self.last_id.wrapping_add(2));
             let (id, probe_at) = (self.last_id, now + self.probe_after);
             self.sources[peer.index()] = Source::Asked { id, chunks: chunks.clone(), probe_at };
-            asks.push(Ask { peer, id, chunks });
+            asks.push(Ask { peer, id, chunks, bytes });
         }
         asks
     }
@@ -174,19 +176,24 @@ impl<K: Copy + Ord> Fetcher<K> {
         let probe = |peer: ValidatorId| match &mut self.sources[peer.index()] {
             Source::Asked { id, probe_at, .. } if now >= *probe_at => {
                 *probe_at = now + self.probe_after;
-                Some(Ask { peer, id: *id | 1, chunks: Vec::new() })
+                Some(Ask { peer, id: *id | 1, chunks: Vec::new(), bytes: 0 })
             }
             _ => None,
         };
         among.iter().filter_map(probe).collect()
     }
 
-    /// Takes the id of a reply, and gives the chunks that it answers, if it is awaited. The caller
-    /// must then [close](Self::close) the request.
-    pub(crate) fn answered(&mut self, peer: ValidatorId, reply: u64) -> Option<Vec<K>> {
+    /// The chunks of a request that is open, for a reply that is not its last.
+    pub(crate) fn asked(&self, peer: ValidatorId, reply: u64) -> Option<Vec<K>> {
         let Source::Asked { id, chunks, .. } = &self.sources[peer.index()] else { return None };
-        if reply == *id {
-            let chunks = chunks.clone();
+        (reply == *id).then(|| chunks.clone())
+    }
+
+    /// Takes the id of a last reply, and gives the chunks that it answers, if it is awaited. The
+    /// caller must then [close](Self::close) the request.
+    pub(crate) fn answered(&mut self, peer: ValidatorId, reply: u64) -> Option<Vec<K>> {
+        let Source::Asked { id, .. } = &self.sources[peer.index()] else { return None };
+        if let Some(chunks) = self.asked(peer, reply) {
             self.sources[peer.index()] = Source::Answered { chunks: chunks.clone() };
             return Some(chunks);
         }

@@ -220,7 +220,7 @@ impl NextLiar {
         pen.role.count(1);
         if tactic.noise == Noise::Forge {
             let answer = forgery::answer(request, &*self.history, &pen.config, &mut pen.random);
-            pen.effects.push(Effect::Send(peer, answer));
+            pen.effects.extend(answer.into_iter().map(|reply| Effect::Send(peer, reply)));
         }
     }
 

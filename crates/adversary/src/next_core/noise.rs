@@ -169,7 +169,7 @@ impl Noisemaker {
         let hit: ValidatorSet = (everyone - pen.liars).iter().filter(is_hit).collect();
         if !hit.is_empty() {
             let bytes = vec![0xff; MAX_MESSAGE_BYTES - 64].into();
-            pen.lie(hit, &Message::Reply(Reply { id: 0, answers: vec![Answer::Whole(bytes)] }));
+            pen.lie(hit, &Message::Reply(Reply::of(0, vec![Answer::Whole(bytes)])));
         }
     }
 }

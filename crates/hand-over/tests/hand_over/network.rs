@@ -294,7 +294,8 @@ impl Network {
                     .extend((0..self.disks.len() as u16).map(|to| (id, to, message.clone())));
             }
             Effect::Serve(to, request) => {
-                self.in_flight.push((id, to.0, serve(request, &store.reader)))
+                let replies = serve(request, &store.reader).into_iter();
+                self.in_flight.extend(replies.map(|reply| (id, to.0, reply)))
             }
             Effect::Append(record) => store.log.append(record).unwrap(),
             Effect::Sync(unsent) => validator.synced(unsent.sync(&mut store.log).unwrap()),

@@ -219,7 +219,9 @@ impl Peers {
                 for event in turn_of(mesh) {
                     let Event::Message(_, message) = event else { continue };
                     match Message::decode(&message).unwrap() {
-                        Message::Request(request) => send(mesh, serve(request, self)),
+                        Message::Request(request) => {
+                            serve(request, self).into_iter().for_each(|reply| send(mesh, reply))
+                        }
                         Message::Progress { height, .. } => {
                             self.greeted_at.store(height.0, Relaxed)
                         }
@@ -234,7 +236,7 @@ impl Peers {
     /// Each liar sends nine tenths of a long message and asks for pieces, and then all are silent for a second.
     fn lie(&self, meshes: &mut [Mesh]) {
         let bytes = vec![7; MAX_MESSAGE_BYTES - 64].into();
-        let long = Message::Reply(Reply { id: 0, answers: vec![Answer::Whole(bytes)] }).encode();
+        let long = Message::Reply(Reply::of(0, vec![Answer::Whole(bytes)])).encode();
         while !self.is_over.load(Relaxed) {
             meshes.iter_mut().for_each(|mesh| send(mesh, long.clone()));
             let sent = |mesh: &Mesh| mesh.traffic().sent_bytes - mesh.traffic().lost_bytes;

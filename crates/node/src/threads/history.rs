@@ -89,7 +89,9 @@ pub(crate) fn run(
         let come = first.into_iter().chain(asked.try_iter().take(QUEUED_REQUESTS));
         match turns.next(come) {
             Some((peer, Errand::Serve(request))) => {
-                ordering.send(Input::Served(peer, serve(request, store)));
+                for reply in serve(request, store) {
+                    ordering.send(Input::Served(peer, reply));
+                }
             }
             Some((_, Errand::Compare(shown))) => {
                 if let Some(witness) = Witness::compare(&shown, store, chain) {

@@ -84,19 +84,27 @@ fn a_reply_answers_what_fits_its_room_and_is_never_longer_than_it_cost() {
     let log = Logged((1..).zip([7, 7, 70, 70]).map(height).map(Arc::new).collect());
     let answered = |room, chunks: &[Chunk]| {
         let request = Request { id: u64::MAX, named: Height(0), room, chunks: chunks.to_vec() };
-        let (cost, reply) = (request.cost(), serve(request, &log));
-        assert!(reply.len() <= cost.min(crate::MAX_MESSAGE_BYTES));
-        let Ok(Message::Reply(reply)) = Message::decode(&reply) else { panic!("it is no reply") };
-        reply.answers.len()
+        let (cost, replies) = (request.cost(), serve(request, &log));
+        assert!(replies.iter().map(Bytes::len).sum::<usize>() <= cost);
+        replies.iter().fold(0, |answered, bytes| {
+            let Ok(Message::Reply(reply)) = Message::decode(bytes) else {
+                panic!("it is no reply")
+            };
+            assert!(bytes.len() <= crate::MAX_MESSAGE_BYTES && reply.skipped == answered);
+            answered + reply.answers.len()
+        })
     };
     let records = [1, 2, 3, 4, 5, 6].map(|height| Chunk::Item(Item::Record(Height(height))));
-    assert_eq!([0, 1, 1 << 20, usize::MAX].map(|room| answered(room, &records)), [0, 1, 2, 3]);
+    assert_eq!(
+        [0, 1, 1 << 20, Request::FULL_ROOM, usize::MAX].map(|room| answered(room, &records)),
+        [0, 1, 2, 3, 4]
+    );
     assert_eq!(answered(1 << 20, &records[4..]), 2);
     let body = Vec::from_iter((0..70).map(|index| Chunk::Body(Height(3), index)));
-    assert_eq!(answered(usize::MAX, &body), 15);
+    assert_eq!(answered(usize::MAX, &body), 30);
     // Each of these has a long height read, for an answer of one byte.
     let beyond = [3, 4].map(|height| Chunk::Body(Height(height), u32::MAX)).repeat(100);
-    assert_eq!(answered(usize::MAX, &beyond), 1);
+    assert_eq!(answered(usize::MAX, &beyond), 2);
 }
 
 #[test]

@@ -136,7 +136,7 @@ fn a_length_that_the_certified_header_does_not_bear_out_is_not_believed() {
             let certified = network.record(0, height).certified.clone();
             let outline = Outline::of(&vec![0; 60 << 20]);
             let answers = vec![Answer::Outlined { certified, outline, first: Default::default() }];
-            network.say(liar, absentee, Message::Reply(Reply { id: request.id, answers }));
+            network.say(liar, absentee, Message::Reply(Reply::of(request.id, answers)));
             asked.extend(request.chunks);
         }
     });

@@ -21,18 +21,16 @@ pub(super) struct Unchecked {
 impl CatchUp {
     /// Takes a reply, for a validator that is certified up to `tip`.
     pub(crate) fn reply(&mut self, peer: ValidatorId, reply: Reply, tip: Height, cx: &mut Context) {
+        if reply.has_more {
+            return self.take_first_of_two(peer, reply, tip, cx);
+        }
         let Some(chunks) = self.fetcher.answered(peer, reply.id) else { return };
         self.turned_to_heights.remove(peer);
         let is_mending = chunks.iter().all(|chunk| self.mending.needs(chunk.item()));
         if is_mending && reply.answers.iter().all(|answer| *answer == Answer::Lacking) {
             self.mending.lacking.insert(peer);
         }
-        let fits = ensure((1..=chunks.len()).contains(&reply.answers.len()));
-        let worth = fits.and_then(|()| {
-            chunks.into_iter().zip(reply.answers).try_fold(Worth::Empty, |worth, (chunk, it)| {
-                Ok(worth.max(self.take_answer(peer, chunk, it, tip, cx)?))
-            })
-        });
+        let worth = self.take_answers(peer, &chunks, reply, tip, cx);
         self.unchecked.entry(peer).or_default().worth = worth.unwrap_or(Worth::False);
         self.close_if_checked(peer, cx.now);
     }
@@ -50,6 +48,40 @@ impl CatchUp {
             download.add_piece(ticket, index, now);
         }
         self.take_verdict(ticket.peer, good, now);
+    }
+
+    /// Only heights come in two replies. They are checked at once, so a liar can send no number
+    /// of these that would wait in memory.
+    fn take_first_of_two(
+        &mut self,
+        peer: ValidatorId,
+        reply: Reply,
+        tip: Height,
+        cx: &mut Context,
+    ) {
+        let id = reply.id;
+        let Some(chunks) = self.fetcher.asked(peer, id) else { return };
+        let is_allowed = ensure(chunks.iter().all(|chunk| self.is_outlined(*chunk)));
+        if is_allowed.and_then(|()| self.take_answers(peer, &chunks, reply, tip, cx)).is_err() {
+            self.fetcher.answered(peer, id);
+            self.unchecked.entry(peer).or_default().worth = Worth::False;
+            self.close_if_checked(peer, cx.now);
+        }
+    }
+
+    fn take_answers(
+        &mut self,
+        peer: ValidatorId,
+        asked: &[Chunk],
+        reply: Reply,
+        tip: Height,
+        cx: &mut Context,
+    ) -> Result<Worth, Falsehood> {
+        let chunks = asked.get(reply.skipped..).unwrap_or_default();
+        ensure((1..=chunks.len()).contains(&reply.answers.len()))?;
+        chunks.iter().zip(reply.answers).try_fold(Worth::Empty, |worth, (chunk, answer)| {
+            Ok(worth.max(self.take_answer(peer, *chunk, answer, tip, cx)?))
+        })
     }
 
     fn take_answer(

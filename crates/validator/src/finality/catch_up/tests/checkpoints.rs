@@ -217,6 +217,16 @@ fn pieces_are_not_fetched_faster_than_they_are_checked() {
     assert_eq!(scene.wasted_downloads, 0);
 }
 
+#[test]
+fn pieces_do_not_come_in_more_than_one_reply() {
+    let mut scene = pruned(7, |_, _| true);
+    scene.within_s(2, |it| it.is_restoring, |_| HONEST);
+    scene.run_ms(2 * ROUND_TRIP_MS, |_| Act::HangUp(0));
+    scene.is_execution_stuck = true;
+    scene.run_ms(5000, |_| Act::Ramble);
+    assert!(scene.received_bytes > 100 << 20 && scene.tasks.is_empty());
+}
+
 /// The liars are always the first to say that they hold one. Each may waste one turn.
 #[test]
 fn pieces_that_are_too_long_for_a_reply_come_in_slices() {
@@ -247,7 +257,7 @@ fn a_wiped_archive_starts_from_the_base_of_a_migration_and_mends_the_heights_bel
     let genesis = Genesis { protocol_version: 9, ..fresh.chain.genesis().clone() };
     let old = Chain::new(genesis).unwrap();
     let mut past = Past::new(fresh.chain.clone());
-    past.fill_heights(20, 11_000);
+    past.fill_resume(3 << 20);
     let plan = Plan::after(&old, Header { extension: None, ..past.header(3) });
     let validators = (0..3).map(|id| (ValidatorId(id), plan.sign(&old, &key(id)))).collect();
     old.follow(HandOver { plan, validators, councillors: Vec::new() }.into()).unwrap();

@@ -38,6 +38,8 @@ enum Act {
     Stall,
     /// Drops its link, and links again.
     HangUp(u64),
+    /// Sends a true reply twenty times, and says each time that more follows.
+    Ramble,
     /// Gives this answer at once.
     Say(Answer),
 }
@@ -89,6 +91,7 @@ struct Scene {
     received_bytes: usize,
     /// How many downloads were given up after their manifests had come.
     wasted_downloads: u64,
+    has_left_a_download: bool,
     is_restoring: bool,
     checkpoint_taken: Option<u64>,
     mended: BTreeSet<u64>,
@@ -123,6 +126,7 @@ impl Scene {
             requests: 0,
             received_bytes: 0,
             wasted_downloads: 0,
+            has_left_a_download: false,
             is_restoring: false,
             checkpoint_taken: None,
             mended: BTreeSet::new(),
@@ -201,27 +205,39 @@ impl Scene {
             let copies = self.open.values().filter(|it| it.first() == request.chunks.first());
             // A checkpoint that is tried again may still be asked of those that stalled last time.
             let most = self.past.chain.committee().one_honest();
-            assert!(self.wasted_downloads > 0 || copies.count() <= most);
+            assert!(self.has_left_a_download || copies.count() <= most);
         }
         let (id, now_ms, count) = (request.id, self.now_ms, request.chunks.len());
         let Some(&first) = self.open.get(&peer).and_then(|it| it.first()) else { return };
         let history = Holding { past: &self.past, holds: &|item| (self.holds)(peer, item, now_ms) };
-        let say = |answers| Some(Message::Reply(Reply { id, answers }).encode());
-        let (delay_ms, reply) = match act(Asked { peer, first, now_ms, reached: self.reached() }) {
+        let say = |answers| vec![Message::Reply(Reply::of(id, answers)).encode()];
+        let (delay_ms, replies) = match act(Asked { peer, first, now_ms, reached: self.reached() })
+        {
             Act::Stall => return,
             _ if is_probe => (ROUND_TRIP_MS, say(Vec::new())),
-            Act::Serve(ms) => (ms, Some(serve(request, &history))),
-            Act::Drip(ms) => (ms, Some(serve(least(request), &history))),
+            Act::Serve(ms) => (ms, serve(request, &history)),
+            Act::Drip(ms) => (ms, serve(least(request), &history)),
             Act::Falsify(ms) => {
-                let mut reply = serve(least(request), &history).to_vec();
+                let mut reply = serve(least(request), &history)[0].to_vec();
                 *reply.last_mut().unwrap() ^= 1;
-                (ms, Some(reply.into()))
+                (ms, vec![reply.into()])
+            }
+            Act::Ramble => {
+                let Ok(Message::Reply(reply)) = Message::decode(&serve(request, &history)[0])
+                else {
+                    panic!("it is no reply")
+                };
+                self.open.remove(&peer);
+                (0, vec![Message::Reply(Reply { has_more: true, ..reply }).encode(); 20])
             }
             Act::Deny => (0, say(vec![Answer::Lacking; count])),
-            Act::HangUp(ms) => (ms, None),
+            Act::HangUp(ms) => {
+                return self.post.entry(peer).or_default().push_back((now_ms + ms, None));
+            }
             Act::Say(answer) => (0, say(vec![answer])),
         };
-        self.post.entry(peer).or_default().push_back((now_ms + delay_ms, reply));
+        let due = replies.into_iter().map(|reply| (now_ms + delay_ms, Some(reply)));
+        self.post.entry(peer).or_default().extend(due);
     }
 
     fn deliver(&mut self) {
@@ -239,7 +255,9 @@ impl Scene {
             self.link_free_at_us += bytes.len() as u64 / LINK_BYTES_PER_US;
             self.received_bytes += bytes.len();
             if let Ok(Message::Reply(reply)) = Message::decode(&bytes) {
-                self.open.remove(&peer);
+                if !reply.has_more {
+                    self.open.remove(&peer);
+                }
                 let tip = Height(self.reached());
                 self.catch_up.reply(ValidatorId(peer), reply, tip, &mut self.cx);
             }
@@ -266,6 +284,7 @@ impl Scene {
                 return self.catch_up.piece_checked(ticket, index, Past::is_true(&bytes), now);
             }
             Some(Task::Abandon) => {
+                self.has_left_a_download = true;
                 self.wasted_downloads += u64::from(std::mem::take(&mut self.is_restoring));
                 return;
             }

@@ -61,6 +61,12 @@ impl Past {
         self.fill_heights(1, 7_200);
     }
 
+    /// Makes each height this long with no batch, which suits either protocol.
+    pub(super) fn fill_resume(&mut self, bytes: usize) {
+        self.model.1 = vec![0; bytes].into();
+        self.fill_heights(0, 2);
+    }
+
     pub(super) fn fill_pieces(&mut self, bytes: usize) {
         self.piece = vec![1; bytes].into();
     }
