@@ -43,6 +43,7 @@ use tidewater_types::api::Code;
 
 use self::admit::Caller;
 pub use self::handle::{Backend, Handle, Reply, Stopped};
+pub use self::openapi::schemas;
 use self::party::{Party, Policy};
 use self::quota::{Class, Quota};
 pub use self::recent::{Certified, Recent};

@@ -6,6 +6,7 @@ mod council;
 mod demo;
 mod epochs;
 mod feed;
+mod gateway;
 mod localnet;
 mod migrate;
 mod node;
@@ -46,6 +47,8 @@ enum Command {
     Localnet(localnet::Options),
     /// Settles a cycle from a JSON Lines file, at most once for its id, and verifies its receipts.
     Submit(venue::submit::Options),
+    /// Serves one venue over plain HTTP, for programs in any language, until SIGTERM or SIGINT.
+    Gateway(gateway::Options),
     /// Settles one batch together with other venues, who each sign it.
     #[command(subcommand)]
     Cosign(venue::cosign::Step),
@@ -104,6 +107,7 @@ fn main() -> ExitCode {
         Command::Demo(options) => with_local_network(demo::run(&options)),
         Command::Localnet(options) => with_local_network(localnet::run(&options)),
         Command::Submit(options) => venue::submit::run(&options),
+        Command::Gateway(options) => gateway::run(&options),
         Command::Cosign(step) => venue::cosign::run(&step),
         Command::Withdraw(options) => venue::withdraw::run(&options),
         Command::Mandate(options) => venue::mandate::run(&options),

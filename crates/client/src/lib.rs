@@ -80,6 +80,7 @@ pub use remote::{Heights, Proved, Remote, Replies};
 pub use routing::Escape;
 pub use sender::{Sender, Settlement};
 pub use statement::{
-    Cause, Movement, Page, Statement, for_each_movement, for_each_movement_by_trade, movements,
+    Cause, Failed, Movement, Page, Statement, for_each_movement, for_each_movement_by_trade,
+    movements,
 };
-pub use venue::{Netting, Venue};
+pub use venue::{Netting, Paid, Venue};

@@ -64,6 +64,25 @@ impl Cause {
     }
 }
 
+/// A transaction, or a trade of a `net`, that committed and failed.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+pub struct Failed {
+    /// The position of its transaction.
+    pub position: Position,
+    /// The venue that signed the transaction, or drafted it.
+    pub signer: VenueId,
+    /// The signer's nonce.
+    pub nonce: Nonce,
+    /// Its place in its `net`, from 0.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub trade: Option<usize>,
+    /// Why it failed.
+    pub outcome: Outcome,
+    /// What the signer called it.
+    #[serde(rename = "ref", skip_serializing_if = "Option::is_none")]
+    pub reference: Option<Reference>,
+}
+
 /// The movements of one height.
 #[derive(Clone, Debug)]
 pub struct Page {
@@ -71,6 +90,8 @@ pub struct Page {
     pub certified: Arc<CertifiedHeader>,
     /// The movements, in order. There may be none.
     pub movements: Vec<Movement>,
+    /// What the venue signed or co-signed that failed, and so moved nothing, in order.
+    pub failures: Vec<Failed>,
 }
 
 impl Page {
@@ -104,6 +125,11 @@ impl Client {
 }
 
 impl Statement {
+    /// Goes on from the height `cursor`, and keeps what it has learnt of who keeps which account.
+    pub fn seek(&mut self, cursor: Height) {
+        (self.log, self.current) = (self.client.log(LogStart::Height(cursor)), None);
+    }
+
     /// The next height's page. Nothing is lost if it fails, or if the future is dropped.
     pub async fn next(&mut self) -> Result<Page, Error> {
         let record = match &self.current {
@@ -111,6 +137,7 @@ impl Statement {
             None => self.current.insert(self.log.next().await?),
         };
         let (certified, mut movements) = (record.certified.clone(), movements(record));
+        let failures = failures(record, self.venue);
         self.keepers.learn(&self.client, movements.iter().map(|moved| moved.account)).await?;
         movements.retain_mut(|moved| {
             let keeper;
@@ -118,7 +145,7 @@ impl Statement {
             keeper == self.venue
         });
         self.current = None;
-        Ok(Page { certified, movements })
+        Ok(Page { certified, movements, failures })
     }
 }
 
@@ -151,6 +178,33 @@ pub fn movements(record: &HeightRecord) -> Vec<Movement> {
                     });
                 },
             );
+        }
+    }
+    all
+}
+
+fn failures(record: &HeightRecord, venue: VenueId) -> Vec<Failed> {
+    let signed = record.batches.iter().filter(|batch| batch.signers().contains(venue));
+    let signed: HashMap<_, _> = signed.map(|batch| (batch.digest(), batch)).collect();
+    let mut all = Vec::new();
+    for result in &record.results {
+        let transactions = signed.get(&result.batch).into_iter().flat_map(|one| one.instructions());
+        for (index, (one, outcome)) in (0..).zip(transactions.zip(result.outcomes.iter())) {
+            let (position, nonce) = (result.first_position + index, result.first_nonce + index);
+            let mut note = |trade, outcome, reference| {
+                if matches!(outcome, Outcome::Failed(_)) {
+                    let signer = result.venue;
+                    all.push(Failed { position, signer, nonce, trade, outcome, reference });
+                }
+            };
+            let Outcome::Netted(netted) = outcome else {
+                note(None, outcome, one.reference);
+                continue;
+            };
+            let trades = netted.trades.iter().zip(references_of_trades(&one.transaction));
+            for (trade, (outcome, own)) in trades.enumerate() {
+                note(Some(trade), outcome, own.or_else(|| one.reference.clone()));
+            }
         }
     }
     all

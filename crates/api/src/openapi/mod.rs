@@ -80,8 +80,7 @@ pub(super) async fn description(api: Api) -> Response {
 fn describe(policy: Policy) -> Value {
     let mut description = json!(Description::openapi());
     declare_authentication(&mut description, policy);
-    count_tuples(&mut description);
-    spell_out_instruction(&mut description["components"]["schemas"]);
+    description["components"]["schemas"] = schemas();
     description
 }
 
@@ -121,6 +120,15 @@ fn declare_authentication(description: &mut Value, policy: Policy) {
             });
         }
     }
+}
+
+/// The description's JSON schemas by name, for another API that returns the same types.
+pub fn schemas() -> Value {
+    let mut description = json!(Description::openapi());
+    count_tuples(&mut description);
+    let mut schemas = description["components"]["schemas"].take();
+    spell_out_instruction(&mut schemas);
+    schemas
 }
 
 /// Gives each kind of transaction its own `ref`, and its fields a name. Generators cannot join

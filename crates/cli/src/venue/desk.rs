@@ -1,6 +1,6 @@
 //! What every command that signs for a venue has: its key, its journal, and an id for the job.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
@@ -65,24 +65,22 @@ impl Desk {
     pub fn load(&self) -> Result<Signer<'_>, Failure> {
         let id = parse_id(&self.id)?;
         let chain = self.genesis.load()?;
-        let key = KeyFile::load_for(&self.key, &chain)?;
-        let Some(venue) = chain.genesis().venues.iter().position(|one| *one == key.public()) else {
-            let message = format!(
-                "{} is not the key of a venue in the genesis; a read key cannot sign",
-                self.key.display()
-            );
-            return Err(Failure::new("unknown_venue", message));
-        };
-        Ok(Signer {
-            desk: self,
-            chain,
-            venue: VenueId(venue as u16),
-            key,
-            id,
-            valid_for: None,
-            trusts_chain_time: false,
-        })
+        let (venue, key) = load_venue_key(&self.key, &chain)?;
+        Ok(Signer { desk: self, chain, venue, key, id, valid_for: None, trusts_chain_time: false })
     }
+}
+
+/// Reads a key, and finds the venue whose key it is.
+pub fn load_venue_key(path: &Path, chain: &Chain) -> Result<(VenueId, SecretKey), Failure> {
+    let key = KeyFile::load_for(path, chain)?;
+    let Some(venue) = chain.genesis().venues.iter().position(|one| *one == key.public()) else {
+        let message = format!(
+            "{} is not the key of a venue in the genesis; a read key cannot sign",
+            path.display()
+        );
+        return Err(Failure::new("unknown_venue", message));
+    };
+    Ok((VenueId(venue as u16), key))
 }
 
 impl Signer<'_> {
@@ -117,6 +115,11 @@ impl Signer<'_> {
 }
 
 impl Open {
+    /// A job that begins now.
+    pub fn new(venue: Venue, id: u64, timeout: Duration) -> Self {
+        Self { venue, id, deadline: Instant::now() + timeout, timeout }
+    }
+
     /// Waits for `work` on the job's id. One that is only read from the journal has no time limit.
     pub async fn in_time<T>(
         &self,

@@ -3,7 +3,7 @@
 pub mod access;
 mod assets;
 pub mod cosign;
-mod cycle_file;
+pub mod cycle_file;
 pub mod desk;
 pub mod mandate;
 pub mod read;

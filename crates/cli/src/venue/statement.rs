@@ -145,7 +145,7 @@ fn print(page: &Page, assets: &[Asset], format: Format) -> io::Result<()> {
 }
 
 /// Where to go on from a cursor that was saved when `epoch` was the newest.
-fn cross_hand_overs(
+pub fn cross_hand_overs(
     chain: &Chain,
     (mut cursor, epoch): (Height, Epoch),
 ) -> Result<Height, Failure> {
@@ -155,8 +155,8 @@ fn cross_hand_overs(
         if hand_over.plan.gives_up {
             let message = format!(
                 "since the cursor was saved, the chain has given heights up and gone on from height \
-                 {base}. Movements that were printed above that, or on a fork below it, did not \
-                 happen. Remove the cursor, and pass --from"
+                 {base}. Movements that were read above that, or on a fork below it, did not \
+                 happen. Drop the cursor, and start again from a height"
             );
             return Err(Failure::new("given_up", message));
         }

@@ -51,7 +51,7 @@ pub struct Options {
 }
 
 #[derive(Serialize)]
-struct Report {
+pub struct Report {
     venue: VenueId,
     id: String,
     run: Run,
@@ -93,8 +93,7 @@ pub enum Fate {
 /// Fails unless every batch committed. A committed transaction may still have a failed outcome.
 pub fn run(options: &Options) -> ExitCode {
     let report = submit(options);
-    let is_lost = |fate: &Fate| !matches!(fate, Fate::Committed(_));
-    let any_lost = report.as_ref().is_ok_and(|report| report.batches.iter().any(is_lost));
+    let any_lost = report.as_ref().is_ok_and(|report| report.first_lost().is_some());
     let code = options.format.finish(report);
     if any_lost { ExitCode::FAILURE } else { code }
 }
@@ -108,11 +107,23 @@ fn submit(options: &Options) -> Result<Report, Failure> {
     if let Some(folder) = &options.receipts {
         create_folder(folder, 0o777).map_err(|why| unwritable(folder, why))?;
     }
-    signer.online(async |open| settle(options, &open, cycle, lines).await)
+    let telling = Telling {
+        receipts: options.receipts.as_deref(),
+        format: options.format,
+        is_netted: options.net,
+    };
+    signer.online(async |open| settle(&telling, &open, cycle, lines).await)
 }
 
-async fn settle(
-    options: &Options,
+/// How a cycle's answers are kept and told.
+pub struct Telling<'a> {
+    pub receipts: Option<&'a Path>,
+    pub format: Format,
+    pub is_netted: bool,
+}
+
+pub async fn settle(
+    telling: &Telling<'_>,
     open: &Open,
     cycle: Cycle,
     lines: Vec<usize>,
@@ -129,7 +140,7 @@ async fn settle(
         Stage::New if !settled.iter().any(paid_before) => Run::New,
         _ => Run::Resumed,
     };
-    let keep = |one| Fate::keep(venue.client(), one, options.receipts.as_deref());
+    let keep = |one| Fate::keep(venue.client(), one, telling.receipts);
     let wait_ms = started.elapsed().as_millis();
     let mut batches: Vec<_> = settled.iter().map(keep).collect::<Result<_, _>>()?;
     let (mut lines, mut failures, mut trades) = (lines.into_iter(), Vec::new(), Vec::new());
@@ -138,10 +149,10 @@ async fn settle(
         if let Fate::Committed(summary) = fate {
             summary.lines = lines;
             failures.extend(summary.failures());
-            trades.extend(options.format.json.then(|| summary.trades()).into_iter().flatten());
+            trades.extend(telling.format.json.then(|| summary.trades()).into_iter().flatten());
         }
     }
-    if !options.format.json {
+    if !telling.format.json {
         let summaries = batches.iter_mut().filter_map(|fate| match fate {
             Fate::Committed(summary) => Some(summary.learn_assets(venue.client())),
             _ => None,
@@ -158,9 +169,16 @@ async fn settle(
         failures,
         trades,
         items: settled.iter().map(|one| one.batch.item_count()).sum(),
-        is_netted: options.net,
+        is_netted: telling.is_netted,
         unfinished: venue.unfinished().await.iter().map(u64::to_string).collect(),
     })
+}
+
+impl Report {
+    /// The first batch that did not commit.
+    pub fn first_lost(&self) -> Option<&Fate> {
+        self.batches.iter().find(|fate| !matches!(fate, Fate::Committed(_)))
+    }
 }
 
 impl Fate {

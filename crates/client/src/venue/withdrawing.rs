@@ -7,13 +7,14 @@ use std::ops::RangeInclusive;
 use std::slice;
 
 use futures_util::future::join_all;
-use tidewater_types::api::{Lookup, NonceRead};
+use tidewater_types::api::NonceRead;
 use tidewater_types::protocol::{CYCLE_NONCES, SPARE_LIMIT};
 use tidewater_types::state::VenueState;
-use tidewater_types::{Batch, Digest, Height, Nonce, Part, Transaction};
+use tidewater_types::{Batch, Digest, Nonce, Part, Transaction};
 
 use super::Venue;
-use super::takers::{NO_CYCLE, has_room, spent_of};
+use super::paid::payments;
+use super::takers::{NO_CYCLE, has_room};
 use crate::id::check_id;
 use crate::journal::Taker;
 use crate::sender::Course;
@@ -40,11 +41,13 @@ impl Venue {
             // A draft here may lack signatures, which the batch that committed has.
             let mut known = self.use_up(id..=id).await?;
             known.extend(recorded.signed.into_iter().filter(|it| it.signature_count() == 1));
-            let found = self.or_used_before(id, self.all_takers(id, &known).await).await;
+            let found = self
+                .or_used_before(id, self.takers_of(id, &[Nonce::all_of(id)], &known).await)
+                .await;
             takers = self.forget_if_over(id, found).await?;
             self.record_takers(id, takers.clone()).await?;
         }
-        Ok(takers.iter().filter(|taker| !taker.is_withdrawal()).map(Taker::paid).collect())
+        Ok(payments(&takers))
     }
 
     /// Ends all these ids, as [`Venue::withdraw`] would, without asking what was paid under them.
@@ -101,25 +104,6 @@ impl Venue {
             }
         }
         Ok(batches)
-    }
-
-    /// Every batch that took nonces of `id`, which this client has seen wholly used.
-    async fn all_takers(&self, id: u64, known: &[Batch]) -> Result<Vec<Taker>, Error> {
-        let (mut nonce, last) = Nonce::all_of(id).into_inner();
-        let mut receipts = Vec::new();
-        loop {
-            let lookup = self.client().at_least(Height(0)).lookup(self.id(), nonce).await?;
-            let Lookup::Committed(receipt) = lookup else {
-                unreachable!("no read goes back behind a verified height")
-            };
-            self.note_fetched();
-            let reached = *spent_of(&receipt, self.id()).end();
-            receipts.push(receipt);
-            if reached >= last {
-                return self.takers(id, receipts, known).await;
-            }
-            nonce = reached + 1;
-        }
     }
 
     /// Whether `takers`, which are in order, took every nonce of `id`.

@@ -2,7 +2,7 @@
 //!
 //! The batch uses up each signer's id, so whatever fails, running the same command again mends it.
 
-mod review;
+pub mod review;
 
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
@@ -174,7 +174,7 @@ fn draft(options: &DraftOptions) -> Result<Written, Failure> {
     })
 }
 
-fn parse_cosigner(text: &str) -> Result<(VenueId, u64), Failure> {
+pub fn parse_cosigner(text: &str) -> Result<(VenueId, u64), Failure> {
     let named = text.split_once(':').and_then(|(venue, id)| Some((venue.parse().ok()?, id)));
     let Some((venue, id)) = named else {
         let message = format!(

@@ -1,0 +1,162 @@
+//! `tidewater gateway`: one venue's commands behind plain HTTP, on the venue's own machine.
+//!
+//! Each route calls the code of the matching command, so it verifies the same things and gives the
+//! same JSON. The gateway keeps nothing but the journal, which is a cache. It may be killed at any
+//! moment, and any number may run for one venue: callers repeat their requests under the same ids.
+
+mod cycles;
+mod events;
+mod guard;
+mod monitor;
+mod openapi;
+mod reply;
+mod trades;
+
+use std::net::SocketAddr;
+use std::path::PathBuf;
+use std::process::ExitCode;
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::extract::{DefaultBodyLimit, State};
+use axum::middleware::from_fn_with_state;
+use axum::routing::{get, post, put};
+use axum::serve::ListenerExt;
+use axum::{Json, Router};
+use tidewater_client::{Client, Sender, Venue};
+use tidewater_node::start_logging;
+use tidewater_types::api::Identity;
+use tidewater_types::{AccountId, Nonce};
+use tokio::net::TcpListener;
+use tokio::signal::unix::{SignalKind, signal};
+
+use self::guard::Token;
+use self::reply::Segment;
+use crate::output::{Failure, Format};
+use crate::venue::Genesis;
+use crate::venue::desk::load_venue_key;
+use crate::venue::read::{AccountReport, account_report};
+
+/// The largest body: 512 bytes for each of the most transactions that a cycle can have.
+const MAX_BODY_BYTES: usize = 512 << 20;
+
+#[derive(clap::Args)]
+pub struct Options {
+    #[command(flatten)]
+    genesis: Genesis,
+    /// The venue's key file.
+    #[arg(long, value_name = "FILE")]
+    key: PathBuf,
+    /// A file that keeps your batches and receipts, and is made if it is missing. Each gateway needs
+    /// its own.
+    #[arg(long, value_name = "FILE")]
+    journal: PathBuf,
+    /// Where to listen. Nothing is encrypted, so any address but loopback shows the token to that
+    /// network.
+    #[arg(long, value_name = "ADDRESS", default_value = "127.0.0.1:7400")]
+    listen: String,
+    /// The file with the token that callers must send, which is made if it is missing. By default it
+    /// is the journal's name with `.token` added.
+    #[arg(long, value_name = "FILE")]
+    token_file: Option<PathBuf>,
+    /// Answers `unanswered` when no receipt has come for this many seconds.
+    #[arg(long, value_name = "SECONDS", default_value_t = 120)]
+    timeout: u32,
+    /// Signs drafts even if their deadlines are too distant by this machine's clock. Pass it only if
+    /// that clock is known to be slow.
+    #[arg(long)]
+    trust_chain_time: bool,
+}
+
+/// What every route shares.
+struct Gateway {
+    venue: Venue,
+    token: Token,
+    timeout: Duration,
+    statement: events::IdleStatement,
+    monitor: monitor::Monitor,
+}
+
+type Shared = State<Arc<Gateway>>;
+
+pub fn run(options: &Options) -> ExitCode {
+    start_logging();
+    let runtime = tokio::runtime::Runtime::new().map_err(system);
+    let ending = runtime.and_then(|runtime| runtime.block_on(serve(options)));
+    Format { json: false }.finish(ending.map(|()| "stopped"))
+}
+
+async fn serve(options: &Options) -> Result<(), Failure> {
+    let chain = options.genesis.load()?;
+    let (id, key) = load_venue_key(&options.key, &chain)?;
+    let (listener, address) = listen(&options.listen).await?;
+    let identity = Identity::venue(&chain, key.clone());
+    let settings = tidewater_client::Options { identity, ..Default::default() };
+    let sender = Sender::new(Client::connect(chain, settings).await?, id, key, Nonce(0))?;
+    let sender = sender.trust_chain_time(options.trust_chain_time);
+    let venue = Venue::open_with(sender, &options.journal)?;
+    let beside_journal = || options.journal.with_added_extension("token");
+    let token_file = options.token_file.clone().unwrap_or_else(beside_journal);
+    let gateway = Gateway {
+        venue,
+        token: Token::load_or_make(&token_file)?,
+        timeout: Duration::from_secs(options.timeout.into()),
+        statement: Default::default(),
+        monitor: Default::default(),
+    };
+    let mut terminate = signal(SignalKind::terminate()).map_err(system)?;
+    let mut interrupt = signal(SignalKind::interrupt()).map_err(system)?;
+    println!("venue {id}, with the token in {}, is at http://{address}", token_file.display());
+    let listener = listener.tap_io(|socket| _ = socket.set_nodelay(true));
+    tokio::select! {
+        ended = axum::serve(listener, routes(gateway.into())) => ended.map_err(system),
+        _ = terminate.recv() => Ok(()),
+        _ = interrupt.recv() => Ok(()),
+    }
+}
+
+async fn listen(address: &str) -> Result<(TcpListener, SocketAddr), Failure> {
+    let refused = |why| Failure::new("cannot_listen", format!("cannot listen on {address}: {why}"));
+    let listener = TcpListener::bind(address).await.map_err(refused)?;
+    let address = listener.local_addr().map_err(refused)?;
+    if !address.ip().is_loopback() {
+        tracing::warn!(
+            "{address} is not loopback, and whoever can read its traffic can move money"
+        );
+    }
+    Ok((listener, address))
+}
+
+fn routes(gateway: Arc<Gateway>) -> Router {
+    let unknown = async || Failure::new("unknown_path", "no such path; see /openapi.json");
+    let wrong = async || Failure::new("method_not_allowed", "wrong method; see /openapi.json");
+    Router::new()
+        .route("/cycles", get(cycles::unfinished))
+        .route("/cycles/{id}", put(cycles::settle).get(cycles::look_up).delete(cycles::withdraw))
+        .route("/cycles/{id}/receipts", get(cycles::receipts))
+        .route("/trades/{id}/draft", put(trades::draft))
+        .route("/drafts/review", post(trades::review))
+        .route("/trades/{id}/signature", put(trades::sign))
+        .route("/trades/{id}", put(trades::settle))
+        .route("/accounts/{number}", get(account))
+        .route("/events", get(events::page))
+        .route("/metrics", get(monitor::metrics))
+        .route("/health", get(monitor::health))
+        .route("/openapi.json", get(Json(Arc::new(openapi::describe()))))
+        .fallback(unknown)
+        .method_not_allowed_fallback(wrong)
+        .layer(DefaultBodyLimit::max(MAX_BODY_BYTES))
+        .layer(from_fn_with_state(gateway.clone(), guard::admit))
+        .layer(from_fn_with_state(gateway.clone(), monitor::count))
+        .with_state(gateway)
+}
+
+async fn account(gateway: Shared, Segment(text): Segment) -> Result<Json<AccountReport>, Failure> {
+    let message = "an account is a whole number from 0 to 4294967295";
+    let number = text.parse().map_err(|_| Failure::new("bad_request", message))?;
+    account_report(gateway.venue.client(), AccountId(number)).await.map(Json)
+}
+
+fn system(error: impl ToString) -> Failure {
+    Failure::new("system", error)
+}

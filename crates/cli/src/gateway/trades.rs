@@ -1,0 +1,104 @@
+//! `/trades`: the steps of `tidewater cosign`. A draft travels as the bytes of its file.
+
+use std::time::Duration;
+
+use axum::Json;
+use axum::response::Response;
+use bytes::Bytes;
+use serde::Deserialize;
+use tidewater_client::{Consent, Draft, Error};
+use tidewater_types::Wire;
+use tokio::task::block_in_place;
+
+use super::Shared;
+use super::reply::{Body, Parameters, to_the_end, unless_lost};
+use crate::output::Failure;
+use crate::venue::cosign::parse_cosigner;
+use crate::venue::cosign::review::Review;
+use crate::venue::cycle_file::CycleFile;
+use crate::venue::desk::Open;
+use crate::venue::submit::Fate;
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Offer {
+    cosigners: String,
+    valid_for: Option<u64>,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Agreement {
+    agree: String,
+    max_valid_for: Option<u64>,
+    #[serde(default)]
+    allow_after: bool,
+    #[serde(default)]
+    allow_renewal: bool,
+}
+
+#[derive(Default, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Ending {
+    allow_renewal: bool,
+}
+
+pub async fn draft(
+    open: Open,
+    Parameters(offer): Parameters<Offer>,
+    Body(body): Body,
+) -> Result<Bytes, Failure> {
+    let transactions = block_in_place(|| CycleFile::parse(&body, "the body"))?.transactions;
+    let mut cosigners: Vec<_> =
+        offer.cosigners.split(',').map(parse_cosigner).collect::<Result<_, _>>()?;
+    cosigners.sort_unstable();
+    let valid_for = offer.valid_for.map_or(Draft::USUAL_LIFE, Duration::from_secs);
+    let drafted = open.venue.draft(open.id, transactions, &cosigners, valid_for);
+    Ok(open.before_deadline(drafted).await?.encode())
+}
+
+pub async fn review(gateway: Shared, Body(body): Body) -> Result<Json<Review>, Failure> {
+    let (chain, reader) = (gateway.venue.client().chain().clone(), gateway.venue.id());
+    Ok(Json(Review::new(&decode(&body)?, chain, reader).map_err(Error::from)?))
+}
+
+pub async fn sign(
+    open: Open,
+    Parameters(terms): Parameters<Agreement>,
+    Body(body): Body,
+) -> Result<Bytes, Failure> {
+    let draft = decode(&body)?;
+    if draft.batch().digest().to_string() != terms.agree {
+        let message = "the body is not the draft that you agreed to; review it again";
+        return Err(Failure::new("bad_draft", message));
+    }
+    let consent = Consent {
+        longest: terms.max_valid_for.map_or(Consent::DEFAULT.longest, Duration::from_secs),
+        after: terms.allow_after,
+        renewal: terms.allow_renewal,
+    };
+    Ok(open.before_deadline(open.venue.cosign(open.id, &draft, consent)).await?.encode())
+}
+
+pub async fn settle(
+    open: Open,
+    Parameters(ending): Parameters<Ending>,
+    Body(body): Body,
+) -> Result<Response, Failure> {
+    let draft = (!body.is_empty()).then(|| decode(&body)).transpose()?;
+    to_the_end(async move {
+        let (venue, drafts) = (&open.venue, draft.as_slice());
+        let settled = match ending.allow_renewal {
+            true => open.in_time(venue.conclude_allowing_renewal(open.id, drafts)).await?,
+            false => open.in_time(venue.conclude(open.id, drafts)).await?,
+        };
+        let fate = Fate::keep(venue.client(), &settled, None)?;
+        Ok(unless_lost(&fate, Some(&fate)))
+    })
+    .await
+}
+
+fn decode(body: &Bytes) -> Result<Draft, Failure> {
+    let refuse = |why| Failure::new("bad_draft", format!("the body is not a draft: {why}"));
+    Draft::decode(body).map_err(refuse)
+}
