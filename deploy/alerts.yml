@@ -40,12 +40,6 @@ groups:
         labels: { severity: page }
         annotations: { summary: It signs nothing and counts among the f., runbook: A lost disk }
 
-      - alert: OverrideLeftOn
-        expr: tidewater_trusts_forgotten_peers == 1 and tidewater_serves_reads == 1
-        for: 10m
-        labels: { severity: page }
-        annotations: { summary: Remove trust_forgotten_peers and restart., runbook: A stalled chain }
-
       - alert: DiskFilling
         expr: predict_linear(tidewater_disk_free_bytes[30m], 6 * 3600) < 0 or tidewater_disk_free_bytes < 2e9
         for: 10m

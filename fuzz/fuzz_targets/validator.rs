@@ -48,9 +48,6 @@ fn start() -> Validator {
             ..Tuning::default()
         },
         shares: [].into(),
-        trust_forgotten_peers: false,
-        wait_for_height: None,
-        given_up_before: Default::default(),
         lift_history_bound: false,
         archive: false,
     };
@@ -63,7 +60,6 @@ fn start() -> Validator {
         core,
         parcels,
         stripes: Vec::new(),
-        awaited: None,
         witness: None,
     };
     let mut validator = Validator::new(config, recovered, at(0));

@@ -10,19 +10,18 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 |  | What happened | State | What the fix cost |
 | --- | --- | --- | --- |
 | B3 | [Liars that led every third round halted the chain](ordering/B3-liars-lead-every-third-round.md) | partly mended | protocol: the ordering state holds a drawn seed. The graph may hold 294 rounds at 150 validators, and not 192. In a stall every vertex is echoed. |
-| B6 | [One liar and one failed disk stopped the heights for ever](disks/B6-lost-parcel-halts.md) | partly mended | protocol change; speed: a parcel waits for one more acknowledgement below ten validators, and at `n = 3f + 1` while `f` are absent |
 | C5 | [Liars can make a cycle wait for longer than 6 s](ordering/C5-waits-over-six-seconds.md) | partly mended | none beyond that of lockstep |
 | D4 | [Liars could take a validator past 800 MB through its links](ordering/D4-link-memory.md) | partly mended | version 5 of the links; a message of over 218 KiB may wait for another lane's; an answer may be dropped when peers leave 32 MiB unread; the advice is 8 GiB for everything, and no longer 2 GB |
 | D6 | [Overload alone took validators past their bound on memory](mempool/D6-overload-memory.md) | partly mended | the heap grows by small pages after the start, which an earlier trial put at 3% of the processor time, and 14% under `pests`; beyond 8 MiB, batches that wait are decoded again, which by an earlier measure is about 20 ns a transaction |
 | H13 | [Beyond its capacity, a chain that is short of CPU commits less](mempool/H13-overload-collapses.md) | partly mended | while 4 MiB are under way, liars can add 16 rounds to the wait of a batch that they sit on, or 32 with a hostile venue; at 200,000 tx/s among 13, `smother` took p99 from 2.1 to 3.2 s, and at 40,000 nothing changed |
 | P13 | [More than f lost disks stop the chain, and the override could contradict receipts](disks/P13-more-than-f-lost-disks.md) | partly mended | none beyond that of A4 |
+| H17 | [Liars could stretch the fetching of a checkpoint, and of long heights](catching-up/H17-stretched-catching-up.md) | partly mended | with no liars, heights of 40 MiB took 440 s to fetch and not 244 (at the default limit of 16 MiB, no longer than before); one more long answer may be in memory; with no liars, a checkpoint that few peers hold took 160 s and not 132 beside other offers |
 | S4 | [A copy of a credential from the future works after a restart](api/S4-credential-from-the-future.md) | partly mended | a file in the data folder, of up to about 220 kB for each venue, and an unsynced write for each signed credential |
 | S5 | [A flood from many addresses can keep a venue's new connections out](api/S5-floods-from-many-addresses.md) | partly mended | while over 256 addresses hold strangers' connections, one from a new address waits in line, about 2 ms for each address ahead of it |
 |  | [Hostile venues make an honest venue's reads take many times as long](api/reads-wait-beside-hostile-venues.md) | partly mended | one more thread, which took 2 to 7 MB; the API can now take about 1.4 cores and not one, beside its workers; speed: forty venues that read as fast as they could got a third fewer answers on an overloaded machine |
 |  | [With 150 validators on one disk, a cycle is no longer always final in under a second](disks/a-third-sync-slows-a-shared-disk.md) | open | none yet |
 |  | [One lost disk beside `f` convicted liars stopped the chain, though they went on signing](disks/convicts-beside-a-lost-disk.md) | partly mended | none within `f` faults. Beyond them, liars can have up to a third of a stock cited by each honest validator, and by arithmetic prolong that stall by up to 14 minutes |
 |  | [A liar that alone holds certified heights can stretch a start by 30 s for each](disks/dripped-heights.md) | open | none |
-|  | [A liar that shows lost rounds one by one delays the override by five minutes for each](disks/dripped-rounds.md) | open | none |
 |  | [`history restore` takes another history if it has nothing to hold it against](disks/restore-across-a-gap.md) | partly mended | files that do not join an archive's heights need `--across-gap`, so after a checkpoint a restore must wait until the export has reached it. A validator stops if a height that it logs does not join its neighbours, and may read two heights to see that |
 |  | [Liars that hold many of a venue's batches can use up its rate limit](mempool/liars-use-up-a-venues-limit.md) | partly mended | all carriers together may send one `venue_window_mb` of a venue's in 64 rounds although it is over its limit; for 1,024 rounds after a lapse a flood gets up to about 20% more in a model, and on a full chain it can have twice as much under way |
 |  | [A venue can put honest carriers in debt by handing the same batch to all of them](mempool/one-batch-indebts-every-carrier.md) | open | none yet |
@@ -163,9 +162,11 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 | A6 | [A recovery found a second payment, hid it, and advised a third](disks/A6-hidden-conflict.md) | mended | none beyond those of A1 |
 | A8 | [Damage to restored history was never reported or mended](disks/A8-restored-heights-rot.md) | mended | none |
 | A9 | [One bad bit in an index made a sound segment `not_held` for ever](disks/A9-damaged-index.md) | mended | rebuilding reads the segment once, up to 64 MiB, on the thread that serves history to peers |
+| B6 | [One liar and one failed disk stopped the heights for ever](disks/B6-lost-parcel-halts.md) | mended | protocol change; speed: a parcel waits for one more acknowledgement below ten validators, and at `n = 3f + 1` while `f` are absent |
 | D11 | [An archive kept liars' junk for ever](disks/D11-archive-keeps-junk.md) | mended | an archive writes the heights of a segment a second time if they are under half of it, which at 150 validators is usual |
 | H18 | [Liars' junk pushed committed history off the disk](disks/H18-junk-shortens-history.md) | mended | a full folder rewrites the segments that are mostly not heights, as an archive does, and so keeps more files |
 | P12 | [Damage to the last write, with a loss of power, passed for an old disk](disks/P12-damaged-last-write.md) | mended | speed: each proposal waits for a second `fdatasync`, which took 0.9 ms beside the log's 1.7 on a busy virtual disk |
+| P13 | [More than f lost disks stop the chain, and the override could contradict receipts](disks/P13-more-than-f-lost-disks.md) | mended | none beyond that of A4 |
 | R9 | [A validator that an old disk image led to sign twins served no reads for minutes](disks/R9-convicted-serves-no-reads.md) | mended | none |
 |  | [A peer on an old image, beside f liars, made a convict serve old reads](disks/a-convict-believes-an-old-peer.md) | mended | none |
 |  | [One dropped challenge kept a validator that is never cited from serving reads](disks/a-dropped-challenge-keeps-reads-shut.md) | mended | a challenge of a few bytes each second to a linked peer that has not answered, or has forgotten |
@@ -179,6 +180,7 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 |  | [Three kinds of copied folder passed for the validator's own](disks/copies-pass-for-images.md) | mended | speed: each sync also makes a file and syncs the folder, which added 1.4 to 10 ms in a script of those calls, on a busy virtual disk, and 24 to 44 ms to a cycle's p99 at 31 validators, and about 240 ms at 150 on one disk, which takes it past a second; availability: a real chain's validator refuses a file system with no times of birth, and a folder that is moved to another file system before its first start counts as a lost disk |
 |  | [Three more kinds of copied folder passed for the validator's own](disks/copies-without-a-birth-pass.md) | mended | availability: on a real chain, a watermark that is missing, or whose note of its birth is damaged, counts as a lost disk, and so does a crash in the first sync after hard links were made |
 |  | [Damage to both the end of the log and the watermark passed for a torn tail](disks/damaged-tail-and-watermark.md) | mended | availability: a validator whose watermark is damaged or removed just after a loss of power may count as a damaged disk |
+|  | [A liar that shows lost rounds one by one delays the override by five minutes for each](disks/dripped-rounds.md) | mended | none |
 |  | [Old images forked beside a peer that held later heights, and none of their vertices](disks/images-contradict-a-peer-without-vertices.md) | mended | availability: a start waits up to 2 s for heights that any peer claims; a true certificate whose heights are held back delays it by 30 s, if it is over 16 heights above its own; one that far behind catches up before it is cleared to sign |
 |  | [Liars that echoed a lone peer's height cut the wait for it to 2 s](disks/liars-echo-a-lone-peer.md) | mended | availability: any validator that starts over 16 heights behind is cleared to sign only once it has the heights that it was shown, or none has come for 30 s |
 |  | [Liars could still use up the override's wait for the only disk](disks/liars-use-up-the-wait-for-the-only-disk.md) | mended | none, since a later fix has replaced this one |

@@ -109,6 +109,7 @@ They are numbered in order of time. `scripts/check_journal.py --write` makes thi
 | 074 | [Timers in one table](074-timers-in-one-table.md) | Every timer is a key of one table in the config, under its field's name. | in force |
 | 081 | [New formats run on test chains until their migration exists](081-previews.md) | A test chain's genesis may turn on parts of the next protocol by name, and a real chain refuses them. | in force |
 | 083 | [Exports from a checkpoint, and archives by default](083-exports-from-a-checkpoint-and-archives-by-default.md) | An export starts from a validator's newest certified checkpoint, and the first `f + 1` validators of a real chain, at most three, are set up as archives. | in force |
+| 104 | [The offline hand-over renames a folder, and replaces the override](104-the-offline-hand-over.md) | Stopped validators seal their folders and sign one base. `apply` renames the files, rewrites only the end of the log, and leaves a checkpoint at the base. The override for lost disks is deleted. | in force |
 
 ## Ordering
 

@@ -4,17 +4,17 @@ use std::fs;
 use std::os::unix::process::ExitStatusExt;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use serde_json::{Value, json};
 use tempfile::TempDir;
 use tidewater_cli::testnet::{Fleet, Ports, Testnet, ready};
-use tidewater_client::{Cycle, Fault, Options, Sender};
+use tidewater_client::{Client, Cycle, Fault, Options, Sender};
 use tidewater_node::{DelayProfile, NodeConfig};
 use tidewater_types::api::Code;
-use tidewater_types::{Instruction, Protocol, Timestamp, ValidatorId, VenueId};
+use tidewater_types::{Instruction, Nonce, Protocol, ValidatorId, VenueId};
 
 const PROGRAM: &str = env!("CARGO_BIN_EXE_tidewater");
 const LEDGER: &str = "
@@ -32,7 +32,6 @@ struct Network {
     testnet: Testnet,
     venue: Sender,
     paid: u64,
-    given_up_before_ms: Option<u64>,
     folder: TempDir,
     _ports: Ports,
 }
@@ -51,15 +50,7 @@ impl Network {
         let (testnet, delays) = (testnet.unwrap(), DelayProfile::none());
         let venue = testnet.connect_venue(VenueId(0), &delays, Options::default()).await.unwrap();
         let fleet = Fleet::new().unwrap();
-        let mut network = Self {
-            fleet,
-            testnet,
-            venue,
-            paid: 0,
-            given_up_before_ms: None,
-            folder,
-            _ports: ports,
-        };
+        let mut network = Self { fleet, testnet, venue, paid: 0, folder, _ports: ports };
         network.restart(ARCHIVE, None);
         OTHERS.into_iter().for_each(|id| network.restart(id, Some(retention_mb)));
         network.until_ready().await;
@@ -69,9 +60,7 @@ impl Network {
     /// With no retention, it is an archive.
     fn configure(&self, id: ValidatorId, retention_mb: Option<u64>) {
         let (archive, retention_mb) = (retention_mb.is_none(), retention_mb.unwrap_or(1));
-        let given_up_before_ms = self.given_up_before_ms;
-        let settings =
-            NodeConfig { archive, retention_mb, given_up_before_ms, ..NodeConfig::default() };
+        let settings = NodeConfig { archive, retention_mb, ..NodeConfig::default() };
         self.testnet.install(id, &settings).unwrap();
     }
 
@@ -92,9 +81,19 @@ impl Network {
         self.paid += 1000;
     }
 
-    /// From their next starts, no validator is halted by a header that has been certified so far.
-    fn give_up_history(&mut self) {
-        self.given_up_before_ms = Some(Timestamp::from(SystemTime::now()).0);
+    /// Replaces the venue with one that has no header to show, and so halts no other history.
+    fn forget_history(&mut self) {
+        let client = Client::unsurveyed(self.testnet.chain().clone(), Options::default()).unwrap();
+        let key = self.testnet.venue_key(VenueId(0));
+        self.venue = Sender::new(client, VenueId(0), key, Nonce(self.paid)).unwrap();
+    }
+
+    /// Has all four go on from the highest height that any folder holds.
+    fn hand_over(&mut self) {
+        self.fleet.kill(&OTHERS);
+        let configs = (0..4).map(|id| format!(" validator-{id}/config.toml"));
+        let plan = self.json(&format!("migrate all --give-up{}", String::from_iter(configs)));
+        assert_eq!(plan["epoch"], 1, "{plan}");
     }
 
     fn lose_archive(&mut self) {
@@ -243,7 +242,7 @@ async fn another_history_of_the_same_chain_is_not_restored() {
     let last = network.json(&format!("{export} first --until now"))["height"].as_u64().unwrap();
     let all = [&[ARCHIVE], &OTHERS[..]].concat();
     network.fleet.kill(&all);
-    network.give_up_history();
+    network.forget_history();
     for &id in &all {
         fs::remove_dir_all(network.testnet.data_dir(id)).unwrap();
         network.restart(id, (id != ARCHIVE).then_some(1000));
@@ -285,7 +284,7 @@ async fn two_histories() -> (Network, u64) {
     let export = |name| format!("history export {name} --file-seconds 86400 --until {last}");
     assert_eq!(network.json(&export("first"))["height"], last);
     network.fleet.kill(&all);
-    network.give_up_history();
+    network.forget_history();
     for &id in &all {
         fs::remove_dir_all(network.testnet.data_dir(id)).unwrap();
         network.restart(id, (id != ARCHIVE).then_some(1000));
@@ -331,13 +330,13 @@ async fn files_that_do_not_join_the_folders_heights_are_restored_only_on_demand(
     assert_eq!(restore(&network, ("second", 1, last)), last - 2);
 }
 
-/// Both are certified, and the folder has nothing to hold them against.
+/// Both are certified, and the folder has only the hand-over to hold them against.
 #[tokio::test]
-#[should_panic(expected = "known issue restore-across-a-gap")]
 async fn another_history_is_not_restored_into_an_empty_folder() {
-    let (network, last) = two_histories().await;
+    let (mut network, last) = two_histories().await;
+    network.hand_over();
     let answer = restore_parts(&network, &[("first", 1, last)], "");
-    assert!(answer != last, "known issue restore-across-a-gap");
+    assert!(answer != last, "{answer}");
 }
 
 /// The others go back to images of their disks, and so part from the history that is exported to `first`, up to the height
@@ -366,7 +365,7 @@ async fn parted_histories() -> (Network, u64) {
         // Without its time of birth, a test chain's copy passes for an image.
         fs::File::options().write(true).open(data.join("watermark")).unwrap().set_len(24).unwrap();
     }
-    network.give_up_history();
+    network.forget_history();
     OTHERS.into_iter().for_each(|id| network.restart(id, Some(1000)));
     (network, last)
 }
@@ -402,11 +401,12 @@ async fn archives_last_words(network: &mut Network) -> String {
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue restore-across-a-gap")]
 async fn another_history_is_not_restored_into_a_folder_from_before_they_parted() {
-    let (network, last) = parted_histories().await;
+    let (mut network, last) = parted_histories().await;
+    until_others_pass(&network, last + 10).await;
+    network.hand_over();
     let answer = restore_parts(&network, &[("first", 1, last)], "");
-    assert!(!answer.is_number(), "known issue restore-across-a-gap");
+    assert!(!answer.is_number(), "{answer}");
 }
 
 #[tokio::test]

@@ -3,7 +3,7 @@
 use std::fs;
 use std::path::Path;
 use std::process::{Command, Stdio};
-use std::time::{Duration, Instant, SystemTime};
+use std::time::{Duration, Instant};
 
 use serde_json::{Value, json};
 use tempfile::TempDir;
@@ -11,7 +11,7 @@ use tidewater_cli::testnet::{Fleet, Ports, Testnet, ready};
 use tidewater_client::{Client, Fault, Options, Remote};
 use tidewater_node::NodeConfig;
 use tidewater_types::api::Code;
-use tidewater_types::{Height, Protocol, Timestamp, ValidatorId, VenueId};
+use tidewater_types::{Height, Protocol, ValidatorId, VenueId};
 
 const PROGRAM: &str = env!("CARGO_BIN_EXE_tidewater");
 const LEDGER: &str = "
@@ -25,7 +25,6 @@ const PATIENCE: Duration = Duration::from_secs(60);
 struct Network {
     fleet: Fleet,
     testnet: Testnet,
-    settings: NodeConfig,
     folder: TempDir,
     _ports: Ports,
 }
@@ -38,8 +37,8 @@ impl Network {
         let testnet =
             Testnet::create(folder.path(), "images", &ledger, protocol, ports.endpoints()).unwrap();
         testnet.save_venue_key(VenueId(0)).unwrap();
-        let (fleet, settings) = (Fleet::new().unwrap(), NodeConfig::default());
-        let mut network = Self { fleet, testnet, settings, folder, _ports: ports };
+        let fleet = Fleet::new().unwrap();
+        let mut network = Self { fleet, testnet, folder, _ports: ports };
         network.start(&[CURRENT]);
         network.start(&IMAGES);
         network.until_ready().await;
@@ -67,10 +66,17 @@ impl Network {
 
     fn start(&mut self, ids: &[ValidatorId]) {
         for &id in ids {
-            self.testnet.install(id, &self.settings).unwrap();
+            self.testnet.install(id, &NodeConfig::default()).unwrap();
             let command = self.testnet.node_command(Path::new(PROGRAM), id);
             self.fleet.start(id, &command, &self.testnet.home(id).join("log.txt")).unwrap();
         }
+    }
+
+    /// Has these stopped validators go on from the highest height that any of them holds.
+    fn hand_over(&self, ids: &[ValidatorId]) {
+        let configs = ids.iter().map(|id| format!(" validator-{id}/config.toml"));
+        let plan = self.json(&format!("migrate all --give-up{}", String::from_iter(configs)));
+        assert_eq!(plan["epoch"], 1, "{plan}");
     }
 
     async fn until_ready(&mut self) {
@@ -158,8 +164,8 @@ async fn old_images_do_not_contradict_what_a_venue_an_indexer_or_an_exporter_hol
     for data in IMAGES.map(|id| network.testnet.data_dir(id)) {
         fs::remove_dir_all(&data).and_then(|()| fs::create_dir(&data)).unwrap();
     }
+    network.hand_over(&[&[CURRENT], &IMAGES[..]].concat());
     network.start(&[CURRENT]);
-    network.settings.trust_forgotten_peers = true;
     network.start(&IMAGES);
     network.until_ready().await;
     let rival = network.json(&network.payment(1, 3, "third-journal"));
@@ -171,7 +177,6 @@ async fn a_receipt_that_comes_too_late_halts_the_fork_until_its_history_is_given
     let mut network = Network::with_images().await;
     let height = network.pay()["height"].as_u64().unwrap();
     network.restore_images();
-    let given_up_before_ms = Some(Timestamp::from(SystemTime::now()).0);
     network.start(&IMAGES);
     let has_passed = |status: &Value| status["certified_height"].as_u64() > Some(height + 10);
     for id in IMAGES {
@@ -203,7 +208,7 @@ async fn a_receipt_that_comes_too_late_halts_the_fork_until_its_history_is_given
     }
 
     network.fleet.kill(&IMAGES);
-    network.settings.given_up_before_ms = given_up_before_ms;
+    network.hand_over(&IMAGES);
     network.start(&IMAGES);
     let paid = network.json(&next_payment);
     assert!(paid["error"].is_null(), "{paid}");

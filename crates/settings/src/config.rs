@@ -59,14 +59,6 @@ pub struct NodeConfig {
     pub queue_mb: usize,
     /// How much weight a venue may have under way, at all carriers together, however little the others send.
     pub venue_window_mb: usize,
-    /// The override for when more than `f` validators have lost their disks at once. Read
-    /// `docs/operations.md` before setting it.
-    pub trust_forgotten_peers: bool,
-    /// Under that override, the height to wait for. Unless set, the highest that any peer shows to be certified.
-    pub wait_for_height: Option<u64>,
-    /// Once operators have given up a history, a time after its last height, in ms since 1970.
-    /// Older receipts then halt no validator. Read "A fork" in `docs/operations.md` first.
-    pub given_up_before_ms: Option<u64>,
     /// Check signatures by quicker code that has had no review, so that many validators fit one
     /// machine. It is allowed on a test chain only.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
@@ -168,9 +160,6 @@ impl Default for NodeConfig {
             execution_threads: execution_threads(1),
             queue_mb: 32,
             venue_window_mb: 8,
-            trust_forgotten_peers: false,
-            wait_for_height: None,
-            given_up_before_ms: None,
             fast_signatures: false,
             lift_history_bound: false,
             timers: Timers::default(),

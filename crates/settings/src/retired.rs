@@ -10,7 +10,13 @@ use crate::file::{create_draft, inherit_access, locate};
 use crate::{FileError, NodeConfig, publish};
 
 /// Their dotted keys. `tidewater migrate apply` comments them out.
-const RETIRED: &[&str] = &["timers.clock_slack_ms", "timers.clock_trial_ms"];
+const RETIRED: &[&str] = &[
+    "trust_forgotten_peers",
+    "wait_for_height",
+    "given_up_before_ms",
+    "timers.clock_slack_ms",
+    "timers.clock_trial_ms",
+];
 
 /// A config file that may be an earlier release's.
 pub struct OldConfig {

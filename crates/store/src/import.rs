@@ -56,6 +56,17 @@ impl Import {
             || highest.is_none_or(|highest| highest < last && first <= highest + 1)
     }
 
+    /// The base that a run of heights which ends at `last` must go on to, if it cannot stop there.
+    ///
+    /// An epoch that gave heights up may have certified two histories. Only the way to its base, or
+    /// to a header that is held, shows which is the chain's.
+    pub fn base_needed_after(&self, last: Height) -> Option<Height> {
+        let hand_overs = self.chain.hand_overs();
+        let plan = &hand_overs.iter().find(|it| it.plan.base.height >= last)?.plan;
+        let is_held = [last, last + 1].into_iter().any(|height| self.held(height).is_some());
+        (plan.gives_up && last < plan.base.height && !is_held).then_some(plan.base.height)
+    }
+
     /// Whether the folder holds another header at this one's height, or a neighbour that is not its own.
     pub fn contradicts(&self, header: &Header) -> bool {
         let held = |height| self.held(height);

@@ -23,9 +23,6 @@ pub enum Record {
     Stripe(StripeRecord),
     /// This validator may have signed vertices that it no longer knows of.
     Forgotten,
-    /// Under the operators' override, the certificate of a height that is waited for. Only the last
-    /// is kept, and it is durable at once.
-    Awaited(Arc<CertifiedHeader>),
     /// It replaces the last, and is durable at once. `None` removes that.
     Witness(Option<KeptWitness>),
     /// A certified height. Heights rise by one, except across a checkpoint taken from peers, and a
@@ -144,8 +141,6 @@ pub struct Recovered {
     pub parcels: Vec<Parcel>,
     /// The round and all the bytes of each [`StripeRecord`] above it.
     pub stripes: Vec<(Round, Bytes)>,
-    /// The last [`Record::Awaited`], which may be damaged.
-    pub awaited: Option<Arc<CertifiedHeader>>,
     /// The last [`Record::Witness`], which may be damaged.
     pub witness: Option<KeptWitness>,
 }

@@ -10,8 +10,6 @@ use tidewater_types::Wire;
 use crate::Disk;
 use crate::name::UNFINISHED;
 
-/// The certificate of a height that the operators' override waits for.
-pub(crate) const AWAITED: &str = "awaited";
 /// The highest header that the validator was shown before it had that height, or proof of a fork.
 pub(crate) const WITNESS: &str = "witness";
 /// More than any two certificates take.

@@ -33,9 +33,6 @@ pub(crate) fn config(size: u16) -> Config {
         tuning: Tuning::default(),
         archive: false,
         shares: [].into(),
-        trust_forgotten_peers: false,
-        wait_for_height: None,
-        given_up_before: Default::default(),
         lift_history_bound: false,
     }
 }

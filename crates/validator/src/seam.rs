@@ -135,14 +135,13 @@ impl Parts {
     }
 
     /// Hands execution every ordered height whose parcels are here, and fetches for the others.
-    /// Parcels from before the round `lost_until` are left out if nobody holds them.
-    pub(crate) fn execute(&mut self, lost_until: Round) {
+    pub(crate) fn execute(&mut self) {
         let Self { cx, parcels, coded, finality, ordered, .. } = self;
         while finality.can_execute()
             && let Some(next) = ordered.front()
             && let Some((batches, carriers)) = match coded {
                 Some(coded) => coded.unpack(next.height, cx.now),
-                None => parcels.unpack(&next.parcels, lost_until, cx.now),
+                None => parcels.unpack(&next.parcels, cx.now),
             }
             && let Some(Decided { height, time, resume, .. }) = ordered.pop_front()
         {

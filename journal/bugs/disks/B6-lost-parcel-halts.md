@@ -1,6 +1,6 @@
 # B6: One liar and one failed disk stopped the heights for ever
 
-**State:** partly mended
+**State:** mended, but for a limit that no rule can mend
 **Cost:** protocol change; speed: a parcel waits for one more acknowledgement below ten validators, and at `n = 3f + 1` while `f` are absent
 
 ## How it showed
@@ -31,6 +31,6 @@ It is no different if D says that it has forgotten, since it may have.
 At other sizes, such as 150, two quorums overlap in one or two validators more, so one such twin need not fork the chain. But the silent may have lost their disks too, and be doing the same. A rule that
 let just one of them sign twins was not tried, since every argument for safety here assumes that the honest sign none.
 
-The stall ends by itself when one of the silent is back with its disk. Otherwise the operators end it with [the override](../../../docs/operations.md#a-stalled-chain), on that one validator. A lost parcel had no such way out.
+The stall ends by itself when one of the silent is back with its disk. Otherwise the operators end it with [the offline hand-over](../../decisions/104-the-offline-hand-over.md).
 
-In `crates/validator/tests/validator/lost_disk.rs`, `the_chain_goes_on_after_one_lost_disk_beside_f_silent_liars` is expected to fail. The tests after it show both ways out.
+In `crates/validator/tests/validator/lost_disk.rs`, `the_chain_waits_for_a_hand_over_after_one_lost_disk…` shows the wait. `one_lost_disk_beside_f_silent_validators_is_ended_by_a_hand_over` shows the way out.

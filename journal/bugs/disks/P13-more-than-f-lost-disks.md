@@ -1,6 +1,6 @@
 # P13: More than f lost disks stop the chain, and the override could contradict receipts
 
-**State:** partly mended
+**State:** mended, but for a limit that no rule can mend
 **Cost:** none beyond that of A4
 
 ## How it showed
@@ -29,4 +29,6 @@ The same holds for [one lost disk while `f` others stay silent](B6-lost-parcel-h
 A disk that is away from before the override is set looks like one that is lost too. The operators can name its height in `wait_for_height`.
 Waiting for every peer unless they name one would mend nothing: beside one dead validator they would have to, and they know no more than they did when they set the override.
 
-`the_chain_goes_on_by_itself_after_more_than_f_disks_are_lost` and `the_override_waits_for_a_disk_of_which_nobody_has_heard` are expected to fail.
+## Since then
+The override is gone, and [the offline hand-over](../../decisions/104-the-offline-hand-over.md) takes its place. The chain still needs its operators, but a receipt that they give up is refused everywhere, and is never contradicted in silence.
+`the_chain_waits_for_a_hand_over_after_more_than_f_disks_are_lost` shows the wait, and `crates/hand-over/tests/hand_over/giving_up.rs` the way out.

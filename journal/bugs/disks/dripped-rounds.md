@@ -1,6 +1,6 @@
 # A liar that shows lost rounds one by one delays the override by five minutes for each
 
-**State:** open
+**State:** mended
 **Cost:** none
 
 ## How it showed
@@ -24,3 +24,6 @@ Operators need not wait. In memory, once they had blocked that peer and then res
 
 However the wait ends, the remaining lost rounds are signed again, so the liar holds twins of every validator that did so. When it showed them, all three were convicted. The chain went on by the slow path, at 2.5 heights a second where it had made 10.
 So keep that peer blocked for [two periods of convictions](../../../docs/protocol.md#bounded-history), which is 2,048 rounds.
+
+## Since then
+The override and those tests are gone. After [the offline hand-over](../../decisions/104-the-offline-hand-over.md) no round of the ended epoch means anything. In `a_receipt_that_only_an_absent_disk_holds…`, a liar claims a far round and drips its certificates, and heights resume within 10 s.

@@ -136,9 +136,6 @@ impl Network {
             tuning: Tuning::default(),
             shares: BTreeMap::new(),
             archive: false,
-            trust_forgotten_peers: false,
-            wait_for_height: None,
-            given_up_before: Default::default(),
             lift_history_bound: false,
         };
         let mut validator = Validator::new(config, self.open(id).unwrap().recovered, self.now());

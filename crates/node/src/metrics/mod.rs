@@ -39,7 +39,6 @@ pub(crate) struct Metrics {
     venues: Vec<VenueTotals>,
     wait_seconds: Histogram,
     data_dir: PathBuf,
-    trusts_forgotten_peers: bool,
 }
 
 impl Metrics {
@@ -58,7 +57,6 @@ impl Metrics {
             venues: chain.genesis().venues.iter().map(|_| VenueTotals::default()).collect(),
             wait_seconds: Histogram::new(exponential_buckets(0.062_5, SQRT_2, 16)),
             data_dir: config.data_dir.clone(),
-            trusts_forgotten_peers: config.trust_forgotten_peers,
         }
     }
 
@@ -154,7 +152,6 @@ impl Metrics {
         let bulk_s = self.bulk_microseconds.load(Relaxed) as f64 / 1e6;
         let committee = Committee::of(status.peers.len());
         let strikes = status.peers[status.validator.index()].strikes;
-        let overridden = self.trusts_forgotten_peers;
         let (ours, incompatible) = (Versions::OURS, self.greeter.incompatible().len());
         vec![
             ("protocol_version", "Version of the protocol", f64::from(ours.protocol)),
@@ -164,7 +161,6 @@ impl Metrics {
             ("execution_threads", "Threads that may execute", self.execution_threads as f64),
             ("quorum", "Validators that must be up", committee.quorum() as f64),
             ("strikes", "How often it has been replaced as a leader", f64::from(strikes)),
-            ("trusts_forgotten_peers", "1 while that override is set", f64::from(overridden)),
             ("disk_free_bytes", "Space left for the data folder", self.disk_free_bytes()),
             ("running", "1 while proposing", f64::from(status.phase == Phase::Running)),
             ("serves_reads", "1 while serving reads", f64::from(status.serves_reads)),

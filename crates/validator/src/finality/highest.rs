@@ -1,50 +1,27 @@
-//! The highest certificate that a validator knows of, which the operators' override must not contradict.
+//! The highest certificate that a validator knows of, for which a start may wait.
 //!
-//! A claim to be further on may be a lie, so it is waited for only for a time. A certificate cannot be one, and a venue
-//! may hold a receipt of its height. It is asked for apart from all history, so no liar's turn and no slow disk delays it.
-//!
-//! Invariant: neither time nor a restart ends the wait for a certified height. Only the operator does.
+//! A claim to be further on may be a lie. A certificate cannot be one, and a venue may hold a receipt
+//! of its height. It is asked for apart from all history, so no liar's turn and no slow disk delays it.
 
 use std::sync::Arc;
-use std::time::Duration;
 
-use tidewater_types::{CertifiedHeader, Height, ValidatorId, Wire};
+use tidewater_types::{CertifiedHeader, Chain, Height, ValidatorId, Wire};
 
+use crate::Message;
 use crate::context::Context;
-use crate::{Config, Effect, Message, Record};
-
-const BETWEEN_WARNINGS: Duration = Duration::from_secs(30);
 
 pub(super) struct Highest {
-    config: Config,
+    chain: Arc<Chain>,
     known: Option<Arc<CertifiedHeader>>,
-    /// The height of the one that was last given to the disk.
-    kept: Height,
-    ask_at: Duration,
-    warn_at: Duration,
 }
 
 impl Highest {
-    pub(super) fn new(
-        config: &Config,
-        tip: Option<Arc<CertifiedHeader>>,
-        awaited: Option<Arc<CertifiedHeader>>,
-        now: Duration,
-    ) -> Self {
-        // Without the override it may be one that the operators have given up.
-        let awaited =
-            awaited.filter(|it| config.trust_forgotten_peers && it.verify(&config.chain).is_ok());
-        let known = tip.into_iter().chain(awaited).max_by_key(|it| it.header.height);
-        Self { config: config.clone(), known, kept: Height(0), ask_at: now, warn_at: now }
+    pub(super) fn new(chain: Arc<Chain>, tip: Option<Arc<CertifiedHeader>>) -> Self {
+        Self { chain, known: tip }
     }
 
     pub(super) fn height(&self) -> Height {
         self.known.as_ref().map(|it| it.header.height).unwrap_or_default()
-    }
-
-    /// The height below which nothing is signed under the override.
-    pub(super) fn awaited(&self) -> Height {
-        self.config.wait_for_height.unwrap_or(self.height())
     }
 
     pub(super) fn note_verified(&mut self, certified: &Arc<CertifiedHeader>) {
@@ -53,16 +30,9 @@ impl Highest {
         }
     }
 
-    /// Without the override a witness holds back no vertex.
-    pub(super) fn note_witness(&mut self, certified: &Arc<CertifiedHeader>) {
-        if self.config.trust_forgotten_peers {
-            self.note_verified(certified);
-        }
-    }
-
     pub(super) fn hear(&mut self, from: ValidatorId, it: Arc<CertifiedHeader>, cx: &mut Context) {
         if it.header.height > self.height() {
-            match it.verify(&self.config.chain) {
+            match it.verify(&self.chain) {
                 Ok(()) => self.note_verified(&it),
                 Err(_) => cx.nonsense(from, "showed a false certificate"),
             }
@@ -75,30 +45,6 @@ impl Highest {
             let message = Message::Certificate(known);
             budget.spend(message.encode().len(), cx.now);
             cx.outbox.send(to, &message);
-        }
-    }
-
-    /// Under the override, while heights stand still at `ours`: asks peers again, and tells the disk and the operator what is awaited.
-    pub(super) fn stand_still(&mut self, ours: Height, cx: &mut Context) {
-        if cx.now >= self.ask_at {
-            self.ask_at = cx.now + self.config.tuning.answer_within;
-            for peer in cx.peers.connected().iter() {
-                cx.outbox.send(peer, &Message::AskCertificate);
-            }
-        }
-        if let Some(known) = self.known.clone().filter(|it| it.header.height > ours.max(self.kept))
-        {
-            self.kept = known.header.height;
-            cx.outbox.push(Effect::Append(Record::Awaited(known)));
-        }
-        if ours < self.awaited() && cx.now >= self.warn_at {
-            self.warn_at = cx.now + BETWEEN_WARNINGS;
-            tracing::warn!(
-                height = %ours,
-                awaited = %self.awaited(),
-                "signing nothing until a peer serves the awaited height; to give it up, see \
-                 `wait_for_height` in docs/operations.md"
-            );
         }
     }
 }

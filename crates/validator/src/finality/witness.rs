@@ -113,11 +113,8 @@ impl Witnesses {
             checks: BTreeMap::new(),
             forked: None,
         };
-        match stored.filter(|stored| stored.shown.verify(&config.chain).is_ok()) {
-            // `wait_for_height` is removed with the override, and the witness must not return then.
-            Some(stored) if witnesses.is_given_up(&stored.shown.header) => store(None, cx),
-            Some(stored) => _ = witnesses.take(Witness(stored), cx),
-            None => {}
+        if let Some(stored) = stored.filter(|stored| stored.shown.verify(&config.chain).is_ok()) {
+            witnesses.take(Witness(stored), cx);
         }
         witnesses
     }
@@ -161,7 +158,9 @@ impl Witnesses {
     ) -> Option<Witness> {
         let header = shown.signed_header();
         let held = self.held(header.height).cloned();
-        if self.is_given_up(header) || held.as_ref().is_some_and(|ours| ours.header == *header) {
+        if self.is_of_another_epoch(header)
+            || held.as_ref().is_some_and(|ours| ours.header == *header)
+        {
             return None;
         }
         let checks = self.checks.entry(from).or_insert(Budget::new(CHECKS_PER_S, 2 * CHECKS_PER_S));
@@ -186,7 +185,7 @@ impl Witnesses {
         cx: &mut Context,
     ) -> Option<Arc<CertifiedHeader>> {
         let height = shown.header.height;
-        if self.is_given_up(&shown.header) {
+        if self.is_of_another_epoch(&shown.header) {
             return None;
         }
         if let Some(ours) = ours.or_else(|| self.held(height).cloned()) {
@@ -279,13 +278,10 @@ impl Witnesses {
         recent.map(|at| &self.recent[at]).ok().or_else(|| self.ahead.get(&height))
     }
 
-    /// Whether the operators have given up the history that this header may be of. Otherwise its
-    /// receipts would halt the chain for ever. So could the retired keys of another epoch.
-    fn is_given_up(&self, header: &Header) -> bool {
-        let Config { trust_forgotten_peers, wait_for_height, given_up_before, .. } = self.config;
+    /// Another epoch's header is no witness. Otherwise given-up receipts would halt the chain for
+    /// ever, and so could retired keys.
+    fn is_of_another_epoch(&self, header: &Header) -> bool {
         header.epoch() != self.config.chain.epoch()
-            || header.timestamp < given_up_before
-            || trust_forgotten_peers && wait_for_height.is_some_and(|last| header.height > last)
     }
 
     fn halt_unless_same(

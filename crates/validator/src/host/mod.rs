@@ -347,7 +347,7 @@ impl Core for Host {
         {
             self.decide(commit, parts);
         }
-        parts.execute(Round(0));
+        parts.execute();
         Ok(())
     }
 

@@ -61,16 +61,9 @@ impl Ordering {
         }
     }
 
-    /// One that has forgotten signs nothing while it `is_led`. Under the override none signs below a certified height.
-    fn sign(&mut self, now: Now, is_led: bool, parts: &mut Parts) {
+    fn sign(&mut self, now: Now, parts: &mut Parts) {
         let Parts { cx, clock, parcels, finality, .. } = parts;
-        if finality.is_outdone() {
-            self.renew_wait_for_rounds(cx);
-        }
-        let now = clock
-            .step(now, cx)
-            .filter(|_| !(is_led && self.is_overridden() || finality.is_outdone()))
-            .map(|timestamp| Now { timestamp, ..now });
+        let now = clock.step(now, cx).map(|timestamp| Now { timestamp, ..now });
         let doubt = if self.may_clear() { finality.doubt(cx) } else { Doubt::None };
         self.try_clear(doubt, cx);
         let most = self.config.chain.committee().size();
@@ -82,9 +75,6 @@ impl Core for Ordering {
     fn greet(&mut self, peer: ValidatorId, cx: &mut Context) {
         let proofs = Some(cx.peers.convictions.in_force()).filter(|all| !all.is_empty());
         let messages = self.last_proposal().into_iter().chain(proofs.map(Message::Proofs));
-        // Ahead of the challenge, so that the certificate is here before the answer lets us sign.
-        let messages =
-            messages.chain(self.config.trust_forgotten_peers.then_some(Message::AskCertificate));
         messages.for_each(|message| cx.outbox.send(peer, &message));
         self.challenge_on_link(peer, cx);
         self.repeat_words_to(peer, cx);
@@ -128,10 +118,8 @@ impl Core for Ordering {
 
     fn step(&mut self, now: Now, parts: &mut Parts) -> Result<(), Halt> {
         self.order(parts);
-        // No parcel is given up while a peer may have certified more.
-        let is_led = self.config.trust_forgotten_peers && parts.finality.is_led(&parts.cx);
-        parts.execute(self.lost_until().filter(|_| !is_led).unwrap_or_default());
-        self.sign(now, is_led, parts);
+        parts.execute();
+        self.sign(now, parts);
         Ok(())
     }
 

@@ -24,8 +24,6 @@ use crate::{Effect, Message, Tuning};
 const GIVEN_UP_AFTER: u32 = 4;
 /// More peers are asked after this many times `parcel_within` at the latest.
 const LONGEST_WAIT: u32 = 3;
-/// Under the operators' override for lost disks, an ordered parcel is given up after this long.
-const LOST_AFTER: Duration = Duration::from_secs(30);
 /// The most parcels that one peer may be waiting for.
 const MAX_REQUESTED: usize = 512;
 
@@ -36,8 +34,6 @@ struct Want {
     asked: usize,
     /// Who has been asked and has not answered. A request that is given up on may be made again, and its answer is still read.
     owed_by: ValidatorSet,
-    /// When they were first asked, if a quorum has been linked ever since.
-    since: Option<Duration>,
     /// Whether a parcel of its slot has been found in the inbox.
     was_found: bool,
 }
@@ -51,21 +47,13 @@ pub(super) struct Fetcher {
     response: Vec<Duration>,
     /// Breaks ties differently on each validator, so that fetches are spread over the holders.
     me: ValidatorId,
-    quorum: usize,
 }
 
 impl Fetcher {
     pub(super) fn new(committee: Committee, me: ValidatorId, tuning: Tuning) -> Self {
         let outstanding = vec![BTreeMap::new(); committee.size()];
         let response = vec![tuning.parcel_within / 2; committee.size()];
-        Self {
-            tuning,
-            wanted: BTreeMap::new(),
-            outstanding,
-            response,
-            me,
-            quorum: committee.quorum(),
-        }
+        Self { tuning, wanted: BTreeMap::new(), outstanding, response, me }
     }
 
     pub(super) fn deadline(&self) -> Option<Duration> {
@@ -80,8 +68,7 @@ impl Fetcher {
     /// Fetches a parcel from `due` on, or sooner if it was wanted sooner. Once a peer has been
     /// asked, this hurries nothing.
     pub(super) fn want(&mut self, id: ParcelId, due: Duration) {
-        let new =
-            Want { due, asked: 0, owed_by: ValidatorSet::EMPTY, since: None, was_found: false };
+        let new = Want { due, asked: 0, owed_by: ValidatorSet::EMPTY, was_found: false };
         let want = self.wanted.entry(id).or_insert(new);
         if want.asked == 0 {
             want.due = want.due.min(due);
@@ -146,11 +133,6 @@ impl Fetcher {
         asked_at.is_some()
     }
 
-    /// Whether a parcel has been asked for in vain for so long that nobody in a quorum seems to hold it.
-    pub(super) fn is_lost(&self, id: &ParcelId, now: Duration) -> bool {
-        self.wanted.get(id).and_then(|want| want.since).is_some_and(|at| now >= at + LOST_AFTER)
-    }
-
     /// The parcels that are due to be asked for, and whose slots have a parcel in the `inbox`. Each is returned once,
     /// since a liar may have put another there, and telling them apart takes a hash of it.
     pub(super) fn look_in(&mut self, inbox: &Inbox, now: Duration) -> Vec<ParcelId> {
@@ -162,16 +144,15 @@ impl Fetcher {
         found
     }
 
-    /// Asks for each parcel that is due, of those who acknowledge it and of the `others`.
-    pub(super) fn ask(&mut self, acks: &Acknowledgements, others: ValidatorSet, cx: &mut Context) {
+    /// Asks for each parcel that is due, of those who acknowledge it.
+    pub(super) fn ask(&mut self, acks: &Acknowledgements, cx: &mut Context) {
         if self.deadline().is_none_or(|due| cx.now < due) {
             return;
         }
         let sources = self.rank(cx.peers.connected(), cx.now);
         let mut requests: BTreeMap<ValidatorId, Vec<ParcelId>> = BTreeMap::new();
         for (id, want) in self.wanted.iter_mut().filter(|(_, want)| want.due <= cx.now) {
-            let holders = acks.of(id) | others;
-            want.since = want.since.or(Some(cx.now)).filter(|_| sources.len() + 1 >= self.quorum);
+            let holders = acks.of(id);
             let unasked = |peer: &&ValidatorId| {
                 holders.contains(**peer) && !self.outstanding[peer.index()].contains_key(id)
             };

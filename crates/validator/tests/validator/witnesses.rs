@@ -251,32 +251,3 @@ fn a_validator_that_signs_no_vertices_goes_on_signing_headers() {
     assert_eq!(network.status(3).proposals, 0);
     assert!(network.signed[&3].last() > Some(&Height(3 * RIPE_AFTER)));
 }
-
-/// Three disks are lost, the fourth is out of reach, and only a venue knows how far the chain was.
-#[test]
-fn the_override_waits_for_a_venues_receipt_until_the_operators_give_it_up() {
-    let (mut network, receipt, _) = on_old_images(3000);
-    network.trust_forgotten_peers = true;
-    (0..3).for_each(|id| network.start_holding(id, &[]));
-    network.link(3, false);
-    network.witness(0, &receipt);
-    network.run_ms(60_000);
-    assert!(have_certified_nothing(&network) && !have_halted(&network, 0..1));
-
-    let restart = |network: &mut Network| {
-        (0..3).for_each(|id| network.start_damaged(id, |_| ()));
-        network.link(3, false);
-        (0..3).for_each(|id| network.witness(id, &receipt));
-        network.run_ms(20_000);
-        network.height(0)
-    };
-    network.wait_for_height = Some(Height(0));
-    let overridden = restart(&mut network);
-    assert!(overridden > receipt.header.height.0);
-
-    // Without the override, the receipt halts the chain until its history is given up for good.
-    (network.trust_forgotten_peers, network.wait_for_height) = (false, None);
-    assert!(restart(&mut network) == overridden && have_halted(&network, 0..3));
-    network.given_up_before = Timestamp(receipt.header.timestamp.0 + 1);
-    assert!(restart(&mut network) > overridden + 100);
-}

@@ -139,6 +139,13 @@ fn restore(options: &Restore) -> Result<Restored, Failure> {
     let mut import = Import::open(Arc::new(Folder::lock(&config.data_dir)?), chain, id)?;
     let first = reader.next_height();
     let (last, damage) = refuse_another_history(ahead, &import)?;
+    if let Some(base) = import.base_needed_after(last) {
+        let message = format!(
+            "heights {first} to {last} may be of a history that a hand-over gave up, and nothing \
+             was added; restore them with all those up to its base, height {base}"
+        );
+        return Err(damage.unwrap_or(Failure::new("history_gap", message)));
+    }
     if !options.across_gap && !import.is_joined_by(first..=last) {
         let message = format!(
             "heights {first} to {last} do not join those in the data folder, so they may be of \
