@@ -22,13 +22,20 @@ A block's checksum covered its file's name, version included, so a rename would 
 
 The last segment is always rewritten. Its tail may be torn and its index stale, and once another segment followed it those would pass for damage and for the truth.
 
-TIMES
+Each step replays the heights since the last checkpoint, and that is most of its time. These are single runs on a busy machine, with a development build and one thread to execute, on four folders that `a7e4c72` made:
+
+| The chain | `report` | `draft` | `sign` | `apply` | Healthy after |
+| --- | ---: | ---: | ---: | ---: | ---: |
+| 2,000 accounts, one payment | 0.03 to 0.04 s | 0.05 s | 0.04 to 0.06 s | 0.14 to 0.20 s | 0.4 s |
+| 20 million accounts, 7.5 million payments, an archive of 384 MB | 3.8 to 4.7 s | 5.3 s | 3.8 to 5.9 s | 4.9 to 7.2 s | 2.0 s |
+
+The archive was no slower than the three pruned folders. But the second plan was a file of 135 MB, since its 256 heights reached back into the load. A plan now leaves out the batches that every reporter has, and a signer verifies only the heights that it takes.
 
 ## Reading without changing
 A start cuts off a torn tail, discards damaged checkpoints and rebuilds indexes. A refusal must change nothing, so `Stopped` shares the start's reading and none of its tidying. The tests compare every byte.
 
 ## Where we left the design
-- **A plan carries its last 256 heights.** Folders stop at different heights, and a signer must replay to the base. A folder is drained or not against the state at the base, so one that lags can sign.
+- **A plan carries up to 256 heights.** Folders stop at different heights, and a signer must replay to the base. A folder is drained or not against the state at the base, so one that lags can sign.
 - **`draft` refuses whatever a signer would,** and `all` asks every folder before it seals any. A seal cannot be taken back, so a plan that two sign and the third refuses would leave no quorum able to run.
 - **A token covers its file's time of birth.** An operator is likely to back the folder up between `report` and `apply`. Restored a week later, that copy would have held the plan's token, and so have started as if it had never signed in the new epoch.
 - **A folder that lacks the seal of a plan which it signed has forgotten.** It can only be an image.

@@ -70,14 +70,15 @@ impl Draft {
         if offered > best && offered >= Some(replays_from) {
             self.heights =
                 Heights::up_to(offered.and_then(|at| heights.get(at)), |at| heights.get(at));
-            self.heights.verify(&self.chain).map_err(|why| bad(&format!("is false: {why}")))?;
+            let verified = self.heights.all().iter().try_for_each(|it| it.verify(&self.chain));
+            verified.map_err(|why| bad(&format!("is false: {why}")))?;
         }
         Ok(())
     }
 
     /// The plan, with no signature. It changes nothing in the charter but the epoch and the version.
     pub fn finish(self) -> Result<Proposal, Refusal> {
-        let Self { chain, wanted, gives_up, reported, heights } = self;
+        let Self { chain, wanted, gives_up, reported, mut heights } = self;
         let (found, needed) = (reported.len(), chain.committee().quorum());
         if found < needed {
             return Err(Refusal::TooFew { what: "validators' reports", found, needed });
@@ -92,6 +93,11 @@ impl Draft {
                 None if height < base.height => return Err(Refusal::Behind { validator, height }),
                 _ => return Err(Refusal::WouldGiveUp { validator, height }),
             }
+        }
+        // A plan is copied once for each signer, so it carries no trades that all of them have.
+        let heights_held = reported.values().map(|(_, last)| last.map(|last| last.height));
+        if let Some(held) = heights_held.min().flatten().filter(|_| !gives_up) {
+            heights.drop_batches_up_to(held);
         }
         let tokens =
             reported.into_iter().map(|(validator, (token, _))| (validator, token)).collect();

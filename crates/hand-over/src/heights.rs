@@ -46,7 +46,15 @@ impl Heights {
         self.0.iter().find(|record| record.height() == height).cloned()
     }
 
-    /// Checks that each is certified, and follows the one before.
+    /// Drops the last height up to `held` that has batches, and all before it. The highest stays.
+    pub(crate) fn drop_batches_up_to(&mut self, held: Height) {
+        let lower = &self.0[..self.0.len().saturating_sub(1)];
+        let last = lower.iter().rposition(|it| it.height() <= held && !it.batches.is_empty());
+        self.0.drain(..last.map_or(0, |last| last + 1));
+    }
+
+    /// Checks that the highest is certified, and that the other headers are its ancestors. Whoever
+    /// takes more of a lower one than its header must verify that record.
     pub(crate) fn verify(&self, chain: &Chain) -> Result<(), ProofError> {
         let follows = |parent: &Arc<HeightRecord>, child: &Arc<HeightRecord>| {
             parent.header().digest() == child.header().previous
@@ -54,7 +62,7 @@ impl Heights {
         if !self.0.is_sorted_by(follows) {
             return Err(ProofError::Mismatch("chain of headers"));
         }
-        self.0.iter().try_for_each(|record| record.verify(chain))
+        self.0.last().map_or(Ok(()), |record| record.verify(chain))
     }
 }
 

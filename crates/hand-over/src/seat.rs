@@ -10,7 +10,7 @@ use std::sync::Arc;
 
 use tidewater_ledger::State;
 use tidewater_store::{AtBase, Conversion, Disk, Options, Replayed, Stopped, StoreError};
-use tidewater_types::{Chain, Header, Height, SecretKey};
+use tidewater_types::{Chain, Header, Height, HeightRecord, SecretKey};
 use tidewater_validator::Execution;
 
 use crate::proposal::merge;
@@ -46,7 +46,7 @@ impl Seat<'_> {
         if let Some(plan) = folder.sealed_for() {
             return Err(Refusal::Sealed(plan));
         }
-        let last = self.replay(&folder, Height(u64::MAX), &Heights::default())?;
+        let (last, _) = self.replay(&folder, Height(u64::MAX), &Heights::default())?;
         let problem = folder.undrained(&last)?.map(|why| why.to_string());
         Ok(Report {
             validator: self.options.validator,
@@ -83,7 +83,7 @@ impl Seat<'_> {
         }
         let keeps = last_in_common(&folder, &ending, &plan.base, &proposal.heights);
         let lost = left_out(&folder, &plan.base, keeps)?;
-        let at = self.replay(&folder, keeps, &proposal.heights)?;
+        let (at, _) = self.replay(&folder, keeps, &proposal.heights)?;
 
         if !plan.gives_up {
             let logged = folder.highest().map(|it| it.height()).filter(|height| *height > keeps);
@@ -150,10 +150,10 @@ impl Seat<'_> {
             return Err(Refusal::PaidAboveBase(height));
         }
 
-        let Replayed { execution, record, .. } = self.replay(folder, keeps, heights)?;
+        let (Replayed { execution, record, .. }, taken) = self.replay(folder, keeps, heights)?;
         let at_base = record.filter(|it| *it.header() == latest.base).map(|base| AtBase {
             state: execution.into_state(),
-            heights: if heights.all().is_empty() { vec![base] } else { heights.all().into() },
+            heights: if taken.is_empty() { vec![base] } else { taken },
         });
         let token = folder.token()?.map(|token| (self.options.validator, token));
         let is_current =
@@ -186,21 +186,24 @@ impl Seat<'_> {
     }
 
     /// Executes the folder's own heights up to `keeps`, and then those of `more` that follow them.
+    /// Also gives those.
     fn replay(
         &self,
         folder: &Stopped,
         keeps: Height,
         more: &Heights,
-    ) -> Result<Replayed<Execution>, Refusal> {
+    ) -> Result<(Replayed<Execution>, Vec<Arc<HeightRecord>>), Refusal> {
         let opening = || (self.opening)().map_err(Refusal::NoOpening);
         let mut at: Replayed<Execution> = folder.replay(keeps, opening)?;
         let reached = at.record.as_ref().map(|record| record.height()).unwrap_or_default();
-        for record in (1..).map_while(|step| more.get(reached + step)) {
-            at.execution.replay(&record).map_err(StoreError::from)?;
-            at.record = Some(record);
+        let taken = Vec::from_iter((1..).map_while(|step| more.get(reached + step)));
+        for record in &taken {
+            record.verify(&self.options.chain)?;
+            at.execution.replay(record).map_err(StoreError::from)?;
+            at.record = Some(record.clone());
         }
         at.execution.settle().map_err(StoreError::from)?;
-        Ok(at)
+        Ok((at, taken))
     }
 }
 
