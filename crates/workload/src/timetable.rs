@@ -35,7 +35,7 @@ impl Standing {
             Action::Partition => self.partitions.push(named),
             Action::Cut => self.cut_off |= named,
             Action::Heal => (self.partitions, self.cut_off) = Default::default(),
-            Action::Snapshot => {}
+            Action::Snapshot | Action::Migrate => {}
         }
     }
 

@@ -116,6 +116,8 @@ impl Replay {
 
     fn execute(&mut self, record: &HeightRecord) {
         let Header { height, state: certified, .. } = *record.header();
+        let epoch = self.chain.in_epoch(record.header().epoch());
+        self.state.enter_epoch(&epoch.expect("a verified height's epoch is known"));
         self.netting.add(&self.state, &record.batches, &record.results);
         let results = reference::execute(&mut self.state, Block::of(record)).results;
         let root = self.state.root();

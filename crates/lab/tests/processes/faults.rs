@@ -53,6 +53,21 @@ fn receipts_hold_after_a_restart_in_stages_from_checkpoints() {
 }
 
 #[test]
+fn receipts_hold_through_a_hand_over_under_load_from_which_one_is_absent() {
+    let scenario = r#"
+        validators = 7
+        network = "world"
+        faults = [
+            { at_s = 1, action = "kill", validators = [6] },
+            { at_s = 2, action = "migrate" },
+            { at_s = 3, action = "restart", validators = [6] },
+        ]
+    "#;
+    let report = Bench::generated("standard", 15).with("scenario.toml", scenario).passes(&[]);
+    assert!(count(&report["checked"]["receipts_looked_up_again"]) > 0);
+}
+
+#[test]
 fn wiped_validators_come_back() {
     assert_all_caught_up(&Bench::generated("wipe", 9).passes(&[]), 2);
 }
