@@ -14,15 +14,12 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 | D4 | [Liars could take a validator past 800 MB through its links](ordering/D4-link-memory.md) | partly mended | version 5 of the links; a message of over 218 KiB may wait for another lane's; an answer may be dropped when peers leave 32 MiB unread; the advice is 8 GiB for everything, and no longer 2 GB |
 | D6 | [Overload alone took validators past their bound on memory](mempool/D6-overload-memory.md) | partly mended | the heap grows by small pages after the start, which an earlier trial put at 3% of the processor time, and 14% under `pests`; beyond 8 MiB, batches that wait are decoded again, which by an earlier measure is about 20 ns a transaction |
 | H13 | [Beyond its capacity, a chain that is short of CPU commits less](mempool/H13-overload-collapses.md) | partly mended | while 4 MiB are under way, liars can add 16 rounds to the wait of a batch that they sit on, or 32 with a hostile venue; at 200,000 tx/s among 13, `smother` took p99 from 2.1 to 3.2 s, and at 40,000 nothing changed |
-| P13 | [More than f lost disks stop the chain, and the override could contradict receipts](disks/P13-more-than-f-lost-disks.md) | partly mended | none beyond that of A4 |
-| H17 | [Liars could stretch the fetching of a checkpoint, and of long heights](catching-up/H17-stretched-catching-up.md) | partly mended | with no liars, heights of 40 MiB took 440 s to fetch and not 244 (at the default limit of 16 MiB, no longer than before); one more long answer may be in memory; with no liars, a checkpoint that few peers hold took 160 s and not 132 beside other offers |
 | S4 | [A copy of a credential from the future works after a restart](api/S4-credential-from-the-future.md) | partly mended | a file in the data folder, of up to about 220 kB for each venue, and an unsynced write for each signed credential |
 | S5 | [A flood from many addresses can keep a venue's new connections out](api/S5-floods-from-many-addresses.md) | partly mended | while over 256 addresses hold strangers' connections, one from a new address waits in line, about 2 ms for each address ahead of it |
 |  | [Hostile venues make an honest venue's reads take many times as long](api/reads-wait-beside-hostile-venues.md) | partly mended | one more thread, which took 2 to 7 MB; the API can now take about 1.4 cores and not one, beside its workers; speed: forty venues that read as fast as they could got a third fewer answers on an overloaded machine |
 |  | [With 150 validators on one disk, a cycle is no longer always final in under a second](disks/a-third-sync-slows-a-shared-disk.md) | open | none yet |
 |  | [One lost disk beside `f` convicted liars stopped the chain, though they went on signing](disks/convicts-beside-a-lost-disk.md) | partly mended | none within `f` faults. Beyond them, liars can have up to a third of a stock cited by each honest validator, and by arithmetic prolong that stall by up to 14 minutes |
 |  | [A liar that alone holds certified heights can stretch a start by 30 s for each](disks/dripped-heights.md) | open | none |
-|  | [`history restore` takes another history if it has nothing to hold it against](disks/restore-across-a-gap.md) | partly mended | files that do not join an archive's heights need `--across-gap`, so after a checkpoint a restore must wait until the export has reached it. A validator stops if a height that it logs does not join its neighbours, and may read two heights to see that |
 |  | [Liars that hold many of a venue's batches can use up its rate limit](mempool/liars-use-up-a-venues-limit.md) | partly mended | all carriers together may send one `venue_window_mb` of a venue's in 64 rounds although it is over its limit; for 1,024 rounds after a lapse a flood gets up to about 20% more in a model, and on a full chain it can have twice as much under way |
 |  | [A venue can put honest carriers in debt by handing the same batch to all of them](mempool/one-batch-indebts-every-carrier.md) | open | none yet |
 |  | [No batch is ordered if every parcel takes seconds longer than a vertex](mempool/slow-parcels-lapse.md) | open | none yet |
@@ -186,6 +183,7 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 |  | [Liars could still use up the override's wait for the only disk](disks/liars-use-up-the-wait-for-the-only-disk.md) | mended | none, since a later fix has replaced this one |
 |  | [A power cut on Btrfs could pass for a restored backup](disks/lost-time-of-birth.md) | mended | a copy whose time of birth is over ten years from the original's passes for an image |
 |  | [A liar could keep a start from ending, by showing each new certificate](disks/new-certificates-stretch-a-start.md) | mended | none |
+|  | [`history restore` takes another history if it has nothing to hold it against](disks/restore-across-a-gap.md) | mended | files that do not join an archive's heights need `--across-gap`, so after a checkpoint a restore must wait until the export has reached it. A validator stops if a height that it logs does not join its neighbours, and may read two heights to see that |
 |  | [`history restore` took the files of another history for the archive's own](disks/restore-takes-another-history.md) | mended | a restore reads and verifies its files twice |
 |  | [Each start scrubbed from the oldest segment, so most of a large archive was never read](disks/scrubbing-starts-again.md) | mended | one more file in the data folder, of 8 bytes, which may be lost |
 |  | [The override took three heights a second from the only disk](disks/the-only-disk-is-read-slowly.md) | mended | none |

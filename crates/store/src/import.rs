@@ -85,7 +85,7 @@ impl Import {
         }
         let after = Resume::of(&self.chain, record.header(), &record.resume);
         let collected = after.expect("an honest validator encoded it").collected;
-        self.log.append(Record::Height { record: record.into(), collected })?;
+        self.log.append_anchored(Record::Height { record: record.into(), collected })?;
         Ok(true)
     }
 

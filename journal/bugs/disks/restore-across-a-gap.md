@@ -1,6 +1,6 @@
 # `history restore` takes another history if it has nothing to hold it against
 
-**State:** partly mended
+**State:** mended, for whoever has the hand-over
 **Cost:** files that do not join an archive's heights need `--across-gap`, so after a checkpoint a restore must wait until the export has reached it. A validator stops if a height that it logs does not join its neighbours, and may read two heights to see that
 
 ## How it showed
@@ -48,3 +48,11 @@ In `crates/cli/tests/history.rs`, `files_that_do_not_join_the_folders_heights…
 In `crates/store/tests/store/history.rs`, `an_archive_refuses_a_height_that_closes_a_gap…`, `a_gap_below_a_checkpoint…` and `a_log_that_prunes_also_refuses…` fail without their fixes, and `heights_that_were_given_up_beyond_a_gap…` fails if every later height counts.
 `a_log_that_prunes_takes_one_history…` logs heights in any order across 180 starts, with checkpoints, power cuts and damage. `a_wider_gap_takes_no_height_of_another_history` and `damage_does_not_bring_back_a_height_that_was_given_up` are expected to fail.
 Those give the log alone a header that was changed by hand. No test has peers that wait for such an archive.
+
+## Since then
+A fork now ends in [a hand-over](../../decisions/104-the-offline-hand-over.md), whose base says which history is the chain's. The four tests that were expected to fail now make one first.
+- `history restore` takes heights of an epoch that gave any up only if they lead to its base, or to a header that is held.
+- A log's gaps in such an epoch fill downward. A height waits for the one after it, and is dropped if that does not name it. Other epochs still fill upward, since there one height that nobody holds need not hide all below it.
+- `migrate apply` takes given-up heights out of every segment, so damage cannot bring one back.
+
+A folder that is on the other side, and stopped below the plan's 256 heights, keeps its own. Clients refuse them, since they have no anchor. An archive stops with `diverged` when its gap reaches them, and must be emptied.

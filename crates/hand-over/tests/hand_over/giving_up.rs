@@ -1,8 +1,13 @@
 //! After lost disks or a fork, heights resume within ten seconds of a hand-over. Every height that
 //! leads to its base is kept, and any other is refused for good.
 
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
 use rand::RngExt;
-use tidewater_types::{Height, ProofError, Round, ValidatorId, Wire};
+use rand::seq::SliceRandom;
+use tidewater_store::{Disk, Record, Retention, Scrubber};
+use tidewater_types::{Height, HeightRecord, Preview, ProofError, Round, ValidatorId, Wire};
 use tidewater_validator::{Message, Witness};
 
 use crate::network::{BOTH_CORES, Network, code};
@@ -166,7 +171,71 @@ fn after_a_fork_no_folder_keeps_a_height_of_the_other_side() {
         network.seat(0).apply(&proposal.heights, true, [0; 32], done).unwrap();
         network.start(0);
         assert!(network.goes_on());
-        let header = |id| *network.logged(id, lost.height()).unwrap().header();
-        assert!(header(0) == header(1) && header(0) != *lost.header());
+        let header = |id, at| network.logged(id, Height(at)).map(|record| *record.header());
+        let base = proposal.plan().base;
+        assert_eq!(header(0, base.height.0), Some(base));
+        assert!((1..base.height.0).all(|at| [None, header(1, at)].contains(&header(0, at))));
+        assert!(header(1, lost.height().0).is_some_and(|ours| ours != *lost.header()));
+    }
+}
+
+type Side = BTreeMap<Height, Arc<HeightRecord>>;
+
+/// Two runs of one genesis to over 300 heights. A hand-over keeps the second. Validator 0's folder
+/// is of the first, and is yet to be converted.
+fn forked() -> (Network, tidewater_hand_over::Proposal, [Side; 2]) {
+    let [first, mut second] = [0, 1].map(|nonce| {
+        let mut network = Network::of(4, Preview::NONE, 0);
+        network.pay(0, nonce);
+        while network.status(0).certified_height.0 < 300 {
+            network.run_ms(1000);
+        }
+        network.stop_all();
+        network
+    });
+    let side = |it: &Network| it.certified.iter().map(|it| (it.height(), it.clone())).collect();
+    let sides = [&first, &second].map(side);
+    second.disks[0] = first.disk(0).clone();
+    let mut proposal = second.draft(&[1, 2, 3], true).unwrap();
+    second.enact(&mut proposal, &[1, 2, 3]);
+    (second, proposal, sides)
+}
+
+/// A liar and an honest peer answer by turns, each in any order.
+#[test]
+fn a_gap_takes_no_height_of_the_other_side_and_fills_all_the_same() {
+    let (mut network, proposal, sides) = forked();
+    network.wipe(0);
+    let (mut store, base) = (network.open(0).unwrap(), proposal.plan().base.height);
+    let of = |side: &Side, at| Record::Height { record: side[&at].clone(), collected: Round(0) };
+    store.log.append(of(&sides[1], base)).unwrap();
+    let mut scrubber = Scrubber::new(store.reader.clone(), Retention::Archive);
+    for side in sides.iter().cycle().take(4) {
+        let wanted = scrubber.step().unwrap();
+        let mut heights = Vec::from_iter(side.range(wanted).map(|(height, _)| *height));
+        heights.shuffle(&mut network.rng);
+        heights.into_iter().for_each(|height| store.log.append(of(side, height)).unwrap());
+        let is_true = |it: Arc<HeightRecord>| it.header() == sides[1][&it.height()].header();
+        assert!((1..=base.0).filter_map(|at| store.reader.height(Height(at))).all(is_true));
+    }
+    assert_eq!(store.reader.retained(), Some(Height(1)..=base));
+}
+
+#[test]
+fn damage_does_not_bring_back_a_height_that_was_given_up() {
+    let (mut network, proposal, [lost, kept]) = forked();
+    (0..4).for_each(|id| network.join(id, &proposal));
+    assert!(network.goes_on());
+    network.stop_all();
+    let whole = network.disk(0).clone();
+    for name in network.files(0).into_keys() {
+        network.disks[0] = whole.copy();
+        network.disk(0).remove(&name).unwrap();
+        let reader = network.open(0).unwrap().reader;
+        for (height, record) in &lost {
+            let header = |it: &Arc<HeightRecord>| *it.header();
+            let is_served = reader.height(*height).as_ref().map(header) == Some(header(record));
+            assert!(!is_served || kept.get(height).map(header) == Some(header(record)), "{name}");
+        }
     }
 }

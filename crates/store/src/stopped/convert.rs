@@ -133,7 +133,7 @@ impl Stopped {
         let collected = Round(0);
         for record in heights {
             if self.reader.logged(record.height()).is_none() {
-                log.append(Record::Height { record, collected })?;
+                log.append_anchored(Record::Height { record, collected })?;
             }
         }
         log.sync()?;

@@ -82,7 +82,7 @@ impl Stopped {
             }
         }
         catalogue.recount_retained();
-        let reader = StoreReader(Shared::new(view, catalogue, options.chain.epoch()));
+        let reader = StoreReader(Shared::new(view, catalogue, &options.chain));
         let seal = Seal::read(&*disk)?;
         Ok(Self { disk, reader, options, epoch, is_released_format, tail, seal })
     }

@@ -274,47 +274,12 @@ fn a_gap_below_a_checkpoint_takes_only_the_true_height_after_a_restart() {
     SCRIPT.scene(15).append_height(&mut store).unwrap();
 }
 
-/// Only height 15 could show that this 14 does not lead to the checkpoint.
-#[test]
-#[should_panic(expected = "known issue restore-across-a-gap")]
-fn a_wider_gap_takes_no_height_of_another_history() {
-    let mut store = restarted_with((1..=13).chain([16]), Retention::Archive);
-    _ = store.log.append(parting_at(14));
-    assert!(store.reader.height(Height(14)).is_none(), "known issue restore-across-a-gap");
-}
-
-/// Height 3 was lost, and an override gave it up with the later ones. To stop here would be to stop at every start.
+/// Height 3 was lost, and old images went on without it and the later ones. To stop here would be to stop at every start.
 #[test]
 fn heights_that_were_given_up_beyond_a_gap_do_not_stop_the_log() {
     let mut store = restarted_with([1, 2, 4, 5], Retention::Archive);
     assert_eq!(replayed(&store), 2);
     store.log.append(parting_at(3)).unwrap();
-}
-
-/// Height 4 lay beyond a gap, was given up, and was logged again. Then the new 4 and 5 are damaged.
-#[test]
-#[should_panic(expected = "known issue restore-across-a-gap")]
-fn damage_does_not_bring_back_a_height_that_was_given_up() {
-    let disk = disk_after(2, ROOMY);
-    let mut store = start(&disk, ROOMY);
-    store.log.append(parting_at(4)).unwrap();
-    store.log.sync().unwrap();
-    drop(store);
-    let mut store = start(&disk, ROOMY);
-    (3..=5).for_each(|round| SCRIPT.scene(round).append_height(&mut store).unwrap());
-    store.log.sync().unwrap();
-    drop(store);
-    let segment = files(&disk, "log").into_iter().max().unwrap();
-    let mut store = start(&disk, ROOMY);
-    assert_eq!(replayed(&store), 5);
-
-    disk.remove(&segment).unwrap();
-    let is_served = store.reader.height(Height(4)).is_some();
-    let mended = SCRIPT.scene(5).append_height(&mut store);
-    assert!(
-        !is_served && mended.is_ok(),
-        "known issue restore-across-a-gap: served {is_served}, mended {mended:?}"
-    );
 }
 
 /// As when `archive` is turned off after a restore.
