@@ -14,6 +14,11 @@ const ERROR_MS: u64 = 500;
 /// In a calm, a height is certified within this long of its time.
 const CALM_LAG_MS: u64 = 15_000;
 
+/// Whether a height that is certified `now` has a time that right clocks leave as it is.
+pub(super) fn is_healed(time: Timestamp, now: Timestamp) -> bool {
+    (now - CALM_LAG_MS..=now + GRACE_MS + ERROR_MS).contains(&time)
+}
+
 pub(super) struct Timekeeper {
     /// True if the plan has so few wrong clocks and traitors that the time must never go wrong.
     stays_right: bool,
@@ -59,7 +64,7 @@ impl Timekeeper {
     pub(super) fn height(&self, record: &HeightRecord, now: Timestamp, is_calm: bool) -> Verdict {
         let time = record.header().time();
         let is_right = time.setbacks == 0 && time.ms <= now + ERROR_MS;
-        let is_healed = (now - CALM_LAG_MS..=now + GRACE_MS + ERROR_MS).contains(&time.ms);
+        let is_healed = is_healed(time.ms, now);
         Promise::RightTime
             .holds_if((is_right || !self.stays_right) && (is_healed || !is_calm), || {
                 format!("at {now}, height {} has the time {time:?}", record.height())

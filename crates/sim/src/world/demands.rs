@@ -56,10 +56,15 @@ impl World<'_> {
             {
                 self.act = Act::Over;
             }
-            Act::Recovery(calm) if self.has_recovered(calm) => self.begin_watch(),
+            Act::Recovery(calm) if self.has_recovered(calm) && self.has_time_healed() => {
+                self.begin_watch()
+            }
             Act::Recovery(calm) => {
                 let due = self.plan.calm + RECOVERY_LIMIT;
                 let in_time = now < due || now < due + SENTENCE && self.only_the_shunned_lag(calm);
+                Promise::RightTime.holds_if(in_time || !self.has_recovered(calm), || {
+                    format!("the chain's time has not healed by {now:?}")
+                })?;
                 Promise::Progress.holds_if(in_time, || self.describe_stall(calm))?;
             }
             Act::Watch(end) if now >= end => match self.mending_archive() {

@@ -8,6 +8,7 @@ use tidewater_validator::{Effect, Message, Record};
 
 use super::demands::Act;
 use super::{EPOCH, World};
+use crate::clocks::is_healed;
 use crate::judge::{Promise, Verdict};
 use crate::network::HostId;
 use crate::tally::Count;
@@ -34,6 +35,12 @@ impl World<'_> {
         !host.is_honest()
             && host.skew_ms.abs() > 1000
             && matches!(Message::decode(message), Ok(Message::Time { .. }))
+    }
+
+    /// A run has not recovered until this holds.
+    pub(super) fn has_time_healed(&self) -> bool {
+        let last = self.judge.log().last();
+        last.is_some_and(|last| is_healed(last.header().timestamp, self.true_time()))
     }
 
     /// Takes a height that is certified for the first time.
