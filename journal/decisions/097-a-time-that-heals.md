@@ -52,7 +52,18 @@ and who leads first. So each scene runs on the released core, on the next core a
 The simulator's judge knows the true time. From a plan's traitors and wrong clocks it works out which promises are due. Its venues used to cancel batches that a
 time stuck ahead had stranded, and now must see them expire.
 
+| Run | Result |
+| --- | --- |
+| `sim --seeds 50000..50400` | No broken promise, with 11 setbacks and 4,517 batches that met a deadline |
+| The same with `--preview core` | None about time, with 10 and 4,403. In seed 50383 at 12, which has lying leaders and no wrong clock, a batch waited 5.6 s where 5.2 is allowed. |
+| The random scene of `drafts.rs`, with `TIMES=12` | No good draft was ended or kept out, in 144 runs |
+| Four real processes, of which one and then three went an hour fast | One moved nothing. Three took the time along, and it was right again when we looked 5 s after they were. |
+
+The sweeps ran before the second mend below.
+
 ## Wrong guesses
+- Our first port of the test of late drafts passed with the rule switched off. Its validators signed in step, so no stall split a round. It now fails without the rule at seven, on both cores.
+- The judge first looked for a healed time only in a run's final calm, which scripts do not have. No run now counts as recovered until its time has healed.
 - We expected the far validator's bug to end with the drafts' quorum. Among four validators every parcel needs the far one, so [that part](../bugs/time/far-validator-keeps-drafts-out.md) stays open.
 - We first tried the mixed parcel at four, with a far validator, and it did no harm. It took liars that answer each asker differently.
 - We guessed that clocks which step at every tick would delay a payment by under 10 s. That held on the released core, and not on the next. The test allows 60 s.
