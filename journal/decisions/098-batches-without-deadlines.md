@@ -39,6 +39,8 @@ costs 50 connections at 150. So a batch has `signing`, a number that no rule rea
 | Nothing, for two machines or a lost journal | They rely on nonces, as before. |
 | Nothing, for the runs of nonces | An expired batch left the same gap as an unpaid one. |
 
+`stranded` at first ended a batch with a deadline too. An old test showed that this took away its final answer, so such a batch now waits for its expiry.
+
 A deadline that a venue asks for is one call's. The next call for that id signs anew at once, with no proof of expiry, since the nonces stay. That one rule also finishes an id that `a7e4c72` half paid.
 
 After a hand-over that gives heights up, anyone who kept a lost batch can have it paid again. That is what its venue must do anyway, unless it withdraws first.
@@ -49,4 +51,4 @@ A co-signed batch without a deadline is malformed, so that leaving a field out o
 The signer's own clock replaces watching the chain's time move for 5 s, which needed a quorum's answers. `cosign sign` is offline again. A client that finds the present asks once more if the fresh header has fewer setbacks than the highest of `f + 1`.
 
 ## Tests
-The mutants `deadline-outlives-setback`, `plain-batch-expires`, `signer-ignores-setbacks`, `signer-ignores-own-clock` and `present-before-setback` each fail a test. [These tests changed](../reviews/tests-that-changed-with-deadlines.md).
+The mutants `deadline-outlives-setback`, `plain-batch-expires`, `signer-ignores-setbacks`, `signer-ignores-own-clock` and `present-before-setback` each fail a test of their own. They were planted together, in one build. [These tests changed](../reviews/tests-that-changed-with-deadlines.md).

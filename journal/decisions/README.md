@@ -166,3 +166,4 @@ They are numbered in order of time. `scripts/check_journal.py --write` makes thi
 | 037 | [Aiming the liars again](037-aiming-the-liars-again.md) | Someone with no part in the defences aims each liar at them again after a change of design. | in force |
 | 040 | [Model-checking the rules for parcels](040-model-checking-parcels.md) | Three small Stateright models check the rules for parcels, and call the real code. | in force |
 | 070 | [Model-checking bounded history](070-model-checking-bounded-history.md) | A model checks bounded history on the real rules, rebuilt for each move. | in force |
+| 110 | [The independent check judges across hand-overs](110-judging-a-hand-over.md) | The judge follows hand-overs from the genesis, and files a given-up header apart from the log. It excuses a lost receipt only if the operators asked to give up and the hand-over says so. | in force |

@@ -23,5 +23,4 @@ A restart of processes alone [no longer records a standstill](starts-end-good-dr
 A first signing of a minute would spare those, but a batch that is open at the standstill would then wait for 60 s and not 20. A date for batches with no part would change the format. Neither was tried.
 
 ## The test
-In `crates/node/tests/api/cosigning.rs`, `a_senders_cosigned_batch_is_not_signed_again_with_a_date_in_the_past` fails without the fix,
-and `a_senders_cosigned_batch_is_not_first_signed_with_a_date_in_the_past` is expected to fail. Both look at the date, and cause no standstill.
+Two tests looked at the date, and went with it. `no_clock_keeps_out_a_batch_whose_sender_has_every_key`, in `crates/node/tests/api/cosigning.rs`, demands the receipt.
