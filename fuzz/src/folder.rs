@@ -38,6 +38,8 @@ pub fn from_input(input: &[u8]) -> SimulatedDisk {
         let mut page = [&[0; CHECKSUM_BYTES], &block[..]].concat();
         page.resize(PAGE_BYTES, 0);
         if tag & DAMAGED == 0 {
+            // A checksum covers the name that the first release gave the file.
+            let name = format!("{}.f4.p9", name.split('.').next().unwrap());
             let initial = crc32fast::hash(name.as_bytes()) ^ (size / PAGE_BYTES as u64) as u32;
             let mut checksum = crc32fast::Hasher::new_with_initial(initial);
             checksum.update(&page[CHECKSUM_BYTES..]);
