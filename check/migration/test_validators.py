@@ -36,6 +36,8 @@ def test_balances_ids_heights_and_positions_go_on(chain: Consortium, flags: list
     until("a folder is pruned", lambda: chain.status(1)["oldest_height"] > receipts[-1][0])
     old_header = chain.get(ARCHIVE, f"/v1/headers/{receipts[0][0]}")["header"]
     chain.drain()
+    chain.edit(CONFIGS[2], "retention_mb = 1\n", "retention_mb = 1\ntrust_forgotten_peers = false\n")
+    assert "tidewater migrate" in chain.refusal_to_start(chain.today, 2)
     before = chain.fingerprint(1)
     assert "tidewater migrate" in chain.refusal_to_start(chain.today, 1)
     assert chain.fingerprint(1) == before

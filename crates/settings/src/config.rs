@@ -8,7 +8,7 @@ use std::path::{Path, PathBuf};
 use serde::{Deserialize, Serialize};
 use tidewater_types::{Flaw, VenueId};
 
-use super::{DelayProfile, FileError, FileKind, Timers};
+use super::{DelayProfile, FileError, FileKind, OldConfig, Timers};
 
 pub(crate) const CONFIG: FileKind = FileKind::new("config file", "bad_config");
 const UPLINKS_MBIT: RangeInclusive<u64> = 1..=1_000_000;
@@ -171,7 +171,10 @@ impl Default for NodeConfig {
 impl NodeConfig {
     /// Reads and checks a config file, and resolves its paths.
     pub fn load(path: &Path) -> Result<Self, FileError> {
-        Self::parse(path, &CONFIG.read(path)?)
+        let OldConfig { config, retired, .. } = OldConfig::load(path)?;
+        let Some(key) = retired.first() else { return Ok(config) };
+        let advice = "remove it, or let `tidewater migrate` do so as it upgrades the chain";
+        Err(CONFIG.error(path, format!("`{key}` is no longer a setting; {advice}")))
     }
 
     pub(crate) fn parse(path: &Path, text: &str) -> Result<Self, FileError> {
