@@ -55,6 +55,7 @@ A start cuts off a torn tail, discards damaged checkpoints and rebuilds indexes.
 ## What went wrong
 - We expected ten new heights within ten seconds of a hand-over, and the next core made exactly ten. It is idle at one a second, so the test had measured the idle pace and not the restart.
 - The first test of a power cut under load found no base at all. The venue had a receipt, and no disk had synced any height.
+- `apply` first merged the copies' signatures unchecked. One liar's file could then spoil a hand-over after a quorum had sealed, and nothing said whose it was. False signatures are now dropped.
 
 ## What is left
 - Signers who split between two plans have no command to unseal. Any such command would be safe only if every signed copy were gone, which no program can know.

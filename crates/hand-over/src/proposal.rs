@@ -3,7 +3,9 @@
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
-use tidewater_types::{Chain, HandOver, Plan, ProofError, SecretKey, Signature, ValidatorId};
+use tidewater_types::{
+    Chain, Claim, HandOver, Kind, Plan, ProofError, PublicKey, SecretKey, Signature, ValidatorId,
+};
 
 use crate::{Heights, Refusal};
 
@@ -64,7 +66,25 @@ impl Proposal {
         Ok(number)
     }
 
-    /// Adds the signatures of a copy.
+    /// [Checks](Self::check) a copy that has come from a signer, and drops its false signatures. A
+    /// liar could otherwise spoil a hand-over for which a quorum has already sealed its folders.
+    pub fn sifted(mut self, chain: &Chain) -> Result<Self, Refusal> {
+        let ending = self.check(chain)?;
+        let HandOver { plan, validators, councillors } = &mut self.hand_over;
+        let (digest, council) = (plan.digest(), &ending.charter().councillors);
+        let is_true = |key: Option<&PublicKey>, signature: &Signature| {
+            key.is_some_and(|key| Claim::new(Kind::HandOver, chain, digest, key, signature).holds())
+        };
+        validators.retain(|(id, signature)| is_true(ending.validator_key(*id), signature));
+        councillors.retain(|(at, signature)| {
+            is_true(council.get(usize::from(*at)).map(|member| &member.key), signature)
+        });
+        merge(validators, &[]);
+        merge(councillors, &[]);
+        Ok(self)
+    }
+
+    /// Adds the signatures of a copy that has been [sifted](Self::sifted).
     pub fn merge(&mut self, copy: &HandOver) -> Result<(), Refusal> {
         if copy.plan != *self.plan() {
             return Err(Refusal::OtherPlan(self.plan().digest(), copy.plan.digest()));
@@ -110,6 +130,7 @@ impl Proposal {
     }
 }
 
+/// Leaves one signature for each signer, in rising order.
 pub(crate) fn merge<Id: Copy + Ord>(into: &mut Vec<(Id, Signature)>, more: &[(Id, Signature)]) {
     *into = BTreeMap::from_iter(into.iter().chain(more).copied()).into_iter().collect();
 }

@@ -61,7 +61,9 @@ pub fn run(options: &Options) -> Result<Converted, Failure> {
             load_epochs(path, home.chain())?;
             continue;
         }
-        let copy: Proposal = PLAN.load(path)?;
+        let copy = PLAN.load::<Proposal>(path)?.sifted(home.chain());
+        let copy =
+            copy.map_err(|why| Failure::new(why.code(), format!("{}: {why}", path.display())))?;
         match &mut merged {
             Some(merged) => merged.merge(&copy.hand_over)?,
             None => merged = Some(copy),

@@ -2,7 +2,7 @@
 
 use rand::RngExt;
 use tidewater_store::Disk;
-use tidewater_types::{Member, Preview};
+use tidewater_types::{Member, Preview, ValidatorId};
 
 use crate::network::{BOTH_CORES, Network, code, key};
 
@@ -144,4 +144,17 @@ fn a_council_must_sign_too() {
     assert_eq!(code(proposal.approve(&network.chain, &key(0))), "not_a_councillor");
     proposal.approve(&network.chain, &key(100)).unwrap();
     assert_eq!(code(proposal.enact(&network.chain, false)), "ok");
+}
+
+#[test]
+fn a_liars_false_signatures_do_not_spoil_those_of_a_quorum() {
+    let mut network = Network::drained(4, Preview::NONE);
+    let mut honest = network.draft(&ALL, false).unwrap();
+    let mut spoilt = honest.clone();
+    (0..3).for_each(|id| _ = network.seat(id).sign(&mut honest).unwrap());
+    let forged = spoilt.plan().sign(&network.chain, &key(100));
+    spoilt.hand_over.validators = ALL.map(|id| (ValidatorId(id), forged)).into();
+    spoilt.hand_over.councillors.push((0, forged));
+    honest.merge(&spoilt.sifted(&network.chain).unwrap().hand_over).unwrap();
+    assert_eq!(code(honest.enact(&network.chain, false)), "ok");
 }
