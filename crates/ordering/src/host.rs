@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use tidewater_types::{
-    Chain, DecodeError, Height, Round, SecretKey, Timestamp, ValidatorId, ValidatorSet,
+    Budget, Chain, DecodeError, Height, Round, SecretKey, Timestamp, ValidatorId, ValidatorSet,
 };
 
 use crate::{Rank, Resume};
@@ -55,6 +55,8 @@ pub struct Config {
     pub key: SecretKey,
     /// Random, and new at every start. It ties peers' answers to this start.
     pub salt: [u8; 8],
+    /// The bytes that each peer may be sent in answer to its requests.
+    pub serving: Budget,
 }
 
 /// What a core starts from.
@@ -118,8 +120,11 @@ pub enum Output {
 /// The kinds of message, for the host's queues.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Traffic {
-    /// This validator's new vertex. Rounds wait for it, so a lossy link should carry two copies.
-    Vertex,
+    /// This validator's vertex.
+    Vertex {
+        /// True if the chain would wait for it, so that a lossy link should carry several copies.
+        is_critical: bool,
+    },
     /// Small and urgent: a request, a ping, a challenge or its answer.
     Control,
     /// Vertices and certificates that a peer has asked for or may have missed.

@@ -69,11 +69,15 @@ pub(crate) struct Pacemaker {
     slow_round: Round,
     /// When this validator signed each round that a quorum has not committed, oldest first.
     uncommitted: VecDeque<(Round, Duration)>,
+    /// When the last of those was committed, and in which round, if this term has committed.
+    covered_at: Option<(Duration, Round)>,
     /// When the round that a quorum had reached last rose, and to what. The oldest is first.
     quorums: VecDeque<(Round, Duration)>,
     leader_heard_at: Duration,
     /// Since when something has waited to be ordered. With `None` the chain is idle.
     awake_since: Option<Duration>,
+    /// True if this term's leader has sent an anchor that can never commit.
+    is_cheated: bool,
     is_wishing: bool,
 }
 
@@ -89,9 +93,11 @@ impl Pacemaker {
             excused: Round(0),
             slow_round: Round(0),
             uncommitted: VecDeque::new(),
+            covered_at: None,
             quorums: VecDeque::new(),
             leader_heard_at: now,
             awake_since: Some(now),
+            is_cheated: false,
             is_wishing: false,
         }
     }
@@ -130,9 +136,14 @@ impl Pacemaker {
         self.leader_heard_at = self.leader_heard_at.max(now);
     }
 
+    pub(crate) fn see_invalid_anchor(&mut self) {
+        self.is_cheated = true;
+    }
+
     /// Times the term from now, as when this validator may first sign.
     pub(crate) fn begin(&mut self, now: Duration, last_signed: Round) {
-        (self.entered, self.first_due, self.is_wishing) = ((now, last_signed), None, false);
+        (self.entered, self.first_due, self.covered_at) = ((now, last_signed), None, None);
+        (self.is_cheated, self.is_wishing) = (false, false);
         self.hear_leader(now);
     }
 
@@ -167,7 +178,9 @@ impl Pacemaker {
 
     /// Says whether the vertex that is being signed wishes for the next term.
     pub(crate) fn sign(&mut self, reading: &Reading, now: Duration) -> bool {
-        while self.uncommitted.pop_front_if(|(round, _)| *round <= reading.covered).is_some() {}
+        while self.uncommitted.pop_front_if(|(round, _)| *round <= reading.covered).is_some() {
+            self.covered_at = reading.is_settled.then_some((now, reading.round));
+        }
         let is_opening =
             reading.anchored.is_none() && self.first_due.is_none_or(|due| reading.round <= due);
         if is_opening || self.in_term(now) < self.wait(Wait::Grace) {
@@ -175,7 +188,8 @@ impl Pacemaker {
         }
         // A lying leader could keep a raised `T` for good by being just slow enough.
         let has_expired = self.backoff > 0 && self.in_term(now) > 16 * self.wait(Wait::Commit);
-        self.is_wishing = has_expired || self.is_late(reading, now, self.backoff);
+        self.is_wishing =
+            self.is_cheated || has_expired || self.is_late(reading, now, self.backoff);
 
         if self.backoff == 0 || !reading.is_settled || self.is_late(reading, now, self.backoff - 1)
         {
@@ -201,7 +215,13 @@ impl Pacemaker {
             now > since + limit(Wait::Commit)
                 && reading.round > round.max(entered_round + rounds / 2) + rounds
         });
-        is_overdue || reading.is_settled && now > self.leader_heard_at + limit(Wait::Silence)
+        let has_stopped = crate::trial!("stop") > 0
+            && self.covered_at.is_some_and(|(at, round)| {
+                now > at.max(awake_since) + limit(Wait::Grace) && reading.round > round + rounds
+            });
+        is_overdue
+            || has_stopped
+            || reading.is_settled && now > self.leader_heard_at + limit(Wait::Silence)
     }
 }
 

@@ -22,8 +22,7 @@ pub const MAX_UNCERTIFIED: u64 = 256;
 pub(crate) const MAX_BACKOFF: u32 = 6;
 /// How long a start waits for the rest, once a quorum has answered its challenge.
 pub(crate) const START_PATIENCE: Duration = Duration::from_secs(2);
-/// The most bytes of a peer's unused anchors to keep, and of one answer to it. It is served four
-/// times as much in each `T`.
+/// The most bytes of a peer's unused anchors to keep, and of one answer to it.
 pub(crate) const PEER_BYTES: usize = 512 << 10;
 
 impl Params {

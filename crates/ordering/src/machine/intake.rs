@@ -98,7 +98,8 @@ impl Core {
     }
 
     pub(super) fn inbox_deadline(&self) -> Option<Duration> {
-        let due = self.inbox.oldest_at + self.config.epoch.params.beat / 4;
+        let due = self.inbox.oldest_at
+            + self.config.epoch.params.beat / if crate::trial!("inbox") > 0 { 1 } else { 4 };
         (!self.inbox.vertices.is_empty()).then_some(due)
     }
 

@@ -25,16 +25,19 @@ pub(super) enum Turn {
 impl Core {
     /// The anchor that this validator's next would follow, if it leads and may make one.
     pub(super) fn anchor_to_extend(&self) -> Option<Name> {
-        if self.leader != Some(self.config.id) || self.voter.silent_through().is_some() {
+        if self.voter.silent_through().is_some() {
             return None;
         }
         let (term, last) = (self.voter.term(), self.signer.last().map(|vertex| &vertex.head));
+        let (leads, proved) = (self.leader == Some(self.config.id), self.certificates.proved());
         if let Some(head) = last.filter(|head| head.link.is_some() && head.marks.term == term) {
-            return (head.round == self.voter.last()).then(|| head.name());
+            // A lower ticket may come after a quorum has voted for this chain, and they cannot
+            // change. So only a rival's proof ends it.
+            let may_win = leads || proved.term < term && crate::trial!("keep") > 0;
+            return (may_win && head.round == self.voter.last()).then(|| head.name());
         }
         // Once a chain has begun and broken off, nobody who voted for it can vote for another.
-        let proved = self.certificates.proved();
-        let may_begin = self.voter.vote().is_none() && proved.term < term;
+        let may_begin = leads && self.voter.vote().is_none() && proved.term < term;
         (may_begin && proved.round <= self.voter.last()).then_some(proved)
     }
 

@@ -14,7 +14,9 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use bytes::Bytes;
-use tidewater_types::{Committee, DecodeError, Height, Round, ValidatorId, ValidatorSet, Wire};
+use tidewater_types::{
+    Budget, Committee, DecodeError, Height, Round, ValidatorId, ValidatorSet, Wire,
+};
 
 use self::commit::Certificates;
 use self::intake::Inbox;
@@ -50,6 +52,7 @@ pub struct Core {
     fetcher: Fetcher,
     needs: Needs,
     peers: Vec<Peer>,
+    serving: Vec<Budget>,
     draw: Option<Draw>,
     leader: Option<ValidatorId>,
     twins: BTreeMap<ValidatorId, Twins>,
@@ -97,6 +100,7 @@ impl Core {
             fetcher: Fetcher::new(&config),
             needs: Needs::default(),
             peers: vec![Peer::default(); epoch.committee().size()],
+            serving: vec![config.serving; epoch.committee().size()],
             draw: None,
             leader: None,
             twins: BTreeMap::new(),

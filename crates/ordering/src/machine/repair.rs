@@ -1,6 +1,6 @@
 //! Asking for what is missing, and serving those who ask (rules 8 and 15).
 //!
-//! Invariant: a peer is served a bounded number of bytes in each `T`, whatever it asks.
+//! Invariant: a peer is served no more than its budget, whatever it asks.
 
 use std::time::Duration;
 
@@ -39,24 +39,14 @@ pub(super) struct Peer {
     claim: Progress,
     /// True if it has been asked for certificates, and has sent none since.
     pub(super) owes_certificates: bool,
-    /// The bytes that it has been served and that time has not yet paid off: a leaky bucket.
-    pub(super) served: usize,
     /// Until when it is doubted, and for how many rounds it last was.
     pub(super) doubted_until: Round,
     pub(super) doubt_rounds: u64,
 }
 
-impl Peer {
-    pub(super) fn may_be_served(&self) -> bool {
-        self.served < 4 * PEER_BYTES
-    }
-}
-
 impl Core {
     /// What needs doing only every `T/12`.
     pub(super) fn do_chores(&mut self) {
-        let refill = 4 * PEER_BYTES / Wait::Patience as usize;
-        self.peers.iter_mut().for_each(|peer| peer.served = peer.served.saturating_sub(refill));
         self.twins.retain(|_, twins| twins.lapses() > self.graph.frontier);
         self.is_stale = true;
         self.find_cited_slots();
@@ -69,7 +59,8 @@ impl Core {
         let is_at_rest = self.pacemaker.is_idle() && self.graph.quorum_round >= last.head.round;
         let due = self.signer.sent_at + self.config.epoch.params.wait(Wait::Lateness);
         if !is_at_rest && self.now >= due {
-            self.send(self.config.others(), Traffic::Vertex, &Message::Vertex(last.clone()));
+            let traffic = Traffic::Vertex { is_critical: true };
+            self.send(self.config.others(), traffic, &Message::Vertex(last.clone()));
             self.signer.sent_at = self.now;
         }
     }
@@ -115,8 +106,14 @@ impl Core {
         }
     }
 
+    /// Sends an answer, and charges the peer for it.
+    pub(super) fn serve(&mut self, peer: ValidatorId, traffic: Traffic, answer: &Message) {
+        let bytes = self.send_to(peer, traffic, answer);
+        self.serving[peer.index()].spend(bytes, self.now);
+    }
+
     pub(super) fn serve_vertices(&mut self, peer: ValidatorId, wants: &[Want], above: Rank) {
-        if !self.peers[peer.index()].may_be_served() {
+        if !self.serving[peer.index()].allows(self.now) {
             return;
         }
         let (mut found, mut bytes) = (Vec::new(), 0);
@@ -128,8 +125,7 @@ impl Core {
             }
         }
         if !found.is_empty() {
-            self.peers[peer.index()].served +=
-                self.send_to(peer, Traffic::Repair, &Message::Fetched(found));
+            self.serve(peer, Traffic::Repair, &Message::Fetched(found));
         }
     }
 
@@ -184,7 +180,7 @@ impl Core {
     }
 
     pub(super) fn serve_certificates(&mut self, peer: ValidatorId, theirs: Progress) {
-        if !self.peers[peer.index()].may_be_served() {
+        if !self.serving[peer.index()].allows(self.now) {
             return;
         }
         let held = &self.certificates;
@@ -194,7 +190,7 @@ impl Core {
             decision.map(|it| it.proof.anchor.rank()).unwrap_or_default().max(theirs.proved);
         let proof = held.proof.as_ref().filter(|it| it.anchor.rank() > shown).cloned();
         let message = Message::Certificates { wishes, proof, decision: decision.cloned() };
-        self.peers[peer.index()].served += self.send_to(peer, Traffic::Repair, &message);
+        self.serve(peer, Traffic::Repair, &message);
     }
 
     /// Rule 8: shows the leader each proof of twins that the chain lacks. Its next anchor carries

@@ -71,10 +71,23 @@ impl Core {
             if let Some(row) = self.graph.row_mut(vertex.head.round) {
                 row.timely.insert(self.config.id);
             }
-            self.send(self.config.others(), Traffic::Vertex, &Message::Vertex(vertex.clone()));
+            let is_critical =
+                vertex.anchor.is_some() || self.is_quorum_narrow() || crate::trial!("copies") == 0;
+            let (traffic, message) =
+                (Traffic::Vertex { is_critical }, Message::Vertex(vertex.clone()));
+            self.send(self.config.others(), traffic, &message);
             self.signer.remember(vertex);
             (self.signer.sent_at, self.signer.spoke_at) = (now, now);
         }
+    }
+
+    /// Whether so few vote that a lost vertex would hold up a quorum. With a quarter of `f` to
+    /// spare, the next to arrive takes its place.
+    fn is_quorum_narrow(&self) -> bool {
+        let committee = self.committee();
+        let votes = self.graph.latest().filter_map(|vertex| vertex.head.marks.vote);
+        let voters = votes.filter(|vote| vote.rank() >= self.committed.rank()).count();
+        voters < committee.quorum() + committee.max_faulty().div_ceil(4)
     }
 
     pub(super) fn sync(&mut self) {
@@ -124,6 +137,11 @@ impl Core {
         let is_resting = self.pacemaker.is_idle() && self.graph.row(round).slots.is_empty();
         let beat =
             if is_resting { params.idle_beat } else { self.pacemaker.beat(self.is_lagging()) };
+        let lacks_anchor = self
+            .leader
+            .is_some_and(|leader| round.since(self.graph.reached(leader)) == params.depth + 1);
+        let beat =
+            beat.max(Duration::from_millis(if lacks_anchor { crate::trial!("wait") } else { 0 }));
         let due = self.signer.signed_at.map(|at| at + beat).filter(|&due| due > self.now);
         due.inspect(|&due| self.signer.wake_by(due)).is_none()
     }

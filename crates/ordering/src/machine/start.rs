@@ -83,7 +83,7 @@ impl Core {
         // Even long after a start, since it may be the only one that knows this disk to be old.
         self.challenge(peer);
         for vertex in self.signer.sent.clone() {
-            self.send_to(peer, Traffic::Vertex, &Message::Vertex(vertex));
+            self.send_to(peer, Traffic::Vertex { is_critical: true }, &Message::Vertex(vertex));
         }
     }
 
@@ -106,14 +106,13 @@ impl Core {
     /// Answers even while starting, so that a restart of everyone gets through. But it gives its
     /// round only once it is cleared, since until then it may learn that its disk is old.
     pub(super) fn answer(&mut self, peer: ValidatorId) {
-        let asker = &self.peers[peer.index()];
-        let Some(challenge) = asker.challenge.filter(|_| asker.may_be_served()) else { return };
+        let (asker, budget) = (&self.peers[peer.index()], self.serving[peer.index()]);
+        let Some(challenge) = asker.challenge.filter(|_| budget.allows(self.now)) else { return };
         let is_sure = self.rejoin.stage == Stage::Cleared && self.voter.silent_through().is_none();
         let round = is_sure.then_some(self.voter.last());
         self.empty_inbox();
         let yours = self.graph.latest_of(peer).map(|vertex| vertex.head.clone());
-        self.peers[peer.index()].served +=
-            self.send_to(peer, Traffic::Control, &Message::Answer { challenge, round, yours });
+        self.serve(peer, Traffic::Control, &Message::Answer { challenge, round, yours });
     }
 
     pub(super) fn hear_answer(

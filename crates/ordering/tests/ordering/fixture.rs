@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidewater_ordering::{Epoch, Params};
-use tidewater_types::{Chain, LedgerFile, SecretKey, ValidatorEntry, ValidatorId};
+use tidewater_types::{Budget, Chain, LedgerFile, SecretKey, ValidatorEntry, ValidatorId};
 
 pub fn key(id: usize) -> SecretKey {
     SecretKey::from_seed([id as u8 + 1; 32])
@@ -27,4 +27,9 @@ pub fn epoch(size: usize, name: u64, params: Params) -> Epoch {
     let genesis = ledger.test_genesis(&format!("t{name}"), vec![key(200).public()], validators);
     let chain = Arc::new(Chain::new(genesis).unwrap());
     Epoch { chain, first_leader: Some(id(0)), params }
+}
+
+/// What a validator of 150 allows each peer.
+pub fn serving() -> Budget {
+    Budget::new((32 << 20) / 150, 2 << 20)
 }

@@ -12,7 +12,7 @@ use tidewater_ordering::{
 use tidewater_types::{Digest, Effort, Height, Round, Signature, Ticket, Timestamp, Wire};
 
 use crate::validity::*;
-use crate::{epoch, id, key, ms};
+use crate::{epoch, id, key, ms, serving};
 
 struct Subject {
     core: Core,
@@ -30,7 +30,13 @@ impl Subject {
     }
 
     fn start_in(epoch: &Epoch, log: Vec<Bytes>, is_lost: bool) -> Self {
-        let config = Config { epoch: epoch.clone(), id: id(3), key: key(3), salt: [0; 8] };
+        let config = Config {
+            epoch: epoch.clone(),
+            id: id(3),
+            key: key(3),
+            salt: [0; 8],
+            serving: serving(),
+        };
         let recovered = Recovered { resume: Resume::default(), records: log.clone(), is_lost };
         let core = Core::new(config, recovered, Duration::ZERO).unwrap();
         let (sent, faults) = (Vec::new(), Vec::new());

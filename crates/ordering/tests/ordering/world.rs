@@ -13,7 +13,7 @@ use tidewater_types::{Height, Round, Timestamp, ValidatorSet, Wire};
 
 use crate::judge::Judge;
 use crate::liars::Liar;
-use crate::{epoch, id, key, ms};
+use crate::{epoch, id, key, ms, serving};
 
 pub const PAYMENT: Bytes = Bytes::from_static(b"payment");
 
@@ -160,7 +160,7 @@ impl World {
         let is_lost = node.is_lost && last.is_none();
         let recovered = Recovered { records: kept.collect(), resume, is_lost };
         let (epoch, salt) = (self.epoch.clone(), self.rng.random());
-        let config = Config { epoch, id: id(at), key: key(at), salt };
+        let config = Config { epoch, id: id(at), key: key(at), salt, serving: serving() };
         node.core = Some(Core::new(config, recovered, self.now).unwrap());
         (0..self.nodes.len()).filter(|&peer| peer != at).for_each(|peer| self.link(at, peer));
         self.wake(at, self.now);
@@ -323,7 +323,11 @@ impl World {
     }
 
     pub fn send(&mut self, from: usize, to: ValidatorSet, traffic: Traffic, bytes: &Bytes) {
-        let loss = if traffic == Traffic::Vertex { self.loss * self.loss } else { self.loss };
+        let loss = if traffic == (Traffic::Vertex { is_critical: true }) {
+            self.loss * self.loss
+        } else {
+            self.loss
+        };
         for peer in to.iter().map(|peer| peer.index()) {
             let (a, b) = (&self.nodes[from], &self.nodes[peer]);
             if a.side == b.side && !self.rng.random_bool(loss) {

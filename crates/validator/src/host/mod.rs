@@ -45,7 +45,15 @@ const HORIZON_ROUNDS: u64 = 16;
 /// The parameters of the next core. Every validator must have the same.
 pub fn core_params() -> Params {
     const { assert!(tidewater_parcels::Acks::MAX_BYTES <= Statement::MAX_BYTES) };
-    Params { max_payload: Statement::MAX_BYTES, ..Params::default() }
+    let mut params = Params { max_payload: Statement::MAX_BYTES, ..Params::default() };
+    params.depth = ordering::trial!("depth").max(1);
+    if ordering::trial!("beat") > 0 {
+        params.beat = Duration::from_millis(ordering::trial!("beat"));
+    }
+    if ordering::trial!("timeout") > 0 {
+        params.timeout = Duration::from_millis(ordering::trial!("timeout"));
+    }
+    params
 }
 
 pub(crate) struct Host {
@@ -81,7 +89,6 @@ impl Host {
         let (chain, params) = (&config.chain, core_params());
         // The mempool tells time in rounds, and parcels lapse at the core's collection round. With
         // deeper rounds, its numbers and `ROUNDS_TO_COUNT` must be multiplied by the depth.
-        assert_eq!(params.depth, 1, "parcels are timed for one round in each network delay");
         let selector = selector_at(last, config);
         let resume = selector.summary();
 
@@ -97,9 +104,13 @@ impl Host {
         let recovered = ordering::Recovered { resume: core_state(&selector), records, is_lost };
         let epoch = Epoch { chain: chain.clone(), first_leader: None, params };
         let Config { id, key, salt, .. } = config.clone();
-        let core =
-            ordering::Core::new(ordering::Config { epoch, id, key, salt }, recovered, cx.now)
-                .expect("the log's checksums cover what the core wrote");
+        let serving = match ordering::trial!("serve") {
+            0 => tidewater_types::Budget::new(1_400_000, 2 << 20),
+            _ => config.tuning.serving.for_one_of(chain.committee()),
+        };
+        let own = ordering::Config { epoch, id, key, salt, serving };
+        let core = ordering::Core::new(own, recovered, cx.now)
+            .expect("the log's checksums cover what the core wrote");
         if core.status().standing == Standing::Forgotten {
             warn_of_forgetting();
         }
@@ -200,11 +211,15 @@ impl Host {
 
     fn send(&mut self, to: ValidatorSet, traffic: Traffic, bytes: Bytes, cx: &mut Context) {
         let (message, urgency) = match traffic {
-            Traffic::Vertex => (Message::CoreVertex(bytes).encode(), Urgency::Critical),
+            Traffic::Vertex { is_critical } => {
+                let urgency = if is_critical { Urgency::Critical } else { Urgency::Now };
+                (Message::CoreVertex(bytes).encode(), urgency)
+            }
             Traffic::Control | Traffic::Repair => (Message::Core(bytes).encode(), Urgency::Now),
         };
         // Header signatures ride with a vertex's broadcast, or leave by themselves if none comes.
-        if traffic == Traffic::Vertex && to.len() + 1 == self.config.chain.committee().size() {
+        let is_for_all = to.len() + 1 == self.config.chain.committee().size();
+        if is_for_all && matches!(traffic, Traffic::Vertex { .. }) {
             self.shown.proposals += 1;
             self.shown.proposal_bytes += message.len() as u64;
             cx.outbox.push(Effect::Broadcast(message, urgency));
@@ -328,7 +343,10 @@ impl Core for Host {
             acks: &self.acks,
             // Only a commit shows that a vertex counts.
             cited_acks: None,
-            rounds_to_count: ROUNDS_TO_COUNT,
+            rounds_to_count: match ordering::trial!("lag") {
+                0 => ROUNDS_TO_COUNT,
+                more => (self.top().since(self.resume.round) + more - 1).clamp(3, 32) as u32,
+            },
             top: self.top(),
             proposed: self.proposed,
         };
