@@ -7,7 +7,7 @@ use std::time::Duration;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::{IntoResponse, Json, Response};
 use serde::Serialize;
-use tidewater_types::{Digest, Height, IncompatiblePeer, Round, ValidatorId, Versions, Wire};
+use tidewater_types::{Digest, Height, IncompatiblePeer, Round, ValidatorId, Versions};
 use tidewater_validator::{Phase, Status};
 use tokio::time::timeout;
 
@@ -78,10 +78,10 @@ pub(super) async fn status(api: Api) -> Result<Response, Refusal> {
 pub(super) async fn evidence(api: Api) -> Result<Response, Refusal> {
     let status = ask_status(&api).await?;
     let write = move || {
-        let proofs = status.evidence.iter().map(|proof| EvidenceJson {
-            validator: proof.slot().author,
-            round: proof.slot().round,
-            proof: hex::encode(proof.encode()),
+        let proofs = status.evidence.iter().map(|(slot, proof)| EvidenceJson {
+            validator: slot.author,
+            round: slot.round,
+            proof: hex::encode(proof),
         });
         weighed(to_json(&Vec::from_iter(proofs)))
     };

@@ -1,9 +1,9 @@
 //! What a validator shows its operator. None of it is certified, and the promises about reads of the
 //! ledger do not apply to it.
 
+use bytes::Bytes;
 use serde::Serialize;
-use tidewater_consensus::Equivocation;
-use tidewater_types::{Height, Round, Timestamp, ValidatorId, ValidatorSet};
+use tidewater_types::{Height, Round, Slot, Timestamp, ValidatorId, ValidatorSet};
 
 use crate::Fork;
 
@@ -79,9 +79,9 @@ pub struct Status {
     pub peers: Vec<PeerStatus>,
     /// The latest rounds of its graph, oldest first.
     pub graph: Vec<RoundStatus>,
-    /// The latest proof against each validator that has signed twins.
+    /// The latest proof against each validator that has signed twins, as its core encodes it.
     #[serde(skip)]
-    pub evidence: Vec<Equivocation>,
+    pub evidence: Vec<(Slot, Bytes)>,
 }
 
 impl Status {

@@ -189,6 +189,11 @@ impl Core {
         self.graph.row(round).iter()
     }
 
+    /// The proofs of twins that it has found or been shown.
+    pub fn twins(&self) -> impl Iterator<Item = &Twins> {
+        self.twins.values()
+    }
+
     /// A snapshot.
     pub fn status(&self) -> Status {
         let standing = match self.rejoin.stage {

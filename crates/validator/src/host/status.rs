@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use tidewater_ordering::{Commit, Core, Standing};
-use tidewater_types::{Committee, Round, ValidatorId};
+use tidewater_types::{Committee, Round, Slot, ValidatorId, Wire};
 
 use crate::peers::Peers;
 use crate::{PeerStatus, Phase, RoundStatus, Status};
@@ -71,6 +71,9 @@ impl Shown {
             strikes: 0,
             equivocated: core.equivocators.contains(id),
         };
+        let evidence = held.twins().map(|twins| {
+            (Slot { round: twins.first.round, author: twins.first.author }, twins.encode())
+        });
         *status = Status {
             phase: match core.standing {
                 Standing::Starting => Phase::Starting,
@@ -86,6 +89,7 @@ impl Shown {
             vertices_fetched: core.fetched,
             peers: committee.members().map(peer).collect(),
             graph,
+            evidence: evidence.collect(),
             ..std::mem::take(status)
         };
     }
