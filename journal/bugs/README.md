@@ -23,8 +23,7 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 |  | [Liars that hold many of a venue's batches can use up its rate limit](mempool/liars-use-up-a-venues-limit.md) | partly mended | all carriers together may send one `venue_window_mb` of a venue's in 64 rounds although it is over its limit; for 1,024 rounds after a lapse a flood gets up to about 20% more in a model, and on a full chain it can have twice as much under way |
 |  | [A venue can put honest carriers in debt by handing the same batch to all of them](mempool/one-batch-indebts-every-carrier.md) | open | none yet |
 |  | [No batch is ordered if every parcel takes seconds longer than a vertex](mempool/slow-parcels-lapse.md) | open | none yet |
-|  | [On the next core, a stall among liars outlasted the simulator's bound](ordering/a-stall-outlasts-the-next-cores-bound.md) | open | none yet |
-|  | [On the next core, liars' requests can fill an uplink](ordering/requests-fill-the-uplink.md) | open | none yet |
+|  | [On the next core, a run of lying leaders outlasts the simulator's bound](ordering/a-stall-outlasts-the-next-cores-bound.md) | open | none yet |
 |  | [A stall of weeks in which rounds go on ended the chain](ordering/stall-uses-up-the-graph.md) | partly mended | memory: a stall of a year adds about 115 rounds to the graph, and none adds more than 352 |
 |  | [One vertex can cite more twins than an answer's sure part holds](ordering/twins-outgrow-the-sure-part.md) | partly mended | none was seen |
 |  | [Liars and one far validator keep every draft out](time/far-validator-keeps-drafts-out.md) | partly mended | that of a time that heals |
@@ -249,6 +248,7 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 | C4 | [Three seeds of the simulator waited for longer than their bound](ordering/C4-slow-seeds.md) | mended | none |
 |  | [While its proof was delayed, a liar could fill an honest peer's stock, and stop the rounds for good](ordering/a-delayed-proof-fills-an-honest-stock.md) | mended | none |
 |  | [The next core never told a laggard to take heights, if nobody could show it a commit](ordering/a-laggard-nobody-could-show-a-commit.md) | mended | none |
+|  | [On the next core, a late ticket ended a term that a quorum had voted in](ordering/a-late-ticket-ends-a-sound-term.md) | mended | none |
 |  | [After a bad spell of the network, liars could have honest validators suspected for 10 s](ordering/accusations-outlast-a-storm.md) | mended | on a bad network, or beside a few slow validators, a liar that withholds is trusted again after 2 s, and not 10 |
 |  | [Convicts' vertices that the asker held filled every answer, and so halted the heights](ordering/convicts-fill-every-answer.md) | mended | speed: an answer that takes several parts because of convicts is up to 448 KiB longer, and may repeat some of itself |
 |  | [Convicts cut what a returning validator gained from each round trip to a third](ordering/convicts-slow-a-return.md) | mended | speed: such an answer is searched for once more, and twins that are only guessed at go in smaller parts |
@@ -260,6 +260,7 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 |  | [Twins that liars had made public could outweigh every stock, and stop the rounds for good](ordering/public-twins-outweigh-the-stocks.md) | mended | two more kinds of message, and time: what outweighs the stocks comes a stock at a time |
 |  | [After minutes of lockstep, the words that a round needed waited behind all the older ones](ordering/recent-words-wait-their-turn.md) | mended | in a stall the older words are repeated half as fast |
 |  | [The next core could log that it had rejoined, and not the lock that it rejoined on](ordering/rejoined-in-the-log-with-no-lock.md) | mended | none |
+|  | [On the next core, liars' requests could fill an uplink](ordering/requests-fill-the-uplink.md) | mended | none |
 |  | [A restart in a stall gave the liars new stocks of twins](ordering/restarts-forget-the-stocks.md) | mended | the log has a new kind of entry, of about 60 bytes, for each twin and each refund; a restart no longer empties a stock |
 |  | [Liars kept a validator that had come back from ever serving reads](ordering/shunned-serves-no-reads.md) | mended | none |
 |  | [Slow validators made the waits grow to 11 s, and a lying leader then used them up](ordering/slow-leaders-earn-a-liar-long-waits.md) | mended | on a network that needs waits of over 1.4 s, 1.2 to 2.3 times as many anchors are skipped, while batches wait about as long |

@@ -19,7 +19,7 @@ mod world;
 
 use std::time::Instant;
 
-use fixture::{epoch, id, key, ms};
+use fixture::{epoch, id, key, ms, serving};
 use liars::{Liar, Lie};
 use tidewater_types::Effort;
 use world::World;

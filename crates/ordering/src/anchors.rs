@@ -91,10 +91,8 @@ impl Anchors {
     pub(crate) fn admit(&mut self, epoch: &Epoch, vertex: Vertex) -> &mut Entry {
         self.entries.entry(vertex.head.name()).or_insert_with(|| {
             let anchor = vertex.anchor.as_deref().expect("only anchors are admitted");
-            let verdict = match epoch.check_pins(vertex.head.round, anchor) {
-                Ok(()) => Verdict::Open(anchor.pins.clone()),
-                Err(_) => Verdict::Invalid,
-            };
+            let checked = epoch.check_pins(vertex.head.round, anchor);
+            let verdict = checked.map_or(Verdict::Invalid, |()| Verdict::Open(anchor.pins.clone()));
             Entry { vertex, verdict, is_logged: false }
         })
     }

@@ -63,14 +63,13 @@ pub(crate) struct Graph {
 
 impl Graph {
     pub(crate) fn new(epoch: &Epoch) -> Self {
-        let committee = epoch.committee();
         Self {
-            committee,
+            committee: epoch.committee(),
             kept_rounds: 2 * epoch.pin_rounds(),
             bottom: Round(1),
             rows: (0..EDGES).map(|_| Row::default()).collect(),
             empty: Row::default(),
-            latest: vec![None; committee.size()],
+            latest: vec![None; epoch.committee().size()],
             quorum_round: Round(0),
             frontier: Round(0),
         }
@@ -158,19 +157,17 @@ impl Graph {
         }
     }
 
-    /// Gives a vertex its slot, if that is free and in the window. Says whether it did.
-    pub(crate) fn insert(&mut self, vertex: &Vertex) -> bool {
+    /// Gives a vertex its slot, if that is free and in the window.
+    pub(crate) fn insert(&mut self, vertex: &Vertex) {
         let (size, author) = (self.committee.size(), vertex.head.author);
-        let Some(row) = self.row_mut(vertex.head.round) else { return false };
-        let is_new = row.slots.insert(author);
-        if is_new {
+        let Some(row) = self.row_mut(vertex.head.round) else { return };
+        if row.slots.insert(author) {
             row.vertices.resize(size, None);
             row.vertices[author.index()] = Some(vertex.plain());
             if !vertex.body.payload.is_empty() {
                 row.loaded.insert(author);
             }
         }
-        is_new
     }
 
     /// How many vertices the window holds.

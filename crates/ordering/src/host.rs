@@ -15,13 +15,13 @@ use crate::{Rank, Resume};
 pub struct Params {
     /// `d`, from 1 to 4: round `r` may be signed once a quorum has reached `r - d`.
     pub depth: u64,
-    /// The least time between one validator's vertices.
+    /// The least time between one validator's vertices. It is at most `T/12`.
     pub beat: Duration,
     /// The time between rounds while nothing waits to be ordered.
     pub idle_beat: Duration,
     /// `T`, before any backoff: how long a round may stay uncommitted.
     pub timeout: Duration,
-    /// The most bytes of payload in one vertex.
+    /// The most bytes of payload in one vertex, up to 16 KiB.
     pub max_payload: usize,
 }
 
@@ -121,14 +121,11 @@ pub enum Output {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Traffic {
     /// This validator's vertex.
-    Vertex {
-        /// True if the chain would wait for it, so that a lossy link should carry several copies.
-        is_critical: bool,
-    },
-    /// Small and urgent: a request, a ping, a challenge or its answer.
-    Control,
-    /// Vertices and certificates that a peer has asked for or may have missed.
-    Repair,
+    Vertex,
+    /// The same, if the chain would wait for it, so that a lossy link should carry several copies.
+    Critical,
+    /// A request, an answer or a ping.
+    Other,
 }
 
 /// Names one [`Output::Sync`].

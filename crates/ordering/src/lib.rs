@@ -46,16 +46,3 @@ pub use vertex::{
     Anchor, Body, EDGES, Head, Link, Marks, Name, Pin, Rank, Rounds, SignedHead, Twins, Vertex,
 };
 pub use voter::Voter;
-
-/// A trial's switch, from the variable `TRY`, as in `TRY=wait=125,copies=1`.
-#[macro_export]
-macro_rules! trial {
-    ($name:literal) => {{
-        static VALUE: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| {
-            let all = std::env::var("TRY").unwrap_or_default();
-            let value = |it: &str| it.strip_prefix(concat!($name, "="))?.parse().ok();
-            all.split(',').rev().find_map(value).unwrap_or(0)
-        });
-        *VALUE
-    }};
-}

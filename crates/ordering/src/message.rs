@@ -2,8 +2,7 @@
 
 use std::sync::Arc;
 
-use bytes::Bytes;
-use tidewater_types::{Digest, Round, ValidatorId, Wire, wire_enum, wire_struct};
+use tidewater_types::{Round, ValidatorId, wire_enum, wire_struct};
 
 use crate::{Decision, EDGES, Name, Pin, Proof, Rank, SignedHead, Twins, Vertex, Wishes};
 
@@ -88,25 +87,20 @@ wire_enum!(Message {
 });
 
 impl Message {
-    /// The author, round and digest of each signed head that these bytes show, for whoever checks
-    /// that no honest validator equivocates. Signatures are not checked.
-    pub fn signed_slots(bytes: &Bytes) -> Vec<(ValidatorId, Round, Digest)> {
-        let heads = match Self::decode(bytes) {
-            Ok(Self::Vertex(vertex)) => vec![vertex.head],
-            Ok(Self::Fetched(vertices)) => vertices.into_iter().map(|it| it.head).collect(),
-            Ok(Self::Certificates { wishes, proof, decision }) => {
-                let decision = decision
-                    .map(Arc::unwrap_or_clone)
-                    .into_iter()
-                    .flat_map(|it| [it.proof.heads, it.locks]);
-                let others = [wishes.map(|it| it.heads), proof.map(|it| it.heads)];
-                others.into_iter().flatten().chain(decision).flatten().collect()
+    /// The signed heads that it shows, for whoever checks that no honest validator equivocates.
+    pub fn heads(&self) -> Vec<&SignedHead> {
+        match self {
+            Self::Vertex(vertex) => vec![&vertex.head],
+            Self::Fetched(vertices) => vertices.iter().map(|it| &it.head).collect(),
+            Self::Certificates { wishes, proof, decision } => {
+                let decided = decision.iter().flat_map(|it| [&it.proof.heads, &it.locks]);
+                let proved = proof.iter().map(|it| &it.heads).chain(decided);
+                wishes.iter().map(|it| &it.heads).chain(proved).flatten().collect()
             }
-            Ok(Self::Twins(twins)) => vec![twins.first, twins.second],
-            Ok(Self::Answer { yours, .. }) => Vec::from_iter(yours),
+            Self::Twins(twins) => vec![&twins.first, &twins.second],
+            Self::Answer { yours, .. } => Vec::from_iter(yours),
             _ => Vec::new(),
-        };
-        heads.iter().map(|head| (head.author, head.round, head.digest())).collect()
+        }
     }
 }
 

@@ -1,9 +1,8 @@
 //! The pacemaker: when to sign, when to wish for the next term (rule 14), and how `T` grows and
 //! shrinks (rule 17). Safety depends on none of it.
 //!
-//! A leader is blamed only for what it can help. It cannot slow the rounds, since the honest make a
-//! quorum without it. So each limit on a leader is in rounds as well as in time, and neither a
-//! stall nor a slow network ends a term.
+//! A leader can hardly slow the rounds, since the honest make a quorum without it. So each limit
+//! on a leader is in rounds as well as in time, and neither a stall nor a slow network ends a term.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -11,7 +10,7 @@ use std::time::Duration;
 use tidewater_types::Round;
 
 use crate::tuning::{MAX_BACKOFF, MAX_UNCERTIFIED};
-use crate::{Epoch, Params};
+use crate::{Epoch, Params, Rank};
 
 /// Every wait in the core is one of these fractions of `T`.
 #[derive(Clone, Copy)]
@@ -20,9 +19,9 @@ pub(crate) enum Wait {
     Patience = 12,
     /// How long a leader may be silent, and how long tickets are gathered before the first vote.
     Silence = 6,
-    /// How late an anchor may be, and how soon what may have been lost is sent again.
+    /// How late an anchor may be, how long a new term is spared, and how soon a vertex is repeated.
     Lateness = 4,
-    /// How long a new term is spared, and how long a leader waits for anything at all.
+    /// How long proofs may stop, and how long a leader waits for anything at all.
     Grace = 2,
     /// How long a round may stay uncommitted.
     Commit = 1,
@@ -48,10 +47,13 @@ pub(crate) struct Reading {
     pub(crate) covered: Round,
     /// The round up to which the leader's anchors have come, if this validator has voted.
     pub(crate) anchored: Option<Round>,
+    /// Its lock, if it has voted.
+    pub(crate) lock: Option<Rank>,
     /// Whether the term has committed.
     pub(crate) is_settled: bool,
 }
 
+#[derive(Default)]
 pub(crate) struct Pacemaker {
     params: Params,
     max_faulty: u32,
@@ -69,15 +71,13 @@ pub(crate) struct Pacemaker {
     slow_round: Round,
     /// When this validator signed each round that a quorum has not committed, oldest first.
     uncommitted: VecDeque<(Round, Duration)>,
-    /// When the last of those was committed, and in which round, if this term has committed.
-    covered_at: Option<(Duration, Round)>,
+    /// The lock that it has had since this time and round, or since its first vote in the term.
+    locked: Option<(Rank, Duration, Round)>,
     /// When the round that a quorum had reached last rose, and to what. The oldest is first.
     quorums: VecDeque<(Round, Duration)>,
     leader_heard_at: Duration,
     /// Since when something has waited to be ordered. With `None` the chain is idle.
     awake_since: Option<Duration>,
-    /// True if this term's leader has sent an anchor that can never commit.
-    is_cheated: bool,
     is_wishing: bool,
 }
 
@@ -86,19 +86,10 @@ impl Pacemaker {
         Self {
             params: epoch.params,
             max_faulty: epoch.committee().max_faulty() as u32,
-            backoff: 0,
-            brief_terms: 0,
             entered: (now, Round(0)),
-            first_due: None,
-            excused: Round(0),
-            slow_round: Round(0),
-            uncommitted: VecDeque::new(),
-            covered_at: None,
-            quorums: VecDeque::new(),
             leader_heard_at: now,
             awake_since: Some(now),
-            is_cheated: false,
-            is_wishing: false,
+            ..Self::default()
         }
     }
 
@@ -136,14 +127,10 @@ impl Pacemaker {
         self.leader_heard_at = self.leader_heard_at.max(now);
     }
 
-    pub(crate) fn see_invalid_anchor(&mut self) {
-        self.is_cheated = true;
-    }
-
     /// Times the term from now, as when this validator may first sign.
     pub(crate) fn begin(&mut self, now: Duration, last_signed: Round) {
-        (self.entered, self.first_due, self.covered_at) = ((now, last_signed), None, None);
-        (self.is_cheated, self.is_wishing) = (false, false);
+        (self.entered, self.is_wishing) = ((now, last_signed), false);
+        (self.first_due, self.locked) = (None, None);
         self.hear_leader(now);
     }
 
@@ -152,7 +139,11 @@ impl Pacemaker {
         let was_brief = self.in_term(now) < 8 * self.wait(Wait::Commit);
         self.brief_terms = if was_brief { self.brief_terms + 1 } else { 0 };
         // Beyond eightfold, a run of lying leaders is likelier than a slow network.
-        let enough = if self.backoff < 3 { 2 } else { 2 * self.max_faulty + 2 };
+        let enough = match self.backoff {
+            0 => 2,
+            1 | 2 => 1,
+            _ => 2 * self.max_faulty + 2,
+        };
         if self.brief_terms >= enough {
             (self.backoff, self.brief_terms) = ((self.backoff + 1).min(MAX_BACKOFF), 0);
         }
@@ -178,18 +169,18 @@ impl Pacemaker {
 
     /// Says whether the vertex that is being signed wishes for the next term.
     pub(crate) fn sign(&mut self, reading: &Reading, now: Duration) -> bool {
-        while self.uncommitted.pop_front_if(|(round, _)| *round <= reading.covered).is_some() {
-            self.covered_at = reading.is_settled.then_some((now, reading.round));
+        while self.uncommitted.pop_front_if(|(round, _)| *round <= reading.covered).is_some() {}
+        if self.locked.map(|(lock, ..)| lock) != reading.lock {
+            self.locked = reading.lock.map(|lock| (lock, now, reading.round));
         }
         let is_opening =
             reading.anchored.is_none() && self.first_due.is_none_or(|due| reading.round <= due);
-        if is_opening || self.in_term(now) < self.wait(Wait::Grace) {
+        if is_opening || self.in_term(now) < self.wait(Wait::Lateness) {
             self.excused = self.quorums.back().map(|(round, _)| *round).unwrap_or_default();
         }
         // A lying leader could keep a raised `T` for good by being just slow enough.
         let has_expired = self.backoff > 0 && self.in_term(now) > 16 * self.wait(Wait::Commit);
-        self.is_wishing =
-            self.is_cheated || has_expired || self.is_late(reading, now, self.backoff);
+        self.is_wishing = has_expired || self.is_late(reading, now, self.backoff);
 
         if self.backoff == 0 || !reading.is_settled || self.is_late(reading, now, self.backoff - 1)
         {
@@ -215,10 +206,10 @@ impl Pacemaker {
             now > since + limit(Wait::Commit)
                 && reading.round > round.max(entered_round + rounds / 2) + rounds
         });
-        let has_stopped = crate::trial!("stop") > 0
-            && self.covered_at.is_some_and(|(at, round)| {
-                now > at.max(awake_since) + limit(Wait::Grace) && reading.round > round + rounds
-            });
+        // Twins, split votes, invalid anchors and hidden pins all show as proofs that stop.
+        let has_stopped = self.locked.is_some_and(|(_, at, round)| {
+            now > at.max(awake_since) + limit(Wait::Grace) && reading.round > round + rounds / 2
+        });
         is_overdue
             || has_stopped
             || reading.is_settled && now > self.leader_heard_at + limit(Wait::Silence)

@@ -1,11 +1,11 @@
-//! Every tuning number, beside the five of [`Params`] and the format's [`crate::EDGES`].
+//! Every tuning number, beside the five of [`crate::Params`] and the format's [`crate::EDGES`].
 //! Times are fractions of `T`, and are given where they are used, in `pacemaker.rs`.
 
 use std::time::Duration;
 
 use tidewater_types::{Committee, ValidatorSet};
 
-use crate::{Config, Epoch, Fault, Params};
+use crate::{Config, Epoch, Fault};
 
 /// Formats have room for this depth of rounds.
 pub(crate) const MAX_DEPTH: u64 = 4;
@@ -24,23 +24,6 @@ pub(crate) const MAX_BACKOFF: u32 = 6;
 pub(crate) const START_PATIENCE: Duration = Duration::from_secs(2);
 /// The most bytes of a peer's unused anchors to keep, and of one answer to it.
 pub(crate) const PEER_BYTES: usize = 512 << 10;
-
-impl Params {
-    /// Refuses parameters that the core cannot run with.
-    pub fn check(&self) -> Result<(), &'static str> {
-        if !(1..=MAX_DEPTH).contains(&self.depth) {
-            Err("the depth of rounds must be from 1 to 4")
-        } else if self.beat.is_zero() || self.beat > self.idle_beat {
-            Err("the beat must be above zero, and no longer than the idle beat")
-        } else if self.timeout < 12 * self.beat {
-            Err("the timeout must be at least 12 beats")
-        } else if self.max_payload > PEER_BYTES / 32 {
-            Err("a vertex's payload must be at most 16 KiB")
-        } else {
-            Ok(())
-        }
-    }
-}
 
 impl Epoch {
     /// The committee's size and thresholds.

@@ -30,9 +30,7 @@ impl Plan {
         let rng = &mut ChaCha8Rng::seed_from_u64(self.seed ^ (self.size as u64) << 48);
         rng.set_stream(3);
         let Some(from) = self.traitors.values().find_map(|kind| kind.defects_at()) else { return };
-        // The answers to `drain` fill a narrow uplink, which is a known issue, and are dear to play.
-        let mut known = Behaviour::for_the_next_core();
-        known.retain(|behaviour| *behaviour != Behaviour::Drain);
+        let known = Behaviour::for_the_next_core();
         let mut draw = || match rng.random_range(0..4) {
             0 => Behaviour::Medley,
             _ => pick(rng, &known),

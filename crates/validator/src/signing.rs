@@ -87,14 +87,15 @@ impl SignedVertex {
     }
 
     fn all_next(bytes: &Bytes, start: Start) -> Vec<Self> {
-        if let Ok(ordering::Message::Vertex(vertex)) = Wire::decode(bytes) {
-            return vec![Self::next(&vertex, vertex.head.round > start.round)];
+        let Ok(message) = ordering::Message::decode(bytes) else { return Vec::new() };
+        if let ordering::Message::Vertex(vertex) = &message {
+            return vec![Self::next(vertex, vertex.head.round > start.round)];
         }
-        let head = |(author, round, digest)| Self {
-            slot: Slot { round, author },
-            digest,
+        let head = |head: &ordering::SignedHead| Self {
+            slot: Slot { round: head.round, author: head.author },
+            digest: head.digest(),
             ..Self::default()
         };
-        ordering::Message::signed_slots(bytes).into_iter().map(head).collect()
+        message.heads().into_iter().map(head).collect()
     }
 }

@@ -74,6 +74,11 @@ impl Resume {
         self.readiness.select(open.map(|id| (id, acks.of(&id))))
     }
 
+    /// Whether this height could have ordered `parcel`, with these `holders`, if it had no other.
+    pub fn is_ready(&self, parcel: &ParcelId, holders: ValidatorSet) -> bool {
+        !self.readiness.select([(*parcel, holders)]).is_empty()
+    }
+
     /// Whether a parcel with these `holders` would have been common at this height. A scarce one
     /// may never find room.
     pub fn is_common(&self, holders: ValidatorSet) -> bool {

@@ -283,12 +283,7 @@ impl Core {
         if vote == self.committed.anchor() {
             return self.voter.hold(vote);
         }
-        let Some(valid) = self.validate(vote) else {
-            if vote.rank() > self.committed.rank() && crate::trial!("invalid") > 0 {
-                self.pacemaker.see_invalid_anchor();
-            }
-            return;
-        };
+        let valid = self.validate(vote).unwrap_or_default();
         let is_logged =
             |name: &Name| self.anchors.entries.get(name).is_some_and(|entry| entry.is_logged);
         if let Some(held) = valid.into_iter().take_while(is_logged).last() {

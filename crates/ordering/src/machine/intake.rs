@@ -1,10 +1,11 @@
 //! What comes from peers (rule 2): decoding it, checking its signatures, and storing it.
 //!
 //! Signatures cost half as much in a batch. So vertices wait in an inbox until they could complete
-//! a quorum, or for a quarter of a beat.
+//! a quorum, or until the core next signs, fetches or does its chores.
 //!
 //! Invariant: nothing outside the inbox has a false signature or is ill-formed.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -20,7 +21,6 @@ use crate::{Decision, Fault, Message, Output, Proof, SignedHead, Twins, Vertex, 
 pub(super) struct Inbox {
     /// Each came straight from its author.
     vertices: Vec<Vertex>,
-    oldest_at: Duration,
     /// Fewer vertices than this cannot complete any quorum that is waited for.
     worth_checking: usize,
 }
@@ -83,9 +83,6 @@ impl Core {
             None => self.graph.covers(round) || round > self.graph.reached(peer),
         };
         if is_news && self.inbox.vertices.iter().all(|waiting| waiting.head != vertex.head) {
-            if self.inbox.vertices.is_empty() {
-                self.inbox.oldest_at = self.now;
-            }
             if self.leader == Some(peer) {
                 self.inbox.worth_checking = 0;
             }
@@ -97,16 +94,8 @@ impl Core {
         Ok(())
     }
 
-    pub(super) fn inbox_deadline(&self) -> Option<Duration> {
-        let due = self.inbox.oldest_at
-            + self.config.epoch.params.beat / if crate::trial!("inbox") > 0 { 1 } else { 4 };
-        (!self.inbox.vertices.is_empty()).then_some(due)
-    }
-
     pub(super) fn is_inbox_due(&self) -> bool {
-        self.inbox.vertices.len() >= self.inbox.worth_checking
-            || self.pacemaker.is_idle()
-            || self.inbox_deadline().is_some_and(|due| due <= self.now)
+        self.inbox.vertices.len() >= self.inbox.worth_checking || self.pacemaker.is_idle()
     }
 
     /// Works out how many more vertices could let this validator sign, or commit.
@@ -157,7 +146,7 @@ impl Core {
         self.is_stale = true;
         vertices.iter().for_each(|vertex| self.graph.reach(vertex));
         self.graph.slide(self.voter.last());
-        let mut wishes = Vec::new();
+        let mut wishes = BTreeSet::new();
         for vertex in vertices {
             let head = &vertex.head;
             if self.is_unknown_own(head) {
@@ -179,8 +168,6 @@ impl Core {
             }
             wishes.extend(head.marks.wish.then(|| head.name().rank()));
         }
-        wishes.sort_unstable();
-        wishes.dedup();
         for rank in wishes {
             let heads = self.graph.row(rank.round).iter().map(|vertex| &vertex.head);
             let heads = heads.filter(|head| head.marks.wish && head.marks.term == rank.term);

@@ -4,23 +4,17 @@
 //!
 //! Invariant: every anchor that is made here is valid.
 
+use std::task::Poll;
+
 use tidewater_types::{Round, ValidatorId, ValidatorSet};
 
 use super::Core;
-use crate::certificate::majority;
+use crate::certificate::{kth_highest, majority};
 use crate::graph::in_at_least;
 use crate::history::Allowance;
 use crate::pacemaker::Wait;
 use crate::tuning::SUSPICION_ROUNDS;
 use crate::{Anchor, EDGES, Name, Pin, Resume, Want, may_open};
-
-/// What to sign in the next round.
-pub(super) enum Turn {
-    /// An anchor, with the name of the one before it, or else a plain vertex.
-    Sign(Option<Box<(Name, Anchor)>>),
-    /// This validator leads, and its anchor may yet be ready in time.
-    Wait,
-}
 
 impl Core {
     /// The anchor that this validator's next would follow, if it leads and may make one.
@@ -33,7 +27,7 @@ impl Core {
         if let Some(head) = last.filter(|head| head.link.is_some() && head.marks.term == term) {
             // A lower ticket may come after a quorum has voted for this chain, and they cannot
             // change. So only a rival's proof ends it.
-            let may_win = leads || proved.term < term && crate::trial!("keep") > 0;
+            let may_win = leads || proved.term < term;
             return (may_win && head.round == self.voter.last()).then(|| head.name());
         }
         // Once a chain has begun and broken off, nobody who voted for it can vote for another.
@@ -41,7 +35,8 @@ impl Core {
         (may_begin && proved.round <= self.voter.last()).then_some(proved)
     }
 
-    pub(super) fn take_turn(&mut self) -> Turn {
+    /// The anchor to sign next, if any, with the name of the one before it.
+    pub(super) fn take_turn(&mut self) -> Poll<Option<(Name, Anchor)>> {
         self.needs.lead.clear();
         let (round, term) = (self.voter.last() + 1, self.voter.term());
         let (base, quorum) = (round - self.config.epoch.params.depth, self.committee().quorum());
@@ -53,10 +48,10 @@ impl Core {
             previous.term == term || (0..=EDGES).any(|back| has_entered(base - back))
         };
         let Some(previous) = self.anchor_to_extend().filter(is_hopeful) else {
-            return Turn::Sign(None);
+            return Poll::Ready(None);
         };
         if let Some(anchor) = self.make_anchor(round, previous) {
-            return Turn::Sign(Some(Box::new((previous, anchor))));
+            return Poll::Ready(Some((previous, anchor)));
         }
         let until =
             *self.signer.waiting_since.get_or_insert(self.now) + self.pacemaker.wait(Wait::Grace);
@@ -65,7 +60,7 @@ impl Core {
         let is_short = previous.term < term && self.fit(base, previous).len() < quorum;
         let may_pass = is_short && (round.0..=self.graph.frontier.0).any(is_ready);
         if self.now >= until || may_pass {
-            return Turn::Sign(None);
+            return Poll::Ready(None);
         }
         self.signer.wake_by(until);
         // An author that has gone past a round may have sent its vertex of that round in vain.
@@ -73,7 +68,7 @@ impl Core {
         let lost = passed.filter(|head| !self.graph.row(base).slots.contains(head.author));
         self.needs.lead.extend(lost.map(|head| (Want::Slot(base, head.author), None)));
         self.update_wants();
-        Turn::Wait
+        Poll::Pending
     }
 
     fn make_anchor(&mut self, round: Round, previous: Name) -> Option<Anchor> {
@@ -87,10 +82,8 @@ impl Core {
         let proved = before.excused(round);
         let twins = self.twins.values().filter(|twins| twins.lapses() > round);
         let twins = Vec::from_iter(twins.filter(|it| !proved.contains(it.first.author)).cloned());
-        let excused = match is_first {
-            true => self.config.epoch.everyone(),
-            false => proved | twins.iter().map(|twins| twins.first.author).collect(),
-        };
+        let shown: ValidatorSet = twins.iter().map(|twins| twins.first.author).collect();
+        let excused = if is_first { self.config.epoch.everyone() } else { proved | shown };
         let pins = self.choose_pins(round, &before, parents, excused)?;
         let proof = self.certificates.proof.clone().filter(|_| is_first);
         Some(Anchor { parents, pins, twins, proof })
@@ -160,7 +153,7 @@ impl Core {
             return among;
         }
         let among = among - self.equivocators();
-        let usual = (among & self.graph.row(round).timely) - self.doubted();
+        let usual = (among & self.graph.row(round).timely) - self.doubted;
         // The leader counts as citing them, since it cannot wait for its own next vertex.
         let others = self.graph.latest().filter(|vertex| vertex.head.author != self.config.id);
         usual
@@ -170,10 +163,12 @@ impl Core {
             )
     }
 
-    pub(super) fn doubted(&self) -> ValidatorSet {
-        let is_doubted =
-            |id: &ValidatorId| self.peers[id.index()].doubted_until > self.voter.last();
-        self.config.others().iter().filter(is_doubted).collect()
+    /// At most `f` lie, so only the `f` longest doubts count. More come of this validator's own links.
+    fn longest_doubts(&self) -> ValidatorSet {
+        let until = |id: ValidatorId| self.peers[id.index()].doubted_until;
+        let (others, one_honest) = (self.config.others(), self.committee().one_honest());
+        let floor = kth_highest(one_honest, others.iter().map(until)).max(Some(self.voter.last()));
+        others.iter().filter(|&id| Some(until(id)) > floor).collect()
     }
 
     /// Doubts each author whose vertex came here in time, or had to be fetched, while a majority
@@ -193,5 +188,6 @@ impl Core {
             peer.doubt_rounds = (4 * before).min(SUSPICION_ROUNDS);
             peer.doubted_until = round + peer.doubt_rounds;
         }
+        self.doubted = self.longest_doubts();
     }
 }

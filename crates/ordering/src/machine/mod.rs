@@ -28,9 +28,10 @@ use crate::graph::Graph;
 use crate::lot::Draw;
 use crate::pacemaker::{Pacemaker, Wait};
 use crate::rejoin::{Rejoin, Stage};
+use crate::tuning::{MAX_DEPTH, PEER_BYTES};
 use crate::{
-    Commit, Config, Message, Outlook, Output, Record, Recovered, Resume, Standing, Status, Traffic,
-    Twins, Vertex, Voter,
+    Commit, Config, Message, Outlook, Output, Params, Record, Recovered, Resume, Standing, Status,
+    Traffic, Twins, Vertex, Voter,
 };
 
 /// One validator's part in ordering one epoch.
@@ -56,6 +57,7 @@ pub struct Core {
     draw: Option<Draw>,
     leader: Option<ValidatorId>,
     twins: BTreeMap<ValidatorId, Twins>,
+    doubted: ValidatorSet,
     /// The last anchor that is committed and whole.
     committed: Resume,
     /// Commits that the host has not yet taken.
@@ -80,10 +82,12 @@ impl Core {
     /// If a record is not one that a core of this validator wrote.
     ///
     /// # Panics
-    /// If the parameters fail [`crate::Params::check`], or the key or first leader is wrong.
+    /// If a parameter is out of its range, or the key or first leader is wrong.
     pub fn new(config: Config, recovered: Recovered, now: Duration) -> Result<Self, DecodeError> {
         let epoch = &config.epoch;
-        assert_eq!(epoch.params.check(), Ok(()));
+        let Params { depth, beat, idle_beat, timeout, max_payload } = epoch.params;
+        assert!((1..=MAX_DEPTH).contains(&depth) && max_payload <= PEER_BYTES / 32);
+        assert!(!beat.is_zero() && beat <= idle_beat.min(timeout / 12));
         assert_eq!(epoch.chain.validator_key(config.id), Some(&config.key.public()));
         assert!(epoch.first_leader.is_none_or(|leader| epoch.committee().contains(leader)));
         let mut core = Self {
@@ -104,6 +108,7 @@ impl Core {
             draw: None,
             leader: None,
             twins: BTreeMap::new(),
+            doubted: ValidatorSet::EMPTY,
             committed: recovered.resume.clone(),
             ready: VecDeque::new(),
             certified: recovered.resume.height(),
@@ -161,7 +166,7 @@ impl Core {
 
     /// When to call [`Core::step`] if nothing comes first.
     pub fn deadline(&self) -> Duration {
-        let timers = [self.inbox_deadline(), self.signer.wake_at, self.fetcher.next];
+        let timers = [self.signer.wake_at, self.fetcher.next];
         timers.into_iter().flatten().fold(self.chores_at, Duration::min)
     }
 
@@ -213,7 +218,7 @@ impl Core {
             timeout: self.pacemaker.wait(Wait::Commit),
             is_idle: self.pacemaker.is_idle(),
             equivocators: self.equivocators(),
-            doubted: self.doubted(),
+            doubted: self.doubted,
             fetched: self.fetched,
             held: self.graph.len() + self.anchors.len(),
         }
@@ -228,17 +233,24 @@ impl Core {
     }
 
     /// Sends a message, and gives its size.
-    fn send(&mut self, to: ValidatorSet, traffic: Traffic, message: &Message) -> usize {
+    fn send(&mut self, to: ValidatorSet, message: &Message) -> usize {
         let (to, bytes) = (to & self.config.others(), message.encode());
         let size = bytes.len();
+        let traffic = match message {
+            Message::Vertex(it) if it.anchor.is_some() || self.signer.is_narrow => {
+                Traffic::Critical
+            }
+            Message::Vertex(_) => Traffic::Vertex,
+            _ => Traffic::Other,
+        };
         if !to.is_empty() {
             self.out.push(Output::Send { to, traffic, bytes });
         }
         size
     }
 
-    fn send_to(&mut self, peer: ValidatorId, traffic: Traffic, message: &Message) -> usize {
-        self.send(ValidatorSet::from_iter([peer]), traffic, message)
+    fn send_to(&mut self, peer: ValidatorId, message: &Message) -> usize {
+        self.send(ValidatorSet::from_iter([peer]), message)
     }
 
     fn log(&mut self, round: Round, record: &Record) {

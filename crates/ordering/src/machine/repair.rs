@@ -13,7 +13,7 @@ use crate::graph::{Graph, in_at_least};
 use crate::message::MAX_ASKED;
 use crate::pacemaker::Wait;
 use crate::tuning::PEER_BYTES;
-use crate::{EDGES, Marks, Message, Pin, Progress, Proof, Rank, Traffic, Vertex, Want};
+use crate::{EDGES, Marks, Message, Pin, Progress, Proof, Rank, Vertex, Want};
 
 /// What is missing, by who needs it. The first is the most urgent.
 #[derive(Default)]
@@ -24,8 +24,6 @@ pub(super) struct Needs {
     pub(super) lead: Vec<Need>,
     /// Slots that many others cite.
     cited: Vec<Need>,
-    /// The last peer that was asked for certificates in its turn.
-    turn: ValidatorId,
     /// The term, and the authors whose twins its leader has been shown.
     shown: (u64, ValidatorSet),
 }
@@ -59,8 +57,7 @@ impl Core {
         let is_at_rest = self.pacemaker.is_idle() && self.graph.quorum_round >= last.head.round;
         let due = self.signer.sent_at + self.config.epoch.params.wait(Wait::Lateness);
         if !is_at_rest && self.now >= due {
-            let traffic = Traffic::Vertex { is_critical: true };
-            self.send(self.config.others(), traffic, &Message::Vertex(last.clone()));
+            self.send(self.config.others(), &Message::Vertex(last.clone()));
             self.signer.sent_at = self.now;
         }
     }
@@ -101,14 +98,14 @@ impl Core {
             });
             let above = held.min().unwrap_or_default().max(self.committed.rank());
             for wants in wants.chunks(MAX_ASKED).map(Vec::from) {
-                self.send_to(peer, Traffic::Control, &Message::Fetch { wants, above });
+                self.send_to(peer, &Message::Fetch { wants, above });
             }
         }
     }
 
     /// Sends an answer, and charges the peer for it.
-    pub(super) fn serve(&mut self, peer: ValidatorId, traffic: Traffic, answer: &Message) {
-        let bytes = self.send_to(peer, traffic, answer);
+    pub(super) fn serve(&mut self, peer: ValidatorId, answer: &Message) {
+        let bytes = self.send_to(peer, answer);
         self.serving[peer.index()].spend(bytes, self.now);
     }
 
@@ -125,7 +122,7 @@ impl Core {
             }
         }
         if !found.is_empty() {
-            self.serve(peer, Traffic::Repair, &Message::Fetched(found));
+            self.serve(peer, &Message::Fetched(found));
         }
     }
 
@@ -153,7 +150,7 @@ impl Core {
     }
 
     /// Rule 15: asks peers whose claims were above this validator's certificates at the last look,
-    /// and still are. Liars can claim anything, so beside the nearest it asks two in turn, or
+    /// and still are. Liars can claim anything, so beside the nearest it asks two at random, or
     /// `f + 1` if its first anchor may be waiting for the answer.
     fn ask_for_certificates(&mut self) {
         let (mine, mut ahead) = (self.progress(), ValidatorSet::EMPTY);
@@ -168,15 +165,11 @@ impl Core {
         ahead.remove(self.config.id);
         let untried = ahead.iter().filter(|peer| !self.peers[peer.index()].owes_certificates);
         let mut asked = ValidatorSet::from_iter(self.fetcher.nearest(untried));
-        let next = ahead.iter().filter(|&peer| peer > self.needs.turn).chain(ahead.iter());
         let is_opening = self.leader == Some(self.config.id) && self.voter.vote().is_none();
         let count = if is_opening { self.committee().one_honest() } else { 2 };
-        for peer in Vec::from_iter(next.take(count)) {
-            asked.insert(peer);
-            self.needs.turn = peer;
-        }
+        (0..count).for_each(|_| asked |= ValidatorSet::from_iter(self.fetcher.any(ahead - asked)));
         asked.iter().for_each(|peer| self.peers[peer.index()].owes_certificates = true);
-        self.send(asked, Traffic::Control, &Message::AskAbove(mine));
+        self.send(asked, &Message::AskAbove(mine));
     }
 
     pub(super) fn serve_certificates(&mut self, peer: ValidatorId, theirs: Progress) {
@@ -190,7 +183,7 @@ impl Core {
             decision.map(|it| it.proof.anchor.rank()).unwrap_or_default().max(theirs.proved);
         let proof = held.proof.as_ref().filter(|it| it.anchor.rank() > shown).cloned();
         let message = Message::Certificates { wishes, proof, decision: decision.cloned() };
-        self.serve(peer, Traffic::Repair, &message);
+        self.serve(peer, &message);
     }
 
     /// Rule 8: shows the leader each proof of twins that the chain lacks. Its next anchor carries
@@ -204,7 +197,7 @@ impl Core {
         let news = self.twins.values().filter(|twins| !known.contains(twins.first.author));
         for twins in Vec::from_iter(news.cloned()) {
             self.needs.shown.1.insert(twins.first.author);
-            self.send_to(vote.author, Traffic::Repair, &Message::Twins(twins));
+            self.send_to(vote.author, &Message::Twins(twins));
         }
     }
 }

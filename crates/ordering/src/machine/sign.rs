@@ -4,18 +4,18 @@
 //! made, until the log has been synced past it. One sync is outstanding at a time.
 
 use std::collections::VecDeque;
+use std::task::Poll;
 use std::time::Duration;
 
 use bytes::Bytes;
 use tidewater_types::{Round, Timestamp, ValidatorSet};
 
 use super::Core;
-use super::lead::Turn;
 use crate::pacemaker::{Reading, Wait};
 use crate::rejoin::Stage;
 use crate::{
     Anchor, Body, EDGES, Head, MAX_UNCERTIFIED, Marks, Message, Name, Output, Record, Rounds,
-    SyncToken, Traffic, Vertex,
+    SyncToken, Vertex,
 };
 
 #[derive(Default)]
@@ -28,6 +28,8 @@ pub(super) struct Signer {
     /// The last vertices that were sent, oldest first, for a peer whose link comes up.
     pub(super) sent: VecDeque<Vertex>,
     signed_at: Option<Duration>,
+    /// What [`Core::is_quorum_narrow`] said then.
+    pub(super) is_narrow: bool,
     /// When a vertex was last sent to everyone, and when that or a ping was.
     pub(super) sent_at: Duration,
     spoke_at: Duration,
@@ -71,23 +73,19 @@ impl Core {
             if let Some(row) = self.graph.row_mut(vertex.head.round) {
                 row.timely.insert(self.config.id);
             }
-            let is_critical =
-                vertex.anchor.is_some() || self.is_quorum_narrow() || crate::trial!("copies") == 0;
-            let (traffic, message) =
-                (Traffic::Vertex { is_critical }, Message::Vertex(vertex.clone()));
-            self.send(self.config.others(), traffic, &message);
+            self.send(self.config.others(), &Message::Vertex(vertex.clone()));
             self.signer.remember(vertex);
             (self.signer.sent_at, self.signer.spoke_at) = (now, now);
         }
     }
 
-    /// Whether so few vote that a lost vertex would hold up a quorum. With a quarter of `f` to
-    /// spare, the next to arrive takes its place.
+    /// Whether so few vote promptly that a lost vertex would hold up a quorum. With a quarter of
+    /// `f` to spare, the next to arrive takes its place.
     fn is_quorum_narrow(&self) -> bool {
-        let committee = self.committee();
+        let (committee, depth) = (self.committee(), self.config.epoch.params.depth);
         let votes = self.graph.latest().filter_map(|vertex| vertex.head.marks.vote);
-        let voters = votes.filter(|vote| vote.rank() >= self.committed.rank()).count();
-        voters < committee.quorum() + committee.max_faulty().div_ceil(4)
+        let prompt = votes.filter(|vote| vote.round + 2 * depth + 1 >= self.voter.last());
+        prompt.count() <= committee.quorum() + committee.max_faulty() / 4
     }
 
     pub(super) fn sync(&mut self) {
@@ -115,8 +113,8 @@ impl Core {
             {
                 self.is_stale |= self.signer.waiting_since.is_none();
                 self.advance();
-                let Turn::Sign(anchor) = self.take_turn() else { break };
-                self.sign(stamp, &mut payload, anchor.map(|anchor| *anchor));
+                let Poll::Ready(anchor) = self.take_turn() else { break };
+                self.sign(stamp, &mut payload, anchor);
             }
             self.promise();
             self.advance();
@@ -137,11 +135,11 @@ impl Core {
         let is_resting = self.pacemaker.is_idle() && self.graph.row(round).slots.is_empty();
         let beat =
             if is_resting { params.idle_beat } else { self.pacemaker.beat(self.is_lagging()) };
-        let lacks_anchor = self
-            .leader
-            .is_some_and(|leader| round.since(self.graph.reached(leader)) == params.depth + 1);
-        let beat =
-            beat.max(Duration::from_millis(if lacks_anchor { crate::trial!("wait") } else { 0 }));
+        // A vertex that misses its round's anchor puts the commit off by a round. So an anchor is
+        // given three beats, unless it is a whole round late or the round waits for everyone anyway.
+        let behind = self.leader.map(|leader| round.since(self.graph.reached(leader)));
+        let awaits_anchor = behind == Some(params.depth + 1) && !self.signer.is_narrow;
+        let beat = if awaits_anchor { beat.max(3 * params.beat) } else { beat };
         let due = self.signer.signed_at.map(|at| at + beat).filter(|&due| due > self.now);
         due.inspect(|&due| self.signer.wake_by(due)).is_none()
     }
@@ -175,6 +173,7 @@ impl Core {
         self.signer.unsent.push(vertex);
         self.signer.silent_through = self.voter.silent_through();
         (self.signer.signed_at, self.signer.waiting_since) = (Some(self.now), None);
+        self.signer.is_narrow = self.is_quorum_narrow();
         self.needs.lead.clear();
         self.note_doubts(round);
         self.is_stale = true;
@@ -191,7 +190,8 @@ impl Core {
             std::iter::successors(Some(vote.round), |&it| Some(it + 1).filter(has_come)).last()
         });
         let (round, is_settled) = (self.voter.last() + 1, self.committed.rank().term == term);
-        Reading { round, covered: self.covered(self.committee().quorum()), anchored, is_settled }
+        let covered = self.covered(self.committee().quorum());
+        Reading { round, covered, anchored, lock: anchored.map(|_| self.voter.lock()), is_settled }
     }
 
     /// Rule 4: logs what has just been signed, with the certificates behind its marks. The anchors
@@ -215,7 +215,7 @@ impl Core {
         if self.leader == Some(self.config.id) && is_settled && !self.pacemaker.is_idle() {
             let period = self.config.epoch.params.wait(Wait::Silence) / 3;
             if self.now >= self.signer.spoke_at + period {
-                self.send(self.config.others(), Traffic::Control, &Message::Ping);
+                self.send(self.config.others(), &Message::Ping);
                 self.signer.spoke_at = self.now;
             }
             self.signer.wake_by(self.signer.spoke_at + period);

@@ -7,7 +7,7 @@ use tidewater_types::{DecodeError, Round, ValidatorId, Wire};
 use super::Core;
 use crate::pacemaker::Wait;
 use crate::rejoin::{Rejoin, Stage};
-use crate::{Fault, Message, Record, Recovered, SignedHead, Traffic, Voter};
+use crate::{Fault, Message, Record, Recovered, SignedHead, Voter};
 
 impl Core {
     pub(super) fn recover(&mut self, recovered: &Recovered) -> Result<(), DecodeError> {
@@ -38,7 +38,7 @@ impl Core {
         held.extend(self.signer.sent.iter().cloned());
         held.iter().for_each(|vertex| self.graph.reach(vertex));
         self.graph.slide(self.voter.last());
-        held.iter().for_each(|vertex| _ = self.graph.insert(vertex));
+        held.iter().for_each(|vertex| self.graph.insert(vertex));
         let own = self.signer.sent.iter().chain(&self.signer.unsent);
         for anchor in own.filter(|vertex| vertex.anchor.is_some()) {
             self.anchors.admit(&self.config.epoch, anchor.clone());
@@ -83,13 +83,13 @@ impl Core {
         // Even long after a start, since it may be the only one that knows this disk to be old.
         self.challenge(peer);
         for vertex in self.signer.sent.clone() {
-            self.send_to(peer, Traffic::Vertex { is_critical: true }, &Message::Vertex(vertex));
+            self.send_to(peer, &Message::Vertex(vertex));
         }
     }
 
     fn challenge(&mut self, peer: ValidatorId) {
         self.peers[peer.index()].challenged_at = Some(self.now);
-        self.send_to(peer, Traffic::Control, &Message::Challenge(self.rejoin.challenge));
+        self.send_to(peer, &Message::Challenge(self.rejoin.challenge));
     }
 
     pub(super) fn challenge_again(&mut self) {
@@ -112,7 +112,7 @@ impl Core {
         let round = is_sure.then_some(self.voter.last());
         self.empty_inbox();
         let yours = self.graph.latest_of(peer).map(|vertex| vertex.head.clone());
-        self.serve(peer, Traffic::Control, &Message::Answer { challenge, round, yours });
+        self.serve(peer, &Message::Answer { challenge, round, yours });
     }
 
     pub(super) fn hear_answer(

@@ -96,7 +96,8 @@ impl Judge {
     /// An honest validator has sent this.
     pub fn sent(&mut self, at: usize, bytes: &Bytes) {
         let durable = &self.durable[at];
-        for (author, round, digest) in Message::signed_slots(bytes) {
+        for head in Message::decode(bytes).unwrap().heads() {
+            let (author, round, digest) = (head.author, head.round, head.digest());
             if author == id(at) {
                 assert!(
                     durable.signed.contains(&digest),

@@ -19,6 +19,8 @@ pub enum Lie {
     Hide,
     /// It never votes or serves, always wishes, and claims locks and commits that it cannot show.
     Boast,
+    /// The same, and it shows no ticket, so it never leads.
+    Abstain,
     /// As a leader, it pins nothing of its victims.
     Censor,
 }
@@ -45,7 +47,9 @@ impl Liar {
         let vertex = match (self.lie, Message::decode(&bytes).unwrap()) {
             (Lie::Hide, _) => return vec![(to - self.victims, bytes)],
             (_, Message::Vertex(vertex)) => vertex,
-            (Lie::Boast, Message::Fetched(_) | Message::Certificates { .. }) => return Vec::new(),
+            (Lie::Boast | Lie::Abstain, Message::Fetched(_) | Message::Certificates { .. }) => {
+                return Vec::new();
+            }
             _ => return vec![(to, bytes)],
         };
         let (mut head, mut body): (Head, Body) = ((*vertex.head).clone(), (*vertex.body).clone());
@@ -58,7 +62,8 @@ impl Liar {
                 anchor = anchor.map(|(previous, anchor)| (twin(previous), anchor));
                 (body.payload, deceived) = (Bytes::from_static(b"twin"), to & self.victims);
             }
-            Lie::Boast => {
+            Lie::Boast | Lie::Abstain => {
+                body.ticket.take_if(|_| self.lie == Lie::Abstain);
                 let term = head.marks.term + u64::from(head.round.0 % 7 == 0 && rng.random());
                 let lock = Rank { term, round: head.round - 1 };
                 head.marks = Marks { term, wish: true, lock, commit: lock, ..Marks::default() };

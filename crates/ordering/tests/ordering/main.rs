@@ -10,4 +10,4 @@ mod seeds;
 mod validity;
 mod world;
 
-use fixture::{epoch, id, key, ms};
+use fixture::{epoch, id, key, ms, serving};

@@ -259,3 +259,42 @@ fn liars_who_hurry_and_abstain_cannot_stop_a_chain_with_one_far_validator() {
         }
     }
 }
+
+/// The longest that the honest go without a height, in the next `millis`.
+fn longest_stall(world: &mut World, millis: u64) -> u64 {
+    let (end, mut longest) = (world.now + ms(millis), 0);
+    while world.now < end {
+        let height = world.height();
+        let stall = world.run_until(millis, |world| world.height() > height);
+        longest = longest.max(stall.unwrap_or(millis));
+    }
+    longest
+}
+
+#[test]
+fn the_timeout_grows_to_suit_a_far_validator_within_18_seconds_if_no_liar_wins_a_lot() {
+    let mut stalls = Vec::from_iter((0..7).map(|seed| {
+        let (mut world, _) = warm(7, seed);
+        for at in 1..=2 {
+            world.nodes[at].liar = Some(Liar::new(Lie::Abstain, ValidatorSet::EMPTY));
+            world.nodes[at].distance = ms(1);
+        }
+        world.nodes[6].distance = ms(2000);
+        longest_stall(&mut world, 40_000)
+    }));
+    // The far validator may win a lot too, which takes longer.
+    stalls.sort_unstable();
+    assert!(stalls[2] < 18_000, "{stalls:?}");
+}
+
+/// Each half gets anchors that are valid and on time, and neither half is a quorum.
+#[test]
+fn a_leader_whose_anchors_are_never_proved_is_replaced_within_a_second() {
+    for seed in 0..4 {
+        let (mut world, _) = warm(7, seed);
+        world.nodes[0].liar = Some(Liar::new(Lie::Twins, (1..4).map(id).collect()));
+        world.run(100);
+        let took = world.run_until(5000, |world| world.term() > 1).unwrap();
+        assert!(took < 1000, "seed {seed}: {took} ms");
+    }
+}

@@ -388,3 +388,19 @@ fn nothing_is_fetched_for_an_anchor_that_pins_too_much_of_one_author() {
         assert_eq!(subject.has_asked_for(Want::Pin(pinned[0].head.pin())), is_fetched);
     }
 }
+
+/// Those who have voted for it cannot change, so the term would be lost.
+#[test]
+fn a_leader_goes_on_with_its_chain_when_a_lower_ticket_comes_late() {
+    let ticket = |author, term| Ticket::draw(&key(author), EPOCH.lot_of(term));
+    let term = (2..).find(|&term| ticket(1, term).lot() < ticket(3, term).lot()).unwrap();
+    let mut subject = Subject::cleared(Vec::new());
+    subject.show(&quorum(1, Marks { wish: true, ..in_term(term - 1) }));
+    subject.show(&[vertex(0, 2, in_term(term)), vertex(2, 2, in_term(term))]);
+    let first = subject.last().unwrap().clone();
+    assert_eq!(first.previous(), Some(Name::default()));
+
+    let late = Body { ticket: Some(ticket(1, term)), ..Body::default() };
+    subject.show(&[vertex_with(1, 3, in_term(term), late), vertex(2, 3, in_term(term))]);
+    assert_eq!(subject.last().unwrap().previous(), Some(first.name()));
+}

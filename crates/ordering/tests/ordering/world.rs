@@ -323,11 +323,7 @@ impl World {
     }
 
     pub fn send(&mut self, from: usize, to: ValidatorSet, traffic: Traffic, bytes: &Bytes) {
-        let loss = if traffic == (Traffic::Vertex { is_critical: true }) {
-            self.loss * self.loss
-        } else {
-            self.loss
-        };
+        let loss = if traffic == Traffic::Critical { self.loss * self.loss } else { self.loss };
         for peer in to.iter().map(|peer| peer.index()) {
             let (a, b) = (&self.nodes[from], &self.nodes[peer]);
             if a.side == b.side && !self.rng.random_bool(loss) {

@@ -31,13 +31,9 @@ fn numbered_ids_and_trades_are_used_once_through_every_kind_of_fault() {
 }
 
 #[test]
-#[should_panic(expected = "known issue a-stall-outlasts-the-next-cores-bound")]
 fn a_batch_is_answered_within_its_bound_when_a_term_ends_among_mixed_liars() {
     let plan = Plan::draw(20, 40524, Rigour::MET).previewing(Preview::CORE);
-    let violation = format!("{:?}", simulate(&plan).violation);
-    let is_late = violation.contains("BoundedWait");
-    assert!(is_late || violation == "None", "{violation}");
-    assert!(!is_late, "known issue a-stall-outlasts-the-next-cores-bound: {violation}");
+    assert_eq!(simulate(&plan).violation, None);
 }
 
 #[test]

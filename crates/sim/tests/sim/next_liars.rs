@@ -68,14 +68,13 @@ fn two_chains_of_one_leader_do_not_fork_the_order() {
 }
 
 #[test]
-#[should_panic(expected = "known issue requests-fill-the-uplink")]
 fn liars_requests_leave_room_on_an_uplink_of_200_mbit() {
     let mut plan = plan(10, Drain, false);
     plan.links.uplink_mbit = 200;
     plan.scale_bytes();
     let figures = figures_of(&plan);
     let fits = figures.sent_mbit < plan.links.uplink_mbit as f64;
-    assert!(fits, "known issue requests-fill-the-uplink: {figures}");
+    assert!(fits, "{figures}");
 }
 
 #[test]
@@ -84,4 +83,38 @@ fn parcels_that_are_never_ordered_do_not_delay_the_rest() {
         figures_of(&Plan { rate: 500, calm: Duration::from_secs(7), ..plan(52, Clog, false) });
     let in_time = figures.wait_ms.p99 <= TARGET_MS;
     assert!(in_time, "{figures}");
+}
+
+/// A copy cannot hurry a leader, and at 150 validators the copies used up the machines' CPUs.
+#[test]
+fn standbys_copy_little_when_only_the_order_is_slow() {
+    for (size, behaviour, with_leader) in [(10, LeadCensor, true), (31, Hide, false)] {
+        let figures = figures_of(&Plan { rate: 1000, ..plan(size, behaviour, with_leader) });
+        assert!(figures.duplicate_share < 0.15, "{behaviour}: {figures}");
+    }
+}
+
+#[test]
+fn with_no_liar_the_next_core_is_about_as_quick_and_as_frugal_as_the_released_one() {
+    let [released, next] = [Preview::NONE, Preview::CORE].map(|preview| {
+        let runs = (0..8).map(|seed| {
+            let plan = Plan { rate: 200, calm: Duration::from_secs(6), ..Plan::internet(16, seed) };
+            figures_of(&plan.previewing(preview))
+        });
+        runs.fold((0, 0.0), |(ms, mbit), run| (ms + run.wait_ms.p50, mbit + run.sent_mbit))
+    });
+    assert!(next.0 * 100 < released.0 * 110, "{next:?} against {released:?}");
+    assert!(next.1 < released.1 * 1.6, "{next:?} against {released:?}");
+}
+
+#[test]
+#[should_panic(expected = "known issue a-stall-outlasts-the-next-cores-bound")]
+fn a_batch_is_answered_within_its_bound_when_liars_win_four_lots_in_a_row() {
+    let mut plan = plan(13, LeadStall, true);
+    let liar = Traitor::Liar(LeadStall, Duration::from_secs(2));
+    plan.traitors = (1..=4).map(|term| (plan.winner_of(term), liar)).collect();
+    let figures = figures_of(&plan);
+    assert_eq!(figures.violation, None);
+    let in_time = figures.are_within(Bounds::of(&plan));
+    assert!(in_time, "known issue a-stall-outlasts-the-next-cores-bound: {figures}");
 }

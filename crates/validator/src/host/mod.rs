@@ -36,7 +36,8 @@ use crate::seam::{Core, Decided, Parts};
 use crate::{Config, Effect, Halt, Memory, Message, Now, Record, Status, Unsent, Urgency};
 
 /// A vertex is ordered by the next anchor, and that commits two rounds later. An acknowledgement
-/// that has had this long is overdue: standbys stop waiting for it, and its author repeats it.
+/// that has had this long is overdue, and its author repeats it. A leader may also put a vertex off
+/// for this many rounds.
 const ROUNDS_TO_COUNT: u32 = 3;
 /// A parcel is dropped if it names a round this far past what a quorum, or an honest peer, has
 /// reached. It is twice a carrier's longest lead.
@@ -45,15 +46,7 @@ const HORIZON_ROUNDS: u64 = 16;
 /// The parameters of the next core. Every validator must have the same.
 pub fn core_params() -> Params {
     const { assert!(tidewater_parcels::Acks::MAX_BYTES <= Statement::MAX_BYTES) };
-    let mut params = Params { max_payload: Statement::MAX_BYTES, ..Params::default() };
-    params.depth = ordering::trial!("depth").max(1);
-    if ordering::trial!("beat") > 0 {
-        params.beat = Duration::from_millis(ordering::trial!("beat"));
-    }
-    if ordering::trial!("timeout") > 0 {
-        params.timeout = Duration::from_millis(ordering::trial!("timeout"));
-    }
-    params
+    Params { max_payload: Statement::MAX_BYTES, ..Params::default() }
 }
 
 pub(crate) struct Host {
@@ -89,6 +82,7 @@ impl Host {
         let (chain, params) = (&config.chain, core_params());
         // The mempool tells time in rounds, and parcels lapse at the core's collection round. With
         // deeper rounds, its numbers and `ROUNDS_TO_COUNT` must be multiplied by the depth.
+        assert_eq!(params.depth, 1, "parcels are timed for one round in each network delay");
         let selector = selector_at(last, config);
         let resume = selector.summary();
 
@@ -104,10 +98,7 @@ impl Host {
         let recovered = ordering::Recovered { resume: core_state(&selector), records, is_lost };
         let epoch = Epoch { chain: chain.clone(), first_leader: None, params };
         let Config { id, key, salt, .. } = config.clone();
-        let serving = match ordering::trial!("serve") {
-            0 => tidewater_types::Budget::new(1_400_000, 2 << 20),
-            _ => config.tuning.serving.for_one_of(chain.committee()),
-        };
+        let serving = config.tuning.serving.for_one_of(chain.committee());
         let own = ordering::Config { epoch, id, key, salt, serving };
         let core = ordering::Core::new(own, recovered, cx.now)
             .expect("the log's checksums cover what the core wrote");
@@ -211,15 +202,12 @@ impl Host {
 
     fn send(&mut self, to: ValidatorSet, traffic: Traffic, bytes: Bytes, cx: &mut Context) {
         let (message, urgency) = match traffic {
-            Traffic::Vertex { is_critical } => {
-                let urgency = if is_critical { Urgency::Critical } else { Urgency::Now };
-                (Message::CoreVertex(bytes).encode(), urgency)
-            }
-            Traffic::Control | Traffic::Repair => (Message::Core(bytes).encode(), Urgency::Now),
+            Traffic::Vertex => (Message::CoreVertex(bytes).encode(), Urgency::Now),
+            Traffic::Critical => (Message::CoreVertex(bytes).encode(), Urgency::Critical),
+            Traffic::Other => (Message::Core(bytes).encode(), Urgency::Now),
         };
         // Header signatures ride with a vertex's broadcast, or leave by themselves if none comes.
-        let is_for_all = to.len() + 1 == self.config.chain.committee().size();
-        if is_for_all && matches!(traffic, Traffic::Vertex { .. }) {
+        if traffic != Traffic::Other && to.len() + 1 == self.config.chain.committee().size() {
             self.shown.proposals += 1;
             self.shown.proposal_bytes += message.len() as u64;
             cx.outbox.push(Effect::Broadcast(message, urgency));
@@ -338,15 +326,14 @@ impl Core for Host {
     }
 
     fn step(&mut self, now: Now, parts: &mut Parts) -> Result<(), Halt> {
+        let lag = self.top().since(self.resume.round).min(life_rounds(&self.config));
         let progress = Progress {
             resume: &self.resume,
             acks: &self.acks,
             // Only a commit shows that a vertex counts.
             cited_acks: None,
-            rounds_to_count: match ordering::trial!("lag") {
-                0 => ROUNDS_TO_COUNT,
-                more => (self.top().since(self.resume.round) + more - 1).clamp(3, 32) as u32,
-            },
+            // A copy would wait for the same leader, however far its commits lag.
+            rounds_to_count: ROUNDS_TO_COUNT + lag as u32,
             top: self.top(),
             proposed: self.proposed,
         };
