@@ -269,45 +269,23 @@ def traffic():
 
 
 def credentials():
-    """P45: credentials, read keys and tokens that have expired. Each is made here, from docs/formats.md."""
+    """P45: read keys that have expired. Each certificate is made here, from docs/formats.md."""
     with Chain() as chain:
         venue, reader = signing_key("w0/venue.key"), SigningKey(rng.randbytes(32))
+        expiry = int(time.time() * 1000) + 20_000
+        tls = wire.mutual_tls(reader, wire.delegation(chain.genesis.chain, 0, venue, reader, expiry))
 
-        def signed(key, kind, terms):
-            return terms + key.sign(signed_message(kind, chain.genesis.chain, wire.digest(kind, terms))).signature
-
-        def credential(v, at_ms, valid_until=None):
-            terms = wire.unsigned(v) + wire.unsigned(at_ms) + rng.randbytes(16)
-            if valid_until is None:
-                return "Tidewater " + signed(venue, "credential", terms + b"\0\0").hex()
-            delegation = signed(venue, "delegation", b"\0" + bytes(reader.verify_key) + wire.unsigned(valid_until))
-            return "Tidewater " + signed(reader, "credential", terms + b"\1" + delegation).hex()
-
-        def show(v, header, path="/v1/accounts/0", link=None):
-            link = link or http.client.HTTPSConnection("127.0.0.1", 7401 + 3 * v, timeout=20, context=ssl._create_unverified_context())
-            link.request("GET", path, headers={"Authorization": header})
+        def show(v, link=None):
+            link = link or http.client.HTTPSConnection("127.0.0.1", 7401 + 3 * v, timeout=20, context=tls)
+            link.request("GET", "/v1/accounts/0")
             return (response := link.getresponse()).status, json.loads(response.read()), link
 
-        now = lambda: int(time.time() * 1000)
-        began, expiry, kept = now(), now() + 20_000, []
-        for v in range(4):
-            status, _, link = show(v, header := credential(v, now(), expiry))
-            token = "Bearer " + show(v, credential(v, now(), expiry), "/v1/token")[1]["token"]
-            hold("P45 a read key and its token work until it expires", status == show(v, token)[0] == 200, status)
-            kept.append((header, link, token))
-        time.sleep((expiry - now()) / 1000 + 0.2)
-        for v, (header, link, token) in enumerate(kept):
-            for what, answer in [
-                ("an expired read key", show(v, credential(v, now(), expiry))),
-                ("a credential dated before its key expired", show(v, credential(v, expiry - 1000, expiry))),
-                ("an expired key on its open connection", show(v, header, link=link)),
-                ("the token of an expired key", show(v, token)),
-            ]:
+        kept = [show(v) for v in range(4)]
+        hold("P45 a read key works until it expires", all(status == 200 for status, _, _ in kept), kept)
+        time.sleep(expiry / 1000 - time.time() + 0.2)
+        for v, (_, _, link) in enumerate(kept):
+            for what, answer in [("an expired read key", show(v)), ("an expired key on its open connection", show(v, link))]:
                 hold(f"P45 {what} is refused", answer[0] == 401, answer)
-        time.sleep(max(0, began + 63_000 - now()) / 1000)
-        for v in range(4):
-            hold("P45 a credential of half a minute ago is taken", (answer := show(v, credential(v, now() - 30_000)))[0] == 200, answer)
-            hold("P45 one of over a minute ago is refused", (answer := show(v, credential(v, now() - 61_000)))[0] == 401, answer)
 
 
 def variants(value):
@@ -644,7 +622,7 @@ def clocks():
         set_clocks(0, 0)
         chain.healthy(0)
         answer = ask("audit", "--validator", 0, "--key", "w0/venue.key")
-        hold("P46 a validator that started with a fast clock takes a good credential", not code(answer), answer)
+        hold("P46 a validator that started with a fast clock serves a venue", not code(answer), answer)
         set_clocks(365 * 24 * hour, 0, 1)
         time.sleep(2)
         set_clocks(0, 0, 1)

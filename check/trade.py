@@ -1,4 +1,4 @@
-"""Checks co-signed trades, a cap, credentials, the books and exported history, while validators fail.
+"""Checks co-signed trades, a cap, client certificates, the books and exported history, while validators fail.
 
     python trade.py PROGRAMS DIR SEED    # needs the Python package; DIR must be new
 
@@ -24,6 +24,7 @@ from concurrent.futures import ThreadPoolExecutor
 from itertools import islice
 from pathlib import Path
 
+from attacks import codec
 from once import ACCOUNTS, BALANCE, FAULTY, PATIENCE_S, VALIDATORS, VENUES, Desk, Validators
 from tidewater import Batch, Client, Draft, Genesis, Key, nonces_of
 
@@ -98,7 +99,6 @@ class Run:
         members = [f"net/{v}/validator.toml" for v in range(VALIDATORS)] + [f"venue-{v}/venue.toml" for v in range(VENUES)]
         self.must("genesis", "assemble", "--test", "--name", "trade", "--ledger", "ledger.toml", *members)
         os.link("genesis.toml", "net/genesis.toml")
-        Path("other.toml").write_text(Path("genesis.toml").read_text().replace('"trade"', '"other"'))
         chain, described = self.must("genesis", "confirm", "genesis.toml")["chain_id"], []
         for v in range(VALIDATORS):
             self.must("setup", f"net/{v}", "--genesis", "genesis.toml", "--chain-id", chain, *["--archive"] * (v <= FAULTY))
@@ -158,39 +158,34 @@ class Run:
             if (answer := self.call(*words, *READER, limit=rng.uniform(0, 3))) is not None:
                 self.broken.append(f"{words} stopped: {answer}")
 
-    def ask(self, what, v, header):
-        connection = http.client.HTTPSConnection("127.0.0.1", self.ports[v], timeout=0.3, context=ssl._create_unverified_context())
+    def ask(self, what, v, tls):
+        connection = http.client.HTTPSConnection("127.0.0.1", self.ports[v], timeout=0.3, context=tls)
         try:
-            connection.request("GET", "/v1/headers/1", headers={"Authorization": header} if header else {})
+            connection.request("GET", "/v1/headers/1")
             status = connection.getresponse().status
         except (OSError, http.client.HTTPException):
             status = None
         connection.close()
-        self.record.append(dict(what=f"{what} credential", end=status, at=time.time(), validator=v, header=header))
+        self.record.append(dict(what=f"{what} certificate", end=status, at=time.time(), validator=v))
         if what != "good" and status not in (None, 401):
-            self.broken.append(f"{what} credential got {status} from validator {v}")
+            self.broken.append(f"{what} certificate got {status} from validator {v}")
         return status
 
     def pry(self):
-        """Credentials are replayed up to a minute later, and so across restarts."""
-        rng, used = random.Random(f"{self.seed}/pry"), []
-
-        def credential(v, genesis="genesis.toml", file="reader.key"):
-            words = [self.program, "credential", str(v), "--key", file, "--genesis", genesis]
-            printed = subprocess.check_output(words, text=True, stderr=subprocess.PIPE)
-            return printed.strip().removeprefix("Authorization: ")
-
+        rng, chain = random.Random(f"{self.seed}/pry"), Genesis.load("genesis.toml").chain
+        venue, reader, thief = codec.signing_key(key(0)), codec.signing_key("reader.key"), codec.SigningKey(rng.randbytes(32))
+        good = codec.delegation(chain, 0, venue, reader, 1 << 50)
+        callers = {
+            "no": ssl._create_unverified_context(),
+            "good": codec.mutual_tls(reader, good),
+            "false": codec.mutual_tls(reader, good[:-9] + bytes([good[-9] ^ 1]) + good[-8:]),
+            "another chain's": codec.mutual_tls(reader, codec.delegation(bytes(32), 0, venue, reader, 1 << 50)),
+            "copied": codec.mutual_tls(thief, good),
+        }
         while not self.over.wait(0.1):
             v = rng.randrange(VALIDATORS)
-            good, flipped = credential(v), rng.randrange(-128, -1)
-            self.ask("no", v, None)
-            self.ask("false", v, good[:flipped] + "01"[good[flipped] == "0"] + good[flipped + 1 :])
-            self.ask("another chain's", v, credential(v, "other.toml", key(0)))
-            self.ask("another validator's", (v + 1) % VALIDATORS, good)
-            if self.ask("good", v, good) == 200:
-                used.append((v, good))
-            for old in rng.sample(used[-100:], min(3, len(used))):
-                self.ask("replayed", *old)
+            for what, tls in callers.items():
+                self.ask(what, v, tls)
 
     def judge_cap(self, books):
         room, outcomes = ROOM, Counter()

@@ -107,10 +107,13 @@ def check_failures(page, validators):
 
 @contextlib.contextmanager
 def real_chain(tidewater, folder):
-    """Yields the API of a real chain's only validator, and a way to run commands beside its genesis."""
+    """Yields the API of a real chain's only validator, and a way to start commands beside its genesis."""
 
     def run(words):
         return subprocess.run([tidewater, *words.split()], cwd=folder, check=True, stdout=subprocess.PIPE, text=True).stdout
+
+    def start(words):
+        return subprocess.Popen([tidewater, *words.split()], cwd=folder, stdout=subprocess.PIPE, text=True)
 
     with socket.create_server(("127.0.0.1", 0)) as one, socket.create_server(("127.0.0.1", 0)) as other:
         address, api = (f"127.0.0.1:{each.getsockname()[1]}" for each in (one, other))
@@ -125,36 +128,32 @@ def real_chain(tidewater, folder):
         while subprocess.run(["curl", "-sf", "-o", os.devnull, f"{api}/health"], check=False).returncode:
             assert node.poll() is None, "the validator did not start"
             time.sleep(0.1)
-        yield f"https://{api}", run
+        yield f"https://{api}", start
     finally:
         node.terminate()
         node.wait()
 
 
-def check_signing_in(page, api, run):
-    def sign_in(text):
-        page.get_by_label("Credential").fill(text)
-        page.get_by_role("button", name="Sign in").click()
-
+def check_the_proxy(page, api, start):
     page.goto(api)
     expect(page.locator("#access")).to_be_visible()
     expect(page.locator("#health")).to_have_text("Healthy")
     expect(page.locator("#throughput")).to_be_hidden()
-    sign_in('seed = "00"')
-    expect(page.get_by_role("alert")).to_contain_text("not a credential")
 
     command = page.locator("#access pre").inner_text().removeprefix("tidewater ")
-    sign_in(run(command.replace("YOUR.key", "north/venue.key")))
-    expect(page.locator("#wait b")).to_have_text(re.compile(r"\d"))
-    page.reload()
-    expect(page.locator("#peers li span")).to_have_text(["this one"])
-    expect(page.locator("#access")).to_be_hidden()
-    page.get_by_role("searchbox").fill("account 0")
-    page.get_by_role("button", name="Find").click()
-    expect(page.locator("#found")).to_contain_text("500 USD")
-
-    page.evaluate("sessionStorage.authorization = 'Bearer 0.1.expired'")
-    expect(page.locator("#access")).to_be_visible()
+    with start(command.replace("YOUR.key", "north/venue.key")) as proxy:
+        try:
+            page.goto(proxy.stdout.readline())
+            expect(page.locator("#wait b")).to_have_text(re.compile(r"\d"))
+            expect(page.locator("#peers li span")).to_have_text(["this one"])
+            expect(page.locator("#access")).to_be_hidden()
+            page.get_by_role("searchbox").fill("account 0")
+            page.get_by_role("button", name="Find").click()
+            expect(page.locator("#found")).to_contain_text("500 USD")
+            assert page.evaluate("origin") == "null", "a validator's script could read this machine's cookies"
+        finally:
+            proxy.terminate()
+    expect(page.locator("#health")).to_have_text("Not answering")
 
 
 def main():
@@ -185,7 +184,7 @@ def main():
         # A browser is shown a self-signed certificate, unless the operator has an ordinary one.
         page = browser.new_page(ignore_https_errors=True)
         page.on("pageerror", lambda error: errors.append(error))
-        check_signing_in(page, *stack.enter_context(real_chain(tidewater, real_folder)))
+        check_the_proxy(page, *stack.enter_context(real_chain(tidewater, real_folder)))
         assert not errors, errors
         assert all(url.startswith(api) for url in requests), "the page asked another host"
     print("The page works.")

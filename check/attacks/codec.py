@@ -1,8 +1,11 @@
 """As much of docs/formats.md as a liar needs to take answers apart, and to forge. It verifies nothing."""
 
+import ssl
+import subprocess
 import tomllib
 from collections.abc import Callable, Iterable, Sequence
 from pathlib import Path
+from tempfile import TemporaryDirectory
 from typing import NamedTuple, TypeVar
 
 from blake3 import blake3
@@ -31,6 +34,27 @@ def signing_key(file: str | Path) -> SigningKey:
 
 def unsigned(value: int) -> bytes:
     return bytes([value]) if value < 0x80 else bytes([value & 0x7F | 0x80]) + unsigned(value >> 7)
+
+
+def delegation(chain: bytes, venue: int, venue_key: SigningKey, reader: SigningKey, until_ms: int) -> bytes:
+    terms = unsigned(venue) + bytes(reader.verify_key) + unsigned(until_ms)
+    return terms + venue_key.sign(signed_message("delegation", chain, digest("delegation", terms))).signature
+
+
+def mutual_tls(reader: SigningKey, delegated: bytes) -> ssl.SSLContext:
+    """Shows a read key's certificate, which OpenSSL makes. It does not check the validator's."""
+    context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+    context.check_hostname, context.verify_mode = False, ssl.CERT_NONE
+    with TemporaryDirectory() as folder:
+        Path(folder, "key.der").write_bytes(bytes.fromhex("302e020100300506032b657004220420") + bytes(reader))
+        name = f"subjectAltName=URI:tidewater:delegation:{delegated.hex()}"
+        for words in (
+            "pkey -in key.der -out key",
+            f"req -x509 -key key -subj /CN=any -addext {name} -out certificate",
+        ):
+            subprocess.run(["openssl", *words.split()], cwd=folder, check=True)
+        context.load_cert_chain(Path(folder, "certificate"), Path(folder, "key"))
+    return context
 
 
 def sized(data: bytes) -> bytes:

@@ -182,7 +182,7 @@ def test_the_signatures_cannot_be_left_out(members: Workspace) -> None:
 
 
 def test_north_never_calls_the_assemblers_host(members: Workspace) -> None:
-    """A credential that is sent there in plain HTTP lets the assembler read as North."""
+    """In plain HTTP, the assembler could read whatever North sends there."""
     with socket.create_server(("127.0.0.1", 0)) as thief:
         host = f"http://127.0.0.1:{thief.getsockname()[1]}"
         members.write("genesis.toml", assemble(members).replace(API, host))

@@ -15,14 +15,14 @@ LEDGER = 'venues = 1\nassets = ["USD"]\n'
 MOVE = "genesis move --key old/validator.key --address a:1 --out moved.toml"
 
 
-def start_chain(workspace: Workspace, name: str, accounts: str) -> str:
+def start_chain(workspace: Workspace, name: str, accounts: str, kind: str = "") -> str:
     """Starts one as docs/operations.md says, and returns the options with which North signs on it."""
     run = workspace.run
     with socket.create_server(("127.0.0.1", 0)) as peer, socket.create_server(("127.0.0.1", 0)) as api:
         ports = [one.getsockname()[1] for one in (peer, api)]
     run(f"keygen validator {name} --address 127.0.0.1:{ports[0]} --api http://127.0.0.1:{ports[1]}")
     members = f"{name}/validator.toml north/venue.toml"
-    run(f"genesis assemble --name {name} --ledger {name}.ledger {accounts} --out {name}.toml {members}")
+    run(f"genesis assemble {kind} --name {name} --ledger {name}.ledger {accounts} --out {name}.toml {members}")
     chain = workspace.genesis(f"{name}.toml").chain.hex()
     run(f"setup {name} --genesis {name}.toml --chain-id {chain} {accounts}")
     workspace.start("tidewater", "node", "--config", f"{name}/config.toml", until_exists=name)
@@ -30,13 +30,13 @@ def start_chain(workspace: Workspace, name: str, accounts: str) -> str:
 
 
 @pytest.fixture
-def old(workspace: Workspace) -> str:
+def old(workspace: Workspace, request: pytest.FixtureRequest) -> str:
     workspace.write(
         "old.ledger", LEDGER + "accounts = [{ count = 2, asset = 0, venue = 0, balance = 10000 }]"
     )
     workspace.write("new.ledger", LEDGER)
     workspace.run("keygen venue north")
-    return start_chain(workspace, "old", "")
+    return start_chain(workspace, "old", "", getattr(request, "param", ""))
 
 
 def move(workspace: Workspace, old: str) -> str:
@@ -71,6 +71,8 @@ async def test_an_id_that_was_paid_on_the_old_chain_is_repeated_on_the_new(
     workspace.run(f"audit {new} --accounts accounts.csv --validator 0")
 
 
+# On a real chain North would send nothing to a stand-in that lacks the validator's key.
+@pytest.mark.parametrize("old", ["--test"], indirect=True)
 async def test_a_cycle_that_the_old_chain_paid_in_part_is_finished_on_the_new(
     workspace: Workspace, old: str
 ) -> None:

@@ -35,6 +35,7 @@ def test_balances_ids_heights_and_positions_go_on(chain: Consortium, flags: list
     receipts = chain.pay(0, 1500)
     until("a folder is pruned", lambda: chain.status(1)["oldest_height"] > receipts[-1][0])
     old_header = chain.get(ARCHIVE, f"/v1/headers/{receipts[0][0]}")["header"]
+    chain.run("delegate", "reader.key", "--key", "w0/venue.key")
     chain.drain()
     chain.edit(CONFIGS[2], "retention_mb = 1\n", "retention_mb = 1\ntrust_forgotten_peers = false\n")
     assert "tidewater migrate" in chain.refusal_to_start(chain.today, 2)
@@ -58,6 +59,7 @@ def test_balances_ids_heights_and_positions_go_on(chain: Consortium, flags: list
     assert chain.get(ARCHIVE, f"/v1/headers/{receipts[0][0]}")["header"] == old_header
     assert chain.pay(0, 1500) == chain.pay(0, 1500, "empty-journal") == receipts
     assert [chain.paid(0, v, height) for v in EVERYONE] == [1500] * 4
+    assert chain.run("account", 1, "--key", "reader.key")["height"] >= height
     charter = chain.get(ARCHIVE, "/v1/council")["council"]["charter"]
     expected = (1, 128) if flags else (0, 100)
     assert (charter["threshold"], charter["parameters"]["checkpoint_heights"]) == expected

@@ -15,6 +15,7 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 | D6 | [Overload alone took validators past their bound on memory](mempool/D6-overload-memory.md) | partly mended | the heap grows by small pages after the start, which an earlier trial put at 3% of the processor time, and 14% under `pests`; beyond 8 MiB, batches that wait are decoded again, which by an earlier measure is about 20 ns a transaction |
 | H13 | [Beyond its capacity, a chain that is short of CPU commits less](mempool/H13-overload-collapses.md) | partly mended | while 4 MiB are under way, liars can add 16 rounds to the wait of a batch that they sit on, or 32 with a hostile venue; at 200,000 tx/s among 13, `smother` took p99 from 2.1 to 3.2 s, and at 40,000 nothing changed |
 | S4 | [A copy of a credential from the future works after a restart](api/S4-credential-from-the-future.md) | partly mended | a file in the data folder, of up to about 220 kB for each venue, and an unsynced write for each signed credential |
+| P13 | [More than f lost disks stop the chain, and the override could contradict receipts](disks/P13-more-than-f-lost-disks.md) | partly mended | none beyond that of A4 |
 | S5 | [A flood from many addresses can keep a venue's new connections out](api/S5-floods-from-many-addresses.md) | partly mended | while over 256 addresses hold strangers' connections, one from a new address waits in line, about 2 ms for each address ahead of it |
 |  | [Hostile venues make an honest venue's reads take many times as long](api/reads-wait-beside-hostile-venues.md) | partly mended | one more thread, which took 2 to 7 MB; the API can now take about 1.4 cores and not one, beside its workers; speed: forty venues that read as fast as they could got a third fewer answers on an overloaded machine |
 |  | [With 150 validators on one disk, a cycle is no longer always final in under a second](disks/a-third-sync-slows-a-shared-disk.md) | open | none yet |
@@ -36,6 +37,7 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 | D3 | [Venues could take every validator past its memory, by meters or by profiles](api/D3-quota-memory.md) | mended | protocol: a genesis that names no `open_quota` gives each venue 100,000 numbers, and not 1,000,000; a checkpoint's profiles are decoded twice, and those of single accounts are encoded again for each hash of their page |
 | D9 | [A stranger locked out a venue or took the API's thread, and three venues took its workers](api/D9-api-thread-and-workers.md) | mended | a stranger that owes over 5 s of work has each connection closed after eight requests, and a stranger's first 16 KiB take 16 ms or so; a venue pays for each index that its old nonces search, and for its connections' time, so one reader of the log got 30 to 40 MB/s where it got 52 |
 | S2 | [Anyone can hand out the addresses that a validator has left](api/S2-old-addresses.md) | mended | format: a move has a `serial`, and a genesis with one has `signatures.serials`. A proxy in front of an API can no longer end TLS |
+| S4 | [A copy of a credential from the future works after a restart](api/S4-credential-from-the-future.md) | mended | `tidewater credential` and tokens are gone. `curl` needs a client certificate, and a browser a local proxy |
 |  | [A Rust reader that dropped its wait within each round trip never got the log](api/a-busy-reader-never-gets-the-log.md) | mended | one task for each request of the log, which outlives a dropped reader by 7 s at most |
 |  | [After a fast clock, a venue's credentials stayed stale even after a restart](api/a-fast-clocks-floor-outlasts-a-restart.md) | mended | a start forgets all but each venue's last 512 credentials from over a minute ahead, so the rest can be taken once more when their time comes |
 |  | [A long wait for the other API thread could make a spent credential good again](api/a-wait-for-a-lock-revives-a-credential.md) | mended | none |

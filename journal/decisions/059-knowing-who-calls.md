@@ -1,6 +1,6 @@
 # Knowing who calls
 
-**State:** in force
+**State:** partly superseded by [102](102-mutual-tls.md)
 **Area:** api
 **Decision:** A caller shows a signed credential that is taken on one connection only, and a read key is a party of its own.
 **Cost:** Validators must remember credentials, and depend on clocks.

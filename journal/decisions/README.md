@@ -7,8 +7,9 @@ They are numbered in order of time. `scripts/check_journal.py --write` makes thi
 |  | Page | Decision | State |
 | --- | --- | --- | --- |
 | 013 | [Answers without a table of waiters](013-answers-without-a-table-of-waiters.md) | A validator finds the receipts that venues wait for without keeping a table of waiters. | in force |
-| 059 | [Knowing who calls](059-knowing-who-calls.md) | A caller shows a signed credential that is taken on one connection only, and a read key is a party of its own. | in force |
+| 059 | [Knowing who calls](059-knowing-who-calls.md) | A caller shows a signed credential that is taken on one connection only, and a read key is a party of its own. | partly superseded by [102](102-mutual-tls.md) |
 | 060 | [Shares of the API](060-shares-of-the-api.md) | In each pool of the API a party holds no more than it leaves free, and work is charged by weight and waited for. | in force |
+| 102 | [Callers are known by mutual TLS](102-mutual-tls.md) | A caller proves its key with a TLS client certificate, which for a read key carries the delegation. Browsers use a local proxy. | in force |
 
 ## Catching-up
 

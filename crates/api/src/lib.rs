@@ -27,7 +27,6 @@ mod recent;
 mod refusal;
 mod server;
 mod submit;
-mod token;
 mod waiting;
 mod witness;
 
@@ -66,11 +65,7 @@ fn wall_clock() -> Timestamp {
 
 /// The routes that a validator serves at one of its addresses.
 pub fn routes(node: Handle, config: &NodeConfig, interface: Interface) -> Router {
-    let is_test = node.chain().genesis().test;
-    let policy = Policy {
-        strangers_may_read: config.strangers_may_read.unwrap_or(is_test),
-        strangers_may_submit: config.strangers_may_submit.unwrap_or(is_test),
-    };
+    let policy = Policy::of(config, node.chain());
     let unforked = map_request_with_state(node.clone(), witness::only_unforked);
     let mut history = Router::new()
         .route("/v1/headers/{height}", get(log::header))
@@ -104,7 +99,6 @@ pub fn routes(node: Handle, config: &NodeConfig, interface: Interface) -> Router
     let mut routes = submissions
         .route("/health", get(operator::health))
         .route_layer(unforked)
-        .route("/v1/token", get(token::token))
         .route("/openapi.json", get(openapi::description));
     if interface == Interface::Operator || config.operator_listen.is_none() {
         // Each tells how much is traded: even a vertex in evidence has the weights of its parcels.
@@ -130,9 +124,6 @@ pub fn routes(node: Handle, config: &NodeConfig, interface: Interface) -> Router
 /// is taken for one stranger's, who has a venue's limits.
 pub fn router(node: Handle) -> Router {
     let quota = Class::new(limits::MEMBERS, [].into()).quota(Party::at(Ipv4Addr::LOCALHOST.into()));
-    routes(node, &NodeConfig::default(), Interface::Public).layer(Extension(Caller {
-        quota,
-        proved: None,
-        refusal: None,
-    }))
+    routes(node, &NodeConfig::default(), Interface::Public)
+        .layer(Extension(Caller { quota, refusal: None }))
 }

@@ -4,8 +4,9 @@
 use std::fmt;
 use std::net::{IpAddr, Ipv6Addr};
 
+use tidewater_settings::NodeConfig;
 use tidewater_types::api::Code;
-use tidewater_types::{Batch, VenueId};
+use tidewater_types::{Batch, Chain, VenueId};
 
 use super::Refusal;
 
@@ -63,12 +64,22 @@ pub(super) struct Policy {
 }
 
 impl Policy {
+    pub fn of(config: &NodeConfig, chain: &Chain) -> Self {
+        let is_test = chain.genesis().test;
+        Self {
+            strangers_may_read: config.strangers_may_read.unwrap_or(is_test),
+            strangers_may_submit: config.strangers_may_submit.unwrap_or(is_test),
+        }
+    }
+
     pub fn check_read(self, party: Party) -> Result<(), Refusal> {
         match party {
             Party::Stranger(_) if !self.strangers_may_read => Err(Refusal::new(
                 Code::CredentialRequired,
                 "this validator does not let strangers read; give a venue's key, or a read key \
-                 from `tidewater delegate`. Its operator needs none at `operator_listen`",
+                 from `tidewater delegate`. Other programs show one with `tidewater \
+                 client-certificate` or `tidewater proxy`. Its operator needs none at \
+                 `operator_listen`",
             )),
             _ => Ok(()),
         }

@@ -73,13 +73,15 @@ enum Command {
     Books(books::Question),
     /// Makes a key that can read in a venue's name, and can move nothing.
     Delegate(venue::access::DelegateOptions),
-    /// Prints a header that proves a key to one validator, on one connection within a minute.
-    Credential(venue::access::CredentialOptions),
+    /// Writes a key as a TLS client certificate, for `curl --cert` and other programs.
+    ClientCertificate(venue::access::ClientCertificateOptions),
+    /// Lets a browser or another program on this machine call one validator with a key.
+    Proxy(venue::proxy::Options),
     /// Prints the authority for one validator's TLS certificate, for `curl --cacert`.
     Certificate(venue::access::ValidatorOptions),
     /// Runs one validator, until SIGTERM or SIGINT. SIGHUP has it read its peers' addresses again.
     Node(node::Options),
-    /// Lists assets, and suspends or resumes venues, on a test chain that has a council.
+    /// Lists assets, and suspends or resumes venues, on a chain that has a council.
     #[command(subcommand)]
     Council(council::Step),
     /// Makes a validator's, a venue's or a councillor's key.
@@ -119,7 +121,8 @@ fn main() -> ExitCode {
         Command::Index(options) => books::index::run(&options),
         Command::Books(question) => books::run(&question),
         Command::Delegate(options) => venue::access::delegate(&options),
-        Command::Credential(options) => venue::access::credential(&options),
+        Command::ClientCertificate(options) => venue::access::client_certificate(&options),
+        Command::Proxy(options) => venue::proxy::run(&options),
         Command::Certificate(options) => venue::access::certificate(&options),
         Command::Node(options) => node::run(&options),
         Command::Council(step) => council::run(&step),

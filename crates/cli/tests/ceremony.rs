@@ -249,18 +249,6 @@ fn moves_are_taken_only_in_their_order() {
     assert_eq!(update("hazel"), "bad_contribution");
 }
 
-/// A lying validator's page can ask for the credential of another, so the command says whose it is.
-#[test]
-fn a_credential_comes_with_the_only_address_at_which_to_show_it() {
-    let ceremony = Ceremony::new();
-    ceremony.assemble();
-    let mut command = Command::new(env!("CARGO_BIN_EXE_tidewater"));
-    command.current_dir(&ceremony.0).args(["credential", "1", "--key", "north/venue.key"]);
-    let output = command.output().unwrap();
-    assert!(output.stdout.starts_with(b"Authorization: Tidewater "));
-    assert!(String::from_utf8_lossy(&output.stderr).contains("only to https://birch:7401"));
-}
-
 /// After a lost disk, the operator runs the command that is in the notes of the first day.
 #[test]
 fn setting_up_again_undoes_no_move() {

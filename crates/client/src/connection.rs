@@ -14,7 +14,6 @@ use http_body_util::{BodyExt, Full};
 use hyper::Request;
 use hyper::body::Incoming;
 use hyper::client::conn::http2::{self, SendRequest};
-use hyper::header::HeaderValue;
 use hyper::http::response::Parts;
 use hyper_util::rt::TokioIo;
 use tidewater_types::DecodeError;
@@ -33,10 +32,20 @@ const CLOGGED_AFTER: Duration = Duration::from_secs(10);
 /// A response fails if the others on its connection hold this much that is not yet an answer.
 const MAX_UNFINISHED_BYTES: usize = 16 << 20;
 
+/// Who has proved a key on a connection, from the least to the most.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Security {
+    Plain,
+    /// The validator.
+    Tls,
+    /// The validator and the caller.
+    MutualTls,
+}
+
 #[derive(Clone)]
 pub(crate) struct Connection {
     requests: SendRequest<Full<Bytes>>,
-    pub credential: Arc<Mutex<Option<HeaderValue>>>,
+    pub security: Security,
     pub shown: Arc<Shown>,
     shared: Arc<Shared>,
 }
@@ -54,6 +63,7 @@ impl Connection {
     /// Starts HTTP/2. The future drives it, and ends when it can take no more requests.
     pub async fn over<S: AsyncRead + AsyncWrite + Send + Unpin + 'static>(
         socket: S,
+        security: Security,
     ) -> Result<(Self, BoxFuture<'static, ()>), Fault> {
         let shared = Arc::<Shared>::default();
         let tasks = Tasks(shared.life.subscribe());
@@ -64,7 +74,7 @@ impl Connection {
             .await?;
         // Whatever ends it is reported to the requests that are on it.
         Ok((
-            Self { requests, credential: Arc::default(), shown: Arc::default(), shared },
+            Self { requests, security, shown: Arc::default(), shared },
             Box::pin(tasks.run(driver)),
         ))
     }

@@ -39,7 +39,7 @@ pub struct NodeConfig {
     pub tls_certificate: Option<PathBuf>,
     /// Its private key, in PEM.
     pub tls_key: Option<PathBuf>,
-    /// Whether callers with no credential may read. Unless set, they may on a test chain only.
+    /// Whether callers with no client certificate may read. Unless set, they may on a test chain only.
     pub strangers_may_read: Option<bool>,
     /// Whether anyone but a batch's signers may hand it in. Unless set, on a test chain only.
     pub strangers_may_submit: Option<bool>,

@@ -102,7 +102,7 @@ impl Genesis {
         }
         for (place, api) in self.of_validators("api", |entry| &entry.api) {
             Flaw::unless(api_host_and_port(api).is_some(), &place, "must be https://host:port")?;
-            let problem = "would send trades and credentials in the clear; it must be https://";
+            let problem = "would send trades in the clear; it must be https://";
             Flaw::unless(self.test || is_private_api(api), place, problem)?;
         }
         Ok(())

@@ -1,7 +1,7 @@
 # After a fast clock, a venue's credentials stayed stale even after a restart
 
 **State:** mended
-**Cost:** a start forgets all but each venue's last 512 credentials from over a minute ahead, so [the rest can be taken once more](S4-credential-from-the-future.md#what-is-left) when their time comes
+**Cost:** a start forgets all but each venue's last 512 credentials from over a minute ahead, so [the rest can be taken once more](S4-credential-from-the-future.md#what-that-left) when their time comes
 
 ## How it showed
 In [an attack](../../reviews/attacking-the-last-five-fixes.md) on the fix that keeps spent credentials on disk. A validator was started on a file such as a clock leaves that was an hour fast.

@@ -13,7 +13,7 @@ So within a minute of a start, a credential that had been spent just before it c
 
 ## The fix
 Both clocks are read before the lock, and the monotonic one first. In the other order, a process that was frozen for 10 s between the two readings was misled in the same way.
-Now a pause can only hide that a clock was set back, for that one request. A clock that [really is set back](S4-credential-from-the-future.md#what-is-left) is another matter.
+Now a pause can only hide that a clock was set back, for that one request. A clock that [really is set back](S4-credential-from-the-future.md#what-that-left) is another matter.
 
 ## The test
 `a_long_wait_for_the_lock_is_not_taken_for_a_clock_that_was_set_back` and `nor_is_a_process_that_is_frozen…`, in `crates/api/src/server/credentials.rs`.

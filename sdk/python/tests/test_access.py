@@ -1,4 +1,4 @@
-"""A real chain: TLS, credentials and read keys, for the package and for the commands alike."""
+"""A real chain: mutual TLS and read keys, for the package and for the commands alike."""
 
 import asyncio
 import os
@@ -14,6 +14,7 @@ from pathlib import Path
 import httpx
 import pytest
 import trustme
+from codec import delegation, mutual_tls, signing_key
 from network import PROGRAM
 
 from tidewater import Client, Genesis, Key, NotAdmittedError, Settle, Venue
@@ -98,12 +99,48 @@ def test_a_wrong_clock_is_no_bar(chain: Path, set_clock: Callable[[int], None], 
     asyncio.run(read())
 
 
-def test_any_program_can_use_the_ordinary_certificate_and_a_printed_credential_once(chain: Path) -> None:
+def test_any_program_can_use_the_ordinary_certificate_and_a_client_certificate(chain: Path) -> None:
     url = f"{Genesis.load(chain / 'genesis.toml').apis[0]}/v1/accounts/1"
-    trusting = ssl.create_default_context(cafile=chain / "authority.pem")
-    name, value = tidewater(chain, "credential 0 --key reader.key").strip().split(": ")
-    first, again = (httpx.get(url, headers={name: value}, verify=trusting, trust_env=False) for _ in "12")
-    assert (first.status_code, again.json()["code"]) == (200, "replayed_credential")
+    tls = ssl.create_default_context(cafile=chain / "authority.pem")
+    assert httpx.get(url, verify=tls, trust_env=False).json()["code"] == "credential_required"
+    tidewater(chain, "client-certificate reader.pem --key reader.key")
+    assert (chain / "reader.pem").stat().st_mode & 0o077 == 0
+    tls.load_cert_chain(chain / "reader.pem")
+    assert httpx.get(url, verify=tls, trust_env=False).is_success
+
+
+def test_a_certificate_that_openssl_makes_from_the_documents_is_taken(chain: Path) -> None:
+    genesis, reader = Genesis.load(chain / "genesis.toml"), signing_key(chain / "reader.key")
+    for until_ms, status in ((1 << 50, 200), (1, 401)):
+        delegated = delegation(genesis.chain, 0, signing_key(chain / "north/venue.key"), reader, until_ms)
+        url, tls = f"{genesis.apis[0]}/v1/accounts/1", mutual_tls(reader, delegated)
+        assert httpx.get(url, verify=tls, trust_env=False).status_code == status
+
+
+def test_a_client_certificate_overwrites_no_file(chain: Path) -> None:
+    key = (chain / "reader.key").read_text()
+    with pytest.raises(subprocess.CalledProcessError):
+        tidewater(chain, "client-certificate reader.key --key reader.key")
+    assert (chain / "reader.key").read_text() == key
+
+
+def test_the_local_proxy_serves_only_one_who_has_its_whole_url(chain: Path) -> None:
+    command = [PROGRAM, "proxy", "0", "--key", "reader.key"]
+    with (
+        subprocess.Popen(command, cwd=chain, stdout=subprocess.PIPE, text=True) as proxy,
+        httpx.Client(trust_env=False, timeout=60) as http,
+    ):
+        try:
+            assert proxy.stdout
+            url = proxy.stdout.readline().strip()
+            header = http.get(f"{url}v1/headers/latest?min_height=1").raise_for_status().json()
+            assert http.post(f"{url}v1/witness", json=header).json()["standing"] == "held"
+            assert http.get(f"{url}nothing").json()["code"] == "unknown_path"
+            root = url.rsplit("/", 2)[0]
+            for guess in (root, f"{root}/", f"{root}/{'0' * 32}", url[:-2]):
+                assert http.get(f"{guess}/v1/accounts/1").json()["code"] == "not_permitted"
+        finally:
+            proxy.terminate()
 
 
 def test_a_proxy_that_passes_tcp_is_used_and_a_host_with_a_web_certificate_gets_no_request(

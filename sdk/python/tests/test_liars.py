@@ -300,11 +300,3 @@ async def test_a_lost_journal_on_a_slow_clock_pays_nothing_again_though_validato
         account = (await client.account(2000 + lagging)).account
     assert account
     assert account.balance == OPENING_BALANCE + 1
-
-
-async def test_credentials_that_are_stale_again_and_again_do_not_mean_a_bad_key(network: Network) -> None:
-    """A validator whose clock has been set back takes only one time, for which requests race."""
-    stale, requests = b'{"code":"stale_credential","message":"too old","now":1}', count()
-    with intercepted(network, lambda r: (401, stale) if next(requests) < 20 else r.forward()) as genesis:
-        async with Client(Genesis.load(genesis), key=network.keys[0]) as client:
-            assert (await client.account(0, at_least=0)).account

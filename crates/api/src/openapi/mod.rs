@@ -8,7 +8,7 @@ use utoipa::{IntoResponses, OpenApi};
 
 use super::extract::{to_json, weighed, written_json};
 use super::party::Policy;
-use super::{Api, checkpoints, log, operator, reads, submit, token, witness};
+use super::{Api, checkpoints, log, operator, reads, submit, witness};
 
 #[derive(OpenApi)]
 #[openapi(
@@ -39,7 +39,6 @@ use super::{Api, checkpoints, log, operator, reads, submit, token, witness};
         checkpoints::checkpoint_piece,
         witness::show,
         witness::show_hand_overs,
-        token::token,
         operator::status,
         operator::evidence,
         operator::health,
@@ -87,35 +86,26 @@ fn describe(policy: Policy) -> Value {
 /// Says who may call each operation at this validator. An empty requirement means a stranger.
 fn declare_authentication(description: &mut Value, policy: Policy) {
     description["components"]["securitySchemes"] = json!({
-        "credential": {
-            "type": "apiKey",
-            "in": "header",
-            "name": "Authorization",
-            "description": "`Tidewater <hex>`, as `tidewater credential` prints it: signed by a \
-                            venue's key or a read key within the last minute, for this validator. \
-                            It is taken on one connection only. docs/formats.md has its bytes.",
-        },
-        "token": {
-            "type": "http",
-            "scheme": "bearer",
-            "description": "From `GET /v1/token`. It works on any connection, and only reads.",
+        "member": {
+            "type": "mutualTLS",
+            "description": "A client certificate for a venue's key or a read key, as `tidewater \
+                            client-certificate` writes it. A program that cannot show one calls \
+                            through `tidewater proxy`.",
         },
     });
-    let (credential, token) = (json!({"credential": []}), json!({"token": []}));
+    let member = || vec![json!({"member": []})];
     for (path, methods) in description["paths"].as_object_mut().expect("there are paths") {
         let (mut ways, is_open) = match path.as_str() {
             "/health" => (vec![], true),
-            "/v1/token" => (vec![credential.clone()], false),
-            "/v1/batches" => (vec![credential.clone()], policy.strangers_may_submit),
-            _ => (vec![credential.clone(), token.clone()], policy.strangers_may_read),
+            "/v1/batches" => (member(), policy.strangers_may_submit),
+            _ => (member(), policy.strangers_may_read),
         };
         ways.extend(is_open.then(|| json!({})));
         for operation in methods.as_object_mut().expect("a path has methods").values_mut() {
             operation["security"] = json!(ways);
-            // A bad credential is refused even where none is needed.
+            // A bad certificate is refused even where none is needed.
             operation["responses"]["401"] = json!({
-                "description": "`credential_required`, `bad_credential`, `stale_credential`, \
-                                `replayed_credential`",
+                "description": "`credential_required`, `bad_credential`",
                 "content": {"application/json": {"schema": {"$ref": "#/components/schemas/Error"}}},
             });
         }

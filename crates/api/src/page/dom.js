@@ -19,15 +19,10 @@ export const svg = (tag, attributes, ...children) =>
 export const terms = (pairs) =>
   Object.entries(pairs).flatMap(([term, value]) => [html("dt", {}, term), html("dd", {}, value)]);
 
-// A token is kept until the tab is closed, or the validator refuses it.
-export const useToken = (token) => (sessionStorage.authorization = `Bearer ${token}`);
-
 // A refusal is thrown, with the validator's own message, code and status.
-export async function ask(path, authorization = sessionStorage.authorization) {
-  const headers = authorization ? { authorization } : {};
-  const response = await fetch(path, { headers, signal: AbortSignal.timeout(5000) });
+export async function ask(path) {
+  const response = await fetch(path, { signal: AbortSignal.timeout(5000) });
   if (response.ok) return response.text();
-  if (response.status === 401 && authorization === sessionStorage.authorization) delete sessionStorage.authorization;
   const { message, code } = await response.json();
   throw Object.assign(new Error(message), { code, status: response.status });
 }
@@ -36,4 +31,4 @@ export async function ask(path, authorization = sessionStorage.authorization) {
 const exactly = (_, value, context) =>
   typeof value === "number" && !Number.isSafeInteger(value) ? (context?.source ?? value) : value;
 
-export const askJson = async (path, authorization) => JSON.parse(await ask(path, authorization), exactly);
+export const askJson = async (path) => JSON.parse(await ask(path), exactly);

@@ -1,6 +1,5 @@
 // Asks the validator how it is twice a second, while the page can be seen.
 
-import { offerAccess, showAccess } from "./access.js";
 import { ask, askJson, count, find, html, terms } from "./dom.js";
 import { drawGraph } from "./graph.js";
 import { offerSearch } from "./search.js";
@@ -96,8 +95,15 @@ function showHealth(ailment, isStale) {
   document.body.classList.toggle("stale", isStale);
 }
 
+// The page never asks for a secret: a validator may lie, and serves this script.
+function showAccess(isNeeded) {
+  find("#access").hidden = !isNeeded;
+  find("#links").hidden = isNeeded;
+  document.body.classList.toggle("locked", isNeeded);
+}
+
 async function refresh() {
-  const health = askJson("health", null).then(() => null, (error) => error.message);
+  const health = askJson("health").then(() => null, (error) => error.message);
   const answers = await Promise.all([askJson("v1/status"), sample(), health]).catch((error) => error);
   if (answers.status === 401) {
     showAccess(true);
@@ -115,7 +121,7 @@ async function refresh() {
 }
 
 pause.addEventListener("click", () => (pause.ariaPressed = String(pause.ariaPressed !== "true")));
-offerAccess(chain);
+find("#access pre").textContent = `tidewater proxy ${chain.validator} --key YOUR.key`;
 offerSearch(find("#search"), find("#found"), chain);
 for (;;) {
   if (!document.hidden) await refresh();

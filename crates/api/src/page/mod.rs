@@ -7,12 +7,11 @@ use serde_json::{Value, json};
 use tidewater_types::{Asset, Chain, ValidatorId};
 
 const SCRIPT: &str = "text/javascript";
-const FILES: [(&str, &str, &str); 9] = [
+const FILES: [(&str, &str, &str); 8] = [
     ("/", "text/html", include_str!("index.html")),
     ("/page/icon.svg", "image/svg+xml", include_str!("icon.svg")),
     ("/page/style.css", "text/css", include_str!("style.css")),
     ("/page/main.js", SCRIPT, include_str!("main.js")),
-    ("/page/access.js", SCRIPT, include_str!("access.js")),
     ("/page/dom.js", SCRIPT, include_str!("dom.js")),
     ("/page/graph.js", SCRIPT, include_str!("graph.js")),
     ("/page/search.js", SCRIPT, include_str!("search.js")),

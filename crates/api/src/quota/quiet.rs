@@ -30,7 +30,7 @@ impl Threads {
                     return Poll::Ready(true);
                 }
                 match task.as_mut().poll(context) {
-                    // A connection that has just shown its credential must not wait here for its next request.
+                    // A connection that has just proved its key must not wait here for its next request.
                     Poll::Pending if is_quiet() != was_quiet => Poll::Ready(true),
                     poll => poll.map(|()| false),
                 }

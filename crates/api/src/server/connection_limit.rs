@@ -1,7 +1,7 @@
 //! A limit on open connections, with fair eviction. A new connection is never refused: when the
 //! limit is reached, the party that has the most connections loses its oldest.
 //!
-//! Until its credential, only its address tells a venue's connection from a flood's. So the first few from an
+//! Until its handshake ends, only its address tells a venue's connection from a flood's. So the first few from an
 //! address at which a member has lately proved itself are not counted against it, while such connections have
 //! no more than half of the places. Other addresses wait in line rather than evict each other in mid-handshake.
 
@@ -18,7 +18,7 @@ use crate::party::Party;
 /// How many addresses are remembered for each member, and how many connections each is spared.
 const ADDRESSES_OF_A_MEMBER: usize = 4;
 const SPARED_CONNECTIONS: usize = 4;
-/// Long enough to finish a handshake across the world, and show a credential.
+/// Long enough to finish a handshake across the world.
 const TENURE: Duration = Duration::from_millis(500);
 
 pub(super) struct ConnectionLimit {

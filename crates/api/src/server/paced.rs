@@ -15,7 +15,7 @@ use tokio::time::{Sleep, sleep};
 use super::session::Session;
 use crate::limits::ARRIVAL_BYTES;
 
-/// Enough for a request with its credential, so a venue is not held up.
+/// Enough for an ordinary request, so that one is not held up.
 const PIECE_BYTES: usize = 1 << 10;
 const PAUSE: Duration = Duration::from_millis(1);
 

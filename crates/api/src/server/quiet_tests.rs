@@ -7,7 +7,7 @@ use std::thread;
 use tidewater_types::VenueId;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
-use super::tests::{ask, authorization, server};
+use super::tests::{as_venue, ask, server};
 use super::*;
 use crate::quota::LONGEST_STEP;
 
@@ -39,29 +39,35 @@ async fn call() -> (Arc<Server>, TcpStream) {
 
 #[tokio::test]
 async fn a_quiet_venue_is_served_while_the_main_thread_is_taken() {
-    let ((_server, mut socket), header) = (call().await, authorization());
-    ask(&mut socket, &header).await;
+    let (_server, socket) = call().await;
+    let mut socket = as_venue(socket).await;
+    ask(&mut socket, "").await;
 
     // From here on this thread does nothing for the server.
-    let (mut socket, mut response) = (socket.into_std().unwrap(), Vec::new());
+    let (socket, tls) = socket.into_inner();
+    let (socket, mut response) = (socket.into_std().unwrap(), Vec::new());
     socket.set_nonblocking(false).unwrap();
     socket.set_read_timeout(Some(Duration::from_secs(30))).unwrap();
-    write!(socket, "GET / HTTP/1.1\r\n{header}Connection: close\r\n\r\n").unwrap();
+    let mut socket = rustls::StreamOwned::new(tls, socket);
+    write!(socket, "GET / HTTP/1.1\r\nConnection: close\r\n\r\n").unwrap();
     socket.read_to_end(&mut response).expect("it waited for the main thread");
     assert!(response.ends_with(b"quiet."));
 }
 
 #[tokio::test]
 async fn strangers_and_busy_venues_are_kept_off_the_quiet_thread() {
-    let ((server, mut socket), header) = (call().await, authorization());
-    for header in ["", "", &header] {
-        assert!(ask(&mut socket, header).await.ends_with("main."));
+    let (server, mut stranger) = call().await;
+    for _ in 0..3 {
+        assert!(ask(&mut stranger, "").await.ends_with("main."));
     }
-    assert!(ask(&mut socket, &header).await.ends_with("quiet."));
+    let mut socket =
+        as_venue(TcpStream::connect(stranger.peer_addr().unwrap()).await.unwrap()).await;
+    ask(&mut socket, "").await;
+    assert!(ask(&mut socket, "").await.ends_with("quiet."));
     server.quota(Party::Venue(VenueId(1))).spend_time(MAX_BUSY);
     // The quiet thread may still be in its step, which ends after 16 KiB at the latest.
-    ask(&mut socket, &format!("{header}Padding: {}\r\n", "x".repeat(17 << 10))).await;
-    assert!(ask(&mut socket, &header).await.ends_with("main."));
+    ask(&mut socket, &format!("Padding: {}\r\n", "x".repeat(17 << 10))).await;
+    assert!(ask(&mut socket, "").await.ends_with("main."));
 }
 
 /// It makes a venue busy for as long as anything can.

@@ -3,7 +3,6 @@
 use std::net::Ipv4Addr;
 use std::sync::atomic::AtomicUsize;
 
-use axum::http::header::AUTHORIZATION;
 use futures_util::FutureExt;
 use futures_util::future::join_all;
 use tidewater_types::VenueId;
@@ -17,7 +16,7 @@ use crate::fixture::{chain, key};
 use crate::limits::THREAD_BURST;
 use crate::quota::time_of;
 
-const LOCAL: Ipv4Addr = Ipv4Addr::LOCALHOST;
+pub(super) const LOCAL: Ipv4Addr = Ipv4Addr::LOCALHOST;
 const REMOTE: Ipv4Addr = Ipv4Addr::new(192, 0, 2, 1);
 
 pub(super) fn server() -> Arc<Server> {
@@ -30,7 +29,7 @@ async fn call(server: &Arc<Server>, from: Ipv4Addr) -> TcpStream {
     call_router(server, from, Router::new().fallback(name)).await
 }
 
-async fn call_router(server: &Arc<Server>, from: Ipv4Addr, router: Router) -> TcpStream {
+pub(super) async fn call_router(server: &Arc<Server>, from: Ipv4Addr, router: Router) -> TcpStream {
     let listener = TcpListener::bind((LOCAL, 0)).await.unwrap();
     let ours = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
     let (theirs, session) =
@@ -44,8 +43,12 @@ async fn call_router(server: &Arc<Server>, from: Ipv4Addr, router: Router) -> Tc
     ours
 }
 
-pub(super) async fn ask(socket: &mut TcpStream, headers: &str) -> String {
+pub(super) async fn ask(
+    socket: &mut (impl AsyncRead + AsyncWrite + Unpin),
+    headers: &str,
+) -> String {
     socket.write_all(format!("GET / HTTP/1.1\r\n{headers}\r\n").as_bytes()).await.unwrap();
+    socket.flush().await.unwrap();
     let mut response = Vec::new();
     while !matches!(response.last(), Some(b'.' | b'}')) {
         assert!(socket.read_buf(&mut response).await.unwrap() > 0);
@@ -53,17 +56,17 @@ pub(super) async fn ask(socket: &mut TcpStream, headers: &str) -> String {
     String::from_utf8(response).unwrap()
 }
 
-pub(super) fn authorization() -> String {
-    authorization_ahead(100)
+/// Shakes hands with the key of venue 1.
+pub(super) async fn as_venue(socket: TcpStream) -> tokio_rustls::client::TlsStream<TcpStream> {
+    let chain = chain("ours");
+    let venue = Identity::venue(&chain, key(1));
+    tidewater_client::tls::connect(&chain, ValidatorId(0), venue.as_ref(), socket).await.unwrap()
 }
 
-fn authorization_ahead(ms: u64) -> String {
-    let chain = chain("ours");
-    let venue = Identity::venue(&chain, key(1)).unwrap();
-    // 100 ms ahead is the latest that will do, and so the first after a start.
-    std::thread::sleep(Duration::from_millis(2));
-    let credential = venue.credential(&chain, ValidatorId(0), wall_clock() + ms, rand::random());
-    format!("Authorization: {credential}\r\n")
+/// Makes a session venue 1's, as a handshake would, and gives its quota.
+fn identify_venue(session: &Session) -> Quota {
+    session.identify(Ok(Member { party: Party::Venue(VenueId(1)), until: None }));
+    session.payer()
 }
 
 #[tokio::test]
@@ -78,9 +81,9 @@ async fn a_validator_with_an_https_url_takes_plain_http_from_its_own_machine_onl
 async fn two_ordinary_requests_do_not_make_a_venue_busy() {
     for _ in 0..100 {
         let server = server();
-        let (mut socket, header) = (call(&server, LOCAL).await, authorization());
+        let mut socket = as_venue(call(&server, LOCAL).await).await;
         for _ in 0..2 {
-            assert!(ask(&mut socket, &header).await.ends_with("venue 1."));
+            assert!(ask(&mut socket, "").await.ends_with("venue 1."));
         }
         if server.quota(Party::Venue(VenueId(1))).is_quiet() {
             return;
@@ -90,53 +93,18 @@ async fn two_ordinary_requests_do_not_make_a_venue_busy() {
 }
 
 #[tokio::test]
-async fn a_request_with_no_credential_is_a_strangers_even_on_a_venues_connection() {
-    let (mut socket, header) = (call(&server(), LOCAL).await, authorization());
-    assert!(ask(&mut socket, &header).await.ends_with("venue 1."));
-    assert!(ask(&mut socket, "").await.ends_with("at 127.0.0.1."));
-    assert!(ask(&mut socket, &header).await.ends_with("venue 1."));
-}
-
-#[tokio::test]
-async fn a_credential_gives_one_token_and_a_token_gives_none() {
-    let session = Session::new(server(), Party::at(LOCAL.into()));
-    let token_for = async |authorization: &str| {
-        let headers = [(AUTHORIZATION, authorization.parse().unwrap())].into_iter().collect();
-        let response = crate::token::token(axum::Extension(session.caller(&headers))).await.ok()?;
-        let body = axum::body::to_bytes(response.into_body(), usize::MAX).await.unwrap();
-        let answer: serde_json::Value = serde_json::from_slice(&body).unwrap();
-        Some(format!("Bearer {}", answer["token"].as_str().unwrap()))
-    };
-    let header = authorization();
-    let credential = header.strip_prefix("Authorization: ").unwrap().trim();
-    let token = token_for(credential).await.unwrap();
-    assert_eq!(token_for(credential).await, None);
-    assert_eq!(token_for(&token).await, None);
-}
-
-#[tokio::test]
-async fn a_venue_with_a_fast_clock_gets_in_though_the_strangers_at_its_address_are_in_debt() {
-    let server = server();
-    let stranger = server.quota(Party::at(LOCAL.into()));
-    stranger.spend(usize::MAX >> 8);
-    let mut socket = call(&server, LOCAL).await;
-    assert!(ask(&mut socket, &authorization_ahead(60_000)).await.ends_with("at 127.0.0.1."));
-    assert!(ask(&mut socket, &authorization()).await.ends_with("venue 1."));
-}
-
-#[tokio::test]
 async fn a_socket_is_charged_and_is_not_read_in_debt_but_a_venue_at_the_same_address_is_heard() {
     let (server, padding) = (server(), format!("Padding: {}\r\n", "x".repeat(2 * ARRIVAL_BYTES)));
     let stranger = server.quota(Party::at(LOCAL.into()));
-    let (mut unproved, mut venue) = (call(&server, LOCAL).await, call(&server, LOCAL).await);
+    let (mut unproved, venue) = (call(&server, LOCAL).await, call(&server, LOCAL).await);
     let mut asking = tokio::spawn({
         let padding = padding.clone();
         stranger.spend(usize::MAX >> 8);
         async move { ask(&mut unproved, &padding).await }
     });
-    let header = authorization();
-    assert!(ask(&mut venue, &header).await.ends_with("venue 1."));
-    assert!(ask(&mut venue, &(header + &padding)).await.ends_with("venue 1."));
+    let mut venue = as_venue(venue).await;
+    assert!(ask(&mut venue, "").await.ends_with("venue 1."));
+    assert!(ask(&mut venue, &padding).await.ends_with("venue 1."));
     assert!(stranger.in_debt_until().is_none() || !asking.is_finished());
     assert!(server.quota(Party::Venue(VenueId(1))).in_debt_until().is_none());
 
@@ -150,10 +118,11 @@ fn admitted() -> Router {
 }
 
 #[tokio::test]
-async fn a_venue_with_a_fast_clock_is_told_the_time_while_strangers_wait_in_line() {
+async fn a_venue_gets_in_and_is_served_while_strangers_wait_in_line() {
     let server = server();
-    let (stranger, header) = (server.quota(Party::at(REMOTE.into())), authorization_ahead(60_000));
-    let mut socket = call_router(&server, LOCAL, admitted()).await;
+    let stranger = server.quota(Party::at(REMOTE.into()));
+    let socket = call_router(&server, LOCAL, admitted()).await;
+    let asking = async { ask(&mut as_venue(socket).await, "").await };
     let keep_the_line_long = async {
         loop {
             stranger.spend(usize::MAX >> 8);
@@ -163,8 +132,8 @@ async fn a_venue_with_a_fast_clock_is_told_the_time_while_strangers_wait_in_line
     tokio::select! {
         biased;
         () = keep_the_line_long => {}
-        response = timeout(Duration::from_secs(8), ask(&mut socket, &header)) => {
-            assert!(response.expect("it waited in line").contains("Tidewater now="));
+        response = timeout(Duration::from_secs(8), asking) => {
+            assert!(response.expect("it waited in line").ends_with("served."));
         }
     }
 }
@@ -264,29 +233,18 @@ async fn one_address_cannot_keep_the_other_strangers_waiting_with_requests_that_
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_venue_pays_for_a_flood_of_requests_with_no_credential_on_its_connection() {
-    let (server, header) = (server(), authorization());
-    let session = Session::new(server.clone(), Party::at(REMOTE.into()));
-    let credential = header.strip_prefix("Authorization: ").unwrap().trim();
-    let headers = [(AUTHORIZATION, credential.parse().unwrap())].into_iter().collect();
-    let venue = session.caller(&headers).quota;
-    assert_eq!(venue.party(), Party::Venue(VenueId(1)));
-
-    // As through a proxy, a stranger's ordinary requests cost the venue nothing.
-    let ask = |count| (0..count).for_each(|_| drop(session.caller(&Default::default())));
-    ask(2500);
-    assert!(venue.in_debt_until().is_none());
-    ask(10_000);
+async fn a_venue_pays_for_a_flood_of_requests_on_its_connection() {
+    let session = Session::new(server(), Party::at(REMOTE.into()));
+    let venue = identify_venue(&session);
+    (0..10_000).for_each(|_| drop(session.caller(&Default::default())));
     assert!(venue.in_debt_until().is_some());
 }
 
 #[tokio::test(start_paused = true)]
 async fn a_venue_pays_for_the_time_that_its_connection_takes_with_frames_that_ask_nothing() {
-    let (server, header) = (server(), authorization());
+    let server = server();
     let session = Session::new(server.clone(), Party::at(REMOTE.into()));
-    let credential = header.strip_prefix("Authorization: ").unwrap().trim();
-    let headers = [(AUTHORIZATION, credential.parse().unwrap())].into_iter().collect();
-    let venue = session.caller(&headers).quota;
+    let venue = identify_venue(&session);
 
     // This pipe charges nothing for bytes, and the paused clock earns the venue nothing.
     let (mut ours, theirs) = tokio::io::duplex(1 << 20);
@@ -305,24 +263,13 @@ async fn a_venue_pays_for_the_time_that_its_connection_takes_with_frames_that_as
 /// That much time is well within one venue's own rate. The paused clock repays nothing.
 #[tokio::test(start_paused = true)]
 async fn a_connections_time_also_counts_against_the_thread_that_all_venues_share() {
-    let (server, header) = (server(), authorization());
+    let server = server();
     let session = Session::new(server.clone(), Party::at(REMOTE.into()));
-    let credential = header.strip_prefix("Authorization: ").unwrap().trim();
-    let headers = [(AUTHORIZATION, credential.parse().unwrap())].into_iter().collect();
-    let (venue, mut spun) = (session.caller(&headers).quota, Duration::ZERO);
+    let (venue, mut spun) = (identify_venue(&session), Duration::ZERO);
     while spun <= THREAD_BURST {
         spun += session.timed(|| time_of(|| (0..100_000).map(std::hint::black_box).max()).1);
     }
     assert!(venue.in_debt_until().is_some());
-}
-
-#[tokio::test]
-async fn a_credential_that_is_too_new_is_noted_in_the_data_folder() {
-    let folder = tempfile::tempdir().unwrap();
-    let config = NodeConfig { data_dir: folder.path().into(), ..NodeConfig::default() };
-    let server = Server::new(&config, &chain("ours"), ValidatorId(0), &key(9)).unwrap();
-    ask(&mut call(&server, LOCAL).await, &authorization_ahead(3_600_000)).await;
-    assert!(folder.path().join("early-credentials").metadata().unwrap().len() > 0);
 }
 
 #[tokio::test]
@@ -494,10 +441,8 @@ async fn a_venue_at_a_new_address_gets_in_beside_a_flood_from_thousands() {
 
 #[tokio::test(start_paused = true)]
 async fn a_venue_gets_in_from_where_it_has_called_before_beside_a_flood_from_thousands() {
-    let (server, header) = (roomy_server(), authorization());
-    let credential = header.strip_prefix("Authorization: ").unwrap().trim();
-    let headers = [(AUTHORIZATION, credential.parse().unwrap())].into_iter().collect();
-    arrive(&server, REMOTE).await.caller(&headers);
+    let server = roomy_server();
+    identify_venue(&*arrive(&server, REMOTE).await);
 
     let _flood = flood(&server, 3000, 1).await;
     assert_eq!(join_all([REMOTE; 4].map(|address| gets_in(&server, address))).await, [true; 4]);

@@ -25,6 +25,8 @@ use tidewater_types::api::GENESIS_TLS_NAME;
 use tidewater_types::{Chain, SecretKey, ValidatorId};
 use tokio_rustls::TlsAcceptor;
 
+use super::callers::ProofOfKey;
+
 const CERTIFICATE: FileKind = FileKind::new("TLS certificate", "bad_certificate");
 const CERTIFICATE_KEY: FileKind = FileKind::new("TLS key", "bad_certificate");
 
@@ -71,12 +73,14 @@ pub(super) fn acceptor(
     let ordinary = files.map(|(certificate, key)| load(certificate, key, &provider)).transpose()?;
     let [by_genesis_key, self_signed] = issue(chain, id, key, &provider)
         .map_err(|error| TlsError::Issue(std::io::Error::other(error)))?;
+    let callers = ProofOfKey::new(chain, provider.signature_verification_algorithms);
     let mut tls = ServerConfig::builder_with_provider(provider.into())
         .with_protocol_versions(&[&rustls::version::TLS13])
         .expect("the provider has TLS 1.3")
-        .with_no_client_auth()
+        .with_client_cert_verifier(Arc::new(callers))
         .with_cert_resolver(Arc::new(Certificates { by_genesis_key, self_signed, ordinary }));
     tls.alpn_protocols = vec![b"h2".into(), b"http/1.1".into()];
+    // With no resumption there is no early data, which could be replayed.
     tls.session_storage = Arc::new(NoServerSessionStorage {});
     tls.send_tls13_tickets = 0;
     Ok(Arc::new(tls).into())

@@ -1,18 +1,26 @@
-//! `tidewater delegate`, `credential` and `certificate`: what other programs need to reach the API.
+//! `tidewater delegate`, `client-certificate` and `certificate`: what other programs need to reach
+//! the API.
 
 use std::fmt;
+use std::fs::File;
+use std::io::Write;
+use std::os::unix::fs::OpenOptionsExt;
 use std::path::PathBuf;
 use std::process::ExitCode;
+use std::sync::Arc;
 
 use serde::Serialize;
 use tidewater_api::authority_pem;
+use tidewater_client::tls::expose_pem;
 use tidewater_node::{KeyFile, KeyUse, wall_clock};
+use tidewater_settings::FileKind;
 use tidewater_types::api::{Delegation, Identity, Signer};
 use tidewater_types::{Chain, Timestamp, ValidatorId, VenueId};
 
 use super::Genesis;
 use crate::output::{Failure, Format};
 
+const CLIENT_CERTIFICATE: FileKind = FileKind::new("client certificate", "bad_certificate");
 const DAY_MS: u64 = 86_400_000;
 
 #[derive(clap::Args)]
@@ -32,15 +40,16 @@ pub struct DelegateOptions {
 }
 
 #[derive(clap::Args)]
-pub struct CredentialOptions {
+pub struct ClientCertificateOptions {
+    /// The file to write, which must not exist yet. It holds the private key too.
+    file: PathBuf,
     #[command(flatten)]
-    validator: ValidatorOptions,
-    /// A venue's key file, or a read key's.
+    genesis: Genesis,
+    /// A read key's file. A venue's own key is needed only to hand in batches.
     #[arg(long, value_name = "FILE")]
     key: PathBuf,
-    /// The validator's time, if it has said that this machine's will not do.
-    #[arg(long, value_name = "MS")]
-    now: Option<u64>,
+    #[command(flatten)]
+    format: Format,
 }
 
 #[derive(clap::Args)]
@@ -50,7 +59,7 @@ pub struct ValidatorOptions {
     #[command(flatten)]
     genesis: Genesis,
     #[command(flatten)]
-    format: Format,
+    pub(super) format: Format,
 }
 
 #[derive(Serialize)]
@@ -63,30 +72,35 @@ struct Delegated {
 }
 
 #[derive(Serialize)]
-#[serde(rename_all = "snake_case")]
-enum Text {
-    Authorization(String),
-    Pem(String),
+struct Authority {
+    pem: String,
+}
+
+#[derive(Serialize)]
+struct Certified {
+    certificate_file: PathBuf,
 }
 
 pub fn delegate(options: &DelegateOptions) -> ExitCode {
     options.format.finish(make_read_key(options))
 }
 
-pub fn credential(CredentialOptions { validator, key, now }: &CredentialOptions) -> ExitCode {
-    validator.print(|chain, id| {
-        let identity = KeyFile::load_identity(key, chain)?;
-        let now = now.map_or_else(wall_clock, Timestamp);
-        let credential = identity.credential(chain, id, now, rand::random());
-        // A lying validator's page may have asked for another's.
-        let api = chain.genesis().validators[id.index()].api.escape_debug();
-        eprintln!("Show this only to {api}. Anyone else could call that validator in your name.");
-        Ok(Text::Authorization(credential.to_string()))
-    })
+pub fn client_certificate(options: &ClientCertificateOptions) -> ExitCode {
+    options.format.finish(write_client_certificate(options))
 }
 
 pub fn certificate(options: &ValidatorOptions) -> ExitCode {
-    options.print(|chain, id| Ok(Text::Pem(authority_pem(chain, id).expect("it is a validator"))))
+    let pem = |(chain, id): (Arc<Chain>, _)| authority_pem(&chain, id).expect("it is a validator");
+    options.format.finish(options.load().map(pem).map(|pem| Authority { pem }))
+}
+
+fn write_client_certificate(options: &ClientCertificateOptions) -> Result<Certified, Failure> {
+    let chain = options.genesis.load()?;
+    let pem = expose_pem(&chain, &KeyFile::load_identity(&options.key, &chain)?);
+    (File::options().write(true).create_new(true).mode(0o600).open(&options.file))
+        .and_then(|mut file| file.write_all(pem.as_bytes()))
+        .map_err(|error| CLIENT_CERTIFICATE.error(&options.file, error))?;
+    Ok(Certified { certificate_file: options.file.clone() })
 }
 
 fn make_read_key(options: &DelegateOptions) -> Result<Delegated, Failure> {
@@ -105,15 +119,13 @@ fn make_read_key(options: &DelegateOptions) -> Result<Delegated, Failure> {
 }
 
 impl ValidatorOptions {
-    fn print(&self, text: impl FnOnce(&Chain, ValidatorId) -> Result<Text, Failure>) -> ExitCode {
-        let id = ValidatorId(self.validator);
-        self.format.finish(self.genesis.load().and_then(|chain| {
-            if !chain.committee().contains(id) {
-                let message = format!("there is no validator {id}; they are numbered from 0");
-                return Err(Failure::new("not_in_genesis", message));
-            }
-            text(&chain, id)
-        }))
+    pub(super) fn load(&self) -> Result<(Arc<Chain>, ValidatorId), Failure> {
+        let (chain, id) = (self.genesis.load()?, ValidatorId(self.validator));
+        if !chain.committee().contains(id) {
+            let message = format!("there is no validator {id}; they are numbered from 0");
+            return Err(Failure::new("not_in_genesis", message));
+        }
+        Ok((chain, id))
     }
 }
 
@@ -124,11 +136,15 @@ impl fmt::Display for Delegated {
     }
 }
 
-impl fmt::Display for Text {
+impl fmt::Display for Authority {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        match self {
-            Self::Authorization(value) => write!(f, "Authorization: {value}"),
-            Self::Pem(pem) => f.write_str(pem.trim_end()),
-        }
+        f.write_str(self.pem.trim_end())
+    }
+}
+
+impl fmt::Display for Certified {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let file = self.certificate_file.display();
+        write!(f, "Wrote {file}. It holds the private key, so guard it as you do the key file.")
     }
 }

@@ -6,6 +6,7 @@ pub mod cosign;
 pub mod cycle_file;
 pub mod desk;
 pub mod mandate;
+pub mod proxy;
 pub mod read;
 pub mod receipt;
 pub mod statement;

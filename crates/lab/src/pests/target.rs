@@ -6,17 +6,12 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
-use rustls::pki_types::CertificateDer;
-use rustls::pki_types::pem::PemObject;
-use rustls::{ClientConfig, RootCertStore};
-use tidewater_api::authority_pem;
-use tidewater_types::api::GENESIS_TLS_NAME;
+use tidewater_client::tls;
 use tidewater_types::{Chain, ValidatorId};
 use tidewater_validator::Budget;
 use tidewater_workload::PestKind;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpSocket, TcpStream};
-use tokio_rustls::TlsConnector;
 
 use super::Findings;
 
@@ -32,7 +27,8 @@ impl<S: AsyncRead + AsyncWrite + Send + Unpin> Socket for S {}
 
 pub(super) struct Target {
     address: SocketAddr,
-    tls: Option<TlsConnector>,
+    /// Whom to expect, if its URL is `https`.
+    tls: Option<(Chain, ValidatorId)>,
     /// On loopback a stranger has an address of its own, as it would anywhere else.
     source: Option<Ipv4Addr>,
     budget: Mutex<Budget<Instant>>,
@@ -56,7 +52,7 @@ impl Target {
         let source = Ipv4Addr::new(127, 1 + kind as u8, high, low);
         Ok(Self {
             address,
-            tls: api.starts_with("https:").then(|| connector(chain, id)).transpose()?,
+            tls: api.starts_with("https:").then(|| (chain.latest(), id)),
             source: address.ip().is_loopback().then_some(source),
             budget: Mutex::new(Budget::full_at(Instant::now(), BYTES_PER_S, BURST_BYTES)),
             findings,
@@ -73,9 +69,8 @@ impl Target {
 
     /// Shakes hands if the validator asks for TLS. In plain HTTP a stranger would only be refused.
     pub async fn secure(&self, socket: TcpStream) -> io::Result<Box<dyn Socket>> {
-        let Some(tls) = &self.tls else { return Ok(Box::new(socket)) };
-        let name = GENESIS_TLS_NAME.try_into().expect("it is a name");
-        Ok(Box::new(tls.connect(name, socket).await?))
+        let Some((chain, id)) = &self.tls else { return Ok(Box::new(socket)) };
+        Ok(Box::new(tls::connect(chain, *id, None, socket).await?))
     }
 
     /// Waits until this many bytes may be sent.
@@ -92,15 +87,4 @@ impl Target {
     pub fn findings(&self) -> MutexGuard<'_, Findings> {
         self.findings.lock().expect("no holder panics")
     }
-}
-
-fn connector(chain: &Chain, id: ValidatorId) -> Result<TlsConnector> {
-    let (authority, mut roots) = (authority_pem(chain, id), RootCertStore::empty());
-    roots.add(CertificateDer::from_pem_slice(authority.context("it has no key")?.as_bytes())?)?;
-    let provider = Arc::new(rustls::crypto::aws_lc_rs::default_provider());
-    let config = ClientConfig::builder_with_provider(provider)
-        .with_safe_default_protocol_versions()?
-        .with_root_certificates(roots)
-        .with_no_client_auth();
-    Ok(Arc::new(config).into())
 }

@@ -1,4 +1,4 @@
-//! TLS, credentials, and what the operator lets strangers do.
+//! Mutual TLS, and what the operator lets strangers do.
 
 use std::sync::Arc;
 
@@ -61,32 +61,6 @@ async fn only_the_venue_that_signed_a_batch_may_hand_it_in() {
         let replies = validator.submit(vec![batch.clone()], WAIT / 10, WAIT).await;
         assert_eq!(replies.err().map(|fault| fault.code().unwrap()), code);
     }
-}
-
-#[tokio::test]
-async fn a_credential_serves_one_connection_to_one_validator_even_across_its_restart() {
-    let mut network = Network::start_with(closed).await;
-    let identity = Identity::venue(&network.chain, venue_key(0)).unwrap();
-    let mut credential = String::new();
-    eventually(async || {
-        let fresh = identity.credential(&network.chain, ValidatorId(0), wall_clock(), [0; 16]);
-        credential = fresh.to_string();
-        network.get_as(0, "/v1/accounts/0", &credential).await.0 == 200
-    })
-    .await;
-
-    let refusal = async |network: &Network, id| {
-        let (status, refusal) = network.get_as(id, "/v1/accounts/0", &credential).await;
-        assert_eq!(status, 401);
-        refusal["code"].clone()
-    };
-    assert_eq!(refusal(&network, 0).await, "replayed_credential");
-    assert_eq!(refusal(&network, 1).await, "bad_credential");
-    network.restart(0);
-    assert_eq!(refusal(&network, 0).await, "stale_credential");
-    // The library's first credential is as stale, and it makes another.
-    let client = Client::unsurveyed(network.chain.clone(), as_(Some(identity))).unwrap();
-    client.validator(ValidatorId(0)).log(LogStart::Height(Height(1)), WAIT).await.unwrap();
 }
 
 #[tokio::test]
@@ -174,24 +148,10 @@ async fn a_validator_whose_host_cannot_be_dialled_is_only_down() {
     }
 }
 
-/// A token from validator 0, once it has been up for long enough to take a credential.
-async fn token_for(network: &Network, identity: &Identity) -> String {
-    let mut token = None;
-    eventually(async || {
-        let salt = rand::random();
-        let credential = identity.credential(&network.chain, ValidatorId(0), wall_clock(), salt);
-        let (_, answer) = network.get_as(0, "/v1/token", &credential.to_string()).await;
-        token = answer["token"].as_str().map(|token| format!("Bearer {token}"));
-        token.is_some()
-    })
-    .await;
-    token.unwrap()
-}
-
 #[tokio::test]
 async fn a_stranger_learns_nothing_about_volumes_and_the_description_says_who_may_call() {
     let network = Network::start_with(closed).await;
-    let token = token_for(&network, &reader(&network.chain, Timestamp(!0))).await;
+    let reader = reader(&network.chain, Timestamp(!0));
     let (_, description) = network.get(0, "/openapi.json").await;
     let mut open_to_strangers = Vec::new();
     for (path, methods) in description["paths"].as_object().unwrap() {
@@ -203,26 +163,9 @@ async fn a_stranger_learns_nothing_about_volumes_and_the_description_says_who_ma
         let is_open = status("").await != 401;
         assert_eq!(is_open, ways.contains(&json!({})), "{line}");
         open_to_strangers.extend(is_open.then_some(path));
-        if ways.contains(&json!({"token": []})) {
-            assert_ne!(status(&format!("Authorization: {token}\r\n")).await, 401, "{line}");
-        }
+        assert!(is_open || ways.contains(&json!({"member": []})), "{line}");
+        assert_ne!(network.ask_as(0, &reader, &line).await.0, 401, "{line}");
+        assert_eq!(status("Tidewater-Share: venue 0\r\n").await != 401, is_open, "{line}");
     }
     assert_eq!(open_to_strangers, ["/health"]);
-}
-
-#[tokio::test]
-async fn a_token_reads_on_any_connection_to_one_validator_and_hands_in_nothing() {
-    let mut network = Network::start_with(closed).await;
-    let token = token_for(&network, &Identity::venue(&network.chain, venue_key(0)).unwrap()).await;
-    for path in ["/v1/status", "/metrics", "/v1/evidence"] {
-        assert_eq!(network.get_as(0, path, &token).await.0, 200, "{path}");
-    }
-    let batches = vec![network.sign(network.terms(0), &[pay(0, 1, 1)])].encode();
-    let headers = format!("Authorization: {token}\r\nContent-Type: application/octet-stream\r\n");
-    let (_, refusal) = exchange(network.address(0), "POST /v1/batches", &headers, &batches).await;
-    assert_eq!(refusal["code"], "not_permitted");
-
-    assert_eq!(network.get_as(1, "/v1/status", &token).await.1["code"], "bad_credential");
-    network.restart(0);
-    assert_eq!(network.get_as(0, "/v1/status", &token).await.1["code"], "bad_credential");
 }

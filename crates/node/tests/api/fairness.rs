@@ -4,7 +4,6 @@ use std::net::Ipv4Addr;
 use std::time::{Duration, Instant};
 
 use tidewater_client::{Client, LogStart, Options, Remote};
-use tidewater_node::wall_clock;
 use tidewater_types::api::{BINARY, Code, Identity, MAX_REQUEST_BYTES, Reply, ReplyDecoder};
 use tidewater_types::*;
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
@@ -121,15 +120,10 @@ async fn a_search_for_nonces_pays_for_every_index_that_it_goes_through() {
         BatchTerms { deadline: Some(Timestamp(1).into()), ..network.terms(between.start().0) };
     let questions = vec![network.sign(expired, &[Transaction::Noop {}]); 8192];
     // By hand, since the library waits only 5 s for a response to begin, and 3.5 s of that are owed.
-    let (identity, mut body) = (Identity::venue(&network.chain, venue_key(0)).unwrap(), Vec::new());
+    let mut body = Vec::new();
     wire::put_list(&questions, &mut body);
-    let fresh =
-        || identity.credential(&network.chain, ValidatorId(0), wall_clock(), rand::random());
-    // A validator takes no credential just after its start.
-    eventually(async || network.get_as(0, "/v1/status", &fresh().to_string()).await.0 == 200).await;
-    let credential = fresh();
     let head = format!(
-        "POST /v1/batches?wait_ms=30000 HTTP/1.0\r\nAuthorization: {credential}\r\n\
+        "POST /v1/batches?wait_ms=30000 HTTP/1.0\r\nTidewater-Share: venue 0\r\n\
          Content-Type: {BINARY}\r\nAccept: {BINARY}\r\nContent-Length: {}\r\n\r\n",
         body.len()
     );

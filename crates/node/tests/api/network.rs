@@ -19,7 +19,7 @@ use tidewater_cli::testnet::{Endpoint, Ports};
 use tidewater_client::{Client, Options, Sender};
 use tidewater_node::{Handle, KeyFile, Node, NodeConfig, save_genesis, wall_clock};
 use tidewater_store::Folder;
-use tidewater_types::api::{ApiError, BINARY, Code, Frames, Reply};
+use tidewater_types::api::{ApiError, BINARY, Code, Frames, Identity, Reply};
 use tidewater_types::*;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
@@ -265,9 +265,12 @@ impl Network {
         self.http(id, &format!("GET {path}"), "", &[]).await
     }
 
-    pub async fn get_as(&self, id: u16, path: &str, credential: &str) -> (u16, Value) {
-        let header = format!("Authorization: {credential}\r\n");
-        exchange(self.address(id), &format!("GET {path}"), &header, &[]).await
+    /// A request with no body, over mutual TLS.
+    pub async fn ask_as(&self, id: u16, identity: &Identity, line: &str) -> (u16, Value) {
+        let socket = TcpStream::connect(self.address(id)).await.unwrap();
+        let socket =
+            tidewater_client::tls::connect(&self.chain, ValidatorId(id), Some(identity), socket);
+        exchange_on(socket.await.unwrap(), line, "", &[]).await
     }
 
     pub async fn post_json(&self, path: &str, body: &Value) -> (u16, Value) {
@@ -285,7 +288,15 @@ impl Network {
 
 /// A request written by hand, so that it can be as wrong as a test likes.
 pub async fn exchange(to: SocketAddr, line: &str, headers: &str, body: &[u8]) -> (u16, Value) {
-    let mut socket = TcpStream::connect(to).await.unwrap();
+    exchange_on(TcpStream::connect(to).await.unwrap(), line, headers, body).await
+}
+
+async fn exchange_on(
+    mut socket: impl AsyncReadExt + AsyncWriteExt + Unpin,
+    line: &str,
+    headers: &str,
+    body: &[u8],
+) -> (u16, Value) {
     let head = format!("{line} HTTP/1.0\r\n{headers}Content-Length: {}", body.len());
     socket.write_all(&[head.as_bytes(), b"\r\n\r\n", body].concat()).await.unwrap();
     let mut response = String::new();

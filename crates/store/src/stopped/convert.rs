@@ -25,8 +25,8 @@ use crate::side_file::{self, WITNESS};
 use crate::{CheckpointWrite, CheckpointWriter, LogWriter, Memory, Record, Retention, StoreError};
 
 /// The files beside the log that mean nothing in a new epoch. A retired key could have planted the
-/// witness. Only the first release wrote the other two.
-const OF_THE_ENDED_EPOCH: [&str; 3] = [WITNESS, "awaited", "running-time"];
+/// witness. Only the first release wrote the others.
+const OF_THE_ENDED_EPOCH: [&str; 4] = [WITNESS, "awaited", "early-credentials", "running-time"];
 
 /// How to convert a folder.
 pub struct Conversion {

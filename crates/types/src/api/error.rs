@@ -40,12 +40,8 @@ pub enum Code {
     TlsRequired,
     /// The validator does not let strangers do this.
     CredentialRequired,
-    /// The credential is false, for another chain or validator, or of a read key that has expired.
+    /// The client certificate is of no venue's key or read key, or that read key has expired.
     BadCredential,
-    /// The credential's time is too far from the validator's.
-    StaleCredential,
-    /// The credential has been shown before, on another connection.
-    ReplayedCredential,
     /// The caller is known, and may not hand in this batch.
     NotPermitted,
 }

@@ -7,9 +7,9 @@
 mod answer;
 mod awaited;
 mod batch_json;
-mod credential;
 mod epochs;
 mod error;
+mod identity;
 mod read;
 mod stream;
 mod witness;
@@ -17,9 +17,9 @@ mod witness;
 pub use answer::{Answer, Progress, Reply};
 pub use awaited::Awaited;
 pub use batch_json::BatchJson;
-pub use credential::{AUTH_SCHEME, Credential, CredentialTerms, Delegation, Identity, Signer};
 pub use epochs::{Epochs, MAX_ANCESTORS, MAX_HAND_OVERS};
 pub use error::{ApiError, Code};
+pub use identity::{Delegation, Identity, Signer, issuer_name};
 pub use read::{AccountRead, CouncilRead, Lookup, NonceRead};
 pub use stream::{Frames, ReplyDecoder, ReplyEncoder, put_frame};
 pub use witness::{Shown, Standing};
@@ -28,6 +28,9 @@ pub use witness::{Shown, Standing};
 pub const BINARY: &str = "application/octet-stream";
 /// The name that a TLS client asks for, to be shown a certificate by the validator's genesis key.
 pub const GENESIS_TLS_NAME: &str = "validator.tidewater.invalid";
+/// The header in which a caller with no TLS says, without proof, whose share of the limits it uses:
+/// `venue 3` or `reader 3`. It counts only at a test chain's validator that is open to strangers.
+pub const SHARE_HEADER: &str = "tidewater-share";
 /// The largest body of a request.
 pub const MAX_REQUEST_BYTES: usize = 4 << 20;
 /// The most batches in one request.

@@ -1,0 +1,130 @@
+//! Mutual TLS: which member a client certificate stands for.
+//!
+//! The handshake proves that the caller holds the certificate's key. The chain then says whose key
+//! that is, so nothing else in the certificate is believed: not its issuer, its signature or its
+//! dates. A read key's certificate also carries its venue's [`Delegation`].
+//!
+//! Invariant: nothing is remembered, and only a delegation's expiry depends on a clock.
+
+use rustls::client::danger::HandshakeSignatureValid;
+use rustls::crypto::{WebPkiSupportedAlgorithms, verify_tls13_signature};
+use rustls::pki_types::{CertificateDer, UnixTime};
+use rustls::server::danger::{ClientCertVerified, ClientCertVerifier};
+use rustls::{
+    DigitallySignedStruct, DistinguishedName, Error, PeerIncompatible, PeerMisbehaved,
+    SignatureScheme,
+};
+use tidewater_types::api::{Code, Delegation, issuer_name};
+use tidewater_types::{Chain, PublicKey, Timestamp, VenueId};
+use webpki::EndEntityCert;
+
+use crate::Refusal;
+use crate::party::Party;
+
+/// The DER that precedes an Ed25519 public key (RFC 8410).
+const KEY_PREFIX: &[u8] = b"\x30\x2a\x30\x05\x06\x03\x2b\x65\x70\x03\x21\x00";
+
+/// A venue or its readers, and until when a connection is theirs.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) struct Member {
+    pub party: Party,
+    pub until: Option<Timestamp>,
+}
+
+impl Member {
+    /// The member whose `certificate` this is. The handshake must have finished.
+    pub fn of(chain: &Chain, certificate: &CertificateDer<'_>) -> Result<Self, Refusal> {
+        Self::find(chain, certificate).ok_or_else(|| {
+            Refusal::new(
+                Code::BadCredential,
+                "the client certificate is of neither a venue's key nor a read key on this chain; \
+                 make one with `tidewater client-certificate`",
+            )
+        })
+    }
+
+    fn find(chain: &Chain, certificate: &CertificateDer<'_>) -> Option<Self> {
+        let certificate = EndEntityCert::try_from(certificate).ok()?;
+        let key = certificate.subject_public_key_info();
+        let key = PublicKey::from_bytes(key.strip_prefix(KEY_PREFIX)?.try_into().ok()?);
+        if let Some(venue) = chain.charter().venue_of(&key) {
+            return Some(Self { party: Party::Venue(venue), until: None });
+        }
+        let delegation = certificate.valid_uri_names().find_map(Delegation::from_uri)?;
+        let (party, until) = (Party::Reader(delegation.venue), Some(delegation.valid_until));
+        (delegation.key == key && delegation.is_signed(chain)).then_some(Self { party, until })
+    }
+
+    /// The member that a [share header](tidewater_types::api::SHARE_HEADER) names. It proves nothing.
+    pub fn named(chain: &Chain, header: &str) -> Option<Self> {
+        let (role, number) = header.split_once(' ')?;
+        let venue = VenueId(number.parse().ok()?);
+        let party = match role {
+            "venue" => Party::Venue(venue),
+            "reader" => Party::Reader(venue),
+            _ => return None,
+        };
+        chain.venue_key(venue).map(|_| Self { party, until: None })
+    }
+}
+
+/// Asks for a client certificate, and takes any whose Ed25519 key has signed the handshake.
+///
+/// An unknown key is refused afterwards, in HTTP, since a TLS alert could not say what to do.
+#[derive(Debug)]
+pub(super) struct ProofOfKey {
+    algorithms: WebPkiSupportedAlgorithms,
+    /// With none, a browser would ask its user to choose among all their certificates.
+    issuer_hint: [DistinguishedName; 1],
+}
+
+impl ProofOfKey {
+    pub fn new(chain: &Chain, algorithms: WebPkiSupportedAlgorithms) -> Self {
+        Self { algorithms, issuer_hint: [DistinguishedName::in_sequence(&issuer_name(chain))] }
+    }
+}
+
+impl ClientCertVerifier for ProofOfKey {
+    fn client_auth_mandatory(&self) -> bool {
+        false
+    }
+
+    fn root_hint_subjects(&self) -> &[DistinguishedName] {
+        &self.issuer_hint
+    }
+
+    fn verify_client_cert(
+        &self,
+        _: &CertificateDer<'_>,
+        _: &[CertificateDer<'_>],
+        _: UnixTime,
+    ) -> Result<ClientCertVerified, Error> {
+        Ok(ClientCertVerified::assertion())
+    }
+
+    fn verify_tls12_signature(
+        &self,
+        _: &[u8],
+        _: &CertificateDer<'_>,
+        _: &DigitallySignedStruct,
+    ) -> Result<HandshakeSignatureValid, Error> {
+        Err(PeerIncompatible::Tls12NotOffered.into())
+    }
+
+    fn verify_tls13_signature(
+        &self,
+        transcript: &[u8],
+        certificate: &CertificateDer<'_>,
+        signature: &DigitallySignedStruct,
+    ) -> Result<HandshakeSignatureValid, Error> {
+        // A large RSA key would cost more than an arrival pays for.
+        if signature.scheme != SignatureScheme::ED25519 {
+            return Err(PeerMisbehaved::SignedHandshakeWithUnadvertisedSigScheme.into());
+        }
+        verify_tls13_signature(transcript, certificate, signature, &self.algorithms)
+    }
+
+    fn supported_verify_schemes(&self) -> Vec<SignatureScheme> {
+        vec![SignatureScheme::ED25519]
+    }
+}

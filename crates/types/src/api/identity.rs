@@ -1,0 +1,114 @@
+//! Who is calling a validator: a venue, or a reader that a venue has delegated.
+//!
+//! A caller proves its key in the TLS handshake, with a client certificate. The proof holds for that
+//! connection alone, so it is of no use to whoever sees it, a lying validator included.
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    Chain, Claim, Digest, Domain, Kind, PublicKey, SecretKey, Signature, Timestamp, VenueId, Wire,
+    wire_struct,
+};
+
+const DELEGATION: Domain = Domain::new("tidewater/delegation");
+const URI_PREFIX: &str = "tidewater:delegation:";
+
+/// A venue's word that another key may read in its name. That key can move nothing.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Delegation {
+    /// The venue.
+    pub venue: VenueId,
+    /// The key that may read.
+    pub key: PublicKey,
+    /// Until when. It cannot be taken back sooner.
+    pub valid_until: Timestamp,
+    /// The venue's signature.
+    pub signature: Signature,
+}
+wire_struct!(Delegation { venue, key, valid_until, signature });
+
+impl Delegation {
+    /// Lets `key` read for `venue`, whose own key is `venue_key`.
+    pub fn sign(
+        chain: &Chain,
+        (venue, venue_key): (VenueId, &SecretKey),
+        key: PublicKey,
+        valid_until: Timestamp,
+    ) -> Self {
+        let mut this = Self { venue, key, valid_until, signature: Signature([0; 64]) };
+        this.signature = venue_key.sign(Kind::Delegation, chain, this.digest());
+        this
+    }
+
+    /// Whether its venue signed it, for this chain.
+    pub fn is_signed(&self, chain: &Chain) -> bool {
+        chain.venue_key(self.venue).is_some_and(|key| {
+            Claim::new(Kind::Delegation, chain, self.digest(), key, &self.signature).holds()
+        })
+    }
+
+    /// Its form in a read key's certificate, where it is a subject alternative name.
+    pub fn to_uri(&self) -> String {
+        format!("{URI_PREFIX}{}", hex::encode(self.encode()))
+    }
+
+    /// Reads that form. No signature is checked.
+    pub fn from_uri(uri: &str) -> Option<Self> {
+        Self::decode(&hex::decode(uri.strip_prefix(URI_PREFIX)?).ok()?.into()).ok()
+    }
+
+    fn digest(&self) -> Digest {
+        DELEGATION.hash_value(&(self.venue, (self.key.clone(), self.valid_until)))
+    }
+}
+
+/// Whose key a caller has.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Signer {
+    /// The venue's own.
+    Venue(VenueId),
+    /// One that a venue has delegated for reading.
+    Reader(Arc<Delegation>),
+}
+
+/// A private key, and whose it is.
+#[derive(Clone, Debug)]
+pub struct Identity {
+    signer: Signer,
+    key: SecretKey,
+}
+
+impl Identity {
+    /// The venue whose key this is, if the chain has one.
+    pub fn venue(chain: &Chain, key: SecretKey) -> Option<Self> {
+        let public = key.public();
+        let number = chain.genesis().venues.iter().position(|venue| *venue == public)?;
+        Some(Self { signer: Signer::Venue(VenueId(number as u16)), key })
+    }
+
+    /// A reader, if the delegation is of this key and for this chain.
+    pub fn reader(chain: &Chain, key: SecretKey, delegation: Delegation) -> Option<Self> {
+        let holds = delegation.key == key.public() && delegation.is_signed(chain);
+        holds.then_some(Self { signer: Signer::Reader(delegation.into()), key })
+    }
+
+    /// Whose key it is.
+    pub fn signer(&self) -> &Signer {
+        &self.signer
+    }
+
+    /// The key.
+    pub fn key(&self) -> &SecretKey {
+        &self.key
+    }
+}
+
+/// The issuer of a chain's TLS certificates: the chain id as a common name. This is its DER,
+/// without the outer `SEQUENCE`.
+pub fn issuer_name(chain: &Chain) -> Vec<u8> {
+    const PREFIX: &[u8] = b"\x31\x49\x30\x47\x06\x03\x55\x04\x03\x0c\x40";
+    [PREFIX, chain.id().to_string().as_bytes()].concat()
+}
