@@ -104,9 +104,7 @@ func (d *driver) badInputs() []badInput {
 		{expect: "405 method_not_allowed", change: func(r *request) { r.path = "/v1/status" }},
 		{expect: "415 unsupported_media_type", change: func(r *request) { r.contentType = "text/plain" }},
 	}
-	if !d.Nets {
-		net := wire.Tx{Kind: wire.Net, Trades: []wire.Tx{settle(pay(5, 6, 1))}}
-		inputs = append(inputs, badInput{expect: malformed, batch: signed(net)})
-	}
+	net := wire.Tx{Kind: wire.Net, Trades: []wire.Tx{settle(pay(5, 6, 1))}}
+	inputs = append(inputs, badInput{expect: malformed, batch: signed(net, net)}) // A net is alone in its batch.
 	return inputs
 }

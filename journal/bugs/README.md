@@ -14,8 +14,6 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 | D4 | [Liars could take a validator past 800 MB through its links](ordering/D4-link-memory.md) | partly mended | version 5 of the links; a message of over 218 KiB may wait for another lane's; an answer may be dropped when peers leave 32 MiB unread; the advice is 8 GiB for everything, and no longer 2 GB |
 | D6 | [Overload alone took validators past their bound on memory](mempool/D6-overload-memory.md) | partly mended | the heap grows by small pages after the start, which an earlier trial put at 3% of the processor time, and 14% under `pests`; beyond 8 MiB, batches that wait are decoded again, which by an earlier measure is about 20 ns a transaction |
 | H13 | [Beyond its capacity, a chain that is short of CPU commits less](mempool/H13-overload-collapses.md) | partly mended | while 4 MiB are under way, liars can add 16 rounds to the wait of a batch that they sit on, or 32 with a hostile venue; at 200,000 tx/s among 13, `smother` took p99 from 2.1 to 3.2 s, and at 40,000 nothing changed |
-| S4 | [A copy of a credential from the future works after a restart](api/S4-credential-from-the-future.md) | partly mended | a file in the data folder, of up to about 220 kB for each venue, and an unsynced write for each signed credential |
-| P13 | [More than f lost disks stop the chain, and the override could contradict receipts](disks/P13-more-than-f-lost-disks.md) | partly mended | none beyond that of A4 |
 | S5 | [A flood from many addresses can keep a venue's new connections out](api/S5-floods-from-many-addresses.md) | partly mended | while over 256 addresses hold strangers' connections, one from a new address waits in line, about 2 ms for each address ahead of it |
 |  | [Hostile venues make an honest venue's reads take many times as long](api/reads-wait-beside-hostile-venues.md) | partly mended | one more thread, which took 2 to 7 MB; the API can now take about 1.4 cores and not one, beside its workers; speed: forty venues that read as fast as they could got a third fewer answers on an overloaded machine |
 |  | [With 150 validators on one disk, a cycle is no longer always final in under a second](disks/a-third-sync-slows-a-shared-disk.md) | open | none yet |

@@ -63,7 +63,7 @@ pub(super) async fn show(api: Api, headers: HeaderMap, body: Body) -> Result<Res
     post,
     path = "/v1/epochs",
     tag = "venues",
-    request_body(content((schema::Epochs = "application/json"), (schema::Binary = "application/octet-stream"))),
+    request_body(content((schema::HandOvers = "application/json"), (schema::Binary = "application/octet-stream"))),
     responses(
         (status = NO_CONTENT, description = "They are true"),
         (status = PAYLOAD_TOO_LARGE, description = "`oversized_request`", body = schema::Error),
