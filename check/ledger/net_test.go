@@ -64,12 +64,16 @@ func TestNetsGiveTheOutcomesAndTheRootOfTheVectors(t *testing.T) {
 
 func TestAChainOfProtocol9RefusesANetAndItsReceipt(t *testing.T) {
 	v := loadNets(t)
-	verifier := wire.NewVerifier(&v.Genesis)
-	// The chain id stays, so that every signature still holds.
 	v.Genesis.Version = 9
+	verifier := wire.NewVerifier(&v.Genesis)
 	b, _ := wire.DecodeBatch(unhex(v.Valid[0].Bytes))
 	receipt, _ := wire.Decode(unhex(v.Valid[0].Receipt), wire.ReadReceipt)
-	if verifier.Batch(b) == nil || verifier.Receipt(receipt) == nil {
-		t.Error("one of them was accepted")
+	b.IsProtocol9, receipt.IsExtended = true, false
+	// No signature holds now, so each must be refused for its format.
+	if err := verifier.Batch(b); err == nil || err.Error() != "malformed_batch" {
+		t.Error("the net: ", err)
+	}
+	if err := verifier.Receipt(receipt); err == nil || err.Error() != "an outcome that this chain does not have" {
+		t.Error("its receipt: ", err)
 	}
 }
