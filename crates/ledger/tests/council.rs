@@ -165,7 +165,9 @@ fn a_decree_fails_past_its_deadline_and_a_setback_ends_every_earlier_deadline() 
     let late = Decree { deadline: Time { setbacks: 0, ms: NOW - 1 }, ..ledger.unsigned(json!([])) };
     assert_eq!(ledger.submit(approved(late, ledger.council())), "decree_expired");
 
-    let batches = [carried(0, 0, Arc::unwrap_or_clone(decree))];
+    // Its batch has no deadline, or the setback would drop that before the decree was judged.
+    let lasting = BatchTerms { deadline: None, ..terms(0, 0) };
+    let batches = [batch(lasting, &[Transaction::Decree(decree)])];
     let set_back = Block { time: Time { setbacks: 1, ms: NOW - 1 }, ..block(&batches) };
     let outcomes = reference::execute(&mut ledger.state, set_back).results.remove(0).outcomes;
     assert_eq!(outcomes.get(0), Some(Outcome::Failed(Failure::DecreeExpired)));

@@ -44,11 +44,12 @@ fn odd_lines_are_answered_or_set_aside() {
         json!({"at_ms": 400, "venue": 2, "txs": noops(50), "ordered": true, "max_batch": 1}),
         json!({"at_ms": 1000, "venue": 1, "txs": [pay(2)], "via": [3]}),
         json!({"at_ms": 1100, "venue": 1, "txs": [pay(3)], "via": [0, 1, 2]}),
-        // A conflict, a replay, the last nonce there is, and a nonce that the counter reaches
-        // later.
+        // A conflict, a replay, a late conflict, the last nonce there is, and a nonce that the
+        // counter reaches later. The replay has its original's bytes, and so shares its answer.
         json!({"at_ms": 1200, "venue": 1, "txs": [pay(4)], "first_nonce": 7_000_000_000u64, "via": [0]}),
         json!({"at_ms": 1200, "venue": 1, "txs": [pay(5)], "first_nonce": 7_000_000_000u64, "via": [1]}),
         json!({"at_ms": 1900, "venue": 1, "txs": [pay(4)], "first_nonce": 7_000_000_000u64}),
+        json!({"at_ms": 1900, "venue": 1, "txs": [pay(6)], "first_nonce": 7_000_000_000u64}),
         json!({"at_ms": 1900, "venue": 1, "txs": noops(1), "first_nonce": u64::MAX}),
         json!({"at_ms": 1900, "venue": 2, "txs": noops(1), "first_nonce": 50}),
         json!({"at_ms": 2900, "venue": 2, "txs": noops(2)}),
@@ -56,7 +57,7 @@ fn odd_lines_are_answered_or_set_aside() {
     let scenario = "validators = 4\nfaults = [{ at_s = 0.5, action = 'kill', validators = [3] }]";
     let report = bench(scenario, &lines).passes(&[]);
     let expected = json!({
-        "all": 13, "unanswered": 0, "forced": 5, "forced_unanswered": 0, "refused": 2,
+        "all": 14, "unanswered": 0, "forced": 6, "forced_unanswered": 0, "refused": 2,
         "hostile": 0, "hostile_unanswered": 0,
     });
     assert_eq!(report["lines"], expected);
