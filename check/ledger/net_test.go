@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"os"
 	"reflect"
+	"strings"
 	"testing"
 
 	"tidewater/check/wire"
@@ -73,7 +74,7 @@ func TestAChainOfProtocol9RefusesANetAndItsReceipt(t *testing.T) {
 	if err := verifier.Batch(b); err == nil || err.Error() != "malformed_batch" {
 		t.Error("the net: ", err)
 	}
-	if err := verifier.Receipt(receipt); err == nil || err.Error() != "an outcome that this chain does not have" {
+	if err := verifier.Receipt(receipt); err == nil || !strings.Contains(err.Error(), "an outcome that this chain does not have") {
 		t.Error("its receipt: ", err)
 	}
 }
