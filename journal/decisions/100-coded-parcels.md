@@ -25,7 +25,8 @@ The model had no disks, restarts or false bytes. These were found on paper or by
 | A parcel held only its own venue's batches. | The last cosigner could not submit a trade. | A parcel names both its sender and the owner of its nonces. |
 | An offline hand-over looked for batches only in parcels' records. | A folder of stripes passed for drained, and a receipt could be signed away. | It reads stripes' records too. |
 | A window of 2 s holds under two stripes at 10 Mbit/s. | The uplink was idle for 42% of a cycle. | The window has one stripe more. |
-| A cycle's second parcel can overtake its first. | The ledger drops all of it. | It waits for a pooled parcel that it follows. |
+| A cycle's second parcel can overtake its first. | The ledger drops all of it. | It waits for a pooled parcel that it follows, if that has the same sender. Otherwise a cosigner could hold it up. |
+| The pool bounded only bytes. | One venue pools 18,000 tiny parcels, and picking among them is quadratic. | A venue has 128. |
 
 We also left three rules. An overdue acknowledgement is repeated in every vertex, and not every 16 rounds, for
 [the host's reason](096-hosting-the-next-core.md). A holder answers repairs within a budget, and not once, since a link that breaks loses answers.

@@ -22,6 +22,8 @@ impl Limits {
     pub const STRIPES: u8 = 128;
     /// The most parcels that a venue has under way.
     pub const OPEN_PARCELS: usize = 64;
+    /// The most that a validator queues or pools for one venue, which may run two instances.
+    pub const HELD_PARCELS: usize = 2 * Self::OPEN_PARCELS;
     /// Venues' pieces that wait to be forwarded.
     pub const QUEUE_BYTES: usize = 32 << 20;
     /// All venues' reserves together.

@@ -163,7 +163,7 @@ impl Plane {
     pub fn new(config: Config, order: Order, logged: Vec<(Round, Bytes)>) -> Self {
         let (limits, committee) = (Limits::of(&config.chain), config.chain.committee());
         let share = config.uplink_bytes_per_s / (limits.validators - 1).max(1);
-        let pace = share * UPLINK_PERCENT / 100;
+        let (pace, repairs) = (share * UPLINK_PERCENT / 100, share / 2);
         let mut plane = Self {
             limits,
             order,
@@ -175,8 +175,8 @@ impl Plane {
             pace: Pace::default(),
             unpacked: UnpackedAllowance::new(config.unpacked_bytes),
             forwarding: Budget::new(pace, pace / 50),
-            reading: vec![Budget::new(pace, 2 * limits.ring_bytes); limits.validators],
-            serving: vec![Budget::new(share / 2, limits.ring_bytes); limits.validators],
+            reading: vec![Budget::new(pace + repairs, 2 * limits.ring_bytes); limits.validators],
+            serving: vec![Budget::new(repairs, limits.ring_bytes); limits.validators],
             forward_at: None,
             has_forwarded: false,
             executing: VecDeque::new(),
@@ -393,7 +393,8 @@ impl Plane {
     /// Rebuilds and checks a stripe of `bytes`. If it has no room yet, its pieces stay.
     fn rebuild(&mut self, id: StripeId, bytes: usize, coding: &Digest, is_repair: bool) {
         let (chain, is_ordered) = (&self.config.chain, self.heights.lacks(id));
-        if !is_ordered && (self.pool.has(id) || id.index < self.past.next(&id.name)) {
+        let is_needless = self.pool.has(id) || id.index < self.past.next(&id.name);
+        if !is_ordered && (is_needless || !self.pool.has_place(&id.name)) {
             return self.rings.discard(coding);
         }
         let most = most_footprint(id, bytes, chain);
@@ -424,10 +425,11 @@ impl Plane {
         while self.forwarding.allows(now) {
             // A piece goes out even if its stripe is rebuilt here. Otherwise liars could feed the
             // slow carriers, and so starve everyone else.
-            let has_room = |id, bytes| {
+            let has_room = |id: StripeId, bytes| {
                 let most = most_footprint(id, bytes, &self.config.chain);
                 self.pool.has(id)
-                    || self.pool.room(id, most, Limits::FORWARD_BYTES, &self.past).is_some()
+                    || self.pool.has_place(&id.name)
+                        && self.pool.room(id, most, Limits::FORWARD_BYTES, &self.past).is_some()
             };
             let Some((coding, piece)) = self.queue.pop(has_room) else {
                 self.forward_at = None;

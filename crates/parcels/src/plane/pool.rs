@@ -78,6 +78,8 @@ pub(super) struct Pool {
     reserve_bytes: usize,
     parcels: BTreeMap<Name, Parcel>,
     accounts: [Shares; 3],
+    /// How many parcels of each venue were wanted at the last height, or have come since.
+    wanted: BTreeMap<VenueId, usize>,
     fair: Fair<VenueId>,
     arrivals: u64,
 }
@@ -90,6 +92,7 @@ impl Pool {
             reserve_bytes: limits.reserve_bytes,
             parcels: BTreeMap::new(),
             accounts: Default::default(),
+            wanted: BTreeMap::new(),
             fair: Fair::default(),
             arrivals: 0,
         }
@@ -111,6 +114,12 @@ impl Pool {
 
     pub(super) fn get_mut(&mut self, id: StripeId) -> Option<&mut Held> {
         Some(&mut self.parcels.get_mut(&id.name)?.stripes.get_mut(&id.index)?.held)
+    }
+
+    /// Whether a parcel is here, or its venue may have another. Each round looks at every parcel.
+    pub(super) fn has_place(&self, name: &Name) -> bool {
+        self.parcels.contains_key(name)
+            || self.wanted.get(&name.venue) < Some(&Limits::HELD_PARCELS)
     }
 
     /// Where a stripe of `bytes` has room, if the shared part may fill to `limit`.
@@ -139,6 +148,8 @@ impl Pool {
         let (id, head) = (held.stripe.label.id(), held.stripe.label.head);
         self.accounts[account as usize].add(head.venue, held.footprint, account.limit());
         self.arrivals += 1;
+        *self.wanted.entry(head.venue).or_default() +=
+            usize::from(!self.parcels.contains_key(&id.name));
         let parcel = self.parcels.entry(id.name).or_insert(Parcel {
             head,
             stripes: BTreeMap::new(),
@@ -196,17 +207,23 @@ impl Pool {
             // The next parcel of its cycle must also wait for stripes that have yet to come.
             !parcel.stripes.is_empty() || parcel.is_wanted(past) && past.next(name) < name.stripes
         });
+        self.wanted.clear();
+        for parcel in self.parcels.values().filter(|parcel| parcel.is_wanted(past)) {
+            *self.wanted.entry(parcel.head.venue).or_default() += 1;
+        }
     }
 
     /// Lets more stripes be acknowledged, in fair order, as far as the pace allows.
     pub(super) fn grant(&mut self, order: &Order, past: &Past, pace: &mut Pace, now: Duration) {
         let wanted = self.parcels.values().filter(|parcel| parcel.is_wanted(past));
-        let ends = BTreeSet::from_iter(wanted.map(|it| (it.head.owner, it.head.last_nonce)));
+        let ends = BTreeSet::from_iter(
+            wanted.map(|it| (it.head.venue, it.head.owner, it.head.last_nonce)),
+        );
         // The ledger would drop a parcel that was ordered ahead of the one that it follows.
         let waits = |parcel: &Parcel| {
             let after = parcel.stripes.get(&0).and_then(|it| it.held.batches[0].terms().after);
-            let Head { owner, last_nonce, .. } = parcel.head;
-            after.is_some_and(|after| after < last_nonce && ends.contains(&(owner, after)))
+            let Head { venue, owner, last_nonce, .. } = parcel.head;
+            after.is_some_and(|after| after < last_nonce && ends.contains(&(venue, owner, after)))
         };
         let open = self.parcels.iter_mut().filter(|(_, it)| it.is_wanted(past) && !waits(it));
         let mut open = Vec::from_iter(open);

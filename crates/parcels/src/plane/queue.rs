@@ -32,8 +32,7 @@ impl Queue {
         let (venue, bytes) = (id.name.venue, Piece::footprint(piece.shape));
         let of_venue = self.parcels.range(Name { venue, ..Name::default() }..);
         let others = of_venue.take_while(|(it, _)| it.venue == venue).filter(|it| *it.0 != id.name);
-        // A venue may run two instances.
-        if others.count() >= 2 * Limits::OPEN_PARCELS
+        if others.count() >= Limits::HELD_PARCELS
             || !self.shares.admits(venue, bytes, Limits::QUEUE_BYTES)
         {
             return false;

@@ -3,7 +3,9 @@
 
 use bytes::Bytes;
 use tidewater_parcels::{Fault, Label, Limits, Message, Piece, Refusal, Stripe, Work};
-use tidewater_types::{Batch, BatchTerms, Nonce, Signature, Time, ValidatorId, VenueId, Wire};
+use tidewater_types::{
+    Batch, BatchTerms, Nonce, Signature, Time, Transaction, ValidatorId, VenueId, Wire,
+};
 
 use crate::world::{World, cycle, ids, key, parcel, sign, terms};
 
@@ -224,4 +226,37 @@ fn beggars_have_a_stripe_coded_once_and_get_less_than_their_share_of_the_uplink(
     });
     assert!((1..4 * 200_000).contains(&work.encoded_bytes), "{work:?}");
     assert!((1..125_000_000 / 3).contains(&world.alms), "{} bytes in a second", world.alms);
+}
+
+/// Every round looks at each pooled parcel, so their number must be bounded as well as their bytes.
+#[test]
+fn a_venue_cannot_fill_the_pool_with_tiny_parcels() {
+    let mut world = World::new(4, 1, 1);
+    let mut stripe = parcel(&cycle(&world.chain, 0, 0..1, 100)).remove(0);
+    let held = [0..1000u64, 1000..2000].map(|salts| {
+        for salt in salts {
+            stripe.label.head.salt = salt.to_le_bytes();
+            world.show(&stripe, &ids(0..1));
+        }
+        world.run(1);
+        world.planes[0].gauges()
+    });
+    assert_eq!(held[0], held[1]);
+}
+
+#[test]
+fn a_cosigner_cannot_make_a_venues_parcel_wait_for_one_of_its_own() {
+    let mut world = World::new(4, 1, 2);
+    let (chain, cosigner) = (world.chain.clone(), VenueId(1));
+    let terms = BatchTerms { deadline: Some(Time::default()), ..terms(&chain, 0, 9) };
+    let draft = Batch::draft(&chain, &key(0), terms, &[cosigner], &[Transaction::Noop {}]).unwrap();
+    let trade = vec![draft.cosigned(&chain, cosigner, &key(1)).unwrap()];
+    let mut stuck =
+        Stripe::pack(&[trade.clone(), trade], cosigner, ValidatorId(0), [0; 8]).remove(1);
+    stuck.label.head.last_nonce = Nonce(0);
+    world.show(&stuck, &ids(0..3));
+
+    let second = cycle(&chain, 0, 0..2, 100).split_off(1);
+    world.submit(&second);
+    assert_eq!(world.settle(&second[0]), 2);
 }
