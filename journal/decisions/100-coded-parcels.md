@@ -52,7 +52,7 @@ usual (seven validators, `--rate 20000`). Halving again would double the decodin
 
 On `measure standard`, at 64 validators for 11 s:
 - **A parcel names where its venue listens,** and header signatures go there at once, as they do to today's carriers. Without that, cycles took 824 / 979, and with it 782 / 888.
-- **Turning the lot from stripe to stripe** was to spare TCP's slow start. It gave a p99 of 888 against 882, and 898 against 903 at 150. We took it out.
+- **Turning the lot from stripe to stripe** spares TCP's slow start. With large stripes it gave a p99 of 888 against 882, so we took it out. With the halved ones it gives 1,224 against 1,378 under `crash` on seed 101, so it is back.
 - **Short pieces ride with the next vertex.** At `--rate 4000` among 31 that gave 790 / 890, against 761 / 872. The simulator charges for each message alike, so it cannot show the gain.
 
 ## The library

@@ -229,8 +229,11 @@ impl Sender {
         })?;
         let bytes = open.stripe.contents.len();
         (open.is_under_way, self.uploading) = (true, Some((bytes, now)));
-        let carriers = &lot[..Shape::of_venue(bytes, lot.len(), widenings).total];
-        let pieces = Piece::deal(&open.stripe, carriers, &self.chain, &self.key);
+        // Stripes take the lot by turns, so that fewer connections outgrow TCP's first window.
+        let total = Shape::of_venue(bytes, lot.len(), widenings).total;
+        let turn = usize::from(open.stripe.label.index) * total % lot.len();
+        let carriers = Vec::from_iter(lot.iter().copied().cycle().skip(turn).take(total));
+        let pieces = Piece::deal(&open.stripe, &carriers, &self.chain, &self.key);
         Some(Shipment {
             pieces: carriers.iter().copied().zip(pieces.iter().map(Wire::encode)).collect(),
             batches: open.unanswered.iter().map(Batch::digest).collect(),
