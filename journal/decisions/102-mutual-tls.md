@@ -40,5 +40,22 @@ An unknown key finishes the handshake, and is refused in HTTP. In TLS 1.3 a clie
 ## What went with it
 A connection now has one caller. So the rule that a venue pays for strangers' requests on its connection is gone, and so is the budget for checking credentials.
 
+## What it costs
+These are rough: one validator on loopback, a development build, Python's `http.client`, and a machine with three times more work than cores.
+
+| | No certificate | A venue's | A read key's |
+| --- | ---: | ---: | ---: |
+| The API's CPU for a connection and one request, in three runs of 200 | 1.1 to 1.6 ms | 1.2 to 1.7 ms | 1.4 to 1.7 ms |
+
+| Median | Directly | Through the proxy |
+| --- | ---: | ---: |
+| A header, 300 times | 0.31 ms | 0.57 ms |
+| 1.2 MB of the log, 15 times in turn | 15.5 ms, at worst 33 | 16.7 ms, at worst 78 |
+
+A first run of the last row gave 62 ms for the proxy. It ran second and with no pauses, so we suppose that it met the readers' limit on work.
+
+## What we did not mend
+With a certificate `curl` uses TLS, and so HTTP/2. There it often loses a refusal that is sent before the request's body has ended, and reports error 92. A stranger's batch showed that in 10 of 20 tries, and in 16 of 20 on `a7e4c72`. Pass `--http1.1`.
+
 ## How it is checked
-Six mutants, `callers-*`, plant a fault in each rule. Certificates come from three makers: our client, a test's own, and OpenSSL from the documents. A read key that `a7e4c72` made reads after a migration.
+Six mutants, `callers-*`, plant a fault in each rule. They have not been run yet. Certificates come from three makers: our client, a test's own, and OpenSSL from the documents. A read key that `a7e4c72` made reads after a migration.

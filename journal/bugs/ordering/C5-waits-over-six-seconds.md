@@ -48,3 +48,4 @@ The pause cannot stay short meanwhile, since a validator cannot tell a lying lea
 Two seeds of a sweep at `84c5047` passed the simulator's bound in these ways. With 31 validators, seed 310155 and `--rigour stalls`, the liars of `cordon` led three turns by chance. With 30, seed 311386 and `--rigour cargo`,
 the whole leader set of three signed twins, and a batch waited over 2.1 s on a quick network.
 [Later sweeps](../../measurements/ten-thousand-seeds.md) found more of both kinds, and four changes to the growing wait did not end them. A lying leader that only stays quiet can use up 3 s of that wait, so fewer than three turns can pass 6 s.
+At `06cb2c21`, seed 9800024 with 28 validators and `--rigour cargo` [passed its bound in that way](../../decisions/101-the-version-belongs-to-an-epoch.md#what-the-switch-showed), and so failed `seeds_that_once_waited_too_long_keep_their_bound`. Nothing mended that: later formats only draw the seed again.
