@@ -44,6 +44,8 @@ def test_balances_ids_heights_and_positions_go_on(chain: Consortium, flags: list
     assert chain.fingerprint(1) == before
 
     chain.program = chain.today
+    (chain.home / "orders").write_text('{"set": {"extra_acks_percent": 0}}')
+    assert chain.refusal("migrate", "all", *CONFIGS, "--orders", "orders") == "bad_plan"
     chain.run("keygen", "councillor", "c")
     council = {"council": {"threshold": 1, "size": 1}, "files": ["c/councillor.toml"]}
     orders = [council, {"set": {"checkpoint_heights": 128}}]

@@ -105,6 +105,8 @@ impl Plan {
         require(self.preview.includes(ending.protocol().preview), "turns a preview off")?;
         let protocol = ending.protocol().with(&new.parameters);
         let protocol = protocol.map_err(|_| ProofError::BadHandOver("has a bad parameter"))?;
+        let may_set = ending.genesis().test || protocol.extra_acks_percent > 0;
+        require(may_set, "sets `extra_acks_percent` to 0, which only a test chain may")?;
         Ok(Protocol { preview: self.preview, ..protocol })
     }
 }

@@ -48,12 +48,15 @@ impl Kind {
         }
         replace_only(self.what, self.start, path)?;
         let draft = path.with_file_name(format!(".{:016x}.new", rand::random::<u64>()));
-        let mut file = create_private(&draft).map_err(|why| unwritable(path, why))?;
-        let saved = make().and_then(|value| {
-            let json = serde_json::to_vec(&value).expect("it holds only text, numbers and lists");
-            let written = file.write_all(&json).and_then(|()| publish(&draft, path));
-            written.map(|()| value).map_err(|why| unwritable(path, why))
-        });
-        saved.inspect_err(|_| _ = fs::remove_file(&draft))
+        let tried = create_private(&draft).and_then(|_| fs::remove_file(&draft));
+        tried.map_err(|why| unwritable(path, why))?;
+
+        let value = make()?;
+        let json = serde_json::to_vec(&value).expect("it holds only text, numbers and lists");
+        (create_private(&draft).and_then(|mut file| file.write_all(&json)))
+            .and_then(|()| publish(&draft, path))
+            .inspect_err(|_| _ = fs::remove_file(&draft))
+            .map_err(|why| unwritable(path, why))?;
+        Ok(value)
     }
 }
