@@ -52,6 +52,17 @@ A start cuts off a torn tail, discards damaged checkpoints and rebuilds indexes.
 | Could make honest validators sign twins | Cannot: the new epoch's signatures name another epoch |
 | Started a chain whose folders were copied before its first height | **Cannot,** since a plan needs a base. Such a chain has paid nothing, and is founded again. |
 
+These fault tests changed. Nobody but their author has yet checked them.
+
+| Test | Now |
+| --- | --- |
+| All of `overriding.rs`, the override's other tests in `backups.rs`, `lost_disk.rs`, `witnesses.rs` and `rejoin.rs`, and the store's test of `awaited` | Deleted with the mechanism. `crates/hand-over/tests/hand_over/giving_up.rs` has the promises above. It has no scene with convicts, or with liars that offer false checkpoints while the base is fetched. |
+| The expected failures P13 and B6 | Assert that the chain waits. `giving_up.rs` ends both waits. |
+| The two in `cli/tests/old_images.rs` | End with a hand-over, where they set the override or `given_up_before_ms`. |
+| The two expected failures of `restore-across-a-gap` in `cli/tests/history.rs` | Make a hand-over first, and pass. That file's second histories begin with a fresh client, where they set `given_up_before_ms`. |
+| Its two in the store's tests | Moved to `giving_up.rs`, on two histories that validators really certified. |
+| `check/upgrade.py` | Replaced by `check/migration`, which lacks its race of two instances of a venue. |
+
 ## What went wrong
 - We expected ten new heights within ten seconds of a hand-over, and the next core made exactly ten. It is idle at one a second, so the test had measured the idle pace and not the restart.
 - The first test of a power cut under load found no base at all. The venue had a receipt, and no disk had synced any height.
