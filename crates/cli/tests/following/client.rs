@@ -160,7 +160,7 @@ async fn a_log_goes_back_over_empty_heights_and_stops_at_a_given_up_payment() {
 }
 
 /// Opens an account, which gets this number, and pays into it. Account 2 holds asset 1.
-fn open(account: u32, asset: u32) -> Vec<Transaction> {
+pub fn open(account: u32, asset: u32) -> Vec<Transaction> {
     let both = json!([{"open": {"asset": asset}}, {"settle": [[2 * asset, -1], [account, 1]]}]);
     serde_json::from_value(both).unwrap()
 }

@@ -2,6 +2,8 @@
 
 mod client;
 mod commands;
+mod idling;
+mod near_liars;
 mod stage;
 
 use std::time::Duration;

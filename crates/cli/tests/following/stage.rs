@@ -3,6 +3,7 @@
 use std::collections::HashMap;
 use std::path::PathBuf;
 use std::process::{Child, Command};
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
@@ -29,7 +30,7 @@ fn key(number: u8) -> SecretKey {
     SecretKey::from_seed([number; 32])
 }
 
-fn venue_key() -> SecretKey {
+pub fn venue_key() -> SecretKey {
     key(100)
 }
 
@@ -263,6 +264,10 @@ pub enum Role {
     Withholds(Branch),
     /// It serves a branch, whose newest hand-over it shows with too few signatures.
     Invents(Branch),
+    /// It serves a branch, but says that it holds none of the log.
+    Pruned(Branch),
+    /// It serves a branch, and counts the requests for the log.
+    Counts(Branch, Arc<AtomicUsize>),
 }
 
 impl Role {
@@ -273,7 +278,12 @@ impl Role {
         body: Bytes,
     ) -> (StatusCode, Vec<u8>) {
         let is_of_epochs = uri.path() == "/v1/epochs";
+        let is_of_log = uri.path() == "/v1/log";
+        if let Self::Counts(_, requests) = &self {
+            requests.fetch_add(is_of_log.into(), Ordering::Relaxed);
+        }
         let answer = match self {
+            Self::Pruned(_) if is_of_log => None,
             Self::Silent => std::future::pending().await,
             Self::Withholds(_) if is_of_epochs => std::future::pending().await,
             Self::Invents(branch) if is_of_epochs => {
@@ -281,9 +291,11 @@ impl Role {
                 Arc::make_mut(hand_overs.last_mut().unwrap()).validators.pop();
                 Some(Epochs { hand_overs }.encode().into())
             }
-            Self::Serves(branch) | Self::Withholds(branch) | Self::Invents(branch) => {
-                branch.lock().answer(uri.path(), &query, &body)
-            }
+            Self::Serves(branch)
+            | Self::Withholds(branch)
+            | Self::Invents(branch)
+            | Self::Pruned(branch)
+            | Self::Counts(branch, _) => branch.lock().answer(uri.path(), &query, &body),
         };
         let not_held = || serde_json::to_vec(&ApiError::new(Code::NotHeld, "not held")).unwrap();
         answer.map_or_else(|| (StatusCode::NOT_FOUND, not_held()), |body| (StatusCode::OK, body))
@@ -315,13 +327,17 @@ impl Stage {
             validators.push(ValidatorEntry { key: key(id).public(), address, api });
             tokio::spawn(serve(listener, id.into(), roles.clone()));
         }
-        let ledger = "assets = ['USD', 'EUR']\nvenues = 1\nopen_quota = 2\n\
+        let ledger = "assets = ['USD', 'EUR']\nvenues = 2\nopen_quota = 2\n\
                       [[accounts]]\ncount = 2\nvenue = 0\nasset = 0\nbalance = 1000\n\
                       [[accounts]]\ncount = 1\nvenue = 0\nasset = 1\nbalance = 1000";
         let folder = TempDir::new().unwrap();
         std::fs::write(folder.path().join("ledger.toml"), ledger).unwrap();
         let ledger = tidewater_node::load_ledger(&folder.path().join("ledger.toml")).unwrap();
-        let genesis = ledger.test_genesis("following", vec![venue_key().public()], validators);
+        let genesis = ledger.test_genesis(
+            "following",
+            vec![venue_key().public(), key(101).public()],
+            validators,
+        );
         save_genesis(&folder.path().join("genesis.toml"), &genesis).unwrap();
         let (branch, stage) = (Branch::new(&genesis).idle(2), Self { genesis, roles, folder });
         stage.serve(&branch);

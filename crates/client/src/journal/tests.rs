@@ -73,6 +73,36 @@ fn the_name_each_entry_and_then_its_head_are_synced() {
 }
 
 #[test]
+fn an_entry_whose_sync_failed_was_never_begun_and_does_not_stop_the_next() {
+    let (_folder, path) = written();
+    let mut journal = Journal::open(&path, OWNER).unwrap();
+    let failed = syncs::failing_after(0, || journal.sign(8, &[batch(8 << 20, 5)]));
+    assert_eq!(failed.unwrap_err().code(), "bad_journal");
+    assert_eq!(journal.read(8).unwrap(), Recorded::default());
+
+    journal.sign(9, &[batch(9 << 20, 5)]).unwrap();
+    let unfinished = [&UNFINISHED[..], &[9]].concat();
+    assert_eq!(journal.unfinished(), unfinished);
+    drop(journal);
+    assert_eq!(Journal::open(&path, OWNER).unwrap().unfinished(), unfinished);
+}
+
+/// The head then covers the entry only in memory. A batch that was read and sent could be lost.
+#[test]
+fn an_entry_whose_head_failed_to_sync_is_not_read_until_a_sync_succeeds() {
+    let (_folder, path) = written();
+    let (mut journal, signed) = (Journal::open(&path, OWNER).unwrap(), [batch(8 << 20, 5)]);
+    syncs::failing_after(1, || {
+        assert_eq!(journal.sign(8, &signed).unwrap_err().code(), "bad_journal");
+        assert_eq!(journal.read(8).unwrap_err().code(), "bad_journal");
+    });
+    let (recorded, synced) = syncs::during(|| journal.read(8).unwrap());
+    assert_eq!(recorded.signed, signed);
+    assert!(synced.contains(&Synced::File(fs::read(&path).unwrap())));
+    assert_eq!(refusal(&path, OWNER).code(), "journal_busy");
+}
+
+#[test]
 fn every_flipped_bit_and_every_truncation_is_refused() {
     let (_folder, path) = written();
     let (whole, file) =

@@ -42,3 +42,51 @@ pub(super) async fn sweep(
     }
     None
 }
+
+#[cfg(test)]
+mod tests {
+    use tidewater_types::{Chain, Genesis, Height, SecretKey, ValidatorEntry};
+    use tokio::net::TcpListener;
+
+    use super::*;
+    use crate::Options;
+
+    /// Whether a sweep of two validators dials the one that is ranked first before the other.
+    async fn begins_with_the_nearest() -> bool {
+        let listen = async || TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let (near, far) = (listen().await, listen().await);
+        let key = |seed| SecretKey::from_seed([seed; 32]).public();
+        let entry = |seed, listener: &TcpListener| {
+            let address = listener.local_addr().unwrap().to_string();
+            ValidatorEntry { key: key(seed), api: format!("http://{address}"), address }
+        };
+        let genesis = Genesis {
+            name: "sweep".into(),
+            test: true,
+            assets: vec!["USD".into()],
+            venues: vec![key(0)],
+            validators: vec![entry(1, &near), entry(2, &far)],
+            ..Genesis::default()
+        };
+        let client = Client::unsurveyed(Chain::new(genesis).unwrap().into(), Options::default());
+        let candidates = vec![ValidatorId(0), ValidatorId(1)];
+        tokio::select! {
+            biased;
+            _ = near.accept() => true,
+            _ = far.accept() => false,
+            _ = sweep(client.unwrap(), candidates, LogStart::Height(Height(1))) => {
+                panic!("nobody was asked")
+            }
+        }
+    }
+
+    /// A near liar would serve one height each time. A fair lot fails this once in 2^63 runs.
+    #[tokio::test]
+    async fn the_nearest_does_not_begin_every_sweep() {
+        let mut begun = 0;
+        for _ in 0..64 {
+            begun += u32::from(begins_with_the_nearest().await);
+        }
+        assert!((1..64).contains(&begun), "it began {begun} of 64");
+    }
+}

@@ -8,6 +8,7 @@
 
 mod carriers;
 mod cases;
+mod damage;
 mod folder;
 mod history;
 mod hostile;

@@ -15,19 +15,19 @@ fn load(name: &str) -> Value {
     serde_json::from_slice(&std::fs::read(path).unwrap()).unwrap()
 }
 
-fn parse<T: DeserializeOwned>(value: &Value) -> T {
+pub fn parse<T: DeserializeOwned>(value: &Value) -> T {
     serde_json::from_str(&value.to_string()).unwrap()
 }
 
-fn unhex(value: &Value) -> Bytes {
+pub fn unhex(value: &Value) -> Bytes {
     hex::decode(value.as_str().unwrap()).unwrap().into()
 }
 
-fn cases(list: &Value) -> &[Value] {
+pub fn cases(list: &Value) -> &[Value] {
     list.as_array().filter(|cases| !cases.is_empty()).unwrap()
 }
 
-fn chain() -> Chain {
+pub fn chain() -> Chain {
     let mut genesis = load("genesis")["genesis"].take();
     genesis["protocol_version"] = json!(9);
     Chain::new(parse(&genesis)).unwrap()
