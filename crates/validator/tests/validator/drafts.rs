@@ -63,17 +63,32 @@ fn after_a_stall_a_draft_settles_only_by_a_round_that_had_begun_and_only_if_it_c
 fn a_good_draft_that_comes_just_after_a_stall_settles_at_once() {
     for busy_ms in (100..400).step_by(20) {
         play(4, |it| {
-            it.start(0..3);
-            it.run(5000);
-            it.far([1], 40);
-            let payment = it.payment();
-            it.submit(0, &payment);
-            it.run(busy_ms);
-            it.stall(10_000);
+            stall_after_a_payment(it, busy_ms);
             let draft = it.draft(10_000);
             assert!(it.settles(1, &draft, 2000), "stalled {busy_ms} ms after a payment");
         });
     }
+}
+
+#[test]
+fn a_payment_that_comes_just_after_a_stall_settles_at_once() {
+    for busy_ms in (100..400).step_by(20) {
+        play(4, |it| {
+            stall_after_a_payment(it, busy_ms);
+            let payment = it.payment();
+            assert!(it.settles(1, &payment, 2000), "stalled {busy_ms} ms after a payment");
+        });
+    }
+}
+
+fn stall_after_a_payment(it: &mut Scene, busy_ms: u64) {
+    it.start(0..3);
+    it.run(5000);
+    it.far([1], 40);
+    let payment = it.payment();
+    it.submit(0, &payment);
+    it.run(busy_ms);
+    it.stall(10_000);
 }
 
 #[test]
@@ -195,6 +210,7 @@ fn a_validator_that_starts_from_a_checkpoint_knows_of_a_setback_and_joins_in_the
         it.set(0..3, 2 * DAY);
         it.start(0..3);
         it.run(4000);
+        let ended = it.draft(YEAR);
         it.set(0..4, DAY);
         while it.status(0).certified_height.0 < 300 {
             it.pays_within(3000);
@@ -207,6 +223,7 @@ fn a_validator_that_starts_from_a_checkpoint_knows_of_a_setback_and_joins_in_the
         (0..3).for_each(|_| it.pays_within(5000));
         it.trades_within(2000);
         assert_eq!(it.status(3).setbacks, 2);
+        assert!(!it.settles(3, &ended, 2000), "a setback that it never saw had ended this draft");
     });
 }
 
@@ -341,6 +358,59 @@ fn no_good_draft_is_ended_or_kept_out_while_most_clocks_are_right() {
             }
             assert!(it.settles(0, &lasting, 10_000));
             assert!((0..it.quorum).all(|role| it.status(role).parcels_refused == 0));
+        });
+    }
+}
+
+/// Many of these drafts expire in a queue, on the way or in a stall.
+#[test]
+fn where_clocks_are_right_no_carrier_is_blamed_for_drafts_that_expire() {
+    for size in [4, 7] {
+        play(size, |it| {
+            let (mut dice, mut drafts) = (ChaCha8Rng::seed_from_u64(0), Vec::new());
+            it.lie(EARLIEST, EARLIEST);
+            it.abstain();
+            it.network.world = dice.random();
+            (0..it.quorum).for_each(|role| it.set([role], dice.random_range(0..100)));
+            it.start(0..size);
+            it.pays_within(10_000);
+            for _ in 0..60 {
+                for _ in 0..3 {
+                    let draft = it.draft(dice.random_range(-1000..4000));
+                    it.submit(dice.random_range(0..it.quorum), &draft);
+                    drafts.push(draft);
+                }
+                it.run(10 << dice.random_range(0..7));
+                assert!((0..it.quorum).all(|role| it.status(role).parcels_refused == 0));
+                match dice.random_range(0..8) {
+                    0 => it.boot([dice.random_range(0..it.quorum)]),
+                    1 | 2 => it.stall(1000 << dice.random_range(0..8)),
+                    _ => {}
+                }
+            }
+            let settled = drafts.iter().filter(|draft| it.has_settled(draft)).count();
+            assert!((1..drafts.len()).contains(&settled), "{settled} drafts settled");
+        });
+    }
+}
+
+#[test]
+fn a_first_draft_outlasts_late_first_starts_and_boots_at_the_first_heights() {
+    let boots = [None, Some(20), Some(100), Some(2100), Some(2200), Some(2400)];
+    for (late_ms, boot_ms) in [0, 300, 6000].into_iter().flat_map(|it| boots.map(|ms| (it, ms))) {
+        play(4, |it| {
+            let first = it.network.draft(1 << 30, (it.truth() + 60_000).into());
+            it.lie(EARLIEST, EARLIEST);
+            it.abstain();
+            it.start([0, 1, 3]);
+            it.run(late_ms);
+            it.start([2]);
+            if let Some(ms) = boot_ms {
+                it.run(ms);
+                it.boot(0..3);
+            }
+            it.run(8000);
+            assert!(it.settles(0, &first, 2000), "{late_ms} ms late, booted after {boot_ms:?}");
         });
     }
 }

@@ -232,7 +232,8 @@ impl Scene {
 
     /// A co-signed batch that expires after `life` by a right clock.
     pub fn draft(&mut self, life: i64) -> Batch {
-        let deadline = Time { ms: self.truth() + life as u64, ..self.time() };
+        let deadline =
+            Time { ms: Timestamp(self.truth().0.strict_add_signed(life)), ..self.time() };
         self.network.draft(self.nonces.next().unwrap(), deadline)
     }
 
