@@ -9,7 +9,7 @@ use rustls::pki_types::{CertificateDer, PrivatePkcs8KeyDer};
 use rustls::sign::{CertifiedKey, SingleCertAndKey};
 use rustls::{ClientConfig, RootCertStore};
 use tidewater_types::api::{Delegation, GENESIS_TLS_NAME};
-use tidewater_types::{Contribution, Genesis, KeyUse, Role, Timestamp, VenueId};
+use tidewater_types::{Contribution, Genesis, KeyUse, Role, Timestamp, VenueId, Wire};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio_rustls::TlsConnector;
 
@@ -102,6 +102,21 @@ async fn a_delegation_that_is_missing_copied_forged_foreign_or_expired_is_refuse
         let response = show(certificate(held, delegation.clone(), 2027), held).await;
         assert!(response.contains("bad_credential"), "{delegation:?}: {response}");
     }
+}
+
+#[test]
+fn a_delegation_with_any_bit_changed_is_refused() {
+    let (chain, whole) = (chain("ours"), delegation("ours", 1, NEVER).unwrap().encode());
+    let is_taken = |bytes: Vec<u8>| {
+        let shown = certificate(READ_KEY, Delegation::decode(&bytes.into()).ok(), 2027);
+        Member::of(&chain, &shown).is_ok()
+    };
+    for bit in 0..8 * whole.len() {
+        let mut changed = whole.to_vec();
+        changed[bit / 8] ^= 1 << (bit % 8);
+        assert!(!is_taken(changed), "bit {bit}");
+    }
+    assert!(is_taken(whole.into()));
 }
 
 /// Every byte that venue 1 sends to `server` for one request, as a proxy would see them.

@@ -8,7 +8,7 @@ use rand::RngExt;
 use rand::seq::SliceRandom;
 use tidewater_store::{Disk, Record, Retention, Scrubber};
 use tidewater_types::{Height, HeightRecord, Preview, ProofError, Round, ValidatorId, Wire};
-use tidewater_validator::{Message, Witness};
+use tidewater_validator::{Execution, Message, Witness};
 
 use crate::network::{BOTH_CORES, Network, code};
 
@@ -37,9 +37,20 @@ fn the_chain_restarts_whatever_the_disks_have_lost_and_keeps_every_height_that_i
                 }
             }
 
+            // A start tidies a folder, so this reads copies.
+            let last_logged = |id| {
+                let (copy, options) = (network.disk(id).copy(), network.seat(id).options);
+                let store = tidewater_store::open::<Execution>(Arc::new(copy), &options).unwrap();
+                store.reader.retained().map_or(Height(0), |heights| *heights.end())
+            };
+            let logged = (0..intact as u16).map(last_logged).max().unwrap();
             let left =
                 ids.iter().filter_map(|id| network.report(*id).unwrap().heights.last().copied());
             let highest = left.max_by_key(|header| header.height).unwrap();
+            assert!(
+                highest.height >= logged,
+                "{size}, seed {seed}: a report has left a height out"
+            );
             assert_eq!(network.hand_over(&ids, true).plan().base, highest);
             for _ in 0..network.rng.random_range(0..4) {
                 let (id, ms) =

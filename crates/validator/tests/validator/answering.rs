@@ -140,9 +140,13 @@ fn each_vertex_that_a_request_asks_about_is_paid_for_though_none_is_sent() {
 fn history_is_served_at_an_equal_share_of_256_mib_a_second_and_a_probe_costs_a_sixteenth() {
     let full = Request::FULL_ROOM;
     // The share is two full replies a second, after four at once. One that asks faster is soon refused all.
-    for (room, every_ms, asked, served) in
-        [(full, 0, 99, 4), (0, 0, 99, 64), (full, 500, 30, 30), (full, 250, 30, 8)]
-    {
+    for (room, every_ms, asked, served) in [
+        (full, 0, 99, 4),
+        (0, 0, 99, 64),
+        (full, 500, 30, 30),
+        (full, 250, 30, 8),
+        (Request::MAX_ROOM, 0, 99, 2),
+    ] {
         let mut network = Network::of(64);
         network.start_holding(0, &[]);
         for id in 0..asked {

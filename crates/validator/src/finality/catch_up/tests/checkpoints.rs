@@ -44,6 +44,40 @@ fn a_checkpoint_takes_seconds_whatever_49_liars_do() {
     }
 }
 
+/// The liars are the first to give the true record and manifest, so nothing is held against them.
+#[test]
+fn a_checkpoint_takes_seconds_though_49_liars_turn_bad_only_for_its_pieces() {
+    for vice in &VICES {
+        pruned(150, |_, _| true).within_s(20, Scene::has_checkpoint, |asked| {
+            match asked.first.item() {
+                _ if asked.peer > 49 => HONEST,
+                Item::Piece(..) => vice.clone(),
+                _ => Act::Serve(0),
+            }
+        });
+    }
+}
+
+#[test]
+fn a_height_that_comes_whenever_the_manifest_is_asked_for_does_not_put_off_a_checkpoint() {
+    let (mut scene, is_asked) = (Scene::among(150, 250 + 64), std::cell::Cell::new(false));
+    scene.past.every = 250;
+    scene.holds = Box::new(|_, item, _| !matches!(item, Item::Record(Height(..=250))));
+    let mut dripped = 0;
+    while !scene.has_checkpoint() {
+        assert!(scene.now_ms < 60_000, "{dripped} heights have put it off");
+        scene.step(&|asked| {
+            is_asked.set(is_asked.get() || matches!(asked.first.item(), Item::Manifest(_)));
+            HONEST
+        });
+        if is_asked.take() && dripped < 249 {
+            dripped += 1;
+            (scene.at.tip, scene.at.ordered) = (Some(scene.past.header(dripped)), Height(dripped));
+        }
+    }
+    assert!(dripped > 0);
+}
+
 #[test]
 fn liars_that_sit_on_the_last_piece_cost_seconds_wherever_they_stand() {
     for first in (1..=101).step_by(4) {
