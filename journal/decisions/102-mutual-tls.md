@@ -58,4 +58,4 @@ A first run of the last row gave 62 ms for the proxy. It ran second and with no 
 With a certificate `curl` uses TLS, and so HTTP/2. There it often loses a refusal that is sent before the request's body has ended, and reports error 92. A stranger's batch showed that in 10 of 20 tries, and in 16 of 20 on `a7e4c72`. Pass `--http1.1`.
 
 ## How it is checked
-Six mutants, `callers-*`, plant a fault in each rule. They have not been run yet. Certificates come from three makers: our client, a test's own, and OpenSSL from the documents. A read key that `a7e4c72` made reads after a migration.
+Six mutants, `callers-*`, plant a fault in each rule. We built those faults behind switches, and each failed the test of its rule. Certificates come from three makers: our client, a test's own, and OpenSSL from the documents. A read key that `a7e4c72` made reads after a migration.
