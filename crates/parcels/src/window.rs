@@ -6,6 +6,9 @@ use crate::Limits;
 
 /// The window holds what the uplink carries in this long. A slower answer narrows it.
 const SPAN: Duration = Duration::from_secs(2);
+/// Any answer opens the window this far. A change of leader times every venue out, and its next
+/// cycle would otherwise take two trips.
+const REOPENED_BYTES: usize = 1200 << 10;
 const LEAST_TIMEOUT: Duration = Duration::from_secs(1);
 const LONGEST_TIMEOUT: Duration = Duration::from_secs(8);
 
@@ -54,7 +57,7 @@ impl Window {
     pub(crate) fn answered(&mut self, bytes: usize, took: Duration) {
         self.answer_time = (self.answer_time * 3 + took) / 4;
         let allowed = if took <= SPAN { self.allowed + bytes } else { self.bytes() - bytes / 2 };
-        self.allowed = allowed.clamp(self.narrowest, Limits::PARCEL_BYTES);
+        self.allowed = allowed.clamp(REOPENED_BYTES, Limits::PARCEL_BYTES);
     }
 
     pub(crate) fn timed_out(&mut self) {

@@ -183,3 +183,17 @@ fn a_cosigner_can_send_a_trade_of_another_venues() {
     world.senders.get_mut(&cosigner).unwrap().submit(vec![trade.clone()], LISTENER);
     assert_eq!(world.settle(&trade), 2);
 }
+
+#[test]
+fn once_a_stall_is_over_an_ordinary_cycle_leaves_whole() {
+    let chain = chain(4, 1000);
+    let mut sender = Sender::new(chain.clone(), VenueId(0), key(0), [0; 32]);
+    let (stalled, next) = (cycle(&chain, 0, 0..1, 99), cycle(&chain, 0, 1..31, 25_000));
+    sender.submit(stalled.clone(), LISTENER);
+    drain(&mut sender, Duration::ZERO);
+    let now = sender.deadline().unwrap();
+    drain(&mut sender, now);
+    sender.answered(stalled[0].digest(), now);
+    sender.submit(next.clone(), LISTENER);
+    assert_eq!(drain(&mut sender, now).iter().flat_map(|it| &it.batches).count(), next.len());
+}
