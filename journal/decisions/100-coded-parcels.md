@@ -3,7 +3,7 @@
 **State:** on test chains
 **Area:** mempool
 **Decision:** Venues erasure-code their cycles over carriers drawn by lot, in a crate of its own. Counts of acknowledgements carry over in each height's `resume`, and age by rounds, so that a validator knows how long to keep a stripe.
-**Cost:** Validators send two to three times as much. With all well, a cycle is no quicker than with standbys.
+**Cost:** Validators send two to three times as much. With all well, the p99 of a cycle is 0.1 to 0.2 s longer than with standbys.
 
 ## The problem
 Today a validator decides alone what to copy for a venue. A lying carrier costs a cycle a timeout, overload makes every venue wait, and the
@@ -31,6 +31,60 @@ The model had no disks, restarts or false bytes. These were found on paper or by
 We also left three rules. An overdue acknowledgement is repeated in every vertex, and not every 16 rounds, for
 [the host's reason](096-hosting-the-next-core.md). A holder answers repairs within a budget, and not once, since a link that breaks loses answers.
 The timeout follows the usual wait, since among `f` crashed that wait is itself a second.
+
+## Both planes on the same seeds
+Cycle p50 / p99 in simulated ms at 40,000 tx/s, with the onset of the faults counted. Then, for standbys and for coded parcels, what the mean
+validator sent, the busiest ordering thread, and the most memory. Each † is a leader that fell; later leaders differ between the planes.
+`measure NAME --validators N --seconds S --seeds K`, with `--preview core` and `--preview core,parcels`, for 16 s at 31, 12 at 64, and 9 at 150 and for `pests`.
+These are of 90ec4646, before the lot was turned and the window reopened (below), and before decisions 106 to 108 changed the core. In runs so short, a p99 is about the second or third longest cycle.
+
+| `n` | Scenario | Seed | Standbys | Coded | Mbit/s | % of a core | MB |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 31 | `standard` | 101 | 739 / 830 | 773 / 957 | 10, 25 | 3, 5 | 14, 13 |
+| 31 | `standard` | 102 | 716 / 830 | 759 / 937 | 10, 26 | 3, 5 | 13, 12 |
+| 31 | `crash` | 101 | 913 / 1,086 | 992 / 1,274 | 9, 18 | 2, 4 | 15, 14 |
+| 31 | `crash` | 102 | 915 / 1,631† | 996 / 1,545† | 9, 18 | 2, 4 | 15, 13 |
+| 31 | `besieged` | 101 | 1,076 / 1,837 | 1,170 / 1,512 | 15, 28 | 3, 4 | 15, 14 |
+| 31 | `besieged` | 102 | 981 / 1,965 | 1,080 / 1,502 | 15, 29 | 3, 5 | 15, 14 |
+| 31 | `censor` | 101 | 801 / 1,018 | 881 / 1,113 | 16, 25 | 3, 5 | 17, 13 |
+| 31 | `censor` | 102 | 777 / 1,052 | 1,298 / 1,546 | 14, 26 | 3, 5 | 15, 14 |
+| 31 | `liars` | 101 | 943 / 1,135 | 1,071 / 1,251 | 15, 42 | 3, 5 | 15, 15 |
+| 31 | `liars` | 102 | 1,153 / 2,149† | 996 / 4,582†† | 21, 50 | 3, 6 | 27, 20 |
+| 31 | `pests` | 101 | 735 / 840 | 801 / 959 | 26, 180 | 4, 20 | 23, 78 |
+| 31 | `standard`, 10 Mbit/s venues | 101 | 780 / 1,725 | 809 / 1,285 | 10, 25 | 3, 5 | 12, 12 |
+| 64 | `standard` | 101 | 716 / 806 | 759 / 991 | 14, 30 | 5, 7 | 18, 18 |
+| 64 | `crash` | 101 | 919 / 1,044 | 993 / 1,378 | 11, 21 | 3, 5 | 19, 17 |
+| 64 | `besieged` | 101 | 1,332 / 2,459 | 1,403 / 2,019 | 30, 34 | 5, 6 | 27, 21 |
+| 64 | `censor` | 101 | 749 / 1,022 | 854 / 1,288 | 21, 30 | 6, 7 | 19, 18 |
+| 64 | `liars` | 101 | 905 / 1,173 | 971 / 1,240 | 22, 46 | 5, 8 | 20, 20 |
+| 150 | `standard` | 101 | 744 / 843 | 792 / 997 | 25, 39 | 11, 13 | 26, 24 |
+| 150 | `crash` | 101 | 939 / 1,516† | 1,301 / 2,044† | 21, 28 | 6, 7 | 23, 23 |
+| 150 | `besieged` | 101 | 1,015 / 2,077 | 1,082 / 1,551 | 68, 75 | 11, 13 | 29, 26 |
+| 150 | `censor` | 101 | 907 / 1,862 | 1,308 / 1,579 | 32, 40 | 10, 12 | 29, 27 |
+
+Venues uploaded 3.2 to 4.8 times their bytes, against 3.7 to 6.4. The hostile venue of `pests` gets about 100,000 transactions a second through coded
+parcels, and 30,000 past the released rate limiter, so those two rows do not carry the same load. The simulator's released venues have no window, which the real client has.
+
+`measure overload --validators 31 --seconds 30 --fault-at-s 4 --rate 10000 --execution-slowdown 30`, which offers five times 60,600 a second for 3 s:
+
+| | Small venues, p50 / p99 | As usual | Committed a second | Backlog |
+| --- | --- | --- | --- | --- |
+| Standbys | 2,881 / 7,675 | 747 / 876 | 59,600 | 17.3 s |
+| Coded | 939 / 1,277 | 811 / 914 | 55,500 | 19.6 s |
+
+**Coding wins under `besieged`, under overload and on thin uplinks. It loses when all is well, under `crash` and `liars`, and mostly under `censor`.** So neither plane can be deleted yet. We found three causes, and one gap is not explained.
+
+- **`2f + 1` holders are nearly all of the honest,** once `f` are down or withhold, so a stripe waits for the vertices that are pinned last. The released plane orders a light parcel on 45%. With that threshold, `censor` at 31 on seed 102 went from 1,298 / 1,546 to 780 / 1,025. The design had put the gain at 0.02 s. That run was only a trial, since a repair then has fewer honest holders than it needs. It would take a second shape of repair, and liars could make heights wait for it.
+- **A large cycle needs far carriers,** and so waits for TCP's slow start. With `--warm-uploads`, `crash` at 31 on seed 101 had a p99 of 1,166 in place of 1,274.
+- **A change of leader times every venue out,** and the window stayed at one stripe, so the next large cycle took two trips. Any answer now reopens it to 1,200 KiB. Under `crash` at 150 on seed 101, that took the p99 of the run's last half from 2,615 to 1,659.
+- **Under `crash` at 150 the rounds themselves are slower.** With both mends and the changed core, seed 102 gave 1,262 / 1,463 against 936 / 1,099, and seed 103 gave 1,169 / 1,317† against 949 / 1,751†. The median round took 225 and 202 ms, against 174 and 187. One trial at 31 showed the like: for 8 s after the crash, rounds took 200 and 250 ms by turns, and then fell to 165 by themselves. The same chain with other pieces had 165 throughout. We have not found what starts that, or whether it also ends at 150.
+
+On real processes, seven validators at 20,000 tx/s for 12 s kept every promise, with 758 / 869 under `standard` and 1,084 / 1,275 under `liars`.
+Those are single runs of a test build on a very busy machine, by `generate NAME --preview core,parcels` and `run`.
+
+## The sweep
+`sim --preview core,parcels --seeds 100..400`, at 4 to 16 validators, had 1,880 power cuts, 507 harmed disks and 22 jumps to a checkpoint, and broke no promise of safety.
+Six seeds broke the bound on waits. Each trace shows the core making no height for the end of that wait, among liars: in five, over two changes of leader. It ran just before 90ec4646, so those seeds now play other scenes.
 
 ## Each change by itself
 Simulated ms, on seed 0. Each row turns one thing off.
@@ -63,9 +117,17 @@ We did not time a library for GF(2⁸), which would have no such cost.
 
 ## The seam
 `validator/src/coded.rs` is all that the validator knows of the crate. A trait over both planes would have had a dozen methods of which each plane
-uses half, so the validator holds an `Option`. **To delete this plane,** remove the crate, that file, `sim/src/world/uploads.rs` and
+uses half, so the validator holds an `Option`. **To delete this plane,** remove the crate, that file, `api/src/coded.rs`, `client/src/uploader.rs`, `sim/src/world/uploads.rs` and
 `adversary/src/next_core/pieces.rs`, and the compiler names the rest. To delete the other, make the `Option` plain.
+
+## What the switch still needs
+- A choice of threshold, and then both planes at 150 for 70 s on three seeds, in the simulator and on one machine.
+- A run at a million a second, one with 1,000 venues, and one under a limit of 1 GiB. None has been made, so the design's misses with hundreds of backlogged venues stand.
+- A bound on the stripes that a start loads, which are those of 72 rounds.
+- A validator's notes, and a `net` of over 256 KiB, as parcels.
+- Pieces in the Go check, test vectors, the routes in `/openapi.json`, a stalled parcel in `/health`, and the lab's real `pests`, which send whole batches.
 
 ## Wrong guesses
 - The first comparison had coded parcels far behind under `besieged`. The chain id covers the previews and seeds the lot, so one seed gave each plane its own leader. `measure` now gives both the same first leader.
-- We expected the first sweep to fail, and it did not. So we planted faults: `crates/lab/mutants/parcels-*`.
+- On real processes a small cycle seemed not to pass a large one on a thin uplink, and we blamed the sockets' buffers. The client had only failed to report the large one's progress.
+- We expected the first sweep to find faults of safety, and it found none. So we planted faults: `crates/lab/mutants/parcels-*`.
