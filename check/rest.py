@@ -496,16 +496,30 @@ def books():
                     hold("P55 camt.053 is valid", lint.returncode == 0, lint.stderr)
 
 
+def merkle_root(nodes):
+    while len(nodes) > 1:
+        nodes = [wire.digest("merkle-node", left + right) for left, right in zip(nodes[::2], nodes[1::2])] + nodes[len(nodes) // 2 * 2 :]
+    return nodes[0] if nodes else bytes(32)
+
+
+def body_digest(body):
+    chunks = (wire.digest("body-chunk", body[at : at + 2**17]) for at in range(0, len(body), 2**17))
+    return wire.digest("body", wire.unsigned(len(body)) + wire.listed(chunks))
+
+
 def forge(chain, frames, heights, field):
     """Exports a history in which a field of some headers, or else an outcome, is false. f + 1 real keys certify it all."""
     out, previous, keys = b"", chain.genesis.chain, [signing_key(f"v{v}/validator.key") for v in (1, 2)]
+    earlier = []
     for number, frame in enumerate(frames, 1):
         reader = wire.Reader(frame)
 
         def header():
-            return [reader.unsigned(), reader.digest(), *(reader.unsigned() for _ in range(3)), *(reader.digest() for _ in range(4))]
+            assert reader.take(4) == bytes([0, 10, 0, 0]), "the header is not of protocol 10 and epoch 0, with no setback"
+            _history, checkpoints, _body = reader.digest(), wire.unsigned(reader.unsigned()) + reader.take(8), reader.digest()
+            return checkpoints, [reader.unsigned(), reader.digest(), *(reader.unsigned() for _ in range(3)), *(reader.digest() for _ in range(4))]
 
-        fields = header()
+        checkpoints, fields = header()
         reader.listed(header)
         reader.listed(lambda: (reader.unsigned(), reader.take(64)))
         fields[1], body = previous, frame[reader.offset :]
@@ -514,8 +528,9 @@ def forge(chain, frames, heights, field):
             body, fields[6] = body[:-1] + b"\4\1", wire.digest("result", frame[reader.offset : -1] + b"\4\1")
         elif number in heights:
             fields[field] = fields[field] + 1 if isinstance(fields[field], int) else flipped(fields[field], 0)
-        encoded = b"".join(wire.unsigned(one) if isinstance(one, int) else one for one in fields)
-        previous = wire.digest("header", encoded)
+        encoded = bytes([0, 10, 0, 0]) + merkle_root(earlier) + checkpoints + body_digest(body)
+        encoded += b"".join(wire.unsigned(one) if isinstance(one, int) else one for one in fields)
+        earlier.append(previous := wire.digest("header-10", encoded))
         votes = [bytes([v]) + key.sign(signed_message("header", chain.genesis.chain, previous)).signature for v, key in zip((1, 2), keys)]
         frame = encoded + b"\0" + wire.listed(votes) + body
         out += struct.pack("<I", len(frame)) + frame
