@@ -19,6 +19,7 @@ use crate::certificates::Certificates;
 use crate::denials::{Denials, WAIT_FOR_THE_REST};
 use crate::epochs::Following;
 use crate::link::Link;
+use crate::restarts::Restarts;
 use crate::routing::{Order, Ranking};
 use crate::uploader::Uploader;
 use crate::window::Window;
@@ -84,11 +85,13 @@ impl Client {
     /// [`Client::validator`] itself, as a monitor does. It learns only of the hand-overs that
     /// those validators show it, unless it is asked to [follow epochs](Client::follow_epochs).
     pub fn unsurveyed(chain: Arc<Chain>, options: Options) -> Result<Self, Error> {
+        let restarts = Arc::new(Restarts::new(chain.committee()));
         let link = |id: ValidatorId| {
             let url = &chain.genesis().validators[id.index()].api;
             let one_way = options.delays.get(id.index()).copied().unwrap_or_default();
             let outages = options.outages.get(id.index()).cloned();
             Link::new(chain.clone(), id, Distance { one_way, packets: options.packets }, outages)
+                .map(|link| link.telling(restarts.clone()))
                 .ok_or_else(|| Error::BadUrl(id, url.clone()))
         };
         let links: Vec<_> = chain.committee().members().map(link).collect::<Result<_, _>>()?;
@@ -104,7 +107,7 @@ impl Client {
             uploader: OnceLock::new(),
             certificates: Certificates::default(),
             witnesses: Witnesses::default(),
-            following: Following::new(),
+            following: Following::new(restarts),
             anchors: Anchors::default(),
             verified: Mutex::default(),
             raised_height: AtomicU64::new(0),

@@ -3,15 +3,16 @@
 //! A validator that shows a header of an unknown epoch must also show its hand-over, so inventing
 //! one costs only the liar's own answer. Hiding one is the harder case: a given-up header is truly
 //! signed. So a header of the newest known epoch counts only while that epoch is *confirmed*, by
-//! either of two things, each of which lasts for [`CONFIRMED_FOR_MS`]:
+//! either of two things, each of which lasts for [`CONFIRMED_FOR_MS`], or until validators
+//! [restart](Restarts):
 //!
 //! - A header that was stamped just now. A quorum was still running its epoch, so no quorum had
 //!   sealed its folders. This is the usual case, and costs nothing.
 //! - A canvass, which asks every validator for later hand-overs. It ends once a quorum has answered,
 //!   since that holds an honest signer of any hand-over, or else once all have answered or failed.
 
-use std::sync::OnceLock;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock};
 
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
@@ -20,6 +21,7 @@ use tidewater_types::{Epoch, Header, Timestamp};
 use tokio::sync::{Mutex, watch};
 
 use crate::denials::Denials;
+use crate::restarts::Restarts;
 use crate::sender::now;
 use crate::{Client, Error};
 
@@ -30,6 +32,7 @@ const CLOCK_SLACK_MS: u64 = 2000;
 
 pub(crate) struct Following {
     started: Timestamp,
+    restarts: Arc<Restarts>,
     /// When the newest known epoch was last shown to be the newest that there is.
     confirmed_at: watch::Sender<Timestamp>,
     /// False for a client that talks only to the validators that its caller names.
@@ -40,9 +43,10 @@ pub(crate) struct Following {
 }
 
 impl Following {
-    pub fn new() -> Self {
+    pub fn new(restarts: Arc<Restarts>) -> Self {
         Self {
             started: now(),
+            restarts,
             confirmed_at: watch::Sender::default(),
             canvasses: AtomicBool::new(false),
             canvassing: Mutex::default(),
@@ -76,7 +80,7 @@ impl Following {
 
     fn is_recent(&self, time: Timestamp) -> bool {
         let now = now();
-        time >= self.started.min(now)
+        time >= self.started.max(self.restarts.latest()).min(now)
             && now.since(time) <= CONFIRMED_FOR_MS
             && time.since(now) <= CLOCK_SLACK_MS
     }

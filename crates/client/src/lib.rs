@@ -54,6 +54,7 @@ mod present;
 mod reads;
 mod relay;
 mod remote;
+mod restarts;
 pub mod routing;
 mod sender;
 mod statement;

@@ -313,19 +313,23 @@ impl Drop for Running {
 pub struct Stage {
     genesis: Genesis,
     roles: Arc<Mutex<Vec<Role>>>,
+    connections: Connections,
     folder: TempDir,
 }
+
+type Connections = Arc<Mutex<tokio::task::JoinSet<hyper::Result<()>>>>;
 
 impl Stage {
     /// Starts the validators, which all serve the branch that is returned. It has two empty heights.
     pub async fn start() -> (Self, Branch) {
         let (roles, mut validators) = (Arc::new(Mutex::new(vec![Role::Silent; 4])), Vec::new());
+        let connections = Connections::default();
         for id in 0..4 {
             let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
             let address = listener.local_addr().unwrap().to_string();
             let api = format!("http://{address}");
             validators.push(ValidatorEntry { key: key(id).public(), address, api });
-            tokio::spawn(serve(listener, id.into(), roles.clone()));
+            tokio::spawn(serve(listener, id.into(), roles.clone(), connections.clone()));
         }
         let ledger = "assets = ['USD', 'EUR']\nvenues = 2\nopen_quota = 2\n\
                       [[accounts]]\ncount = 2\nvenue = 0\nasset = 0\nbalance = 1000\n\
@@ -339,7 +343,8 @@ impl Stage {
             validators,
         );
         save_genesis(&folder.path().join("genesis.toml"), &genesis).unwrap();
-        let (branch, stage) = (Branch::new(&genesis).idle(2), Self { genesis, roles, folder });
+        let (branch, stage) =
+            (Branch::new(&genesis).idle(2), Self { genesis, roles, connections, folder });
         stage.serve(&branch);
         (stage, branch)
     }
@@ -347,6 +352,16 @@ impl Stage {
     /// Has every validator serve this branch.
     pub fn serve(&self, branch: &Branch) {
         self.roles.lock().unwrap().fill(Role::Serves(branch.clone()));
+    }
+
+    /// Ends every connection, as stopping the validators does, and lets clients see that.
+    pub async fn restart(&self) {
+        let mut connections = std::mem::take(&mut *self.connections.lock().unwrap());
+        connections.shutdown().await;
+        // A client learns of it through several tasks, each of which needs a turn.
+        for _ in 0..20 {
+            tokio::time::sleep(Duration::from_millis(5)).await;
+        }
     }
 
     pub fn cast(&self, validator: usize, role: Role) {
@@ -402,7 +417,7 @@ impl Stage {
     }
 }
 
-async fn serve(listener: TcpListener, id: usize, roles: Arc<Mutex<Vec<Role>>>) {
+async fn serve(listener: TcpListener, id: usize, roles: Arc<Mutex<Vec<Role>>>, open: Connections) {
     let answer = move |uri: Uri, Query(query): Query<HashMap<String, String>>, body: Bytes| async move {
         tokio::time::sleep(if id == 0 { Duration::ZERO } else { DISTANCE }).await;
         let role = roles.lock().unwrap()[id].clone();
@@ -412,6 +427,6 @@ async fn serve(listener: TcpListener, id: usize, roles: Arc<Mutex<Vec<Role>>>) {
     while let Ok((socket, _)) = listener.accept().await {
         socket.set_nodelay(true).unwrap();
         let server = http2::Builder::new(TokioExecutor::new());
-        tokio::spawn(server.serve_connection(TokioIo::new(socket), service.clone()));
+        open.lock().unwrap().spawn(server.serve_connection(TokioIo::new(socket), service.clone()));
     }
 }
