@@ -52,7 +52,7 @@ A start cuts off a torn tail, discards damaged checkpoints and rebuilds indexes.
 | Could make honest validators sign twins | Cannot: the new epoch's signatures name another epoch |
 | Started a chain whose folders were copied before its first height | **Cannot,** since a plan needs a base. Such a chain has paid nothing, and is founded again. |
 
-These fault tests changed. Nobody but their author has yet checked them.
+These fault tests changed, and [a review](../reviews/checking-the-tests-of-protocol-10.md) has checked them.
 
 | Test | Now |
 | --- | --- |

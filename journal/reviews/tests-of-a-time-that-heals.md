@@ -1,6 +1,6 @@
 # The tests that a time that heals changed
 
-Every test that [this change](../decisions/097-a-time-that-heals.md) rewrote or deleted, with its old and new promise. Its author wrote this list, and **nobody else has checked it yet.**
+Every test that [this change](../decisions/097-a-time-that-heals.md) rewrote or deleted, with its old and new promise. Its author wrote this list, and [a review](checking-the-tests-of-protocol-10.md) has checked it.
 
 The first 103 were in `crates/validator/tests/validator`, where `a7e4c72` has them. † marks one that was expected to fail. Their successors are in `clocks.rs` and `drafts.rs` there.
 Many old tests differed only in what a note or a standstill remembered, so one successor has a row for each kind of event, and not for each old timing.

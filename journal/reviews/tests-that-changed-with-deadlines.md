@@ -1,6 +1,6 @@
 # Tests that changed with deadlines
 
-Every fault test that was changed or deleted when [plain batches lost their deadlines](../decisions/098-batches-without-deadlines.md). The author of the change wrote this list, and **nobody else has checked it yet**.
+Every fault test that was changed or deleted when [plain batches lost their deadlines](../decisions/098-batches-without-deadlines.md). The author of the change wrote this list, and [a review](checking-the-tests-of-protocol-10.md) has checked it.
 Edits that only rename `valid_until` are left out. So are those that replace a time that never came, such as `u64::MAX` or an hour, with no deadline.
 
 ## Rust

@@ -1,7 +1,7 @@
 # Tests that changed with one fetcher
 
 Every test that was changed or deleted when [catching up was replaced](../decisions/103-one-fetcher.md), with its old promise and what holds that now.
-**Its author wrote this list, and nobody else has checked it yet.** Unless a row says otherwise, a test keeps its limits, timing, workload and seeds.
+Its author wrote this list, and [a review](checking-the-tests-of-protocol-10.md) has checked it. Unless a row says otherwise, a test keeps its limits, timing, workload and seeds.
 
 ## What is promised less
 
