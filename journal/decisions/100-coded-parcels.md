@@ -3,7 +3,7 @@
 **State:** on test chains
 **Area:** mempool
 **Decision:** Venues erasure-code their cycles over carriers drawn by lot, in a crate of its own. Counts of acknowledgements carry over in each height's `resume`, and age by rounds, so that a validator knows how long to keep a stripe.
-**Cost:** Validators send two to three times as much. With all well, the p99 of a cycle is 0.1 to 0.2 s longer than with standbys.
+**Cost:** Validators send two to three times as much. With all well, the p99 of a cycle is 0.03 to 0.2 s longer than with standbys.
 
 ## The problem
 Today a validator decides alone what to copy for a venue. A lying carrier costs a cycle a timeout, overload makes every venue wait, and the
@@ -79,12 +79,20 @@ parcels, and 30,000 past the released rate limiter, so those two rows do not car
 - **A change of leader times every venue out,** and the window stayed at one stripe, so the next large cycle took two trips. Any answer now reopens it to 1,200 KiB. Under `crash` at 150 on seed 101, that took the p99 of the run's last half from 2,615 to 1,659.
 - **Under `crash` at 150 the rounds themselves are slower.** With both mends and the changed core, seed 102 gave 1,262 / 1,463 against 936 / 1,099, and seed 103 gave 1,169 / 1,317† against 949 / 1,751†. The median round took 225 and 202 ms, against 174 and 187. One trial at 31 showed the like: for 8 s after the crash, rounds took 200 and 250 ms by turns, and then fell to 165 by themselves. The same chain with other pieces had 165 throughout. We have not found what starts that, or whether it also ends at 150.
 
+With both mends and the changed core, at 150 on seed 101:
+
+| | Standbys | Coded | Mbit/s | % of a core | MB |
+| --- | --- | --- | --- | --- | --- |
+| `standard` | 716 / 826 | 754 / 858 | 15, 31 | 9, 12 | 26, 25 |
+| `besieged` | 1,004 / 2,061 | 1,110 / 1,544 | 42, 55 | 11, 12 | 29, 26 |
+
 On real processes, seven validators at 20,000 tx/s for 12 s kept every promise, with 758 / 869 under `standard` and 1,084 / 1,275 under `liars`.
 Those are single runs of a test build on a very busy machine, by `generate NAME --preview core,parcels` and `run`.
 
 ## The sweep
 `sim --preview core,parcels --seeds 100..400`, at 4 to 16 validators, had 1,880 power cuts, 507 harmed disks and 22 jumps to a checkpoint, and broke no promise of safety.
 Six seeds broke the bound on waits. Each trace shows the core making no height for the end of that wait, among liars: in five, over two changes of leader. It ran just before 90ec4646, so those seeds now play other scenes.
+With both mends and the changed core, seeds 1000 to 1247 broke no promise at all.
 
 ## Each change by itself
 Simulated ms, on seed 0. Each row turns one thing off.
