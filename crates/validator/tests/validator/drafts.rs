@@ -128,7 +128,8 @@ fn run_ahead(it: &mut Scene) {
 fn is_dropped(it: &mut Scene, draft: &Batch) {
     it.carry_as_liar(&[draft]);
     assert!(!it.settles(0, draft, 8000));
-    it.carry_as_liar(&[draft]);
+    // If some honest validators are cut off, it takes the other liars to get it ordered.
+    it.carry_as_liar_to(0..it.size, &[draft]);
     it.run(2000);
     assert!(it.was_ordered(draft) && !it.has_settled(draft));
     it.trades_within(2000);

@@ -243,11 +243,16 @@ impl Scene {
 
     /// A liar shows the honest one parcel of these, even if they have expired. Liars take turns by the second.
     pub fn carry_as_liar(&mut self, batches: &[&Batch]) {
+        self.carry_as_liar_to(0..self.quorum, batches);
+    }
+
+    pub fn carry_as_liar_to(&mut self, roles: Range<u16>, batches: &[&Batch]) {
         let turn = (self.network.now_ms() / 1000) as u16 % (self.size - self.quorum);
         let (liar, round) = (self.id(self.quorum + turn), self.status(0).round.0 + 1);
         let batches = Vec::from_iter(batches.iter().map(|batch| batch.bytes().clone()));
         let parcel = Message::Parcel(self.network.parcel(round, liar, &batches));
-        self.network.tell(liar, Vec::from_iter((0..self.quorum).map(|role| self.id(role))), parcel);
+        let others = roles.map(|role| self.id(role)).filter(|&id| id != liar);
+        self.network.tell(liar, Vec::from_iter(others), parcel);
     }
 
     /// The liars carry and acknowledge a batch, and show it to nobody else until [`Self::reveal`].
