@@ -251,6 +251,7 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 |  | [The next core never told a laggard to take heights, if nobody could show it a commit](ordering/a-laggard-nobody-could-show-a-commit.md) | mended | none |
 |  | [On the next core, a late ticket ended a term that a quorum had voted in](ordering/a-late-ticket-ends-a-sound-term.md) | mended | none |
 |  | [After a bad spell of the network, liars could have honest validators suspected for 10 s](ordering/accusations-outlast-a-storm.md) | mended | on a bad network, or beside a few slow validators, a liar that withholds is trusted again after 2 s, and not 10 |
+|  | [On the next core, one lying leader could crash every honest validator](ordering/an-anchor-that-follows-a-stranger.md) | mended | none |
 |  | [Convicts' vertices that the asker held filled every answer, and so halted the heights](ordering/convicts-fill-every-answer.md) | mended | speed: an answer that takes several parts because of convicts is up to 448 KiB longer, and may repeat some of itself |
 |  | [Convicts cut what a returning validator gained from each round trip to a third](ordering/convicts-slow-a-return.md) | mended | speed: such an answer is searched for once more, and twins that are only guessed at go in smaller parts |
 |  | [Leaders that went dark just before their turns stalled the chain for a round each](ordering/dark-leaders-cost-a-round-each.md) | mended | protocol: a round of the rotation has `f + 1` slots, and not one |

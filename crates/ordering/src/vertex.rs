@@ -369,7 +369,9 @@ impl Wire for Vertex {
 impl Epoch {
     /// Checks all that can be checked of a head without its signature.
     pub fn check_head(&self, head: &Head) -> Result<(), Fault> {
-        Fault::unless(self.committee().contains(head.author), "a head of a stranger")?;
+        let named = head.previous().into_iter().chain(head.marks.vote).map(|name| name.author);
+        let are_members = named.chain([head.author]).all(|id| self.committee().contains(id));
+        Fault::unless(are_members, "a head that names a stranger")?;
         Fault::unless(head.is_well_formed(), "a head whose marks contradict each other")
     }
 

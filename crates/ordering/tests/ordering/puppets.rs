@@ -6,8 +6,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use tidewater_ordering::{
     Anchor, Body, Config, Core, Decision, Epoch, Fault, Head, Marks, Message, Name, Outlook,
-    Output, Params, Pin, Progress, Proof, Rank, Recovered, Resume, SignedHead, Standing, Vertex,
-    Want, Wishes,
+    Output, Params, Pin, Progress, Proof, Rank, Recovered, Resume, SignedHead, Standing, Twins,
+    Vertex, Want, Wishes,
 };
 use tidewater_types::{Digest, Effort, Height, Round, Signature, Ticket, Timestamp, Wire};
 
@@ -403,4 +403,24 @@ fn a_leader_goes_on_with_its_chain_when_a_lower_ticket_comes_late() {
     let late = Body { ticket: Some(ticket(1, term)), ..Body::default() };
     subject.show(&[vertex_with(1, 3, in_term(term), late), vertex(2, 3, in_term(term))]);
     assert_eq!(subject.last().unwrap().previous(), Some(first.name()));
+}
+
+#[test]
+fn a_message_that_names_a_stranger_is_refused_and_crashes_nobody() {
+    for stranger in [256, 4, 65_535] {
+        let (mut subject, parents) = (Subject::cleared(Vec::new()), quorum(1, in_term(1)));
+        let previous = Name { round: Round(1), author: id(stranger), ..Name::default() };
+        subject.show(&parents);
+        subject
+            .show(&[anchor(1, 2, previous, &parents, Anchor::default()), vertex(1, 2, in_term(1))]);
+        let vote = Some(Name { term: 1, ..previous });
+        subject.show(&[vertex(2, 2, Marks { vote, ..in_term(1) })]);
+        let [first, second] = [1, 2].map(|byte| {
+            let head = Head { author: id(stranger), body: Digest([byte; 32]), ..Head::default() };
+            SignedHead::new(head, Signature([3; 64]))
+        });
+        subject.hear(1, Message::Twins(Twins { first, second }));
+        subject.wait(300);
+        assert_eq!(subject.faults.len(), 3, "validator {stranger}");
+    }
 }
