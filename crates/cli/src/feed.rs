@@ -172,7 +172,7 @@ fn check_epoch(chain: &Chain, epoch: Epoch) -> Result<(), Failure> {
 }
 
 /// The log may be waiting for a height far above the base, so this does not wait for the log.
-async fn handed_over(chain: &Chain, epoch: Epoch) -> Failure {
+pub async fn handed_over(chain: &Chain, epoch: Epoch) -> Failure {
     loop {
         match check_epoch(chain, epoch) {
             Ok(()) => tokio::time::sleep(LOOK_EVERY).await,

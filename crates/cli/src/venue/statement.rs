@@ -16,6 +16,7 @@ use tidewater_settings::publish;
 use tidewater_types::{Asset, Chain, Epoch, Height, Timestamp, VenueId};
 
 use super::{Caller, Genesis, known_venue, present, unreadable, unwritable, with_client, words};
+use crate::feed::handed_over;
 use crate::output::{Failure, Format};
 
 /// The cursor is saved after every height with a movement, and after this many without.
@@ -83,6 +84,7 @@ async fn print_all(options: &Options, client: Client, venue: VenueId) -> Result<
     if saved.is_some() {
         client.follow_epochs().await?;
     }
+    let mut epoch = client.chain().latest().epoch();
     let saved = saved.map(|saved| cross_hand_overs(client.chain(), saved)).transpose()?;
     let from = saved.unwrap_or(Height(options.from)).max(Height(1));
     let mut ending = Ending { movements: 0, from, cursor: from };
@@ -90,8 +92,20 @@ async fn print_all(options: &Options, client: Client, venue: VenueId) -> Result<
     let mut statement = client.statement(venue, from);
     let mut assets = client.chain().genesis().assets.clone();
     while last.is_none_or(|last| ending.cursor <= last) {
-        let page = statement.next().await?;
-        let epoch = client.chain().latest().epoch();
+        let page = tokio::select! {
+            page = statement.next() => Some(page),
+            _ = handed_over(client.chain(), epoch), if options.cursor.is_some() => None,
+        };
+        // The log answers only for the heights that it has returned, and a cursor also stands for
+        // those of earlier runs.
+        let newest = client.chain().latest().epoch();
+        let Some(page) = page.filter(|_| newest == epoch || options.cursor.is_none()) else {
+            ending.cursor = cross_hand_overs(client.chain(), (ending.cursor, epoch))?;
+            (ending.from, epoch) = (ending.from.min(ending.cursor), newest);
+            statement.seek(ending.cursor);
+            continue;
+        };
+        let page = page?;
         if page.movements.iter().any(|moved| moved.asset.index() >= assets.len()) {
             assets = client.assets().await?;
         }

@@ -117,6 +117,26 @@ async fn books_exports_and_cursors_drop_empty_heights_above_the_base_and_go_on()
 }
 
 #[tokio::test]
+async fn a_cursor_crosses_a_hand_over_that_comes_after_its_statement_has_started() {
+    for gives_up in [false, true] {
+        let (stage, old) = Stage::start().await;
+        old.pay(1).idle(20);
+        stage.succeeds("statement 0 --cursor cursor --until 23").await;
+        let new = old.hand_over_at(if gives_up { 2 } else { 4 }, gives_up).pay(2).idle(30);
+        let hand_over = async {
+            until(|| old.is_awaited()).await;
+            stage.serve(&new);
+        };
+        let (report, ()) =
+            tokio::join!(in_time(stage.run("statement 0 --cursor cursor --until 30")), hand_over);
+        match gives_up {
+            true => assert_eq!(report["error"]["code"], "given_up", "{report}"),
+            false => assert_eq!(report, json!({"movements": 2, "from": 5, "cursor": 31})),
+        }
+    }
+}
+
+#[tokio::test]
 async fn books_that_hold_given_up_history_are_closed_with_every_row() {
     // The payment at height 3 is above the base, or on a fork that ends below, at or above it.
     for (last, base, until) in [(3, 2, 10), (3, 5, 10), (3, 5, 3), (5, 5, 10), (8, 5, 10)] {

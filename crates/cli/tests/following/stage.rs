@@ -47,12 +47,14 @@ struct Heights {
     records: Vec<HeightRecord>,
     state: State,
     pruned_below: u64,
+    is_awaited: bool,
 }
 
 impl Branch {
     fn new(genesis: &Genesis) -> Self {
         let (chain, state) = (Chain::new(genesis.clone()).unwrap(), State::genesis(genesis));
-        Self(Arc::new(Heights { chain, records: Vec::new(), state, pruned_below: 1 }.into()))
+        let records = Vec::new();
+        Self(Arc::new(Heights { chain, records, state, pruned_below: 1, is_awaited: false }.into()))
     }
 
     fn lock(&self) -> MutexGuard<'_, Heights> {
@@ -65,6 +67,11 @@ impl Branch {
 
     pub fn digest(&self) -> Digest {
         self.lock().chain.latest().epoch_id()
+    }
+
+    /// Whether its log has been asked for from beyond its end.
+    pub fn is_awaited(&self) -> bool {
+        self.lock().is_awaited
     }
 
     /// Adds empty heights.
@@ -221,6 +228,9 @@ impl Heights {
     ) -> Option<Vec<u8>> {
         let number = |name: &str| query[name].parse::<u64>().unwrap();
         let latest = self.records.last().map(|record| record.certified.clone());
+        if query.contains_key("min_height") && number("min_height") > self.records.len() as u64 {
+            return None;
+        }
         Some(match Vec::from_iter(path.split('/').skip(2))[..] {
             [] | ["witness"] => Vec::new(),
             ["status"] => format!(r#"{{"chain": "{}"}}"#, self.chain.id()).into(),
@@ -235,6 +245,7 @@ impl Heights {
                 (0..number("limit")).map(header).collect::<Option<Vec<_>>>()?.encode().into()
             }
             ["log"] => {
+                self.is_awaited |= number("from_height") > self.records.len() as u64;
                 let mut out = Vec::new();
                 let records = (number("from_height")..).map_while(|height| self.record(height));
                 records.for_each(|record| put_frame(record, &mut out));
