@@ -16,6 +16,7 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 | H13 | [Beyond its capacity, a chain that is short of CPU commits less](mempool/H13-overload-collapses.md) | partly mended | while 4 MiB are under way, liars can add 16 rounds to the wait of a batch that they sit on, or 32 with a hostile venue; at 200,000 tx/s among 13, `smother` took p99 from 2.1 to 3.2 s, and at 40,000 nothing changed |
 | S5 | [A flood from many addresses can keep a venue's new connections out](api/S5-floods-from-many-addresses.md) | partly mended | while over 256 addresses hold strangers' connections, one from a new address waits in line, about 2 ms for each address ahead of it |
 |  | [Hostile venues make an honest venue's reads take many times as long](api/reads-wait-beside-hostile-venues.md) | partly mended | one more thread, which took 2 to 7 MB; the API can now take about 1.4 cores and not one, beside its workers; speed: forty venues that read as fast as they could got a third fewer answers on an overloaded machine |
+|  | [A height that was given up seems pruned](clients/given-up-seems-pruned.md) | open | one failed request in each running client, with a code that says not to try again |
 |  | [With 150 validators on one disk, a cycle is no longer always final in under a second](disks/a-third-sync-slows-a-shared-disk.md) | open | none yet |
 |  | [One lost disk beside `f` convicted liars stopped the chain, though they went on signing](disks/convicts-beside-a-lost-disk.md) | partly mended | none within `f` faults. Beyond them, liars can have up to a third of a stock cited by each honest validator, and by arithmetic prolong that stall by up to 14 minutes |
 |  | [A liar that alone holds certified heights can stretch a start by 30 s for each](disks/dripped-heights.md) | open | none |
@@ -99,6 +100,7 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 | D10 | [A venue could stop another's camt.053 statement for good](clients/D10-camt-spoiled.md) | mended | a movement of 19 digits is several entries; an asset with over 5 decimals needs `--smallest-unit` |
 | H21 | [One liar keeps a reader of the log as far behind as its clock is slow](clients/H21-reader-with-a-slow-clock.md) | no bug | none |
 |  | [A connection string became a file that was named after its password](clients/a-connection-string-became-a-file.md) | mended | a file whose name looks like a connection string needs `./` before it |
+|  | [A statement's cursor missed a hand-over that came after its start](clients/a-cursor-missed-a-late-hand-over.md) | mended | a running `statement --cursor` now stops at any hand-over that gives heights up, as one that starts later does |
 |  | [A cycle of several batches did not run in its order](clients/a-cycle-ran-out-of-order.md) | mended | a very large cycle is slower, unless it is `--unordered` |
 |  | [`--at 20270108` was taken for a height](clients/a-date-was-taken-for-a-height.md) | mended | about 365 heights for each year since 2020 must be written as `height:N` |
 |  | [A good draft that was given again was refused as postdated](clients/a-draft-given-again-is-postdated.md) | mended | none |
@@ -219,6 +221,7 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 | --- | --- | --- | --- |
 | E1 | [`genesis.toml` was never synced](operations/E1-genesis-not-synced.md) | mended | two syncs for each file that is saved |
 | E2 | [The operator's port answered any `Host`](operations/E2-operator-host.md) | mended | `operator_listen` can no longer be called by a public DNS name |
+|  | [A migration by root looked like a failed disk](operations/a-migration-by-root-looked-like-a-failed-disk.md) | mended | one more system call for each new file, if root works in another user's folder |
 |  | [`genesis update` wrote a genesis that no command could read](operations/a-move-spoils-the-genesis.md) | mended | each TOML file that is saved is parsed once more |
 |  | [A path that dropped full packets stopped every payment, and nothing said so](operations/a-narrow-path-stops-payments.md) | mended | two bytes for each piece of a message, and a new version of the links |
 |  | [A genesis could name an asset so that its books could not start in PostgreSQL](operations/a-nul-in-an-assets-name.md) | mended | a genesis with a NUL in an asset's name no longer loads |

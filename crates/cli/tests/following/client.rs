@@ -91,6 +91,20 @@ async fn a_venue_that_has_just_confirmed_its_epoch_asks_again_when_the_validator
 }
 
 #[tokio::test]
+#[should_panic(expected = "known issue given-up-seems-pruned")]
+async fn a_read_from_above_the_base_does_not_take_a_hand_over_for_pruning() {
+    let (stage, old) = Stage::start().await;
+    let client = stage.client().await;
+    old.pay(1).idle(50);
+    client.latest_nonce_read(VenueId(0)).await.unwrap();
+    stage.serve(&old.hand_over_at(2, true).idle(1));
+    let read = in_time(client.latest_nonce_read(VenueId(0))).await;
+    assert!(!matches!(read, Err(Error::NotHeld)), "known issue given-up-seems-pruned");
+    let header = read.unwrap().certified.header;
+    assert_eq!((header.epoch(), header.height), (Epoch(1), Height(3)));
+}
+
+#[tokio::test]
 async fn a_receipt_from_the_other_side_of_a_fork_below_the_base_does_not_count() {
     let (stage, lost) = Stage::start().await;
     settle(&stage.venue().await, 1).await.unwrap();
