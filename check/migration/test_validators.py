@@ -163,6 +163,22 @@ def is_killed_after(changes: int, child: subprocess.Popen[bytes], folder: Path) 
     return child.returncode == -9
 
 
+def test_history_outlives_every_disk_of_the_first_release(chain: Consortium) -> None:
+    receipts = chain.pay(0)
+    chain.run("history", "export", "log", "--key", "w0/venue.key", "--until", "now")
+    chain.kill()
+    for v in EVERYONE:
+        shutil.rmtree(chain.home / f"v{v}/data")
+    restore, before = ["history", "restore", "log", "--config", CONFIGS[ARCHIVE]], chain.fingerprint(ARCHIVE)
+    chain.program = chain.today
+    assert (chain.refusal(*restore), chain.fingerprint(ARCHIVE)) == ("migration_needed", before)
+    chain.program = chain.released
+    chain.run(*restore)
+    chain.migrate("--give-up")
+    chain.start()
+    assert chain.pay(0, journal="empty-journal") == receipts
+
+
 def test_localnet_migrates_its_old_folder_unasked(programs: Consortium) -> None:
     home, manifest = programs.home, programs.home / "net/localnet.json"
     (home / "cycle").write_text('{"settle": [[0, -5], [1, 5]]}\n')

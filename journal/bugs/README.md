@@ -226,6 +226,7 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 |  | [A path that dropped full packets stopped every payment, and nothing said so](operations/a-narrow-path-stops-payments.md) | mended | two bytes for each piece of a message, and a new version of the links |
 |  | [A genesis could name an asset so that its books could not start in PostgreSQL](operations/a-nul-in-an-assets-name.md) | mended | a genesis with a NUL in an asset's name no longer loads |
 |  | [A slow reader of the log never learnt why a validator had panicked](operations/a-panic-is-pushed-out-of-the-log.md) | mended | after a panic, other threads that log wait with it, for up to 4 s |
+|  | [A restore before the migration panicked](operations/a-restore-before-the-migration-panicked.md) | mended | none |
 |  | [A checkpoint that only the log needed was put together beside the state](operations/a-second-state-for-the-log.md) | mended | none |
 |  | [SIGTERM during a start did not end a validator with 0](operations/a-signal-during-the-start.md) | mended | none |
 |  | [SIGTERM was ignored while a SIGHUP waited for the genesis](operations/a-stuck-sighup-blocks-sigterm.md) | mended | none |

@@ -132,6 +132,12 @@ fn restore(options: &Restore) -> Result<Restored, Failure> {
         return Err(Failure::new("not_an_archive", message));
     }
     let chain = Arc::new(config.load_chain()?);
+    if chain.is_protocol_9() {
+        let message = "this validator knows only protocol 9, and nothing was added. If the chain has \
+                       been migrated, run `tidewater migrate apply` first. If not, restore with the \
+                       earlier program";
+        return Err(Failure::new("migration_needed", message));
+    }
     let id = validator_of(&chain, &KeyFile::load_for(&config.key_file, &chain)?.public())?;
     // It is opened first, so that it has no file which a running export adds after the check.
     let mut reader = Reader::open(&options.folder, chain.clone(), None)?;
