@@ -81,7 +81,7 @@ impl Client {
         Ok(())
     }
 
-    fn needs_canvass(&self, header: &Header) -> bool {
+    pub(crate) fn needs_canvass(&self, header: &Header) -> bool {
         self.following().is_in_doubt() && self.chain().end_of(header.epoch()).is_none()
     }
 

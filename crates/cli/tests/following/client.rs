@@ -67,6 +67,15 @@ async fn a_journal_keeps_the_receipts_that_stand_and_pays_a_given_up_id_once_mor
 }
 
 #[tokio::test]
+async fn a_journals_receipt_that_seems_new_does_not_vouch_for_its_own_epoch() {
+    let (stage, old) = Stage::start().await;
+    old.run_ahead(1900);
+    settle(&stage.venue().await, 1).await.unwrap();
+    stage.serve(&old.hand_over_at(2, true));
+    assert_eq!(settle(&stage.venue().await, 1).await.unwrap().epoch(), Epoch(1));
+}
+
+#[tokio::test]
 async fn a_running_venue_stops_giving_a_receipt_once_it_is_given_up() {
     let (stage, old) = Stage::start().await;
     let venue = stage.venue().await;

@@ -48,13 +48,15 @@ struct Heights {
     state: State,
     pruned_below: u64,
     is_awaited: bool,
+    ahead_ms: u64,
 }
 
 impl Branch {
     fn new(genesis: &Genesis) -> Self {
         let (chain, state) = (Chain::new(genesis.clone()).unwrap(), State::genesis(genesis));
-        let records = Vec::new();
-        Self(Arc::new(Heights { chain, records, state, pruned_below: 1, is_awaited: false }.into()))
+        let (records, is_awaited) = (Vec::new(), false);
+        let heights = Heights { chain, records, state, pruned_below: 1, is_awaited, ahead_ms: 0 };
+        Self(Arc::new(heights.into()))
     }
 
     fn lock(&self) -> MutexGuard<'_, Heights> {
@@ -117,6 +119,11 @@ impl Branch {
         self.clone()
     }
 
+    /// Stamps later heights as they look to a client whose clock is this slow.
+    pub fn run_ahead(&self, ms: u64) {
+        self.lock().ahead_ms = ms;
+    }
+
     pub fn prune_below(&self, height: u64) {
         self.lock().pruned_below = height;
     }
@@ -152,7 +159,7 @@ impl Branch {
 impl Heights {
     fn add(&mut self, batches: Vec<Batch>) {
         // As on a real chain, a height's time is before that of any client that starts after it.
-        self.add_at(&self.chain.latest(), (wall_clock() - 1).into(), batches);
+        self.add_at(&self.chain.latest(), (wall_clock() + self.ahead_ms - 1).into(), batches);
     }
 
     fn add_at(&mut self, chain: &Chain, time: Time, batches: Vec<Batch>) {

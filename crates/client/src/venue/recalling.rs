@@ -31,7 +31,9 @@ impl Venue {
 
     async fn stands(&self, id: u64, Taker { receipt, .. }: &mut Taker) -> Result<bool, Error> {
         let client = self.client();
-        if !client.can_judge(&mut receipt.certified) {
+        // By a slow clock an old receipt may seem new, and verifying it would confirm its epoch.
+        let is_in_doubt = client.needs_canvass(&receipt.certified.header);
+        if is_in_doubt || !client.can_judge(&mut receipt.certified) {
             client.follow_epochs().await?;
         }
         match client.verify_certificate(&mut receipt.certified).and(receipt.verify_path()) {
