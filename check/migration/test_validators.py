@@ -179,6 +179,19 @@ def test_history_outlives_every_disk_of_the_first_release(chain: Consortium) -> 
     assert chain.pay(0, journal="empty-journal") == receipts
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue a-lost-base-ends-the-chain")
+def test_a_chain_goes_on_from_a_lower_disk_if_its_base_is_lost(chain: Consortium) -> None:
+    chain.await_rounds(20)
+    chain.kill([0])
+    chain.await_rounds(100)
+    chain.kill()
+    chain.migrate("--give-up", validators=[1, 2, 3])
+    chain.run("migrate", "apply", "v1/epochs.json", "--config", CONFIGS[0])
+    for v in (1, 2, 3):
+        shutil.rmtree(chain.home / f"v{v}/data")
+    assert "error" not in chain.attempt("migrate", "all", *CONFIGS, "--give-up")
+
+
 def test_localnet_migrates_its_old_folder_unasked(programs: Consortium) -> None:
     home, manifest = programs.home, programs.home / "net/localnet.json"
     (home / "cycle").write_text('{"settle": [[0, -5], [1, 5]]}\n')

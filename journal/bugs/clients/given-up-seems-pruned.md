@@ -1,7 +1,7 @@
 # A height that was given up seems pruned
 
 **State:** open
-**Cost:** one failed request in each running client, with a code that says not to try again
+**Cost:** none yet
 
 ## How it showed
 
