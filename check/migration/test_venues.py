@@ -1,8 +1,11 @@
 """What the first release's venues and auditors stored goes on, with the same command lines."""
 
+import http.client
 import json
+import shutil
 import sqlite3
-from contextlib import closing
+import subprocess
+from contextlib import closing, suppress
 from typing import Any
 
 from consortium import ARCHIVE, BALANCE, Consortium, until
@@ -94,3 +97,27 @@ def test_an_open_draft_is_read_and_drafted_again_and_paid_once(chain: Consortium
         chain.run("cosign", "settle", "new-draft", *drafter, "--receipts", "new")
     height = chain.run("verify", f"new/0-{5 << 20}.json", "--draft", "new-draft")["height"]
     assert chain.paid(0, min_height=height) == 7
+
+
+def test_a_gateway_that_starts_in_the_outage_learns_what_was_given_up(chain: Consortium) -> None:
+    chain.await_rounds(40)
+    chain.kill([ARCHIVE])
+    chain.pay(0)
+    chain.kill()
+    for v in (1, 2, 3):
+        shutil.rmtree(chain.home / f"v{v}/data")
+    chain.migrate("--give-up")
+    port = chain.first_port + 20
+    gateway = [chain.today, "gateway", *READER, "--journal", "journal", "--listen", f"127.0.0.1:{port}"]
+    chain.children.append(subprocess.Popen(gateway, cwd=chain.home))
+
+    def unfinished() -> Any:
+        with suppress(OSError), closing(http.client.HTTPConnection("127.0.0.1", port)) as connection:
+            token = (chain.home / "journal.token").read_text().strip()
+            connection.request("GET", "/cycles", headers={"Authorization": f"Bearer {token}"})
+            return json.load(connection.getresponse())
+
+    assert until("it answers", unfinished) == {"unfinished": []}
+    chain.start()
+    chain.await_rounds(100)  # It has dialled again by then.
+    assert unfinished() == {"unfinished": ["0"]}

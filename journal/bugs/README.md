@@ -111,6 +111,7 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 |  | [A quick hand-over went unseen for ten seconds](clients/a-quick-hand-over-went-unseen.md) | mended | one more canvass after the connections of `f + 1` validators have ended or been made again |
 |  | [By a slow clock, a given-up receipt vouched for its own epoch](clients/a-receipt-vouched-for-its-own-epoch.md) | mended | none |
 |  | [A large ordered cycle took minutes to repeat without its journal](clients/a-repeated-cycle-was-sent-over-and-over.md) | mended | one read of the venue's leaf, and a lookup for each batch that is paid |
+|  | [A client that started in an outage missed the validators' restart](clients/a-start-in-the-outage-missed-the-restart.md) | mended | none |
 |  | [A large cycle on a thin uplink was part paid, and then stopped](clients/a-thin-uplink-stopped-a-cycle.md) | mended | on a thin uplink a large cycle has no standbys, so a carrier that sits on it costs 2 s for each part |
 |  | [An empty cycle file used up its id](clients/an-empty-file-used-up-its-id.md) | mended | a script that submits empty files on purpose must write one `noop` |
 |  | [An id that had ended seemed open, in other ways in each language](clients/an-ended-id-seems-open.md) | mended | none |
