@@ -1,6 +1,6 @@
 # Checking the tests of protocol 10
 
-An independent check of the tests that changed from `f4be0176` to `f38d9e47`. It was made from the differences, and the authors' lists for
+An independent check of the tests that changed from `f4be0176` to `3f1f50e0`. It was made from the differences, and the authors' lists for
 [time](tests-of-a-time-that-heals.md), [deadlines](tests-that-changed-with-deadlines.md) and [the fetcher](tests-that-changed-with-one-fetcher.md) were held against those.
 So was [the override's](../decisions/104-the-offline-hand-over.md). Mutual TLS, coded parcels and the next core had no list.
 
@@ -99,6 +99,7 @@ Its six new tests all failed. No fault was planted for `damage.rs`, or for the o
 | --- | --- |
 | `a_leader_that_stalls…`, and the simulator's bounds | Not a line changed. The core did. |
 | `liars_requests_leave_room…` | It passes with the same limit, and sweeps now draw that liar too. |
+| `a_draft_from_a_time_that_was_ahead…`, and `a_setback_ends_every_earlier_draft…` | The first failed in CI, and their scene was then changed: the other liars now hold the expired draft too. The test was wrong, since with two of seven cut off the honest holders are `f + 1`, which orders no parcel. No assertion or time changed, and more holders only help the draft to settle. |
 | `odd_lines_are_answered_or_set_aside` | It keeps every line. A replay now shares its original's answer, so a late conflict was added in its place. |
 | `a_decree_fails_past_its_deadline…` | The assertion is the same. Its batch has no deadline, or it would be dropped before the decree was judged. |
 | The fetcher's other tests of pace, and the store's | The same limits or tighter, on real bytes and with more kinds of liar |
@@ -108,5 +109,5 @@ Its six new tests all failed. No fault was planted for `damage.rs`, or for the o
 | `endorsing.rs`; "timestamps never fall", now of pairs; Go's bad input and its net on protocol 9 | The same demand |
 | `surface.sh`, which now forces HTTP/1.1 | It spoke that before. In HTTP/2 `curl` often loses an early refusal, and by its author's trial did so at `a7e4c72`. |
 | `test_old_chain`'s half-paid cycle | Its old chain is now a test chain, so that a proxy can hold batches back. |
-| Mutants and skips | Two mutants went, both with dates. No test is newly ignored. |
+| Mutants and skips | Two mutants went, both with dates. No test is newly ignored. The expected failures `a-lost-base-ends-the-chain` and `given-up-seems-pruned` are new tests of new findings. |
 | All else | New names, formats and messages |
