@@ -65,6 +65,9 @@ The last row syncs nothing, and is only a diagnosis: the shared disk is about al
 
 `sim --preview core --validators 4..=31 --seeds 52000..52245` took 7.4 s of CPU for a seed, on a busy machine. No promise of safety broke. Seed 52078 at 30 waited 1.9 s where 1.89 is allowed, and was not traced.
 
+## Not explained
+In the simulator at 150 with coded parcels, rounds after a crash of `f` took 200 and 250 ms by turns for 8 s, where 165 is usual. The wait of [107](../decisions/107-a-round-waits-briefly-for-its-anchor.md) has not been ruled out.
+
 ## What would gain most
 1. A cheaper change of leader, which stops receipts for 1.2 to 1.4 s.
 2. Fewer syncs before a vertex.

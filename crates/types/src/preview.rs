@@ -16,8 +16,8 @@ use crate::{DecodeError, Reader, Wire};
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(try_from = "Vec<String>", into = "Vec<String>")]
 pub struct Preview {
-    /// The next ordering core, in which no round waits for a fetch. It is about a round
-    /// slower when all is well. See `journal/decisions/096-hosting-the-next-core.md`.
+    /// The next ordering core, in which no round waits for a fetch. It halves the median wait
+    /// among liars, but misses its targets. See `journal/measurements/the-next-core-at-its-gate.md`.
     pub core: bool,
     /// The next data plane, in which venues erasure-code their cycles over carriers drawn by lot,
     /// so that lying carriers cost no time. Overload is fair too. It needs `core`, and validators

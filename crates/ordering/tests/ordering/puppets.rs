@@ -424,3 +424,19 @@ fn a_message_that_names_a_stranger_is_refused_and_crashes_nobody() {
         assert_eq!(subject.faults.len(), 3, "validator {stranger}");
     }
 }
+
+#[test]
+fn a_round_waits_for_its_leaders_vertex_but_not_for_long() {
+    for does_come in [true, false] {
+        let (mut subject, a) = locked();
+        subject.show(&[vertex(1, 4, locking(&a)), vertex(2, 4, locking(&a))]);
+        assert_eq!(subject.last().unwrap().round, Round(4));
+        match does_come {
+            true => subject.hear(0, Message::Vertex(vertex(0, 4, locking(&a)))),
+            false => subject.wait(130),
+        }
+        // A synced vertex leaves at the next step.
+        subject.step();
+        assert_eq!(subject.last().unwrap().round, Round(5));
+    }
+}
