@@ -220,3 +220,13 @@ def test_a_worthless_asset_does_not_read_like_dollars(
     words, _ = confirm_accounts(members, {0: f"0,1,0,{balance},,,,,", 2: "2,0,1,1000005,,,,,"})
     assert not re.search(r"account 0, with 10 ?000\.00 USD", words)
     assert f' "{name}"\n  account 1, with 0.07 USD' in words
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue confirm-hides-the-protocol")
+def test_north_is_shown_that_the_genesis_names_an_old_protocol(members: Workspace) -> None:
+    genesis = assemble(members)
+    shown = []
+    for version in (10, 9):
+        members.write("genesis.toml", genesis.replace("_version = 10", f"_version = {version}"))
+        shown.append(re.sub("Chain id.*", "", members.attempt(CONFIRM).stdout))
+    assert shown[0] != shown[1]
