@@ -222,7 +222,6 @@ def test_a_worthless_asset_does_not_read_like_dollars(
     assert f' "{name}"\n  account 1, with 0.07 USD' in words
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue confirm-hides-the-protocol")
 def test_north_is_shown_that_the_genesis_names_an_old_protocol(members: Workspace) -> None:
     genesis = assemble(members)
     shown = []

@@ -24,7 +24,6 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 |  | [Liars that hold many of a venue's batches can use up its rate limit](mempool/liars-use-up-a-venues-limit.md) | partly mended | all carriers together may send one `venue_window_mb` of a venue's in 64 rounds although it is over its limit; for 1,024 rounds after a lapse a flood gets up to about 20% more in a model, and on a full chain it can have twice as much under way |
 |  | [A venue can put honest carriers in debt by handing the same batch to all of them](mempool/one-batch-indebts-every-carrier.md) | open | none yet |
 |  | [No batch is ordered if every parcel takes seconds longer than a vertex](mempool/slow-parcels-lapse.md) | open | none yet |
-|  | [`genesis confirm` does not show that a genesis names protocol 9](operations/confirm-hides-the-protocol.md) | open | none yet |
 |  | [On the next core, a run of lying leaders outlasts the simulator's bound](ordering/a-stall-outlasts-the-next-cores-bound.md) | open | none yet |
 |  | [A stall of weeks in which rounds go on ended the chain](ordering/stall-uses-up-the-graph.md) | partly mended | memory: a stall of a year adds about 115 rounds to the graph, and none adds more than 352 |
 |  | [One vertex can cite more twins than an answer's sure part holds](ordering/twins-outgrow-the-sure-part.md) | partly mended | none was seen |
@@ -237,6 +236,7 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 |  | [A validator hung when nobody read its log](operations/an-unread-log-hangs-a-validator.md) | mended | a reader that is 1 MiB behind loses lines, a kill loses those still queued, and an exit or a panic waits up to 4 s for a stuck reader |
 |  | [A file's name made `audit` panic](operations/audit-panics-at-a-name.md) | mended | none |
 |  | [Balances and trades were written for any user of the machine to read](operations/balances-that-anyone-may-read.md) | mended | a backup of exported history must run as the user who exports it |
+|  | [`genesis confirm` does not show that a genesis names protocol 9](operations/confirm-hides-the-protocol.md) | mended | none |
 |  | [An export that wrote nothing said that history was exported](operations/export-claims-what-it-lacks.md) | mended | none |
 |  | [A chain with the default set-up could never be exported once it had pruned](operations/no-archive-by-default.md) | mended | up to three validators of a new real chain keep all history, unless their operators say no |
 |  | [`keygen` and `setup` succeeded where the validator could never start](operations/set-up-where-no-start-can-be.md) | mended | a real validator's key cannot be made on a file system with no times of birth, even to be moved later |

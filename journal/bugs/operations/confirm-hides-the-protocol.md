@@ -1,7 +1,7 @@
 # `genesis confirm` does not show that a genesis names protocol 9
 
-**State:** open
-**Cost:** none yet
+**State:** mended
+**Cost:** none
 
 ## How it showed
 An independent check changed each value of a genesis in turn, as a hostile assembler could, in the part `ceremony` of `check/rest.py`. Members were shown 104 of the 105 changes.
@@ -13,8 +13,8 @@ So the members lose a ceremony, and no money.
 ## The cause
 The version became a value of the genesis with protocol 10, since the old chains' files must still be read. The summary was not given a line for it.
 
-## What is left
-All of it. `confirm` should show the version, in words and in JSON, and say that this program cannot start a chain of protocol 9. Until then, read `protocol_version` in the file.
+## The mend
+`confirm` gives the version in JSON. In words, it says so if that is one whose chains this program cannot found.
 
 ## The test
-`test_north_is_shown_that_the_genesis_names_an_old_protocol`, in `check/attacks/test_ceremony.py`, is expected to fail.
+`test_north_is_shown_that_the_genesis_names_an_old_protocol`, in `check/attacks/test_ceremony.py`.

@@ -12,7 +12,7 @@ use tidewater_types::contribution::is_private_api;
 use tidewater_types::state::VenueState;
 use tidewater_types::{
     AccountId, AccountsFile, Asset, AssetId, Chain, Council, Digest, Genesis, MemberNames,
-    Protocol, PublicKey, UsedNonces, ValidatorEntry, amount,
+    Protocol, PublicKey, UsedNonces, ValidatorEntry, Versions, amount,
 };
 
 use super::holdings::Holdings;
@@ -34,6 +34,7 @@ pub struct Summary {
     accounts: u64,
     accounts_file: Option<AccountsFile>,
     open_quota: u64,
+    protocol_version: u32,
     protocol: Protocol,
     /// Empty if they are in a file of accounts that was not given.
     assets: Vec<Supply>,
@@ -105,6 +106,7 @@ impl Summary {
             accounts: genesis.account_count(),
             accounts_file: genesis.accounts_file,
             open_quota: genesis.open_quota,
+            protocol_version: genesis.protocol_version,
             protocol: genesis.protocol,
             assets: genesis.assets.iter().cloned().zip(supplies).map(supply).collect(),
             members,
@@ -116,6 +118,10 @@ impl Summary {
 
     fn write_parameters(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         writeln!(f, "Quota       each venue may open {} accounts or meters", self.open_quota)?;
+        if self.protocol_version != Versions::OURS.protocol {
+            let warning = "this program can migrate such a chain, and CANNOT found one";
+            writeln!(f, "Version     protocol {}: {warning}", self.protocol_version)?;
+        }
         if self.protocol == Protocol::default() {
             return writeln!(f, "Protocol    the default parameters");
         }
