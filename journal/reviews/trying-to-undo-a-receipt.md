@@ -34,7 +34,7 @@ mended those itself, so nobody else has attacked the mends.
 | Two gateways through hand-overs of both kinds | Each event came once, or the cursor failed with `given_up`, but for the faults above. |
 | Twelve drafts among pauses, kills, wrong clocks and a hand-over, twice | Only the one under four slow clocks settled late, which is a stated limit. |
 | Random kills, wipes, clocks and hand-overs, with the venue never stopped: seeds 1 and 2, seven minutes each | 60 hand-overs were made, 21 with one absent, and 27 refused. Each of 1,127 ids was paid once, and is once in the events, the statement and the books. |
-| The same, seed 3 | **It failed before its final comparison:** an old id was `used_before`, so no validator served its height. The run may wipe each of its two archives in turn. The cause is not established. |
+| The same, seed 3 | **It failed before its final comparison:** an old id was `used_before`, and the statement failed with `not_held`. The run had wiped its two archives in turn, ten seconds apart, before either had fetched all history again. A wiped archive passes `/health` before it has. |
 
 Images were made by giving every file one time of birth.
 
