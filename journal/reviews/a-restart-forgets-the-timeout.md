@@ -1,0 +1,29 @@
+# On the next core, a restart forgets the timeout, and liars prolong a stall
+
+**State:** open
+**Cost:** none yet
+
+## How it showed
+[An independent attack](halting-the-next-core.md) took one honest validator down beside `f` abstainers. Heights stop, as they may, and `T` grows to sixteenfold.
+It comes back with a sound disk, so the chain should have its pace within 10 s.
+
+`tidewater-lab measure waylay+outage --preview core --rate 0 --fault-at-s 2 --trace`, with:
+
+| | From its return to the first height |
+| --- | --- |
+| `--validators 10 --away-s 120 --seconds 400`, seed 2 | 102 s. Two honest winners lost their terms, beside four lying ones. |
+| `--validators 16 --away-s 120 --seconds 170`, seeds 0 to 7 | About 4 s in four, 58 s in one, and none in the 57 s that three more ran |
+| `--validators 64 --away-s 388 --seconds 800`, seed 0, timed to return in a liar's term | 37 s. One honest winner lost its term. |
+
+## The cause
+This is from reading. The backoff is neither stored nor learnt from peers, so the validator starts with the base `T`. Each term then lasts 13 to 18 s, which is over its own `8T`, so it never doubles.
+[Decision 090](../decisions/090-a-leader-is-timed-in-rounds-too.md) supposed that all would meet at the ceiling.
+
+It votes 250 ms into each term, and the honest tickets come a beat later, which is now a second. So it [votes for a liar's empty anchor](early-voters-spoil-a-lot.md), and the winner is one vote short.
+By arithmetic that works in `f` terms out of `f + 1`. Our liar did far worse than that at 64, and we do not know why.
+
+## A possible fix
+Derive `T` from what all can see, such as the terms since the last commit. That was not tried.
+
+## The test
+`next_halts::the_chain_goes_on_once_an_honest_winner_follows_a_long_outage`, in [the patch](halting-the-next-core.patch), is expected to fail. The same plan with plain abstainers recovers.
