@@ -1,13 +1,13 @@
 # Trying to halt the next core
 
-An independent attack, with no part in writing the core. It began at `cb689f8e` and ended at `3f1f50e0`, which has the first finding's mend. It took 50 minutes, builds included.
+An independent attack, with no part in writing the core. It began at `cb689f8e` and ended at `3f1f50e0`, which has the first finding's mend. It took an hour, builds included.
 
 **The gate's demand is not met:** it found three things beyond [the design's](../designs/core.md) "Not met". Nothing forked, and no venue was shut out.
 
 | Finding | At 64 validators | State |
 | --- | --- | --- |
 | [One lying leader crashes the honest validators](../bugs/ordering/an-anchor-that-follows-a-stranger.md) | A panic | Mended. The same liar now costs one term. |
-| [A restart forgets the timeout](a-restart-forgets-the-timeout.md) | No height for 37 s after an outage ended, and 102 s at 10 validators | Open |
+| [A restart forgets the timeout](a-restart-forgets-the-timeout.md) | No height for 37, 65 and 312 s after an outage ended | Open |
 | [Early voters spoil an honest winner's term](early-voters-spoil-a-lot.md) | 6.5 s, where a stalling leader costs 1.5 | Open |
 
 [The patch](halting-the-next-core.patch) has the liars and three tests, and applies to `3f1f50e0`. Its new behaviours change what every seed of `sim --preview core` draws, and other tests were not run with it.
@@ -20,7 +20,7 @@ Each is `tidewater-lab measure NAME --preview core --validators 64 --rate 100 --
 | --- | --- | --- |
 | A first anchor follows a stranger's | `stranger --faulty 1 --fault-at-s 0 --seconds 3 --seeds 1` | **A panic,** and 1.7 s after the mend |
 | Wishes go to one region alone | `forestall --seconds 4 --seeds 2` | **6.5 s** |
-| Anchors lie ready for a restarted validator | `waylay+outage`, as on its page | **37 s with no height** |
+| Anchors lie ready for a restarted validator | `waylay+outage`, as on its page | **Up to 312 s with no height** |
 | A leader pins saved-up twins that two hold, and sends the rest bare heads | `lead-hoard --seconds 8`, seeds 1, 2 and 5 | 3.1, 1.8 and 1.8 s. **In the first, the next honest winner lost its term.** |
 | The same at 150 | `--seconds 9`, seeds 1 and 2 | 2.8 s in both, where the target is 2.6 |
 | Two parcels in each slot, each for half of the honest | `KINDS=2 scatter --validators 150 --rate 10000 --fault-at-s 3 --seconds 5 --seeds 3` | 2.0 s under an honest leader, where the target is 1.6 |
@@ -32,10 +32,10 @@ Each is `tidewater-lab measure NAME --preview core --validators 64 --rate 100 --
 | Odd values in every field | `garble+leader --seconds 7 --seeds 1`, and 40 seeds at 10 validators | No panic or broken promise |
 
 `ONLY=1 tidewater-lab sim --preview core --validators 7..=16` mixes these liars with restarts, lost disks and stalls. Seeds 700000 to 700058, with the earlier liars, broke nothing.
-Of 701000 to 701079, seed 701053 waited 2.1 s where 2.04 is allowed. We did not find out why.
+Of 701000 to 701205, two broke `bounded_wait`: 701053 among `forestall` liars, and 701084, which we did not trace. With `--preview core,parcels`, 703000 to 703074 broke nothing.
 
 ## Not tried
-- Real processes, coded parcels, hand-overs, drafts, full load, or a depth above 1.
+- Real processes, a liar aimed at coded parcels, hand-overs, drafts, full load, or a depth above 1.
 - Any new liar aimed at a fork. We read the voter, the certificates and rule 19 against the proof, and found no gap to aim at.
 - A liar aimed at one venue. `scatter` attacks the counting of everyone's acknowledgements.
 - One honest validator that is far from the rest, beyond what the sweeps draw.
