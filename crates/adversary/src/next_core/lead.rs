@@ -24,6 +24,8 @@ pub(super) struct Lead {
     proof: Option<Proof>,
     /// This liar's last anchor of each face, and the state after the last of them that was valid.
     tips: BTreeMap<Face, (Name, Resume)>,
+    /// The round in which it began to save up the liars' vertices.
+    hoards_from: Option<Round>,
 }
 
 impl Lead {
@@ -95,7 +97,10 @@ impl Lead {
             marks.is_some_and(|marks| !is_first || may_open(view.term, previous.rank(), &marks))
         };
         let quorum = pen.epoch.committee().quorum();
-        let fit = pen.liars.iter().chain(view.nearest()).filter(is_fit);
+        let saves = policy == Anchors::Hoarding
+            && round < *self.hoards_from.get_or_insert(round) + PINNABLE_ROUNDS;
+        let saved = if saves { pen.liars & pen.peers() } else { ValidatorSet::EMPTY };
+        let fit = (pen.liars - saved).iter().chain(view.nearest()).filter(is_fit);
         let most = if policy == Anchors::Fair { usize::MAX } else { quorum };
         let parents: ValidatorSet = fit.take(most).collect();
         if parents.len() < quorum {
@@ -111,9 +116,9 @@ impl Lead {
             let owed = if is_first { ValidatorSet::EMPTY } else { before.owed(old) };
             let owed = owed - before.excused(round);
             let wanted = match policy {
-                Anchors::Fair => owed | view.authors(old),
+                Anchors::Fair | Anchors::Hoarding => owed | (view.authors(old) - saved),
                 Anchors::Least => owed | view.authors(old) & pen.liars,
-                Anchors::Cheating | Anchors::None => ValidatorSet::EMPTY,
+                Anchors::Cheating | Anchors::Stranger | Anchors::None => ValidatorSet::EMPTY,
             };
             for author in (parents | (wanted - before.ordered(old))).iter() {
                 let (spent, is_parent) = (&mut spent[author.index()], parents.contains(author));
@@ -136,8 +141,9 @@ impl Lead {
         let pinned = anchor.pins.iter().filter_map(|pin| view.get(pin.round, pin.author, face));
         let pinned = Vec::from_iter(pinned.cloned());
         // Once its chain is invalid, its state stays where it was.
-        let judged =
-            (previous == before.anchor()).then(|| before.extend(&pen.epoch, vertex, &pinned));
+        let is_whole = pinned.iter().map(|it| it.head.pin()).eq(anchor.pins.iter().copied());
+        let follows = previous == before.anchor() && vertex.head.previous() == Some(previous);
+        let judged = (follows && is_whole).then(|| before.extend(&pen.epoch, vertex, &pinned));
         let after = judged.and_then(Result::ok).map_or(before, |commit| commit.resume);
         self.tips.insert(face, (vertex.head.name(), after));
     }

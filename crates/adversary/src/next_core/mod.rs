@@ -8,6 +8,7 @@
 //! Invariant: a liar signs twins only when its tactic says so, since twins get it shunned.
 
 mod author;
+mod garble;
 mod lead;
 mod noise;
 mod pen;
@@ -159,6 +160,13 @@ impl NextLiar {
                 return self.pen.send(to, &wrap(&ordering::Message::Fetched(vertices)).encode());
             }
             Some(ordering::Message::Fetched(_)) if writes => return self.pen.count(to),
+            Some(ordering::Message::Certificates { wishes, mut proof, decision })
+                if tactic.noise == Noise::Garble =>
+            {
+                proof.iter_mut().for_each(garble::pad);
+                let padded = ordering::Message::Certificates { wishes, proof, decision };
+                return self.pen.lie(to, &wrap(&padded));
+            }
             Some(ordering::Message::Twins(_)) => return self.pen.count(to),
             _ => {}
         }

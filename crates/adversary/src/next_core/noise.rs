@@ -63,6 +63,8 @@ impl Noisemaker {
             self.replay = None;
         } else if noise == Noise::Clog {
             self.clog(pen, view);
+        } else if noise == Noise::Scatter {
+            self.scatter(pen, view);
         }
         if pen.now.elapsed >= self.next_wave {
             (self.next_wave, self.waves) = (pen.now.elapsed + WAVE_INTERVAL, self.waves + 1);
@@ -73,9 +75,10 @@ impl Noisemaker {
                 self.hoard.beg(pen);
             }
             match noise {
-                Noise::None | Noise::Clog => {}
+                Noise::None | Noise::Clog | Noise::Scatter => {}
                 Noise::Boast => self.boast(pen, view),
                 Noise::Drain => drain(pen, view),
+                Noise::Garble => super::garble::messages(pen, view),
                 Noise::Forge => self.forge(pen, view),
                 Noise::Flood => self.flood(pen, view),
             }
@@ -104,6 +107,20 @@ impl Noisemaker {
                 pen.victims().iter().skip(turn % 3).step_by(3).collect(),
                 &Message::Parcel(parcel),
             );
+        }
+    }
+
+    /// Twin parcels, each for half of the honest, take up places in the counts.
+    fn scatter(&mut self, pen: &mut Pen, view: &View) {
+        let round = view.frontier + 2;
+        if std::mem::replace(&mut self.clogged, round) < round && !self.light.is_empty() {
+            let (slot, kinds) = (Slot { round, author: pen.config.id }, self.light.len().min(2));
+            for (turn, batch) in self.light.iter().take(kinds).enumerate() {
+                let Config { chain, key, .. } = &pen.config;
+                let parcel = Parcel::sign(chain, key, slot, &[batch.bytes().clone()]);
+                let to = pen.victims().iter().skip(turn).step_by(kinds).collect();
+                pen.lie(to, &Message::Parcel(parcel));
+            }
         }
     }
 

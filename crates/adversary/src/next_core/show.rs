@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use tidewater_node::DelayProfile;
 use tidewater_ordering::{Message, Vertex};
 use tidewater_types::{Round, ValidatorSet, Wire};
 
@@ -40,7 +41,11 @@ pub(super) fn publish(
 ) {
     let (bytes, round) = (wrap(&Message::Vertex(vertex.clone())).encode(), vertex.head.round);
     let (victims, now, timeout) = (pen.victims(), pen.now.elapsed, pen.epoch.params.timeout);
-    let (prompt, late, delay) = if liar_leads(pen, view) {
+    let (prompt, late, delay) = if tactic.show == Show::Pioneers {
+        (pioneers(pen), ValidatorSet::EMPTY, Duration::ZERO)
+    } else if tactic.show == Show::Sleepless && !liar_leads(pen, view) {
+        (ValidatorSet::EMPTY, pioneers(pen), timeout / 3)
+    } else if liar_leads(pen, view) {
         let audience = audience_of_a_liar(tactic.reach, face, pen, view);
         match tactic.rides {
             true => (ValidatorSet::EMPTY, audience, ride.next(round, pen, view)),
@@ -63,13 +68,34 @@ pub(super) fn publish(
             }
             Show::Twins if face == Face::Second => (leader, none),
             Show::Twins if has_turn(round, pen) => (victims - leader, none),
-            Show::All | Show::Mule | Show::Ambush | Show::Twins => (victims, none),
+            Show::Volley if round.0.is_multiple_of(50) => (leader, none),
+            _ => (victims, none),
         };
         (prompt, late, timeout / 8)
     };
     pen.count(victims - prompt);
+    if tactic.reach == Reach::Two && liar_leads(pen, view) {
+        // The rest vote for a bare head, and cannot begin on its pins until they have fetched it.
+        let spends = vertex.anchor.as_ref().is_some_and(|it| (it.parents & pen.liars).len() > 1);
+        if spends {
+            let rest = view.nearest().skip(2).collect();
+            pen.send(rest, &wrap(&Message::Vertex(vertex.plain())).encode());
+            return pen.send(pen.peers() - rest, &bytes);
+        }
+        // With a twin in the slot, no edge says who has the vertex that is pinned.
+        let twin = pen.sign((*vertex.head).clone(), Default::default(), None);
+        pen.send(victims - prompt, &wrap(&Message::Vertex(twin)).encode());
+    }
     pen.send(prompt | pen.liars, &bytes);
     pen.send_at(now + delay, late, &bytes);
+}
+
+/// The honest validators that are nearest to one remote region.
+pub(super) fn pioneers(pen: &Pen) -> ValidatorSet {
+    let (map, mut victims) = (DelayProfile::world(), Vec::from_iter(pen.victims().iter()));
+    victims.sort_by_key(|id| map.one_way(7, id.index()));
+    let enough = pen.epoch.committee().size() / 2 + 1 - pen.liars.len();
+    victims.into_iter().take(enough).collect()
 }
 
 fn audience_of_a_liar(reach: Reach, face: Face, pen: &Pen, view: &View) -> ValidatorSet {
@@ -77,6 +103,8 @@ fn audience_of_a_liar(reach: Reach, face: Face, pen: &Pen, view: &View) -> Valid
     let near: ValidatorSet = view.nearest().take(needed).collect();
     match (reach, face) {
         (Reach::All, _) => pen.victims(),
+        (Reach::Two, _) if view.leader() == Some(pen.config.id) => pen.victims(),
+        (Reach::Two, _) => view.nearest().take(2).collect(),
         (_, Face::First) => near,
         (_, Face::Second) => pen.victims() - near,
     }

@@ -17,6 +17,11 @@ pub(super) enum Ballot {
     Partisan,
     /// It votes for nobody.
     Blank,
+    /// It always wishes, and opens each term with its ticket and an empty first anchor.
+    Early,
+    /// Each vertex is an empty first anchor: of the next term, once anyone wishes for that. It
+    /// hurries nobody.
+    Ready,
 }
 
 /// What a vertex of its own writing acknowledges.
@@ -43,6 +48,12 @@ pub(super) enum Show {
     Ambush,
     /// All get one twin, and the leader a full one. The liars take turns, since each is then shunned.
     Twins,
+    /// All, but for a round now and then in which only the leader gets any liar's.
+    Volley,
+    /// A few in one region, whoever leads.
+    Pioneers,
+    /// The same few, too late to hurry their rounds.
+    Sleepless,
 }
 
 /// What a lying leader's anchors are.
@@ -54,6 +65,10 @@ pub(super) enum Anchors {
     Least,
     /// It pins nothing but its parents, so its anchors are soon invalid.
     Cheating,
+    /// Its first anchor follows one whose author is no validator.
+    Stranger,
+    /// It pins no other liar for as long as a pin can wait, and then all that it has.
+    Hoarding,
     /// It keeps its seat with pings for as long as it can, and makes none.
     None,
 }
@@ -64,6 +79,8 @@ pub(super) enum Reach {
     All,
     /// Only as many as a quorum needs. The furthest must fetch everything.
     Starve,
+    /// All get the anchors. The rest go only to the two whose holds a proof needs.
+    Two,
     /// Those get one chain, with the liars' votes and locks for it, and the furthest get another.
     Split,
 }
@@ -76,9 +93,12 @@ pub(super) enum Noise {
     Boast,
     /// Light parcels that too few get for any to be ordered, so that all go on acknowledging them.
     Clog,
+    /// The same, with a twin for half of the victims.
+    Scatter,
     /// As many small requests for vertices as its victims will answer.
     Drain,
     Forge,
+    Garble,
     Flood,
 }
 
@@ -146,6 +166,26 @@ impl Tactic {
             Behaviour::LeadTwins => Self { reach: Reach::Split, ..heavy },
             Behaviour::LeadCheat => Self { anchors: Anchors::Cheating, ..hostile },
             Behaviour::LeadStall => Self { anchors: Anchors::None, ..hostile },
+            Behaviour::Stranger => Self { anchors: Anchors::Stranger, ..hostile },
+            Behaviour::Volley => Self { show: Show::Volley, ..hostile },
+            Behaviour::Forestall => {
+                let (ballot, show) = (Ballot::Early, Show::Pioneers);
+                Self { ballot, show, anchors: Anchors::None, ..hostile }
+            }
+            Behaviour::Scatter => Self { noise: Noise::Scatter, ..Self::of(Behaviour::LeadCensor) },
+            Behaviour::LeadHoard => {
+                let noise = Noise::Boast;
+                Self {
+                    anchors: Anchors::Hoarding,
+                    reach: Reach::Two,
+                    show: Show::Nobody,
+                    noise,
+                    ..heavy
+                }
+            }
+            Behaviour::Rouse => Self { show: Show::Sleepless, ..heavy },
+            Behaviour::Garble => Self { noise: Noise::Garble, helps: true, ..hostile },
+            Behaviour::Waylay => Self { ballot: Ballot::Ready, anchors: Anchors::None, ..hostile },
             other => panic!("`{other}` has no tactic on the next core"),
         }
     }

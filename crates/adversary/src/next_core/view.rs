@@ -85,6 +85,21 @@ impl View {
         }
     }
 
+    /// Enters the next term as soon as the liars' wishes, which they have signed up to `last`, make
+    /// a majority with the honest ones.
+    pub fn foresee_term(&mut self, last: Round, pen: &Pen) {
+        let has_enough = |(_, row): (_, &Row)| {
+            let heads = row.vertices.values().map(|vertex| &vertex.head);
+            let wishes =
+                heads.filter(|it| row.wishers.contains(it.author) && it.marks.term == self.term);
+            wishes.count() + pen.liars.len() > pen.epoch.committee().size() / 2
+        };
+        if self.rows.range(..=last).any(has_enough) {
+            self.term += 1;
+            (self.voted, self.drawn, self.lowest) = Default::default();
+        }
+    }
+
     /// The liars know the map of `internet`. On any other network it is merely an order they share.
     fn take_bearings(&mut self, pen: &Pen) {
         if let Some(leader) = self.leader().filter(|it| self.by_distance.0 != Some(*it)) {
