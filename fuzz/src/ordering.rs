@@ -36,8 +36,14 @@ pub struct Run {
 
 pub fn start(id: u16, resume: Resume, records: Vec<Bytes>) -> Result<Core, DecodeError> {
     let serving = tidewater_types::Budget::new(1 << 20, 2 << 20);
-    let config =
-        Config { epoch: EPOCH.clone(), id: ValidatorId(id), key: key(id), salt: SALT, serving };
+    let config = Config {
+        epoch: EPOCH.clone(),
+        id: ValidatorId(id),
+        key: key(id),
+        salt: SALT,
+        serving,
+        patience: std::time::Duration::from_secs(2),
+    };
     Core::new(config, Recovered { resume, records, is_lost: false }, Duration::ZERO)
 }
 

@@ -57,6 +57,8 @@ pub struct Config {
     pub salt: [u8; 8],
     /// The bytes that each peer may be sent in answer to its requests.
     pub serving: Budget,
+    /// How long a start waits for the rest, once a quorum has answered its challenge.
+    pub patience: Duration,
 }
 
 /// What a core starts from.
@@ -197,6 +199,34 @@ pub enum Standing {
     Voting,
 }
 
+/// Why a validator wishes for the next term (rule 14).
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Complaint {
+    /// An anchor has not come.
+    LateAnchor,
+    /// A quorum has not committed an old round.
+    LateCommit,
+    /// Its lock has stopped rising.
+    NoProof,
+    /// It has heard nothing from the leader.
+    Silence,
+    /// The term has had a raised `T` for long enough.
+    Expiry,
+}
+
+impl Complaint {
+    /// Its name in a validator's status.
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::LateAnchor => "late_anchor",
+            Self::LateCommit => "late_commit",
+            Self::NoProof => "no_proof",
+            Self::Silence => "silence",
+            Self::Expiry => "expiry",
+        }
+    }
+}
+
 /// A snapshot for the operator and for tests.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Status {
@@ -210,6 +240,8 @@ pub struct Status {
     pub term: u64,
     /// Whom it takes for the leader.
     pub leader: Option<ValidatorId>,
+    /// Why its last vertex wished for the next term, if it did.
+    pub wish: Option<Complaint>,
     /// The last anchor that it has committed.
     pub committed: Rank,
     /// That anchor's height.

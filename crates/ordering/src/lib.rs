@@ -35,8 +35,8 @@ mod voter;
 pub use certificate::{Decision, Proof, Wishes, locked_round, may_open, proved_round};
 pub use history::Resume;
 pub use host::{
-    Commit, Config, Epoch, Fault, Outlook, Output, Params, Parent, Payload, Recovered, Standing,
-    Status, SyncToken, Traffic,
+    Commit, Complaint, Config, Epoch, Fault, Outlook, Output, Params, Parent, Payload, Recovered,
+    Standing, Status, SyncToken, Traffic,
 };
 pub use machine::Core;
 pub use message::{Message, Progress, Record, Want};

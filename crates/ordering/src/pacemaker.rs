@@ -10,7 +10,7 @@ use std::time::Duration;
 use tidewater_types::Round;
 
 use crate::tuning::{MAX_BACKOFF, MAX_UNCERTIFIED};
-use crate::{Epoch, Params, Rank};
+use crate::{Complaint, Epoch, Params, Rank};
 
 /// Every wait in the core is one of these fractions of `T`.
 #[derive(Clone, Copy)]
@@ -78,7 +78,7 @@ pub(crate) struct Pacemaker {
     leader_heard_at: Duration,
     /// Since when something has waited to be ordered. With `None` the chain is idle.
     awake_since: Option<Duration>,
-    is_wishing: bool,
+    pub(crate) wish: Option<Complaint>,
 }
 
 impl Pacemaker {
@@ -114,7 +114,7 @@ impl Pacemaker {
 
     /// Rests the timers, or starts them afresh. They do not rest while they have a complaint.
     pub(crate) fn set_busy(&mut self, is_busy: bool, now: Duration) {
-        if !(is_busy || self.is_wishing || self.backoff > 0) {
+        if !(is_busy || self.wish.is_some() || self.backoff > 0) {
             self.awake_since = None;
         } else if self.is_idle() {
             self.awake_since = Some(now);
@@ -129,7 +129,7 @@ impl Pacemaker {
 
     /// Times the term from now, as when this validator may first sign.
     pub(crate) fn begin(&mut self, now: Duration, last_signed: Round) {
-        (self.entered, self.is_wishing) = ((now, last_signed), false);
+        (self.entered, self.wish) = ((now, last_signed), None);
         (self.first_due, self.locked) = (None, None);
         self.hear_leader(now);
     }
@@ -180,26 +180,29 @@ impl Pacemaker {
         }
         // A lying leader could keep a raised `T` for good by being just slow enough.
         let has_expired = self.backoff > 0 && self.in_term(now) > 16 * self.wait(Wait::Commit);
-        self.is_wishing = has_expired || self.is_late(reading, now, self.backoff);
+        self.wish =
+            self.complain(reading, now, self.backoff).or(has_expired.then_some(Complaint::Expiry));
 
-        if self.backoff == 0 || !reading.is_settled || self.is_late(reading, now, self.backoff - 1)
+        if self.backoff == 0
+            || !reading.is_settled
+            || self.complain(reading, now, self.backoff - 1).is_some()
         {
             self.slow_round = reading.round;
         } else if reading.round > self.slow_round + 8 * self.params.commit_rounds() {
             (self.backoff, self.slow_round) = (self.backoff - 1, reading.round);
         }
         push_bounded(&mut self.uncommitted, (reading.round, now));
-        self.is_wishing
+        self.wish.is_some()
     }
 
-    /// Whether the leader would be too late if `T` had doubled `backoff` times.
-    fn is_late(&self, reading: &Reading, now: Duration, backoff: u32) -> bool {
+    /// How the leader would be too late if `T` had doubled `backoff` times.
+    fn complain(&self, reading: &Reading, now: Duration, backoff: u32) -> Option<Complaint> {
         let limit = |wait| self.params.wait(wait) * (1 << backoff);
         let awaited = self.excused.max(reading.anchored.unwrap_or_default()) + 1;
         if self.quorum_at(awaited).is_some_and(|at| now > at + limit(Wait::Lateness)) {
-            return true;
+            return Some(Complaint::LateAnchor);
         }
-        let Some(awake_since) = self.awake_since else { return false };
+        let awake_since = self.awake_since?;
         let (rounds, (entered_at, entered_round)) = (self.params.commit_rounds(), self.entered);
         let is_overdue = self.uncommitted.front().is_some_and(|&(round, signed_at)| {
             let since = signed_at.max(awake_since).max(entered_at + limit(Wait::Grace));
@@ -210,9 +213,10 @@ impl Pacemaker {
         let has_stopped = self.locked.is_some_and(|(_, at, round)| {
             now > at.max(awake_since) + limit(Wait::Grace) && reading.round > round + rounds / 2
         });
-        is_overdue
-            || has_stopped
-            || reading.is_settled && now > self.leader_heard_at + limit(Wait::Silence)
+        let is_silent = reading.is_settled && now > self.leader_heard_at + limit(Wait::Silence);
+        (is_silent.then_some(Complaint::Silence))
+            .or(has_stopped.then_some(Complaint::NoProof))
+            .or(is_overdue.then_some(Complaint::LateCommit))
     }
 }
 

@@ -14,7 +14,6 @@ use std::time::Duration;
 use tidewater_types::{Committee, Domain, Round, ValidatorId, ValidatorSet};
 
 use crate::certificate::kth_highest;
-use crate::tuning::START_PATIENCE;
 
 const CHALLENGE: Domain = Domain::new("tidewater/ordering-challenge");
 
@@ -73,11 +72,11 @@ impl Rejoin {
 
     /// Clears a validator whose disk looks sound. An old image looks sound too, and the quickest
     /// quorum may be as old, so the others get a while to show a later head.
-    pub(crate) fn try_clear(&mut self, now: Duration) -> bool {
+    pub(crate) fn try_clear(&mut self, now: Duration, patience: Duration) -> bool {
         let Stage::Starting(until) = self.stage else { return false };
         let heard = self.answered.len() + 1;
         if heard >= self.committee.quorum() {
-            let until = until.unwrap_or(now + START_PATIENCE);
+            let until = until.unwrap_or(now + patience);
             let is_done = heard == self.committee.size() || now >= until;
             self.stage = if is_done { Stage::Cleared } else { Stage::Starting(Some(until)) };
         }

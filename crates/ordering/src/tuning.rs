@@ -1,8 +1,6 @@
 //! Every tuning number, beside the five of [`crate::Params`] and the format's [`crate::EDGES`].
 //! Times are fractions of `T`, and are given where they are used, in `pacemaker.rs`.
 
-use std::time::Duration;
-
 use tidewater_types::{Committee, ValidatorSet};
 
 use crate::{Config, Epoch, Fault};
@@ -20,8 +18,6 @@ pub(crate) const SUSPICION_ROUNDS: u64 = 20_000;
 pub const MAX_UNCERTIFIED: u64 = 256;
 /// `T` doubles at most this often. With no ceiling, validators whose `T` differ might never agree.
 pub(crate) const MAX_BACKOFF: u32 = 6;
-/// How long a start waits for the rest, once a quorum has answered its challenge.
-pub(crate) const START_PATIENCE: Duration = Duration::from_secs(2);
 /// The most bytes of a peer's unused anchors to keep, and of one answer to it.
 pub(crate) const PEER_BYTES: usize = 512 << 10;
 

@@ -5,6 +5,7 @@ mod html;
 mod merge;
 mod summary;
 mod targets;
+mod terms;
 mod waits;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -132,6 +133,7 @@ struct Report {
     catch_up_s: Vec<Option<f64>>,
     duplicate_share: Option<f64>,
     terms: Option<u64>,
+    ended_terms: Vec<terms::Ending>,
     violations: Vec<Violation>,
     unchecked: Vec<String>,
     targets: Vec<Target>,
@@ -219,6 +221,7 @@ impl Report {
             catch_up_s: venues.catch_ups.iter().map(|catch_up| catch_up.seconds).collect(),
             duplicate_share: duplicates.is_finite().then(|| round(duplicates, 4)),
             terms: venues.protocol.get("terms").map(|it| (it.rate() * timed_s).round() as u64),
+            ended_terms: terms::endings(&venues.ended_terms, scenario, timed_ms.end),
             violations: merged.violations.clone().into_vec(),
             unchecked: merged.unchecked.clone(),
             targets: Vec::new(),

@@ -195,8 +195,11 @@ impl Venues {
                 &mut evidence,
             );
         }
-        for (name, tally) in counters.join_all().await.into_iter().flatten().flatten() {
-            *record.protocol.entry(name).or_default() += tally;
+        for (counters, ended) in counters.join_all().await.into_iter().flatten() {
+            for (name, tally) in counters {
+                *record.protocol.entry(name).or_default() += tally;
+            }
+            record.ended_terms.extend(ended);
         }
 
         eprintln!("checking {} receipts", evidence.receipts.len());

@@ -13,7 +13,7 @@ use tokio::sync::watch;
 
 use super::Outlook;
 use crate::check::{Evidence, HeldReceipt, Lookup, Read};
-use crate::record::{CatchUp, Tally};
+use crate::record::{CatchUp, EndedTerm, Tally};
 
 const READ_EVERY_MS: u64 = 1000;
 /// Just after a return is when a read is likeliest to go backwards.
@@ -47,6 +47,8 @@ struct Status {
     phase: String,
     round: u64,
     term: Option<u64>,
+    #[serde(default)]
+    ended_terms: Vec<EndedTerm>,
     proposed_round: u64,
     certified_height: u64,
     proposals: u64,
@@ -183,8 +185,12 @@ impl Probe {
     }
 }
 
-/// How far one validator's counters moved in the timed part, if it is running at the end of it.
-pub async fn counters(id: ValidatorId, outlook: Arc<Outlook>) -> Option<BTreeMap<String, Tally>> {
+/// How far one validator's counters moved in the timed part, and which terms it left, if it is
+/// running at the end of it.
+pub async fn counters(
+    id: ValidatorId,
+    outlook: Arc<Outlook>,
+) -> Option<(BTreeMap<String, Tally>, Vec<EndedTerm>)> {
     let (timed, validator) = (outlook.run.timed(), outlook.validator(id));
     outlook.clock.reach(timed.start).await;
     let first = status(&validator).await;
@@ -232,5 +238,6 @@ pub async fn counters(id: ValidatorId, outlook: Arc<Outlook>) -> Option<BTreeMap
         let term = |status: &Status| status.term.unwrap_or_default();
         counters.extend(first.term.map(|_| moved("terms", &term, first, timed.start)));
     }
-    Some(counters)
+    let ended = last.ended_terms.into_iter().filter(|it| it.ago_ms <= timed.end - timed.start);
+    Some((counters, ended.collect()))
 }

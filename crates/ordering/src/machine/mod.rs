@@ -213,6 +213,7 @@ impl Core {
             quorum_round: self.graph.quorum_round,
             term: self.voter.term(),
             leader: self.leader,
+            wish: self.pacemaker.wish,
             committed: self.committed.rank(),
             height: self.committed.height(),
             timeout: self.pacemaker.wait(Wait::Commit),

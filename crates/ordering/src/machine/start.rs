@@ -163,7 +163,7 @@ impl Core {
         match self.rejoin.stage {
             Stage::Cleared => return,
             Stage::Starting(_) => {
-                if !self.rejoin.try_clear(self.now) {
+                if !self.rejoin.try_clear(self.now, self.config.patience) {
                     return;
                 }
             }

@@ -36,6 +36,7 @@ impl Subject {
             key: key(3),
             salt: [0; 8],
             serving: serving(),
+            patience: ms(2000),
         };
         let recovered = Recovered { resume: Resume::default(), records: log.clone(), is_lost };
         let core = Core::new(config, recovered, Duration::ZERO).unwrap();

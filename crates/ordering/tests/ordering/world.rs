@@ -160,7 +160,14 @@ impl World {
         let is_lost = node.is_lost && last.is_none();
         let recovered = Recovered { records: kept.collect(), resume, is_lost };
         let (epoch, salt) = (self.epoch.clone(), self.rng.random());
-        let config = Config { epoch, id: id(at), key: key(at), salt, serving: serving() };
+        let config = Config {
+            epoch,
+            id: id(at),
+            key: key(at),
+            salt,
+            serving: serving(),
+            patience: ms(2000),
+        };
         node.core = Some(Core::new(config, recovered, self.now).unwrap());
         (0..self.nodes.len()).filter(|&peer| peer != at).for_each(|peer| self.link(at, peer));
         self.wake(at, self.now);

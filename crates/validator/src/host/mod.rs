@@ -99,7 +99,8 @@ impl Host {
         let epoch = Epoch { chain: chain.clone(), first_leader: None, params };
         let Config { id, key, salt, .. } = config.clone();
         let serving = config.tuning.serving.for_one_of(chain.committee());
-        let own = ordering::Config { epoch, id, key, salt, serving };
+        let patience = config.tuning.hear_all_within;
+        let own = ordering::Config { epoch, id, key, salt, serving, patience };
         let core = ordering::Core::new(own, recovered, cx.now)
             .expect("the log's checksums cover what the core wrote");
         if core.status().standing == Standing::Forgotten {
@@ -226,8 +227,11 @@ impl Host {
             warn_of_forgetting();
         }
         if self.standing.term > before.term {
-            tracing::debug!(term = self.standing.term, "entered a term");
+            let ordering::Status { leader, wish, .. } = before;
+            tracing::debug!(term = self.standing.term, after = ?leader, ?wish, "entered a term");
+            self.shown.end_term(&before, cx.now);
         }
+        self.shown.now = cx.now;
         if self.top() > before.quorum_round {
             tracing::debug!(round = %self.top(), "quorum");
             self.rose_at = cx.now;

@@ -1,14 +1,16 @@
 //! What the operator is shown of the next core.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
 
-use tidewater_ordering::{Commit, Core, Standing};
+use tidewater_ordering::{self as ordering, Commit, Complaint, Core, Standing};
 use tidewater_types::{Committee, Round, Slot, ValidatorId, Wire};
 
 use crate::peers::Peers;
-use crate::{PeerStatus, Phase, RoundStatus, Status};
+use crate::{EndedTerm, PeerStatus, Phase, RoundStatus, Status};
 
 const ROUNDS_SHOWN: u64 = 24;
+const TERMS_SHOWN: usize = 16;
 const LARGEST_SHOWN_WITH_PARENTS: usize = 16;
 
 /// What has happened since this start. It is shown, and decides nothing.
@@ -21,9 +23,23 @@ pub(super) struct Shown {
     skipped: u64,
     /// The authors of the latest committed anchors.
     anchors: BTreeMap<Round, ValidatorId>,
+    /// The last terms that it left, each with the time at which it did.
+    terms: VecDeque<(EndedTerm, Duration)>,
+    /// The time of the core's last step.
+    pub(super) now: Duration,
 }
 
 impl Shown {
+    /// Takes the core's last status in a term that it has now left.
+    pub(super) fn end_term(&mut self, last: &ordering::Status, now: Duration) {
+        if self.terms.len() == TERMS_SHOWN {
+            self.terms.pop_front();
+        }
+        let wish = last.wish.map(Complaint::name);
+        self.terms
+            .push_back((EndedTerm { term: last.term, leader: last.leader, wish, ago_ms: 0 }, now));
+    }
+
     /// Takes a commit, and the round of the anchor before it.
     pub(super) fn count(&mut self, commit: &Commit, before: Round) {
         let round = commit.resume.rank().round;
@@ -74,6 +90,10 @@ impl Shown {
         let evidence = held.twins().map(|twins| {
             (Slot { round: twins.first.round, author: twins.first.author }, twins.encode())
         });
+        let ended = |&(term, at): &(EndedTerm, Duration)| EndedTerm {
+            ago_ms: (self.now - at).as_millis() as u64,
+            ..term
+        };
         *status = Status {
             phase: match core.standing {
                 Standing::Starting => Phase::Starting,
@@ -82,6 +102,7 @@ impl Shown {
             },
             round: core.quorum_round,
             term: Some(core.term),
+            ended_terms: self.terms.iter().map(ended).collect(),
             proposals: self.proposals,
             proposal_overhead_bytes: self.proposal_bytes,
             anchors_committed: self.committed,
