@@ -52,27 +52,28 @@ fn distinct_marks(committee: Committee, heads: &[SignedHead]) -> Option<Vec<Mark
     heads.iter().all(is_new).then(|| heads.iter().map(|head| head.marks).collect())
 }
 
-/// A majority's wishes of one term and one round, which open the next term.
+/// What opens a term: a majority's wishes for it, all of one round, or `f + 1` heads that have
+/// reached it.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Wishes {
-    /// The heads that wish.
+    /// The term that they open.
+    pub term: u64,
+    /// The heads.
     pub heads: Vec<SignedHead>,
 }
-wire_struct!(Wishes { heads[MAX_VALIDATORS] });
+wire_struct!(Wishes { term, heads[MAX_VALIDATORS] });
 
 impl Wishes {
-    /// The term that they open.
-    pub fn term(&self) -> u64 {
-        self.heads.first().map_or(0, |head| head.marks.term.saturating_add(1))
-    }
-
     /// Whether they meet rule 15.
     pub fn is_sound(&self, committee: Committee) -> bool {
-        let agrees = |head: &SignedHead| {
-            head.marks.wish && head.name().rank() == self.heads[0].name().rank()
+        let Some(marks) = distinct_marks(committee, &self.heads) else { return false };
+        let wishes = |head: &SignedHead| {
+            head.marks.wish
+                && head.marks.term.checked_add(1) == Some(self.term)
+                && head.round == self.heads[0].round
         };
-        distinct_marks(committee, &self.heads).is_some_and(|all| all.len() >= majority(committee))
-            && self.heads.iter().all(agrees)
+        marks.len() >= majority(committee) && self.heads.iter().all(wishes)
+            || marks.len() >= committee.one_honest() && marks.iter().all(|it| it.term >= self.term)
     }
 }
 

@@ -4,12 +4,14 @@
 //! A leader can hardly slow the rounds, since the honest make a quorum without it. So each limit
 //! on a leader is in rounds as well as in time, and neither a stall nor a slow network ends a term.
 
+use std::cmp::Reverse;
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use tidewater_types::Round;
+use tidewater_types::{Committee, Round};
 
-use crate::tuning::{MAX_BACKOFF, MAX_UNCERTIFIED};
+use crate::certificate::{kth_highest, majority};
+use crate::tuning::{MAX_BACKOFF, MAX_UNCERTIFIED, UNLIKELY_RUN};
 use crate::{Complaint, Epoch, Params, Rank};
 
 /// Every wait in the core is one of these fractions of `T`.
@@ -17,10 +19,12 @@ use crate::{Complaint, Epoch, Params, Rank};
 pub(crate) enum Wait {
     /// How long a leader waits for parents that it trusts, and how often claims are looked at.
     Patience = 12,
-    /// How long a leader may be silent, and how long tickets are gathered before the first vote.
+    /// How long a leader may be silent.
     Silence = 6,
-    /// How late an anchor may be, how long a new term is spared, and how soon a vertex is repeated.
+    /// How late an anchor may be, and how soon a vertex is repeated.
     Lateness = 4,
+    /// How long tickets are waited for, and a new term is spared. A later vertex is a straggler.
+    Lot = 3,
     /// How long proofs may stop, and how long a leader waits for anything at all.
     Grace = 2,
     /// How long a round may stay uncommitted.
@@ -58,13 +62,16 @@ pub(crate) struct Pacemaker {
     params: Params,
     max_faulty: u32,
     /// How many times `T` has doubled.
-    backoff: u32,
+    pub(crate) backoff: u8,
     /// How many terms in a row lasted under `8T`.
     brief_terms: u32,
-    /// When this validator entered its term, and the last round that it had signed then.
-    entered: (Duration, Round),
-    /// The round by which the term's first anchor is due, once a quorum is in the term.
-    first_due: Option<Round>,
+    /// Whether a vertex has come so late in this term that a longer `T` might help.
+    has_straggler: bool,
+    entered_at: Duration,
+    /// When it first saw a quorum in its term. Until then it neither votes nor complains.
+    opened_at: Option<Duration>,
+    /// The time and round from which the leader could have begun.
+    started: (Duration, Round),
     /// No anchor of this round or below is waited for.
     excused: Round,
     /// The last round in which half of `T` would have been too little.
@@ -86,7 +93,7 @@ impl Pacemaker {
         Self {
             params: epoch.params,
             max_faulty: epoch.committee().max_faulty() as u32,
-            entered: (now, Round(0)),
+            entered_at: now,
             leader_heard_at: now,
             awake_since: Some(now),
             ..Self::default()
@@ -104,8 +111,8 @@ impl Pacemaker {
         self.params.beat * if is_lagging { 1 << self.backoff } else { 1 }
     }
 
-    pub(crate) fn in_term(&self, now: Duration) -> Duration {
-        now.saturating_sub(self.entered.0)
+    fn in_term(&self, now: Duration) -> Duration {
+        now.saturating_sub(self.entered_at)
     }
 
     pub(crate) fn is_idle(&self) -> bool {
@@ -128,31 +135,81 @@ impl Pacemaker {
     }
 
     /// Times the term from now, as when this validator may first sign.
-    pub(crate) fn begin(&mut self, now: Duration, last_signed: Round) {
-        (self.entered, self.wish) = ((now, last_signed), None);
-        (self.first_due, self.locked) = (None, None);
+    pub(crate) fn begin(&mut self, now: Duration) {
+        (self.entered_at, self.has_straggler) = (now, false);
+        (self.opened_at, self.locked, self.wish) = (None, None, None);
         self.hear_leader(now);
     }
 
     /// Leaves a term. However many terms that skips, it counts as one.
-    pub(crate) fn leave_term(&mut self, now: Duration, last_signed: Round) {
+    pub(crate) fn leave_term(&mut self, now: Duration) {
         let was_brief = self.in_term(now) < 8 * self.wait(Wait::Commit);
         self.brief_terms = if was_brief { self.brief_terms + 1 } else { 0 };
-        // Beyond eightfold, a run of lying leaders is likelier than a slow network.
+        // A longer `T` is also longer for a lying leader.
         let enough = match self.backoff {
+            _ if !self.has_straggler => UNLIKELY_RUN << (2 * self.backoff),
             0 => 2,
             1 | 2 => 1,
             _ => 2 * self.max_faulty + 2,
         };
         if self.brief_terms >= enough {
-            (self.backoff, self.brief_terms) = ((self.backoff + 1).min(MAX_BACKOFF), 0);
+            self.raise(self.backoff + 1);
         }
-        self.begin(now, last_signed);
+        self.begin(now);
+    }
+
+    fn raise(&mut self, backoff: u8) {
+        if backoff > self.backoff {
+            (self.backoff, self.brief_terms) = (backoff.min(MAX_BACKOFF), 0);
+        }
+    }
+
+    /// Rule 17: takes the backoffs of those who are in the term. So a restart forgets nothing.
+    pub(crate) fn adopt(
+        &mut self,
+        committee: Committee,
+        backoffs: Vec<u8>,
+        is_settled: bool,
+        now: Duration,
+    ) {
+        if !is_settled || self.is_spared(now) {
+            self.raise(kth_highest(committee.one_honest(), backoffs).unwrap_or_default());
+        } else if let Some(Reverse(most)) =
+            kth_highest(majority(committee), backoffs.into_iter().map(Reverse))
+        {
+            self.backoff = self.backoff.min(most);
+        }
     }
 
     /// A quorum is in the term, and none of the honest is past `frontier` by more than a round.
-    pub(crate) fn see_quorum_in_term(&mut self, frontier: Round) {
-        self.first_due.get_or_insert(frontier + 1 + self.params.depth);
+    pub(crate) fn open(&mut self, now: Duration, frontier: Round) {
+        if self.opened_at.is_none() {
+            self.opened_at = Some(now);
+            self.spare(now, frontier);
+        }
+    }
+
+    /// Starts the leader's time afresh.
+    pub(crate) fn spare(&mut self, now: Duration, frontier: Round) {
+        self.started = (now, frontier);
+    }
+
+    fn is_spared(&self, now: Duration) -> bool {
+        self.opened_at.is_none() || now < self.started.0 + self.wait(Wait::Lot)
+    }
+
+    /// Whether the wait for tickets is over, given when anyone who has yet to enter the term was
+    /// last heard. Silence shows a validator to be down only while the chain is awake.
+    pub(crate) fn has_gathered(&self, heard_at: Option<Duration>, now: Duration) -> bool {
+        let Some(opened_at) = self.opened_at else { return false };
+        let since = heard_at.map(|at| at.max(self.awake_since.unwrap_or(now)).min(opened_at));
+        since.is_none_or(|since| now >= since + self.wait(Wait::Lot))
+    }
+
+    /// A vertex of `round` has come from its author.
+    pub(crate) fn see_vertex(&mut self, round: Round, now: Duration) {
+        self.has_straggler |=
+            self.quorum_at(round).is_some_and(|at| now > at + self.wait(Wait::Lot));
     }
 
     pub(crate) fn see_quorum(&mut self, round: Round, now: Duration) {
@@ -173,9 +230,8 @@ impl Pacemaker {
         if self.locked.map(|(lock, ..)| lock) != reading.lock {
             self.locked = reading.lock.map(|lock| (lock, now, reading.round));
         }
-        let is_opening =
-            reading.anchored.is_none() && self.first_due.is_none_or(|due| reading.round <= due);
-        if is_opening || self.in_term(now) < self.wait(Wait::Lateness) {
+        let first_due = self.started.1 + 1 + self.params.depth;
+        if self.is_spared(now) || reading.anchored.is_none() && reading.round <= first_due {
             self.excused = self.quorums.back().map(|(round, _)| *round).unwrap_or_default();
         }
         // A lying leader could keep a raised `T` for good by being just slow enough.
@@ -196,22 +252,22 @@ impl Pacemaker {
     }
 
     /// How the leader would be too late if `T` had doubled `backoff` times.
-    fn complain(&self, reading: &Reading, now: Duration, backoff: u32) -> Option<Complaint> {
+    fn complain(&self, reading: &Reading, now: Duration, backoff: u8) -> Option<Complaint> {
         let limit = |wait| self.params.wait(wait) * (1 << backoff);
+        self.opened_at?;
         let awaited = self.excused.max(reading.anchored.unwrap_or_default()) + 1;
         if self.quorum_at(awaited).is_some_and(|at| now > at + limit(Wait::Lateness)) {
             return Some(Complaint::LateAnchor);
         }
-        let awake_since = self.awake_since?;
-        let (rounds, (entered_at, entered_round)) = (self.params.commit_rounds(), self.entered);
+        let timed_from = self.awake_since?.max(self.started.0 + limit(Wait::Lot));
+        let rounds = self.params.commit_rounds();
         let is_overdue = self.uncommitted.front().is_some_and(|&(round, signed_at)| {
-            let since = signed_at.max(awake_since).max(entered_at + limit(Wait::Grace));
-            now > since + limit(Wait::Commit)
-                && reading.round > round.max(entered_round + rounds / 2) + rounds
+            now > signed_at.max(timed_from) + limit(Wait::Commit)
+                && reading.round > round.max(self.started.1 + rounds / 2) + rounds
         });
         // Twins, split votes, invalid anchors and hidden pins all show as proofs that stop.
         let has_stopped = self.locked.is_some_and(|(_, at, round)| {
-            now > at.max(awake_since) + limit(Wait::Grace) && reading.round > round + rounds / 2
+            now > at.max(timed_from) + limit(Wait::Grace) && reading.round > round + rounds / 2
         });
         let is_silent = reading.is_settled && now > self.leader_heard_at + limit(Wait::Silence);
         (is_silent.then_some(Complaint::Silence))

@@ -16,8 +16,11 @@ pub(crate) const OWING_LAG: usize = 3;
 pub(crate) const SUSPICION_ROUNDS: u64 = 20_000;
 /// No vertex is signed while the last commit is this far past the highest certified height.
 pub const MAX_UNCERTIFIED: u64 = 256;
-/// `T` doubles at most this often. With no ceiling, validators whose `T` differ might never agree.
-pub(crate) const MAX_BACKOFF: u32 = 6;
+/// `T` doubles at most this often.
+pub(crate) const MAX_BACKOFF: u8 = 6;
+/// Liars win this many lots in a row once in 6,561 tries. So after as many brief terms `T` doubles
+/// although no validator looks slow.
+pub(crate) const UNLIKELY_RUN: u32 = 8;
 /// The most bytes of a peer's unused anchors to keep, and of one answer to it.
 pub(crate) const PEER_BYTES: usize = 512 << 10;
 

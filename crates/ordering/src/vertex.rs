@@ -86,8 +86,10 @@ pub struct Marks {
     pub lock: Rank,
     /// The last anchor that it has committed.
     pub commit: Rank,
+    /// How many times its `T` has doubled.
+    pub backoff: u8,
 }
-wire_struct!(Marks { term, wish, vote, hold, lock, commit });
+wire_struct!(Marks { term, wish, vote, hold, lock, commit, backoff });
 
 /// What makes a head an anchor's.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -219,7 +219,8 @@ fn false_certificates(pen: &Pen, view: &View) -> ordering::Message {
     let (term, round) = (view.term, view.frontier);
     let quorum = pen.epoch.committee().members().take(pen.epoch.committee().quorum()).collect();
     let heads = |marks| heads_of(quorum, &Head { round: round + 1, marks, ..Head::default() }, pen);
-    let wishes = Wishes { heads: heads(Marks { term, wish: true, ..Marks::default() }) };
+    let wishes =
+        Wishes { term: term + 1, heads: heads(Marks { term, wish: true, ..Marks::default() }) };
     let anchor = Name { term: term + 1, round, author: pen.config.id, digest: Digest([1; 32]) };
     let (vote, lock) = (Some(anchor), anchor.rank());
     let heads = heads(Marks { term: term + 1, vote, hold: round, lock, ..Marks::default() });

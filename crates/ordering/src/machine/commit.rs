@@ -14,7 +14,6 @@ use crate::anchors::{Path, Verdict};
 use crate::certificate::{MAX_LINKS, kth_highest};
 use crate::fetcher::MAX_WANTED;
 use crate::lot::Draw;
-use crate::pacemaker::Wait;
 use crate::{
     Decision, EDGES, MAX_UNCERTIFIED, Name, Output, Progress, Proof, Rank, SignedHead, Want,
     Wishes, locked_round, proved_round,
@@ -52,8 +51,8 @@ impl Core {
     }
 
     pub(super) fn take_wishes(&mut self, wishes: Wishes) {
-        if wishes.term() > self.voter.term() {
-            self.enter(wishes.term());
+        if wishes.term > self.voter.term() {
+            self.enter(wishes.term);
             self.certificates.wishes = Some(wishes);
         }
     }
@@ -62,7 +61,7 @@ impl Core {
         let anchor = proof.anchor;
         if anchor.rank() > self.certificates.proved().rank() {
             self.enter(anchor.term);
-            self.certificates.wishes.take_if(|wishes| wishes.term() <= anchor.term);
+            self.certificates.wishes.take_if(|wishes| wishes.term <= anchor.term);
             self.certificates.proof = Some(proof);
             self.is_stale = true;
         }
@@ -77,7 +76,7 @@ impl Core {
     fn enter(&mut self, term: u64) {
         if term > self.voter.term() {
             self.voter.enter(term);
-            self.pacemaker.leave_term(self.now, self.voter.last().max(self.graph.frontier));
+            self.pacemaker.leave_term(self.now);
             self.is_stale = true;
         }
     }
@@ -91,6 +90,7 @@ impl Core {
         self.pacemaker.see_quorum(self.graph.quorum_round, self.now);
         self.claimed_round = self.covered(self.committee().one_honest());
         self.voter.see_proof(self.certificates.proved());
+        self.watch_term();
         self.leader = self.find_leader();
         if !self.is_left_behind() {
             self.follow();
@@ -105,6 +105,7 @@ impl Core {
         self.commit();
         if !self.is_left_behind() && !self.is_full() {
             self.hold();
+            self.inherit();
             if let Some(previous) = self.anchor_to_extend() {
                 self.validate(previous);
             }
@@ -115,6 +116,47 @@ impl Core {
         self.is_stale = false;
     }
 
+    /// Tells the pacemaker whether a quorum is in the term, and which `T` they have.
+    fn watch_term(&mut self) {
+        let (term, marks) = (self.voter.term(), self.graph.latest().map(|it| &it.head.marks));
+        let backoffs = Vec::from_iter(marks.filter(|it| it.term == term).map(|it| it.backoff));
+        if backoffs.len() >= self.committee().quorum() || self.certificates.proved().term == term {
+            self.pacemaker.open(self.now, self.voter.last().max(self.graph.frontier));
+        }
+        let is_settled = self.committed.rank().term == term;
+        self.pacemaker.adopt(self.committee(), backoffs, is_settled, self.now);
+    }
+
+    /// Fetches what earlier terms have proved. The leader and its holders may have to as well, so
+    /// its time starts only when that is here.
+    fn inherit(&mut self) {
+        let proved = self.certificates.proved();
+        if proved.term < self.voter.term()
+            && proved.rank() > self.committed.rank()
+            && self.validate(proved).is_some_and(|valid| valid.last() != Some(&proved))
+        {
+            self.pacemaker.spare(self.now, self.voter.last().max(self.graph.frontier));
+        }
+    }
+
+    /// Rule 16: whether every honest ticket has had time to come. One vote for a loser can cost the
+    /// winner its term, since a vote cannot be taken back.
+    fn is_drawn(&self, leader: ValidatorId) -> bool {
+        let (term, marks) = (self.voter.term(), self.graph.latest().map(|it| &it.head.marks));
+        let is_awaited = |peer: ValidatorId| {
+            // A validator that rejoins signs term 0, and has no ticket.
+            self.graph.latest_of(peer).is_none_or(|it| (1..term).contains(&it.head.marks.term))
+        };
+        let awaited = self.config.others().iter().filter(|peer| is_awaited(*peer));
+        let heard_at = awaited.map(|peer| self.peers[peer.index()].heard_at).max();
+        let backers =
+            marks.filter_map(|it| it.vote).filter(|it| (it.term, it.author) == (term, leader));
+        term == 1 && self.config.epoch.first_leader.is_some()
+            || self.inbox.is_empty() && self.pacemaker.has_gathered(heard_at, self.now)
+            // An honest validator has waited long enough by its own `T`, which may be the shorter.
+            || backers.count() >= self.committee().one_honest()
+    }
+
     /// Rule 16.
     fn find_leader(&mut self) -> Option<ValidatorId> {
         let (term, proved) = (self.voter.term(), self.certificates.proved());
@@ -123,10 +165,6 @@ impl Core {
         }
         if let Some(vote) = self.voter.vote() {
             return Some(vote.author);
-        }
-        let entered = self.graph.latest().filter(|vertex| vertex.head.marks.term == term);
-        if entered.count() >= self.committee().quorum() {
-            self.pacemaker.see_quorum_in_term(self.graph.frontier);
         }
         if term == 1 && self.config.epoch.first_leader.is_some() {
             return self.config.epoch.first_leader;
@@ -140,8 +178,6 @@ impl Core {
     /// Rule 10: votes for the leader's anchors, one after another.
     fn follow(&mut self) {
         let (Some(leader), term) = (self.leader, self.voter.term()) else { return };
-        let is_drawn = term == 1 && self.config.epoch.first_leader.is_some()
-            || self.pacemaker.in_term(self.now) >= self.pacemaker.wait(Wait::Silence);
         let reach = self.config.epoch.pin_rounds();
         loop {
             let may_follow = |head: &&SignedHead| {
@@ -156,7 +192,7 @@ impl Core {
                     }
                     vertex.map(|vertex| &vertex.head).filter(may_follow)
                 }
-                None if is_drawn => {
+                None if self.is_drawn(leader) => {
                     let vertices = self.graph.descending(leader, self.committed.rank().round);
                     vertices.map(|vertex| &vertex.head).find(may_follow)
                 }

@@ -13,7 +13,7 @@ use bytes::Bytes;
 use tidewater_types::{Claim, ValidatorId, Wire};
 
 use super::Core;
-use crate::certificate::majority;
+use crate::certificate::{kth_highest, majority};
 use crate::message::MAX_ASKED;
 use crate::{Decision, Fault, Message, Output, Proof, SignedHead, Twins, Vertex, Want, Wishes};
 
@@ -25,6 +25,12 @@ pub(super) struct Inbox {
     worth_checking: usize,
 }
 
+impl Inbox {
+    pub(super) fn is_empty(&self) -> bool {
+        self.vertices.is_empty()
+    }
+}
+
 impl Core {
     /// Takes a message from the authenticated link to `peer`.
     ///
@@ -33,6 +39,7 @@ impl Core {
     pub fn receive(&mut self, peer: ValidatorId, bytes: &Bytes, now: Duration) {
         assert!(peer != self.config.id && self.committee().contains(peer));
         self.now = now;
+        self.peers[peer.index()].heard_at = now;
         if self.leader == Some(peer) {
             self.pacemaker.hear_leader(now);
         }
@@ -130,6 +137,7 @@ impl Core {
             holds
         });
         self.accept(&vertices);
+        vertices.iter().for_each(|vertex| self.pacemaker.see_vertex(vertex.head.round, self.now));
         // Whoever has signed `2d + 2` rounds later without citing a vertex may never get it.
         let oldest = self.graph.frontier - (2 * self.config.epoch.params.depth + 1);
         for head in vertices.iter().map(|it| &it.head).filter(|head| head.round >= oldest) {
@@ -174,8 +182,26 @@ impl Core {
             let enough = majority(self.committee());
             let heads = Vec::from_iter(heads.take(enough).cloned());
             if heads.len() == enough {
-                self.take_wishes(Wishes { heads });
+                self.take_wishes(Wishes { term: rank.term + 1, heads });
             }
+        }
+        self.join_the_others();
+    }
+
+    /// Rule 15: follows `f + 1` into their term. So once anyone sees a quorum in a term, everyone
+    /// enters it within one delay, whoever has been shown the wishes.
+    fn join_the_others(&mut self) {
+        let (heads, enough) =
+            (self.graph.latest().map(|it| &it.head), self.committee().one_honest());
+        let ahead = Vec::from_iter(heads.filter(|head| head.marks.term > self.voter.term()));
+        if let Some(term) = kth_highest(enough, ahead.iter().map(|head| head.marks.term)) {
+            let heads = ahead
+                .into_iter()
+                .filter(|head| head.marks.term >= term)
+                .take(enough)
+                .cloned()
+                .collect();
+            self.take_wishes(Wishes { term, heads });
         }
     }
 
@@ -229,12 +255,17 @@ impl Core {
             self.verify(decision.proof.heads.iter().chain(&decision.locks))?;
             self.take_decision(decision);
         }
-        if let Some(proof) = proof.filter(|it| it.anchor.rank() > self.progress().proved) {
+        // Liars could feed a new leader secret proofs one by one, each with a history to fetch.
+        let is_of_use = |proof: &Proof| {
+            proof.anchor.rank() > self.progress().proved
+                && (proof.anchor.term >= self.voter.term() || !self.has_first_parents())
+        };
+        if let Some(proof) = proof.filter(is_of_use) {
             Fault::unless(proof.is_sound(committee), "a false proof")?;
             self.verify(proof.heads.iter())?;
             self.take_proof(proof);
         }
-        if let Some(wishes) = wishes.filter(|it| it.term() > self.voter.term()) {
+        if let Some(wishes) = wishes.filter(|it| it.term > self.voter.term()) {
             Fault::unless(wishes.is_sound(committee), "false wishes")?;
             self.verify(wishes.heads.iter())?;
             self.take_wishes(wishes);

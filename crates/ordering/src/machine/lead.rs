@@ -96,6 +96,16 @@ impl Core {
         heads.filter(|head| is_fit(&head.marks)).map(|head| head.author).collect()
     }
 
+    /// Whether a round that this validator has yet to build on has the parents for a first anchor
+    /// that follows its highest proof.
+    pub(super) fn has_first_parents(&self) -> bool {
+        let (base, proved) =
+            (self.voter.last() + 1 - self.config.epoch.params.depth, self.certificates.proved());
+        self.anchor_to_extend() == Some(proved)
+            && (base.0..=self.graph.frontier.0)
+                .any(|round| self.committee().is_quorum(self.fit(Round(round), proved)))
+    }
+
     /// All that it trusts, if they are a quorum. After a wait, others make one up.
     fn choose_parents(&mut self, round: Round, previous: Name) -> Option<ValidatorSet> {
         let (base, quorum) = (round - self.config.epoch.params.depth, self.committee().quorum());

@@ -33,6 +33,8 @@ pub(super) struct Peer {
     /// Its latest challenge, and when it was last sent ours.
     pub(super) challenge: Option<[u8; 8]>,
     pub(super) challenged_at: Option<Duration>,
+    /// When its last message came.
+    pub(super) heard_at: Duration,
     /// What its latest head claimed at the last look.
     claim: Progress,
     /// True if it has been asked for certificates, and has sent none since.
@@ -154,18 +156,20 @@ impl Core {
     /// `f + 1` if its first anchor may be waiting for the answer.
     fn ask_for_certificates(&mut self) {
         let (mine, mut ahead) = (self.progress(), ValidatorSet::EMPTY);
+        let is_opening = self.leader == Some(self.config.id) && self.voter.vote().is_none();
         for head in self.graph.latest().map(|vertex| &vertex.head) {
             let Marks { term, lock: proved, commit: decided, .. } = head.marks;
             let claim = &mut self.peers[head.author.index()].claim;
             let was = std::mem::replace(claim, Progress { term, proved, decided });
-            if was.term > mine.term || was.proved > mine.proved || was.decided > mine.decided {
+            // No later vertex brings the proof of a lock from an earlier term.
+            let proved = if is_opening { proved } else { was.proved };
+            if was.term > mine.term || proved > mine.proved || was.decided > mine.decided {
                 ahead.insert(head.author);
             }
         }
         ahead.remove(self.config.id);
         let untried = ahead.iter().filter(|peer| !self.peers[peer.index()].owes_certificates);
         let mut asked = ValidatorSet::from_iter(self.fetcher.nearest(untried));
-        let is_opening = self.leader == Some(self.config.id) && self.voter.vote().is_none();
         let count = if is_opening { self.committee().one_honest() } else { 2 };
         (0..count).for_each(|_| asked |= ValidatorSet::from_iter(self.fetcher.any(ahead - asked)));
         asked.iter().for_each(|peer| self.peers[peer.index()].owes_certificates = true);
@@ -177,7 +181,7 @@ impl Core {
             return;
         }
         let held = &self.certificates;
-        let wishes = held.wishes.as_ref().filter(|it| it.term() > theirs.term).cloned();
+        let wishes = held.wishes.as_ref().filter(|it| it.term > theirs.term).cloned();
         let decision = held.decision.as_ref().filter(|it| it.proof.anchor.rank() > theirs.decided);
         let shown =
             decision.map(|it| it.proof.anchor.rank()).unwrap_or_default().max(theirs.proved);

@@ -155,7 +155,8 @@ impl Core {
         }
         let wish = self.pacemaker.sign(&self.read_timers(), self.now);
         let (round, marks) = self.voter.sign();
-        let marks = Marks { wish: wish && marks.term > 0, commit: self.committed.rank(), ..marks };
+        let (commit, backoff) = (self.committed.rank(), self.pacemaker.backoff);
+        let marks = Marks { wish: wish && marks.term > 0, commit, backoff, ..marks };
 
         let (epoch, equivocators) = (&self.config.epoch, self.equivocators());
         let cited = |back| -> ValidatorSet { self.graph.row(round - back).slots - equivocators };

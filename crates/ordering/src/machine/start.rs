@@ -45,7 +45,7 @@ impl Core {
         }
         self.anchors.collect(&self.config.epoch, recovered.resume.collected());
         self.voter.enter(self.certificates.proved().term);
-        self.voter.enter(self.certificates.wishes.as_ref().map_or(0, |wishes| wishes.term()));
+        self.voter.enter(self.certificates.wishes.as_ref().map_or(0, |wishes| wishes.term));
 
         let own = Some(self.voter.last());
         self.rejoin = Rejoin::new(self.committee(), self.config.salt, own);
@@ -180,7 +180,7 @@ impl Core {
                 self.rejoin.stage = Stage::Cleared;
             }
         }
-        self.pacemaker.begin(self.now, self.voter.last().max(self.graph.frontier));
+        self.pacemaker.begin(self.now);
         self.config.others().iter().for_each(|peer| self.answer(peer));
         self.is_stale = true;
     }

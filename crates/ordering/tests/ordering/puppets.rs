@@ -249,7 +249,7 @@ fn after_a_lost_disk_it_hears_2f_plus_1_and_signs_no_marks_until_a_later_anchor_
     assert_eq!((subject.last().unwrap().round, subject.marks()), (Round(8), Marks::default()));
 
     // It may name the new anchor only after round 9, and stops before it has signed round 10.
-    let wishes = Wishes { heads: heads(&quorum(5, Marks { wish: true, ..in_term(1) })) };
+    let wishes = Wishes { term: 2, heads: heads(&quorum(5, Marks { wish: true, ..in_term(1) })) };
     subject.certify(Some(wishes), Some(proof_of(&new)), None);
     subject.show(&[quorum(9, in_term(2)), quorum(10, in_term(2))].concat());
     assert_eq!((subject.last().unwrap().round, subject.marks()), (Round(9), Marks::default()));
@@ -266,7 +266,7 @@ fn false_certificates_are_refused_and_a_true_one_that_contradicts_a_commit_halts
     };
     let other = anchor(2, 9, Name::default(), &[], Anchor::default());
     let decision = Decision { proof: proof_of(&other), locks: heads(&quorum(11, locking(&other))) };
-    let wishes = Wishes { heads: heads(&quorum(9, Marks { wish: true, ..in_term(1) })) };
+    let wishes = Wishes { term: 2, heads: heads(&quorum(9, Marks { wish: true, ..in_term(1) })) };
     for spoil in [forge, |heads: &mut Vec<SignedHead>| heads.truncate(2)] {
         let (mut subject, _) = voting();
         let (mut wishes, mut unproved, mut unlocked) =

@@ -206,7 +206,7 @@ fn a_commit_needs_a_proof_and_a_quorum_of_locks_signed_in_their_term() {
 fn a_term_ends_on_a_majority_of_wishes_of_one_round() {
     let wish = |term| Marks { wish: true, ..in_term(term) };
     let ends = |third: Vertex| {
-        Wishes { heads: heads(&[vertex(0, 5, wish(1)), vertex(1, 5, wish(1)), third]) }
+        Wishes { term: 2, heads: heads(&[vertex(0, 5, wish(1)), vertex(1, 5, wish(1)), third]) }
             .is_sound(EPOCH.committee())
     };
     assert!(ends(vertex(3, 5, wish(1))));
@@ -214,4 +214,16 @@ fn a_term_ends_on_a_majority_of_wishes_of_one_round() {
         assert!(!ends(third));
     }
     assert!(!ends(vertex(3, 5, in_term(1))));
+}
+
+#[test]
+fn a_term_also_opens_on_f_plus_1_heads_that_have_reached_it() {
+    let opens = |vertices: &[Vertex]| {
+        Wishes { term: 3, heads: heads(vertices) }.is_sound(EPOCH.committee())
+    };
+    let first = vertex(0, 5, in_term(3));
+    assert!(opens(&[first.clone(), vertex(1, 9, in_term(4))]));
+    assert!(!opens(&[first.clone(), vertex(1, 5, Marks { wish: true, ..in_term(2) })]));
+    assert!(!opens(&[first.clone(), vertex(0, 6, in_term(3))]));
+    assert!(!opens(&[first]) && !opens(&[]));
 }

@@ -38,15 +38,13 @@ fn an_anchor_that_follows_a_stranger_ends_only_its_own_term() {
 }
 
 #[test]
-#[should_panic(expected = "known issue early-voters-spoil-a-lot")]
 fn an_honest_winner_leads_though_some_enter_its_term_early() {
     let (plan, _) = plan(64, Forestall, 1, 3);
     let figures = figures_of(&Plan { calm: 2 * ONSET, ..plan }, ONSET);
-    assert!(figures.tally.of(Terms) == 1, "known issue early-voters-spoil-a-lot: {figures}");
+    assert!(figures.tally.of(Terms) == 1, "{figures}");
 }
 
 #[test]
-#[should_panic(expected = "known issue a-restart-forgets-the-timeout")]
 fn the_chain_goes_on_once_an_honest_winner_follows_a_long_outage() {
     // The validator is back in term 17, whose lying leader can keep it for under 20 s more.
     let (mut plan, honest) = plan(16, Waylay, 17, 3);
@@ -55,5 +53,5 @@ fn the_chain_goes_on_once_an_honest_winner_follows_a_long_outage() {
     let due = plan.calm + Duration::from_secs(35);
     plan.calm = due + ONSET;
     let figures = figures_of(&plan, due);
-    assert!(figures.unanswered == 0, "known issue a-restart-forgets-the-timeout: {figures}");
+    assert!(figures.unanswered == 0, "{figures}");
 }
