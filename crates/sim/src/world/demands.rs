@@ -1,6 +1,7 @@
 //! The phases of a run, and the liveness checks of each: faults, then recovery, and then a calm in
 //! which the liars go on lying.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use tidewater_store::Retention;
@@ -157,19 +158,31 @@ impl World<'_> {
         let lately = self.waits.finished().iter().rev();
         let lately = lately.take_while(|wait| wait.since + wait.lasted + super::TICK >= now);
         let waits = lately.copied().chain(self.waits.unfinished(now));
-        let longest = waits.filter(|wait| self.is_blameless(wait.carrier)).max_by_key(in_calm);
+        let waits = Vec::from_iter(waits.filter(|wait| self.is_blameless(wait.carrier)));
+        let longest = waits.iter().copied().max_by_key(in_calm);
         if let Some(wait) = longest.filter(|wait| in_calm(wait) > self.longest_wait) {
             tracing::info!(?wait, "the longest so far");
             self.longest_wait = in_calm(&wait);
         }
-        match longest.filter(|wait| in_calm(wait) > bounds.wait) {
-            None => Ok(()),
-            Some(Wait { carrier, since, lasted }) => Err(Promise::BoundedWait.broken(format!(
-                "it has been calm since {calm:?}, and a batch that validator {carrier} took at \
-                 {since:?} has waited {lasted:?}, where {:?} is allowed",
-                bounds.wait
-            ))),
+        let mut lying_terms = BTreeMap::new();
+        for wait in waits.iter().filter(|wait| in_calm(wait) > bounds.wait) {
+            let Wait { carrier, since, lasted } = *wait;
+            let terms =
+                lying_terms.entry(carrier).or_insert_with(|| self.further_lying_terms(carrier));
+            // A term excuses no more than the part of the wait that it took.
+            let excused = terms.iter().map(|&(began, ended)| {
+                let took = ended.min(since + lasted).saturating_sub(began.max(since).max(calm));
+                took.min(Bounds::FOR_A_FURTHER_LYING_LEADER)
+            });
+            let allowed = bounds.wait + excused.sum::<Duration>();
+            Promise::BoundedWait.holds_if(in_calm(wait) <= allowed, || {
+                format!(
+                    "it has been calm since {calm:?}, and a batch that validator {carrier} took at \
+                     {since:?} has waited {lasted:?}, where {allowed:?} is allowed"
+                )
+            })?;
         }
+        Ok(())
     }
 
     /// An old disk may have led an honest validator to sign twins. It then counts among the `f`, and

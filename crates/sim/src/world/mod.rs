@@ -6,6 +6,7 @@ mod flood;
 mod hosts;
 mod incidents;
 mod load;
+mod lots;
 mod overhear;
 mod threads;
 mod time;

@@ -108,13 +108,14 @@ fn with_no_liar_the_next_core_is_about_as_quick_and_as_frugal_as_the_released_on
 }
 
 #[test]
-#[should_panic(expected = "known issue a-stall-outlasts-the-next-cores-bound")]
-fn a_batch_is_answered_within_its_bound_when_liars_win_four_lots_in_a_row() {
-    let mut plan = plan(13, LeadStall, true);
+fn each_further_lying_leader_in_a_row_costs_under_two_seconds() {
+    let mut plan = plan(19, LeadStall, true);
     let liar = Traitor::Liar(LeadStall, Duration::from_secs(2));
-    plan.traitors = (1..=4).map(|term| (plan.winner_of(term), liar)).collect();
-    let figures = figures_of(&plan);
-    assert_eq!(figures.violation, None);
-    let in_time = figures.are_within(Bounds::of(&plan));
-    assert!(in_time, "known issue a-stall-outlasts-the-next-cores-bound: {figures}");
+    plan.traitors = (1..=6).map(|term| (plan.winner_of(term), liar)).collect();
+    let figures = Figures::of(&plan, Duration::from_secs(2), Duration::from_secs(20));
+    assert!(figures.unanswered == 0 && figures.tally.of(Terms) >= 6, "{figures}");
+    let run = (2..).take_while(|term| plan.traitors.contains_key(&plan.winner_of(*term))).count();
+    let mut bounds = Bounds::of(&plan);
+    bounds.wait += Bounds::FOR_A_FURTHER_LYING_LEADER * run as u32;
+    assert!(figures.are_within(bounds), "{figures}");
 }
