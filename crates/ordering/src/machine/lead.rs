@@ -188,7 +188,11 @@ impl Core {
         let later = round - 2;
         let judged = later - (2 * self.config.epoch.params.depth + 2);
         let row = self.graph.row(judged);
-        let shown = (row.timely | row.fetched) & row.slots;
+        // Liars cannot slow the rounds this much. Heavy loss does, and hides honest vertices too.
+        let limit = 2 * self.pacemaker.wait(Wait::Commit);
+        let is_calm = self.pacemaker.quorum_at(judged).is_some_and(|at| self.now < at + limit);
+        let shown =
+            if is_calm { (row.timely | row.fetched) & row.slots } else { ValidatorSet::EMPTY };
         let omitted = self.graph.row(later).iter().map(|vertex| shown - vertex.cites(judged));
         for author in in_at_least(majority(self.committee()), omitted).iter() {
             // A link that comes up does this once or twice, and an attack does it again and again.
