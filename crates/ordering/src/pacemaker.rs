@@ -82,7 +82,9 @@ pub(crate) struct Pacemaker {
     locked: Option<(Rank, Duration, Round)>,
     /// When the round that a quorum had reached last rose, and to what. The oldest is first.
     quorums: VecDeque<(Round, Duration)>,
+    /// When the leader was last heard, and the round that a quorum had reached then.
     leader_heard_at: Duration,
+    leader_heard_in: Round,
     /// Since when something has waited to be ordered. With `None` the chain is idle.
     awake_since: Option<Duration>,
     pub(crate) wish: Option<Complaint>,
@@ -132,6 +134,11 @@ impl Pacemaker {
 
     pub(crate) fn hear_leader(&mut self, now: Duration) {
         self.leader_heard_at = self.leader_heard_at.max(now);
+        self.leader_heard_in = self.quorum_round();
+    }
+
+    fn quorum_round(&self) -> Round {
+        self.quorums.back().map(|(round, _)| *round).unwrap_or_default()
     }
 
     /// Times the term from now, as when this validator may first sign.
@@ -232,7 +239,7 @@ impl Pacemaker {
         }
         let first_due = self.started.1 + 1 + self.params.depth;
         if self.is_spared(now) || reading.anchored.is_none() && reading.round <= first_due {
-            self.excused = self.quorums.back().map(|(round, _)| *round).unwrap_or_default();
+            self.excused = self.quorum_round();
         }
         // A lying leader could keep a raised `T` for good by being just slow enough.
         let has_expired = self.backoff > 0 && self.in_term(now) > 16 * self.wait(Wait::Commit);
@@ -269,7 +276,10 @@ impl Pacemaker {
         let has_stopped = self.locked.is_some_and(|(_, at, round)| {
             now > at.max(timed_from) + limit(Wait::Grace) && reading.round > round + rounds / 2
         });
-        let is_silent = reading.is_settled && now > self.leader_heard_at + limit(Wait::Silence);
+        // Unless rounds have gone by, it may be this validator that was paused or cut off.
+        let is_silent = reading.is_settled
+            && now > self.leader_heard_at + limit(Wait::Silence)
+            && self.quorum_round() > self.leader_heard_in + self.params.depth;
         (is_silent.then_some(Complaint::Silence))
             .or(has_stopped.then_some(Complaint::NoProof))
             .or(is_overdue.then_some(Complaint::LateCommit))

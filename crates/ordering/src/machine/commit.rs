@@ -139,15 +139,18 @@ impl Core {
         }
     }
 
+    /// Whether a validator has sent nothing in this term. One that rejoins, in term 0, has no ticket.
+    pub(super) fn owes_ticket(&self, id: ValidatorId) -> bool {
+        self.graph
+            .latest_of(id)
+            .is_none_or(|it| (1..self.voter.term()).contains(&it.head.marks.term))
+    }
+
     /// Rule 16: whether every honest ticket has had time to come. One vote for a loser can cost the
     /// winner its term, since a vote cannot be taken back.
     fn is_drawn(&self, leader: ValidatorId) -> bool {
         let (term, marks) = (self.voter.term(), self.graph.latest().map(|it| &it.head.marks));
-        let is_awaited = |peer: ValidatorId| {
-            // A validator that rejoins signs term 0, and has no ticket.
-            self.graph.latest_of(peer).is_none_or(|it| (1..term).contains(&it.head.marks.term))
-        };
-        let awaited = self.config.others().iter().filter(|peer| is_awaited(*peer));
+        let awaited = self.config.others().iter().filter(|peer| self.owes_ticket(*peer));
         let heard_at = awaited.map(|peer| self.peers[peer.index()].heard_at).max();
         let backers =
             marks.filter_map(|it| it.vote).filter(|it| (it.term, it.author) == (term, leader));

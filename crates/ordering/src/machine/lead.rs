@@ -59,7 +59,8 @@ impl Core {
         let is_ready = |later| self.fit(Round(later), previous).len() + 1 >= quorum;
         let is_short = previous.term < term && self.fit(base, previous).len() < quorum;
         let may_pass = is_short && (round.0..=self.graph.frontier.0).any(is_ready);
-        if self.now >= until || may_pass {
+        // The others would draw the lot without a ticket that waited here.
+        if self.now >= until || may_pass || self.owes_ticket(self.config.id) {
             return Poll::Ready(None);
         }
         self.signer.wake_by(until);

@@ -298,3 +298,38 @@ fn a_leader_whose_anchors_are_never_proved_is_replaced_within_a_second() {
         assert!(took < 1000, "seed {seed}: {took} ms");
     }
 }
+
+#[test]
+fn a_pause_of_everyone_unseats_no_leader_although_liars_always_wish() {
+    for seed in 0..4 {
+        let (mut world, _) = warm(10, seed);
+        (1..=3).for_each(|at| {
+            world.nodes[at].liar = Some(Liar::new(Lie::Abstain, ValidatorSet::EMPTY))
+        });
+        for turn in 0..20 {
+            world.run(500 + 7 * turn);
+            world.pause([300, 1000][turn as usize % 2]);
+        }
+        assert_eq!(world.term(), 1, "seed {seed}");
+    }
+}
+
+/// Unlike the dead, abstainers keep terms coming and going while one honest validator is away.
+#[test]
+fn after_an_outage_among_abstainers_the_chain_has_its_pace_within_ten_seconds() {
+    for seconds in [20, 120, 600] {
+        let (mut world, _) = warm(7, seconds);
+        (1..=2).for_each(|at| {
+            world.nodes[at].liar = Some(Liar::new(Lie::Abstain, ValidatorSet::EMPTY))
+        });
+        let pace = world.heights_in(5000);
+        world.crash(6);
+        world.run(seconds * 1000);
+        world.start(6);
+        world.run(3000);
+        assert_eq!(world.status(6).timeout, world.status(0).timeout, "after {seconds} s");
+        world.run(7000);
+        let after = world.heights_in(5000);
+        assert!(after * 10 >= pace * 9, "after {seconds} s: {after} of {pace}");
+    }
+}

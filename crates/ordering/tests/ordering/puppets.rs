@@ -378,6 +378,14 @@ fn a_new_leader_soon_asks_the_one_true_claimant_of_a_lock_among_f_false_ones() {
 }
 
 #[test]
+fn a_winner_that_enters_its_term_last_shows_its_ticket_before_it_waits_for_parents() {
+    let mut subject = Subject::cleared(Vec::new());
+    let boast = Marks { lock: Rank { term: 1, round: Round(0) }, ..in_term(2) };
+    subject.show(&[vertex(0, 1, boast), vertex(1, 1, in_term(2)), vertex(2, 1, in_term(2))]);
+    assert_eq!((subject.core.status().leader, subject.marks().term), (Some(id(3)), 2));
+}
+
+#[test]
 fn nothing_is_fetched_for_an_anchor_that_pins_too_much_of_one_author() {
     for (count, is_fetched) in [(11, true), (12, false)] {
         let mut subject = Subject::cleared(Vec::new());

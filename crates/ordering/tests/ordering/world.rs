@@ -191,6 +191,17 @@ impl World {
         }
     }
 
+    /// Stops every validator and every message for a while, as a machine that they share might.
+    pub fn pause(&mut self, millis: u64) {
+        let events = std::mem::take(&mut self.events).into_iter();
+        self.events =
+            events.map(|((time, number), it)| ((time + ms(millis), number), it)).collect();
+        self.nodes
+            .iter_mut()
+            .for_each(|node| node.wake_at = node.wake_at.saturating_add(ms(millis)));
+        self.now += ms(millis);
+    }
+
     /// Gives a validator a [`PAYMENT`] for its next vertex.
     pub fn pay(&mut self, at: usize) {
         self.nodes[at].has_payment = true;
