@@ -24,7 +24,6 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 |  | [Liars that hold many of a venue's batches can use up its rate limit](mempool/liars-use-up-a-venues-limit.md) | partly mended | all carriers together may send one `venue_window_mb` of a venue's in 64 rounds although it is over its limit; for 1,024 rounds after a lapse a flood gets up to about 20% more in a model, and on a full chain it can have twice as much under way |
 |  | [A venue can put honest carriers in debt by handing the same batch to all of them](mempool/one-batch-indebts-every-carrier.md) | open | none yet |
 |  | [No batch is ordered if every parcel takes seconds longer than a vertex](mempool/slow-parcels-lapse.md) | open | none yet |
-|  | [On the next core, a run of lying leaders outlasts the simulator's bound](ordering/a-stall-outlasts-the-next-cores-bound.md) | open | none yet |
 |  | [A stall of weeks in which rounds go on ended the chain](ordering/stall-uses-up-the-graph.md) | partly mended | memory: a stall of a year adds about 115 rounds to the graph, and none adds more than 352 |
 |  | [One vertex can cite more twins than an answer's sure part holds](ordering/twins-outgrow-the-sure-part.md) | partly mended | none was seen |
 |  | [Liars and one far validator keep every draft out](time/far-validator-keeps-drafts-out.md) | partly mended | that of a time that heals |
@@ -258,11 +257,14 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 |  | [While its proof was delayed, a liar could fill an honest peer's stock, and stop the rounds for good](ordering/a-delayed-proof-fills-an-honest-stock.md) | mended | none |
 |  | [The next core never told a laggard to take heights, if nobody could show it a commit](ordering/a-laggard-nobody-could-show-a-commit.md) | mended | none |
 |  | [On the next core, a late ticket ended a term that a quorum had voted in](ordering/a-late-ticket-ends-a-sound-term.md) | mended | none |
+|  | [On the next core, a restart forgets the timeout, and liars prolong a stall](ordering/a-restart-forgets-the-timeout.md) | mended | none |
+|  | [On the next core, a run of lying leaders outlasts the simulator's bound](ordering/a-stall-outlasts-the-next-cores-bound.md) | mended | none |
 |  | [After a bad spell of the network, liars could have honest validators suspected for 10 s](ordering/accusations-outlast-a-storm.md) | mended | on a bad network, or beside a few slow validators, a liar that withholds is trusted again after 2 s, and not 10 |
 |  | [On the next core, one lying leader could crash every honest validator](ordering/an-anchor-that-follows-a-stranger.md) | mended | none |
 |  | [Convicts' vertices that the asker held filled every answer, and so halted the heights](ordering/convicts-fill-every-answer.md) | mended | speed: an answer that takes several parts because of convicts is up to 448 KiB longer, and may repeat some of itself |
 |  | [Convicts cut what a returning validator gained from each round trip to a third](ordering/convicts-slow-a-return.md) | mended | speed: such an answer is searched for once more, and twins that are only guessed at go in smaller parts |
 |  | [Leaders that went dark just before their turns stalled the chain for a round each](ordering/dark-leaders-cost-a-round-each.md) | mended | protocol: a round of the rotation has `f + 1` slots, and not one |
+|  | [On the next core, early voters spoil an honest winner's term](ordering/early-voters-spoil-a-lot.md) | mended | none |
 |  | [Liars that hide large vertices could keep a busy validator from coming back](ordering/hidden-vertices-outrun-a-return.md) | mended | a new message between validators and one byte in a fetch; a victim of hiding may fetch for longer before a peer relays to it |
 |  | [Liars had honest validators spread their twins, and so stopped the rounds for good](ordering/honest-validators-spread-liars-twins.md) | mended | none |
 |  | [Liars could grow their stocks of twins by having one honest peer charged](ordering/liars-grow-the-stocks.md) | mended | two more kinds of message. While a stock is full, up to 22 kB a second goes to each peer. Twins that outweigh the stocks come more slowly: in 20 scripts the longest wait was 34 s, where that script had taken 10 |

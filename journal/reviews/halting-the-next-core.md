@@ -7,11 +7,11 @@ An independent attack, with no part in writing the core. It began at `cb689f8e` 
 | Finding | At 64 validators | State |
 | --- | --- | --- |
 | [One lying leader crashes the honest validators](../bugs/ordering/an-anchor-that-follows-a-stranger.md) | A panic | Mended. The same liar now costs one term. |
-| [A restart forgets the timeout](a-restart-forgets-the-timeout.md) | No height for 37, 65 and 312 s after an outage ended | Open |
-| [Early voters spoil an honest winner's term](early-voters-spoil-a-lot.md) | 6.5 s, where a stalling leader costs 1.5 | Open |
+| [A restart forgets the timeout](../bugs/ordering/a-restart-forgets-the-timeout.md) | No height for 37, 65 and 312 s after an outage ended | Mended since |
+| [Early voters spoil an honest winner's term](../bugs/ordering/early-voters-spoil-a-lot.md) | 6.5 s, where a stalling leader costs 1.5 | Mended since |
 
 [The patch](halting-the-next-core.patch) has the liars and three tests, and applies to `3f1f50e0`. Its new behaviours change what every seed of `sim --preview core` draws, and other tests were not run with it.
-The two open pages belong in `journal/bugs/ordering` once their tests are applied.
+All but `debt` are now in the lab, without the variables.
 
 ## Trials
 Each is `tidewater-lab measure NAME --preview core --validators 64 --rate 100 --fault-at-s 2`, with the changes shown. Words in capitals are variables of the environment. Times are simulated.

@@ -1,7 +1,7 @@
 # On the next core, a run of lying leaders outlasts the simulator's bound
 
-**State:** open
-**Cost:** none yet
+**State:** mended
+**Cost:** none
 
 ## How it showed
 `tidewater-lab sim --validators 20 --seeds 40524 --preview core` failed `bounded_wait`: a batch waited 1.90 s where 1.89 is allowed. No promise of safety broke.
@@ -13,5 +13,10 @@ and `a_leader_whose_anchors_are_never_proved_is_replaced_within_a_second` failed
 
 But liars win one lot in three, and each such term costs a second or more. A long enough run passes any fixed bound.
 
+## The fix
+There were two faults. `T` doubled from the second brief term on, so a run cost more than the promised second or two for each leader. It now [doubles so soon only if a validator looks slow](../../decisions/114-a-term-opens-on-a-quorum.md).
+And the bound was the released core's. It now grows by the time that each further lying leader took, up to 2 s. A term counts only if traitors led it and the one before, and a traitor won its lot.
+That a run has no fixed length is [a stated limit](../../../docs/ordering.md#limits).
+
 ## The test
-`next_liars::a_batch_is_answered_within_its_bound_when_liars_win_four_lots_in_a_row`, in the simulator, is expected to fail.
+`next_liars::each_further_lying_leader_in_a_row_costs_under_two_seconds`, in the simulator, with six in a row.

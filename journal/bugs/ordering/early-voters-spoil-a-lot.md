@@ -1,10 +1,10 @@
 # On the next core, early voters spoil an honest winner's term
 
-**State:** open
-**Cost:** none yet
+**State:** mended
+**Cost:** none
 
 ## How it showed
-In [an independent attack](halting-the-next-core.md), `measure forestall --preview core --validators 64 --rate 100 --fault-at-s 2 --seconds 4 --seeds 2` lost three terms, and a cycle waited 6.5 s.
+In [an independent attack](../../reviews/halting-the-next-core.md), `measure forestall --preview core --validators 64 --rate 100 --fault-at-s 2 --seconds 4 --seeds 2` lost three terms, and a cycle waited 6.5 s.
 With the same liars and lots, `lead-stall` loses one, and 1.5 s. At 22 validators, it lost more terms than `lead-stall` in 3 to 5 seeds of 12, by its settings. So the odds of a barren term are worse than one in three.
 
 ## The cause
@@ -14,8 +14,8 @@ After `T/6` they have seen only their own tickets and the liars'. They vote for 
 Votes also split with no lie. In `measure abstain --validators 150 --rate 10000 --fault-at-s 1 --seconds 2 --seeds 3 --preview core`, 18 honest validators backed the wrong winner as the chain started.
 The term committed four heights, and ended once the liars abstained. By reading, their votes were above the last proof, so rule 10 did not let them change sides.
 
-## Possible fixes
-Send the wishes to everyone on entering a term, and start `T/6` only once a quorum is in it. Neither was tried.
+## The fix
+The wait for tickets starts when a quorum is in the term, and `f + 1` take everyone into it. [Decision 114](../../decisions/114-a-term-opens-on-a-quorum.md) has the options.
 
 ## The test
-`next_halts::an_honest_winner_leads_though_some_enter_its_term_early`, in [the patch](halting-the-next-core.patch), is expected to fail.
+`next_halts::an_honest_winner_leads_though_some_enter_its_term_early`, in the simulator, failed before.

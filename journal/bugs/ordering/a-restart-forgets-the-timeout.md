@@ -1,10 +1,10 @@
 # On the next core, a restart forgets the timeout, and liars prolong a stall
 
-**State:** open
-**Cost:** none yet
+**State:** mended
+**Cost:** none
 
 ## How it showed
-[An independent attack](halting-the-next-core.md) took one honest validator down beside `f` abstainers. Heights stop, as they may, and `T` grows to sixteenfold.
+[An independent attack](../../reviews/halting-the-next-core.md) took one honest validator down beside `f` abstainers. Heights stop, as they may, and `T` grows to sixteenfold.
 It comes back with a sound disk, so the chain should have its pace within 10 s.
 
 `tidewater-lab measure waylay+outage --preview core --rate 0 --fault-at-s 2 --trace`, with:
@@ -17,13 +17,13 @@ It comes back with a sound disk, so the chain should have its pace within 10 s.
 
 ## The cause
 This is from reading. The backoff is neither stored nor learnt from peers, so the validator starts with the base `T`. Each term then lasts 13 to 18 s, which is over its own `8T`, so it never doubles.
-[Decision 090](../decisions/090-a-leader-is-timed-in-rounds-too.md) supposed that all would meet at the ceiling.
+[Decision 090](../../decisions/090-a-leader-is-timed-in-rounds-too.md) supposed that all would meet at the ceiling.
 
 It votes 250 ms into each term, and the honest tickets come a beat later, which is now a second. So it [votes for a liar's empty anchor](early-voters-spoil-a-lot.md), and the winner is one vote short.
 By arithmetic that works in `f` terms out of `f + 1`. At 64 our liar spoiled 12 of 15.
 
-## A possible fix
-Derive `T` from what all can see, such as the terms since the last commit. That was not tried.
+## The fix
+Each vertex says what its author's `T` is, and a validator rises to that of `f + 1`. `T` also grows far more slowly in such an outage. [Decision 114](../../decisions/114-a-term-opens-on-a-quorum.md) has the options.
 
 ## The test
-`next_halts::the_chain_goes_on_once_an_honest_winner_follows_a_long_outage`, in [the patch](halting-the-next-core.patch), is expected to fail. The same plan with plain abstainers recovers.
+`next_halts::the_chain_goes_on_once_an_honest_winner_follows_a_long_outage`, in the simulator, failed before. The same plan with plain abstainers recovers.
