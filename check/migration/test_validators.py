@@ -179,6 +179,21 @@ def test_history_outlives_every_disk_of_the_first_release(chain: Consortium) -> 
     assert chain.pay(0, journal="empty-journal") == receipts
 
 
+def test_a_folder_below_a_given_up_base_is_converted_once_a_peer_shows_its_side(chain: Consortium) -> None:
+    receipts = chain.pay(0)
+    chain.await_rounds(20)
+    chain.kill([0])
+    chain.await_rounds(100)
+    chain.kill()
+    chain.migrate("--give-up", validators=[1, 2, 3])
+    apply = ["migrate", "apply", "v1/epochs.json", "--config", CONFIGS[0], "--key", "w0/venue.key"]
+    assert chain.attempt(*apply)["error"]["code"] == "side_unknown"
+    chain.start([1, 2, 3])
+    assert chain.run(*apply)["given_up_height"] is None
+    chain.start([0])
+    assert chain.pay(0, journal="empty-journal") == receipts
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue a-lost-base-ends-the-chain")
 def test_a_chain_goes_on_from_a_lower_disk_if_its_base_is_lost(chain: Consortium) -> None:
     chain.await_rounds(20)
@@ -186,7 +201,9 @@ def test_a_chain_goes_on_from_a_lower_disk_if_its_base_is_lost(chain: Consortium
     chain.await_rounds(100)
     chain.kill()
     chain.migrate("--give-up", validators=[1, 2, 3])
-    chain.run("migrate", "apply", "v1/epochs.json", "--config", CONFIGS[0])
+    chain.start([1, 2, 3])
+    chain.run("migrate", "apply", "v1/epochs.json", "--config", CONFIGS[0], "--key", "w0/venue.key")
+    chain.kill()
     for v in (1, 2, 3):
         shutil.rmtree(chain.home / f"v{v}/data")
     assert "error" not in chain.attempt("migrate", "all", *CONFIGS, "--give-up")
@@ -225,6 +242,7 @@ def test_one_that_missed_a_later_hand_over_learns_of_it_from_a_venue(chain: Cons
     venue = chain.spawn(*chain.submission(1, 1))
     assert "error[epoch_ended]" in chain.refusal_to_start(chain.today, 3)
     assert "error[data_folder_epoch_ended]" in chain.refusal_to_start(chain.today, 3)
-    assert chain.run("migrate", "apply", "v3/epochs.json", "--config", CONFIGS[3])["epoch"] == 2
+    applied = chain.run("migrate", "apply", "v3/epochs.json", "--config", CONFIGS[3], "--never-ran")
+    assert (applied["epoch"], applied["forgotten"]) == (2, False)
     chain.start([1, 2, 3])
     assert venue.wait() == 0

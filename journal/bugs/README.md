@@ -16,7 +16,6 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 | H13 | [Beyond its capacity, a chain that is short of CPU commits less](mempool/H13-overload-collapses.md) | partly mended | while 4 MiB are under way, liars can add 16 rounds to the wait of a batch that they sit on, or 32 with a hostile venue; at 200,000 tx/s among 13, `smother` took p99 from 2.1 to 3.2 s, and at 40,000 nothing changed |
 | S5 | [A flood from many addresses can keep a venue's new connections out](api/S5-floods-from-many-addresses.md) | partly mended | while over 256 addresses hold strangers' connections, one from a new address waits in line, about 2 ms for each address ahead of it |
 |  | [Hostile venues make an honest venue's reads take many times as long](api/reads-wait-beside-hostile-venues.md) | partly mended | one more thread, which took 2 to 7 MB; the API can now take about 1.4 cores and not one, beside its workers; speed: forty venues that read as fast as they could got a third fewer answers on an overloaded machine |
-|  | [A height that was given up seems pruned](clients/given-up-seems-pruned.md) | open | none yet |
 |  | [A chain cannot go on if its base is lost](disks/a-lost-base-ends-the-chain.md) | open | none yet |
 |  | [With 150 validators on one disk, a cycle is no longer always final in under a second](disks/a-third-sync-slows-a-shared-disk.md) | open | none yet |
 |  | [One lost disk beside `f` convicted liars stopped the chain, though they went on signing](disks/convicts-beside-a-lost-disk.md) | partly mended | none within `f` faults. Beyond them, liars can have up to a third of a stock cited by each honest validator, and by arithmetic prolong that stall by up to 14 minutes |
@@ -99,6 +98,7 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 | B14 | [A `chmod` of its journal stopped a venue for as long as its longest draft lived](clients/B14-chmod-stops-venue.md) | mended | none beyond those of A1 |
 | D10 | [A venue could stop another's camt.053 statement for good](clients/D10-camt-spoiled.md) | mended | a movement of 19 digits is several entries; an asset with over 5 decimals needs `--smallest-unit` |
 | H21 | [One liar keeps a reader of the log as far behind as its clock is slow](clients/H21-reader-with-a-slow-clock.md) | no bug | none |
+|  | [A library's cursor skipped a new epoch's heights](clients/a-bare-cursor-skipped-heights.md) | mended | A program that stores bare heights can be refused just after a migration, and always after a hand-over that gives up, until it stores the epoch too. |
 |  | [A connection string became a file that was named after its password](clients/a-connection-string-became-a-file.md) | mended | a file whose name looks like a connection string needs `./` before it |
 |  | [A statement's cursor missed a hand-over that came after its start](clients/a-cursor-missed-a-late-hand-over.md) | mended | a running `statement --cursor` now stops at any hand-over that gives heights up, as one that starts later does |
 |  | [A cycle of several batches did not run in its order](clients/a-cycle-ran-out-of-order.md) | mended | a very large cycle is slower, unless it is `--unordered` |
@@ -128,11 +128,13 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 |  | [Liars' false draws kept Python from a receipt, at every new start](clients/false-draws-hold-up-python.md) | mended | Python reads each true result twice, first without its draws |
 |  | [Liars' false meters used up the patience of Python's reads, and false draws still cost seconds](clients/false-meters-hold-up-python.md) | mended | Python reads each true page of profiles twice, first without its meters |
 |  | [The Python package could not draft a trade on a machine whose clock was fast](clients/fast-clock-cannot-draft.md) | mended | none; `draft` no longer waits for a commit |
+|  | [A height that was given up seems pruned](clients/given-up-seems-pruned.md) | mended | A read of pruned history takes one more round trip to a quorum. |
 |  | [Python never finished reading a large height on a busy machine](clients/large-height-is-never-read.md) | mended | a Python client verifies one height at a time, and a validator that is silent holds up a search of history for 5 s and not 2 s; a reader of `log` now parses a batch's transactions itself, when it first looks at them |
 |  | [Python drafted a trade that Rust refused as too large](clients/largest-trade-differs.md) | mended | a trade in Python may have 69 bytes less for each cosigner |
 |  | [Liars could make the Rust client hold gigabytes](clients/liar-bloats-the-client.md) | mended | none |
 |  | [A validator that lied in HTTP itself could take a client's thread, sockets and memory](clients/liar-in-http2.md) | mended | the Rust client reads 16 kB a second of what answers nothing, and shows 500 plain characters of a refusal; the Python package takes 4 KiB of a response's headers |
 |  | [Near liars that stalled kept Python from reading or drafting, at every try](clients/near-liars-stall-every-read.md) | mended | after one validator has failed a read, the next may be a far one |
+|  | [Offline checks passed the lost side of a fork](clients/offline-checks-read-no-anchor.md) | mended | A true proof from an epoch that gave heights up fails offline as `unanchored`, unless it comes with its anchor. |
 |  | [One near liar kept a venue from hearing `too_many_runs`](clients/old-leaf-hides-a-full-one.md) | mended | `f + 1` reads every 8 s while a cycle is being dropped |
 |  | [One liar could keep a venue with a slow clock from settling](clients/old-proof-of-expiry.md) | mended | one read of `f + 1` validators before a batch is signed again |
 |  | [One hostile counterparty could stop the example venue's whole day](clients/one-deal-stops-the-example.md) | mended | none |
@@ -178,6 +180,7 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 |  | [A start on a full disk could cut off the last vertex that it had signed](disks/a-start-cuts-a-large-last-vertex.md) | mended | none |
 |  | [A peer that was about to learn that its image was old led a wiped validator into a fork](disks/a-starting-peer-vouches-for-its-image.md) | mended | availability: a wiped validator waits until the peers that it needs are cleared to sign; each start answers every peer twice |
 |  | [A peer on an old image, beside f liars, made a returning validator serve old reads](disks/an-old-peer-opens-reads.md) | mended | none |
+|  | [A conversion trusted a folder that it could not place](disks/apply-trusted-an-old-folder.md) | mended | After a hand-over that gives up, a folder that is far behind waits for a peer to run. A validator that gave no report needs a quorum of others to start. |
 |  | [Three kinds of copied folder passed for the validator's own](disks/copies-pass-for-images.md) | mended | speed: each sync also makes a file and syncs the folder, which added 1.4 to 10 ms in a script of those calls, on a busy virtual disk, and 24 to 44 ms to a cycle's p99 at 31 validators, and about 240 ms at 150 on one disk, which takes it past a second; availability: a real chain's validator refuses a file system with no times of birth, and a folder that is moved to another file system before its first start counts as a lost disk |
 |  | [Three more kinds of copied folder passed for the validator's own](disks/copies-without-a-birth-pass.md) | mended | availability: on a real chain, a watermark that is missing, or whose note of its birth is damaged, counts as a lost disk, and so does a crash in the first sync after hard links were made |
 |  | [Damage to both the end of the log and the watermark passed for a torn tail](disks/damaged-tail-and-watermark.md) | mended | availability: a validator whose watermark is damaged or removed just after a loss of power may count as a damaged disk |
@@ -232,6 +235,7 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 |  | [A checkpoint that only the log needed was put together beside the state](operations/a-second-state-for-the-log.md) | mended | none |
 |  | [SIGTERM during a start did not end a validator with 0](operations/a-signal-during-the-start.md) | mended | none |
 |  | [SIGTERM was ignored while a SIGHUP waited for the genesis](operations/a-stuck-sighup-blocks-sigterm.md) | mended | none |
+|  | [A wiped archive was healthy before it had its history](operations/a-wiped-archive-seemed-whole.md) | mended | An archive whose first heights are lost for good needs `archive_from_height`. |
 |  | [A validator hung when nobody read its log](operations/an-unread-log-hangs-a-validator.md) | mended | a reader that is 1 MiB behind loses lines, a kill loses those still queued, and an exit or a panic waits up to 4 s for a stuck reader |
 |  | [A file's name made `audit` panic](operations/audit-panics-at-a-name.md) | mended | none |
 |  | [Balances and trades were written for any user of the machine to read](operations/balances-that-anyone-may-read.md) | mended | a backup of exported history must run as the user who exports it |

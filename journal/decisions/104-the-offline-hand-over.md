@@ -70,6 +70,6 @@ These fault tests changed, and [a review](../reviews/checking-the-tests-of-proto
 
 ## What is left
 - Signers who split between two plans have no command to unseal. Any such command would be safe only if every signed copy were gone, which no program can know.
-- A whole-disk image of a validator that did not sign the plan still converts as if it had never signed in the new epoch. It is then like [any old image](../bugs/disks/A3-old-backup-forks.md).
+- A whole-disk image that was taken between `report` and `apply` still converts as if it had never signed in the new epoch. It is then like [any old image](../bugs/disks/A3-old-backup-forks.md).
 - A read in the new epoch can name a lower height than an empty one that was dropped. Its epoch is higher.
 - The simulator draws no hand-overs.

@@ -59,7 +59,7 @@ An export needs neither: its files never change, and a reader cuts each at the e
 ## What we had missed
 - **A cache of verified certificates** would have gone on passing a header after its hand-over was followed. It now places each one again.
 - **The floor for reads** was the highest verified height. After a hand-over that is above the chain, so no validator would answer, and no header would ever bring the news. It now falls to the base, and a read or a log that gets nothing asks for hand-overs.
-- **A bare height is a bad cursor.** Above a base it means two things, and a reader would skip the new epoch's first heights. The command's cursor now has its epoch. The libraries' cursors are still heights, which the changelog says.
+- **A bare height is a bad cursor.** Above a base it means two things, and a reader would skip the new epoch's first heights. The command's cursor now has its epoch. The libraries' [got theirs later](../bugs/clients/a-bare-cursor-skipped-heights.md).
 - **"An account's asset and keeper never change"** is false if its opening was given up. A statement now forgets what it had read of them, and a draft's proof from an epoch that may have forked describes nothing.
 - **Books that stop short of the base** never meet the height that contradicts them. `index` now asks for their anchor before it says that they are whole.
 - **A net was refused on a migrated chain,** by the client itself, which knew only protocol 9 until its first answer. The test against the first release found it.

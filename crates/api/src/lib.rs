@@ -97,7 +97,7 @@ pub fn routes(node: Handle, config: &NodeConfig, interface: Interface) -> Router
         Router::new().route("/v1/batches", post(submit::submit))
     };
     let mut routes = submissions
-        .route("/health", get(operator::health))
+        .route("/health", get(operator::health).layer(Extension(operator::Archive::of(config))))
         .route_layer(unforked)
         .route("/openapi.json", get(openapi::description));
     if interface == Interface::Operator || config.operator_listen.is_none() {

@@ -4,9 +4,12 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use axum::Extension;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::{IntoResponse, Json, Response};
 use serde::Serialize;
+use tidewater_settings::NodeConfig;
+use tidewater_store::StoreReader;
 use tidewater_types::{Digest, Height, IncompatiblePeer, Round, ValidatorId, Versions};
 use tidewater_validator::{Phase, Status};
 use tokio::time::timeout;
@@ -20,6 +23,27 @@ const BEHIND_BY: u64 = 64;
 /// Even a busy ordering thread answers well within this.
 const STATUS_TIME: Duration = Duration::from_secs(3);
 const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
+
+/// The height from which this validator must hold all history, if it is an archive.
+#[derive(Clone, Copy)]
+pub(super) struct Archive(Option<Height>);
+
+impl Archive {
+    pub fn of(config: &NodeConfig) -> Self {
+        Self(config.archive.then_some(Height(config.archive_from_height.max(1))))
+    }
+
+    /// An operator who took it for whole might empty the only other archive.
+    fn ailment(self, store: &StoreReader) -> Option<String> {
+        let (wanted, held) = (self.0?, store.retained().map(|held| *held.start()));
+        let lacked = held.filter(|held| *held > wanted)? - 1;
+        Some(format!(
+            "is an archive, and lacks some of heights {wanted} to {lacked}, which it is asking its \
+             peers for. If none has them, run `tidewater history restore`, or else set \
+             `archive_from_height`"
+        ))
+    }
+}
 
 #[derive(Serialize)]
 struct StatusJson {
@@ -92,7 +116,8 @@ pub(super) async fn evidence(api: Api) -> Result<Response, Refusal> {
 ///
 /// Fails while it is starting, serves no reads, is behind its peers, or has certified nothing for 5 s,
 /// or whatever time its operator has set. It also fails once it has held batches for twice as long
-/// with none being ordered. A wrong clock gives only a warning, since the validator still works.
+/// with none being ordered, and while an archive lacks history. A wrong clock gives only a warning,
+/// since the validator still works.
 #[utoipa::path(
     get,
     path = "/health",
@@ -102,10 +127,14 @@ pub(super) async fn evidence(api: Api) -> Result<Response, Refusal> {
         (status = SERVICE_UNAVAILABLE, description = "`not_ready` or `forked`, and why", body = schema::Error),
     ),
 )]
-pub(super) async fn health(api: Api) -> Result<Response, Refusal> {
+pub(super) async fn health(
+    api: Api,
+    Extension(archive): Extension<Archive>,
+) -> Result<Response, Refusal> {
     let status = ask_status(&api).await?;
     let quiet_for = api.node.recent().grew_at().map(|grew_at| grew_at.elapsed());
-    match ailment(&status, quiet_for, api.timers.unhealthy_after) {
+    let ailment = ailment(&status, quiet_for, api.timers.unhealthy_after);
+    match ailment.or_else(|| archive.ailment(api.node.store())) {
         Some(ailment) => Err(Refusal::not_ready(ailment)),
         None => Ok(Json(Health {
             height: status.certified_height,

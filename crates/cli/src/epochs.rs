@@ -69,6 +69,7 @@ pub fn explain(file: impl fmt::Display, why: ProofError) -> Option<Failure> {
     let code = why.hand_over_code()?;
     let advice = match why {
         ProofError::GivenUp { .. } => "Nothing that it shows is of the chain's history",
+        ProofError::Unanchored(_) => "Make it again",
         ProofError::RivalHandOver(_) => "Ask its operators which to pass as --trust",
         _ => "Pass --epochs, with what `tidewater epochs --json` prints",
     };

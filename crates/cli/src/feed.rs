@@ -9,7 +9,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use tidewater_books::{Moment, Time};
-use tidewater_client::{Client, Error, LogStart};
+use tidewater_client::{Client, Cursor, Error};
 use tidewater_types::api::Identity;
 use tidewater_types::{CertifiedHeader, Chain, Epoch, Height, HeightRecord, Timestamp};
 use tokio::signal::unix::{Signal, SignalKind, signal};
@@ -148,7 +148,7 @@ impl Feed {
             Some(When::Now) => Some(When::At(Moment::Height(wait_for_present(client).await?))),
             until => until,
         };
-        let mut log = client.log(LogStart::Height(first));
+        let mut log = client.log(Cursor { epoch, next: first }.into());
         loop {
             let record = log.next().await;
             let record = check_epoch(&self.chain, epoch).and(record.map_err(Failure::from))?;
@@ -172,7 +172,7 @@ fn check_epoch(chain: &Chain, epoch: Epoch) -> Result<(), Failure> {
 }
 
 /// The log may be waiting for a height far above the base, so this does not wait for the log.
-pub async fn handed_over(chain: &Chain, epoch: Epoch) -> Failure {
+async fn handed_over(chain: &Chain, epoch: Epoch) -> Failure {
     loop {
         match check_epoch(chain, epoch) {
             Ok(()) => tokio::time::sleep(LOOK_EVERY).await,

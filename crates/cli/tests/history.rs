@@ -505,3 +505,26 @@ fn an_export_that_ends_before_it_starts_claims_no_history() {
     let answer: Value = serde_json::from_slice(&output.unwrap().stdout).unwrap();
     assert_eq!(answer["error"]["code"], "bad_span", "{answer}");
 }
+
+/// After a hand-over an empty archive starts from a checkpoint, and so is current before it is whole.
+#[tokio::test]
+async fn an_archive_is_unhealthy_while_it_lacks_history_that_it_must_hold() {
+    let mut network = Network::start().await;
+    for id in OTHERS {
+        while network.holds_first_height(id).await {
+            network.pay().await;
+        }
+    }
+    network.restart(OTHERS[0], None);
+    let late = network.venue.client().validator(OTHERS[0]);
+    while !late.health().await.expect_err("it is healthy").to_string().contains("is an archive") {
+        tokio::time::sleep(Duration::from_millis(50)).await;
+    }
+
+    let archive_from_height = network.venue.client().verified_height().0;
+    let settings = NodeConfig { archive: true, archive_from_height, ..NodeConfig::default() };
+    network.testnet.install(OTHERS[0], &settings).unwrap();
+    let command = network.testnet.node_command(Path::new(PROGRAM), OTHERS[0]);
+    network.fleet.start(OTHERS[0], &command, &network.folder.path().join("log.txt")).unwrap();
+    network.until_ready().await;
+}

@@ -28,7 +28,7 @@ impl Certificates {
                 *certified = verified.clone();
             }
             _ => {
-                certified.verify(chain)?;
+                certified.verify_unanchored(chain)?;
                 if known.len() >= REMEMBERED_HEIGHTS {
                     known.pop_first();
                 }

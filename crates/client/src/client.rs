@@ -23,7 +23,7 @@ use crate::restarts::Restarts;
 use crate::routing::{Order, Ranking};
 use crate::uploader::Uploader;
 use crate::window::Window;
-use crate::witness::Witnesses;
+use crate::witness::{Witnesses, place};
 use crate::{Distance, Error, Fault, Log, LogStart, Observation, Options, Remote, survey};
 
 /// A read that has had no answer for this long is put to as many validators again.
@@ -149,7 +149,7 @@ impl Client {
     /// verified. One whose disk was rolled back then signs nothing that contradicts it, and one that
     /// already has halts. A [`Venue`](crate::Venue) does this with its journal's highest.
     pub fn keep_witness(&self, certified: &Arc<CertifiedHeader>) -> Result<(), ProofError> {
-        certified.verify(self.chain())?;
+        certified.verify_unanchored(self.chain())?;
         self.witnesses().keep(certified);
         Ok(())
     }
@@ -191,7 +191,7 @@ impl Client {
         let enough = self.chain().committee().max_faulty() + 1;
         let question = |remote: Remote| async move { Ok(remote.read_nonces(venue).await?.0) };
         let reads = self.ask_several(enough, Height(0), question).await?;
-        Ok(reads.into_iter().max_by_key(|read| read.certified.header.height).expect("one at least"))
+        Ok(reads.into_iter().max_by_key(|read| place(&read.certified)).expect("one at least"))
     }
 
     pub(crate) async fn ask<T, F>(
@@ -212,6 +212,29 @@ impl Client {
         enough: usize,
         floor: Height,
         question: impl Fn(Remote) -> F,
+    ) -> Result<Vec<T>, Error>
+    where
+        F: Future<Output = Result<T, Fault>>,
+    {
+        loop {
+            let epoch = self.chain().latest().epoch();
+            let answers = self.ask_until_refused(enough, floor, &question).await;
+            if !matches!(answers, Err(Error::NotHeld)) {
+                return answers;
+            }
+            // Validators lack a height that was given up just as they lack one that they have pruned.
+            _ = self.ask_for_hand_overs().await;
+            if self.chain().end_of(epoch).is_none() {
+                return answers;
+            }
+        }
+    }
+
+    async fn ask_until_refused<T, F>(
+        &self,
+        enough: usize,
+        floor: Height,
+        question: &impl Fn(Remote) -> F,
     ) -> Result<Vec<T>, Error>
     where
         F: Future<Output = Result<T, Fault>>,

@@ -11,7 +11,7 @@ use bytes::Bytes;
 use tidewater_types::api::{AccountRead, NonceRead};
 use tidewater_types::{
     Account, AccountId, Batch, BatchError, Chain, Claim, DecodeError, HandOver, Instruction, Nonce,
-    ProofError, Reader, Signature, VenueId, Wire, wire,
+    ProofError, Reader, Signature, Time, VenueId, Wire, wire,
 };
 
 /// How a draft's file begins. The digit is the format's version.
@@ -187,8 +187,16 @@ impl Draft {
     /// its draft look longer.
     pub fn life(&self, chain: &Chain) -> Result<Option<Duration>, DraftError> {
         let (terms, Some(read)) = (self.batch.terms(), &self.nonces) else { return Ok(None) };
-        read.verify(chain, terms.venue).map_err(DraftError::FalseTime)?;
         let (proved, deadline) = (read.certified.header.time(), terms.expires_after());
+        match read.verify(chain, terms.venue) {
+            // The header may be false, but the chain has certainly reached the newest epoch.
+            Err(ProofError::Unanchored(_)) => Self::life_from(chain.latest().began_by(), deadline),
+            Err(why) => Err(DraftError::FalseTime(why)),
+            Ok(_) => Self::life_from(proved, deadline),
+        }
+    }
+
+    fn life_from(proved: Time, deadline: Time) -> Result<Option<Duration>, DraftError> {
         let life_ms = if deadline < proved { 0 } else { deadline.ms.since(proved.ms) };
         if deadline.setbacks > proved.setbacks {
             return Err(DraftError::OtherSetbacks);
@@ -246,12 +254,11 @@ impl Draft {
                 return Err(DraftError::FalseAccount(id, why));
             }
             let read = AccountRead::decode(read).map_err(|_| ProofError::Mismatch("encoding"));
-            let account = read.and_then(|read| {
+            let account = match read.and_then(|read| read.verify(chain, id)) {
                 // On the lost side of a fork, the same number may have been another's account.
-                let is_anchored = chain.anchor_needed(&read.certified.header).is_none();
-                Ok(read.verify(chain, id)?.filter(|_| is_anchored))
-            });
-            let account = account.map_err(|why| DraftError::FalseAccount(id, why))?;
+                Err(ProofError::Unanchored(_)) => None,
+                account => account.map_err(|why| DraftError::FalseAccount(id, why))?,
+            };
             accounts.extend(account.map(|account| (id, account)));
         }
         Ok(accounts)

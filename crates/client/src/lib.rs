@@ -73,7 +73,7 @@ pub use draft::{Consent, Draft, DraftError};
 pub use error::{Error, Fault};
 pub use id::parse_id;
 pub use journal::{JournalError, Stage};
-pub use log::{Log, LogStart};
+pub use log::{Cursor, Log, LogStart};
 pub use observer::{Observation, Observer};
 pub use options::Options;
 pub use outage::Outages;

@@ -12,6 +12,7 @@ use tidewater_types::api::Code;
 use tidewater_types::{CertifiedHeader, Height, Timestamp};
 use tokio::time::sleep;
 
+use crate::witness::place;
 use crate::{Client, Error, Fault, Remote, sender};
 
 /// An honest validator says that it lacks a height only after waiting for it. A liar need not wait.
@@ -51,7 +52,7 @@ impl Client {
             let (height, timestamp) = (vouched.header.height, vouched.header.timestamp);
             return Err(Error::NotCurrent { height, age_ms: sender::now().since(timestamp) });
         };
-        Ok(std::cmp::max_by_key(vouched, fresh, |certified| certified.header.height))
+        Ok(std::cmp::max_by_key(vouched, fresh, |certified| place(certified)))
     }
 
     /// The time by this machine's clock.
@@ -64,7 +65,7 @@ impl Client {
         let among = self.chain().committee().one_honest();
         let latest = |remote: Remote| async move { remote.latest_header().await };
         let highest = |headers: Vec<Arc<CertifiedHeader>>| {
-            headers.into_iter().max_by_key(|one| one.header.height).expect("one at least")
+            headers.into_iter().max_by_key(|one| place(one)).expect("one at least")
         };
         self.ask_several(among, Height(0), latest).map_ok(highest).await
     }

@@ -12,7 +12,7 @@ use tokio::time::timeout;
 
 use crate::keepers::Kept;
 use crate::remote::MAX_DOUBLINGS;
-use crate::{Client, Error, Fault, LogStart, Proved, Remote};
+use crate::{Client, Cursor, Error, Fault, Proved, Remote};
 
 /// Time to ask every validator for a height, and to learn that it is pruned. A longer
 /// [`read_timeout`](crate::Options::read_timeout) must not put off fetching a large one alone.
@@ -83,7 +83,7 @@ impl Client {
         };
         match timeout(FETCH_TOGETHER_FOR, self.ask(Height(0), |remote| fetch(remote, 0))).await {
             Err(_) | Ok(Err(Error::Unanswered { .. })) => {
-                self.log(LogStart::Height(height)).next().await
+                self.log(Cursor::at(self.chain(), height).into()).next().await
             }
             // One that had begun to send it may be an archive. Only one is tried, since liars can stall.
             Ok(Err(Error::NotHeld)) => {

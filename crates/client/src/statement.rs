@@ -8,12 +8,12 @@ use std::sync::Arc;
 
 use serde::Serialize;
 use tidewater_types::{
-    AccountId, AssetId, CertifiedHeader, Draw, Height, HeightRecord, Nonce, Outcome, Position,
-    Posting, Reference, Trade, Transaction, VenueId, amount,
+    AccountId, AssetId, CertifiedHeader, Draw, HeightRecord, Nonce, Outcome, Position, Posting,
+    Reference, Trade, Transaction, VenueId, amount,
 };
 
 use crate::keepers::Keepers;
-use crate::{Client, Error, Log, LogStart};
+use crate::{Client, Cursor, Error, Log, LogStart};
 
 /// One change to one balance.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
@@ -92,12 +92,13 @@ pub struct Page {
     pub movements: Vec<Movement>,
     /// What the venue signed or co-signed that failed, and so moved nothing, in order.
     pub failures: Vec<Failed>,
+    cursor: Cursor,
 }
 
 impl Page {
     /// Where to start a [`Statement`] that goes on after this page.
-    pub fn cursor(&self) -> Height {
-        self.certified.header.height + 1
+    pub fn cursor(&self) -> Cursor {
+        self.cursor
     }
 }
 
@@ -112,12 +113,12 @@ pub struct Statement {
 }
 
 impl Client {
-    /// The statement of `venue`, from the height `cursor` on.
-    pub fn statement(&self, venue: VenueId, cursor: Height) -> Statement {
+    /// The statement of `venue`, from a page's [cursor](Page::cursor) or a height on.
+    pub fn statement(&self, venue: VenueId, start: impl Into<LogStart>) -> Statement {
         Statement {
             client: self.clone(),
             venue,
-            log: self.log(LogStart::Height(cursor)),
+            log: self.log(start.into()),
             current: None,
             keepers: Keepers::new(self),
         }
@@ -125,9 +126,9 @@ impl Client {
 }
 
 impl Statement {
-    /// Goes on from the height `cursor`, and keeps what it has learnt of who keeps which account.
-    pub fn seek(&mut self, cursor: Height) {
-        (self.log, self.current) = (self.client.log(LogStart::Height(cursor)), None);
+    /// Goes on from `start`, and keeps what it has learnt of who keeps which account.
+    pub fn seek(&mut self, start: impl Into<LogStart>) {
+        (self.log, self.current) = (self.client.log(start.into()), None);
     }
 
     /// The next height's page. Nothing is lost if it fails, or if the future is dropped.
@@ -145,7 +146,8 @@ impl Statement {
             keeper == self.venue
         });
         self.current = None;
-        Ok(Page { certified, movements, failures })
+        let cursor = self.log.cursor().expect("the log has returned a height");
+        Ok(Page { certified, movements, failures, cursor })
     }
 }
 

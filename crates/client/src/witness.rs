@@ -87,7 +87,7 @@ fn raise(highest: &mut Option<Arc<CertifiedHeader>>, certified: &Arc<CertifiedHe
 /// A later epoch's header outranks any earlier one, which may have been given up.
 type Place = (Epoch, Height);
 
-fn place(certified: &CertifiedHeader) -> Place {
+pub(crate) fn place(certified: &CertifiedHeader) -> Place {
     (certified.header.epoch(), certified.header.height)
 }
 

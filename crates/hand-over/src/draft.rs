@@ -70,7 +70,8 @@ impl Draft {
         if offered > best && offered >= Some(replays_from) {
             self.heights =
                 Heights::up_to(offered.and_then(|at| heights.get(at)), |at| heights.get(at));
-            let verified = self.heights.all().iter().try_for_each(|it| it.verify(&self.chain));
+            let verified =
+                self.heights.all().iter().try_for_each(|it| it.verify_unanchored(&self.chain));
             verified.map_err(|why| bad(&format!("is false: {why}")))?;
         }
         Ok(())

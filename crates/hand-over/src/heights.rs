@@ -62,7 +62,7 @@ impl Heights {
         if !self.0.is_sorted_by(follows) {
             return Err(ProofError::Mismatch("chain of headers"));
         }
-        self.0.last().map_or(Ok(()), |record| record.verify(chain))
+        self.0.last().map_or(Ok(()), |record| record.verify_unanchored(chain))
     }
 }
 

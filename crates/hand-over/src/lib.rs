@@ -23,4 +23,4 @@ pub use draft::{Draft, Report};
 pub use heights::Heights;
 pub use proposal::Proposal;
 pub use refusal::Refusal;
-pub use seat::{Applied, Seat};
+pub use seat::{Applied, Consent, Seat};

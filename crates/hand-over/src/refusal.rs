@@ -32,6 +32,13 @@ pub enum Refusal {
     )]
     Behind { validator: ValidatorId, height: Height },
     #[error(
+        "validator {validator}'s folder stops at height {height}, and nothing shows whether that \
+         leads to the base or is of a fork. Run `apply` while a validator that holds the heights \
+         between is running, with `--key` if strangers may not read it. If none holds them, move \
+         this folder aside, and go on with an empty one"
+    )]
+    SideUnknown { validator: ValidatorId, height: Height },
+    #[error(
         "this folder is sealed for the plan {0}, and a validator signs one plan only. Finish that \
          plan; or, if a quorum signs another, `apply` that one"
     )]
@@ -74,6 +81,7 @@ impl Refusal {
             Self::NotDrained { .. } => "not_drained",
             Self::WouldGiveUp { .. } | Self::PaidAboveBase(_) => "would_give_up",
             Self::Behind { .. } => "too_far_behind",
+            Self::SideUnknown { .. } => "side_unknown",
             Self::Sealed(_) => "already_signed",
             Self::StaleToken => "stale_token",
             Self::BadReport { .. } => "bad_report",

@@ -10,7 +10,7 @@ use std::sync::Arc;
 
 use tidewater_ledger::State;
 use tidewater_store::{AtBase, Conversion, Disk, Options, Replayed, Stopped, StoreError};
-use tidewater_types::{Chain, Header, Height, HeightRecord, SecretKey};
+use tidewater_types::{Chain, Header, Height, HeightRecord, Plan, SecretKey};
 use tidewater_validator::Execution;
 
 use crate::proposal::merge;
@@ -26,6 +26,15 @@ pub struct Seat<'a> {
     pub key: SecretKey,
     /// Gives the state at height 0, or says why it cannot.
     pub opening: Box<dyn Fn() -> Result<State, String> + 'a>,
+}
+
+/// What only the operator can allow [`Seat::apply`] to do.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Consent {
+    /// Go on although the folder holds payments that the plan does not admit to leaving out.
+    pub give_up: bool,
+    /// The validator has never run in the new epoch, from this disk or any other.
+    pub never_ran: bool,
 }
 
 /// What [`Seat::apply`] did.
@@ -59,9 +68,31 @@ impl Seat<'_> {
         })
     }
 
-    /// Refuses the plan as [`Self::sign`] would, and changes nothing.
-    pub fn consider(&self, proposal: &Proposal) -> Result<(), Refusal> {
-        self.judge(proposal).map(drop)
+    /// Refuses the plan as [`Self::sign`] and then [`Self::apply`] would, and changes nothing.
+    pub fn consider(
+        &self,
+        proposal: &Proposal,
+        leads_to_base: impl FnOnce(&Header) -> Option<bool>,
+    ) -> Result<(), Refusal> {
+        let (folder, _) = self.judge(proposal)?;
+        let last = unplaced(&folder, &self.chain(), proposal.plan(), &proposal.heights);
+        let unknown = last.filter(|last| leads_to_base(last).is_none());
+        unknown.map_or(Ok(()), |last| Err(self.side_unknown(&last)))
+    }
+
+    /// Whether `base` descends from `header`, if this folder holds every height between them.
+    pub fn joins(&self, header: &Header, base: &Header) -> Option<bool> {
+        assert!(header.height < base.height);
+        let (folder, mut child) = (self.open().ok()?, *base);
+        while child.height > header.height + 1 {
+            let parent = *folder.height(child.height - 1)?.header();
+            child = (parent.digest() == child.previous).then_some(parent)?;
+        }
+        Some(child.previous == header.digest())
+    }
+
+    fn side_unknown(&self, last: &Header) -> Refusal {
+        Refusal::SideUnknown { validator: self.options.validator, height: last.height }
     }
 
     /// Seals the folder and signs the plan. Gives the highest certificate that it thereby gives up.
@@ -108,20 +139,25 @@ impl Seat<'_> {
     /// Converts the folder for the latest epoch, unless that has been done. The chain has followed
     /// that epoch's hand-over, and `heights` are its proposal's, or none.
     ///
+    /// If that epoch may have forked, and those do not reach down to the folder's own,
+    /// `leads_to_base` is asked about its last. Without an answer the folder is refused.
+    ///
     /// `before_changing` is called once nothing more can be refused. The caller keeps the hand-over
     /// there, since a converted folder cannot be opened without it.
     pub fn apply<E: From<Refusal>>(
         &self,
         heights: &Heights,
-        may_give_up: bool,
+        consent: Consent,
         random: [u8; 32],
+        leads_to_base: impl FnOnce(&Header) -> Option<bool>,
         before_changing: impl FnOnce() -> Result<(), E>,
     ) -> Result<Option<Applied>, E> {
         let folder = self.open()?;
         if !folder.needs_converting() {
             return before_changing().map(|()| None);
         }
-        let (conversion, applied) = self.prepare(&folder, heights, may_give_up, random)?;
+        let (conversion, applied) =
+            self.prepare(&folder, heights, consent, random, leads_to_base)?;
         before_changing()?;
         folder.convert(conversion).map_err(Refusal::from)?;
         Ok(Some(Applied { has_forgotten: self.open()?.has_forgotten(), ..applied }))
@@ -131,8 +167,9 @@ impl Seat<'_> {
         &self,
         folder: &Stopped,
         heights: &Heights,
-        may_give_up: bool,
+        consent: Consent,
         random: [u8; 32],
+        leads_to_base: impl FnOnce(&Header) -> Option<bool>,
     ) -> Result<(Conversion, Applied), Refusal> {
         let (chain, hand_overs) = (self.chain(), self.chain().hand_overs());
         let latest = &hand_overs.last().expect("the chain has followed a hand-over").plan;
@@ -142,10 +179,18 @@ impl Seat<'_> {
         let first = &hand_overs[epoch.0 as usize].plan;
 
         let keeps = last_in_common(folder, &ending, &first.base, heights);
-        let keeps = folder.was_keeping().map_or(keeps, |earlier| earlier.min(keeps));
+        let keeps = match (folder.was_keeping(), unplaced(folder, &ending, first, heights)) {
+            (Some(earlier), _) => earlier.min(keeps),
+            (None, None) => keeps,
+            (None, Some(last)) => match leads_to_base(&last) {
+                Some(true) => keeps,
+                Some(false) => ending.base_height(),
+                None => return Err(self.side_unknown(&last)),
+            },
+        };
         let gave_up = left_out(folder, &first.base, keeps)?;
         if let Some(height) = gave_up
-            && !(first.gives_up || may_give_up || folder.was_keeping().is_some())
+            && !(first.gives_up || consent.give_up || folder.was_keeping().is_some())
         {
             return Err(Refusal::PaidAboveBase(height));
         }
@@ -156,8 +201,10 @@ impl Seat<'_> {
             heights: if taken.is_empty() { vec![base] } else { taken },
         });
         let token = folder.token()?.map(|token| (self.options.validator, token));
-        let is_current =
-            !folder.has_forgotten() || token.is_some_and(|token| latest.tokens.contains(&token));
+        // A folder that took no part in the plan may be an image from any time before it.
+        let is_vouched = consent.never_ran || folder.sealed_for() == Some(latest.digest());
+        let is_current = (is_vouched && !folder.has_forgotten())
+            || token.is_some_and(|token| latest.tokens.contains(&token));
         // An image of a whole disk looks intact. It is an old one if it lacks the seal of a plan that it signed.
         let is_old_image = hand_overs[epoch.0 as usize..].iter().any(|it| {
             it.validators.iter().any(|(signer, _)| *signer == self.options.validator)
@@ -198,7 +245,7 @@ impl Seat<'_> {
         let reached = at.record.as_ref().map(|record| record.height()).unwrap_or_default();
         let taken = Vec::from_iter((1..).map_while(|step| more.get(reached + step)));
         for record in &taken {
-            record.verify(&self.options.chain)?;
+            record.verify_unanchored(&self.options.chain)?;
             at.execution.replay(record).map_err(StoreError::from)?;
             at.record = Some(record.clone());
         }
@@ -222,6 +269,15 @@ fn last_in_common(folder: &Stopped, ending: &Chain, base: &Header, heights: &Hei
     }
     let common = compared.into_iter().filter_map(|(height, agrees)| agrees.then_some(height));
     common.max().unwrap_or(ending.base_height())
+}
+
+/// The folder's last header below the base, if the epoch may have forked and `heights` do not reach
+/// down to it.
+fn unplaced(folder: &Stopped, ending: &Chain, plan: &Plan, heights: &Heights) -> Option<Header> {
+    let last = *folder.highest_up_to(plan.base.height)?.header();
+    let lowest = heights.all().first().map_or(plan.base.height, |record| record.height());
+    let is_below = last.height + 1 < lowest.min(plan.base.height);
+    (plan.gives_up && is_below && last.height > ending.base_height()).then_some(last)
 }
 
 /// The folder's highest certificate that is left out, unless all such heights paid nothing.

@@ -6,8 +6,8 @@ use std::time::Duration;
 use futures_util::FutureExt;
 use futures_util::future::{BoxFuture, Shared};
 use pyo3::prelude::*;
-use tidewater_client::{Error, LogStart, Options, Reads};
-use tidewater_types::{AccountId, Batch, Height, Nonce, VenueId};
+use tidewater_client::{Cursor, Error, LogStart, Options, Reads};
+use tidewater_types::{AccountId, Batch, Epoch, Height, Nonce, VenueId};
 use tokio::time::{Instant, timeout};
 
 use crate::arguments::{Decoded, Number, Seconds, all_decoded};
@@ -163,11 +163,20 @@ impl Client {
     }
 
     /// The heights above `after`: the statement of `venue`, or with none the log.
-    fn history(&self, venue: Option<Number<u16>>, after: Number<u64>) -> PyResult<History> {
-        let (client, first) = (self.scope.get()?.client, Height(after.0) + 1);
+    fn history(
+        &self,
+        venue: Option<Number<u16>>,
+        after: Number<u64>,
+        epoch: Option<Number<u64>>,
+    ) -> PyResult<History> {
+        let (client, next) = (self.scope.get()?.client, Height(after.0) + 1);
+        let start = match epoch {
+            Some(Number(epoch)) => LogStart::Cursor(Cursor { epoch: Epoch(epoch), next }),
+            None => LogStart::Height(next),
+        };
         Ok(History::new(match venue {
-            Some(venue) => Source::Statement(Box::new(client.statement(self.known(venue)?, first))),
-            None => Source::Log(Box::new(client.log(LogStart::Height(first)))),
+            Some(venue) => Source::Statement(Box::new(client.statement(self.known(venue)?, start))),
+            None => Source::Log(Box::new(client.log(start))),
         }))
     }
 

@@ -6,8 +6,9 @@ use std::collections::VecDeque;
 use std::sync::{Arc, Mutex};
 
 use futures_util::FutureExt;
+use pyo3::IntoPyObjectExt;
 use pyo3::prelude::*;
-use tidewater_client::{Error, Log, Statement};
+use tidewater_client::{Cursor, Error, Log, Statement};
 
 use crate::calls::{Unforked, lock};
 use crate::errors::Problem;
@@ -17,7 +18,8 @@ use crate::values::{Object, ToPython};
 /// Waking the loop costs more than verifying an empty height.
 const ENOUGH: u64 = 1024;
 
-type Item = Box<dyn ToPython + Send>;
+/// A height, and where to go on after it.
+type Item = (Cursor, Box<dyn ToPython + Send>);
 
 pub enum Source {
     Log(Box<Log>),
@@ -30,11 +32,12 @@ impl Source {
         Ok(match self {
             Self::Log(log) => {
                 let record = log.next().await?;
-                (record.header().transactions, Box::new(record))
+                let cursor = log.cursor().expect("it has returned a height");
+                (record.header().transactions, (cursor, Box::new(record)))
             }
             Self::Statement(statement) => {
                 let page = statement.next().await?;
-                (page.certified.header.transactions, Box::new(page))
+                (page.certified.header.transactions, (page.cursor(), Box::new(page)))
             }
         })
     }
@@ -72,9 +75,10 @@ impl History {
 
 #[pymethods]
 impl History {
-    /// The next height that has been fetched, or `None`.
+    /// The next height that has been fetched, after the two fields of its cursor, or `None`.
     fn pop<'py>(&self, py: Python<'py>) -> Object<'py> {
         let item = lock(&self.0.get()?.queue).pop_front();
-        item.map_or_else(|| ().to_python(py), |item| item.to_python(py))
+        let Some((Cursor { epoch, next }, height)) = item else { return ().to_python(py) };
+        (epoch.0, next.0 - 1, height.to_python(py)?).into_bound_py_any(py)
     }
 }

@@ -142,10 +142,22 @@ fn refusal(code: &str, why: ProofError) -> PyErr {
     invalid(why.hand_over_code().unwrap_or(code), why)
 }
 
+/// `digest` is the `previous` of a verified header, which anchors the record if it names it.
 #[pyfunction]
-pub fn verify_record<'py>(genesis: &Genesis, encoded: &Bound<'py, PyAny>) -> Object<'py> {
+pub fn verify_record<'py>(
+    genesis: &Genesis,
+    encoded: &Bound<'py, PyAny>,
+    digest: Option<[u8; 32]>,
+) -> Object<'py> {
     let (py, record) = (encoded.py(), decode::<HeightRecord>(encoded, "bad_record")?);
-    let verified = py.detach(|| record.verify(&genesis.0).and_then(|()| record.verify_results()));
+    let verified = py.detach(|| {
+        match digest.map(Digest) {
+            None => record.verify(&genesis.0)?,
+            Some(it) if it == record.header().digest() => record.verify_unanchored(&genesis.0)?,
+            Some(_) => return Err(ProofError::Mismatch("chain of headers")),
+        }
+        record.verify_results()
+    });
     verified.map_err(|why| refusal("bad_record", why))?;
     record.to_python(py)
 }

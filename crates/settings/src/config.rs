@@ -52,6 +52,8 @@ pub struct NodeConfig {
     pub retention_mb: u64,
     /// Keep all history, whatever `retention_mb` says.
     pub archive: bool,
+    /// An archive is healthy only once it holds every height from this one on.
+    pub archive_from_height: u64,
     /// How many threads execute transactions, if there are that many cores. Unless set, it follows
     /// from the cores.
     pub execution_threads: usize,
@@ -157,6 +159,7 @@ impl Default for NodeConfig {
             uplink_mbit: 1000,
             retention_mb: 16 << 10,
             archive: false,
+            archive_from_height: 1,
             execution_threads: execution_threads(1),
             queue_mb: 32,
             venue_window_mb: 8,

@@ -344,8 +344,8 @@ impl Judge {
             .holds_if(follows, || format!("height {height} does not follow the last"))?;
 
         let signers = record.certified.certificate.signatures.len();
-        let proved =
-            signers > tolerated(self.last_sent.len()) && record.verify(&self.chain).is_ok();
+        let proved = signers > tolerated(self.last_sent.len())
+            && record.verify_unanchored(&self.chain).is_ok();
         Promise::FinalReceipts.holds_if(proved, || {
             format!("height {height} is taken as final on {signers} signatures")
         })?;

@@ -98,7 +98,7 @@ pub(crate) fn restore(
     chain: &Chain,
 ) -> Option<(State, Arc<HeightRecord>)> {
     let (record, manifest) = checkpoint.head()?;
-    record.verify(chain).ok()?;
+    record.verify_unanchored(chain).ok()?;
     let mut restore = Restore::of_checkpoint(chain, record.header(), &manifest).ok()?;
     for index in 0..restore.piece_count() {
         restore.add(index, &checkpoint.piece(index)?).ok()?;

@@ -6,7 +6,9 @@ use serde::Serialize;
 
 use crate::api::MAX_HAND_OVERS;
 use crate::wire::put_list;
-use crate::{Anchor, Chain, DecodeError, Epoch, HandOver, ProofError, Reader, Receipt, Wire};
+use crate::{
+    Anchor, Chain, DecodeError, Epoch, HandOver, Proof, ProofError, Reader, Receipt, Wire,
+};
 
 /// A receipt, and the hand-overs that were known when it was saved.
 ///
@@ -36,7 +38,9 @@ impl SavedReceipt {
     /// Has `chain` follow the hand-overs, and then checks the receipt.
     pub fn verify(&self, chain: &Chain) -> Result<Placement, ProofError> {
         chain.follow_all(&self.hand_overs)?;
-        self.receipt.verify(chain)?;
+        self.receipt.certified.verify_unanchored(chain)?;
+        self.receipt.check_formats(chain)?;
+        self.receipt.verify_path()?;
         let header = &self.receipt.certified.header;
         let anchored = match (chain.anchor_needed(header), &self.anchor) {
             (needed, None) => needed.is_none(),

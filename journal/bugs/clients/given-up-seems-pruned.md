@@ -1,7 +1,7 @@
 # A height that was given up seems pruned
 
-**State:** open
-**Cost:** none yet
+**State:** mended
+**Cost:** A read of pruned history takes one more round trip to a quorum.
 
 ## How it showed
 
@@ -13,10 +13,10 @@ an account or a withdrawal, took 3 s and failed with 410 `not_held`. The second 
 A read asks for the client's verified height or above. Every validator says that it does not hold that yet, and `ask_several` takes those words for pruning.
 The first refusal starts a canvass, which finds the hand-over just after the read has failed.
 
-## What would mend it
+## The fix
 
-Before it gives up, a read could ask for hand-overs, and begin again if its floor has fallen. That adds a round trip to every read of pruned history. It has not been tried.
+Before it says `not_held`, a read asks for hand-overs, and begins again if its epoch has ended.
 
 ## The test
 
-`a_read_from_above_the_base_does_not_take_a_hand_over_for_pruning` in `crates/cli/tests/following/client.rs`, which is expected to fail.
+`a_read_from_above_the_base_does_not_take_a_hand_over_for_pruning` in `crates/cli/tests/following/client.rs`.

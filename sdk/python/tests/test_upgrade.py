@@ -15,6 +15,7 @@ from proxy import standing_in
 
 from tidewater import (
     Client,
+    Cursor,
     Draft,
     Expired,
     ForkedError,
@@ -23,6 +24,8 @@ from tidewater import (
     InvalidError,
     Ok,
     Receipt,
+    Record,
+    TidewaterError,
     Venue,
 )
 
@@ -106,6 +109,36 @@ async def test_its_receipt_is_refused_by_a_chain_that_has_given_that_history_up(
     assert (unaware.epoch, Receipt.verify(unaware, receipt.encoded), unaware.epoch) == (0, receipt, 1)
     with pytest.raises(InvalidError, match="to be trusted"):
         Receipt.verify(Genesis.load(FILES / "genesis.toml", trust=bytes(32)), receipt.encoded)
+
+
+async def test_records_and_cursors_of_a_lost_history_are_refused(tmp_path: Path) -> None:
+    async def read(network: Network, after: int | Cursor = 0) -> list[Record]:
+        async with Client(network.genesis) as client:
+            return [record async for record in client.log(after=after, until=5)]
+
+    sides = []
+    for folder in tmp_path / "lost", tmp_path / "kept":
+        folder.mkdir()
+        shutil.copy(FILES / "genesis.toml", folder)
+        with localnet(folder, program=RELEASED) as old:
+            await reach_height(old, 50)
+            sides.append(await read(old))
+    lost, kept = sides
+    configs = [validator["command"][-1] for validator in old.description["validators"]]
+    await anyio.run_process([PROGRAM, "migrate", "all", "--give-up", *configs])
+    with localnet(folder) as network:
+        again = await read(network)
+        assert (again, await read(network, again[2].header.cursor)) == (kept, kept[3:])
+        for after, code in (lost[2].header.cursor, "given_up"), (3, "bad_cursor"):
+            with pytest.raises(TidewaterError) as raised:
+                await read(network, after)
+            assert raised.value.code == code
+
+    for before, code in (None, "unanchored"), (again[3].header, "bad_record"):
+        with pytest.raises(InvalidError) as refused:
+            Record.verify(network.genesis, lost[2].encoded, before=before)
+        assert refused.value.code == code
+    assert Record.verify(network.genesis, kept[2].encoded, before=again[3].header) == kept[2]
 
 
 @pytest.mark.parametrize("by", ["resuming", "repeating"])

@@ -8,14 +8,13 @@ use std::time::Duration;
 
 use axum::Json;
 use serde::{Deserialize, Serialize};
-use tidewater_client::{Client, Failed, Movement, Page, Statement};
+use tidewater_client::{Client, Cursor, Failed, Movement, Page, Statement};
 use tidewater_types::{Epoch, Height, Position, Timestamp};
 use tokio::time::{Instant, timeout_at};
 
 use super::Shared;
 use super::reply::Parameters;
 use crate::output::Failure;
-use crate::venue::statement::cross_hand_overs;
 
 /// A page ends with the height that brings it to this many events.
 const FULL_PAGE: usize = 100_000;
@@ -24,7 +23,7 @@ const LONGEST: Duration = Duration::from_secs(20);
 
 /// The last request's statement. It knows who keeps which account, which takes a read for every
 /// 1,024 accounts to learn.
-pub type IdleStatement = Mutex<Option<(Epoch, Statement)>>;
+pub type IdleStatement = Mutex<Option<Statement>>;
 
 #[derive(Default, Deserialize)]
 #[serde(default, deny_unknown_fields)]
@@ -66,14 +65,11 @@ pub async fn page(
     let (client, venue) = (gateway.venue.client(), gateway.venue.id());
     let start = Start::parse(&wanted.after)?;
     let latest = client.latest_nonce_read(venue).await?.certified.header.height;
-    let epoch = client.chain().latest().epoch();
-    let mut next = start.resolve(client, latest).await?;
+    let start = start.resolve(client, latest).await?;
+    let Cursor { epoch, mut next } = start;
     let idle = gateway.statement.lock().expect("no panic under the lock").take();
-    let mut statement = match idle {
-        Some((learnt_in, statement)) if learnt_in == epoch => statement,
-        _ => client.statement(venue, next),
-    };
-    statement.seek(next);
+    let mut statement = idle.unwrap_or_else(|| client.statement(venue, start));
+    statement.seek(start);
 
     let (began, mut events) = (Instant::now(), Vec::new());
     let wait = Duration::from_millis(wanted.wait_ms.into()).min(LONGEST);
@@ -88,10 +84,10 @@ pub async fn page(
             break;
         }
         let page = page?;
-        next = page.cursor();
+        next = page.cursor().next;
         add(&mut events, page);
     }
-    *gateway.statement.lock().expect("no panic under the lock") = Some((epoch, statement));
+    *gateway.statement.lock().expect("no panic under the lock") = Some(statement);
     Ok(Json(Events { events, cursor: format!("{epoch}-{}", next - 1), more: next <= latest }))
 }
 
@@ -117,19 +113,22 @@ impl Start {
         })
     }
 
-    /// The first height to read. A start in the future would pass over events, and is refused.
-    async fn resolve(self, client: &Client, latest: Height) -> Result<Height, Failure> {
+    /// Where to read from. A start in the future would pass over events, and is refused.
+    async fn resolve(self, client: &Client, latest: Height) -> Result<Cursor, Failure> {
         let newest = || client.chain().latest().epoch();
         let (epoch, after) = match self {
-            Self::Now => return Ok(client.latest_header().await?.header.height + 1),
+            Self::Now => {
+                let present = client.latest_header().await?.header;
+                return Ok(Cursor { epoch: present.epoch(), next: present.height + 1 });
+            }
             Self::Height(after) => (newest(), after),
             Self::Cursor(epoch, after) => (epoch, after),
         };
-        let first = cross_hand_overs(client.chain(), (after + 1, epoch))?;
+        let first = Cursor { epoch, next: after + 1 }.cross_hand_overs(client.chain())?;
         // Another gateway may have seen a later height than those who answered this one.
-        if first > latest + 1 || epoch > newest() {
+        if first.next > latest + 1 || epoch > newest() {
             let present = client.latest_header().await?.header.height;
-            if first > present + 1 || epoch > newest() {
+            if first.next > present + 1 || epoch > newest() {
                 let message = format!(
                     "the chain is only at {}-{present}; is the cursor of another chain?",
                     newest()

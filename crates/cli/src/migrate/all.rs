@@ -9,9 +9,9 @@ use std::{fmt, fs};
 
 use serde::Serialize;
 use tidewater_cli::UNDER_WAY;
-use tidewater_hand_over::{Proposal, Refusal};
+use tidewater_hand_over::{Consent, Proposal, Refusal};
 use tidewater_settings::{KeyFile, sync_name};
-use tidewater_types::SecretKey;
+use tidewater_types::{Header, SecretKey};
 
 use super::apply::{Converted, convert};
 use super::draft::Terms;
@@ -64,7 +64,8 @@ pub fn run(options: &Options) -> Result<Migrated, Failure> {
     let mut validators = Vec::new();
     for home in &homes {
         proposal.enact(home.chain(), true)?;
-        validators.push(convert(home, &proposal.heights, false)?);
+        let ask_folders = |last: &Header| leads_to_base(last, &proposal, &homes);
+        validators.push(convert(home, &proposal.heights, Consent::default(), ask_folders)?);
     }
     fs::remove_file(path).and_then(|()| sync_name(path)).map_err(|why| unwritable(path, why))?;
     Ok(Migrated { review: Review::of(&proposal, homes[0].chain())?, validators })
@@ -82,8 +83,14 @@ fn agree(options: &Options, homes: &[Home]) -> Result<Proposal, Failure> {
         proposal.approve(chain, key)?;
     }
     proposal.count_signers(chain, homes.len(), options.allow_absent)?;
-    homes.iter().try_for_each(|home| home.seat.consider(&proposal))?;
+    for home in homes {
+        home.seat.consider(&proposal, |last| leads_to_base(last, &proposal, homes))?;
+    }
     Ok(proposal)
+}
+
+fn leads_to_base(header: &Header, proposal: &Proposal, homes: &[Home]) -> Option<bool> {
+    homes.iter().find_map(|home| home.seat.joins(header, &proposal.plan().base))
 }
 
 fn of_an_earlier_run(refusal: Refusal, path: &Path) -> Failure {

@@ -5,13 +5,15 @@ use std::path::PathBuf;
 
 use serde::de::IgnoredAny;
 use serde::{Deserialize, Serialize};
-use tidewater_hand_over::{Heights, Proposal};
+use tidewater_hand_over::{Consent, Heights, Proposal};
 use tidewater_settings::{load_epochs, save_epochs};
-use tidewater_types::{Digest, Epoch, Height, ValidatorId};
+use tidewater_types::{Digest, Epoch, Header, Height, ValidatorId};
 
 use super::files::PLAN;
 use super::home::{Expected, Home};
+use crate::epochs::upholds;
 use crate::output::{Failure, Format};
+use crate::venue::Caller;
 
 #[derive(clap::Args)]
 pub struct Options {
@@ -27,6 +29,12 @@ pub struct Options {
     /// Go on although this folder holds payments that the plan leaves out.
     #[arg(long)]
     give_up: bool,
+    /// Vouch that this validator, which gave no report, has never run in the new epoch. It then
+    /// needs no quorum of others to start. Never pass it for a disk that was restored.
+    #[arg(long)]
+    never_ran: bool,
+    #[command(flatten)]
+    caller: Caller,
     #[command(flatten)]
     expected: Expected,
     #[command(flatten)]
@@ -55,6 +63,7 @@ struct Outline {
 
 pub fn run(options: &Options) -> Result<Converted, Failure> {
     let home = Home::open(&options.config, &options.expected)?;
+    let identity = options.caller.identity(home.chain())?;
     let mut merged: Option<Proposal> = None;
     for path in &options.signed {
         if PLAN.load::<Outline>(path)?.hand_overs.is_some() {
@@ -79,14 +88,20 @@ pub fn run(options: &Options) -> Result<Converted, Failure> {
     convert(
         &home,
         &merged.filter(is_latest).map(|it| it.heights).unwrap_or_default(),
-        options.give_up,
+        Consent { give_up: options.give_up, never_ran: options.never_ran },
+        |last| upholds(&home.chain().latest().into(), identity, last).ok(),
     )
 }
 
 /// Brings all of a validator's files into the latest epoch that its chain has followed.
-pub fn convert(home: &Home, heights: &Heights, may_give_up: bool) -> Result<Converted, Failure> {
+pub fn convert(
+    home: &Home,
+    heights: &Heights,
+    consent: Consent,
+    leads_to_base: impl FnOnce(&Header) -> Option<bool>,
+) -> Result<Converted, Failure> {
     let chain = home.chain().latest();
-    let applied = home.seat.apply(heights, may_give_up, rand::random(), || {
+    let applied = home.seat.apply(heights, consent, rand::random(), leads_to_base, || {
         save_epochs(&home.file.config.epochs_file, &chain)?;
         home.file.comment_out().map_err(Failure::from)
     })?;

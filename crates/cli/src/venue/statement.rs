@@ -11,12 +11,11 @@ use std::process::ExitCode;
 use std::{fmt, fs};
 
 use serde::Serialize;
-use tidewater_client::{Client, Movement, Page};
+use tidewater_client::{Client, Cursor, Movement, Page};
 use tidewater_settings::publish;
-use tidewater_types::{Asset, Chain, Epoch, Height, Timestamp, VenueId};
+use tidewater_types::{Asset, Epoch, Height, Timestamp, VenueId};
 
 use super::{Caller, Genesis, known_venue, present, unreadable, unwritable, with_client, words};
-use crate::feed::handed_over;
 use crate::output::{Failure, Format};
 
 /// The cursor is saved after every height with a movement, and after this many without.
@@ -81,43 +80,29 @@ pub fn run(options: &Options) -> ExitCode {
 
 async fn print_all(options: &Options, client: Client, venue: VenueId) -> Result<Ending, Failure> {
     let saved = options.cursor.as_deref().map(load_cursor).transpose()?.flatten();
-    if saved.is_some() {
-        client.follow_epochs().await?;
-    }
-    let mut epoch = client.chain().latest().epoch();
-    let saved = saved.map(|saved| cross_hand_overs(client.chain(), saved)).transpose()?;
-    let from = saved.unwrap_or(Height(options.from)).max(Height(1));
+    client.follow_epochs().await?;
+    let start = saved.unwrap_or_else(|| Cursor::at(client.chain(), Height(options.from)));
+    let start = start.cross_hand_overs(client.chain())?;
+    let from = start.next.max(Height(1));
     let mut ending = Ending { movements: 0, from, cursor: from };
     let last = last_height(options, &client, from).await?;
-    let mut statement = client.statement(venue, from);
+    let mut statement = client.statement(venue, start);
     let mut assets = client.chain().genesis().assets.clone();
     while last.is_none_or(|last| ending.cursor <= last) {
-        let page = tokio::select! {
-            page = statement.next() => Some(page),
-            _ = handed_over(client.chain(), epoch), if options.cursor.is_some() => None,
-        };
-        // The log answers only for the heights that it has returned, and a cursor also stands for
-        // those of earlier runs.
-        let newest = client.chain().latest().epoch();
-        let Some(page) = page.filter(|_| newest == epoch || options.cursor.is_none()) else {
-            ending.cursor = cross_hand_overs(client.chain(), (ending.cursor, epoch))?;
-            (ending.from, epoch) = (ending.from.min(ending.cursor), newest);
-            statement.seek(ending.cursor);
-            continue;
-        };
-        let page = page?;
+        let page = statement.next().await?;
+        ending.from = ending.from.min(page.certified.header.height);
         if page.movements.iter().any(|moved| moved.asset.index() >= assets.len()) {
             assets = client.assets().await?;
         }
         let printed = print(&page, &assets, options.format);
         printed.map_err(|why| unwritable("standard output".as_ref(), why))?;
         ending.movements += page.movements.len();
-        ending.cursor = page.cursor();
+        ending.cursor = page.cursor().next;
         let due = !page.movements.is_empty()
             || Some(ending.cursor - 1) == last
             || ending.cursor.0.is_multiple_of(SAVE_EVERY_HEIGHTS);
         if let Some(path) = options.cursor.as_ref().filter(|_| due) {
-            save_cursor(path, ending.cursor, epoch).map_err(|why| unwritable(path, why))?;
+            save_cursor(path, page.cursor()).map_err(|why| unwritable(path, why))?;
         }
     }
     Ok(ending)
@@ -158,49 +143,27 @@ fn print(page: &Page, assets: &[Asset], format: Format) -> io::Result<()> {
     out.flush()
 }
 
-/// Where to go on from a cursor that was saved when `epoch` was the newest.
-pub fn cross_hand_overs(
-    chain: &Chain,
-    (mut cursor, epoch): (Height, Epoch),
-) -> Result<Height, Failure> {
-    for hand_over in chain.hand_overs().iter().filter(|it| it.plan.epoch() > epoch) {
-        let base = hand_over.plan.base.height;
-        // A cursor does not say what was printed, nor from which side of a fork.
-        if hand_over.plan.gives_up {
-            let message = format!(
-                "since the cursor was saved, the chain has given heights up and gone on from height \
-                 {base}. Movements that were read above that, or on a fork below it, did not \
-                 happen. Drop the cursor, and start again from a height"
-            );
-            return Err(Failure::new("given_up", message));
-        }
-        cursor = cursor.min(base + 1);
-    }
-    Ok(cursor)
-}
-
 /// The file has a height, and once there has been a hand-over, the newest epoch after it.
-fn load_cursor(path: &Path) -> Result<Option<(Height, Epoch)>, Failure> {
+fn load_cursor(path: &Path) -> Result<Option<Cursor>, Failure> {
     match fs::read_to_string(path) {
         Ok(text) => {
             let (height, epoch) = text.trim().split_once(' ').unwrap_or((text.trim(), "0"));
             let number = |text: &str| text.parse::<u64>().map_err(|why| unreadable(path, why));
-            Ok(Some((Height(number(height)?), Epoch(number(epoch)?))))
+            Ok(Some(Cursor { next: Height(number(height)?), epoch: Epoch(number(epoch)?) }))
         }
         Err(why) if why.kind() == io::ErrorKind::NotFound => Ok(None),
         Err(why) => Err(unreadable(path, why)),
     }
 }
 
-fn save_cursor(path: &Path, cursor: Height, epoch: Epoch) -> io::Result<()> {
+fn save_cursor(path: &Path, Cursor { epoch, next }: Cursor) -> io::Result<()> {
     // After a loss of power the cursor must not be ahead of the lines.
     let out = fs::File::from(io::stdout().as_fd().try_clone_to_owned()?);
     if out.metadata()?.is_file() {
         out.sync_data()?;
     }
     let fresh = path.with_added_extension("new");
-    let text =
-        if epoch == Epoch(0) { format!("{cursor}\n") } else { format!("{cursor} {epoch}\n") };
+    let text = if epoch == Epoch(0) { format!("{next}\n") } else { format!("{next} {epoch}\n") };
     fs::write(&fresh, text)?;
     publish(&fresh, path)
 }

@@ -4,8 +4,10 @@ use std::time::Duration;
 
 use serde_json::json;
 use tidewater_client::{Client, Cycle, Draft, Error, LogStart, Options, Venue};
+use tidewater_types::api::Answer;
 use tidewater_types::{
-    AccountId, AssetId, Epoch, Header, Height, Nonce, Transaction, VenueId, Wire,
+    AccountId, AssetId, Epoch, Header, Height, HeightRecord, Nonce, ProofError, Transaction,
+    VenueId, Wire,
 };
 
 use crate::in_time;
@@ -100,7 +102,6 @@ async fn a_venue_that_has_just_confirmed_its_epoch_asks_again_when_the_validator
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue given-up-seems-pruned")]
 async fn a_read_from_above_the_base_does_not_take_a_hand_over_for_pruning() {
     let (stage, old) = Stage::start().await;
     let client = stage.client().await;
@@ -108,7 +109,6 @@ async fn a_read_from_above_the_base_does_not_take_a_hand_over_for_pruning() {
     client.latest_nonce_read(VenueId(0)).await.unwrap();
     stage.serve(&old.hand_over_at(2, true).idle(1));
     let read = in_time(client.latest_nonce_read(VenueId(0))).await;
-    assert!(!matches!(read, Err(Error::NotHeld)), "known issue given-up-seems-pruned");
     let header = read.unwrap().certified.header;
     assert_eq!((header.epoch(), header.height), (Epoch(1), Height(3)));
 }
@@ -219,4 +219,27 @@ async fn no_statement_or_draft_describes_an_account_by_an_opening_that_was_given
         let draft = Draft { accounts, ..new.batch().into() };
         assert_eq!(draft.accounts(client.chain()).unwrap().len(), described);
     }
+}
+
+#[tokio::test]
+async fn no_proof_from_the_lost_side_of_a_fork_verifies_offline() {
+    let (stage, lost) = Stage::start().await;
+    lost.pay(1);
+    let client = stage.client().await;
+    let record = client.log(LogStart::Height(Height(3))).next().await.unwrap();
+    let receipt = record.receipt(&HeightRecord::results_tree(&record.results), 0);
+    let nonces = client.latest_nonce_read(VenueId(0)).await.unwrap();
+    let verdicts = |chain| {
+        [
+            record.verify(chain),
+            receipt.verify(chain),
+            Answer::Committed(receipt.clone()).verify(chain, &lost.batch()),
+            nonces.verify(chain, VenueId(0)).map(drop),
+            lost.account(0).verify(chain, AccountId(0)).map(drop),
+        ]
+    };
+    assert_eq!(verdicts(client.chain()), [Ok(()); 5]);
+    stage.serve(&lost.fork_at(2).idle(3).hand_over_at(5, true));
+    client.ask_for_hand_overs().await.unwrap();
+    assert_eq!(verdicts(client.chain()), [Err(ProofError::Unanchored(Epoch(0))); 5]);
 }

@@ -2,6 +2,7 @@
 
 mod client;
 mod commands;
+mod cursors;
 mod idling;
 mod near_liars;
 mod stage;

@@ -1,5 +1,6 @@
 //! The committed log without gaps or repeats, from whichever validator will serve it.
 
+mod cursor;
 mod rotation;
 mod sweep;
 
@@ -7,10 +8,11 @@ use std::mem::take;
 use std::time::Duration;
 
 use rand::seq::SliceRandom;
-use tidewater_types::{Header, Height, HeightRecord, Position, ValidatorId, ValidatorSet};
+use tidewater_types::{Epoch, Header, Height, HeightRecord, Position, ValidatorId, ValidatorSet};
 use tokio::task::JoinHandle;
 use tokio::time::{Instant, sleep, timeout_at};
 
+pub use self::cursor::Cursor;
 use self::rotation::Rotation;
 use self::sweep::{Found, sweep};
 use crate::denials::{Denials, WAIT_FOR_THE_REST};
@@ -27,16 +29,33 @@ const PAUSE: Duration = Duration::from_millis(250);
 /// Where in the log to start.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum LogStart {
-    /// At this height. The first is 1.
+    /// Where an earlier reader stopped, as [`Log::cursor`] gave it.
+    Cursor(Cursor),
+    /// At this height. The first is 1. A [`Log`] fails with [`Error::AmbiguousHeight`] if a
+    /// hand-over has changed what lies below it.
     Height(Height),
-    /// At the height that holds this position, which it gives whole.
+    /// At the height that holds this position now, which it gives whole.
     Position(Position),
+}
+
+impl From<Cursor> for LogStart {
+    fn from(cursor: Cursor) -> Self {
+        Self::Cursor(cursor)
+    }
+}
+
+impl From<Height> for LogStart {
+    fn from(height: Height) -> Self {
+        Self::Height(height)
+    }
 }
 
 impl LogStart {
     pub(crate) fn is_in(self, header: &Header) -> bool {
         match self {
-            Self::Height(height) => header.height == height.max(Height(1)),
+            Self::Height(height) | Self::Cursor(Cursor { next: height, .. }) => {
+                header.height == height.max(Height(1))
+            }
             Self::Position(at) => (header.first_position..header.next_position()).contains(&at),
         }
     }
@@ -53,7 +72,11 @@ pub struct Log {
     last: Option<Header>,
     /// The last that was returned with transactions.
     last_busy: Option<Header>,
+    returned: Option<Cursor>,
+    /// It stands for whatever the caller had read before, and so crosses each hand-over too.
     start: LogStart,
+    /// The newest epoch that `start` and `last` have been held against.
+    epoch: Epoch,
     source: Option<(ValidatorId, Heights)>,
     rotation: Rotation,
     search: Search,
@@ -96,7 +119,9 @@ impl Log {
             next,
             last: None,
             last_busy: None,
+            returned: None,
             start: next,
+            epoch: Epoch(0),
             source: None,
             rotation,
             search: Search::default(),
@@ -113,8 +138,43 @@ impl Log {
         found
     }
 
+    /// Where to go on after the last height that was returned, if one has been.
+    pub fn cursor(&self) -> Option<Cursor> {
+        self.returned
+    }
+
+    /// Holds what has been read, here or before the start, against any hand-overs that are new.
+    async fn cross_hand_overs(&mut self) -> Result<(), Error> {
+        let newest = |client: &Client| client.chain().latest().epoch();
+        if let LogStart::Cursor(Cursor { epoch, .. }) = self.start
+            && epoch > newest(&self.client)
+        {
+            self.client.ask_for_hand_overs().await?;
+            if epoch > newest(&self.client) {
+                return Err(Error::CursorAhead(epoch));
+            }
+        }
+        let epoch = newest(&self.client);
+        if epoch == self.epoch {
+            return Ok(());
+        }
+        match self.start {
+            LogStart::Cursor(it) => self.start = it.cross_hand_overs(self.client.chain())?.into(),
+            LogStart::Height(first) if self.returned.is_none() => {
+                self.client.refuse_ambiguous(first).await?;
+            }
+            _ => {}
+        }
+        if self.returned.is_none() {
+            (self.next, self.source, self.search) = (self.start, None, Search::default());
+        }
+        self.go_back().await?;
+        self.epoch = epoch;
+        Ok(())
+    }
+
     /// Goes back if a hand-over has given up the last height that was returned.
-    async fn cross_hand_over(&mut self) -> Result<(), Error> {
+    async fn go_back(&mut self) -> Result<(), Error> {
         let Some(last) = self.ended() else { return Ok(()) };
         if !self.client.upholds(&last).await? {
             if let Some(busy) = self.last_busy
@@ -129,6 +189,9 @@ impl Log {
             let base = chain.end_of(last.epoch()).expect("its epoch has ended");
             self.next = match (kept, self.start) {
                 (Some(kept), _) => LogStart::Height(kept.height + 1),
+                (None, LogStart::Height(first)) if may_have_forked && first > Height(1) => {
+                    return Err(Error::CursorGivenUp(base.height));
+                }
                 (None, LogStart::Height(first)) => LogStart::Height(first.min(base.height + 1)),
                 (None, start) => start,
             };
@@ -147,11 +210,12 @@ impl Log {
     /// not be the next one, and is asked for again.
     fn accept(&mut self, record: HeightRecord) -> Option<HeightRecord> {
         let header = *record.header();
-        if self.ended().is_some() {
+        if self.client.chain().end_of(self.epoch).is_some() {
             (self.source, self.search) = (None, Search::default());
             return None;
         }
         self.next = LogStart::Height(header.height + 1);
+        self.returned = Some(Cursor { epoch: self.epoch, next: header.height + 1 });
         self.last = Some(header);
         self.last_busy = Some(header).filter(|_| header.transactions > 0).or(self.last_busy);
         Some(record)
@@ -159,7 +223,7 @@ impl Log {
 
     async fn find(&mut self) -> Result<HeightRecord, Error> {
         loop {
-            self.cross_hand_over().await?;
+            self.cross_hand_overs().await?;
             if let Some((id, record, rest)) = self.sweep_if_due().await {
                 self.source = Some((id, rest));
                 let Some(record) = self.accept(record) else { continue };

@@ -1,6 +1,6 @@
 //! A folder enters the new epoch whole, however often that is cut short, and never twice as new.
 
-use tidewater_hand_over::Heights;
+use tidewater_hand_over::{Consent, Heights};
 use tidewater_store::Memory;
 use tidewater_types::{Chain, Height, Preview, ValidatorId, Wire};
 use tidewater_validator::Message;
@@ -122,7 +122,13 @@ fn one_that_slept_through_two_hand_overs_or_lost_its_disk_joins_later() {
             network.wipe(3);
         } else {
             let done = || Ok::<_, tidewater_hand_over::Refusal>(());
-            let applied = network.seat(3).apply(&Heights::default(), false, [0; 32], done);
+            let applied = network.seat(3).apply(
+                &Heights::default(),
+                Consent::default(),
+                [0; 32],
+                |_| None,
+                done,
+            );
             assert!(!applied.unwrap().unwrap().has_base);
         }
         network.start(3);
@@ -162,4 +168,16 @@ fn a_hand_over_that_too_few_have_signed_stops_nobody() {
     let shown = Message::HandOver(proposal.hand_over.into()).encode();
     (0..3).for_each(|id| network.validator(id).receive(ValidatorId(3), shown.clone()));
     assert!(network.goes_on() && network.ended.is_empty());
+}
+
+/// Its folder is intact, just as an image would be that is restored after it has run in the new epoch.
+#[test]
+fn a_folder_that_took_no_part_in_the_plan_asks_its_peers_what_it_has_signed() {
+    for core in BOTH_CORES {
+        let mut network = Network::drained(4, core);
+        let proposal = network.hand_over(&[0, 1, 2], false);
+        assert!(network.apply(3, &proposal).unwrap().unwrap().has_forgotten);
+        network.start(3);
+        assert!(network.goes_on(), "{core:?}");
+    }
 }

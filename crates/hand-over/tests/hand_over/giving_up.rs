@@ -6,11 +6,14 @@ use std::sync::Arc;
 
 use rand::RngExt;
 use rand::seq::SliceRandom;
+use tidewater_hand_over::Consent;
 use tidewater_store::{Disk, Record, Retention, Scrubber};
 use tidewater_types::{Height, HeightRecord, Preview, ProofError, Round, ValidatorId, Wire};
 use tidewater_validator::{Execution, Message, Witness};
 
 use crate::network::{BOTH_CORES, Network, code};
+
+const GIVE_UP: Consent = Consent { give_up: true, never_ran: false };
 
 /// Under load, more than `f` disks are lost, damaged, or put back to a copy.
 #[test]
@@ -91,7 +94,8 @@ fn a_receipt_that_only_an_absent_disk_holds_is_given_up_and_delays_nobody() {
         assert!(network.seat(0).sign(&mut proposal).unwrap() >= Some(lost.height()));
         network.enact(&mut proposal, &[0, 1, 2]);
         assert!(matches!(lost.verify(&network.chain), Err(ProofError::GivenUp { .. })));
-        assert_eq!(kept.verify(&network.chain), Ok(()));
+        assert_eq!(kept.verify_unanchored(&network.chain), Ok(()));
+        assert_eq!(network.seat(0).joins(kept.header(), &proposal.plan().base), Some(true));
 
         let (base, ended) = (proposal.plan().base.height, network.certified.clone());
         (0..3).for_each(|id| network.join(id, &proposal));
@@ -179,7 +183,7 @@ fn after_a_fork_no_folder_keeps_a_height_of_the_other_side() {
         assert_eq!(code(network.apply(0, &proposal)), "would_give_up");
         assert!(network.files(0) == before);
         let done = || Ok::<_, tidewater_hand_over::Refusal>(());
-        network.seat(0).apply(&proposal.heights, true, [0; 32], done).unwrap();
+        network.seat(0).apply(&proposal.heights, GIVE_UP, [0; 32], |_| None, done).unwrap();
         network.start(0);
         assert!(network.goes_on());
         let header = |id, at| network.logged(id, Height(at)).map(|record| *record.header());
@@ -248,5 +252,36 @@ fn damage_does_not_bring_back_a_height_that_was_given_up() {
             let is_served = reader.height(*height).as_ref().map(header) == Some(header(record));
             assert!(!is_served || kept.get(height).map(header) == Some(header(record)), "{name}");
         }
+    }
+}
+
+/// Validator 0 stops within the first few heights, of the history that is kept or of another.
+#[test]
+fn a_folder_below_the_plans_heights_keeps_its_own_only_if_they_lead_to_the_base() {
+    let mut network = Network::of(4, Preview::CORE, 0);
+    let kept = network.pay(0, 1);
+    network.run_ms(1000);
+    network.stop(0);
+    for nonce in 2.. {
+        if network.pay(1, nonce).height() > Height(400) {
+            break;
+        }
+    }
+    network.stop_all();
+    let mut proposal = network.draft(&[1, 2, 3], true).unwrap();
+    network.enact(&mut proposal, &[1, 2, 3]);
+
+    let fork = Network::drained(4, Preview::CORE);
+    for (disk, is_kept) in [(network.disk(0).clone(), true), (fork.disk(0).clone(), false)] {
+        network.disks[0] = disk;
+        let (before, done) = (network.files(0), || Ok::<_, tidewater_hand_over::Refusal>(()));
+        let alone = network.seat(0).apply(&proposal.heights, GIVE_UP, [0; 32], |_| None, done);
+        assert_eq!(code(alone), "side_unknown");
+        assert!(network.files(0) == before);
+
+        let applied = network.apply(0, &proposal).unwrap().unwrap();
+        let held = network.open(0).unwrap().reader.height(kept.height());
+        assert_eq!(held.map(|it| *it.header()), is_kept.then_some(*kept.header()));
+        assert_eq!(applied.gave_up.is_none(), is_kept);
     }
 }

@@ -7,7 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use tidewater_hand_over::{Applied, Draft, Proposal, Refusal, Report, Seat};
+use tidewater_hand_over::{Applied, Consent, Draft, Proposal, Refusal, Report, Seat};
 use tidewater_ledger::State;
 use tidewater_store::{Disk, Options, Retention, SimulatedDisk, StoreError, initialise};
 use tidewater_types::{
@@ -248,7 +248,10 @@ impl Network {
     }
 
     pub fn apply(&mut self, id: u16, proposal: &Proposal) -> Result<Option<Applied>, Refusal> {
-        self.seat(id).apply(&proposal.heights, false, self.rng.random(), || Ok(()))
+        let (random, base) = (self.rng.random(), &proposal.plan().base);
+        let mut peers = (0..self.disks.len() as u16).filter(|peer| *peer != id);
+        let ask_peers = |last: &_| peers.find_map(|peer| self.seat(peer).joins(last, base));
+        self.seat(id).apply(&proposal.heights, Consent::default(), random, ask_peers, || Ok(()))
     }
 
     /// Takes these stopped validators through every step, and starts them.

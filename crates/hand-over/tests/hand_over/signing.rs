@@ -22,7 +22,8 @@ fn no_quorum_signs_away_a_receipt_after_a_power_cut_under_load() {
 
             let mut proposal = network.draft(&ALL, true).unwrap();
             proposal.hand_over.plan.gives_up = false;
-            let signers = ALL.iter().filter(|id| network.seat(**id).consider(&proposal).is_ok());
+            let signers =
+                ALL.iter().filter(|id| network.seat(**id).consider(&proposal, |_| None).is_ok());
             let (signers, base) = (signers.count(), proposal.plan().base.height);
             if network.certified.iter().any(|it| it.height() > base && !it.results.is_empty()) {
                 assert!(signers < 2, "seed {seed}: with one liar, {signers} are a quorum");

@@ -76,7 +76,7 @@ impl Replay {
                 format!("{header:?} does not follow {:?}, which is {previous}", self.last);
             self.violations.add(Promise::OneLog, evidence);
         }
-        if let Err(error) = record.verify(&self.chain) {
+        if let Err(error) = record.verify_unanchored(&self.chain) {
             self.violations.add(Promise::OneLog, format!("height {height} of the log: {error}"));
         }
     }

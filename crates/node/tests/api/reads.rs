@@ -120,7 +120,7 @@ async fn a_statement_has_every_movement_on_a_venues_accounts_and_resumes_from_a_
     let (mut cursor, mut movements) = (after_opening, Vec::new());
     while cursor <= theirs.client().verified_height() {
         let page = ours.client().statement(VenueId(0), cursor).next().await.unwrap();
-        cursor = page.cursor();
+        cursor = page.cursor().next;
         movements
             .extend(page.movements.iter().map(|m| (m.signer.0, m.account.0, m.delta, m.cause)));
     }

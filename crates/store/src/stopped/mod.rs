@@ -121,10 +121,17 @@ impl Stopped {
 
     /// The highest height that can be read, though it may lie beyond a gap.
     pub fn highest(&self) -> Option<Arc<HeightRecord>> {
-        let runs = self.reader.0.catalogue.lock().held_runs();
-        let mut logged = runs.into_iter().rev().flat_map(|run| (run.first..=run.last).rev());
+        self.highest_up_to(Height(u64::MAX))
+    }
+
+    /// The same, of the heights up to `last`.
+    pub fn highest_up_to(&self, last: Height) -> Option<Arc<HeightRecord>> {
+        let runs = self.reader.0.catalogue.lock().held_runs().into_iter().rev();
+        let mut logged = runs.flat_map(|run| (run.first..=run.last.min(last.0)).rev());
         let logged = logged.find_map(|height| self.height(Height(height)));
-        let checkpoint = self.reader.checkpoint().map(|(record, _)| record);
+        let checkpoints = self.reader.checkpoints();
+        let mut checkpoints = checkpoints.iter().rev().filter(|it| it.height <= last);
+        let checkpoint = checkpoints.find_map(|it| Some(it.head()?.0));
         logged.into_iter().chain(checkpoint).max_by_key(|record| record.height())
     }
 
@@ -141,7 +148,7 @@ impl Stopped {
     /// The witness that it has stored, if that is a true one.
     pub fn witness(&self) -> Result<Option<KeptWitness>, StoreError> {
         let stored: Option<KeptWitness> = side_file::read(&*self.disk, WITNESS)?.flatten();
-        Ok(stored.filter(|stored| stored.shown.verify(&self.options.chain).is_ok()))
+        Ok(stored.filter(|stored| stored.shown.verify_unanchored(&self.options.chain).is_ok()))
     }
 
     /// Rebuilds the ledger as far as the folder's heights follow one another, but not past `last`.

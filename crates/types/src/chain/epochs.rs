@@ -173,6 +173,11 @@ impl Chain {
         (plan.gives_up && *header != plan.base).then_some(plan.base)
     }
 
+    /// Fails if `header` [needs an anchor](Chain::anchor_needed).
+    pub fn refuse_unanchored(&self, header: &Header) -> Result<(), ProofError> {
+        self.anchor_needed(header).map_or(Ok(()), |_| Err(ProofError::Unanchored(header.epoch())))
+    }
+
     /// The extension of this epoch's header that follows `last`, where `frontier` is of the headers
     /// up to `last`. Protocol 9 has none.
     ///

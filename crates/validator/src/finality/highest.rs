@@ -32,7 +32,7 @@ impl Highest {
 
     pub(super) fn hear(&mut self, from: ValidatorId, it: Arc<CertifiedHeader>, cx: &mut Context) {
         if it.header.height > self.height() {
-            match it.verify(&self.chain) {
+            match it.verify_unanchored(&self.chain) {
                 Ok(()) => self.note_verified(&it),
                 Err(_) => cx.nonsense(from, "showed a false certificate"),
             }

@@ -44,7 +44,7 @@ from .receipt import (
     Swept,
 )
 from .sender import Sender
-from .state import Account, AccountRead, Capped, Header, NonceRead
+from .state import Account, AccountRead, Capped, Cursor, Header, NonceRead
 from .transactions import (
     AddRoom,
     Cap,
@@ -71,6 +71,7 @@ __all__ = [
     "Cap",
     "Capped",
     "Client",
+    "Cursor",
     "Draft",
     "Draw",
     "Expired",

@@ -11,10 +11,10 @@ from ._native import Genesis, Key
 from .batch import Batch
 from .log import Movement, Record
 from .receipt import Answer, Receipt
-from .state import AccountRead, Header, NonceRead
+from .state import AccountRead, Cursor, Header, NonceRead
 from .transactions import AT_ONCE
 
-T = TypeVar("T")
+T = TypeVar("T", bound=Record | tuple[Header, Any])
 
 
 class Client:
@@ -36,7 +36,7 @@ class Client:
         self._native = _native.Client(genesis, key, patience_s)
         self.height = min_height
         # For each venue, and None for the log: the cursor of a reader that was cancelled, and its search.
-        self._interrupted: dict[int | None, tuple[int, _native.History[Any]]] = {}
+        self._interrupted: dict[int | None, tuple[int | Cursor, _native.History[Any]]] = {}
 
     async def __aenter__(self) -> Self:
         return self
@@ -84,18 +84,20 @@ class Client:
         """The receipt of the batch that used a nonce, or proof that it is unused so far."""
         return await wait(self._native.lookup(venue, nonce, at_least))
 
-    def log(self, *, after: int = 0, until: int | None = None) -> AsyncIterator[Record]:
+    def log(self, *, after: int | Cursor = 0, until: int | None = None) -> AsyncIterator[Record]:
         """Every height above `after`, in order, up to and including `until` or else for ever."""
-        return self._follow(self._native.history(None, after), None, after, until)
+        return self._follow(self._native.history(None, *_place(after)), None, after, until)
 
     async def statement(
-        self, venue: int, *, after: int = 0, until: int | None = None
+        self, venue: int, *, after: int | Cursor = 0, until: int | None = None
     ) -> AsyncIterator[tuple[Header, list[Movement]]]:
         """Each height of `log`, with every movement on the accounts that `venue` keeps, whoever signed it.
 
-        The cursor is the header's height: store it with its movements, and pass it as `after`.
+        Store `header.cursor` with its movements, and pass it as `after`. A bare height does as well,
+        until a hand-over gives it two meanings. It then fails as `bad_cursor`.
         """
-        async for header, fields in self._follow(self._native.history(venue, after), venue, after, until):
+        history = self._native.history(venue, *_place(after))
+        async for header, fields in self._follow(history, venue, after, until):
             movements: list[Movement] = []
             for start in range(0, len(fields), AT_ONCE):
                 movements += starmap(Movement, fields[start : start + AT_ONCE])
@@ -103,17 +105,29 @@ class Client:
             yield header, movements
 
     async def _follow(
-        self, history: _native.History[T], venue: int | None, after: int, until: int | None
+        self, history: _native.History[T], venue: int | None, after: int | Cursor, until: int | None
     ) -> AsyncIterator[T]:
         # Or a caller with a short timeout would begin with the same silent validator every time.
-        if venue in self._interrupted and self._interrupted[venue][0] == after:
-            history = self._interrupted.pop(venue)[1]
-        while until is None or after < until:
+        if venue in self._interrupted:
+            stopped_at = self._interrupted[venue][0]
+            if after in (stopped_at, _place(stopped_at)[0]):
+                history = self._interrupted.pop(venue)[1]
+        while until is None or _place(after)[0] < until:
             try:
-                while (height := history.pop()) is None:
+                while (fetched := history.pop()) is None:
                     await wait(self._native.fetch(history))
             except asyncio.CancelledError:
                 self._interrupted[venue] = after, history
                 raise
-            after += 1
-            yield height
+            epoch, height, item = fetched
+            after = Cursor(epoch, height)
+            object.__setattr__(item.header if isinstance(item, Record) else item[0], "_read_in", epoch)
+            yield item
+
+
+def _place(after: int | Cursor) -> tuple[int, int | None]:
+    """The height and any epoch. A cursor that has been stored may come back as a plain tuple or list."""
+    if not isinstance(after, tuple | list):
+        return after, None
+    epoch, height = after
+    return height, epoch

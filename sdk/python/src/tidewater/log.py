@@ -36,8 +36,14 @@ class Record:
     encoded: bytes = field(repr=False, compare=False)
 
     @staticmethod
-    def verify(genesis: _native.Genesis, encoded: bytes) -> "Record":
-        return _native.verify_record(genesis, encoded)
+    def verify(genesis: _native.Genesis, encoded: bytes, *, before: Header | None = None) -> "Record":
+        """Verifies a saved record offline.
+
+        Signatures are not enough if a hand-over says that its epoch may have forked. It then fails as
+        `unanchored`, unless `before` is the verified header of the next height. So verify such records
+        downwards, from the epoch's last.
+        """
+        return _native.verify_record(genesis, encoded, before.previous if before else None)
 
     def movements(self) -> Iterator[Movement]:
         return starmap(Movement, _native.record_movements(self.encoded))

@@ -164,6 +164,16 @@ fn audit(options: &Options, export_to: Option<&Path>) -> Result<Passed, Failure>
     };
     let export = |path| save_accounts(path, auditor.state()).and_then(|()| survey_accounts(path));
     let header = auditor.last().expect("at least one height was asked for");
+    let anchored = options.history.is_none() || chain.anchor_needed(header).is_none();
+    // The file outlives this report, and could not say so itself.
+    if export_to.is_some() && !anchored {
+        let message = format!(
+            "the history does not show that height {} leads to the end of its epoch, so these \
+             balances may never have been the chain's. Export with --validator",
+            header.height
+        );
+        return Err(Failure::new("unanchored", message));
+    }
     Ok(Passed {
         from_height: auditor.first_height(),
         heights: header.height,
@@ -172,7 +182,7 @@ fn audit(options: &Options, export_to: Option<&Path>) -> Result<Passed, Failure>
         header: header.digest(),
         state_root: header.state,
         epoch: header.epoch(),
-        anchored: options.history.is_none() || chain.anchor_needed(header).is_none(),
+        anchored,
         council: Decided::of(&chain, auditor.state()),
         exported: export_to.map(export).transpose()?,
     })

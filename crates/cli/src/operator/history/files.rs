@@ -154,7 +154,7 @@ impl Reader {
         let file = self.open.insert(file);
         let record = file.read(next).map_err(|why| file.listed.damaged(why))?;
         let false_height = |why| format!("height {next} is not of this chain, since {why}");
-        let verified = record.verify(&self.chain).and_then(|()| record.verify_results());
+        let verified = record.verify_unanchored(&self.chain).and_then(|()| record.verify_results());
         let damaged = |why| file.listed.damaged(false_height(why));
         verified.map_err(|why| {
             explain(file.listed.path.display(), why).unwrap_or_else(|| damaged(why))

@@ -81,7 +81,7 @@ impl Records {
             }
             (Chunk::Item(_), Answer::Whole(bytes), None) => {
                 let record = HeightRecord::decode(bytes).map_err(|_| Falsehood)?;
-                ensure(record.height() == height && record.verify(chain).is_ok())?;
+                ensure(record.height() == height && record.verify_unanchored(chain).is_ok())?;
                 Held::Whole(Bytes::copy_from_slice(bytes))
             }
             (
@@ -135,7 +135,7 @@ fn outlined(
     chain: &Chain,
 ) -> Result<Held, Falsehood> {
     let header = &certified.header;
-    ensure(header.height == height && certified.verify(chain).is_ok())?;
+    ensure(header.height == height && certified.verify_unanchored(chain).is_ok())?;
     ensure(header.extension.is_some_and(|extension| extension.body == outline.digest()))?;
     let mut body = Assembly::new(outline.length as usize);
     for (index, chunk) in (0..).zip(first.chunks(CHUNK_BYTES)) {
