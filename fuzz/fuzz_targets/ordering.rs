@@ -75,7 +75,7 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
                 Output::Sync(token) => core.synced(token, now),
                 Output::Misbehaved(peer, _) => assert_eq!(peer, LIAR),
                 Output::Forked(rank) => panic!("a fork at {rank:?}"),
-                Output::Seen(_) => {}
+                Output::Seen(_) | Output::Forgotten => {}
             }
         }
     }

@@ -33,7 +33,7 @@ impl Entry {
         self.vertex.head.previous().expect("only anchors are admitted")
     }
 
-    fn anchor(&self) -> &Anchor {
+    pub(crate) fn anchor(&self) -> &Anchor {
         self.vertex.anchor.as_deref().expect("only anchors are admitted")
     }
 

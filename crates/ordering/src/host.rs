@@ -107,6 +107,9 @@ pub enum Output {
         /// An encoded [`crate::Record`].
         bytes: Bytes,
     },
+    /// This validator may have signed what it no longer knows of. The host's log must say so until
+    /// the next promise, for whoever else opens it.
+    Forgotten,
     /// Make every earlier record durable, and then call [`crate::Core::synced`].
     Sync(SyncToken),
     /// A vertex with a payload has been accepted, and will probably be ordered. This is only a

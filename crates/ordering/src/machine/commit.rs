@@ -304,6 +304,9 @@ impl Core {
                 let entry = self.anchors.entries.get(&name).expect("it was just validated");
                 assert_eq!(entry.previous(), self.committed.anchor());
                 let commit = entry.commit().expect("it was just validated").clone();
+                for twins in &entry.anchor().twins {
+                    self.twins.entry(twins.first.author).or_insert_with(|| twins.clone());
+                }
                 if commit.vertices.iter().any(|vertex| !vertex.bytes.is_empty()) {
                     self.loaded_round = name.round;
                 }

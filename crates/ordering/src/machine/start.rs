@@ -7,7 +7,7 @@ use tidewater_types::{DecodeError, Round, ValidatorId, Wire};
 use super::Core;
 use crate::pacemaker::Wait;
 use crate::rejoin::{Rejoin, Stage};
-use crate::{Fault, Message, Record, Recovered, SignedHead, Voter};
+use crate::{Fault, Message, Output, Record, Recovered, SignedHead, Voter};
 
 impl Core {
     pub(super) fn recover(&mut self, recovered: &Recovered) -> Result<(), DecodeError> {
@@ -82,8 +82,10 @@ impl Core {
         self.now = now;
         // Even long after a start, since it may be the only one that knows this disk to be old.
         self.challenge(peer);
-        for vertex in self.signer.sent.clone() {
-            self.send_to(peer, &Message::Vertex(vertex));
+        if self.serving[peer.index()].allows(now) {
+            for vertex in self.signer.sent.clone() {
+                self.serve(peer, &Message::Vertex(vertex));
+            }
         }
     }
 
@@ -145,6 +147,7 @@ impl Core {
         self.rejoin.forget();
         self.drop_own_vertices();
         self.log(self.voter.last(), &Record::Forgotten);
+        self.out.push(Output::Forgotten);
         self.sync();
         self.config.others().iter().for_each(|peer| self.challenge(peer));
     }

@@ -333,3 +333,14 @@ fn after_an_outage_among_abstainers_the_chain_has_its_pace_within_ten_seconds() 
         assert!(after * 10 >= pace * 9, "after {seconds} s: {after} of {pace}");
     }
 }
+
+#[test]
+fn everyone_can_show_the_proof_of_twins_that_one_validator_found() {
+    let (mut world, _) = warm(7, 1);
+    world.nodes[1].liar = Some(Liar::new(Lie::Twins, [id(2)].into_iter().collect()));
+    world.run(2000);
+    for at in world.honest() {
+        let core = world.nodes[at].core.as_ref().unwrap();
+        assert!(core.twins().any(|twins| twins.first.author == id(1)), "validator {at}");
+    }
+}

@@ -109,7 +109,7 @@ impl Subject {
                 Output::Sync(token) => self.core.synced(token, self.now),
                 Output::Misbehaved(_, fault) => self.faults.push(fault),
                 Output::Forked(_) => self.has_forked = true,
-                Output::Seen(_) => {}
+                Output::Seen(_) | Output::Forgotten => {}
             }
         }
     }
@@ -383,6 +383,20 @@ fn a_winner_that_enters_its_term_last_shows_its_ticket_before_it_waits_for_paren
     let boast = Marks { lock: Rank { term: 1, round: Round(0) }, ..in_term(2) };
     subject.show(&[vertex(0, 1, boast), vertex(1, 1, in_term(2)), vertex(2, 1, in_term(2))]);
     assert_eq!((subject.core.status().leader, subject.marks().term), (Some(id(3)), 2));
+}
+
+#[test]
+fn a_link_that_comes_up_again_and_again_draws_no_more_than_the_peers_budget() {
+    let (mut subject, _) = locked();
+    let mut relink = |times| {
+        subject.sent.clear();
+        (0..times).for_each(|_| subject.core.linked(id(1), subject.now));
+        subject.step();
+        subject.sent.iter().filter(|(_, it)| matches!(it, Message::Vertex(_))).count()
+    };
+    assert_eq!(relink(1), 4);
+    relink(10_000);
+    assert_eq!(relink(1), 0);
 }
 
 #[test]

@@ -332,7 +332,7 @@ impl World {
                 let synced = Event::Synced { start: node.starts, token, entries: node.log.len() };
                 self.schedule(self.now + self.sync_time, at, synced);
             }
-            Output::Seen(_) => {}
+            Output::Seen(_) | Output::Forgotten => {}
             Output::Misbehaved(peer, fault) => {
                 assert!(self.nodes[peer.index()].liar.is_some(), "honest {peer} {fault}");
             }

@@ -18,7 +18,7 @@ use tidewater_consensus::{
     Acknowledgements, Anchored, Reading, Resume, Selector, Stated, Statement,
 };
 use tidewater_ordering::{
-    self as ordering, Commit, Epoch, Outlook, Output, Params, Payload, Standing, Traffic,
+    self as ordering, Commit, Epoch, Outlook, Output, Params, Payload, Traffic,
 };
 use tidewater_store::{CoreKind, CoreRecord};
 use tidewater_types::{
@@ -103,9 +103,6 @@ impl Host {
         let own = ordering::Config { epoch, id, key, salt, serving, patience };
         let core = ordering::Core::new(own, recovered, cx.now)
             .expect("the log's checksums cover what the core wrote");
-        if core.status().standing == Standing::Forgotten {
-            warn_of_forgetting();
-        }
         Self {
             config: config.clone(),
             params,
@@ -178,6 +175,12 @@ impl Host {
                 let kind = if is_promise { CoreKind::Signed } else { CoreKind::Accepted };
                 cx.outbox.push(Effect::Append(Record::Core(CoreRecord { kind, round, bytes })));
             }
+            Output::Forgotten => {
+                tracing::warn!(
+                    "this validator has forgotten what it signed, and waits until it is safe"
+                );
+                cx.outbox.push(Effect::Append(Record::Forgotten));
+            }
             Output::Sync(token) => cx.outbox.push(Effect::Sync(Unsent::new(Withheld::Core(token)))),
             Output::Seen(_) if self.config.chain.protocol().preview.parcels => {}
             Output::Seen(payload) => {
@@ -223,9 +226,6 @@ impl Host {
     fn follow(&mut self, parts: &mut Parts) {
         let Parts { cx, parcels, .. } = parts;
         let before = std::mem::replace(&mut self.standing, self.core.status());
-        if self.standing.standing == Standing::Forgotten && before.standing != Standing::Forgotten {
-            warn_of_forgetting();
-        }
         if self.standing.term > before.term {
             let ordering::Status { leader, wish, .. } = before;
             tracing::debug!(term = self.standing.term, after = ?leader, ?wish, "entered a term");
@@ -422,8 +422,4 @@ fn core_state(selector: &Selector) -> ordering::Resume {
 fn stated(Payload { author, round, stamp, bytes }: &Payload) -> Stated {
     let slot = Slot { round: *round, author: *author };
     Stated { slot, stamp: *stamp, statement: Statement::read(bytes, *round) }
-}
-
-fn warn_of_forgetting() {
-    tracing::warn!("this validator has forgotten what it signed, and waits until it is safe");
 }

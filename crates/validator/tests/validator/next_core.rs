@@ -86,3 +86,12 @@ fn the_chain_is_at_its_usual_pace_ten_seconds_after_a_long_stall() {
     network.run_ms(600);
     assert_eq!(committed(&network), 2);
 }
+
+/// A folder without that mark would pass for drained at a hand-over.
+#[test]
+fn a_wiped_validators_log_says_that_it_has_forgotten() {
+    let mut network = network(3);
+    network.start_holding(3, &[]);
+    network.run_ms(100);
+    assert_eq!(network.forgettings(3), 1);
+}
