@@ -71,7 +71,7 @@ pub(crate) struct Pacemaker {
     /// When it first saw a quorum in its term. Until then it neither votes nor complains.
     opened_at: Option<Duration>,
     /// The time and round from which the leader could have begun.
-    started: (Duration, Round),
+    pub(crate) started: (Duration, Round),
     /// No anchor of this round or below is waited for.
     excused: Round,
     /// The last round in which half of `T` would have been too little.

@@ -28,7 +28,11 @@ impl Core {
             // A lower ticket may come after a quorum has voted for this chain, and they cannot
             // change. So only a rival's proof ends it.
             let may_win = leads || proved.term < term;
-            return (may_win && head.round == self.voter.last()).then(|| head.name());
+            // Votes stop `32d` anchors past a commit, and a chain that runs on only costs memory.
+            let voted = self.voter.vote().map_or(self.pacemaker.started.1, |vote| vote.round);
+            let is_followed = head.round < voted + 2 * self.config.epoch.pin_rounds();
+            return (may_win && is_followed && head.round == self.voter.last())
+                .then(|| head.name());
         }
         // Once a chain has begun and broken off, nobody who voted for it can vote for another.
         let may_begin = leads && self.voter.vote().is_none() && proved.term < term;

@@ -400,6 +400,16 @@ fn a_link_that_comes_up_again_and_again_draws_no_more_than_the_peers_budget() {
 }
 
 #[test]
+fn a_leader_keeps_only_so_many_anchors_while_nobody_votes_or_wishes() {
+    let mut subject = Subject::cleared(Vec::new());
+    let [sooner, later] = [1..200, 200..300].map(|rounds| {
+        rounds.for_each(|round| subject.show(&quorum(round, in_term(2))));
+        subject.core.status()
+    });
+    assert_eq!((later.leader, later.held), (Some(id(3)), sooner.held));
+}
+
+#[test]
 fn nothing_is_fetched_for_an_anchor_that_pins_too_much_of_one_author() {
     for (count, is_fetched) in [(11, true), (12, false)] {
         let mut subject = Subject::cleared(Vec::new());
