@@ -5,7 +5,7 @@
 **Decision:** Threads execute stretches of a block optimistically, and conflicts are repaired without coordinating for each transaction.
 **Cost:** Repair is serial, which limits `short-maker`. Most of the gain is hashing.
 
-This is the first design. [What changed since, and later figures](../measurements/sixteen-threads.md).
+This is the first design. [What changed since, and later figures](../measurements/sixteen-threads.md). [When it guesses, and what](117-guessing-that-a-credit-covers-it.md).
 
 ## The problem
 

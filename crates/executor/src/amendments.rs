@@ -105,7 +105,7 @@ pub(crate) struct ProfilesAt<'a> {
 }
 
 impl<'a> Directory<'a> for ProfilesAt<'a> {
-    #[inline]
+    #[inline(always)]
     fn profile(&self, number: AccountId) -> Option<&'a Profile> {
         match self.versions.amendments {
             None => self.versions.latest.get(number),

@@ -32,6 +32,10 @@ impl Pair {
         Self { executor: Executor::new(threads), state, expected }
     }
 
+    fn always_guessing(genesis: &Genesis, threads: usize) -> Self {
+        Self { executor: Executor::always_guessing(threads), ..Self::new(genesis, 1) }
+    }
+
     fn results_agree(&mut self, batches: &[Batch]) -> bool {
         self.executor.execute(&mut self.state, block(batches))
             == reference::execute(&mut self.expected, block(batches))
@@ -45,7 +49,9 @@ impl Pair {
 fn check_seed(seed: u64, world: fn(u64, u32) -> World) {
     let threads = 1 + seed as usize % 32;
     let mut world = world(seed, [0, 30, 1400][seed as usize % 3]);
-    let mut pair = Pair::new(&world.genesis, threads);
+    // Generated blocks conflict so often that an ordinary executor runs most of them in order.
+    let new = if seed % 7 == 6 { Pair::new } else { Pair::always_guessing };
+    let mut pair = new(&world.genesis, threads);
     assert_eq!(pair.state.begin_snapshot(), pair.expected.begin_snapshot());
     for number in 0..BLOCKS_A_SEED {
         let largest = *[4, 40, 40, 400, 400, 400, 2000, 6000].choose(&mut world.rng).unwrap();
@@ -74,7 +80,8 @@ fn generated_blocks_with_nets_and_lists_of_short_accounts_agree_at_1_to_32_threa
 fn blocks_with_decrees_suspensions_and_changes_of_epoch_agree() {
     for seed in 0..32 {
         let (mut world, mut politics) = (World::with_nets(seed, 30), Politics::new(seed));
-        let mut pair = Pair::new(&with_council(world.genesis.clone()), 1 + seed as usize % 8);
+        let mut pair =
+            Pair::always_guessing(&with_council(world.genesis.clone()), 1 + seed as usize % 8);
         for number in 0..BLOCKS_A_SEED {
             let (mut batches, council) =
                 (world.batches(1500), pair.state.council().unwrap().clone());
@@ -146,23 +153,36 @@ fn a_rich_hot_account_causes_no_second_execution() {
 }
 
 #[test]
-fn a_chain_of_dependent_payments_is_finished_serially_and_guessing_then_resumes() {
+fn a_chain_of_payments_that_each_spend_the_last_runs_once_and_side_by_side() {
     let genesis = genesis(1, 1, 0, vec![range(1, 0, 0, 5000), range(5000, 0, 0, 0)]);
-    let chain: Vec<_> =
-        (0..5000).map(|n| Transaction::Settle(pay(n, n + 1, 5000).into())).collect();
-    let spread: Vec<_> = (0..5000).map(|n| Transaction::Settle(pay(5000, n, 1).into())).collect();
-    // One thread guesses nothing, and does everything serially.
-    for (threads, serial) in [(1, [5000, 10_000]), (2, [4999; 2]), (8, [4999; 2])] {
-        let mut pair = Pair::new(&genesis, threads);
-        assert!(pair.results_agree(&batches(0, &chain)) && pair.roots_agree());
-        assert_eq!(pair.executor.stats().finished_serially, serial[0]);
-        assert!(pair.results_agree(&batches(5000, &spread)) && pair.roots_agree());
-        assert_eq!(pair.executor.stats().finished_serially, serial[1]);
-    }
+    let chain = Vec::from_iter((0..5000).map(|n| Transaction::Settle(pay(n, n + 1, 5000).into())));
+    let mut pair = Pair::new(&genesis, 8);
+    assert!(pair.results_agree(&batches(0, &chain)) && pair.roots_agree());
+    assert_eq!(pair.state.account(AccountId(5000)).unwrap().balance, 5000);
+    assert_eq!(pair.executor.stats().finished_serially, 0);
 }
 
-/// Generated blocks conflict so often that most of their windows are short. Here a few poor accounts
-/// hide among rich ones, so that windows stay long and corrections cross runs and partitions. There
+#[test]
+fn a_chain_that_defeats_every_guess_is_finished_serially_and_guessing_then_resumes() {
+    let genesis = genesis(1, 1, 0, vec![range(5001, 0, 0, 0), range(1, 0, 0, 1 << 40)]);
+    let settle = |from, to| Transaction::Settle(pay(from, to, 1).into());
+    let unfunded = Vec::from_iter((0..5000).map(|n| settle(n, n + 1)));
+    let spread = Vec::from_iter((0..5000).map(|n| settle(5001, n)));
+    let (mut pair, mut nonces) = (Pair::new(&genesis, 8), (0..).step_by(5000));
+    let mut repeat = |transactions: &[Transaction], blocks| {
+        for nonce in nonces.by_ref().take(blocks) {
+            assert!(pair.results_agree(&batches(nonce, transactions)) && pair.roots_agree());
+        }
+        pair.executor.stats()
+    };
+    let hostile = repeat(&unfunded, 60);
+    assert!(hostile.executions < hostile.transactions * 6 / 5, "{hostile:?}");
+    let (recovered, later) = (repeat(&spread, 60), repeat(&spread, 1));
+    assert_eq!(later.finished_serially, recovered.finished_serially);
+}
+
+/// Generated blocks conflict so often that repair gives up on most windows. Here a few poor accounts
+/// hide among rich ones, so that corrections cross runs and partitions. There
 /// are enough accounts for the top of the tree to be hashed in several spans.
 #[test]
 fn rare_conflicts_in_long_windows_are_repaired() {
@@ -172,7 +192,7 @@ fn rare_conflicts_in_long_windows_are_repaired() {
     let genesis = genesis(1, 1, 0, (0..POOR).flat_map(|_| pair_of_ranges()).collect());
     for threads in [2, 3, 7, 16] {
         let (mut pair, mut rng) =
-            (Pair::new(&genesis, threads), ChaCha8Rng::seed_from_u64(threads as u64));
+            (Pair::always_guessing(&genesis, threads), ChaCha8Rng::seed_from_u64(threads as u64));
         for block in 0..10 {
             let payment = |_| {
                 let (from, step) = (rng.random_range(0..POOR), rng.random_range(1..POOR));
@@ -199,7 +219,7 @@ fn debits_that_race_for_one_room_get_just_that_room_at_any_number_of_threads() {
     let debits: Vec<_> = (1..=5000).map(|n| Transaction::Settle(pay(0, 9 * n, 1).into())).collect();
     let block = [vec![grant], batches(0, &debits)].concat();
     for threads in [1, 2, 8, 32] {
-        let mut pair = Pair::new(&genesis, threads);
+        let mut pair = Pair::always_guessing(&genesis, threads);
         assert!(pair.results_agree(&block) && pair.roots_agree());
         let holds = |number| pair.state.account(number).unwrap().balance;
         assert_eq!([AccountId(0), meter].map(holds), [(1 << 40) - 4990, 0]);
@@ -212,8 +232,12 @@ fn the_largest_settle_can_run_again_and_draw_for_every_debit() {
     let funded = AccountRange { funder: Some(AccountId(1)), ..range(2 * half, 0, 0, 0) };
     let genesis = genesis(1, 1, 0, vec![range(1, 0, 0, 1 << 20), range(1, 0, 0, 0), funded]);
     let net = (0..half).flat_map(|n| pay(2 + n, 2 + half + n, 3)).collect();
-    let transactions = [pay(0, 1, 3 * i64::from(half)).into(), net].map(Transaction::Settle);
-    let mut pair = Pair::new(&genesis, 4);
+    // No guess foresees what a sweep brings.
+    let keep = (1 << 20) - 3 * i64::from(half);
+    let fund = Transaction::Sweep { from: AccountId(0), to: AccountId(1), keep };
+    let transactions = [fund, Transaction::Settle(net)];
+    let mut pair = Pair::always_guessing(&genesis, 4);
     assert!(pair.results_agree(&batches(0, &transactions)) && pair.roots_agree());
     assert_eq!(pair.state.account(AccountId(1)).unwrap().balance, 0);
+    assert_eq!(pair.executor.stats().max_executions, 2);
 }
