@@ -19,7 +19,8 @@ type council struct {
 	charter                  *wire.Charter
 	assets                   []wire.Asset
 	suspended, suspendedKeys wire.Numbers
-	pending                  *wire.Decree // or nil
+	administrations          map[uint64]wire.Administration // by suspended venue
+	pending                  *wire.Decree                   // or nil
 	due                      uint64
 	ready                    wire.Numbers
 }
@@ -28,7 +29,7 @@ func (s *State) foundCouncil() {
 	g := s.genesis
 	s.council = council{genesis: g, chain: g.ChainID(), handOver: g.ChainID(), charter: g.FirstCharter(), assets: g.FirstAssets(),
 		accountLimit: uint64(len(s.balances)) + g.OpenQuota*uint64(len(g.Venues)),
-		suspended:    wire.Numbers{}, suspendedKeys: wire.Numbers{}}
+		suspended:    wire.Numbers{}, suspendedKeys: wire.Numbers{}, administrations: map[uint64]wire.Administration{}}
 	supply, _ := s.Supply()
 	for asset := range s.assets {
 		s.assets[asset].Outstanding = supply[asset]
@@ -40,7 +41,7 @@ func (s *State) Enter(h *wire.HandOver) {
 	s.handOver, s.charter, s.pending, s.due, s.ready = h.Digest(), h.Charter, nil, 0, nil
 }
 
-// Outstanding is how much of each asset the genesis and the decrees have made.
+// Outstanding is how much of each asset the genesis, the decrees and the issuers have made.
 func (s *State) Outstanding() (amounts []uint64) {
 	for _, asset := range s.assets {
 		amounts = append(amounts, asset.Outstanding)
@@ -50,6 +51,7 @@ func (s *State) Outstanding() (amounts []uint64) {
 
 func (c council) copy() council {
 	c.assets, c.suspended, c.suspendedKeys = slices.Clone(c.assets), maps.Clone(c.suspended), maps.Clone(c.suspendedKeys)
+	c.administrations = maps.Clone(c.administrations)
 	return c
 }
 
@@ -59,7 +61,11 @@ func (c *council) digest() wire.Digest {
 	for _, asset := range c.assets {
 		w = w.Asset(asset)
 	}
-	if w = w.Set(c.suspended).Set(c.suspendedKeys).Bool(c.pending != nil); c.pending != nil {
+	w = w.Set(c.suspended).Set(c.suspendedKeys).Count(len(c.administrations))
+	for _, venue := range slices.Sorted(maps.Keys(c.administrations)) {
+		w = w.Uint(venue).Uint(c.administrations[venue].By).Bool(c.administrations[venue].VoidPledges)
+	}
+	if w = w.Bool(c.pending != nil); c.pending != nil {
 		w = w.Uint(c.due).Set(c.ready).Decree(c.pending)
 	}
 	return wire.Hash("tidewater/state-council", w)
@@ -212,6 +218,10 @@ func (c *council) obeyOrder(o wire.Order) bool {
 	case wire.Resume:
 		delete(c.suspended, o.Number)
 		delete(c.suspendedKeys, o.Number)
+		delete(c.administrations, o.Number)
+	case wire.Administer:
+		c.administrations[o.Number] = o.Administration
+		return c.suspended[o.Number] && o.By < venues
 	case wire.List:
 		isTaken := slices.ContainsFunc(c.assets, func(other wire.Asset) bool { return other.Name == a.Name })
 		c.assets, c.accountLimit = append(c.assets, a), c.accountLimit+1

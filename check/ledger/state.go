@@ -13,6 +13,7 @@ type State struct {
 	Position uint64 // the next to be given
 	Venues   []wire.VenueLeaf
 
+	nowMs    uint64 // of the height that is running
 	balances []uint64
 	profiles []*wire.Profile // shared between accounts, and never changed in place
 

@@ -38,12 +38,32 @@ func (t tentative) commit() {
 	}
 }
 
+// isPledged says whether a pledge on the account is in force.
+func (s *State) isPledged(id uint64) bool {
+	p := s.profiles[id]
+	return p.Restriction == wire.Pledged && s.nowMs <= p.Pledge.Until && !s.administrations[p.Keeper].VoidPledges
+}
+
+func (s *State) controller(id uint64) uint64 {
+	if s.isPledged(id) {
+		return s.profiles[id].Pledge.Venue
+	}
+	if administration, has := s.administrations[s.profiles[id].Keeper]; has {
+		return administration.By
+	}
+	return s.profiles[id].Keeper
+}
+
+func (s *State) refusesDebits(id uint64) bool {
+	return s.profiles[id].Restriction == wire.NoDebits || s.profiles[id].Restriction == wire.NoMovements
+}
+
 // actor is the signer on whose right an account moves.
 func (s *State) actor(signers []uint64, id uint64) wire.Option {
-	if keeper := s.profiles[id].Keeper; slices.Contains(signers, keeper) {
-		return wire.Some(keeper)
+	if slices.Contains(signers, s.controller(id)) {
+		return wire.Some(s.controller(id))
 	}
-	if first := slices.IndexFunc(signers, s.profiles[id].HasMandate); first >= 0 {
+	if first := slices.IndexFunc(signers, s.profiles[id].HasMandate); first >= 0 && !s.isPledged(id) {
 		return wire.Some(signers[first])
 	}
 	return wire.Option{}
@@ -58,7 +78,7 @@ type leg struct {
 // movedMeter is the meter that a debit or a credit of an account moves. In a co-signed batch a
 // credit moves none.
 func (s *State) movedMeter(signers []uint64, id uint64, debit bool) wire.Option {
-	if actor := s.actor(signers, id); actor.Set && (debit || len(signers) == 1) {
+	if actor := s.actor(signers, id); actor.Set && actor.Value != s.controller(id) && (debit || len(signers) == 1) {
 		return s.profiles[id].Meter(actor.Value)
 	}
 	return wire.Option{}
@@ -72,7 +92,8 @@ func (s *State) allow(signers []uint64, legs []leg) wire.Outcome {
 		}
 	}
 	for _, l := range legs {
-		if l.debit && s.isSuspended(l.Account) {
+		_, isAdministered := s.administrations[s.profiles[l.Account].Keeper]
+		if l.debit && s.isSuspended(l.Account) && !(isAdministered && slices.Contains(signers, s.controller(l.Account))) {
 			return naming(wire.Suspended, l.Account)
 		}
 	}
@@ -158,9 +179,14 @@ func (s *State) settle(signers []uint64, postings []wire.Posting) wire.Outcome {
 	return outcome
 }
 
-// grantedFunder is an account's funder, if its keeper may debit that.
+// grantedFunder is an account's funder, if its keeper may debit that, is not suspended, and has not
+// pledged the account.
 func (s *State) grantedFunder(id uint64) wire.Option {
-	if p := s.profiles[id]; p.Funder.Set && s.actor([]uint64{p.Keeper}, p.Funder.Value).Set {
+	p := s.profiles[id]
+	if !p.Funder.Set || s.isSuspended(id) || s.isPledged(id) {
+		return wire.Option{}
+	}
+	if funder := s.profiles[p.Funder.Value]; funder.Keeper == p.Keeper || funder.HasMandate(p.Keeper) {
 		return p.Funder
 	}
 	return wire.Option{}
@@ -170,7 +196,7 @@ func (s *State) grantedFunder(id uint64) wire.Option {
 // there is one. An account that cannot draw has none.
 func (s *State) sources(id uint64) []uint64 {
 	keeper, funder := s.profiles[id].Keeper, s.grantedFunder(id)
-	if !funder.Set || s.isSuspended(funder.Value) || s.profiles[funder.Value].Restriction != wire.Unrestricted {
+	if !funder.Set || s.isSuspended(funder.Value) || s.refusesDebits(funder.Value) || s.isPledged(funder.Value) {
 		return nil
 	}
 	if meter := s.profiles[funder.Value].Meter(keeper); meter.Set {
@@ -212,6 +238,36 @@ func (s *State) sweep(signers []uint64, from, to, keep uint64) wire.Outcome {
 	}
 	t.commit()
 	return wire.Outcome{Tag: wire.Swept, Value: uint64(amount)}
+}
+
+// changeSupply is an issue, or a redeem if delta is negative.
+func (s *State) changeSupply(signers []uint64, id uint64, delta int64) wire.Outcome {
+	if !s.isAccount(id) {
+		return naming(wire.UnknownAccount, id)
+	}
+	asset, legs := &s.assets[s.profiles[id].Asset], legsOf([]wire.Posting{{Account: id, Delta: delta}})
+	if asset.Issuer != wire.Some(signers[0]) {
+		return naming(wire.NotAuthorised, id)
+	}
+	if failure := s.allow(signers, legs); failure.Tag != wire.OK {
+		return failure
+	}
+	if delta > 0 {
+		if asset.Outstanding+uint64(delta) >= 1<<63 {
+			return naming(wire.OverLimit, id)
+		}
+		signers = nil // so that there is no actor, and no meter moves
+	}
+	t, failure := s.post(signers, legs)
+	if failure.Tag != wire.OK {
+		return failure
+	}
+	if need := t.need(id); need.Sign() > 0 {
+		return wire.Outcome{Tag: wire.Short, Short: []wire.Shortfall{{Account: id, Shortfall: need.Uint64()}}}
+	}
+	t.commit()
+	asset.Outstanding += uint64(delta)
+	return wire.Outcome{}
 }
 
 func (s *State) room(signer, meter uint64, adds bool, amount int64) wire.Outcome {

@@ -60,7 +60,8 @@ func (g *Genesis) coverFounders(rest Digest) Digest {
 func (g *Genesis) FirstAssets() (assets []Asset) {
 	for _, written := range g.Assets {
 		name, decimals := assetParts(written)
-		assets = append(assets, Asset{Name: name, Decimals: decimals})
+		kind, issuer := assetNature(written)
+		assets = append(assets, Asset{Name: name, Decimals: decimals, Kind: kind, Issuer: issuer})
 	}
 	return assets
 }

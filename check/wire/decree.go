@@ -36,6 +36,7 @@ const (
 	Resume
 	List
 	Describe // the order `asset`
+	Administer
 )
 
 // Asset is what the ledger holds about one.
@@ -46,6 +47,12 @@ type Asset struct {
 	Outstanding  uint64
 }
 
+// Administration says who acts in a suspended keeper's place.
+type Administration struct {
+	By          uint64
+	VoidPledges bool
+}
+
 // Order is one thing that a decree does. Only the fields of its kind are set.
 type Order struct {
 	Kind            OrderKind
@@ -53,6 +60,7 @@ type Order struct {
 	Threshold, Size byte
 	Parameters      map[string]uint64
 	Asset           Asset // all of it for List, and its kind and issuer for Describe
+	Administration
 }
 
 // Role is what a contribution offers to be.
@@ -207,6 +215,8 @@ func (d *Decree) unsigned() Writer {
 			w = w.Option(o.Asset.Kind).Option(o.Asset.Issuer)
 		case Describe:
 			w = w.Uint(o.Number).Option(o.Asset.Kind).Option(o.Asset.Issuer)
+		case Administer:
+			w = w.Uint(o.Number).Uint(o.By).Bool(o.VoidPledges)
 		default:
 			w = w.Uint(o.Number)
 		}
@@ -243,7 +253,7 @@ func readDecree(r *Reader) *Decree {
 }
 
 func readOrder(r *Reader) Order {
-	o := Order{Kind: OrderKind(r.tag(byte(Describe)))}
+	o := Order{Kind: OrderKind(r.tag(byte(Administer)))}
 	switch o.Kind {
 	case NewCouncil:
 		o.Threshold, o.Size = r.byte(), r.byte()
@@ -254,6 +264,8 @@ func readOrder(r *Reader) Order {
 		o.Asset.Kind, o.Asset.Issuer = r.option(1), r.option(math.MaxUint16)
 	case Describe:
 		o.Number, o.Asset.Kind, o.Asset.Issuer = r.u16(), r.option(1), r.option(math.MaxUint16)
+	case Administer:
+		o.Number, o.By, o.VoidPledges = r.u16(), r.u16(), r.bool()
 	case Version:
 		o.Number = r.upTo(math.MaxUint32)
 	default:

@@ -13,7 +13,7 @@ type Genesis struct {
 	Name       string
 	Test       bool
 	OpenQuota  uint64 `toml:"open_quota" json:"open_quota"`
-	Assets     []any  // each a name, or a table of name and decimals
+	Assets     []any  // each a name, or a table of name, decimals, kind and issuer
 	Venues     []Digest
 	Protocol   Protocol
 	Validators []Validator
@@ -57,7 +57,7 @@ func ReadGenesis(text string) (*Genesis, error) {
 	g := new(Genesis)
 	read, err := toml.Decode(text, g)
 	unknown := slices.DeleteFunc(read.Undecoded(), func(key toml.Key) bool {
-		return key.String() == "assets.name" || key.String() == "assets.decimals"
+		return slices.Contains([]string{"assets.name", "assets.decimals", "assets.kind", "assets.issuer"}, key.String())
 	})
 	if err == nil && len(unknown) > 0 {
 		err = fmt.Errorf("the genesis has unknown keys: %v", unknown)
@@ -112,14 +112,32 @@ func assetParts(asset any) (name string, decimals byte) {
 // assetIdentity is what the chain id covers of an asset.
 func assetIdentity(asset any) []byte {
 	name, decimals := assetParts(asset)
+	w := Writer(name)
 	if decimals > 0 {
-		return append([]byte(name), 0xff, decimals)
+		w = w.Byte(0xff).Byte(decimals)
 	}
-	return []byte(name)
+	if kind, issuer := assetNature(asset); kind.Set || issuer.Set {
+		w = w.Byte(0xfe).Option(kind).Option(issuer)
+	}
+	return w
 }
 
-// hasNUL says whether an asset's name has one. Its decimals are never written as zero.
-func hasNUL(asset any) bool { return slices.Contains(assetIdentity(asset), 0) }
+func assetNature(asset any) (kind, issuer Option) {
+	table, _ := asset.(map[string]any)
+	if table["kind"] != nil {
+		kind = Some(uint64(slices.Index([]any{"currency", "security"}, table["kind"])))
+	}
+	if table["issuer"] != nil {
+		issuer = Some(number(table["issuer"]))
+	}
+	return kind, issuer
+}
+
+// hasNUL says whether an asset's name has one.
+func hasNUL(asset any) bool {
+	name, _ := assetParts(asset)
+	return slices.Contains([]byte(name), 0)
+}
 
 // FunderOption is the range's funder, if it has one.
 func (r Range) FunderOption() Option {

@@ -65,7 +65,12 @@ func (tx Tx) json() any {
 		return object{"account": tx.Account, "venue": tx.Venue}
 	case Room:
 		return object{"meter": tx.Account, map[bool]string{false: "set", true: "add"}[tx.Adds]: tx.Amount}
+	case Issue, Redeem:
+		return object{"account": tx.Account, "amount": tx.Amount}
 	case Restrict:
+		if tx.Restriction == Pledged {
+			return object{"account": tx.Account, "to": object{"pledged": object{"venue": tx.Pledge.Venue, "until": tx.Pledge.Until}}}
+		}
 		return object{"account": tx.Account, "to": Restrictions[tx.Restriction]}
 	case Net:
 		return txsJSON(tx.Trades)

@@ -13,10 +13,28 @@ const (
 	Unrestricted Restriction = iota
 	NoDebits
 	NoMovements
+	Pledged
 )
 
+// Pledge reserves an account for one venue, until some milliseconds since 1970.
+type Pledge struct{ Venue, Until uint64 }
+
+func (w Writer) restriction(to Restriction, pledge Pledge) Writer {
+	if w = w.Byte(byte(to)); to == Pledged {
+		return w.Uint(pledge.Venue).Uint(pledge.Until)
+	}
+	return w
+}
+
+func (r *Reader) restriction() (to Restriction, pledge Pledge) {
+	if to = Restriction(r.tag(byte(Pledged))); to == Pledged {
+		pledge = Pledge{r.u16(), r.u64()}
+	}
+	return to, pledge
+}
+
 // Restrictions are their names, in order.
-var Restrictions = []string{"none", "debits", "all"}
+var Restrictions = []string{"none", "debits", "all", "pledged"}
 
 // Meter is one venue's meter on an account.
 type Meter struct{ Venue, Meter uint64 }
@@ -30,13 +48,14 @@ type Profile struct {
 	Funder        Option
 	Mandates      string // a bitmap
 	Restriction   Restriction
+	Pledge        Pledge // if that is Pledged
 	meters        string // a list, or empty for none
 	IsMeter       bool
 	MeterOf       Capped
 }
 
 func (w Writer) profile(p Profile) Writer {
-	w = w.Uint(p.Asset).Uint(p.Keeper).Option(p.Funder).Bytes([]byte(p.Mandates)).Byte(byte(p.Restriction))
+	w = w.Uint(p.Asset).Uint(p.Keeper).Option(p.Funder).Bytes([]byte(p.Mandates)).restriction(p.Restriction, p.Pledge)
 	switch {
 	case p.meters != "":
 		return w.Bool(true).Byte(0).Raw([]byte(p.meters))
@@ -47,8 +66,8 @@ func (w Writer) profile(p Profile) Writer {
 }
 
 func readProfile(r *Reader) Profile {
-	p := Profile{Asset: r.u16(), Keeper: r.u16(), Funder: r.option(math.MaxUint32), Mandates: string(r.bytes()),
-		Restriction: Restriction(r.tag(byte(NoMovements)))}
+	p := Profile{Asset: r.u16(), Keeper: r.u16(), Funder: r.option(math.MaxUint32), Mandates: string(r.bytes())}
+	p.Restriction, p.Pledge = r.restriction()
 	if len(p.Mandates) > (1<<16)/8 || strings.HasSuffix(p.Mandates, "\x00") {
 		r.fail("a malformed set of venues")
 	}

@@ -14,6 +14,8 @@ func (g *Genesis) IsProtocol9() bool { return g.Version == 9 }
 // checkVersion refuses a genesis whose formats this check does not know.
 func (g *Genesis) checkVersion() error {
 	isNamed := func(m Member) bool { return m.Name != "" }
+	isDescribed := func(a Asset) bool { return a.Kind.Set || a.Issuer.Set }
+	hasStrangeIssuer := func(a Asset) bool { return a.Issuer.Set && a.Issuer.Value >= uint64(len(g.Venues)) }
 	switch {
 	case g.Version != 9 && g.Version != 10:
 		return errors.New("this check knows only protocols 9 and 10")
@@ -21,6 +23,10 @@ func (g *Genesis) checkVersion() error {
 		return errors.New("only a test chain may have a preview")
 	case g.IsProtocol9() && (g.Council != nil || slices.ContainsFunc(g.FirstCharter().Members(), isNamed)):
 		return errors.New("protocol 9 has no council and no names")
+	case g.IsProtocol9() && slices.ContainsFunc(g.FirstAssets(), isDescribed):
+		return errors.New("protocol 9 has no kinds and no issuers")
+	case slices.ContainsFunc(g.FirstAssets(), hasStrangeIssuer):
+		return errors.New("an issuer is no venue")
 	}
 	return nil
 }
@@ -58,10 +64,11 @@ func readTradeOutcome(r *Reader) Outcome {
 	return readOutcome(r)
 }
 
-// needsProtocol10 is true of a net and of a decree, each of which is alone in its batch.
-func needsProtocol10(tx Tx) bool { return tx.Kind >= Net }
+func needsProtocol10(tx Tx) bool { return tx.Kind >= Net || tx.Restriction == Pledged }
 
-// checkKinds refuses a batch of protocol 9 that has a net or a decree, or whose chain never ran that protocol.
+func mustBeAlone(tx Tx) bool { return tx.Kind == Net || tx.Kind == Decreed }
+
+// checkKinds refuses a batch of protocol 9 that has a later transaction, or whose chain never ran that protocol.
 func (v *Verifier) checkKinds(b *Batch) error {
 	if b.IsProtocol9 && (slices.ContainsFunc(b.Txs, needsProtocol10) || !v.Genesis.IsProtocol9()) {
 		return errors.New("malformed_batch")

@@ -43,10 +43,10 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
 
     let (mut state, mut model) =
         (State::genesis(&world.genesis), model::Model::new(&world.genesis));
-    let supplies = state.supplies();
     assert_eq!(reference::execute(&mut state, block(&batches)), model.execute(&batches));
     for (account, id) in model.accounts.iter().zip(0..) {
         assert_eq!(state.balance(AccountId(id)), account.balance);
     }
-    assert_eq!(state.supplies(), supplies);
+    let outstanding = state.council().unwrap().assets.iter().map(|asset| asset.outstanding);
+    assert_eq!(state.supplies(), Vec::from_iter(outstanding));
 });

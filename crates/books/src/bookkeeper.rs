@@ -223,6 +223,9 @@ fn start(
     let assets = (0u32..).zip(&chain.genesis().assets);
     let assets = assets.map(|(number, asset)| row![number, asset.name.clone(), asset.decimals]);
     database.insert("assets", &assets.collect::<Vec<_>>())?;
+    let kinds = (0u32..).zip(&chain.genesis().assets);
+    let kinds = kinds.filter_map(|(number, asset)| Some(row![number, ZERO, asset.kind?.name()]));
+    database.insert("asset_kinds", &Vec::from_iter(kinds))?;
 
     let (mut opening, mut run_asset) = ((0u64..).zip(opening).peekable(), None);
     while opening.peek().is_some() {

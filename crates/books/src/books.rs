@@ -7,8 +7,8 @@
 use serde::Serialize;
 use tidewater_client::{Cause, for_each_movement};
 use tidewater_types::{
-    AccountId, Asset, AssetId, Chain, Height, Nonce, Outcome, Position, Timestamp, Transaction,
-    VenueId, amount,
+    AccountId, Asset, AssetId, AssetKind, Chain, Height, Nonce, Outcome, Position, Timestamp,
+    Transaction, VenueId, amount,
 };
 
 use crate::balances::Balances;
@@ -114,12 +114,8 @@ impl Books {
             return Err(Error::Missing);
         }
         let summary = Summary::read(&mut *database)?;
-        let assets = database.all("SELECT name, decimals FROM assets ORDER BY asset", &[])?;
-        let asset = |row: &Vec<Value>| Asset {
-            name: row[0].text().into(),
-            decimals: row[1].unsigned() as u8,
-        };
-        Ok(Self { database, summary, assets: assets.iter().map(asset).collect() })
+        let assets = read_assets(&mut *database, &summary)?;
+        Ok(Self { database, summary, assets })
     }
 
     /// The chain's id, in hexadecimal.
@@ -273,6 +269,24 @@ impl Books {
         }
         Ok(holdings)
     }
+}
+
+fn read_assets(database: &mut dyn Database, summary: &Summary) -> Result<Vec<Asset>, Error> {
+    const KINDS: &str = "SELECT asset, kind FROM asset_kinds WHERE height <= $1 ORDER BY height";
+    let rows = database.all("SELECT name, decimals FROM assets ORDER BY asset", &[])?;
+    let asset =
+        |row: &Vec<Value>| Asset { decimals: row[1].unsigned() as u8, ..row[0].text().into() };
+    let mut assets = Vec::from_iter(rows.iter().map(asset));
+    if summary.has_trades {
+        for row in database.all(KINDS, &row![summary.height.0])? {
+            let asset = assets.get_mut(row[0].unsigned() as usize);
+            let asset = asset.ok_or_else(|| Error::Damaged("a kind is of no asset".into()))?;
+            let is_named =
+                |kind: &AssetKind| row[1].present().map(Value::text) == Some(kind.name());
+            asset.kind = [AssetKind::Currency, AssetKind::Security].into_iter().find(is_named);
+        }
+    }
+    Ok(assets)
 }
 
 impl Summary {

@@ -1,11 +1,11 @@
 //! Turning heights into rows, which wait in memory until they are committed together.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::{BTreeMap, HashMap, HashSet};
 
 use tidewater_client::{Cause, for_each_movement_by_trade};
 use tidewater_types::{
-    AccountId, AssetId, BatchResult, HeightRecord, Instruction, Outcome, Timestamp, Transaction,
-    TransactionRef, VenueId,
+    AccountId, AssetId, AssetKind, BatchResult, Height, HeightRecord, Instruction, Order, Outcome,
+    Timestamp, Transaction, TransactionRef, VenueId,
 };
 
 use crate::Error;
@@ -20,6 +20,7 @@ pub(crate) const CHUNK_ROWS: usize = 1 << 16;
 #[derive(Default)]
 pub(crate) struct Rows {
     assets: Vec<[Value; 3]>,
+    asset_kinds: BTreeMap<(AssetId, Height), Option<AssetKind>>,
     accounts: Vec<[Value; 4]>,
     asset_runs: Vec<[Value; 2]>,
     heights: Vec<[Value; 4]>,
@@ -77,10 +78,16 @@ impl Rows {
                 };
                 match (&transaction, &outcome) {
                     (&Transaction::Open { asset }, &Outcome::Opened(id)) => open(id, signer, asset),
-                    (Transaction::Decree(decree), _) => {
+                    (Transaction::Decree(decree), Outcome::Ok | Outcome::Listed { .. }) => {
                         for (asset, account, new) in decree.listings(&outcome) {
                             self.assets.push(row![asset.0, new.name.clone(), new.decimals]);
+                            self.asset_kinds.insert((asset, height), new.kind);
                             open(account, new.venue, asset);
+                        }
+                        for order in &decree.orders {
+                            if let Order::Asset { asset, kind, .. } = *order {
+                                self.asset_kinds.insert((asset, height), kind);
+                            }
                         }
                     }
                     _ => {}
@@ -168,6 +175,10 @@ impl Rows {
     /// Writes them within the caller's transaction.
     pub fn write(mut self, database: &mut dyn Database, summary: &Summary) -> Result<(), Error> {
         database.insert("assets", &self.assets)?;
+        let kinds = self.asset_kinds.iter();
+        let kinds =
+            kinds.map(|((asset, height), kind)| row![asset.0, height.0, kind.map(AssetKind::name)]);
+        database.insert("asset_kinds", &Vec::from_iter(kinds))?;
         database.insert("accounts", &self.accounts)?;
         database.insert("asset_runs", &self.asset_runs)?;
         database.insert("heights", &self.heights)?;

@@ -68,7 +68,7 @@ CREATE TABLE entries (
   line     BIGINT NOT NULL, -- its place among the transaction's movements, from 0
   amount   BIGINT NOT NULL, -- negative for a debit
   balance  BIGINT NOT NULL, -- the account's, after the whole transaction
-  cause    TEXT   NOT NULL, -- 'posting', 'draw', 'sweep' or 'listing'
+  cause    TEXT   NOT NULL, -- 'posting', 'draw', 'sweep', 'listing', 'issue' or 'redeem'
   PRIMARY KEY (period, account, position, line)
 ) /* WITHOUT ROWID */;
 

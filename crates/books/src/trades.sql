@@ -13,3 +13,11 @@ CREATE INDEX trades_by_reference ON trades (period, reference) WHERE reference I
 
 -- The trade that made an entry. It is NULL outside a net, and for a draw that covered a net position.
 ALTER TABLE entries ADD COLUMN trade BIGINT;
+
+-- What the genesis and the council have said that each asset is. Its latest row holds.
+CREATE TABLE asset_kinds (
+  asset  BIGINT NOT NULL,
+  height BIGINT NOT NULL,
+  kind   TEXT,            -- 'currency', 'security', or NULL if the council has unsaid it
+  PRIMARY KEY (asset, height)
+) /* WITHOUT ROWID */;

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use tidewater_types::api::CouncilRead;
 use tidewater_types::state::{AssetState, CouncilState};
-use tidewater_types::{Asset, Batch, Height, VenueId};
+use tidewater_types::{Asset, AssetId, Batch, Height, VenueId};
 
 use crate::{Client, Error, Proved, Reads, Remote};
 
@@ -24,6 +24,16 @@ impl Reads<'_> {
         if !self.client.chain().has_council() {
             return Err(Error::NoCouncil);
         }
+        self.read_council().await
+    }
+
+    /// An asset's kind, issuer and amount outstanding, or `None` if it had not been listed.
+    pub async fn asset(self, id: AssetId) -> Result<Proved<Option<AssetState>>, Error> {
+        let CouncilRead { certified, proof } = self.read_council().await?;
+        Ok(Proved { value: proof.state.assets.get(id.index()).cloned(), certified })
+    }
+
+    async fn read_council(self) -> Result<CouncilRead, Error> {
         self.client
             .ask(self.floor, |remote: Remote| async move { remote.read_council().await })
             .await

@@ -50,6 +50,10 @@ pub enum Cause {
     Sweep,
     /// The council listed an asset, and this is its supply.
     Listing,
+    /// An `issue`.
+    Issue,
+    /// A `redeem`.
+    Redeem,
 }
 
 impl Cause {
@@ -60,6 +64,8 @@ impl Cause {
             Self::Draw => "draw",
             Self::Sweep => "sweep",
             Self::Listing => "listing",
+            Self::Issue => "issue",
+            Self::Redeem => "redeem",
         }
     }
 }
@@ -246,6 +252,12 @@ pub fn for_each_movement_by_trade(
         (&Transaction::Sweep { from, to, .. }, &Outcome::Swept(amount @ 1..)) => {
             moved(None, from, -i128::from(amount), Cause::Sweep);
             moved(None, to, amount.into(), Cause::Sweep);
+        }
+        (&Transaction::Issue { account, amount }, Outcome::Ok) => {
+            moved(None, account, amount.into(), Cause::Issue);
+        }
+        (&Transaction::Redeem { account, amount }, Outcome::Ok) => {
+            moved(None, account, -i128::from(amount), Cause::Redeem);
         }
         (Transaction::Decree(decree), _) => {
             for (_, account, new) in decree.listings(outcome) {

@@ -3,9 +3,9 @@
 //! No amendment depends on a balance, so all of a stretch's are carried out first, in order, and what
 //! they replaced is kept. A transfer then reads the version of its own place, and is never wrong.
 
-use tidewater_ledger::rules::{self, Directory};
+use tidewater_ledger::rules::{self, Directory, Standing};
 use tidewater_ledger::{Place, Profiles, State};
-use tidewater_types::state::{Profile, VenueSet};
+use tidewater_types::state::Profile;
 use tidewater_types::{AccountId, Outcome, TransactionRef, Unpacked};
 
 /// What one stretch's amendments changed, and where.
@@ -123,7 +123,7 @@ impl<'a> Directory<'a> for ProfilesAt<'a> {
     }
 
     #[inline]
-    fn suspended(&self) -> &'a VenueSet {
-        self.versions.latest.suspended()
+    fn standing(&self) -> &'a Standing {
+        self.versions.latest.standing()
     }
 }

@@ -15,10 +15,10 @@ use tidewater_types::{
 
 use crate::State;
 
-/// The council's state with its digest, which is worked out only when the state changes.
+/// The council's state with its digest, which the first root after a change works out.
 pub(crate) struct Hashed {
     pub state: Arc<CouncilState>,
-    pub digest: Digest,
+    pub digest: Option<Digest>,
 }
 
 impl State {
@@ -100,8 +100,8 @@ impl State {
     pub(crate) fn set_council(&mut self, council: CouncilState) {
         assert_eq!(council.charter.venues.len(), self.venues.all().len());
         self.profiles.is_protocol_9 = false;
-        self.profiles.set_suspended(council.suspended.clone());
-        self.council = Some(Hashed { digest: council.digest(), state: Arc::new(council) });
+        self.profiles.standing.follow(&council);
+        self.council = Some(Hashed { digest: None, state: Arc::new(council) });
         self.summary = None;
     }
 }

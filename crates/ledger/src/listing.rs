@@ -48,7 +48,12 @@ impl Listing {
         let require = |holds: bool, problem| if holds { Ok(()) } else { Err(Unfit(id, problem)) };
         require(id.index() < self.opening.accounts(), "is more than the genesis counts")?;
         require(profile.asset.index() < self.opening.assets, "holds an unknown asset")?;
-        let mut venues = profile.mandates.iter().chain([profile.venue]);
+        let pledgee = profile.restriction.pledge().map(|pledge| pledge.venue);
+        require(
+            pledgee.is_none() || self.council.is_some(),
+            "is pledged, which needs protocol 10",
+        )?;
+        let mut venues = profile.mandates.iter().chain([profile.venue]).chain(pledgee);
         require(venues.all(|venue| venue.index() < self.opening.venues), "names an unknown venue")?;
         require(balance < 1 << 63, "holds 2^63 or more")?;
         if profile.meter_of().is_some() {

@@ -1,32 +1,38 @@
 //! The serial reference: one transaction at a time, in place. It defines the right answer.
 
-use tidewater_types::state::{Profile, VenueSet};
-use tidewater_types::{AccountId, Outcome, Signers, TransactionRef};
+use tidewater_types::state::Profile;
+use tidewater_types::{AccountId, Batch, Outcome, Signers, TransactionRef};
 
-use crate::rules::{self, Directory, View};
-use crate::{Block, Cursor, Executed, Lookahead, Profiles, State};
+use crate::rules::{self, Directory, Standing, View};
+use crate::{Block, Cursor, Executed, Lookahead, Profiles, Recorder, State};
 
 /// Runs `block` on `state`.
 pub fn execute(state: &mut State, block: Block<'_>) -> Executed {
-    state.execute_with(block, |state, stretch, outcomes| {
-        let batches: Vec<_> = stretch.iter().map(|batch| batch.unpack()).collect();
-        if let Some(net) = batches[0].net() {
-            return outcomes.record(rules::net(state, batches[0].signers(), net));
-        }
-        let transactions = Cursor::new(&batches);
-        let mut lookahead = Lookahead::new(transactions.clone());
-        for (_, signers, transaction) in transactions {
-            lookahead.advance(|account| {
-                state.balances.prefetch(account);
-                state.profiles.prefetch(account);
-            });
-            outcomes.record(run(state, signers, transaction));
-        }
-    })
+    state.execute_with(block, run_stretch)
+}
+
+/// Runs some batches that have been given their positions.
+pub(crate) fn run_stretch(state: &mut State, stretch: &[&Batch], outcomes: &mut Recorder<'_>) {
+    let batches: Vec<_> = stretch.iter().map(|batch| batch.unpack()).collect();
+    if let Some(net) = batches[0].net() {
+        return outcomes.record(rules::net(state, batches[0].signers(), net));
+    }
+    let transactions = Cursor::new(&batches);
+    let mut lookahead = Lookahead::new(transactions.clone());
+    for (_, signers, transaction) in transactions {
+        lookahead.advance(|account| {
+            state.balances.prefetch(account);
+            state.profiles.prefetch(account);
+        });
+        outcomes.record(run(state, signers, transaction));
+    }
 }
 
 #[inline(always)]
 fn run(state: &mut State, signers: &Signers, transaction: TransactionRef) -> Outcome {
+    if let Some(outcome) = rules::change_supply(state, signers, transaction) {
+        return outcome;
+    }
     rules::amend(state, signers.venue, transaction).unwrap_or_else(|| {
         let outcome = rules::decide(&mut &*state, signers, transaction);
         let State { profiles, balances, .. } = state;
@@ -53,8 +59,8 @@ impl<'a> Directory<'a> for &'a Profiles {
     }
 
     #[inline]
-    fn suspended(&self) -> &'a VenueSet {
-        Profiles::suspended(self)
+    fn standing(&self) -> &'a Standing {
+        Profiles::standing(self)
     }
 }
 

@@ -541,3 +541,65 @@ fn the_largest_change_of_the_largest_committee_fits_a_batch() {
     ledger.close();
     assert_eq!(ledger.council().charter.validators.len(), MAX_VALIDATORS);
 }
+
+fn pledge(account: u32, venue: u16, until: Timestamp) -> Value {
+    json!({"restrict": {"account": account, "to": {"pledged": {"venue": venue, "until": until}}}})
+}
+
+fn payment(from: u32, to: u32, amount: i64) -> Value {
+    json!({"settle": [[from, -amount], [to, amount]]})
+}
+
+#[test]
+fn only_an_issuer_changes_a_supply_and_it_redeems_only_what_it_may_debit() {
+    let mut ledger = Ledger::new();
+    let change = |kind: &str, account: u32, amount: i64| json!({kind: {"account": account, "amount": amount}});
+    assert_eq!(ledger.send(1, json!([change("issue", 2, 50)])), "not_authorised");
+    assert_eq!(ledger.order(json!([{"asset": {"asset": 0, "issuer": 1}}])), "ok");
+    assert_eq!(ledger.send(0, json!([change("redeem", 0, 1)])), "not_authorised");
+    let day = json!([
+        change("issue", 2, 50),
+        payment(2, 1, 20),
+        change("issue", 2, i64::MAX - 249),
+        change("redeem", 1, 1),
+        change("redeem", 2, 31),
+        change("redeem", 2, 30),
+    ]);
+    assert_eq!(ledger.send(1, day), "ok ok over_limit not_authorised insufficient_funds ok");
+    ledger.restore();
+    assert_eq!((ledger.council().assets[0].outstanding, ledger.state.supplies()), (220, vec![220]));
+}
+
+#[test]
+fn a_keeper_cannot_reach_pledged_funds_until_they_are_released_or_the_pledge_lapses() {
+    let mut ledger = Ledger::new();
+    let release = json!({"restrict": {"account": 1, "to": "none"}});
+    let funded = |account: u32, from: u32| json!({"funder": {"account": account, "from": from}});
+    assert_eq!(ledger.send(0, json!([pledge(1, 1, NOW), funded(0, 1), funded(1, 0)])), "ok ok ok");
+    let escapes = json!([payment(1, 0, 1), release, pledge(1, 0, NOW), payment(0, 2, 101)]);
+    assert_eq!(
+        ledger.send(0, escapes),
+        "not_authorised not_authorised not_authorised insufficient_funds"
+    );
+    let claims = json!([payment(1, 2, 101), pledge(1, 1, NOW + 1), payment(1, 2, 60), release]);
+    assert_eq!(ledger.send(1, claims), "insufficient_funds not_authorised ok ok");
+    assert_eq!(ledger.send(0, json!([pledge(1, 1, NOW - 1), payment(1, 0, 1)])), "ok ok");
+    assert_eq!(ledger.send(1, json!([payment(1, 2, 1)])), "not_authorised");
+}
+
+#[test]
+fn an_administrator_takes_a_suspended_keepers_place_and_its_pledges_only_if_they_are_void() {
+    let mut ledger = Ledger::new();
+    let administer =
+        |void: bool| json!({"administer": {"venue": 0, "by": 1, "void_pledges": void}});
+    let both = json!([payment(0, 2, 1), payment(1, 2, 1)]);
+    assert_eq!(ledger.send(0, json!([pledge(0, 0, NOW)])), "ok");
+    assert_eq!(ledger.order(json!([administer(false)])), "bad_orders");
+    assert_eq!(ledger.order(json!([{"suspend": 0}, administer(false)])), "ok");
+    ledger.restore();
+    assert_eq!(ledger.send(1, both.clone()), "not_authorised ok");
+    assert_eq!(ledger.order(json!([administer(true)])), "ok");
+    assert_eq!(ledger.send(1, both.clone()), "ok ok");
+    assert_eq!(ledger.order(json!([{"resume": 0}, {"suspend": 0}])), "ok");
+    assert_eq!(ledger.send(1, both), "not_authorised not_authorised");
+}

@@ -78,7 +78,9 @@ fn a_transfer_names_the_same_balances_whatever_they_hold() {
         let mut state = State::genesis(&world.genesis);
         reference::execute(&mut state, block(&world.batches(500)));
         for batch in world.batches(300).iter().map(|batch| batch.unpack()) {
-            let is_transfer = |one: &TransactionRef| !one.is_amendment() && batch.net().is_none();
+            let is_transfer = |one: &TransactionRef| {
+                !one.is_amendment() && !one.changes_supply() && batch.net().is_none()
+            };
             for transfer in batch.transactions().filter(is_transfer) {
                 let mut run =
                     || imagine(state.profiles(), &mut world.rng, batch.signers(), transfer);

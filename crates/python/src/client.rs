@@ -7,7 +7,7 @@ use futures_util::FutureExt;
 use futures_util::future::{BoxFuture, Shared};
 use pyo3::prelude::*;
 use tidewater_client::{Cursor, Error, LogStart, Options, Reads};
-use tidewater_types::{AccountId, Batch, Epoch, Height, Nonce, VenueId};
+use tidewater_types::{AccountId, AssetId, Batch, Epoch, Height, Nonce, VenueId};
 use tokio::time::{Instant, timeout};
 
 use crate::arguments::{Decoded, Number, Seconds, all_decoded};
@@ -126,6 +126,16 @@ impl Client {
         let account = AccountId(account.0);
         self.scope
             .call(py, |it| async move { Ok(it.reads(at_least).await?.account(account).await?) })
+    }
+
+    fn asset(
+        &self,
+        py: Python<'_>,
+        asset: Number<u16>,
+        at_least: Option<Number<u64>>,
+    ) -> PyResult<Call> {
+        let asset = AssetId(asset.0);
+        self.scope.call(py, |it| async move { Ok(it.reads(at_least).await?.asset(asset).await?) })
     }
 
     fn nonces(

@@ -13,6 +13,7 @@ use pyo3::types::{IntoPyDict, PyBytes, PyDict, PyList, PyRange, PyTuple};
 use serde::Serialize;
 use tidewater_client::{Cause, Client, Draft, Movement, Page, Proved, Settled};
 use tidewater_types::api::{Answer, Lookup, NonceRead};
+use tidewater_types::state::AssetState;
 use tidewater_types::{
     Account, AccountId, Batch, BatchResult, CertifiedHeader, Digest, Draw, HeightRecord, Nonce,
     Outcome, Receipt, SavedReceipt, Wire,
@@ -208,11 +209,24 @@ impl ToPython for Account {
             self.venue.0,
             self.funder.to_python(py)?,
             PyTuple::new(py, self.mandates.iter().map(|venue| venue.0))?,
-            self.restriction.code(),
+            match self.restriction.pledge() {
+                Some(pledge) => make(py, "Pledge", (pledge.venue.0, pledge.until.0))?,
+                None => self.restriction.code().into_pyobject(py)?.into_any(),
+            },
             meters,
             capped.transpose()?,
         );
         make(py, "Account", fields)
+    }
+}
+
+impl ToPython for Proved<Option<AssetState>> {
+    fn to_python<'py>(&self, py: Python<'py>) -> Object<'py> {
+        let asset = self.value.as_ref().map(|it| {
+            let (kind, issuer) = (it.kind.map(|kind| kind.name()), it.issuer.map(|venue| venue.0));
+            make(py, "Asset", (&it.name, it.decimals, kind, issuer, it.outstanding))
+        });
+        make(py, "AssetRead", (self.certified.to_python(py)?, asset.transpose()?))
     }
 }
 

@@ -16,8 +16,10 @@ use std::sync::Arc;
 
 use csv::StringRecord;
 use tidewater_ledger::{Listing, State, Unfit};
-use tidewater_types::state::{Capped, Metering, Profile, Restriction, VenueSet, VenueState};
-use tidewater_types::{AccountId, AccountsFile, AssetId, Chain, Digest, Nonce, VenueId};
+use tidewater_types::state::{
+    Capped, Metering, Pledge, Profile, Restriction, VenueSet, VenueState,
+};
+use tidewater_types::{AccountId, AccountsFile, AssetId, Chain, Digest, Nonce, Timestamp, VenueId};
 
 use super::{FileError, FileKind};
 
@@ -117,8 +119,12 @@ fn write_account(state: &State, id: AccountId, out: &mut impl Write) -> io::Resu
     let mandates: Vec<_> = account.mandates.iter().map(VenueId::to_string).collect();
     let (asset, venue, mandates) = (account.asset, account.venue, mandates.join(" "));
     write!(out, "{id},{asset},{venue},{},{funder},{mandates},", account.balance)?;
-    if account.restriction != Restriction::None {
-        write!(out, "{}", account.restriction.code())?;
+    match account.restriction {
+        Restriction::None => {}
+        Restriction::Pledged(Pledge { venue, until }) => {
+            write!(out, "pledged {venue} {}", until.0)?
+        }
+        other => write!(out, "{}", other.code())?,
     }
     match account.meter_of {
         Some(Capped { account, venue }) => write!(out, ",{account},{venue}"),
@@ -303,6 +309,13 @@ impl Cell<'_> {
     fn restriction(self) -> Result<Restriction, String> {
         let all = [Restriction::None, Restriction::Debits, Restriction::All];
         let found = all.into_iter().find(|one| self.1.is_empty() || one.code() == self.1);
-        found.ok_or_else(|| format!("`{}` must be none, debits or all", self.0))
+        found.or_else(|| self.pledge().map(Restriction::Pledged)).ok_or_else(|| {
+            format!("`{}` must be none, debits or all, or `pledged VENUE MILLISECONDS`", self.0)
+        })
+    }
+
+    fn pledge(self) -> Option<Pledge> {
+        let (venue, until) = self.1.strip_prefix("pledged ")?.split_once(' ')?;
+        Some(Pledge { venue: VenueId(venue.parse().ok()?), until: Timestamp(until.parse().ok()?) })
     }
 }

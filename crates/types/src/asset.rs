@@ -1,17 +1,20 @@
-//! Assets: a name, and where people put the point in its amounts. No rule reads either.
+//! Assets: what people call each, where they put the point in its amounts, and who issues it.
 
 use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
-use crate::Flaw;
+use crate::{Flaw, VenueId, Wire};
 
 /// Any amount below 2^63 has at most one digit before this many.
 pub(crate) const MAX_DECIMALS: u8 = 18;
 /// Parts a name from its decimals in the chain id. No UTF-8 text has this byte.
 const DECIMALS_MARK: u8 = 0xff;
+/// The same before its kind and issuer.
+const NATURE_MARK: u8 = 0xfe;
 
-/// A currency or a security. In a file it is a name, or `{name = "USD", decimals = 2}`.
+/// A currency or a security. In a file it is a name, or a table such as
+/// `{name = "USD", decimals = 2, kind = "currency", issuer = 0}`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(from = "Written", into = "Written")]
 pub struct Asset {
@@ -19,8 +22,11 @@ pub struct Asset {
     pub name: String,
     /// How many digits of an amount come after the point.
     pub decimals: u8,
+    /// What it is, if that has been said.
+    pub kind: Option<AssetKind>,
+    /// The venue that may issue and redeem it. With none, its supply is fixed.
+    pub issuer: Option<VenueId>,
 }
-crate::wire_struct!(Asset { name, decimals });
 
 /// Whether an asset is money. Statements need to know, and no rule reads it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -33,14 +39,32 @@ pub enum AssetKind {
 }
 crate::wire_enum!(AssetKind { 0 => Currency, 1 => Security });
 
+impl AssetKind {
+    /// Its name, as in JSON.
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::Currency => "currency",
+            Self::Security => "security",
+        }
+    }
+}
+
 #[derive(Serialize, Deserialize)]
-#[serde(untagged, deny_unknown_fields, expecting = "a name, or a table of `name` and `decimals`")]
+#[serde(
+    untagged,
+    deny_unknown_fields,
+    expecting = "a name, or a table of `name`, `decimals`, `kind` (currency or security) and `issuer`"
+)]
 enum Written {
     Name(String),
     Table {
         name: String,
         #[serde(default)]
         decimals: u8,
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        kind: Option<AssetKind>,
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        issuer: Option<VenueId>,
     },
 }
 
@@ -48,20 +72,25 @@ impl From<Written> for Asset {
     fn from(written: Written) -> Self {
         match written {
             Written::Name(name) => name.into(),
-            Written::Table { name, decimals } => Self { name, decimals },
+            Written::Table { name, decimals, kind, issuer } => {
+                Self { name, decimals, kind, issuer }
+            }
         }
     }
 }
 
 impl From<Asset> for Written {
-    fn from(Asset { name, decimals }: Asset) -> Self {
-        if decimals == 0 { Self::Name(name) } else { Self::Table { name, decimals } }
+    fn from(asset: Asset) -> Self {
+        match asset {
+            Asset { name, decimals: 0, kind: None, issuer: None } => Self::Name(name),
+            Asset { name, decimals, kind, issuer } => Self::Table { name, decimals, kind, issuer },
+        }
     }
 }
 
 impl From<String> for Asset {
     fn from(name: String) -> Self {
-        Self { name, decimals: 0 }
+        Self { name, decimals: 0, kind: None, issuer: None }
     }
 }
 
@@ -103,16 +132,26 @@ impl Asset {
         if self.decimals > 0 {
             bytes.extend([DECIMALS_MARK, self.decimals]);
         }
+        if self.needs_protocol_10() {
+            (NATURE_MARK, (self.kind, self.issuer)).put(&mut bytes);
+        }
         bytes
     }
 
-    pub(crate) fn check_all(assets: &[Self]) -> Result<(), Flaw> {
+    /// Whether it says what a genesis of protocol 9 cannot.
+    pub(crate) fn needs_protocol_10(&self) -> bool {
+        self.kind.is_some() || self.issuer.is_some()
+    }
+
+    pub(crate) fn check_all(assets: &[Self], venues: usize) -> Result<(), Flaw> {
         let numbered = || assets.iter().enumerate();
         for (number, asset) in numbered() {
             let key = format_args!("assets.{number}.decimals");
             Flaw::unless_within(0..=MAX_DECIMALS, key, asset.decimals)?;
             let problem = "has a NUL in its name, which books in PostgreSQL could not hold";
             Flaw::unless(!asset.name.contains('\0'), format_args!("assets.{number}"), problem)?;
+            let is_venue = asset.issuer.is_none_or(|issuer| issuer.index() < venues);
+            Flaw::unless(is_venue, format_args!("assets.{number}.issuer"), "is no venue's number")?;
         }
         Flaw::unless_distinct(numbered().map(|(at, asset)| (format!("assets.{at}"), &asset.name)))
     }
@@ -125,7 +164,7 @@ mod tests {
     use super::*;
 
     fn usd(decimals: u8) -> Asset {
-        Asset { name: "USD".into(), decimals }
+        Asset { decimals, ..Asset::from("USD") }
     }
 
     #[test]
@@ -145,14 +184,24 @@ mod tests {
     }
 
     #[test]
+    fn an_issuer_is_a_venue_and_the_chain_id_covers_it_and_the_kind() {
+        let issued = |by| Asset { issuer: Some(VenueId(by)), ..usd(2) };
+        assert_eq!(Asset::check_all(&[issued(1)], 1).unwrap_err().key, "assets.0.issuer");
+        let all =
+            [usd(2), issued(0), issued(1), Asset { kind: Some(AssetKind::Currency), ..usd(2) }];
+        assert_eq!(std::collections::BTreeSet::from(all.each_ref().map(Asset::identity)).len(), 4);
+        assert_eq!(serde_json::from_value::<[Asset; 4]>(json!(all)).unwrap(), all);
+    }
+
+    #[test]
     fn a_name_has_no_nul() {
-        assert_eq!(Asset::check_all(&[usd(2), "US\0D".into()]).unwrap_err().key, "assets.1");
+        assert_eq!(Asset::check_all(&[usd(2), "US\0D".into()], 1).unwrap_err().key, "assets.1");
     }
 
     #[test]
     fn names_are_distinct_and_decimals_at_most_18() {
-        assert_eq!(Asset::check_all(&[usd(18), "GILT".into()]), Ok(()));
-        assert_eq!(Asset::check_all(&[usd(19)]).unwrap_err().key, "assets.0.decimals");
-        assert_eq!(Asset::check_all(&[usd(0), usd(2)]).unwrap_err().key, "assets.1");
+        assert_eq!(Asset::check_all(&[usd(18), "GILT".into()], 1), Ok(()));
+        assert_eq!(Asset::check_all(&[usd(19)], 1).unwrap_err().key, "assets.0.decimals");
+        assert_eq!(Asset::check_all(&[usd(0), usd(2)], 1).unwrap_err().key, "assets.1");
     }
 }

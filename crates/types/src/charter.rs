@@ -225,6 +225,7 @@ impl Charter {
             Order::Set(ref parameters) => self.parameters.0.extend(parameters.0.clone()),
             Order::Version(version) => self.version = version,
             Order::Suspend(_) | Order::Resume(_) | Order::List(_) | Order::Asset { .. } => {}
+            Order::Administer(_) => {}
         }
         Ok(())
     }

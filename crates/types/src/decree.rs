@@ -51,11 +51,13 @@ pub enum Order {
         asset: AssetId,
         /// What it is.
         kind: Option<AssetKind>,
-        /// The venue that answers for it.
+        /// The venue that may issue and redeem it.
         issuer: Option<VenueId>,
     },
+    /// Names the administrator of a suspended venue's accounts, in place of any other.
+    Administer(Administration),
 }
-// Tag 12 is kept for naming a suspended venue's administrator, and 13 for the auditors.
+// Tag 13 is kept for the auditors.
 wire_enum!(Order {
     0 => Seat(validator),
     1 => Unseat(validator),
@@ -69,12 +71,20 @@ wire_enum!(Order {
     9 => Resume(venue),
     10 => List(asset),
     11 => Asset { asset, kind, issuer },
+    12 => Administer(administration),
 });
 
 impl Order {
     /// Whether it changes the charter, and so needs a new epoch. The others change only the ledger.
     pub fn changes_charter(&self) -> bool {
-        !matches!(self, Self::Suspend(_) | Self::Resume(_) | Self::List(_) | Self::Asset { .. })
+        !matches!(
+            self,
+            Self::Suspend(_)
+                | Self::Resume(_)
+                | Self::List(_)
+                | Self::Asset { .. }
+                | Self::Administer(_)
+        )
     }
 
     /// The role of the keys that it brings in, as [`crate::Role::name`] gives it, and how many.
@@ -91,6 +101,20 @@ impl Order {
         Flaw { key: format!("orders.{at}"), problem: problem.to_string() }
     }
 }
+
+/// Who acts in a suspended keeper's place, until that is resumed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Administration {
+    /// The suspended venue.
+    pub venue: VenueId,
+    /// Its administrator. That may be the venue itself, once it has a new key.
+    pub by: VenueId,
+    /// Whether no pledge on its accounts is in force meanwhile, as when a thief has made them.
+    #[serde(default)]
+    pub void_pledges: bool,
+}
+wire_struct!(Administration { venue, by, void_pledges });
 
 /// An asset to be listed. All of it starts in a new account.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -109,16 +133,17 @@ pub struct NewAsset {
     /// What it is.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub kind: Option<AssetKind>,
-    /// The venue that answers for it.
+    /// The venue that may issue and redeem it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub issuer: Option<VenueId>,
 }
 wire_struct!(NewAsset { name, decimals, venue, supply, kind, issuer });
 
 impl NewAsset {
-    /// Its name and decimals.
+    /// All but its supply, and where that goes.
     pub fn asset(&self) -> Asset {
-        Asset { name: self.name.clone(), decimals: self.decimals }
+        let Self { decimals, kind, issuer, .. } = *self;
+        Asset { name: self.name.clone(), decimals, kind, issuer }
     }
 }
 

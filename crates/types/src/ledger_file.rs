@@ -33,7 +33,7 @@ impl LedgerFile {
 
     /// Checks all that can be checked before there are members.
     pub fn check(&self) -> Result<(), Flaw> {
-        Asset::check_all(&self.assets)?;
+        Asset::check_all(&self.assets, self.venues)?;
         check_ledger(self.venues, self.assets.len(), self.open_quota.unwrap_or(0), &self.accounts)
     }
 

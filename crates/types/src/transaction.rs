@@ -135,6 +135,22 @@ pub enum Transaction<P: Holding = Vec<Posting>> {
     },
     /// Settles trades together, on their net positions. It is alone in its batch.
     Net(P::Net),
+    /// Creates some of an asset whose issuer is the signer.
+    Issue {
+        /// The account that is credited.
+        account: AccountId,
+        /// How much. More than zero.
+        #[serde(with = "amount")]
+        amount: i64,
+    },
+    /// Destroys some of an asset whose issuer is the signer.
+    Redeem {
+        /// The account that is debited.
+        account: AccountId,
+        /// How much. More than zero.
+        #[serde(with = "amount")]
+        amount: i64,
+    },
     /// The council's orders. It is alone in its batch.
     Decree(P::Decree),
 }
@@ -213,7 +229,16 @@ impl<P: Holding> Transaction<P> {
     /// Whether protocol 9 lacks its kind.
     #[inline]
     pub fn needs_protocol_10(&self) -> bool {
-        matches!(self, Self::Net(_) | Self::Decree(_))
+        matches!(
+            self,
+            Self::Net(_) | Self::Decree(_) | Self::Restrict { to: Restriction::Pledged(_), .. }
+        ) || self.changes_supply()
+    }
+
+    /// Whether it is an `issue` or a `redeem`.
+    #[inline]
+    pub fn changes_supply(&self) -> bool {
+        matches!(self, Self::Issue { .. } | Self::Redeem { .. })
     }
 
     /// Whether it changes what accounts there are or who may use them, and never a balance.
@@ -231,6 +256,7 @@ impl<P: Holding> Transaction<P> {
             | Self::Cap { account, .. }
             | Self::Restrict { account, .. } => Some(account),
             Self::Settle(_) | Self::Sweep { .. } | Self::Room(_) => None,
+            Self::Issue { .. } | Self::Redeem { .. } => None,
             Self::Open { .. } | Self::Noop {} | Self::Net(_) | Self::Decree(_) => None,
         }
     }
@@ -255,6 +281,8 @@ impl<P: Holding> Transaction<P> {
             Self::Room(change) => Transaction::Room(change),
             Self::Restrict { account, to } => Transaction::Restrict { account, to },
             Self::Net(ref net) => Transaction::Net(convert_net(net)),
+            Self::Issue { account, amount } => Transaction::Issue { account, amount },
+            Self::Redeem { account, amount } => Transaction::Redeem { account, amount },
             Self::Decree(_) => Transaction::Decree(()),
         }
     }
@@ -283,6 +311,8 @@ impl<P: Holding> Transaction<P> {
             7 => Self::Room(reader.take()?),
             8 => Self::Restrict { account: reader.take()?, to: reader.take()? },
             9 => Self::Net(hold_net(take_apart(reader)?)),
+            10 => Self::Issue { account: reader.take()?, amount: reader.take()? },
+            11 => Self::Redeem { account: reader.take()?, amount: reader.take()? },
             12 => Self::Decree(hold_decree(take_apart(reader)?)),
             _ => return Err(UNKNOWN_KIND),
         })
@@ -316,6 +346,7 @@ impl TransactionRef<'_> {
             Self::Settle(postings) => postings.iter().for_each(|posting| visit(posting.account)),
             Self::Sweep { from, to, .. } => [from, to].into_iter().for_each(visit),
             Self::Room(change) => visit(change.meter),
+            Self::Issue { account, .. } | Self::Redeem { account, .. } => visit(account),
             Self::Net(net) => net.postings().iter().for_each(|posting| visit(posting.account)),
             _ => {}
         }
@@ -352,6 +383,9 @@ impl TransactionRef<'_> {
             }
             Self::Room(RoomChange { amount: i64::MIN, .. }) => {
                 "a change of room must be below 2^63 in size"
+            }
+            Self::Issue { amount: ..=0, .. } | Self::Redeem { amount: ..=0, .. } => {
+                "the amount of an issue or a redeem must be more than zero"
             }
             Self::Net(net) => return net.check(),
             _ => return Ok(()),
@@ -403,6 +437,8 @@ impl Wire for Transaction {
                 out.push(9);
                 net.put(out);
             }
+            Self::Issue { account, amount } => (10u8, (account, amount)).put(out),
+            Self::Redeem { account, amount } => (11u8, (account, amount)).put(out),
             Self::Decree(ref decree) => (12u8, decree.clone()).put(out),
         }
     }

@@ -30,6 +30,7 @@ async function account(chain, id) {
       "As of height": count(height),
     }];
   }
+  const { pledged } = account.restriction;
   const meters = account.meters.map(({ venue, meter }) => `${meter} for venue ${venue}`);
   return [`Account ${id}`, {
     Balance: amountOf(asset, account.balance),
@@ -37,7 +38,7 @@ async function account(chain, id) {
     Funder: account.funder === null ? "none" : `account ${account.funder}`,
     Mandates: account.mandates.length ? `venues ${account.mandates.join(", ")}` : "none",
     Meters: meters.join(", ") || "none",
-    Restriction: account.restriction,
+    Restriction: pledged ? `pledged to venue ${pledged.venue} until ${pledged.until} ms after 1970` : account.restriction,
     "As of height": count(height),
   }];
 }

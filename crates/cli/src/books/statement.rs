@@ -29,8 +29,8 @@ pub struct Options {
     /// Print ISO 20022 XML: camt.053.001.08.
     #[arg(long, conflicts_with_all = ["json", "csv"])]
     camt053: bool,
-    /// In it, the assets that are currencies, such as USD,BRL. Any other is written as XXX
-    /// [default: the 18 that CLS settles]
+    /// In it, which assets of no stated kind are currencies, such as USD,BRL. Any other is written
+    /// as XXX [default: the 18 that CLS settles]
     #[arg(long, value_name = "CODES", requires = "camt053", value_delimiter = ',', value_parser = code)]
     currencies: Option<Vec<String>>,
     /// In it, count in the asset's smallest unit, since camt.053 allows only 5 decimals.
@@ -89,7 +89,8 @@ impl Options {
             return camt::write(books, statement, currencies, Time::now(), out);
         }
         let name = statement.asset.name.as_str();
-        if camt::is_code(name) && !camt::USUAL_CURRENCIES.contains(&name) {
+        let may_be_currency = statement.asset.kind.is_none() && camt::is_code(name);
+        if may_be_currency && !camt::USUAL_CURRENCIES.contains(&name) {
             _ = writeln!(
                 io::stderr(),
                 "warning: {name} is written as a security. If it is a currency, add --currencies {name}"

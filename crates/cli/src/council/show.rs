@@ -64,7 +64,11 @@ impl fmt::Display for Shown {
                 "Pending    decree {serial}, which will NOT take effect with this program"
             )?;
         }
-        let venues = Vec::from_iter(suspended.iter().map(|id| words::venue(charter, id)));
+        let in_words = |id| match self.council.administrator_of(id) {
+            Some(by) => format!("{} (administered by venue {by})", words::venue(charter, id)),
+            None => words::venue(charter, id),
+        };
+        let venues = Vec::from_iter(suspended.iter().map(in_words));
         write!(
             f,
             "Suspended  {}",

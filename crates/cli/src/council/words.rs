@@ -6,7 +6,7 @@
 use std::fmt::Display;
 
 use tidewater_types::state::CouncilState;
-use tidewater_types::{AssetKind, Charter, Decree, Order, VenueId};
+use tidewater_types::{Administration, AssetKind, Charter, Decree, Order, VenueId};
 
 /// `venue 7 "Alder Bank"`, or without the name if it has none.
 pub fn member(role: &str, number: impl Display, name: &str) -> String {
@@ -25,7 +25,9 @@ pub fn nature(charter: &Charter, kind: Option<AssetKind>, issuer: Option<VenueId
         None => "of no stated kind",
     };
     match issuer {
-        Some(issuer) => format!("{kind}, issued by {}", venue(charter, issuer)),
+        Some(issuer) => {
+            format!("{kind}, issued by {}, which can issue more", venue(charter, issuer))
+        }
         None => format!("{kind}, with no issuer"),
     }
 }
@@ -58,6 +60,17 @@ pub fn orders(decree: &Decree, state: &CouncilState) -> Vec<String> {
             "DECLARE that {} (asset {asset}) is {}.",
             assets[asset.index()].shown_name(),
             nature(charter, kind, issuer)
+        ),
+        Order::Administer(Administration { venue: id, by, void_pledges }) => format!(
+            "APPOINT {} to administer {}. It will be able to TAKE EVERYTHING\n\
+             in that venue's accounts, {}.",
+            venue(charter, by),
+            venue(charter, id),
+            if void_pledges {
+                "and EVERY PLEDGE on them is VOID"
+            } else {
+                "but for what is pledged"
+            }
         ),
         _ => unreachable!("a proposal has no order that changes the charter"),
     };

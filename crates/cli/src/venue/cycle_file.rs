@@ -7,9 +7,10 @@ use std::io::Read;
 use std::path::Path;
 use std::{fs, io, iter};
 
+use serde::Deserialize;
 use serde_json::{Map, Value};
 use tidewater_client::{Cycle, Error};
-use tidewater_types::{Instruction, Reference, Transaction, amount};
+use tidewater_types::{Instruction, Reference, Restriction, Transaction, amount};
 
 use super::unreadable;
 use crate::output::Failure;
@@ -26,7 +27,7 @@ enum Holds {
 }
 
 /// Each kind of transaction but `settle`, with its fields. A `room` has only one of its amounts.
-const KINDS: [(&str, &[(&str, Holds)]); 8] = [
+const KINDS: [(&str, &[(&str, Holds)]); 10] = [
     ("sweep", &[("from", Holds::Account), ("to", Holds::Account), ("keep", Holds::Amount)]),
     ("open", &[("asset", Holds::Number)]),
     ("mandate", &[("account", Holds::Account), ("venue", Holds::Number), ("allow", Holds::Flag)]),
@@ -35,6 +36,8 @@ const KINDS: [(&str, &[(&str, Holds)]); 8] = [
     ("cap", &[("account", Holds::Account), ("venue", Holds::Number)]),
     ("room", &[("meter", Holds::Account), ("set", Holds::Amount), ("add", Holds::Amount)]),
     ("restrict", &[("account", Holds::Account), ("to", Holds::Restriction)]),
+    ("issue", &[("account", Holds::Account), ("amount", Holds::Amount)]),
+    ("redeem", &[("account", Holds::Account), ("amount", Holds::Amount)]),
 ];
 const EXAMPLE: &str = r#"{"settle": [[12, -500], [0, 500]], "ref": "T-1"}"#;
 
@@ -225,8 +228,8 @@ impl Holds {
             ),
             Self::Flag => (value.is_boolean(), "true or false"),
             Self::Restriction => (
-                matches!(value.as_str(), Some("none" | "debits" | "all")),
-                r#""none", "debits" or "all""#,
+                Restriction::deserialize(value).is_ok(),
+                r#""none", "debits" or "all", or {"pledged": {"venue": 3, "until": ms since 1970}}"#,
             ),
         };
         if holds { Ok(()) } else { Err(format!("{what} must be {expected}")) }

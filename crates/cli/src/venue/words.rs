@@ -1,8 +1,8 @@
 //! Amounts, transactions and outcomes in words, the same in every command.
 
 use tidewater_types::{
-    AccountId, Asset, Draw, Failure, Instruction, Outcome, Posting, RoomChange, Shortfall,
-    Transaction,
+    AccountId, Asset, Draw, Failure, Instruction, Outcome, Pledge, Posting, Restriction,
+    RoomChange, Shortfall, Transaction,
 };
 
 use super::assets::Assets;
@@ -57,6 +57,15 @@ pub fn transaction(assets: &Assets, transaction: &Transaction) -> Vec<String> {
             asset if adds => format!("change the room in meter {meter} by {}", change(asset, room)),
             asset => format!("set the room in meter {meter} to {}", amount(asset, room)),
         },
+        Transaction::Issue { account, amount: issued } => {
+            format!("issue {} into account {account}", amount(assets.of(account), issued))
+        }
+        Transaction::Redeem { account, amount: redeemed } => {
+            format!("redeem {} from account {account}", amount(assets.of(account), redeemed))
+        }
+        Transaction::Restrict { account, to: Restriction::Pledged(terms) } => {
+            format!("pledge account {account} {}", pledge(terms))
+        }
         Transaction::Restrict { account, to } => {
             format!("set the restriction on account {account} to {}", to.code())
         }
@@ -70,6 +79,11 @@ pub fn transaction(assets: &Assets, transaction: &Transaction) -> Vec<String> {
         }
     };
     vec![line]
+}
+
+/// `to venue 3 until 2027-01-04T16:00:00Z`.
+pub fn pledge(Pledge { venue, until }: Pledge) -> String {
+    format!("to venue {venue} until {}", tidewater_books::Time(until))
 }
 
 /// What an outcome says beyond "ok". Only its `instruction` tells the asset of some amounts.

@@ -51,6 +51,8 @@ impl Register<'_> {
             | Transaction::Sweep { .. }
             | Transaction::Room(_)
             | Transaction::Net(_)
+            | Transaction::Issue { .. }
+            | Transaction::Redeem { .. }
             | Transaction::Decree(())
             | Transaction::Noop {} => unreachable!("it is an amendment"),
         }
@@ -97,7 +99,13 @@ impl Register<'_> {
 
     fn restrict(&mut self, signer: VenueId, id: AccountId, restriction: Restriction) -> Ruling {
         let profile = self.account(id)?;
-        require(profile.venue == signer, Failure::NotAuthorised(id))?;
+        let is_known = restriction.pledge().is_none_or(|new| self.venues.get(new.venue).is_some());
+        require(is_known, Failure::UnknownVenue)?;
+        let standing = Profiles::standing(self.profiles);
+        // A pledgee may only release: it must not extend its pledge, or close the account.
+        let is_free = standing.restriction(profile).pledge().is_none();
+        let is_allowed = is_free || restriction == Restriction::None;
+        require(is_allowed && standing.controller(profile) == signer, Failure::NotAuthorised(id))?;
         let amended = Profile { restriction, ..profile.clone() };
         self.profiles.set(id, amended);
         Ok(Outcome::Ok)

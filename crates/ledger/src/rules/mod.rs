@@ -9,17 +9,22 @@
 //!    second can read. `tests/footprint.rs` holds every kind of transfer to that.
 //!
 //! A `net` is neither. It is a stretch by itself, and runs in place. A decree runs after the
-//! rest of its height, and until then is a `noop`.
+//! rest of its height, and until then is a `noop`. A batch with an `issue` or a `redeem` never
+//! reaches an executor: [`crate::State::execute_with`] runs it in place.
 
 mod amendment;
 mod movement;
 mod net;
 mod settle;
+mod standing;
+mod supply;
 mod transfer;
 
 pub use amendment::amend;
 pub use movement::for_each_movement;
 pub use net::net;
+pub use standing::Standing;
+pub(crate) use supply::change_supply;
 pub use transfer::{Directory, View, decide};
 
 use tidewater_types::Failure;

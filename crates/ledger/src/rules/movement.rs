@@ -5,7 +5,6 @@ use tidewater_types::{AccountId, Outcome, Signers, Transaction, TransactionRef};
 
 use super::Directory;
 use super::settle::credit_line;
-use super::transfer::actors_meter;
 
 /// Calls `add` with every change to a balance or a room that `transaction` makes when it has
 /// `outcome`. They are in range only once all are added, so they are to be added modulo 2^64.
@@ -33,7 +32,9 @@ fn for_each_consequence<'a>(
     add: &mut impl FnMut(AccountId, i64),
 ) {
     for_each_posting(transaction, outcome, |account, delta| {
-        let meter = directory.profile(account).and_then(|of| actors_meter(of, signers, delta));
+        let meter = directory
+            .profile(account)
+            .and_then(|of| directory.standing().meter(of, signers, delta));
         meter.into_iter().for_each(|meter| add(meter, delta));
     });
     match (transaction, outcome) {

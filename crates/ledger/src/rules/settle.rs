@@ -7,7 +7,8 @@
 use tidewater_types::state::{Profile, Restriction};
 use tidewater_types::{AccountId, Draw, Failure, Outcome, Posting, Shortfall, Shortfalls, Signers};
 
-use super::transfer::{actors_meter, has_room};
+use super::standing::Bar;
+use super::transfer::has_room;
 use super::{Directory, View, require};
 use crate::tally::Tally;
 
@@ -18,14 +19,14 @@ pub(super) fn settle<'a>(
     postings: &[Posting],
 ) -> Result<Outcome, Failure> {
     let directory = view.directory();
-    let (mut plain, mut covered) = (directory.suspended().is_empty(), true);
+    let (mut plain, mut covered) = (!directory.standing().has_suspensions(), true);
     // Postings usually come in groups of one asset that each sum to zero, and then no table is
     // needed.
     let (mut grouped, mut group_asset, mut group_sum) = (true, None, 0i128);
     for &Posting { account, delta } in postings {
         let profile = directory.profile(account).ok_or(Failure::UnknownAccount(account))?;
         // One test for all that is rare, since every posting passes here.
-        if profile.metering.is_some() | (profile.restriction != Restriction::None) {
+        if profile.metering.is_some() | !matches!(profile.restriction, Restriction::None) {
             directory.account(account)?;
             plain = false;
         }
@@ -76,24 +77,22 @@ fn check_rights_and_limits<'a>(
     signers: &Signers,
     postings: &[Posting],
 ) -> Result<(), Failure> {
-    let (mut suspended, mut restricted, mut over_limit) = (None, None, None);
+    let (standing, mut barred, mut over_limit) = (view.directory().standing(), None, None);
     for &Posting { account, delta } in postings {
         let profile = view.directory().account(account)?;
-        require(delta > 0 || profile.actor(signers).is_some(), Failure::NotAuthorised(account))?;
-        if delta < 0 && view.directory().suspended().contains(profile.venue) {
-            suspended.get_or_insert(Failure::Suspended(account));
-        }
-        let restriction = profile.restriction;
-        if !restriction.allows_credits() || delta < 0 && !restriction.allows_debits() {
-            restricted.get_or_insert(Failure::Restricted(account));
+        if let Some(bar) = standing.bar(profile, signers, delta)
+            && barred.is_none_or(|(earlier, _)| bar < earlier)
+        {
+            require(bar != Bar::NotAuthorised, bar.failure(account))?;
+            barred = Some((bar, account));
         }
         // It goes on past the first that is over: with other balances, it would ask about the rest.
-        let meter = actors_meter(profile, signers, delta);
+        let meter = standing.meter(profile, signers, delta);
         if meter.is_some_and(|meter| !has_room(view, meter, delta)) {
             over_limit.get_or_insert(Failure::OverLimit(account));
         }
     }
-    suspended.or(restricted).or(over_limit).map_or(Ok(()), Err)
+    barred.map(|(bar, account)| bar.failure(account)).or(over_limit).map_or(Ok(()), Err)
 }
 
 /// What a draw for one account takes from.
@@ -115,19 +114,24 @@ pub(super) fn credit_line<'a>(
 /// The funder of an account, if it has one that is not restricted and that its keeper may debit.
 /// Who signs makes no difference: a cosigner's right would let any venue name it as a funder.
 ///
-/// It fails if that funder's own keeper is suspended.
+/// An account that is pledged, or whose keeper is suspended, has none: whoever debits that must not
+/// reach the keeper's other funds. It fails if the funder's own keeper is suspended.
 #[inline(always)]
 pub(super) fn find_credit_line<'a>(
     directory: impl Directory<'a>,
     short: &Profile,
 ) -> Result<Option<CreditLine>, Failure> {
+    let standing = directory.standing();
+    if standing.is_suspended(short) || standing.restriction(short).pledge().is_some() {
+        return Ok(None);
+    }
     let found = short.funder.and_then(|funder| Some((funder, directory.profile(funder)?)));
     let Some((funder, profile)) = found.filter(|(_, it)| it.may_be_debited_by(short.venue)) else {
         return Ok(None);
     };
-    require(!directory.suspended().contains(profile.venue), Failure::Suspended(funder))?;
+    require(!standing.is_suspended(profile), Failure::Suspended(funder))?;
     let line = || CreditLine { funder, meter: profile.meter(short.venue) };
-    Ok(profile.restriction.allows_debits().then(line))
+    Ok(matches!(standing.restriction(profile), Restriction::None).then(line))
 }
 
 /// A draw never overdraws a funder, so the short accounts are exactly those short of their own
@@ -192,7 +196,9 @@ fn tally_postings<'a>(
 ) -> Tally {
     let mut tally = Tally::default();
     for &Posting { account, delta } in postings {
-        let meter = directory.profile(account).and_then(|of| actors_meter(of, signers, delta));
+        let meter = directory
+            .profile(account)
+            .and_then(|of| directory.standing().meter(of, signers, delta));
         [account].into_iter().chain(meter).for_each(|moved| *tally.sum(moved.0) = delta.into());
     }
     tally

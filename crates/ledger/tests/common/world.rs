@@ -5,8 +5,8 @@ use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tidewater_types::protocol::CYCLE_NONCES;
 use tidewater_types::{
-    AccountId, AssetId, Batch, Digest, Genesis, Mandates, Net, Nonce, Part, Posting, Restriction,
-    RoomChange, Transaction, VenueId,
+    AccountId, AssetId, Batch, Digest, Genesis, Mandates, Net, Nonce, Part, Pledge, Posting,
+    Restriction, RoomChange, Transaction, VenueId,
 };
 
 use super::{NOW, batch, cosigned, genesis, range, terms, with_part};
@@ -72,10 +72,13 @@ impl World {
         world
     }
 
-    /// The same, where some batches are a `net`.
+    /// The same with all of protocol 10: nets, issues, redemptions and pledges.
     pub fn with_nets(seed: u64, gap: u32) -> Self {
         let mut world = Self::new(seed, gap);
         world.has_nets = true;
+        for (asset, issuer) in world.genesis.assets.iter_mut().zip(0..VENUES) {
+            asset.issuer = Some(VenueId(issuer));
+        }
         world
     }
 
@@ -187,6 +190,23 @@ impl World {
     fn transaction(&mut self, signer: u16) -> Transaction {
         let asset = self.rng.random_range(0..self.cast.len());
         let [a, b] = self.pair(asset);
+        // Rare in some worlds, so that most batches there still run in parallel.
+        if self.has_nets && self.odd() && self.odd() {
+            let amount = self.amount();
+            return if self.rng.random() {
+                Transaction::Issue { account: a, amount }
+            } else {
+                Transaction::Redeem { account: a, amount }
+            };
+        }
+        if self.has_nets && self.odd() && self.rng.random_ratio(1, 20) {
+            let venue = VenueId(self.rng.random_range(0..=VENUES));
+            let until = NOW + self.rng.random_range(0..3) - 1;
+            return Transaction::Restrict {
+                account: a,
+                to: Restriction::Pledged(Pledge { venue, until }),
+            };
+        }
         if self.odd() {
             let venue = VenueId(self.rng.random_range(0..=VENUES));
             return match self.rng.random_range(0..10) {

@@ -138,6 +138,13 @@ fn obey(before: &CouncilState, decree: &Arc<Decree>) -> Option<CouncilState> {
                 let suspends = order == Order::Suspend(venue);
                 state.suspended = state.suspended.with(venue, suspends);
                 state.suspended_keys = state.suspended_keys.with(venue, suspends);
+                state.administrations.retain(|one| suspends || one.venue != venue);
+            }
+            Order::Administer(new) => {
+                ensure(state.suspended.contains(new.venue) && exists(&new.by))?;
+                state.administrations.retain(|one| one.venue != new.venue);
+                state.administrations.push(new);
+                state.administrations.sort_by_key(|one| one.venue);
             }
             Order::List(NewAsset { name, decimals, venue, supply, kind, issuer }) => {
                 ensure(state.assets.iter().all(|other| other.name != name) && decimals <= 18)?;
@@ -212,6 +219,7 @@ fn charter_after(now: &Charter, decree: &Decree) -> Option<Charter> {
             Order::Set(set) => next.parameters.0.extend(set.0),
             Order::Version(version) => next.version = version,
             Order::Suspend(_) | Order::Resume(_) | Order::List(_) | Order::Asset { .. } => {}
+            Order::Administer(_) => {}
         }
     }
     next.validators = validators.into_iter().collect();

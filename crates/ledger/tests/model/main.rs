@@ -55,7 +55,6 @@ fn nets_and_shortfalls_follow_the_rules_and_keep_every_supply() {
     for seed in 0..400 {
         let mut world = World::with_nets(seed, [0, 10][seed as usize % 2]);
         let (mut state, mut model) = (State::genesis(&world.genesis), Model::new(&world.genesis));
-        let supplies = state.supplies();
         for _ in 0..8 {
             let batches = world.batches(80);
             let executed = reference::execute(&mut state, block(&batches));
@@ -70,9 +69,31 @@ fn nets_and_shortfalls_follow_the_rules_and_keep_every_supply() {
                 }));
             }
         }
+        let supplies =
+            Vec::from_iter(state.council().unwrap().assets.iter().map(|it| it.outstanding));
         assert_eq!((state.root(), state.supplies()), (model.root(), supplies), "seed {seed}");
     }
     assert_eq!(seen.len(), 10, "not every outcome of a trade came up: {seen:?}");
+}
+
+#[test]
+fn issues_redemptions_and_pledges_follow_the_rules() {
+    let mut seen = BTreeSet::new();
+    for seed in 0..200 {
+        let mut world = World::with_nets(seed, 0);
+        let (mut state, mut model) = (State::genesis(&world.genesis), Model::new(&world.genesis));
+        let batches = world.batches(2000).into_iter().filter(|batch| !batch.is_net());
+        for batch in batches.map(|batch| [batch]) {
+            let executed = reference::execute(&mut state, block(&batch));
+            assert_eq!(executed, model.execute(&batch), "seed {seed}");
+            let outcomes = executed.results.iter().flat_map(|result| result.outcomes.iter());
+            let new = batch[0].transactions().zip(outcomes).filter(|it| it.0.needs_protocol_10());
+            seen.extend(new.map(|(one, outcome)| (one.encode()[0], outcome.code())));
+        }
+        assert_eq!(state.root(), model.root(), "seed {seed}");
+    }
+    // A pledge has four outcomes, an issue five, and a redemption six, with nobody suspended.
+    assert_eq!(seen.len(), 4 + 5 + 6, "not every outcome came up: {seen:?}");
 }
 
 #[test]
@@ -139,6 +160,6 @@ fn decrees_notes_and_epochs_follow_the_rules_and_a_snapshot_keeps_them() {
         series += council.charter.series.len();
     }
     assert_eq!(seen.len(), 17, "not every outcome came up: {seen:?}");
-    assert_eq!(orders.len(), 12, "not every kind of order passed: {orders:?}");
+    assert_eq!(orders.len(), 13, "not every kind of order passed: {orders:?}");
     assert!(series > 10, "ids were freed only {series} times");
 }

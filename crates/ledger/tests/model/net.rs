@@ -61,11 +61,6 @@ impl Model {
         tentative
     }
 
-    fn actors_meter(&self, signers: &[VenueId], id: AccountId) -> Option<AccountId> {
-        let account = &self.accounts[id.index()];
-        meter(actor(signers, account)?, account)
-    }
-
     fn is_short(
         &self,
         signers: &[VenueId],

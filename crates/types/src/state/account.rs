@@ -8,7 +8,10 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use crate::state::VenueSet;
-use crate::{AccountId, AssetId, Signers, VenueId, amount, wire_enum, wire_struct};
+use crate::{
+    AccountId, AssetId, DecodeError, Reader, Timestamp, VenueId, Wire, amount, wire_enum,
+    wire_struct,
+};
 
 /// Everything that the ledger holds about one account.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -44,20 +47,39 @@ pub enum Restriction {
     Debits,
     /// Credits too.
     All,
+    /// Draws, and every debit but one venue's, until a time. Protocol 9 has no pledges.
+    Pledged(Pledge),
 }
-wire_enum!(Restriction { 0 => None, 1 => Debits, 2 => All });
+wire_enum!(Restriction { 0 => None, 1 => Debits, 2 => All, 3 => Pledged(pledge) });
 
-impl Restriction {
-    /// Whether an account under it may be debited.
-    #[inline]
-    pub fn allows_debits(self) -> bool {
-        self == Self::None
+/// Reserves all that an account holds for one venue. It is packed, since every profile has room
+/// for one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+#[repr(Rust, packed)]
+pub struct Pledge {
+    /// The pledgee: the only venue that can debit the account, or release it.
+    pub venue: VenueId,
+    /// The last reading of the chain's clock at which it is in force. This is no [`crate::Time`],
+    /// or a setback would release every pledge at once.
+    pub until: Timestamp,
+}
+
+impl Wire for Pledge {
+    fn put(&self, out: &mut Vec<u8>) {
+        (self.venue, self.until).put(out);
     }
 
-    /// Whether an account under it may be credited.
+    fn take(reader: &mut Reader<'_>) -> Result<Self, DecodeError> {
+        Ok(Self { venue: reader.take()?, until: reader.take()? })
+    }
+}
+
+impl Restriction {
+    /// Its pledge, if it is one, in force or not.
     #[inline]
-    pub fn allows_credits(self) -> bool {
-        self != Self::All
+    pub fn pledge(self) -> Option<Pledge> {
+        if let Self::Pledged(pledge) = self { Some(pledge) } else { None }
     }
 
     /// Its name in `docs/ledger.md`.
@@ -66,6 +88,7 @@ impl Restriction {
             Self::None => "none",
             Self::Debits => "debits",
             Self::All => "all",
+            Self::Pledged(_) => "pledged",
         }
     }
 }
@@ -133,16 +156,6 @@ impl Profile {
     #[inline]
     pub fn may_be_debited_by(&self, venue: VenueId) -> bool {
         self.venue == venue || self.mandates.contains(venue)
-    }
-
-    /// On whose right these signers move the account: its keeper's if that is one of them, and
-    /// else that of the first with a mandate, whatever room it has.
-    #[inline]
-    pub fn actor(&self, signers: &Signers) -> Option<VenueId> {
-        if signers.contains(self.venue) {
-            return Some(self.venue);
-        }
-        signers.iter().find(|&signer| self.mandates.contains(signer))
     }
 
     /// The meters on the account, in rising order of venue.

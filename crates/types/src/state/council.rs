@@ -23,8 +23,9 @@ use crate::protocol::council::{
 use crate::protocol::{MAX_BATCH_BYTES, MAX_VALIDATORS};
 use crate::state::{StateSummary, VenueSet};
 use crate::{
-    Asset, AssetKind, Charter, Committee, Decree, Digest, Domain, Failure, Flaw, Genesis, Note,
-    Order, ProofError, Time, Timestamp, ValidatorId, ValidatorSet, VenueId, amount, wire_struct,
+    Administration, Asset, AssetKind, Charter, Committee, Decree, Digest, Domain, Failure, Flaw,
+    Genesis, Note, Order, ProofError, Time, Timestamp, ValidatorId, ValidatorSet, VenueId, amount,
+    wire_struct,
 };
 
 const COUNCIL: Domain = Domain::new("tidewater/state-council");
@@ -37,9 +38,9 @@ pub struct AssetState {
     pub name: String,
     /// How many digits of an amount come after the point.
     pub decimals: u8,
-    /// What it is, if the council has said.
+    /// What it is, if the genesis or the council has said.
     pub kind: Option<AssetKind>,
-    /// The venue that answers for it, if the council has named one.
+    /// The venue that may issue and redeem it, if any may.
     pub issuer: Option<VenueId>,
     /// The sum of its balances. Below 2^63.
     #[serde(with = "amount")]
@@ -48,9 +49,10 @@ pub struct AssetState {
 wire_struct!(AssetState { name, decimals, kind, issuer, outstanding });
 
 impl AssetState {
-    /// Its name and decimals.
+    /// All but how much there is.
     pub fn asset(&self) -> Asset {
-        Asset { name: self.name.clone(), decimals: self.decimals }
+        let Self { decimals, kind, issuer, .. } = *self;
+        Asset { name: self.name.clone(), decimals, kind, issuer }
     }
 }
 
@@ -92,6 +94,8 @@ pub struct CouncilState {
     pub suspended: VenueSet,
     /// Those of them that still have the key that they were suspended with.
     pub suspended_keys: VenueSet,
+    /// The suspended venues that have an administrator, in rising order.
+    pub administrations: Vec<Administration>,
     /// The latest decree of this epoch that changes the charter.
     pub pending: Option<Pending>,
 }
@@ -106,6 +110,7 @@ wire_struct!(CouncilState {
     assets[MAX_ASSETS],
     suspended,
     suspended_keys,
+    administrations,
     pending,
 });
 
@@ -115,11 +120,11 @@ impl CouncilState {
         assert_eq!(supplies.len(), genesis.assets.len());
         let chain = genesis.chain_id();
         let quotas = genesis.open_quota * genesis.venues.len() as u64;
-        let state = |(Asset { name, decimals }, &outstanding)| AssetState {
+        let state = |(Asset { name, decimals, kind, issuer }, &outstanding)| AssetState {
             name,
             decimals,
-            kind: None,
-            issuer: None,
+            kind,
+            issuer,
             outstanding,
         };
         Self {
@@ -133,6 +138,7 @@ impl CouncilState {
             assets: genesis.assets.iter().cloned().zip(supplies).map(state).collect(),
             suspended: VenueSet::default(),
             suspended_keys: VenueSet::default(),
+            administrations: Vec::new(),
             pending: None,
         }
     }
@@ -156,6 +162,11 @@ impl CouncilState {
     /// Whether a batch that `venue` signs can commit.
     pub fn has_working_key(&self, venue: VenueId) -> bool {
         self.charter.venue_key(venue).is_some() && !self.suspended_keys.contains(venue)
+    }
+
+    /// The venue that acts in the place of `venue`, if that is suspended and the council named one.
+    pub fn administrator_of(&self, venue: VenueId) -> Option<VenueId> {
+        self.administrations.iter().find(|one| one.venue == venue).map(|one| one.by)
     }
 
     /// The state that `decree` leaves at a height with the time `now`, or why it fails. The ledger

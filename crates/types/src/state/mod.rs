@@ -11,7 +11,7 @@ mod orders;
 mod proof;
 mod venue_set;
 
-pub use account::{Account, Capped, Meter, Metering, Profile, ProfileRun, Restriction};
+pub use account::{Account, Capped, Meter, Metering, Pledge, Profile, ProfileRun, Restriction};
 pub use council::{AssetState, CouncilProof, CouncilState, Pending};
 pub use nonces::{UsedNonces, VenueState};
 pub use proof::{AccountLeaves, AccountProof, NonceProof, StateSummary};

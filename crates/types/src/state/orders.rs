@@ -14,8 +14,8 @@ use crate::protocol::council::{
 };
 use crate::state::{AssetState, CouncilState, Pending};
 use crate::{
-    Charter, Committee, Contribution, Decree, Flaw, KeyUse, NewAsset, Order, Role, Timestamp,
-    ValidatorSet, VenueId,
+    Administration, Charter, Committee, Contribution, Decree, Flaw, KeyUse, NewAsset, Order, Role,
+    Timestamp, ValidatorSet, VenueId,
 };
 
 /// The rest of a sentence that begins with an order.
@@ -53,6 +53,7 @@ impl CouncilState {
             Order::Suspend(venue) | Order::Resume(venue) => [Some(venue), None],
             Order::List(NewAsset { venue, issuer, .. }) => [Some(venue), issuer],
             Order::Asset { issuer, .. } => [issuer, None],
+            Order::Administer(Administration { venue, by, .. }) => [Some(venue), Some(by)],
             _ => [None, None],
         };
         let mut named = first.into_iter().chain(second);
@@ -75,7 +76,19 @@ impl CouncilState {
                 return Err("sets a parameter whose name is longer than 64 bytes".into());
             }
             Order::Suspend(venue) => self.set_suspended(venue, true),
-            Order::Resume(venue) => self.set_suspended(venue, false),
+            Order::Resume(venue) => {
+                self.set_suspended(venue, false);
+                self.administrations.retain(|one| one.venue != venue);
+            }
+            Order::Administer(Administration { venue, .. }) if !self.suspended.contains(venue) => {
+                return Err(format!("administers venue {venue}, which must be suspended first"));
+            }
+            Order::Administer(new) => {
+                match self.administrations.binary_search_by_key(&new.venue, |one| one.venue) {
+                    Ok(at) => self.administrations[at] = new,
+                    Err(at) => self.administrations.insert(at, new),
+                }
+            }
             Order::List(ref new) => self.list(new)?,
             Order::Asset { asset, kind, issuer } => {
                 let unknown = || format!("names asset {asset}, which does not exist");

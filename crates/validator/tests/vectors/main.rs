@@ -115,7 +115,7 @@ fn genesis(size: u16) -> Genesis {
         name: "vectors".into(),
         test: true,
         open_quota: 1000,
-        assets: vec![Asset { name: "USD".into(), decimals: 2 }, "GILT-2030".into()],
+        assets: vec![Asset { decimals: 2, .."USD".into() }, "GILT-2030".into()],
         venues: vec![venue_key(0).public(), venue_key(1).public()],
         protocol: Protocol {
             collection_depth: 32,

@@ -44,16 +44,19 @@ from .receipt import (
     Swept,
 )
 from .sender import Sender
-from .state import Account, AccountRead, Capped, Cursor, Header, NonceRead
+from .state import Account, AccountRead, Asset, AssetRead, Capped, Cursor, Header, NonceRead
 from .transactions import (
     AddRoom,
     Cap,
     Funder,
+    Issue,
     Mandate,
     Net,
     Noop,
     Open,
     Other,
+    Pledge,
+    Redeem,
     Restrict,
     SetRoom,
     Settle,
@@ -67,6 +70,8 @@ __all__ = [
     "AccountRead",
     "AddRoom",
     "Answer",
+    "Asset",
+    "AssetRead",
     "Batch",
     "Cap",
     "Capped",
@@ -85,6 +90,7 @@ __all__ = [
     "IdInUseError",
     "IdReusedError",
     "InvalidError",
+    "Issue",
     "JournalError",
     "Key",
     "Mandate",
@@ -105,8 +111,10 @@ __all__ = [
     "Other",
     "Outcome",
     "Part",
+    "Pledge",
     "Receipt",
     "Record",
+    "Redeem",
     "Restrict",
     "Result",
     "RoomChanged",

@@ -11,7 +11,7 @@ from ._native import Genesis, Key
 from .batch import Batch
 from .log import Movement, Record
 from .receipt import Answer, Receipt
-from .state import AccountRead, Cursor, Header, NonceRead
+from .state import AccountRead, AssetRead, Cursor, Header, NonceRead
 from .transactions import AT_ONCE
 
 T = TypeVar("T", bound=Record | tuple[Header, Any])
@@ -20,9 +20,9 @@ T = TypeVar("T", bound=Record | tuple[Header, Any])
 class Client:
     """Use it in `async with`. A call raises `UnansweredError` after `patience_s` with no true answer.
 
-    `account`, `nonces` and `lookup` read the present, as `latest` defines it, which takes about as long
-    as a commit. With `at_least` they take one round trip, and give that height or any later one: pass
-    that of `latest()` to read many accounts, or that of a receipt.
+    Reads are of the present, as `latest` defines it, which takes about as long as a commit. With
+    `at_least` they take one round trip, and give that height or any later one: pass that of `latest()`
+    for many reads, or that of a receipt.
 
     `height` is the highest that it has verified, and no read is from lower. It starts at `min_height`.
 
@@ -72,6 +72,9 @@ class Client:
 
     async def account(self, account: int, *, at_least: int | None = None) -> AccountRead:
         return await wait(self._native.account(account, at_least))
+
+    async def asset(self, asset: int, *, at_least: int | None = None) -> AssetRead:
+        return await wait(self._native.asset(asset, at_least))
 
     async def nonces(self, venue: int, *, at_least: int | None = None) -> NonceRead:
         return await wait(self._native.nonces(venue, at_least))

@@ -10,7 +10,7 @@ from .batch import Batch
 from .receipt import Result
 from .state import Header
 
-Cause = Literal["settle", "draw", "sweep"]
+Cause = Literal["settle", "draw", "sweep", "listing", "issue", "redeem"]
 
 
 # A statement has millions, and a frozen one is slower to make.

@@ -13,7 +13,16 @@ from typing import Any, Literal
 from . import _native
 from .errors import InvalidError
 
-Restriction = Literal["none", "debits", "all"]
+
+@dataclass(frozen=True)
+class Pledge:
+    """Only `venue` can debit the account or release it, until the chain's clock passes `until_ms`."""
+
+    venue: int
+    until_ms: int
+
+
+Restriction = Literal["none", "debits", "all"] | Pledge
 
 # How many values cross between the library and Python before the event loop has its turn.
 AT_ONCE = 8192
@@ -116,6 +125,22 @@ class Restrict(_Referenced):
     to: Restriction
 
 
+@dataclass(frozen=True)
+class Issue(_Referenced):
+    """Creates `amount` in an account, of an asset whose issuer is the signer."""
+
+    account: int
+    amount: int
+
+
+@dataclass(frozen=True)
+class Redeem(_Referenced):
+    """Destroys `amount` in an account that the signers may debit, of an asset whose issuer is the signer."""
+
+    account: int
+    amount: int
+
+
 @dataclass(frozen=True, init=False)
 class Net(_Referenced):
     """Settles trades by their net positions, as in docs/netting.md. `Venue.net` makes these of any number."""
@@ -139,7 +164,20 @@ class Other:
 
 
 Transaction = (
-    Settle | Sweep | Open | Mandate | Funder | Noop | Cap | SetRoom | AddRoom | Restrict | Net | Other
+    Settle
+    | Sweep
+    | Open
+    | Mandate
+    | Funder
+    | Noop
+    | Cap
+    | SetRoom
+    | AddRoom
+    | Restrict
+    | Issue
+    | Redeem
+    | Net
+    | Other
 )
 # A mapping is a transaction in its JSON form, such as `{"noop": {}, "ref": "T-4711"}`.
 Given = Transaction | Mapping[str, Any]
@@ -155,15 +193,19 @@ _FORMS: dict[type[Any], tuple[str, tuple[str, ...]]] = {
     SetRoom: ("room", ("meter", "set")),
     AddRoom: ("room", ("meter", "add")),
     Restrict: ("restrict", ("account", "to")),
+    Issue: ("issue", ("account", "amount")),
+    Redeem: ("redeem", ("account", "amount")),
 }
 _CLASSES = {(kind, frozenset(keys)): (cls, keys) for cls, (kind, keys) in _FORMS.items()}
-_AMOUNTS = {"keep", "set", "add"}  # The library writes these as text.
+_AMOUNTS = {"keep", "set", "add", "amount"}  # The library writes these as text.
 
 
 def _plain(value: Any) -> object:
     """What JSON can hold, for a value that it cannot."""
     if isinstance(value, Other):
         return value.json
+    if isinstance(value, Pledge):
+        return {"pledged": {"venue": value.venue, "until": value.until_ms}}
     if isinstance(value, Mapping):
         return dict(value)
     if not isinstance(value, _Referenced):
@@ -200,6 +242,9 @@ def from_json(form: dict[str, Any]) -> Transaction:
         return _settle_of(form)
     if kind == "net":
         return Net(map(_settle_of, fields), ref=ref)
+    if kind == "restrict" and isinstance(fields["to"], dict):
+        terms = fields["to"]["pledged"]
+        return Restrict(fields["account"], Pledge(terms["venue"], terms["until"]), ref=ref)
     if not (known := isinstance(fields, dict) and _CLASSES.get((kind, frozenset(fields)))):
         return Other(form)
     cls, keys = known

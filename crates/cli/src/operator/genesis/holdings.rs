@@ -46,6 +46,8 @@ struct Run {
 enum Tie {
     /// The venue may take all that they hold.
     UnlimitedMandate,
+    /// The venue alone may take all that they hold, until a time.
+    Pledge,
     /// The venue may take up to the room of its meters.
     CappedMandate,
     /// They fund an account that the venue may debit, so it reaches them by overdrawing that.
@@ -134,6 +136,7 @@ impl Survey<'_> {
         }
         match profile.restriction {
             Restriction::None => {}
+            Restriction::Pledged(pledge) => self.note(Tie::Pledge, pledge.venue, id, None),
             Restriction::Debits => self.note(Tie::NoDebits, me, id, None),
             Restriction::All => self.note(Tie::NoMovements, me, id, None),
         }
@@ -280,6 +283,9 @@ impl Finding {
                 format!("you can take up to {room} from venue {venue}'s {them}")
             }
             Tie::NoDebits => format!("debits are refused on {them}"),
+            Tie::Pledge => {
+                format!("venue {venue} holds a PLEDGE of {them}, and alone may debit them")
+            }
             Tie::NoMovements => format!("debits and credits are refused on {them}"),
         }
     }

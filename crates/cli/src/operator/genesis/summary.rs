@@ -11,8 +11,8 @@ use tidewater_ledger::State;
 use tidewater_types::contribution::is_private_api;
 use tidewater_types::state::VenueState;
 use tidewater_types::{
-    AccountId, AccountsFile, Asset, AssetId, Chain, Council, Digest, Genesis, MemberNames,
-    Protocol, PublicKey, UsedNonces, ValidatorEntry, Versions, amount,
+    AccountId, AccountsFile, Asset, AssetId, AssetKind, Chain, Council, Digest, Genesis,
+    MemberNames, Protocol, PublicKey, UsedNonces, ValidatorEntry, VenueId, Versions, amount,
 };
 
 use super::holdings::Holdings;
@@ -50,6 +50,10 @@ pub struct Summary {
 struct Supply {
     name: String,
     decimals: u8,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    kind: Option<AssetKind>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    issuer: Option<VenueId>,
     #[serde(with = "amount")]
     supply: u64,
 }
@@ -90,7 +94,13 @@ impl Summary {
     /// `opening` is the state at height 0, unless that is in a file which was not given.
     pub fn new(chain: &Chain, opening: Option<&State>) -> Self {
         let genesis = chain.genesis();
-        let supply = |(Asset { name, decimals }, supply)| Supply { name, decimals, supply };
+        let supply = |(Asset { name, decimals, kind, issuer }, supply)| Supply {
+            name,
+            decimals,
+            kind,
+            issuer,
+            supply,
+        };
         let supplies = opening.map(State::supplies).unwrap_or_default();
         let members =
             Members { validators: genesis.validators.clone(), venues: venues(genesis, opening) };
@@ -214,11 +224,17 @@ impl fmt::Display for Summary {
                 if self.assets.is_empty() { "NOT checked: pass --accounts" } else { "checked" };
             writeln!(f, "Their file  {} ({checked})", file.digest)?;
         }
-        let asset = |one: &Supply| Asset { name: one.name.clone(), decimals: one.decimals };
+        let asset = |one: &Supply| Asset { decimals: one.decimals, ..one.name.clone().into() };
         let assets = Vec::from_iter(self.assets.iter().map(asset));
         for (number, (asset, one)) in assets.iter().zip(&self.assets).enumerate() {
             let odd = if asset.name.is_ascii() { "" } else { ", whose name is NOT ASCII" };
             writeln!(f, "Supply      {} (asset {number}{odd})", asset.display(one.supply))?;
+            if let Some(kind) = one.kind {
+                writeln!(f, "            It is a {}.", kind.name())?;
+            }
+            if let Some(issuer) = one.issuer {
+                writeln!(f, "            Venue {issuer} can ISSUE MORE of it, without limit.")?;
+            }
         }
         self.write_parameters(f)?;
         self.write_members(f, &assets)?;

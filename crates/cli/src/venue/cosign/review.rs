@@ -140,6 +140,10 @@ impl Review {
                 self.debit(f, from, &format!("EVERYTHING above {}", self.amount(from, keep)))?;
                 self.credit(f, to, "all that")
             }
+            Transaction::Redeem { account, amount } => {
+                self.debit(f, account, &self.amount(account, amount))?;
+                writeln!(f, "   it is redeemed by venue {}, and NOBODY gets it", self.signers.venue)
+            }
             ref other => {
                 let asked = words::transaction(&self.assets, other).concat();
                 writeln!(f, "   with the rights of venue {} alone: {asked}", self.signers.venue)

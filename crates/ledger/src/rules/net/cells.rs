@@ -5,12 +5,11 @@
 use std::ops::{Index, IndexMut, Range};
 
 use foldhash::{HashMap, HashMapExt};
-use tidewater_types::state::{Profile, VenueSet};
-use tidewater_types::{AccountId, AssetId, Draw, Failure, Posting, Signers};
+use tidewater_types::{AccountId, AssetId, Draw, Posting, Signers};
 
 use crate::rules::Directory;
 use crate::rules::settle::find_credit_line;
-use crate::rules::transfer::actors_meter;
+use crate::rules::standing::Bar;
 use crate::{State, prefetch};
 
 /// The most that a balance, a room or a draw can be.
@@ -21,39 +20,6 @@ const TOGETHER: usize = 32;
 /// A place among the [`Cells`].
 pub(super) type CellId = u32;
 const NONE: CellId = CellId::MAX;
-
-/// Why these signers may not debit or credit an account. A trade fails for the lowest that it meets.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) enum Bar {
-    Unknown,
-    NotAuthorised,
-    Suspended,
-    Restricted,
-}
-
-impl Bar {
-    /// The bar to a debit, and the bar to a credit.
-    fn of(
-        profile: &Profile,
-        signers: &Signers,
-        suspended: &VenueSet,
-    ) -> (Option<Self>, Option<Self>) {
-        let unless = |is_allowed: bool, bar| (!is_allowed).then_some(bar);
-        let debit = unless(profile.actor(signers).is_some(), Self::NotAuthorised)
-            .or(unless(!suspended.contains(profile.venue), Self::Suspended))
-            .or(unless(profile.restriction.allows_debits(), Self::Restricted));
-        (debit, unless(profile.restriction.allows_credits(), Self::Restricted))
-    }
-
-    pub fn failure(self, account: AccountId) -> Failure {
-        match self {
-            Self::Unknown => Failure::UnknownAccount(account),
-            Self::NotAuthorised => Failure::NotAuthorised(account),
-            Self::Suspended => Failure::Suspended(account),
-            Self::Restricted => Failure::Restricted(account),
-        }
-    }
-}
 
 /// One account or meter. Only an account that has a posting has more than its number and `held`.
 pub(super) struct Cell {
@@ -239,9 +205,11 @@ impl Found {
     fn describe<'a>(&mut self, index: usize, directory: impl Directory<'a>, signers: &Signers) {
         let Cell { held, number, .. } = self.list[index];
         let Ok(profile) = directory.account(number) else { return };
-        let (bar_to_debit, bar_to_credit) = Bar::of(profile, signers, directory.suspended());
+        let standing = directory.standing();
+        let [bar_to_debit, bar_to_credit] =
+            [-1, 1].map(|delta| standing.bar(profile, signers, delta));
         let mut cell = |number: Option<AccountId>| number.map_or(NONE, |number| self.cell(number));
-        let meters = [-1, 1].map(|delta| cell(actors_meter(profile, signers, delta)));
+        let meters = [-1, 1].map(|delta| cell(standing.meter(profile, signers, delta)));
         let (line, suspended_funder) = match find_credit_line(directory, profile) {
             Ok(Some(line)) => ([cell(Some(line.funder)), cell(line.meter)], None),
             Ok(None) => ([NONE; 2], None),

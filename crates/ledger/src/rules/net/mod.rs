@@ -12,9 +12,10 @@ mod unwinding;
 
 use tidewater_types::{Draw, Failure, Net, Netted, Outcome, Shortfall, Shortfalls, Signers};
 
-use self::cells::{Bar, Cells, Leg, MOST};
+use self::cells::{Cells, Leg, MOST};
 use self::unwinding::take_out_until_covered;
 use super::require;
+use super::standing::Bar;
 use crate::State;
 use crate::tally::Tally;
 

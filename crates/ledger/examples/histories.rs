@@ -1,0 +1,39 @@
+//! Prints random hostile histories with their results and roots, for the Go ledger to replay.
+//!
+//! Usage: `histories SEED COUNT`. See `.ci/differential`.
+
+#[path = "../tests/common/mod.rs"]
+mod common;
+
+use common::council::{Politics, with_council};
+use common::{NOW, World};
+use serde_json::{Value, json};
+use tidewater_ledger::{Block, State, reference};
+use tidewater_types::{Position, Wire};
+
+fn main() {
+    let numbers = Vec::from_iter(std::env::args().skip(1).filter_map(|it| it.parse::<u64>().ok()));
+    let [seed, count] = numbers[..] else { panic!("usage: histories SEED COUNT") };
+    println!("{}", Value::from_iter((seed * count..(seed + 1) * count).map(history)));
+}
+
+fn history(seed: u64) -> Value {
+    let (mut world, mut politics) = (World::with_nets(seed, 0), Politics::new(seed));
+    let genesis = with_council(world.genesis.clone());
+    let mut state = State::genesis(&genesis);
+    let height = |number| {
+        let mut batches = world.batches(60);
+        politics.meddle(state.council().expect("it has one"), &mut batches);
+        // Some pledges lapse halfway.
+        let time = (NOW - u64::from(number < 20)).into();
+        let block = Block { time, first_position: Position(0), batches: &batches };
+        let results = reference::execute(&mut state, block).results;
+        json!({
+            "time": time,
+            "batches": Vec::from_iter(batches.iter().map(|batch| hex::encode(batch.bytes()))),
+            "results": Vec::from_iter(results.iter().map(|result| hex::encode(result.encode()))),
+            "root": state.root(),
+        })
+    };
+    json!({"seed": seed, "genesis": genesis, "heights": Value::from_iter((0..40).map(height))})
+}

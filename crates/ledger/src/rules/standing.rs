@@ -1,0 +1,138 @@
+//! Who may move an account at one height: keepers, mandates, pledges, suspensions and
+//! administrators.
+//!
+//! Invariant: a [`Standing`] is the same throughout a height, so the answers depend only on an
+//! account's profile and a batch's signers.
+
+use tidewater_types::state::{CouncilState, Profile, Restriction, VenueSet};
+use tidewater_types::{AccountId, Administration, Failure, Signers, Timestamp, VenueId};
+
+/// What the rules need of a height's time and of the council's state.
+#[derive(Default)]
+pub struct Standing {
+    pub(crate) now: Timestamp,
+    suspended: VenueSet,
+    /// In rising order of venue.
+    administrations: Vec<Administration>,
+}
+
+/// The right on which an account's actor moves it.
+#[derive(Clone, Copy)]
+enum Right {
+    /// The keeper's, an administrator's in its place, or a pledgee's. No meter caps these.
+    Control,
+    Mandate(VenueId),
+}
+
+/// Why some signers may not debit or credit an account. A transaction fails for the lowest that
+/// it meets.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Bar {
+    Unknown,
+    NotAuthorised,
+    Suspended,
+    Restricted,
+}
+
+impl Bar {
+    pub fn failure(self, account: AccountId) -> Failure {
+        match self {
+            Self::Unknown => Failure::UnknownAccount(account),
+            Self::NotAuthorised => Failure::NotAuthorised(account),
+            Self::Suspended => Failure::Suspended(account),
+            Self::Restricted => Failure::Restricted(account),
+        }
+    }
+}
+
+impl Standing {
+    pub(crate) fn follow(&mut self, council: &CouncilState) {
+        self.suspended = council.suspended.clone();
+        self.administrations = council.administrations.clone();
+    }
+
+    #[inline]
+    pub(super) fn has_suspensions(&self) -> bool {
+        !self.suspended.is_empty()
+    }
+
+    /// Whether the account's keeper is suspended.
+    #[inline]
+    pub(super) fn is_suspended(&self, profile: &Profile) -> bool {
+        self.suspended.contains(profile.venue)
+    }
+
+    #[inline]
+    fn administration(&self, profile: &Profile) -> Option<Administration> {
+        let found = self.administrations.binary_search_by_key(&profile.venue, |one| one.venue);
+        found.ok().map(|at| self.administrations[at])
+    }
+
+    /// The account's restriction, where a pledge that is not in force counts as none.
+    #[inline]
+    pub(super) fn restriction(&self, profile: &Profile) -> Restriction {
+        let Some(pledge) = profile.restriction.pledge() else { return profile.restriction };
+        let is_void = self.administration(profile).is_some_and(|one| one.void_pledges);
+        if is_void || self.now > { pledge.until } { Restriction::None } else { profile.restriction }
+    }
+
+    /// The account's pledgee, or else its keeper's administrator, or else its keeper.
+    #[inline]
+    pub(super) fn controller(&self, profile: &Profile) -> VenueId {
+        match self.restriction(profile).pledge() {
+            Some(pledge) => pledge.venue,
+            None => self.administration(profile).map_or(profile.venue, |one| one.by),
+        }
+    }
+
+    #[inline]
+    fn right(&self, profile: &Profile, signers: &Signers) -> Option<Right> {
+        if signers.contains(self.controller(profile)) {
+            Some(Right::Control)
+        } else if self.restriction(profile).pledge().is_some() {
+            None
+        } else {
+            signers.iter().find(|&signer| profile.mandates.contains(signer)).map(Right::Mandate)
+        }
+    }
+
+    /// Why these signers may not add `delta` to the account. Only its sign matters.
+    #[inline]
+    pub(super) fn bar(&self, profile: &Profile, signers: &Signers, delta: i64) -> Option<Bar> {
+        if delta > 0 {
+            return matches!(profile.restriction, Restriction::All).then_some(Bar::Restricted);
+        }
+        let is_administered = match self.right(profile, signers) {
+            None => return Some(Bar::NotAuthorised),
+            Some(Right::Control) => self.administration(profile).is_some(),
+            Some(Right::Mandate(_)) => false,
+        };
+        if self.is_suspended(profile) && !is_administered {
+            return Some(Bar::Suspended);
+        }
+        let is_restricted = matches!(profile.restriction, Restriction::Debits | Restriction::All);
+        is_restricted.then_some(Bar::Restricted)
+    }
+
+    /// The meter that moves when these signers add `delta` to an account: its actor's, if there is
+    /// one. Only the sign of `delta` matters.
+    ///
+    /// In a co-signed batch a credit moves no meter. The money may be a cosigner's, and it would
+    /// give the actor room to take that money out again.
+    #[inline(always)]
+    pub(super) fn meter(
+        &self,
+        profile: &Profile,
+        signers: &Signers,
+        delta: i64,
+    ) -> Option<AccountId> {
+        profile.metering.as_ref()?;
+        if delta > 0 && !signers.cosigners.is_empty() {
+            return None;
+        }
+        match self.right(profile, signers)? {
+            Right::Control => None,
+            Right::Mandate(holder) => profile.meter(holder),
+        }
+    }
+}
