@@ -34,6 +34,11 @@ None was timed against another. Serial execution is the cost that a batch's weig
 `outstanding` is in the council's state, whose digest was worked out at each change. It is now worked out once for each root, so a thousand issues cost one hash. That hash grows with the
 number of assets, by about 30 bytes each. A chain with tens of thousands should put them in a tree.
 
+## What a pledge costs in memory
+A venue and a time are ten bytes, and a profile had three to spare. So an account whose profile is like no other's takes 54 bytes, and its test's bound rose from 50 to 58, with the
+same margin. That is 160 MB more if all 20 million differ, and nothing for accounts that share a profile. Behind the pointer that meters use, a pledge would cost nothing
+until it was made, and then an allocation that no quota bounds, which is worse in the worst case.
+
 ## How it is checked
 The ledger, a naive model in its tests, and the Go check agree on hostile random histories with issues, pledges that lapse, suspensions and administrators. The Go ledger used to see
 only fixed vectors and live runs. `.ci/differential` now gives it 60 such histories of 40 heights. One author wrote all three readings, so they guard against slips, and not against a misreading.

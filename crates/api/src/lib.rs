@@ -81,6 +81,7 @@ pub fn routes(node: Handle, config: &NodeConfig, interface: Interface) -> Router
         .route("/v1/accounts/{account}", get(reads::account))
         .route("/v1/venues/{venue}/nonces", get(reads::used_nonces))
         .route("/v1/venues/{venue}/nonces/{nonce}", get(reads::lookup))
+        .route("/v1/pages/{pages}", get(reads::pages))
         .route("/v1/assets/{asset}", get(reads::asset))
         .route("/v1/council", get(reads::council))
         .route("/v1/headers/latest", get(reads::latest_header))

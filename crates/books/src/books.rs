@@ -123,6 +123,11 @@ impl Books {
         &self.summary.chain
     }
 
+    /// Refuses books of another chain.
+    pub fn check_chain(&self, chain: &Chain) -> Result<(), Error> {
+        self.summary.check(chain, self.summary.venue)
+    }
+
     /// Whose accounts they keep, if not everyone's.
     pub fn venue(&self) -> Option<VenueId> {
         self.summary.venue

@@ -27,6 +27,8 @@ pub(crate) struct Rows {
     transactions: Vec<[Value; 11]>,
     trades: Vec<[Value; 5]>,
     entries: Vec<Entry>,
+    /// How many of them have their balances.
+    struck: usize,
 }
 
 struct Entry {
@@ -56,16 +58,21 @@ impl Rows {
         let height = record.height();
         self.heights.push(row![height.0, period, timestamp.0, record.header().next_position().0]);
         let batches: HashMap<_, _> = record.batches.iter().map(|one| (one.digest(), one)).collect();
+        let mut earlier = None;
         for result in &record.results {
             let BatchResult { venue: signer, first_nonce, first_position, .. } = *result;
             let is_ours = venue.is_none_or(|venue| venue == signer);
             let batch = batches.get(&result.batch).expect("an honest validator signed for this");
+            let is_joined = earlier.replace(*batch).is_some_and(|earlier| batch.joins(earlier));
             let cosigners: Vec<_> = batch.signers().iter().filter(|&one| one != signer).collect();
             let is_cosigned = venue.is_some_and(|venue| cosigners.contains(&venue));
             let cosigners = (!cosigners.is_empty()).then(|| json(&cosigners));
             for (index, (instruction, outcome)) in
                 (0..).zip(batch.instructions().zip(result.outcomes.iter()))
             {
+                if !is_joined {
+                    self.strike_balances(balances);
+                }
                 let Instruction { transaction, reference } = instruction;
                 let position = (first_position + index).0;
                 let mut open = |account: AccountId, keeper: VenueId, asset: AssetId| {
@@ -113,6 +120,7 @@ impl Rows {
                 }
             }
         }
+        self.strike_balances(balances);
     }
 
     /// If the transaction is a `net`, adds those of its trades that are kept or that moved an entry.
@@ -144,7 +152,7 @@ impl Rows {
         position: u64,
         transaction: &Transaction,
         outcome: &Outcome,
-        balances: &mut Balances,
+        balances: &Balances,
     ) -> bool {
         let (first, mut lines) = (self.entries.len(), 0..);
         for_each_movement_by_trade(transaction, outcome, |trade, account, delta, cause| {
@@ -163,13 +171,18 @@ impl Rows {
                 });
             }
         });
-        let entries = &mut self.entries[first..];
-        // A posting can overdraw an account until its draw, so a balance is taken only after all.
+        self.entries.len() > first
+    }
+
+    /// Applies the entries of one transaction, or of joined nets. A posting can overdraw an account
+    /// until a later one or a draw, so a balance is taken only after all.
+    fn strike_balances(&mut self, balances: &mut Balances) {
+        let entries = &mut self.entries[self.struck..];
         entries.iter().for_each(|entry| balances.add(entry.account, entry.amount));
         for entry in &mut *entries {
             entry.balance = balances.get(entry.account).expect("it is kept");
         }
-        !entries.is_empty()
+        self.struck = self.entries.len();
     }
 
     /// Writes them within the caller's transaction.

@@ -4,6 +4,7 @@ use serde::Serialize;
 use tidewater_types::{AccountId, Asset, Height, Nonce, Position, Timestamp, VenueId, amount};
 
 use crate::balances::balance_at;
+use crate::camt::Names;
 use crate::database::row;
 use crate::{Books, Cut, Error, Moment, Time, Zone};
 
@@ -30,6 +31,8 @@ pub struct Statement {
     pub last: Time,
     /// The zone in which its times are to be written. It is UTC until the caller sets it.
     pub zone: Zone,
+    /// What its keeper calls the account, if the caller sets that.
+    pub names: Option<Names>,
 }
 
 /// One change to the account's balance.
@@ -49,7 +52,7 @@ pub struct Line<'a> {
     pub nonce: Nonce,
     /// The trade's reference, if it is of a `net` and has one, or else the transaction's.
     pub reference: Option<&'a str>,
-    /// `posting`, `draw`, `sweep` or `listing`.
+    /// `posting`, `draw`, `sweep`, `listing`, `issue` or `redeem`.
     pub cause: &'a str,
     /// Negative for a debit.
     #[serde(serialize_with = "amount::serialize")]
@@ -84,7 +87,19 @@ impl Books {
             first = Time(Timestamp(began)).min(last);
         }
         let (last, zone) = (last.max(first), Zone::default());
-        Ok(Statement { account, venue, asset, from, to, opening, closing, first, last, zone })
+        Ok(Statement {
+            account,
+            venue,
+            asset,
+            from,
+            to,
+            opening,
+            closing,
+            first,
+            last,
+            zone,
+            names: None,
+        })
     }
 
     /// Hands over a statement's lines, in order.

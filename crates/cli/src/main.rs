@@ -54,10 +54,14 @@ enum Command {
     Cosign(venue::cosign::Step),
     /// Ends an id, or closes ids that were skipped, so that nothing more can be paid under them.
     Withdraw(venue::withdraw::Options),
+    /// Shows what has been paid under an id, without ending it.
+    Paid(venue::paid::Options),
     /// Lets another venue debit an account, up to a cap.
     Mandate(venue::mandate::Options),
     /// Reads an account or a meter, with proof.
     Account(venue::read::AccountOptions),
+    /// Reads many accounts at one height, with proof.
+    Accounts(venue::accounts::Options),
     /// Looks up what became of a venue's nonce.
     Nonce(venue::read::NonceOptions),
     /// Verifies a saved receipt against the genesis file, offline, and shows what it proves.
@@ -112,8 +116,10 @@ fn main() -> ExitCode {
         Command::Gateway(options) => gateway::run(&options),
         Command::Cosign(step) => venue::cosign::run(&step),
         Command::Withdraw(options) => venue::withdraw::run(&options),
+        Command::Paid(options) => venue::paid::run(&options),
         Command::Mandate(options) => venue::mandate::run(&options),
         Command::Account(options) => venue::read::account(&options),
+        Command::Accounts(options) => venue::accounts::run(&options),
         Command::Nonce(options) => venue::read::nonce(&options),
         Command::Verify(options) => venue::verify::run(&options),
         Command::Epochs(options) => epochs::run(&options),

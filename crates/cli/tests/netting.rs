@@ -16,7 +16,7 @@ const SUBMIT: &str = "submit cycle.jsonl --key venues/venue-0.key --journal jour
 /// Only account 0 holds anything, and it funds account 1.
 const LEDGER: &str = "
 venues = 1
-assets = [{ name = 'USD', decimals = 2 }]
+assets = [{ name = 'USD', decimals = 2 }, 'GILT']
 accounts = [
     { count = 1, asset = 0, venue = 0, balance = 1000 },
     { count = 1, asset = 0, venue = 0, balance = 0, funder = 0 },
@@ -132,10 +132,7 @@ async fn a_cycle_of_100_000_trades_nets_once_through_the_library_or_the_command(
     let venue = Venue::open(client, id, testnet.venue_key(id), &desk.folder.path().join("other"));
     let outcomes = venue.unwrap().net(7, &trades).await.unwrap().outcomes();
     assert_eq!(outcomes.len(), TRADES);
-    let is_ok = |n: &usize| outcomes[*n].as_ref().unwrap().code() == "ok";
-    // A slice may end between the two trades of a pair, and then neither is covered.
-    let settled = Vec::from_iter((0..TRADES).filter(is_ok));
-    assert!(settled.iter().all(|n| n % 5 < 4) && settled.len() >= TRADES * 4 / 5 - 4 * 12);
+    let outcomes = Vec::from_iter(outcomes.iter().map(|outcome| json!(outcome)));
 
     for (id, run) in [(7, "repeated"), (8, "new")] {
         let report = desk.json(&format!("{SUBMIT} --net --id {id}"));
@@ -143,9 +140,13 @@ async fn a_cycle_of_100_000_trades_nets_once_through_the_library_or_the_command(
         let trades = report["trades"].as_array().unwrap();
         assert_eq!(trades.len(), TRADES);
         for (n, (trade, outcome)) in trades.iter().zip(&outcomes).enumerate() {
-            let expected = (&json!(n + 1), &json!(format!("T-{n}")), &json!(outcome));
-            assert_eq!((&trade["line"], &trade["ref"], &trade["outcome"]), expected);
+            assert_eq!((&trade["line"], &trade["ref"]), (&json!(n + 1), &json!(format!("T-{n}"))));
+            // In a new run, other slices may be joined.
+            assert!(trade["outcome"] == *outcome || run == "new", "{trade}");
         }
+        // A slice may end between the two trades of a pair, and then neither is covered.
+        let settled = Vec::from_iter((0..TRADES).filter(|&n| trades[n]["outcome"] == "ok"));
+        assert!(settled.iter().all(|n| n % 5 < 4) && settled.len() >= TRADES * 4 / 5 - 4 * 12);
     }
 }
 
@@ -156,4 +157,37 @@ async fn a_net_that_cannot_be_sent_leaves_its_id_unused() {
     let refusal = desk.run(&format!("{SUBMIT} --net --id 1"));
     assert_has(&refusal, &["error[malformed_transaction]", "line 6", "must be a settle"]);
     assert_eq!(desk.json(&format!("{SUBMIT} --id 1"))["run"], "new");
+}
+
+#[tokio::test]
+async fn books_that_are_behind_verify_and_a_false_or_missing_balance_does_not() {
+    let desk = Desk::open().await;
+    desk.run(&format!("{SUBMIT} --net --id 1"));
+    desk.run("index --until now");
+    desk.run(&format!("{SUBMIT} --net --id 2"));
+    assert_has(&desk.run("books verify 0"), &["1002 accounts. Every balance agrees"]);
+
+    let books = rusqlite::Connection::open(desk.folder.path().join("books.db")).unwrap();
+    let damage = "UPDATE entries SET balance = 31 WHERE account = 2;
+        DELETE FROM accounts WHERE account = 0";
+    books.execute_batch(damage).unwrap();
+    let report = desk.json("books verify 0");
+    let found = report["differences"].as_array().unwrap().iter();
+    let found = Value::from_iter(found.map(|it| json!([it["account"], it["books"], it["chain"]])));
+    assert_eq!(found, json!([[0, "-30", "940"], [2, "61", "60"]]));
+}
+
+#[tokio::test]
+async fn a_file_with_names_is_the_same_cycle_as_one_with_numbers_even_for_a_new_account() {
+    let desk = Desk::open().await;
+    desk.write(r#"{"open": {"asset": 0}}"#);
+    desk.run(&format!("{SUBMIT} --id 1"));
+    fs::write(desk.folder.path().join("names"), "account,id\n0,Ash\n1002,Elm\n1003,Oak").unwrap();
+    desk.write(r#"{"settle": [["Ash", "-1.5"], ["Oak", "1.50"]]}"#);
+    let named = format!("{SUBMIT} --id 2 --directory names");
+    assert_has(&desk.run(&named), &["line 1", "account 1003 has not been opened"]);
+    desk.write(r#"{"settle": [["Ash", "-1.5"], ["Elm", "1.50"]]}"#);
+    assert_eq!(desk.json(&named)["failures"], json!([]));
+    desk.write(r#"{"settle": [[0, -150], [1002, 150]]}"#);
+    assert_eq!(desk.json(&format!("{SUBMIT} --id 2"))["run"], "repeated");
 }

@@ -41,6 +41,8 @@ const WORDS: &str = r#"Venue 0 asks venue 1 to co-sign. You are venue 1.
 4. Transaction, all or nothing:
    with the rights of venue 0 alone: make account 1 the funder of account 0
 
+YOU MAY PAY MORE than any total, from accounts that are not proved.
+In all YOU CAN PAY 2.50 USD AND ALL THAT IS SWEPT, and get 0.05 USD if everything settles.
 Each transaction STANDS ALONE: one in which you pay can succeed while another fails.
 An account that is short draws on its funder, if it has one.
 It uses up your id 27010400042.
@@ -86,7 +88,7 @@ async fn every_debit_that_may_be_the_cosigners_is_named_with_no_network() {
     let draft = tidewater_client::Draft::decode(&true_bytes.into()).unwrap();
     fs::write(file("bare"), tidewater_client::Draft::from(draft.batch().clone()).encode()).unwrap();
     let bare = run("cosign review bare --venue 1");
-    assert_eq!(bare.matches("YOU MAY PAY").count(), 4);
+    assert_eq!(bare.matches("   YOU MAY PAY").count(), 4);
     assert!(bare.contains("OPTION for a time that the draft DOES NOT PROVE"), "{bare}");
 }
 
@@ -101,6 +103,7 @@ const NET_WORDS: &str = r#"Venue 0 asks venue 1 to co-sign. You are venue 1.
    venue 0 pays 9.90 USD from account 0
    you get 9.90 USD in account 1
 
+In all YOU CAN PAY 10.00 USD, and get 9.90 USD if everything settles.
 The trades are netted, but each STANDS ALONE: those in which you are paid can be taken out while those in which you pay settle. You can pay MORE THAN YOUR NET.
 "#;
 

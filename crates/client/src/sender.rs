@@ -147,10 +147,17 @@ impl Sender {
     }
 
     /// The deadline of a batch that is signed now, if the venue has asked for one.
-    async fn deadline(&self) -> Result<Option<Time>, Error> {
-        let Some(life) = self.valid_for else { return Ok(None) };
+    async fn deadline(&self, not_after: Option<Timestamp>) -> Result<Option<Time>, Error> {
+        if not_after.is_none() && self.valid_for.is_none() {
+            return Ok(None);
+        }
         let latest = self.client().header_of_an_honest_validator().await?;
-        Ok(Some(later_by(latest.header.time(), life)))
+        Ok(self.deadline_at(latest.header.time(), not_after))
+    }
+
+    fn deadline_at(&self, now: Time, not_after: Option<Timestamp>) -> Option<Time> {
+        let end_of_life = self.valid_for.map(|life| later_by(now, life));
+        end_of_life.into_iter().chain(not_after.map(|ms| Time { ms, ..now })).min()
     }
 
     /// Refuses a draft's deadline that is more than `longest` away by this machine's clock.
@@ -177,7 +184,7 @@ impl Sender {
         first_nonce: Nonce,
         digest: Option<Digest>,
     ) -> Result<Vec<Batch>, Error> {
-        let terms = self.terms(first_nonce, self.deadline().await?);
+        let terms = self.terms(first_nonce, self.deadline(cycle.not_after).await?);
         // An id may be signed on several machines, and each must see whether its own signing paid.
         let signing = digest.map_or(0, |_| rand::random());
         let signer = |cuts: &[Range<usize>]| {
@@ -240,8 +247,12 @@ impl Sender {
     }
 
     /// The batches of an earlier call, as this call would have signed them.
-    pub(crate) async fn renew_all(&self, old: &[Batch]) -> Result<Vec<Batch>, Error> {
-        let deadline = self.deadline().await?;
+    pub(crate) async fn renew_all(
+        &self,
+        old: &[Batch],
+        not_after: Option<Timestamp>,
+    ) -> Result<Vec<Batch>, Error> {
+        let deadline = self.deadline(not_after).await?;
         let sender = Self { signing: rand::random(), ..self.clone() };
         let batches = old.iter().map(|batch| sender.with_deadline(batch, deadline));
         let batches = batches.collect::<Result<Vec<_>, _>>()?;

@@ -14,8 +14,9 @@ pub fn execute(state: &mut State, block: Block<'_>) -> Executed {
 /// Runs some batches that have been given their positions.
 pub(crate) fn run_stretch(state: &mut State, stretch: &[&Batch], outcomes: &mut Recorder<'_>) {
     let batches: Vec<_> = stretch.iter().map(|batch| batch.unpack()).collect();
-    if let Some(net) = batches[0].net() {
-        return outcomes.record(rules::net(state, batches[0].signers(), net));
+    if let Some(nets) = batches.iter().map(|batch| batch.net()).collect::<Option<Vec<_>>>() {
+        let netted = rules::joined_nets(state, batches[0].signers(), &nets);
+        return netted.into_iter().for_each(|outcome| outcomes.record(outcome));
     }
     let transactions = Cursor::new(&batches);
     let mut lookahead = Lookahead::new(transactions.clone());

@@ -128,6 +128,16 @@ impl Client {
             .call(py, |it| async move { Ok(it.reads(at_least).await?.account(account).await?) })
     }
 
+    fn accounts(
+        &self,
+        py: Python<'_>,
+        accounts: Vec<Number<u32>>,
+        at_least: Option<Number<u64>>,
+    ) -> PyResult<Call> {
+        let ids = accounts.iter().map(|number| AccountId(number.0)).collect();
+        self.scope.call(py, |it| async move { Ok(it.reads(at_least).await?.accounts(&ids).await?) })
+    }
+
     fn asset(
         &self,
         py: Python<'_>,

@@ -59,6 +59,7 @@ fn of_library(error: &Error) -> PyErr {
         Error::UsedBefore(_) => "UsedBeforeError",
         Error::TooManyRuns(_) => "TooManyRunsError",
         Error::Forked(_) | Error::RivalHandOvers(_) => "ForkedError",
+        Error::TooLate { .. } => "TooLateError",
         Error::NotHeld => "NotHeldError",
         Error::NotCurrent { .. } => "NotCurrentError",
         Error::NotAdmitted(_) => "NotAdmittedError",
@@ -67,6 +68,7 @@ fn of_library(error: &Error) -> PyErr {
         | Error::WrongKey(_)
         | Error::BadId(_)
         | Error::BadIds(_)
+        | Error::BadPages(_)
         | Error::Malformed(..)
         | Error::BadCycle(_)
         | Error::BadBatch(_)

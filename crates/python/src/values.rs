@@ -5,13 +5,15 @@
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
+use std::collections::BTreeMap;
+
 use pyo3::IntoPyObjectExt;
 use pyo3::call::PyCallArgs;
 use pyo3::prelude::*;
 use pyo3::sync::PyOnceLock;
 use pyo3::types::{IntoPyDict, PyBytes, PyDict, PyList, PyRange, PyTuple};
 use serde::Serialize;
-use tidewater_client::{Cause, Client, Draft, Movement, Page, Proved, Settled};
+use tidewater_client::{Cause, Client, Draft, Movement, Page, Paid, Proved, Settled};
 use tidewater_types::api::{Answer, Lookup, NonceRead};
 use tidewater_types::state::AssetState;
 use tidewater_types::{
@@ -227,6 +229,24 @@ impl ToPython for Proved<Option<AssetState>> {
             make(py, "Asset", (&it.name, it.decimals, kind, issuer, it.outstanding))
         });
         make(py, "AssetRead", (self.certified.to_python(py)?, asset.transpose()?))
+    }
+}
+
+impl ToPython for Proved<BTreeMap<AccountId, Account>> {
+    fn to_python<'py>(&self, py: Python<'py>) -> Object<'py> {
+        let accounts = PyDict::new(py);
+        for (id, account) in &self.value {
+            accounts.set_item(id.0, account.to_python(py)?)?;
+        }
+        make(py, "AccountsRead", (self.certified.to_python(py)?, accounts))
+    }
+}
+
+impl ToPython for Verified<Paid> {
+    fn to_python<'py>(&self, py: Python<'py>) -> Object<'py> {
+        let Self(Paid { batches, is_final, is_withdrawn }, client) = self;
+        let receipts = Verified(batches.clone(), client.clone()).to_python(py)?;
+        make(py, "Paid", (receipts, *is_final, *is_withdrawn))
     }
 }
 

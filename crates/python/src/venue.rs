@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use futures_util::TryFutureExt;
 use pyo3::prelude::*;
 use tidewater_client::{Consent, Cycle, Draft, Error, Settled};
-use tidewater_types::{AccountId, VenueId};
+use tidewater_types::{AccountId, Timestamp, VenueId};
 
 use crate::arguments::{Decoded, Id, Number, Seconds, all_decoded};
 use crate::calls::{Call, Scope, runtime};
@@ -76,17 +76,24 @@ impl Venue {
         id: Id,
         transactions: &mut Transactions,
         ordered: bool,
+        not_after_ms: Option<Number<u64>>,
     ) -> PyResult<Call> {
-        let cycle = Cycle { ordered, ..Cycle::new(transactions.take()) };
+        let not_after = not_after_ms.map(|ms| Timestamp(ms.0));
+        let cycle = Cycle { ordered, not_after, ..Cycle::new(transactions.take()) };
         self.call_for_receipts(py, |venue| async move { venue.settle(id.0, cycle).await })
     }
 
-    fn net(&self, py: Python<'_>, id: Id, trades: &mut Transactions) -> PyResult<Call> {
-        let trades = trades.take();
-        self.call_for_receipts(
-            py,
-            |venue| async move { Ok(venue.net(id.0, &trades).await?.slices) },
-        )
+    fn net(
+        &self,
+        py: Python<'_>,
+        id: Id,
+        trades: &mut Transactions,
+        not_after_ms: Option<Number<u64>>,
+    ) -> PyResult<Call> {
+        let (trades, not_after) = (trades.take(), not_after_ms.map(|ms| Timestamp(ms.0)));
+        self.call_for_receipts(py, |venue| async move {
+            venue.settle(id.0, Cycle { not_after, ..Cycle::netting(&trades)? }).await
+        })
     }
 
     /// A trade that has not committed has no answer here.
@@ -162,6 +169,10 @@ impl Venue {
 
     fn withdraw(&self, py: Python<'_>, id: Id) -> PyResult<Call> {
         self.call_for_receipts(py, |venue| async move { venue.withdraw(id.0).await })
+    }
+
+    fn paid(&self, py: Python<'_>, id: Id) -> PyResult<Call> {
+        self.call_for_receipts(py, |venue| async move { venue.paid(id.0).await })
     }
 
     fn close_ids(&self, py: Python<'_>, first: Id, last: Id) -> PyResult<Call> {

@@ -12,8 +12,8 @@ use crate::{
     Transaction, Wire, wire,
 };
 
-/// The most trades in one `net`. The heaviest `net` of this many still fits a parcel. The ledger's
-/// own code has no such limit, and is tested with 131,072.
+/// The most trades in one `net`. The heaviest `net` of this many still fits a parcel. A larger cycle
+/// goes as several, which the ledger [joins](crate::Batch::joins) if they commit together.
 pub const MAX_NET_TRADES: usize = 8192;
 /// The most postings in one `net`: a delivery against payment for each trade.
 pub const MAX_NET_POSTINGS: usize = 4 * MAX_NET_TRADES;
@@ -182,7 +182,8 @@ pub struct Netted {
     /// Each trade's outcome, which is one that a `settle` can have.
     pub trades: Outcomes,
     /// What covered the net positions, in rising order of account. A trade that was taken out,
-    /// and then settled by itself, has its own draws in its outcome.
+    /// and then settled by itself, has its own draws in its outcome. Of [joined](crate::Batch::joins)
+    /// nets the last has them all.
     pub draws: Vec<Draw>,
 }
 

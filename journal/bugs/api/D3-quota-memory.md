@@ -14,7 +14,7 @@ And no quota covers the accounts of the genesis: a funder of its own for each of
 
 ## The fix
 - The default quota is a tenth of what it was. The lab's workloads keep the old one, since their outcomes depend on it.
-- A page keeps its profiles in one array, at 44 bytes each. One that many accounts have is kept once, and costs each of them 4 bytes. Mandates among the first 112 venues take no allocation.
+- A page keeps its profiles in one array, at 44 bytes each, or 52 since [each has room for a pledge](../../decisions/111-issuers-pledges-and-administrators.md). One that many accounts have is kept once, and costs each of them 4 bytes. Mandates among the first 112 venues take no allocation.
 - A second copy is only ever held encoded, at about 20 bytes an account: a peer's checkpoint until it is installed, and the pages that change during a snapshot.
 - A snapshot is given up for a peer's checkpoint, and at most 16 pieces wait for the disk.
 

@@ -1,9 +1,12 @@
 #!/usr/bin/env python3
-"""A venue that nets a day's trades into cycles, settles them, and reconciles its books.
+"""A venue that nets a day's trades in cycles, and reconciles its books.
 
 Kill it at any moment and run it again, with or without its journal. It never pays twice, because each cycle
 has an id that is the same in every run, and the chain pays an id once. The day's half hours are numbered 0
 to 47, so number 17 of 2027-01-04 has the id 270104_00017. Deals have the day's numbers from 100 on.
+
+A short member's trades are taken out, and the rest settle. Each run then tries those once more, under the
+next of the day's numbers from 48 to 99. So fund the member, and run it again.
 With `--deals` it first settles its deals with other venues, which run this same program.
 """
 
@@ -11,43 +14,47 @@ import argparse
 import asyncio
 import csv
 import sys
-from collections import Counter, defaultdict
+from collections import defaultdict
+from dataclasses import dataclass
 from datetime import date
 from pathlib import Path
 
 from deals import Deal, read_deals, settle_deal
 
-from tidewater import Client, Failed, Genesis, Key, Receipt, Settle, TidewaterError, Venue
+from tidewater import AccountsRead, Client, Failed, Genesis, Key, Netting, Settle, TidewaterError, Venue
 
 CYCLE_S = 1800
 IDS_IN_A_DAY = 100_000
+RETRY_NUMBERS = range(48, 100)
 
 
 class BooksError(Exception):
     """The books and the chain disagree, and a person must look."""
 
 
-def net(trades: Path) -> dict[int, Settle]:
-    """One transaction for each cycle, so that everyone's cash and bonds move together or not at all."""
-    cycles: defaultdict[int, Counter[int]] = defaultdict(Counter)
-    with trades.open(newline="") as file:
-        for row in csv.DictReader(file):
+@dataclass
+class Cycle:
+    """Some trades, and what became of each."""
+
+    trades: list[Settle]
+    netting: Netting
+
+    def failures(self) -> list[tuple[Settle, Failed]]:
+        fates = zip(self.trades, self.netting.outcomes, strict=True)
+        return [(trade, outcome) for trade, outcome in fates if isinstance(outcome, Failed)]
+
+
+def read_trades(path: Path) -> dict[int, list[Settle]]:
+    """Each half hour's trades. A trade's reference is its line."""
+    cycles = defaultdict(list)
+    with path.open(newline="", encoding="utf-8-sig") as file:
+        for line, row in enumerate(csv.DictReader(file), start=2):
             trade = {column: int(value) for column, value in row.items()}
-            deltas = cycles[trade["second"] // CYCLE_S]
-            deltas[trade["buyer_cash"]] -= trade["quantity"] * trade["price"]
-            deltas[trade["seller_cash"]] += trade["quantity"] * trade["price"]
-            deltas[trade["buyer_bonds"]] += trade["quantity"]
-            deltas[trade["seller_bonds"]] -= trade["quantity"]
-    nets = {n: {account: delta for account, delta in cycles[n].items() if delta} for n in sorted(cycles)}
-    return {number: Settle(postings) for number, postings in nets.items() if postings}
-
-
-async def proved_balance(client: Client, venue: Venue, account: int) -> tuple[int, int]:
-    """The balance, and the height at which it held."""
-    read = await client.account(account)
-    if read.account is None or read.account.venue != venue.number:
-        raise BooksError(f"account {account} is not this venue's")
-    return read.account.balance, read.header.height
+            bonds, cash = trade["quantity"], trade["quantity"] * trade["price"]
+            legs = {"buyer_cash": -cash, "seller_cash": cash, "seller_bonds": -bonds, "buyer_bonds": bonds}
+            postings = [(trade[column], delta) for column, delta in legs.items()]
+            cycles[trade["second"] // CYCLE_S].append(Settle(postings, ref=f"T-{line}"))
+    return dict(sorted(cycles.items()))
 
 
 async def settle_deals(venue: Venue, genesis: Genesis, deals: list[Deal], tray: Path) -> list[str]:
@@ -63,49 +70,58 @@ async def settle_deals(venue: Venue, genesis: Genesis, deals: list[Deal], tray: 
     return unsettled
 
 
-async def settle_day(venue: Venue, days_first_id: int, cycles: dict[int, Settle]) -> list[Receipt]:
-    receipts = []
-    for number, cycle in cycles.items():
-        [receipt] = await venue.settle(days_first_id + number, [cycle])
-        if isinstance(outcome := receipt.result.outcomes[0], Failed):
-            raise BooksError(f"cycle {number} moved nothing: {outcome}")
-        print(f"cycle {number}: {len(cycle.postings)} postings, height {receipt.header.height}", flush=True)
-        receipts.append(receipt)
-    return receipts
+async def net(venue: Venue, cycle_id: int, trades: list[Settle]) -> Cycle:
+    cycle = Cycle(trades, await venue.net(cycle_id, trades))
+    settled, height = len(trades) - len(cycle.failures()), cycle.netting.receipts[-1].header.height
+    print(f"cycle {cycle_id % IDS_IN_A_DAY}: {settled} of {len(trades)} trades, height {height}", flush=True)
+    return cycle
 
 
-async def reconcile(
-    client: Client,
-    venue: Venue,
-    opening: dict[int, tuple[int, int]],
-    cycles: list[Settle],
-    receipts: list[Receipt],
-) -> None:
-    """The statement must show each cycle exactly once, and lead from each opening balance to a proved one."""
-    closing = {account: await proved_balance(client, venue, account) for account in opening}
-    numbers = {receipt.result.nonces.start: number for number, receipt in enumerate(receipts)}
+async def settle_day(
+    venue: Venue, days_first_id: int, day: dict[int, list[Settle]]
+) -> tuple[list[Cycle], list[tuple[Settle, Failed]]]:
+    """Returns every cycle, and the trades that have still not settled."""
+    cycles = [await net(venue, days_first_id + number, trades) for number, trades in day.items()]
+    failures = [failure for cycle in cycles for failure in cycle.failures()]
+    # What a retry holds follows from the receipts before it, so it too is the same in every run.
+    for number in RETRY_NUMBERS:
+        if not failures:
+            break
+        is_new = not (await venue.paid(days_first_id + number)).final
+        cycles.append(await net(venue, days_first_id + number, [trade for trade, _ in failures]))
+        failures = cycles[-1].failures()
+        if is_new:
+            break
+    return cycles, failures
 
-    balances = {account: balance for account, (balance, _) in opening.items()}
-    settled: list[Counter[int]] = [Counter() for _ in cycles]
-    others = 0
+
+async def reconcile(client: Client, venue: Venue, opening: AccountsRead, cycles: list[Cycle]) -> None:
+    """The statement must show each settled trade once, and lead from the opening balances to proved ones."""
+    closing = await client.accounts(opening.accounts, at_least=client.height)
+    receipts = [receipt for cycle in cycles for receipt in cycle.netting.receipts]
+    nonces = {receipt.result.nonces.start for receipt in receipts}
+    balances = {number: account.balance for number, account in opening.accounts.items()}
+    shown, others = [], 0
     # An earlier run may have settled cycles before this one read its opening balances.
-    after = min(receipts[0].header.height - 1, *(height for _, height in opening.values()))
-    async for header, movements in client.statement(venue.number, after=after, until=client.height):
+    after = min(receipts[0].header.height - 1, opening.header.height)
+    async for header, movements in client.statement(venue.number, after=after, until=closing.header.height):
         for movement in movements:
-            account = movement.account
-            # Each read has a height of its own, since the chain does not stop for us.
-            if account in opening and opening[account][1] < header.height <= closing[account][1]:
-                balances[account] += movement.delta
-            if movement.venue == venue.number and movement.nonce in numbers and movement.cause == "settle":
-                settled[numbers[movement.nonce]][account] += movement.delta
+            if header.height > opening.header.height and movement.account in balances:
+                balances[movement.account] += movement.delta
+            if movement.venue == venue.number and movement.nonce in nonces and movement.cause == "settle":
+                shown.append((movement.ref, movement.account, movement.delta))
             else:
                 others += 1
 
-    if [Settle(postings) for postings in settled] != cycles:
-        raise BooksError("the statement does not show the day's cycles")
-    if wrong := [account for account, (balance, _) in closing.items() if balances[account] != balance]:
+    settled: list[Settle] = []
+    for cycle in cycles:
+        failed = {trade.ref for trade, _ in cycle.failures()}
+        settled += (trade for trade in cycle.trades if trade.ref not in failed)
+    if shown != [(trade.ref, *posting) for trade in settled for posting in trade.postings.items()]:
+        raise BooksError("the statement does not show the day's trades")
+    if wrong := [number for number, proved in closing.accounts.items() if proved.balance != balances[number]]:
         raise BooksError(f"the statement does not explain the balances of {wrong}")
-    print(f"reconciled {len(closing)} accounts: {len(cycles)} cycles, other movements: {others}")
+    print(f"reconciled {len(balances)} accounts: {len(cycles)} cycles, other movements: {others}")
 
 
 async def main() -> None:
@@ -120,18 +136,25 @@ async def main() -> None:
     options = parser.parse_args()
 
     days_first_id = int(f"{options.day:%y%m%d}") * IDS_IN_A_DAY
-    cycles = net(options.trades) if options.trades else {}
+    day = read_trades(options.trades) if options.trades else {}
     deals = read_deals(options.deals, days_first_id) if options.deals else []
-    if not cycles and not deals:
-        raise BooksError("there are no deals, and the trades net to nothing")
-    accounts = {account for cycle in cycles.values() for account in cycle.postings}
+    if not day and not deals:
+        raise BooksError("there are no deals and no trades")
+    accounts = {account for trades in day.values() for trade in trades for account in trade.postings}
     async with Client(Genesis.load(options.genesis)) as client:
         with Venue(client, Key.load(options.key), options.journal) as venue:
             unsettled = await settle_deals(venue, client.genesis, deals, options.tray)
-            if cycles:
-                opening = {account: await proved_balance(client, venue, account) for account in accounts}
-                receipts = await settle_day(venue, days_first_id, cycles)
-                await reconcile(client, venue, opening, list(cycles.values()), receipts)
+            if day:
+                opening = await client.accounts(accounts)
+                kept = {number for number, one in opening.accounts.items() if one.venue == venue.number}
+                if strangers := accounts - kept:
+                    raise BooksError(f"account {min(strangers)} is not this venue's")
+                cycles, failures = await settle_day(venue, days_first_id, day)
+                await reconcile(client, venue, opening, cycles)
+                for trade, failure in failures:
+                    print(f"trade {trade.ref}: {failure}", file=sys.stderr)
+                if failures:
+                    raise BooksError(f"{len(failures)} trades have not settled; fund them and run this again")
     if unsettled:
         raise BooksError(f"a person must look at the deals {', '.join(unsettled)}")
 

@@ -98,3 +98,29 @@ async def test_it_resumes_without_paying_twice(network: Network, committed: bool
             account = (await client.account(number, at_least=client.height)).account
             assert account
             assert account.balance == OPENING_BALANCE + change
+
+
+@pytest.mark.anyio
+async def test_a_short_member_holds_up_only_its_own_trade_which_settles_once_it_is_funded(
+    network: Network, tmp_path: Path
+) -> None:
+    trades, run = tmp_path / "trades.csv", command(network, network.genesis_file)
+    trades.write_text(
+        (EXAMPLES / "trades.csv").read_text() + f"28800,50,1050,51,1051,1,{OPENING_BALANCE + 9}"
+    )
+    run[2] = trades
+    for _ in range(2):
+        short = await asyncio.to_thread(subprocess.run, run, capture_output=True, text=True, timeout=120)
+        assert short.returncode == 1
+        assert "trade T-202: " in short.stderr
+        assert "error: 1 trades have not settled" in short.stderr
+
+    async with Client(network.genesis) as client:
+        with Venue(client, network.keys[1], tmp_path / "bank") as bank:
+            await bank.settle(1, [Settle({2000: -9, 50: 9})])
+        for _ in range(2):
+            output = await asyncio.to_thread(subprocess.check_output, run, text=True, timeout=120)
+            assert "cycle 50: 1 of 1 trades" in output
+        due = {**gross_changes(), 50: -OPENING_BALANCE, 51: OPENING_BALANCE + 9}
+        read = await client.accounts([*due, 10**9])
+    assert {number: one.balance - OPENING_BALANCE for number, one in read.accounts.items()} == due

@@ -29,6 +29,7 @@ use super::{Api, checkpoints, log, operator, reads, submit, witness};
         reads::lookup,
         reads::account,
         reads::used_nonces,
+        reads::pages,
         reads::asset,
         reads::council,
         reads::latest_header,

@@ -33,7 +33,9 @@ fn hand_over_at(History { chain, records, .. }: &History, base: usize) {
 fn books_of_the_first_release_drop_empty_heights_and_gain_the_new_tables(location: &str) {
     let mut history = history();
     history.enter_all(location, SETTINGS);
-    for table in ["trades", "hand_overs", "recent_headers", "given_up", "last_certified"] {
+    for table in
+        ["trades", "asset_kinds", "hand_overs", "recent_headers", "given_up", "last_certified"]
+    {
         sql(location, &format!("DROP TABLE {table}"));
     }
     sql(location, "ALTER TABLE entries DROP COLUMN trade");

@@ -8,6 +8,7 @@ pub mod index;
 mod reference;
 mod sheet;
 mod statement;
+mod verify;
 
 use std::io::{self, BufWriter, Write};
 use std::process::ExitCode;
@@ -34,6 +35,8 @@ pub enum Question {
     Statement(statement::Options),
     /// Every account of a venue, as of a height or a time.
     Balances(balances::Options),
+    /// Holds a venue's balances against proofs from the chain. Only this needs the network.
+    Verify(verify::Options),
 }
 
 /// Which books.
@@ -74,6 +77,7 @@ impl Freshness {
 
 pub fn run(question: &Question) -> ExitCode {
     match question {
+        Question::Verify(options) => verify::run(options),
         Question::Reference(options) => options.asking.answer(|b, out| options.answer(b, out)),
         Question::Statement(options) => options.asking.answer(|b, out| options.answer(b, out)),
         Question::Balances(options) => options.asking.answer(|b, out| options.answer(b, out)),

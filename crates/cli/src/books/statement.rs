@@ -2,6 +2,7 @@
 
 use std::io::{self, Write};
 use std::mem;
+use std::path::PathBuf;
 use std::str::FromStr;
 
 use serde_json::json;
@@ -12,6 +13,7 @@ use super::sheet::Column::{Number, Text};
 use super::sheet::Sheet;
 use super::{Asking, Freshness};
 use crate::output::Failure;
+use crate::venue::directory::Directory;
 use crate::when::When;
 
 #[derive(clap::Args)]
@@ -36,6 +38,9 @@ pub struct Options {
     /// In it, count in the asset's smallest unit, since camt.053 allows only 5 decimals.
     #[arg(long, requires = "camt053")]
     smallest_unit: bool,
+    /// In it, name the account as this CSV file does: by its IBAN or other id, its ISIN and its owner.
+    #[arg(long, value_name = "FILE", requires = "camt053")]
+    directory: Option<PathBuf>,
     #[command(flatten)]
     pub(super) asking: Asking,
 }
@@ -67,6 +72,16 @@ impl Options {
         }
         let mut statement = books.statement(AccountId(self.account), from, to)?;
         statement.zone = zone.or_else(|| self.to.clone()?.1).unwrap_or_default();
+        if let Some(path) = &self.directory {
+            let lacks = || {
+                Failure::new(
+                    "bad_directory",
+                    format!("{} has no account {}", path.display(), self.account),
+                )
+            };
+            statement.names =
+                Some(Directory::read(path)?.names(statement.account).ok_or_else(lacks)?.clone());
+        }
         if self.smallest_unit {
             statement.asset = camt::smallest_unit(&statement.asset);
         }

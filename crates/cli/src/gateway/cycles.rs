@@ -2,19 +2,18 @@
 
 use axum::Json;
 use axum::response::{IntoResponse, Response};
-use serde::{Deserialize, Serialize};
+use serde::Deserialize;
 use serde_json::{Value, json};
 use tidewater_client::{Cycle, Paid, Stage};
-use tidewater_types::VenueId;
 use tokio::task::block_in_place;
 
 use super::Shared;
 use super::reply::{Body, Parameters, to_the_end, unless_lost};
 use crate::output::{Failure, Format};
-use crate::venue::cycle_file::CycleFile;
 use crate::venue::desk::Open;
-use crate::venue::receipt::{Placed, ReceiptFile};
-use crate::venue::submit::{self, Fate, Telling};
+use crate::venue::paid::Standing;
+use crate::venue::receipt::ReceiptFile;
+use crate::venue::submit::{self, Telling, parse_cut_off};
 
 /// A misspelt `net` must not settle the cycle gross.
 #[derive(Default, Deserialize)]
@@ -22,39 +21,23 @@ use crate::venue::submit::{self, Fate, Telling};
 pub struct Manner {
     net: bool,
     unordered: bool,
-}
-
-/// What has been paid under an id, by any machine.
-#[derive(Serialize)]
-pub struct Standing {
-    venue: VenueId,
-    id: String,
-    state: State,
-    batches: Vec<Fate>,
-    failures: Vec<Placed>,
-}
-
-#[derive(Serialize)]
-#[serde(rename_all = "snake_case")]
-enum State {
-    /// More may commit.
-    Unfinished,
-    /// Every batch has committed.
-    Committed,
-    /// Only the batches that are listed have committed, and no more can.
-    Withdrawn,
+    not_after: Option<String>,
 }
 
 pub async fn settle(
+    gateway: Shared,
     open: Open,
     Parameters(manner): Parameters<Manner>,
     Body(body): Body,
 ) -> Result<Response, Failure> {
+    let not_after = manner.not_after.as_deref().map(parse_cut_off).transpose();
+    let not_after =
+        not_after.map_err(|why| Failure::new("bad_request", format!("{why}; write + as %2B")))?;
     let (lines, cycle) = block_in_place(move || {
-        let file = CycleFile::parse(&body, "the body")?;
+        let file = gateway.read_cycle(&body)?;
         Ok::<_, Failure>((file.item_lines(), file.into_cycle(manner.net)?))
     })?;
-    let cycle = Cycle { ordered: !manner.unordered, ..cycle };
+    let cycle = Cycle { ordered: !manner.unordered, not_after, ..cycle };
     let telling = Telling { receipts: None, format: Format { json: true }, is_netted: manner.net };
     to_the_end(async move {
         let report = submit::settle(&telling, &open, cycle, lines).await?;
@@ -64,20 +47,7 @@ pub async fn settle(
 }
 
 pub async fn look_up(open: Open) -> Result<Json<Standing>, Failure> {
-    let Paid { batches, is_final, is_withdrawn } = paid(&open).await?;
-    let fates = batches.iter().map(|one| Fate::keep(open.venue.client(), one, None));
-    let batches: Vec<_> = fates.collect::<Result<_, _>>()?;
-    let failures = batches.iter().filter_map(|fate| match fate {
-        Fate::Committed(summary) => Some(summary.failures()),
-        _ => None,
-    });
-    let failures = failures.flatten().collect();
-    let state = match (is_final, is_withdrawn) {
-        (false, _) => State::Unfinished,
-        (true, false) => State::Committed,
-        (true, true) => State::Withdrawn,
-    };
-    Ok(Json(Standing { venue: open.venue.id(), id: open.id.to_string(), state, batches, failures }))
+    Standing::new(&open, paid(&open).await?, None).map(Json)
 }
 
 pub async fn withdraw(open: Open) -> Result<Response, Failure> {

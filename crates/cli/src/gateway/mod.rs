@@ -28,13 +28,17 @@ use tidewater_node::start_logging;
 use tidewater_types::api::Identity;
 use tidewater_types::{AccountId, Nonce};
 use tokio::net::TcpListener;
+use tokio::runtime::Handle;
 use tokio::signal::unix::{SignalKind, signal};
 
 use self::guard::Token;
-use self::reply::Segment;
+use self::reply::{Parameters, Segment};
 use crate::output::{Failure, Format};
 use crate::venue::Genesis;
+use crate::venue::accounts;
+use crate::venue::cycle_file::CycleFile;
 use crate::venue::desk::load_venue_key;
+use crate::venue::directory::Directory;
 use crate::venue::read::{AccountReport, account_report};
 
 /// The largest body: 512 bytes for each of the most transactions that a cycle can have.
@@ -59,6 +63,10 @@ pub struct Options {
     /// is the journal's name with `.token` added.
     #[arg(long, value_name = "FILE")]
     token_file: Option<PathBuf>,
+    /// A CSV file of your own names for accounts, such as IBANs, which the lines may then use. An
+    /// amount beside a name is in whole units, such as "98.50". It is read for each cycle.
+    #[arg(long, value_name = "FILE")]
+    directory: Option<PathBuf>,
     /// Answers `unanswered` when no receipt has come for this many seconds.
     #[arg(long, value_name = "SECONDS", default_value_t = 120)]
     timeout: u32,
@@ -72,9 +80,18 @@ pub struct Options {
 struct Gateway {
     venue: Venue,
     token: Token,
+    directory: Option<PathBuf>,
     timeout: Duration,
     statement: events::IdleStatement,
     monitor: monitor::Monitor,
+}
+
+impl Gateway {
+    /// This blocks, so call it within `block_in_place`.
+    fn read_cycle(&self, body: &[u8]) -> Result<CycleFile, Failure> {
+        let (directory, client) = (self.directory.as_deref(), self.venue.client());
+        Handle::current().block_on(CycleFile::parse_named(body, "the body", directory, client))
+    }
 }
 
 type Shared = State<Arc<Gateway>>;
@@ -89,6 +106,7 @@ pub fn run(options: &Options) -> ExitCode {
 async fn serve(options: &Options) -> Result<(), Failure> {
     let chain = options.genesis.load()?;
     let (id, key) = load_venue_key(&options.key, &chain)?;
+    options.directory.as_deref().map(Directory::read).transpose()?;
     let (listener, address) = listen(&options.listen).await?;
     let identity = Identity::venue(&chain, key.clone());
     let settings = tidewater_client::Options { identity, ..Default::default() };
@@ -100,6 +118,7 @@ async fn serve(options: &Options) -> Result<(), Failure> {
     let gateway = Gateway {
         venue,
         token: Token::load_or_make(&token_file)?,
+        directory: options.directory.clone(),
         timeout: Duration::from_secs(options.timeout.into()),
         statement: Default::default(),
         monitor: Default::default(),
@@ -138,6 +157,7 @@ fn routes(gateway: Arc<Gateway>) -> Router {
         .route("/drafts/review", post(trades::review))
         .route("/trades/{id}/signature", put(trades::sign))
         .route("/trades/{id}", put(trades::settle))
+        .route("/accounts", get(many_accounts))
         .route("/accounts/{number}", get(account))
         .route("/events", get(events::page))
         .route("/metrics", get(monitor::metrics))
@@ -155,6 +175,20 @@ async fn account(gateway: Shared, Segment(text): Segment) -> Result<Json<Account
     let message = "an account is a whole number from 0 to 4294967295";
     let number = text.parse().map_err(|_| Failure::new("bad_request", message))?;
     account_report(gateway.venue.client(), AccountId(number)).await.map(Json)
+}
+
+#[derive(serde::Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Wanted {
+    numbers: String,
+}
+
+async fn many_accounts(
+    gateway: Shared,
+    Parameters(wanted): Parameters<Wanted>,
+) -> Result<Json<accounts::Report>, Failure> {
+    let numbers = wanted.numbers.parse().map_err(|why: &str| Failure::new("bad_request", why))?;
+    accounts::report(gateway.venue.client(), &numbers).await.map(Json)
 }
 
 fn system(error: impl ToString) -> Failure {

@@ -15,7 +15,6 @@ use super::reply::{Body, Parameters, to_the_end, unless_lost};
 use crate::output::Failure;
 use crate::venue::cosign::parse_cosigner;
 use crate::venue::cosign::review::Review;
-use crate::venue::cycle_file::CycleFile;
 use crate::venue::desk::Open;
 use crate::venue::submit::Fate;
 
@@ -44,11 +43,12 @@ pub struct Ending {
 }
 
 pub async fn draft(
+    gateway: Shared,
     open: Open,
     Parameters(offer): Parameters<Offer>,
     Body(body): Body,
 ) -> Result<Bytes, Failure> {
-    let transactions = block_in_place(|| CycleFile::parse(&body, "the body"))?.transactions;
+    let transactions = block_in_place(|| gateway.read_cycle(&body))?.transactions;
     let mut cosigners: Vec<_> =
         offer.cosigners.split(',').map(parse_cosigner).collect::<Result<_, _>>()?;
     cosigners.sort_unstable();

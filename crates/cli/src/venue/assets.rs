@@ -8,8 +8,9 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidewater_client::{Client, Draft, DraftError};
+use tidewater_client::{Client, Draft, DraftError, pages_of};
 use tidewater_node::Accounts;
+use tidewater_types::state::PagesProof;
 use tidewater_types::{AccountId, Asset, AssetId, Chain, Height};
 
 use crate::output::Failure;
@@ -75,6 +76,21 @@ impl Assets {
             found.extend(wanted.contains(&id).then_some((id, profile.asset)));
         }
         self.proved.extend(found);
+        Ok(())
+    }
+
+    /// Proves the assets of all of `wanted` that have been opened by now.
+    pub async fn learn_all(
+        &mut self,
+        client: &Client,
+        wanted: &BTreeSet<AccountId>,
+    ) -> Result<(), Failure> {
+        let now = client.now().await?;
+        for pages in pages_of(wanted).chunks(PagesProof::MAX_PAGES) {
+            let accounts = now.pages(pages).await?.value;
+            self.proved.extend(accounts.into_iter().map(|(id, account)| (id, account.asset)));
+        }
+        self.listed = client.assets().await?.split_off(self.chain.genesis().assets.len());
         Ok(())
     }
 

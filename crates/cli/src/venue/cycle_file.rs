@@ -5,13 +5,15 @@
 
 use std::io::Read;
 use std::path::Path;
-use std::{fs, io, iter};
+use std::{fmt, fs, io, iter};
 
 use serde::Deserialize;
 use serde_json::{Map, Value};
-use tidewater_client::{Cycle, Error};
+use tidewater_client::{Client, Cycle, Error};
 use tidewater_types::{Instruction, Reference, Restriction, Transaction, amount};
 
+use super::desk::Signer;
+use super::directory::Directory;
 use super::unreadable;
 use crate::output::Failure;
 
@@ -49,15 +51,36 @@ pub struct CycleFile {
 }
 
 impl CycleFile {
-    /// Reads a file, or standard input for `-`.
-    pub fn read(path: &Path) -> Result<Self, Failure> {
+    /// Reads a file, or standard input for `-`. It may use the names of a `directory`.
+    pub fn read(
+        path: &Path,
+        directory: Option<&Path>,
+        signer: &Signer<'_>,
+    ) -> Result<Self, Failure> {
         let mut bytes = Vec::new();
         let (read, name) = match path == "-" {
             true => (io::stdin().read_to_end(&mut bytes), Path::new("standard input")),
             false => (fs::File::open(path).and_then(|mut it| it.read_to_end(&mut bytes)), path),
         };
         read.map_err(|why| unreadable(name, why))?;
-        Self::parse(&bytes, &name.display().to_string())
+        let name = name.display().to_string();
+        match directory {
+            None => Self::parse(&bytes, &name),
+            Some(_) => {
+                signer.connect(async |it| Self::parse_named(&bytes, &name, directory, &it).await)
+            }
+        }
+    }
+
+    /// Like [`CycleFile::parse`], and it may use the names of a `directory`.
+    pub async fn parse_named(
+        bytes: &[u8],
+        name: &str,
+        directory: Option<&Path>,
+        client: &Client,
+    ) -> Result<Self, Failure> {
+        let Some(path) = directory else { return Self::parse(bytes, name) };
+        Self::parse(&Directory::read(path)?.translate(client, bytes, name).await?, name)
     }
 
     /// Takes one transaction a line, in UTF-8, or in UTF-16 with a byte order mark. Blank lines are
@@ -65,14 +88,9 @@ impl CycleFile {
     pub fn parse(bytes: &[u8], name: &str) -> Result<Self, Failure> {
         let (text, ..) = encoding_rs::UTF_8.decode(bytes);
         let (mut transactions, mut lines) = (Vec::new(), Vec::new());
-        for (number, line) in (1..).zip(text.lines().flat_map(|line| line.split('\r'))) {
-            // Files that have been joined keep a byte order mark each.
-            let line = line.trim_start_matches('\u{feff}').trim_end();
+        for (number, line) in lines_of(&text) {
             if !line.is_empty() {
-                transactions.push(parse(line).map_err(|why| {
-                    let message = format!("line {number} of {name}: {why}; nothing was sent");
-                    Failure::new("malformed_transaction", message)
-                })?);
+                transactions.push(parse(line).map_err(|why| bad_line(number, name, why))?);
                 lines.push(number);
             }
         }
@@ -112,6 +130,20 @@ impl CycleFile {
             other => other.into(),
         })
     }
+}
+
+/// Each line with its number, counted from 1.
+pub(super) fn lines_of(text: &str) -> impl Iterator<Item = (usize, &str)> {
+    let lines = text.lines().flat_map(|line| line.split('\r'));
+    // Files that have been joined keep a byte order mark each.
+    (1..).zip(lines.map(|line| line.trim_start_matches('\u{feff}').trim_end()))
+}
+
+pub(super) fn bad_line(number: usize, name: &str, why: impl fmt::Display) -> Failure {
+    Failure::new(
+        "malformed_transaction",
+        format!("line {number} of {name}: {why}; nothing was sent"),
+    )
 }
 
 fn parse(line: &str) -> Result<Instruction, String> {
@@ -216,7 +248,9 @@ impl Holds {
     fn check(self, what: &str, value: &Value) -> Result<(), String> {
         let up_to = |most: u32| value.as_u64().is_some_and(|number| number <= most.into());
         let (holds, expected) = match self {
-            Self::Account => (up_to(u32::MAX), "a whole number from 0 to 4294967295"),
+            Self::Account => {
+                (up_to(u32::MAX), "a whole number from 0 to 4294967295, or a name from --directory")
+            }
             Self::AccountOrNull => {
                 (value.is_null() || up_to(u32::MAX), "an account's number, or null for none")
             }

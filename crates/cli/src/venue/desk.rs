@@ -89,10 +89,15 @@ impl Signer<'_> {
         &self,
         job: impl AsyncFnOnce(Open) -> Result<T, Failure>,
     ) -> Result<T, Failure> {
-        let identity = Identity::venue(&self.chain, self.key.clone());
-        with_client(self.chain.clone(), identity, async |client| {
-            job(self.open(client).await?).await
-        })
+        self.connect(async |client| job(self.open(client).await?).await)
+    }
+
+    /// The same without the journal.
+    pub fn connect<T>(
+        &self,
+        job: impl AsyncFnOnce(Client) -> Result<T, Failure>,
+    ) -> Result<T, Failure> {
+        with_client(self.chain.clone(), Identity::venue(&self.chain, self.key.clone()), job)
     }
 
     async fn open(&self, client: Client) -> Result<Open, Failure> {

@@ -1,11 +1,14 @@
 //! A venue's commands. Each believes only what it has verified against the genesis file.
 
 pub mod access;
+pub mod accounts;
 mod assets;
 pub mod cosign;
 pub mod cycle_file;
 pub mod desk;
+pub mod directory;
 pub mod mandate;
+pub mod paid;
 pub mod proxy;
 pub mod read;
 pub mod receipt;

@@ -10,10 +10,11 @@ use std::{fmt, fs};
 
 use futures_util::future::join_all;
 use serde::Serialize;
+use tidewater_books::Moment;
 use tidewater_client::{Client, Cycle, Settled, Stage};
 use tidewater_settings::{create_folder, publish};
 use tidewater_types::api::Answer;
-use tidewater_types::{Batch, Nonce, SavedReceipt, VenueId};
+use tidewater_types::{Batch, Nonce, SavedReceipt, Timestamp, VenueId};
 
 use super::cycle_file::CycleFile;
 use super::desk::{Desk, Open};
@@ -46,6 +47,14 @@ pub struct Options {
     /// even after the command has stopped waiting.
     #[arg(long, value_name = "SECONDS")]
     valid_for: Option<u64>,
+    /// A cut-off, such as 2027-01-04T18:45:00-05:00. Nothing commits later by the chain's clock. A
+    /// late cycle is withdrawn, which ends its id, and fails as `too_late`.
+    #[arg(long, value_name = "TIME", conflicts_with = "valid_for", value_parser = parse_cut_off)]
+    not_after: Option<Timestamp>,
+    /// A CSV file of your own names for accounts, such as IBANs, which the lines may then use. An
+    /// amount beside a name is in whole units, such as "98.50".
+    #[arg(long, value_name = "FILE")]
+    directory: Option<PathBuf>,
     #[command(flatten)]
     format: Format,
 }
@@ -68,6 +77,9 @@ pub struct Report {
     items: usize,
     #[serde(skip)]
     is_netted: bool,
+    /// How many runs its batches make, if nets that were joined count as one.
+    #[serde(skip)]
+    nettings: usize,
     /// The journal's other cycles that were interrupted, and have not been run again.
     unfinished: Vec<String>,
 }
@@ -101,9 +113,9 @@ pub fn run(options: &Options) -> ExitCode {
 fn submit(options: &Options) -> Result<Report, Failure> {
     let mut signer = options.desk.load()?;
     signer.valid_for = options.valid_for.map(Duration::from_secs);
-    let file = CycleFile::read(&options.cycle)?;
+    let file = CycleFile::read(&options.cycle, options.directory.as_deref(), &signer)?;
     let (lines, cycle) = (file.item_lines(), file.into_cycle(options.net)?);
-    let cycle = Cycle { ordered: !options.unordered, ..cycle };
+    let cycle = Cycle { ordered: !options.unordered, not_after: options.not_after, ..cycle };
     if let Some(folder) = &options.receipts {
         create_folder(folder, 0o777).map_err(|why| unwritable(folder, why))?;
     }
@@ -113,6 +125,16 @@ fn submit(options: &Options) -> Result<Report, Failure> {
         is_netted: options.net,
     };
     signer.online(async |open| settle(&telling, &open, cycle, lines).await)
+}
+
+/// A bare date is refused. It would be that day's start, and so would end the id.
+pub fn parse_cut_off(text: &str) -> Result<Timestamp, &'static str> {
+    let has_clock_time =
+        matches!(text.as_bytes().get("2027-01-04".len()), Some(b'T' | b't' | b' '));
+    match text.parse() {
+        Ok(Moment::Time(time)) if has_clock_time => Ok(time.0),
+        _ => Err("a cut-off is a time with its zone, such as 2027-01-04T18:45:00Z"),
+    }
 }
 
 /// How a cycle's answers are kept and told.
@@ -170,8 +192,17 @@ pub async fn settle(
         trades,
         items: settled.iter().map(|one| one.batch.item_count()).sum(),
         is_netted: telling.is_netted,
+        nettings: settled.chunk_by(were_joined).count(),
         unfinished: venue.unfinished().await.iter().map(u64::to_string).collect(),
     })
+}
+
+fn were_joined(one: &Settled, next: &Settled) -> bool {
+    let place = |it: &Settled| {
+        it.receipt().map(|it| (it.certified.header.height, it.result.first_position))
+    };
+    let Some((height, position)) = place(one) else { return false };
+    place(next) == Some((height, position + 1)) && next.batch.joins(&one.batch)
 }
 
 impl Report {
@@ -239,11 +270,11 @@ impl fmt::Display for Report {
             _ => 0,
         });
         let (all, committed, failed) = (self.items, committed.sum::<usize>(), self.failures.len());
-        let slices = self.batches.len();
-        if self.is_netted && slices > 1 {
+        let parts = self.nettings;
+        if self.is_netted && parts > 1 {
             writeln!(
                 f,
-                "The trades did not fit one net. Each of {slices} slices was netted by itself."
+                "The trades did not all commit together. Each of {parts} parts was netted by itself."
             )?;
         }
         let kind = if self.is_netted { "trades" } else { "transactions" };

@@ -17,7 +17,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use tidewater_types::{
-    Batch, CertifiedHeader, Digest, Epoch, HandOver, Height, Receipt, VenueId, Wire,
+    Batch, CertifiedHeader, Digest, Epoch, HandOver, Height, Receipt, Timestamp, VenueId, Wire,
 };
 
 use self::entry::Event;
@@ -105,6 +105,7 @@ struct Places {
     answered: Option<u64>,
     /// Where the latest receipt of `answered` is.
     latest: (Epoch, Height),
+    cut_off: Option<Timestamp>,
 }
 
 #[derive(Default)]
@@ -118,6 +119,10 @@ impl Index {
         match event {
             Event::Signed(_) => {
                 self.ids.insert(id, Places { signed: Some(offset), ..Places::default() });
+            }
+            &Event::SignedWithCutOff(_, cut_off) => {
+                let (signed, cut_off) = (Some(offset), Some(cut_off));
+                self.ids.insert(id, Places { signed, cut_off, ..Places::default() });
             }
             Event::Answered(_) => {
                 let places = self.ids.entry(id).or_default();
@@ -198,6 +203,23 @@ impl Journal {
     pub fn sign(&mut self, id: u64, batches: &[Batch]) -> Result<(), JournalError> {
         self.follow_path()?;
         self.append(id, Event::Signed(batches.iter().map(|it| it.bytes().clone()).collect()))
+    }
+
+    pub fn sign_with_cut_off(
+        &mut self,
+        id: u64,
+        batches: &[Batch],
+        cut_off: Timestamp,
+    ) -> Result<(), JournalError> {
+        self.follow_path()?;
+        self.file.upgrade();
+        let batches = batches.iter().map(|it| it.bytes().clone()).collect();
+        self.append(id, Event::SignedWithCutOff(batches, cut_off))
+    }
+
+    /// The cut-off with which `id` was last signed here.
+    pub fn cut_off(&self, id: u64) -> Option<Timestamp> {
+        self.index.ids.get(&id)?.cut_off
     }
 
     pub fn answer(&mut self, id: u64, takers: &[Taker]) -> Result<(), JournalError> {

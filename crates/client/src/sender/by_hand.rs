@@ -4,9 +4,9 @@
 
 use std::time::Duration;
 
-use tidewater_types::{Batch, Nonce, Time};
+use tidewater_types::{Batch, Nonce, Time, Timestamp};
 
-use super::{Course, Sender, later_by};
+use super::{Course, Sender};
 use crate::{Client, Cycle, Error, Settled};
 
 impl Sender {
@@ -27,19 +27,20 @@ impl Sender {
     /// that the client has seen. Call [`Client::latest_header`] once before you ask for one.
     pub fn sign_cycle(&self, cycle: Cycle, first_nonce: Nonce) -> Result<Vec<Batch>, Error> {
         let cycle = Cycle { first_nonce: Some(first_nonce), ..cycle };
-        let terms = self.terms(self.take_nonces(&cycle)?, self.deadline_by_own_clock());
+        let terms =
+            self.terms(self.take_nonces(&cycle)?, self.deadline_by_own_clock(cycle.not_after));
         cycle.cut()?.into_iter().map(|cut| self.sign(&cycle, terms, None, cut)).collect()
     }
 
     /// The same batch as [`Sender::sign_cycle`] would sign it now, for one that has expired or is
     /// of protocol 9. Its nonces stay, so at most one of the two commits.
     pub fn renew(&self, expired: &Batch) -> Result<Batch, Error> {
-        self.with_deadline(expired, self.deadline_by_own_clock())
+        self.with_deadline(expired, self.deadline_by_own_clock(None))
     }
 
-    fn deadline_by_own_clock(&self) -> Option<Time> {
+    fn deadline_by_own_clock(&self, not_after: Option<Timestamp>) -> Option<Time> {
         let now = Time { setbacks: self.client().verified_setbacks(), ms: self.client().clock() };
-        self.valid_for.map(|life| later_by(now, life))
+        self.deadline_at(now, not_after)
     }
 }
 

@@ -17,8 +17,9 @@ const SLICE_BYTES: usize = MAX_BATCH_BYTES - MOST_ENVELOPE_BYTES - 5;
 impl Cycle {
     /// A cycle that nets `trades`, each of which must be a `settle`.
     ///
-    /// Trades that do not fit one `net` go as **slices**, which run in order. Each slice must be
-    /// covered when it runs, so money that arrives in a later one is no help to it.
+    /// Trades that do not fit one `net` go as **slices**, which run in order. The ledger nets
+    /// together those that commit back to back in one height. Money that arrives in a later height
+    /// is no help to a slice.
     pub fn netting(trades: &[Instruction]) -> Result<Self, Error> {
         let (mut slices, mut encoded, mut bytes) = (Vec::<Net>::new(), Vec::new(), 0);
         for (index, trade) in trades.iter().enumerate() {

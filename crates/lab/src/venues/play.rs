@@ -45,6 +45,7 @@ pub async fn play(id: VenueId, venue: Sender, lines: Arc<[Played]>, clock: Clock
 
 fn cycle_of(line: &Line) -> Option<Cycle> {
     Some(Cycle {
+        not_after: None,
         transactions: line.transactions().ok().filter(|transactions| !transactions.is_empty())?,
         ordered: line.ordered,
         max_batch: line.max_batch,

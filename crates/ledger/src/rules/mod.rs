@@ -22,6 +22,7 @@ mod transfer;
 
 pub use amendment::amend;
 pub use movement::for_each_movement;
+pub(crate) use net::joined_nets;
 pub use net::net;
 pub use standing::Standing;
 pub(crate) use supply::change_supply;

@@ -178,7 +178,7 @@ impl Politics {
         let rng = &mut self.rng;
         let kind =
             *[None, Some(AssetKind::Currency), Some(AssetKind::Security)].choose(rng).unwrap();
-        match rng.random_range(0..21) {
+        match rng.random_range(0..18) {
             0 | 1 => Order::Seat(validator),
             2 => Order::Unseat(validator),
             3 => Order::Admit(VenueId(
@@ -193,8 +193,8 @@ impl Politics {
             }
             9 => Order::Version(state.charter.version + rng.random_range(0..3)),
             10 | 11 => Order::Suspend(venue),
-            12..=14 => Order::Resume(suspended.choose(rng).copied().unwrap_or(venue)),
-            18..=20 => Order::Administer(Administration {
+            12 | 13 => Order::Resume(suspended.choose(rng).copied().unwrap_or(venue)),
+            14 => Order::Administer(Administration {
                 venue: suspended.choose(rng).copied().unwrap_or(venue),
                 by: venue,
                 void_pledges: rng.random(),

@@ -137,6 +137,14 @@ impl World {
                 (0..count).map(|_| self.transaction(venue)).collect()
             };
             batches.push(cosigned(terms, &cosigners, &transactions));
+            // Further slices, most of which join the one before.
+            while is_net && self.rng.random_ratio(1, 3) {
+                terms.after = Some(terms.first_nonce).filter(|_| self.rng.random_ratio(7, 8));
+                let next = &mut self.next_nonces[usize::from(venue)];
+                terms.first_nonce = Nonce(std::mem::replace(next, *next + 1));
+                let cosigners = if self.rng.random_ratio(7, 8) { &cosigners[..] } else { &[] };
+                batches.push(cosigned(terms, cosigners, &[self.net(count.min(20)).into()]));
+            }
         }
         batches
     }

@@ -7,8 +7,9 @@ use super::*;
 const MOST: i128 = i64::MAX as i128;
 
 impl Model {
-    pub(super) fn net(&mut self, signers: &[VenueId], net: &Net) -> Outcome {
-        let trades: Vec<_> = net.trades().map(|trade| trade.postings).collect();
+    pub(super) fn net(&mut self, signers: &[VenueId], nets: &[&Net]) -> Vec<Outcome> {
+        let trades: Vec<_> =
+            nets.iter().flat_map(|net| net.trades()).map(|trade| trade.postings).collect();
         let refusals: Vec<_> = trades.iter().map(|one| self.allow(signers, one).err()).collect();
         let mut remaining: Vec<_> = (0..trades.len()).filter(|&n| refusals[n].is_none()).collect();
         let (mut tentative, posted) = loop {
@@ -41,8 +42,13 @@ impl Model {
             None if remaining.contains(&n) => Outcome::Ok,
             None => self.settle(signers, trades[n]).unwrap_or_else(Outcome::Failed),
         };
-        let trades = refusals.into_iter().enumerate().map(outcome).collect();
-        Outcome::Netted(Box::new(Netted { trades, draws }))
+        let mut all = Vec::from_iter(refusals.into_iter().enumerate().map(outcome));
+        let share = |net: &&Net| {
+            let trades = all.drain(..net.trade_count()).collect();
+            let draws = if all.is_empty() { draws.clone() } else { Vec::new() };
+            Outcome::Netted(Box::new(Netted { trades, draws }))
+        };
+        nets.iter().map(share).collect()
     }
 
     fn apply<'a>(

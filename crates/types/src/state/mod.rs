@@ -8,12 +8,14 @@ mod council;
 pub mod layout;
 mod nonces;
 mod orders;
+mod pages;
 mod proof;
 mod venue_set;
 
 pub use account::{Account, Capped, Meter, Metering, Pledge, Profile, ProfileRun, Restriction};
 pub use council::{AssetState, CouncilProof, CouncilState, Pending};
 pub use nonces::{UsedNonces, VenueState};
+pub use pages::{PageLeaves, PagesProof};
 pub use proof::{AccountLeaves, AccountProof, NonceProof, StateSummary};
 pub use venue_set::VenueSet;
 

@@ -21,6 +21,7 @@ from .errors import (
     NotCurrentError,
     NotHeldError,
     TidewaterError,
+    TooLateError,
     TooManyRunsError,
     UnansweredError,
     UsedBeforeError,
@@ -37,6 +38,7 @@ from .receipt import (
     Ok,
     Opened,
     Outcome,
+    Paid,
     Receipt,
     Result,
     RoomChanged,
@@ -44,7 +46,7 @@ from .receipt import (
     Swept,
 )
 from .sender import Sender
-from .state import Account, AccountRead, Asset, AssetRead, Capped, Cursor, Header, NonceRead
+from .state import Account, AccountRead, AccountsRead, Asset, AssetRead, Capped, Cursor, Header, NonceRead
 from .transactions import (
     AddRoom,
     Cap,
@@ -68,6 +70,7 @@ from .venue import Venue
 __all__ = [
     "Account",
     "AccountRead",
+    "AccountsRead",
     "AddRoom",
     "Answer",
     "Asset",
@@ -110,6 +113,7 @@ __all__ = [
     "Opened",
     "Other",
     "Outcome",
+    "Paid",
     "Part",
     "Pledge",
     "Receipt",
@@ -125,6 +129,7 @@ __all__ = [
     "Sweep",
     "Swept",
     "TidewaterError",
+    "TooLateError",
     "TooManyRunsError",
     "Transaction",
     "UnansweredError",

@@ -1,7 +1,7 @@
 """Submits and reads, verifying every answer and going elsewhere when one is missing or false."""
 
 import asyncio
-from collections.abc import AsyncIterator, Sequence
+from collections.abc import AsyncIterator, Iterable, Sequence
 from itertools import starmap
 from typing import Any, Self, TypeVar
 
@@ -11,7 +11,7 @@ from ._native import Genesis, Key
 from .batch import Batch
 from .log import Movement, Record
 from .receipt import Answer, Receipt
-from .state import AccountRead, AssetRead, Cursor, Header, NonceRead
+from .state import AccountRead, AccountsRead, AssetRead, Cursor, Header, NonceRead
 from .transactions import AT_ONCE
 
 T = TypeVar("T", bound=Record | tuple[Header, Any])
@@ -72,6 +72,10 @@ class Client:
 
     async def account(self, account: int, *, at_least: int | None = None) -> AccountRead:
         return await wait(self._native.account(account, at_least))
+
+    async def accounts(self, accounts: Iterable[int], *, at_least: int | None = None) -> AccountsRead:
+        """Many accounts at one height. They must lie in at most 64 pages of 1,024 consecutive numbers."""
+        return await wait(self._native.accounts(list(accounts), at_least))
 
     async def asset(self, asset: int, *, at_least: int | None = None) -> AssetRead:
         return await wait(self._native.asset(asset, at_least))

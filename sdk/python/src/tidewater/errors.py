@@ -53,6 +53,10 @@ class NonceTakenError(TidewaterError):
     answers: Sequence["Answer"] = ()
 
 
+class TooLateError(TidewaterError):
+    """The cycle's cut-off has passed, and the rest of its id is withdrawn. `Venue.paid` has what was paid."""
+
+
 class TooManyRunsError(TidewaterError):
     """The venue has too many gaps or half-paid cycles for one more. Close one, and repeat the id."""
 

@@ -6,6 +6,7 @@ error or crash, on any machine, the right thing to do is always the same: settle
 
 import os
 from collections.abc import Iterable, Mapping
+from datetime import datetime
 from typing import Self
 
 from . import _native
@@ -13,8 +14,16 @@ from ._calls import wait
 from .client import Client
 from .draft import Draft
 from .errors import InvalidError
-from .receipt import Answer, Netting, Receipt, receipts_of
+from .receipt import Answer, Netting, Paid, Receipt, receipts_of
 from .transactions import Given, gathered, gathered_in_turns
+
+
+def _ms(time: datetime | None) -> int | None:
+    if time is None:
+        return None
+    if not isinstance(time, datetime) or time.utcoffset() is None:
+        raise InvalidError("a cut-off is a datetime with a time zone")
+    return int(time.timestamp()) * 1000 + time.microsecond // 1000
 
 
 class Venue:
@@ -52,7 +61,12 @@ class Venue:
         self._native.close()
 
     async def settle(
-        self, cycle_id: int | str, transactions: Iterable[Given], *, ordered: bool = True
+        self,
+        cycle_id: int | str,
+        transactions: Iterable[Given],
+        *,
+        ordered: bool = True,
+        not_after: datetime | None = None,
     ) -> list[Receipt]:
         """Settles a cycle at most once for `cycle_id`, and returns a receipt for each batch.
 
@@ -60,18 +74,23 @@ class Venue:
         are not `ordered`, their batches may commit in any order. A repeated id gives the same receipts, and
         must have the same transactions as before. Three errors are final: `IdReusedError`,
         `UsedBeforeError`, and `NonceTakenError` if the id was withdrawn. After any other, repeat the id.
+
+        With `not_after` nothing commits later by the chain's clock. A late cycle is withdrawn, and raises
+        `TooLateError`, which is final too.
         """
         cycle = await gathered_in_turns(transactions)
-        return receipts_of(await wait(self._native.settle(cycle_id, cycle, bool(ordered))))
+        return receipts_of(await wait(self._native.settle(cycle_id, cycle, bool(ordered), _ms(not_after))))
 
-    async def net(self, cycle_id: int | str, trades: Iterable[Given]) -> Netting:
+    async def net(
+        self, cycle_id: int | str, trades: Iterable[Given], *, not_after: datetime | None = None
+    ) -> Netting:
         """Nets trades, each of which is a `Settle`, at most once for `cycle_id`, with the errors of `settle`.
 
-        Trades that do not fit one `Net` go as slices, which run in order, and each of which must be covered
-        when it runs. A trade that fails has moved nothing: to try it again, use a new id.
+        Trades that do not fit one `Net` go as slices, which run in order, and are netted together if they
+        commit together. A trade that fails has moved nothing: to try it again, use a new id.
         """
         cycle = await gathered_in_turns(trades)
-        return Netting(receipts_of(await wait(self._native.net(cycle_id, cycle))))
+        return Netting(receipts_of(await wait(self._native.net(cycle_id, cycle, _ms(not_after)))))
 
     async def resume(self, cycle_id: int | str) -> list[Receipt]:
         """The same for a cycle that is in the journal, for a caller who no longer has its transactions.
@@ -79,6 +98,10 @@ class Venue:
         A trade is concluded, and has no receipt if it has not committed.
         """
         return receipts_of(await wait(self._native.resume(cycle_id)))
+
+    async def paid(self, cycle_id: int | str) -> Paid:
+        """What has been paid under an id, by any machine. It signs nothing, and ends nothing."""
+        return await wait(self._native.paid(cycle_id))
 
     async def unfinished(self) -> list[int]:
         """The ids that this journal has begun and has no final answer for, oldest first."""

@@ -3,6 +3,7 @@
 //! The batch uses up each signer's id, so whatever fails, running the same command again mends it.
 
 pub mod review;
+mod totals;
 
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
@@ -58,6 +59,10 @@ impl SigningDesk {
 pub struct DraftOptions {
     /// The transactions, one a line. Put both sides of a trade in one `settle`.
     cycle: PathBuf,
+    /// A CSV file of your own names for accounts, such as IBANs, which the lines may then use. An
+    /// amount beside a name is in whole units, such as "98.50".
+    #[arg(long, value_name = "FILE")]
+    directory: Option<PathBuf>,
     /// A venue that must sign too, and its own id for the trade, such as 1:270104_00042. Give it once
     /// for each, up to 15.
     #[arg(long, value_name = "VENUE:ID", required = true)]
@@ -162,7 +167,8 @@ pub fn run(step: &Step) -> ExitCode {
 }
 
 fn draft(options: &DraftOptions) -> Result<Written, Failure> {
-    let (desk, transactions) = (&options.desk, CycleFile::read(&options.cycle)?.transactions);
+    let (desk, directory) = (&options.desk, options.directory.as_deref());
+    let transactions = CycleFile::read(&options.cycle, directory, &desk.load()?)?.transactions;
     let cosigners = options.cosigner.iter().map(|text| parse_cosigner(text));
     let mut cosigners = cosigners.collect::<Result<Vec<_>, _>>()?;
     cosigners.sort_unstable();

@@ -15,6 +15,7 @@ use tidewater_types::{
     AccountId, AssetId, Chain, Digest, Instruction, Posting, Signers, Trade, Transaction, VenueId,
 };
 
+use super::totals::{Total, totals};
 use crate::venue::assets::Assets;
 use crate::venue::words;
 
@@ -29,6 +30,7 @@ pub struct Review {
     deadline: Deadline,
     /// Those that the draft proves to be accounts.
     accounts: BTreeMap<AccountId, Described>,
+    totals: Vec<Total>,
     #[serde(skip)]
     signers: Signers,
     #[serde(skip)]
@@ -84,6 +86,8 @@ impl Review {
             draft.accounts(&chain)?.into_iter().filter(|(_, one)| one.meter_of.is_none());
         let accounts =
             accounts.map(|(id, one)| (id, Described { asset: one.asset, venue: one.venue }));
+        let accounts = BTreeMap::from_iter(accounts);
+        let describe = |id| accounts.get(&id).map(|one| (one.asset, one.venue));
         let mut assets = Assets::new(&chain);
         assets.learn_from_draft(draft)?;
         Ok(Self {
@@ -92,7 +96,8 @@ impl Review {
             batch: draft.batch().into(),
             unsigned: draft.unsigned(),
             deadline: Deadline::of(draft, &chain)?,
-            accounts: accounts.collect(),
+            totals: totals(draft.batch(), reader, describe),
+            accounts,
             signers,
             reader,
             assets,
@@ -151,6 +156,21 @@ impl Review {
         }
     }
 
+    fn total(&self, f: &mut fmt::Formatter<'_>, total: &Total) -> fmt::Result {
+        let Some(number) = total.asset else {
+            return writeln!(
+                f,
+                "YOU MAY PAY MORE than any total, from accounts that are not proved."
+            );
+        };
+        let [pay, get] = [total.pay, total.get].map(|sum| match self.assets.get(number) {
+            Some(asset) => asset.display(sum).to_string(),
+            None => format!("{sum} of the smallest unit of asset {number}"),
+        });
+        let more = if total.swept { " AND ALL THAT IS SWEPT" } else { "" };
+        writeln!(f, "In all YOU CAN PAY {pay}{more}, and get {get} if everything settles.")
+    }
+
     fn amount(&self, account: AccountId, amount: i64) -> String {
         words::amount(self.assets.of(account), amount)
     }
@@ -201,6 +221,7 @@ impl fmt::Display for Review {
             self.transaction(f, transaction)?;
         }
         writeln!(f)?;
+        self.totals.iter().try_for_each(|total| self.total(f, total))?;
         if trades.is_some() {
             writeln!(
                 f,

@@ -5,7 +5,7 @@
 use std::ops::{Index, IndexMut, Range};
 
 use foldhash::{HashMap, HashMapExt};
-use tidewater_types::{AccountId, AssetId, Draw, Posting, Signers};
+use tidewater_types::{AccountId, AssetId, Draw, Net, Posting, Signers};
 
 use crate::rules::Directory;
 use crate::rules::settle::find_credit_line;
@@ -75,12 +75,13 @@ pub(super) struct Cells {
 }
 
 impl Cells {
-    /// The cells that `postings` can reach, and a leg for each posting.
-    pub fn read(state: &State, signers: &Signers, postings: &[Posting]) -> (Self, Vec<Leg>) {
-        let (list, by_number) = (Vec::new(), HashMap::with_capacity(postings.len()));
+    /// The cells that `nets` can reach, and a leg for each posting.
+    pub fn read(state: &State, signers: &Signers, nets: &[&Net]) -> (Self, Vec<Leg>) {
+        let (list, by_number) = (Vec::new(), HashMap::with_capacity(nets[0].postings().len()));
         let mut found = Found { list, by_number };
-        let leg = |one: &Posting| Leg { delta: one.delta, cell: found.cell(one.account) };
-        let legs = Vec::from_iter(postings.iter().map(leg));
+        let mut leg = |one: &Posting| Leg { delta: one.delta, cell: found.cell(one.account) };
+        let mut legs = Vec::with_capacity(nets.iter().map(|net| net.postings().len()).sum());
+        nets.iter().for_each(|net| legs.extend(net.postings().iter().map(&mut leg)));
         let posted = found.list.len();
         for start in (0..posted).step_by(TOGETHER) {
             let some = start..posted.min(start + TOGETHER);

@@ -26,26 +26,36 @@ enum Fate {
     TakenOut,
 }
 
-/// Carries out `net`, of any size, in the five steps of `docs/ledger.md`.
+/// Carries out a `net` that no other joins.
 pub fn net(state: &mut State, signers: &Signers, net: &Net) -> Outcome {
-    let (mut cells, legs) = Cells::read(state, signers, net.postings());
+    joined_nets(state, signers, &[net]).pop().expect("each net has an outcome")
+}
+
+/// Carries out the trades of `nets` as one list, in the five steps of `docs/ledger.md`.
+pub(crate) fn joined_nets(state: &mut State, signers: &Signers, nets: &[&Net]) -> Vec<Outcome> {
+    let (mut cells, legs) = Cells::read(state, signers, nets);
     let mut rest = &legs[..];
     let split = |count| rest.split_off(..count).expect("each posting has its leg");
-    let trades = Vec::from_iter(net.trades().map(|trade| trade.postings.len()).map(split));
+    let trades = nets.iter().flat_map(|net| net.trades());
+    let trades = Vec::from_iter(trades.map(|trade| trade.postings.len()).map(split));
 
     let fate = |legs: &&[Leg]| admit(&cells, legs).map_or_else(Fate::Refused, |()| Fate::Remains);
     let mut fates = Vec::from_iter(trades.iter().map(fate));
     take_out_until_covered(&mut cells, &trades, &mut fates);
-    let draws = cover_needs(&mut cells);
+    let mut draws = cover_needs(&mut cells);
 
-    let outcomes = fates.into_iter().zip(trades).map(|(fate, legs)| match fate {
+    let mut outcomes = fates.into_iter().zip(trades).map(|(fate, legs)| match fate {
         Fate::Refused(failure) => Outcome::Failed(failure),
         Fate::Remains => Outcome::Ok,
         Fate::TakenOut => settle_alone(&mut cells, legs).unwrap_or_else(Outcome::Failed),
     });
-    let trades = outcomes.collect();
+    let netted = Vec::from_iter(nets.iter().zip(1..).map(|(net, nth)| {
+        let trades = outcomes.by_ref().take(net.trade_count()).collect();
+        let draws = if nth == nets.len() { std::mem::take(&mut draws) } else { Vec::new() };
+        Outcome::Netted(Box::new(Netted { trades, draws }))
+    }));
     cells.write(state);
-    Outcome::Netted(Box::new(Netted { trades, draws }))
+    netted
 }
 
 /// Step 1: the failures of a `settle` that depend on no balance.

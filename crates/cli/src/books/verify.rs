@@ -1,0 +1,119 @@
+//! `tidewater books verify`: holds a venue's balances in the books against the chain's state root.
+//!
+//! Validators prove only their latest height, which the books may not have reached. So the books'
+//! last balances are carried forward, through the verified log, to the height of each proof.
+
+use std::collections::BTreeMap;
+use std::fmt;
+use std::process::ExitCode;
+
+use serde::Serialize;
+use tidewater_books::Books;
+use tidewater_client::{Client, pages_of};
+use tidewater_types::state::PagesProof;
+use tidewater_types::{AccountId, Height, VenueId, amount};
+
+use super::Where;
+use crate::output::{Failure, Format};
+use crate::venue::{Caller, Genesis, with_client};
+
+#[derive(clap::Args)]
+pub struct Options {
+    /// The venue's number.
+    venue: u16,
+    #[command(flatten)]
+    books: Where,
+    #[command(flatten)]
+    genesis: Genesis,
+    #[command(flatten)]
+    caller: Caller,
+    #[command(flatten)]
+    format: Format,
+}
+
+#[derive(Serialize)]
+struct Report {
+    /// Where the books end.
+    height: Height,
+    accounts: usize,
+    differences: Vec<Difference>,
+}
+
+#[derive(Serialize)]
+struct Difference {
+    account: AccountId,
+    height: Height,
+    #[serde(with = "amount")]
+    books: i128,
+    /// Zero if the chain has no such account of this venue.
+    #[serde(with = "amount")]
+    chain: u64,
+}
+
+/// Fails if any balance differs.
+pub fn run(options: &Options) -> ExitCode {
+    let report = verify(options);
+    let differs = report.as_ref().is_ok_and(|report| !report.differences.is_empty());
+    let code = options.format.finish(report);
+    if differs { ExitCode::FAILURE } else { code }
+}
+
+fn verify(options: &Options) -> Result<Report, Failure> {
+    let (chain, venue) = (options.genesis.load()?, VenueId(options.venue));
+    let mut books = Books::open(&options.books.location)?;
+    books.check_chain(&chain)?;
+    let end = books.cut(books.end())?;
+    let balances = books.holdings(venue, end)?.into_iter();
+    let balances = balances.map(|one| (one.account, one.balance.into())).collect();
+    let identity = options.caller.identity(&chain)?;
+    with_client(chain, identity, async |client| compare(&client, venue, end.height, balances).await)
+}
+
+async fn compare(
+    client: &Client,
+    venue: VenueId,
+    end: Height,
+    mut balances: BTreeMap<AccountId, i128>,
+) -> Result<Report, Failure> {
+    let mut report = Report { height: end, accounts: balances.len(), differences: Vec::new() };
+    let (mut statement, mut height) = (client.statement(venue, end + 1), end);
+    for pages in pages_of(balances.keys()).chunks(PagesProof::MAX_PAGES) {
+        let mut proved = client.at_least(height).pages(pages).await?;
+        while height < proved.height() {
+            let page = statement.next().await?;
+            height = page.certified.header.height;
+            for movement in page.movements {
+                *balances.entry(movement.account).or_default() += movement.delta;
+            }
+        }
+        proved.value.retain(|_, one| one.venue == venue && one.meter_of.is_none());
+        // An account that the books lack must have been empty where they end.
+        proved.value.keys().for_each(|&account| _ = balances.entry(account).or_default());
+        for (&account, &books) in &balances {
+            let chain = proved.value.get(&account).map_or(0, |one| one.balance);
+            if books != i128::from(chain)
+                && pages.binary_search(&PagesProof::page_of(account)).is_ok()
+            {
+                report.differences.push(Difference { account, height, books, chain });
+            }
+        }
+    }
+    Ok(report)
+}
+
+impl fmt::Display for Report {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { height, accounts, differences } = self;
+        for Difference { account, height, books, chain } in differences {
+            writeln!(
+                f,
+                "account {account} at height {height}: {books} smallest units by the books, and {chain} on the chain"
+            )?;
+        }
+        write!(f, "The books end at height {height}, with {accounts} accounts. ")?;
+        match differences.len() {
+            0 => write!(f, "Every balance agrees with the chain (verified)."),
+            count => write!(f, "{count} DIFFER from the chain. Index into new books."),
+        }
+    }
+}

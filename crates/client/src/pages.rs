@@ -1,0 +1,36 @@
+//! Verified reads of many accounts at one height.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use tidewater_types::state::PagesProof;
+use tidewater_types::{Account, AccountId};
+
+use crate::{Error, Proved, Reads, Remote};
+
+impl Reads<'_> {
+    /// Those of `ids` that had been opened, all at one height. They must lie in at most 64 pages
+    /// of 1,024 consecutive numbers.
+    pub async fn accounts(
+        self,
+        ids: &BTreeSet<AccountId>,
+    ) -> Result<Proved<BTreeMap<AccountId, Account>>, Error> {
+        let mut read = self.pages(&pages_of(ids)).await?;
+        read.value.retain(|id, _| ids.contains(id));
+        Ok(read)
+    }
+
+    /// Every account of up to 64 pages, all at one height.
+    pub async fn pages(self, pages: &[u32]) -> Result<Proved<BTreeMap<AccountId, Account>>, Error> {
+        if !(1..=PagesProof::MAX_PAGES).contains(&pages.len()) {
+            return Err(Error::BadPages(pages.len()));
+        }
+        let read = |remote: Remote| async move { remote.pages(pages).await };
+        let Proved { value, certified } = self.client.ask(self.floor, read).await?;
+        Ok(Proved { value: value.into_iter().collect(), certified })
+    }
+}
+
+/// The pages that hold some accounts, in rising order.
+pub fn pages_of<'a>(ids: impl IntoIterator<Item = &'a AccountId>) -> Vec<u32> {
+    Vec::from_iter(BTreeSet::from_iter(ids.into_iter().copied().map(PagesProof::page_of)))
+}
