@@ -27,6 +27,8 @@ class Keeper:
     async def answer(self, number: int, path: str, body: bytes) -> tuple[int, bytes]:
         if path == "/health":
             return 200, b"{}"
+        if path.startswith("/v1/epochs") and not self._apis:
+            return 503, b""
         batches = batches_in(body) if path.startswith("/v1/batches") else []
         if batches and not self._passes(batches[0]):
             self._kept |= {batch.digest: batch for batch in batches}

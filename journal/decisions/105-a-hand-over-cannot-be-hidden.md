@@ -1,6 +1,6 @@
 # A client asks for hand-overs unless a header is fresh
 
-**State:** in force
+**State:** partly superseded by [118](118-a-lease-on-the-newest-epoch.md)
 **Area:** clients
 **Decision:** A header of the newest known epoch counts only if, in the last ten seconds, the client has seen a fresh header or asked every validator for hand-overs. Books that hold a given-up transaction are closed, and never rewound.
 **Cost:** An answer from the journal or from old history first waits for a quorum, or for 5 s at most. After a hand-over that gives up, an old receipt costs a walk over every header above it.

@@ -1,12 +1,14 @@
-//! The handlers that serve hand-overs, and the bare headers that anchor an ended epoch's heights.
+//! The handlers that serve hand-overs, confirm the newest epoch, and anchor an ended epoch's heights.
 
 use axum::response::Response;
 use serde::{Deserialize, Serialize};
 use tidewater_types::api::{Epochs, MAX_ANCESTORS};
-use tidewater_types::{Digest, Epoch, Height, Wire};
+use tidewater_types::{Digest, Epoch, Height, Paging, Wire};
 use utoipa::IntoParams;
 
 use super::extract::{Format, Path, Query, json_read};
+use super::history::weight_of_height;
+use super::limits::{CHECK_WEIGHT, SEEK_WEIGHT};
 use super::openapi::{Refusals, schema};
 use super::{Api, Refusal};
 
@@ -96,4 +98,79 @@ pub(super) async fn ancestors(
             .push(found.ok_or_else(|| Refusal::not_held(format_args!("height {height}")))?.header);
     }
     Ok(format.respond(&api.quota, headers).await)
+}
+
+#[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub(super) struct Challenge {
+    /// 32 random bytes, drawn for this round of questions.
+    #[param(value_type = String, pattern = "^[0-9a-fA-F]{64}$")]
+    challenge: Digest,
+    /// The digest of the newest hand-over that you have.
+    #[param(value_type = Option<String>, nullable = false, pattern = "^[0-9a-fA-F]{64}$")]
+    after: Option<Digest>,
+}
+
+/// Confirm the newest epoch
+///
+/// A quorum's signatures on one challenge show that their epoch had not ended when you drew it.
+#[utoipa::path(
+    get,
+    path = "/v1/epochs/confirmation",
+    tag = "venues",
+    params(Challenge),
+    responses(
+        (status = OK, description = "Any later hand-overs, and the signature", content(
+            (schema::Confirmation = "application/json"), (schema::Binary = "application/octet-stream"))),
+        Refusals,
+    ),
+)]
+pub(super) async fn confirmation(
+    api: Api,
+    Query(Challenge { challenge, after }): Query<Challenge>,
+    format: Format,
+) -> Response {
+    let (node, after) = (api.node.clone(), after.unwrap_or(api.node.chain().id()));
+    let sign = move || (node.confirm(after, challenge), CHECK_WEIGHT);
+    format.respond(&api.quota, api.quota.work(CHECK_WEIGHT, sign).await).await
+}
+
+/// Anchor a height of an ended epoch
+///
+/// Gives the digests of the page of 256 headers that has the height, and their path to the
+/// `history` of the epoch's last header. On a long chain only an archive has it.
+#[utoipa::path(
+    get,
+    path = "/v1/epochs/{epoch}/history/{height}",
+    tag = "venues",
+    params(
+        ("epoch" = u64, Path, maximum = 18_446_744_073_709_551_615u64),
+        ("height" = u64, Path, maximum = 18_446_744_073_709_551_615u64),
+    ),
+    responses(
+        (status = OK, description = "The page", content(
+            (schema::HistoryPage = "application/json"), (schema::Binary = "application/octet-stream"))),
+        Refusals,
+    ),
+)]
+pub(super) async fn history_page(
+    api: Api,
+    Path((epoch, height)): Path<(Epoch, Height)>,
+    format: Format,
+) -> Result<Response, Refusal> {
+    let not_held =
+        || Refusal::not_held(format_args!("a path from height {height} of epoch {epoch}"));
+    let (chain, store) = (api.node.chain(), api.node.store().clone());
+    let paging = chain.end_of(epoch).and_then(|base| Paging::of(chain, &base));
+    let (paging, number) =
+        paging.and_then(|it| Some((it, it.page_of(height)?))).ok_or_else(not_held)?;
+    let read = move || {
+        let Some(record) = store.height(height) else { return (None, SEEK_WEIGHT) };
+        let (page, heights_read) = store.history_page(paging, number);
+        let reading = heights_read as usize * (SEEK_WEIGHT + weight_of_height(&record) / 4);
+        (page, SEEK_WEIGHT + reading + paging.count() as usize * size_of::<Digest>())
+    };
+    let page = api.quota.work(usize::MAX, read).await.ok_or_else(not_held)?;
+    Ok(format.respond(&api.quota, page).await)
 }

@@ -9,7 +9,10 @@ use std::time::Duration;
 use bytes::Bytes;
 use tidewater_ledger::State;
 use tidewater_store::StoreReader;
-use tidewater_types::{Batch, Chain, Height, IncompatiblePeer, ValidatorId, VenueId, Verified};
+use tidewater_types::api::Confirmation;
+use tidewater_types::{
+    Batch, Chain, Digest, Height, IncompatiblePeer, SecretKey, ValidatorId, VenueId, Verified,
+};
 use tidewater_validator::{Execution, QueueFull, Refusal, Status, Witness};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
 
@@ -74,6 +77,7 @@ pub struct Handle(Arc<Inner>);
 struct Inner {
     chain: Arc<Chain>,
     id: ValidatorId,
+    key: SecretKey,
     store: StoreReader,
     recent: Recent,
     backend: Box<dyn Backend>,
@@ -87,6 +91,7 @@ impl Handle {
     pub fn new(
         chain: Arc<Chain>,
         id: ValidatorId,
+        key: SecretKey,
         store: StoreReader,
         recent: Recent,
         backend: impl Backend + 'static,
@@ -95,6 +100,7 @@ impl Handle {
         Self(Arc::new(Inner {
             chain,
             id,
+            key,
             store,
             recent,
             backend: Box::new(backend),
@@ -111,6 +117,11 @@ impl Handle {
     /// Which validator this is.
     pub fn id(&self) -> ValidatorId {
         self.0.id
+    }
+
+    /// Signs `challenge` in the newest known epoch, for a caller whose newest has the id `after`.
+    pub(crate) fn confirm(&self, after: Digest, challenge: Digest) -> Confirmation {
+        Confirmation::sign(&self.0.chain, &self.0.key, after, challenge)
     }
 
     /// The committed history. Its calls may read the disk.

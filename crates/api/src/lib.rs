@@ -70,6 +70,7 @@ pub fn routes(node: Handle, config: &NodeConfig, interface: Interface) -> Router
     let mut history = Router::new()
         .route("/v1/headers/{height}", get(log::header))
         .route("/v1/ancestors/{height}", get(epochs::ancestors))
+        .route("/v1/epochs/{epoch}/history/{height}", get(epochs::history_page))
         .route("/v1/checkpoints/latest", get(checkpoints::latest_checkpoint))
         .route("/v1/checkpoints/{height}/pieces/{index}", get(checkpoints::checkpoint_piece))
         .route("/v1/log", get(log::log));
@@ -88,6 +89,7 @@ pub fn routes(node: Handle, config: &NodeConfig, interface: Interface) -> Router
         .route("/v1/witness", post(witness::show))
         .route_layer(unforked.clone())
         .route("/v1/epochs", get(epochs::epochs).post(witness::show_hand_overs))
+        .route("/v1/epochs/confirmation", get(epochs::confirmation))
         .merge(history);
     let submissions = if node.chain().protocol().preview.parcels {
         let answers = post(coded::answers).route_layer(unforked.clone());

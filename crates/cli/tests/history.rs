@@ -13,7 +13,7 @@ use tempfile::TempDir;
 use tidewater_cli::testnet::{Fleet, Ports, Testnet, ready};
 use tidewater_client::{Client, Cycle, Fault, Options, Sender};
 use tidewater_node::{DelayProfile, NodeConfig};
-use tidewater_types::api::Code;
+use tidewater_types::api::{CONFIRMED_FOR, Code};
 use tidewater_types::{Instruction, Nonce, Protocol, ValidatorId, VenueId};
 
 const PROGRAM: &str = env!("CARGO_BIN_EXE_tidewater");
@@ -527,4 +527,25 @@ async fn an_archive_is_unhealthy_while_it_lacks_history_that_it_must_hold() {
     let command = network.testnet.node_command(Path::new(PROGRAM), OTHERS[0]);
     network.fleet.start(OTHERS[0], &command, &network.folder.path().join("log.txt")).unwrap();
     network.until_ready().await;
+}
+
+#[tokio::test]
+async fn validators_confirm_their_epoch_and_give_the_path_of_a_receipt_from_the_one_before() {
+    let mut network = Network::keeping(1000).await;
+    network.pay().await;
+    for _ in 0..3 {
+        network.venue.client().latest_header().await.unwrap();
+    }
+    network.fleet.kill(&[ARCHIVE]);
+    let stopped_at = std::time::Instant::now();
+    network.hand_over();
+    assert!(stopped_at.elapsed() > CONFIRMED_FOR, "a client may still rely on the ended epoch");
+    (0..4).for_each(|id| network.restart(ValidatorId(id), None));
+    network.until_ready().await;
+
+    assert_eq!(network.json("epochs")["current"], true);
+    assert_eq!(network.json("nonce 0 0 --save old.json")["receipt"].get("anchored"), None);
+    let saved = fs::read(network.folder.path().join("old.json")).unwrap();
+    assert!(serde_json::from_slice::<Value>(&saved).unwrap()["anchor"]["path"].is_object());
+    assert_eq!(network.json("verify old.json")["anchored"], true);
 }

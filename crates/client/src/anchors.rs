@@ -1,14 +1,15 @@
 //! Which headers are ancestors of a hand-over's base.
 //!
-//! An epoch that gave heights up may have forked below its base, and certified both sides. So its
-//! headers count only if the chain of `previous` leads to them from the base. The walk goes down
-//! once, a page at a time, and leaves marks from which any page can be fetched again.
+//! An ended epoch may have certified both sides of a fork, and its retired keys can sign more. So
+//! its headers count only if hashes lead to them from the base. An archive gives a path to the
+//! base's `history`. Without one, and in protocol 9, the client walks down the chain of `previous`.
+//! It does so once, a page at a time, and leaves marks from which any page can be fetched again.
 
 use std::collections::BTreeMap;
 use std::sync::{Mutex, MutexGuard};
 
 use tidewater_types::api::MAX_ANCESTORS;
-use tidewater_types::{Anchor, Digest, Epoch, Header, Height, ProofError};
+use tidewater_types::{Anchor, Digest, Epoch, Header, Height, HistoryPage, ProofError};
 
 /// After this many digests have been added, all but the marks are forgotten.
 const THINNED_AFTER: usize = 1 << 16;
@@ -24,6 +25,18 @@ struct Ancestors {
     added: usize,
     pages: u64,
     headers: BTreeMap<(Epoch, Height), Header>,
+    /// By their first heights.
+    history: BTreeMap<(Epoch, Height), HistoryPage>,
+}
+
+impl Ancestors {
+    fn thin(&mut self) {
+        if self.added > THINNED_AFTER {
+            self.digests.retain(|(_, height), _| height.0.is_multiple_of(MAX_ANCESTORS));
+            self.history.clear();
+            self.added = 0;
+        }
+    }
 }
 
 /// A header that is known to be a base, or an ancestor of one.
@@ -50,10 +63,7 @@ impl Anchors {
     /// Takes a page that is said to be `top` and the headers before it, going down.
     pub fn descend(&self, top: Ancestor, page: &[Header]) -> Result<(), ProofError> {
         let (mut ancestors, mut expected) = (self.lock(), top.digest);
-        if ancestors.added > THINNED_AFTER {
-            ancestors.digests.retain(|(_, height), _| height.0.is_multiple_of(MAX_ANCESTORS));
-            ancestors.added = 0;
-        }
+        ancestors.thin();
         for header in page {
             if header.digest() != expected {
                 return Err(ProofError::Mismatch("chain of headers"));
@@ -69,14 +79,30 @@ impl Anchors {
         Ok(())
     }
 
+    /// Takes a verified page of the `history` of the base of `epoch`, which begins at `first`.
+    pub fn add_page(&self, epoch: Epoch, first: Height, page: HistoryPage) {
+        let mut ancestors = self.lock();
+        ancestors.thin();
+        let places = (0..).map(|index| (epoch, first + index));
+        ancestors.digests.extend(places.zip(page.digests.iter().copied()));
+        ancestors.added += page.digests.len();
+        ancestors.history.insert((epoch, first), page);
+    }
+
     /// How many true pages it has taken.
     pub fn pages(&self) -> u64 {
         self.lock().pages
     }
 
-    /// The headers between `header` and `base`, if they have been walked and kept.
-    pub fn between(&self, header: &Header, base: &Header) -> Option<Anchor> {
-        let ancestors = self.lock();
+    /// What joins `header` to `base`: its path, or the headers between if they have been kept.
+    pub fn anchor(&self, header: &Header, base: &Header) -> Option<Anchor> {
+        let (epoch, ancestors) = (base.epoch(), self.lock());
+        let mut below = ancestors.history.range((epoch, Height(0))..=(epoch, header.height));
+        if let Some((&(_, first), page)) = below.next_back()
+            && header.height.since(first) < page.digests.len() as u64
+        {
+            return Some(Anchor::Path(page.path_of(header.height.since(first) as usize)));
+        }
         let kept = |height| ancestors.headers.get(&(base.epoch(), Height(height))).copied();
         (header.height.0 + 1..base.height.0).map(kept).collect::<Option<_>>().map(Anchor::Between)
     }

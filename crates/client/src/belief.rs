@@ -1,14 +1,15 @@
 //! The one gate through which a client believes a header, and fetching what that gate lacks.
 //!
 //! A header counts if its certificate is true in a known epoch, no hand-over has given it up, and
-//! either its epoch is [confirmed](crate::epochs) as the newest, or has ended. If heights of it were
-//! given up, the header must also be [anchored](crate::anchors).
+//! either it is [anchored](crate::anchors), or the newest epoch is [confirmed](crate::epochs) and
+//! shows that it needs no anchor.
 
 use std::sync::Arc;
 
-use tidewater_types::api::{Epochs, MAX_ANCESTORS};
+use tidewater_types::api::{Code, Confirmation, Epochs, MAX_ANCESTORS};
 use tidewater_types::{
-    CertifiedHeader, Epoch, Header, Height, ProofError, Receipt, SavedReceipt, Wire,
+    CertifiedHeader, Chain, Digest, Epoch, HandOver, Header, Height, HistoryPage, Paging,
+    ProofError, Receipt, SavedReceipt, ValidatorId, Wire,
 };
 
 use crate::anchors::Ancestor;
@@ -59,11 +60,22 @@ impl Client {
         }
     }
 
+    /// Whether a header that this client has just given is known to be of the chain's history.
+    ///
+    /// It is false if fewer than a quorum have confirmed its epoch, unless that is the one that the
+    /// chain [trusts](Chain::trust). A hand-over may then be hidden from the client.
+    pub fn is_anchored(&self, header: &Header) -> bool {
+        let is_current = self.following().is_confirmed() || self.chain().latest().is_trusted();
+        let stands =
+            self.chain().place(header).is_ok() && matches!(self.unwalked(header), Ok(None));
+        stands && (is_current || self.chain().anchor_needed(header).is_some())
+    }
+
     /// A receipt that this client has verified, with all that anyone else needs but the genesis.
     pub fn to_saved(&self, receipt: &Receipt) -> SavedReceipt {
         let (header, chain) = (&receipt.certified.header, self.chain());
         let anchor =
-            chain.anchor_needed(header).and_then(|base| self.anchors().between(header, &base));
+            chain.anchor_needed(header).and_then(|base| self.anchors().anchor(header, &base));
         SavedReceipt { receipt: receipt.clone(), hand_overs: chain.hand_overs(), anchor }
     }
 
@@ -74,15 +86,12 @@ impl Client {
         if let Some(&epoch) = self.following().rival.get() {
             return Err(ProofError::RivalHandOver(epoch));
         }
-        self.certificates().verify(self.chain(), certified)?;
-        if self.chain().end_of(certified.header.epoch()).is_none() {
-            self.following().note(&certified.header);
-        }
-        Ok(())
+        self.certificates().verify(self.chain(), certified)
     }
 
-    pub(crate) fn needs_canvass(&self, header: &Header) -> bool {
-        self.following().is_in_doubt() && self.chain().end_of(header.epoch()).is_none()
+    fn needs_canvass(&self, header: &Header) -> bool {
+        // A hand-over that is still unknown may have retired a key of an ended epoch too.
+        self.following().is_in_doubt() && self.chain().anchor_needed(header).is_none()
     }
 
     /// Where the walk down to `header` has got to, if it needs one that has not reached it.
@@ -105,7 +114,34 @@ impl Remote {
         let chain = self.client().chain();
         let path = format!("{EPOCHS}?after={}", chain.latest().epoch_id());
         let Epochs { hand_overs } = Wire::decode(&self.get(&path, MAX_LONG_BYTES).await?)?;
-        let followed = chain.follow_all(&hand_overs);
+        self.follow(&hand_overs)
+    }
+
+    /// The same, and succeeds only if it signs `challenge` in the epoch of `chain`, as `seat`.
+    pub(crate) async fn confirm(
+        &self,
+        chain: &Chain,
+        seat: ValidatorId,
+        challenge: Digest,
+    ) -> Result<(), Fault> {
+        let path =
+            format!("{EPOCHS}/confirmation?after={}&challenge={challenge}", chain.epoch_id());
+        let answer = match self.get(&path, MAX_LONG_BYTES).await {
+            // A validator of protocol 9 has no such route, and knows no hand-over.
+            Err(fault) if fault.code() == Some(Code::UnknownPath) && chain.is_protocol_9() => {
+                return Ok(());
+            }
+            answer => Confirmation::decode(&answer?)?,
+        };
+        self.follow(&answer.hand_overs)?;
+        let confirms = answer.confirms(chain, seat, challenge);
+        Ok(confirms
+            .then_some(())
+            .ok_or(ProofError::Irrelevant("does not confirm the newest epoch"))?)
+    }
+
+    fn follow(&self, hand_overs: &[Arc<HandOver>]) -> Result<(), Fault> {
+        let followed = self.client().chain().follow_all(hand_overs);
         if let Err(ProofError::RivalHandOver(epoch)) = followed {
             self.client().following().rival.get_or_init(|| epoch);
         }
@@ -145,9 +181,24 @@ impl Remote {
         .await
     }
 
-    /// Takes the walk one page nearer to `header`.
+    /// Fetches the digest at the height of `header`, with its path to the end of its epoch.
+    async fn leap_to(&self, header: &Header) -> Option<()> {
+        let (client, epoch, height) = (self.client(), header.epoch(), header.height);
+        let paging = Paging::of(client.chain(), &client.chain().end_of(epoch)?)?;
+        let number = paging.page_of(height)?;
+        let answer = self.get(&format!("{EPOCHS}/{epoch}/history/{height}"), MAX_SHORT_BYTES).await;
+        let page = HistoryPage::decode(&answer.ok()?).ok()?;
+        paging.verify(number, &page).ok()?;
+        client.anchors().add_page(epoch, Height(paging.heights(number).start), page);
+        Some(())
+    }
+
+    /// Anchors `header` by a path if this validator has one, or else walks one page nearer to it.
     async fn descend_to(&self, header: &Header) -> Result<(), Fault> {
         let Ok(Some(top)) = self.client().unwalked(header) else { return Ok(()) };
+        if self.leap_to(header).await.is_some() {
+            return Ok(());
+        }
         let count = top.height.since(header.height).min(MAX_ANCESTORS);
         let path = format!("/v1/ancestors/{}?limit={count}", top.height);
         let page = Vec::<Header>::decode(&self.get(&path, MAX_SHORT_BYTES).await?)?;

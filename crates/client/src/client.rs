@@ -17,9 +17,9 @@ use tokio::time::{Instant, sleep_until};
 use crate::anchors::Anchors;
 use crate::certificates::Certificates;
 use crate::denials::{Denials, WAIT_FOR_THE_REST};
-use crate::epochs::Following;
+use crate::epochs::{Following, keep_confirming};
 use crate::link::Link;
-use crate::restarts::Restarts;
+use crate::remote::GRACE;
 use crate::routing::{Order, Ranking};
 use crate::uploader::Uploader;
 use crate::window::Window;
@@ -79,19 +79,18 @@ impl Client {
     pub async fn survey(&self) {
         self.following().begin_canvassing();
         survey::start(self).await;
+        tokio::spawn(keep_confirming(Arc::downgrade(&self.0)));
     }
 
     /// A client that measures nothing and dials only when asked: for one who names each
     /// [`Client::validator`] itself, as a monitor does. It learns only of the hand-overs that
     /// those validators show it, unless it is asked to [follow epochs](Client::follow_epochs).
     pub fn unsurveyed(chain: Arc<Chain>, options: Options) -> Result<Self, Error> {
-        let restarts = Arc::new(Restarts::new(chain.committee()));
         let link = |id: ValidatorId| {
             let url = &chain.genesis().validators[id.index()].api;
             let one_way = options.delays.get(id.index()).copied().unwrap_or_default();
             let outages = options.outages.get(id.index()).cloned();
             Link::new(chain.clone(), id, Distance { one_way, packets: options.packets }, outages)
-                .map(|link| link.telling(restarts.clone()))
                 .ok_or_else(|| Error::BadUrl(id, url.clone()))
         };
         let links: Vec<_> = chain.committee().members().map(link).collect::<Result<_, _>>()?;
@@ -107,7 +106,7 @@ impl Client {
             uploader: OnceLock::new(),
             certificates: Certificates::default(),
             witnesses: Witnesses::default(),
-            following: Following::new(restarts),
+            following: Following::default(),
             anchors: Anchors::default(),
             verified: Mutex::default(),
             raised_height: AtomicU64::new(0),
@@ -243,7 +242,7 @@ impl Client {
         let mut next_at = started;
         let (mut deadline, mut is_pruned) = (started + self.options().read_timeout, false);
         let (order, mut pages) = (self.order().validators, self.anchors().pages());
-        let mut last = (order[0], Fault::TimedOut);
+        let (mut last, mut may_extend) = ((order[0], Fault::TimedOut), true);
         let (mut asked, mut denials) = (0, Denials::default());
         let (mut pending, mut answers) = (FuturesUnordered::new(), BTreeMap::new());
         while answers.len() < enough {
@@ -275,7 +274,6 @@ impl Client {
                     };
                     self.ranking().failed(id, &fault, Instant::now());
                     self.check_unforked()?;
-                    self.doubt_epoch();
                     denials.note(id, &fault);
                     match denials.check(self.chain().committee()) {
                         Err(Error::NotHeld) if asked >= order.len() => {
@@ -294,6 +292,11 @@ impl Client {
                     if pages < self.anchors().pages() {
                         pages = self.anchors().pages();
                         deadline = Instant::now() + self.options().read_timeout;
+                        continue;
+                    }
+                    // An archive's answer may be here, and wait only for a canvass.
+                    if is_pruned && may_extend && self.following().is_in_doubt() {
+                        (deadline, may_extend) = (Instant::now() + GRACE, false);
                         continue;
                     }
                     let unanswered = Error::Unanswered { validator: last.0, fault: last.1 };

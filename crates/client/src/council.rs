@@ -19,7 +19,7 @@ impl Reads<'_> {
     pub async fn council_read(self) -> Result<CouncilRead, Error> {
         if !self.client.chain().has_council() {
             // A hand-over may have founded one.
-            self.client.follow_epochs().await?;
+            _ = self.client.ask_for_hand_overs().await;
         }
         if !self.client.chain().has_council() {
             return Err(Error::NoCouncil);

@@ -11,7 +11,7 @@ use futures_util::future::BoxFuture;
 use futures_util::stream::FuturesUnordered;
 use futures_util::{FutureExt, StreamExt};
 use tidewater_types::api::{Answer, ApiError, Awaited, Code, Progress, Reply};
-use tidewater_types::{Batch, DropReason, Proof, ValidatorId, ValidatorSet, VenueId};
+use tidewater_types::{Batch, DropReason, ValidatorId, ValidatorSet, VenueId};
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep_until};
 
@@ -266,8 +266,7 @@ impl Delivery<'_> {
     ) -> Result<(), Fault> {
         let batch = &self.batches[place];
         let verdict = (self.client.verify(answer.certified_mut()))
-            .and_then(|()| answer.check_formats(self.client.chain()))
-            .and_then(|()| answer.verify_path(batch));
+            .and_then(|()| answer.verify_under_header(self.client.chain(), batch));
         self.client.observe(Observation::Answered { validator, batch, answer: &answer, verdict });
         verdict?;
         if let Some(uploader) = self.client.0.uploader.get() {

@@ -1,98 +1,112 @@
-//! Learning of hand-overs, so that nothing which they gave up is believed.
+//! A lease on the newest epoch, so that no hand-over can be hidden.
 //!
-//! A validator that shows a header of an unknown epoch must also show its hand-over, so inventing
-//! one costs only the liar's own answer. Hiding one is the harder case: a given-up header is truly
-//! signed. So a header of the newest known epoch counts only while that epoch is *confirmed*, by
-//! either of two things, each of which lasts for [`CONFIRMED_FOR_MS`], or until validators
-//! [restart](Restarts):
+//! A header proves nothing about its own epoch: one that was given up is truly signed, and retired
+//! keys can sign a fresh one. So a header that rests on signatures waits for a *canvass*, which
+//! asks every validator to sign a random challenge in its newest epoch.
 //!
-//! - A header that was stamped just now. A quorum was still running its epoch, so no quorum had
-//!   sealed its folders. This is the usual case, and costs nothing.
-//! - A canvass, which asks every validator for later hand-overs. It ends once a quorum has answered,
-//!   since that holds an honest signer of any hand-over, or else once all have answered or failed.
+//! A quorum's signatures include an honest signer's of any hand-over, and give a lease for
+//! [`CONFIRMED_FOR`]. A hand-over that gives heights up waits that out. The lease is renewed in the
+//! background at half its life, so a running client never waits for it.
+//!
+//! A canvass that finds no quorum lets answers through as [unanchored](Client::is_anchored), for
+//! as long again as it took. A venue that reaches few validators can so still work.
 
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::sync::{Arc, OnceLock};
+use std::sync::{Mutex, MutexGuard, OnceLock, Weak};
+use std::time::{Duration, SystemTime};
 
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
-use tidewater_types::api::Code;
-use tidewater_types::{Epoch, Header, Timestamp};
-use tokio::sync::{Mutex, watch};
+use tidewater_types::api::CONFIRMED_FOR;
+use tidewater_types::{Chain, Digest, Epoch};
+use tokio::time::{Instant, sleep};
 
+use crate::client::Shared;
 use crate::denials::Denials;
-use crate::restarts::Restarts;
-use crate::sender::now;
 use crate::{Client, Error};
 
-/// Operators stop the venues this long before they stop the validators for a hand-over.
-const CONFIRMED_FOR_MS: u64 = 10_000;
-/// A header that is further ahead of this machine's clock may have been stamped at any time.
-const CLOCK_SLACK_MS: u64 = 2000;
+/// While every dial is refused at once, the background canvass begins no more often than this.
+const LEAST_INTERVAL: Duration = Duration::from_secs(1);
 
+#[derive(Default)]
 pub(crate) struct Following {
-    started: Timestamp,
-    restarts: Arc<Restarts>,
-    /// When the newest known epoch was last shown to be the newest that there is.
-    confirmed_at: watch::Sender<Timestamp>,
+    leases: Mutex<Leases>,
     /// False for a client that talks only to the validators that its caller names.
     canvasses: AtomicBool,
-    canvassing: Mutex<()>,
+    canvassing: tokio::sync::Mutex<()>,
     /// The epoch that two truly signed hand-overs both begin. That is final.
     pub rival: OnceLock<Epoch>,
 }
 
-impl Following {
-    pub fn new(restarts: Arc<Restarts>) -> Self {
-        Self {
-            started: now(),
-            restarts,
-            confirmed_at: watch::Sender::default(),
-            canvasses: AtomicBool::new(false),
-            canvassing: Mutex::default(),
-            rival: OnceLock::new(),
-        }
+#[derive(Default)]
+struct Leases {
+    /// That of the last canvass which a quorum signed.
+    confirmed: Option<Lease>,
+    /// That of the last canvass, however it ended.
+    last: Option<Lease>,
+}
+
+#[derive(Clone, Copy)]
+struct Lease {
+    /// When the challenge was drawn. The first clock stops while the machine sleeps, and the second
+    /// can be set back, so either ends the lease.
+    drawn: (Instant, SystemTime),
+    life: Duration,
+}
+
+impl Lease {
+    fn age(self) -> Duration {
+        self.drawn.0.elapsed().max(self.drawn.1.elapsed().unwrap_or_default())
     }
 
+    fn holds(self) -> bool {
+        self.age() < self.life
+    }
+}
+
+impl Following {
     pub fn begin_canvassing(&self) {
         self.canvasses.store(true, Relaxed);
     }
 
-    /// Notes a verified header of the newest known epoch.
-    pub fn note(&self, header: &Header) {
-        if self.is_recent(header.timestamp) {
-            self.confirmed_at.send_if_modified(|at| {
-                let is_later = header.timestamp > *at;
-                *at = header.timestamp.max(*at);
-                is_later
-            });
-        }
-    }
-
     /// Whether a canvass must come before a header of the newest known epoch is believed.
     pub fn is_in_doubt(&self) -> bool {
-        self.canvasses.load(Relaxed) && !self.is_confirmed()
+        self.canvasses.load(Relaxed) && !self.has_asked()
     }
 
-    fn is_confirmed(&self) -> bool {
-        self.is_recent(*self.confirmed_at.borrow())
+    pub fn is_confirmed(&self) -> bool {
+        self.leases().confirmed.is_some_and(Lease::holds)
     }
 
-    fn is_recent(&self, time: Timestamp) -> bool {
-        let now = now();
-        time >= self.started.max(self.restarts.latest()).min(now)
-            && now.since(time) <= CONFIRMED_FOR_MS
-            && time.since(now) <= CLOCK_SLACK_MS
+    fn has_asked(&self) -> bool {
+        self.is_confirmed() || self.leases().last.is_some_and(Lease::holds)
+    }
+
+    fn until_renewal(&self) -> Duration {
+        let left = |last: Lease| (last.life / 2).max(LEAST_INTERVAL).saturating_sub(last.age());
+        self.leases().last.map(left).unwrap_or_default()
+    }
+
+    fn leases(&self) -> MutexGuard<'_, Leases> {
+        self.leases.lock().expect("no panic under the lock")
+    }
+}
+
+/// Renews the lease until the client is dropped.
+pub(crate) async fn keep_confirming(client: Weak<Shared>) {
+    while let Some(client) = client.upgrade().map(Client) {
+        client.canvass_if(|following| following.until_renewal().is_zero()).await;
+        let pause = client.following().until_renewal();
+        drop(client);
+        sleep(pause).await;
     }
 }
 
 impl Client {
-    /// Makes sure that [`Client::chain`] has every hand-over, asking the validators unless that was
-    /// shown in the last ten seconds. Every call that needs it does this by itself.
+    /// Makes sure that [`Client::chain`] has every hand-over that is over ten seconds old, and every
+    /// one that gave heights up. Every call that needs it does this by itself.
     ///
-    /// Validators that cannot be reached are not an error. So a client that reaches none of the
-    /// honest ones may miss a hand-over, unless [`Chain::trust`](tidewater_types::Chain::trust)
-    /// names it.
+    /// Validators that cannot be reached are not an error: see [`Client::is_anchored`].
     pub async fn follow_epochs(&self) -> Result<(), Error> {
         self.confirm_epoch().await;
         self.check_unrivalled()?;
@@ -105,54 +119,64 @@ impl Client {
 
     /// The canvass has a task of its own, so a caller that is often dropped still sees its end.
     pub(crate) async fn confirm_epoch(&self) {
-        if !self.following().is_confirmed() {
-            _ = tokio::spawn(self.clone().canvass()).await;
+        if !self.following().has_asked() {
+            let client = self.clone();
+            _ = tokio::spawn(async move { client.canvass_if(|it| !it.has_asked()).await }).await;
         }
     }
 
-    /// Starts a canvass if one is due, for one who may be waiting for a height that was given up.
-    pub(crate) fn doubt_epoch(&self) {
-        if self.following().is_in_doubt() && self.following().canvassing.try_lock().is_ok() {
-            tokio::spawn(self.clone().canvass());
+    /// Those who need a canvass together share one.
+    async fn canvass_if(&self, is_due: fn(&Following) -> bool) {
+        let _alone = self.following().canvassing.lock().await;
+        if is_due(self.following()) {
+            _ = self.ask_for_hand_overs().await;
         }
     }
 
-    async fn canvass(self) {
-        let following = self.following();
-        let _alone = following.canvassing.lock().await;
-        let mut confirmed_at = following.confirmed_at.subscribe();
-        let fresh_header = async { _ = confirmed_at.wait_for(|&at| following.is_recent(at)).await };
-        tokio::select! {
-            biased;
-            () = fresh_header => {}
-            _ = self.ask_for_hand_overs() => {
-                following.confirmed_at.send_replace(now());
-            }
-        }
-    }
-
-    /// Asks every validator for hand-overs, and returns how many answered, up to a quorum. It fails
-    /// if none did.
+    /// Asks every validator for hand-overs now, and returns how many have confirmed the newest
+    /// epoch, up to a quorum. It fails if none has.
     pub async fn ask_for_hand_overs(&self) -> Result<usize, Error> {
-        let committee = self.chain().committee();
-        let ask = |id| async move { (id, self.validator(id).follow_epochs().await) };
+        loop {
+            let (chain, drawn) = (self.chain().latest(), (Instant::now(), SystemTime::now()));
+            let signers = self.count_confirmations(&chain).await;
+            if chain.end_of(chain.epoch()).is_some() {
+                continue;
+            }
+            let mut leases = self.following().leases();
+            if signers.as_ref().is_ok_and(|&signers| signers >= chain.committee().quorum()) {
+                leases.confirmed = Some(Lease { drawn, life: CONFIRMED_FOR });
+                leases.last = leases.confirmed;
+            } else {
+                let life = CONFIRMED_FOR.min(2 * drawn.0.elapsed());
+                leases.last = Some(Lease { drawn, life });
+            }
+            return signers;
+        }
+    }
+
+    /// Asks the committee of one epoch. It stops early if that epoch is shown to have ended.
+    async fn count_confirmations(&self, chain: &Chain) -> Result<usize, Error> {
+        let (committee, challenge) = (chain.committee(), Digest(rand::random()));
+        let ask = |id| async move { (id, self.validator(id).confirm(chain, id, challenge).await) };
         let mut asked = FuturesUnordered::from_iter(committee.members().map(ask));
-        let (mut answers, mut denials, mut failure) = (0, Denials::default(), None);
+        let (mut signers, mut denials, mut failure) = (0, Denials::default(), None);
         // The trusted hand-over may be one that most validators have a rival of.
-        while (answers < committee.quorum() || self.chain().awaited().is_some())
+        while (signers < committee.quorum() || chain.awaited().is_some())
+            && chain.end_of(chain.epoch()).is_none()
             && let Some((validator, answer)) = asked.next().await
         {
             match answer {
-                // A validator of protocol 9 has no such route, and knows no hand-over.
-                Err(fault) if fault.code() != Some(Code::UnknownPath) => {
+                Ok(()) => signers += 1,
+                Err(fault) => {
                     denials.note(validator, &fault);
                     failure = Some(Error::Unanswered { validator, fault });
                 }
-                _ => answers += 1,
             }
         }
         self.check_unrivalled()?;
-        denials.check(committee)?;
-        failure.filter(|_| answers == 0).map_or(Ok(answers), Err)
+        if let Err(refused @ Error::NotAdmitted(_)) = denials.check(committee) {
+            return Err(refused);
+        }
+        failure.filter(|_| signers == 0).map_or(Ok(signers), Err)
     }
 }

@@ -55,7 +55,6 @@ mod present;
 mod reads;
 mod relay;
 mod remote;
-mod restarts;
 pub mod routing;
 mod sender;
 mod statement;

@@ -169,6 +169,10 @@ pub fn make_receipt<'py>(py: Python<'py>, saved: &SavedReceipt, anchored: bool) 
     make(py, "Receipt", (header, result, &saved.encode()[..], anchored))
 }
 
+fn receipt_from<'py>(py: Python<'py>, receipt: &Receipt, client: &Client) -> Object<'py> {
+    make_receipt(py, &client.to_saved(receipt), client.is_anchored(&receipt.certified.header))
+}
+
 impl ToPython for NonceRead {
     fn to_python<'py>(&self, py: Python<'py>) -> Object<'py> {
         let (leaf, open) = (&self.proof.leaf, PyDict::new(py));
@@ -181,7 +185,7 @@ impl ToPython for NonceRead {
 }
 
 fn make_answer<'py>(py: Python<'py>, answer: &Answer, client: &Client) -> Object<'py> {
-    let verified = |receipt| make_receipt(py, &client.to_saved(receipt), true);
+    let verified = |receipt| receipt_from(py, receipt, client);
     match answer {
         Answer::Committed(receipt) => verified(receipt),
         Answer::Superseded(receipt) => make(py, "Superseded", (verified(receipt)?,)),
@@ -192,7 +196,7 @@ fn make_answer<'py>(py: Python<'py>, answer: &Answer, client: &Client) -> Object
 impl ToPython for Verified<Lookup> {
     fn to_python<'py>(&self, py: Python<'py>) -> Object<'py> {
         match &self.0 {
-            Lookup::Committed(receipt) => make_receipt(py, &self.1.to_saved(receipt), true),
+            Lookup::Committed(receipt) => receipt_from(py, receipt, &self.1),
             Lookup::Unused(read) => read.to_python(py),
         }
     }

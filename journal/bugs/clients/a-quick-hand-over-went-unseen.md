@@ -14,10 +14,8 @@ A client trusted its epoch for ten seconds after confirming it. That rested on t
 
 ## The mend
 
-That trust also ends when the connections of `f + 1` validators change. Counting one connection would have let a liar force a canvass before every answer.
-
-A client whose canvass reached nobody still trusts its journal until it has connected again, or for ten seconds. That is the [stated limit](../../../docs/following.md) for one that reaches no honest validator.
+At first that trust also ended when the connections of `f + 1` validators changed. It is now [a lease](../../decisions/118-a-lease-on-the-newest-epoch.md), which the hand-over's signers wait out.
 
 ## The test
 
-`a_venue_that_has_just_confirmed_its_epoch_asks_again_when_the_validators_restart` in `crates/cli/tests/following/client.rs`.
+`a_venue_gives_no_given_up_receipt_once_the_signers_have_waited` in `crates/cli/tests/following/leases.rs`.

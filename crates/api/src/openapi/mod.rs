@@ -35,6 +35,8 @@ use super::{Api, checkpoints, log, operator, reads, submit, witness};
         reads::latest_header,
         log::header,
         crate::epochs::epochs,
+        crate::epochs::confirmation,
+        crate::epochs::history_page,
         crate::epochs::ancestors,
         log::log,
         checkpoints::latest_checkpoint,

@@ -18,6 +18,7 @@ use super::draft::Terms;
 use super::files::PLAN;
 use super::home::{Expected, Home};
 use super::review::Review;
+use super::sign::outwait_leases;
 use crate::output::{Failure, Format};
 use crate::venue::unwritable;
 
@@ -59,6 +60,7 @@ pub fn run(options: &Options) -> Result<Migrated, Failure> {
         for home in &homes {
             home.seat.sign(&mut proposal).map_err(|why| of_an_earlier_run(why, path))?;
         }
+        outwait_leases(&proposal);
         PLAN.save(path, || Ok(&proposal))?;
     }
     let mut validators = Vec::new();

@@ -6,6 +6,7 @@ use std::path::PathBuf;
 use serde::Serialize;
 use tidewater_hand_over::Proposal;
 use tidewater_settings::KeyFile;
+use tidewater_types::api::CONFIRMED_FOR;
 use tidewater_types::{Digest, Height, ValidatorId};
 
 use super::files::PLAN;
@@ -56,6 +57,7 @@ pub fn run(options: &Options) -> Result<Signed, Failure> {
         if let Some(config) = &options.config {
             let home = Home::open(config, &Expected { genesis: options.known.genesis.clone() })?;
             signed.given_up_height = home.seat.sign(&mut proposal)?;
+            outwait_leases(&proposal);
             signed.validator = Some(home.validator());
         } else if let Some(key) = &options.key {
             let chain = options.known.load()?;
@@ -64,6 +66,14 @@ pub fn run(options: &Options) -> Result<Signed, Failure> {
         Ok(proposal)
     })?;
     Ok(signed)
+}
+
+/// Keeps signatures that give heights up from being saved while any client may still rely on a
+/// signer's last confirmation of the epoch. The tenth on top allows for clocks that run apart.
+pub fn outwait_leases(proposal: &Proposal) {
+    if proposal.plan().gives_up {
+        std::thread::sleep(CONFIRMED_FOR + CONFIRMED_FOR / 10);
+    }
 }
 
 impl fmt::Display for Signed {

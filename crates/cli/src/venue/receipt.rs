@@ -77,6 +77,9 @@ pub struct Summary {
     height: Height,
     pub timestamp: Timestamp,
     signatures: usize,
+    /// Present only if a client gave it, and [`Client::is_anchored`] is false.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    anchored: Option<bool>,
     #[serde(flatten)]
     pub result: BatchResult,
     #[serde(skip)]
@@ -129,11 +132,18 @@ impl Summary {
             height: receipt.certified.header.height,
             timestamp: receipt.certified.header.timestamp,
             signatures: receipt.certified.certificate.signatures.len(),
+            anchored: None,
             result: receipt.result.clone(),
             assets: Assets::new(chain),
             batch: batch.cloned(),
             lines: Vec::new(),
         }
+    }
+
+    /// That of a receipt which `client` has just given.
+    pub fn given_by(client: &Client, receipt: &Receipt, batch: Option<&Batch>) -> Self {
+        let anchored = (!client.is_anchored(&receipt.certified.header)).then_some(false);
+        Self { anchored, ..Self::new(client.chain(), receipt, batch) }
     }
 
     fn is_net(&self) -> bool {
@@ -219,6 +229,9 @@ impl Summary {
 impl fmt::Display for Summary {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         self.heading(f)?;
+        if self.anchored == Some(false) {
+            write!(f, "\n  NOT ANCHORED: too few validators answered to rule out a hand-over")?;
+        }
         let mut successes: usize = 0;
         for (place, outcome, instruction) in self.notable() {
             let note = words::note(&self.assets, &outcome, instruction.as_ref());

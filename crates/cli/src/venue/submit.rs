@@ -233,7 +233,7 @@ impl Fate {
                         },
                     )?;
                 }
-                Self::Committed(Summary::new(client.chain(), receipt, Some(&settled.batch)))
+                Self::Committed(Summary::given_by(client, receipt, Some(&settled.batch)))
             }
             Answer::Superseded(_) => Self::Superseded { first_nonce, last_nonce },
             Answer::Expired(_) => Self::Expired { first_nonce, last_nonce },

@@ -92,16 +92,6 @@ async fn a_running_venue_stops_giving_a_receipt_once_it_is_given_up() {
 }
 
 #[tokio::test]
-async fn a_venue_that_has_just_confirmed_its_epoch_asks_again_when_the_validators_restart() {
-    let (stage, old) = Stage::start().await;
-    let venue = stage.venue().await;
-    settle(&venue, 1).await.unwrap();
-    stage.serve(&old.hand_over_at(2, true));
-    stage.restart().await;
-    assert_eq!(settle(&venue, 1).await.unwrap().epoch(), Epoch(1));
-}
-
-#[tokio::test]
 async fn a_read_from_above_the_base_does_not_take_a_hand_over_for_pruning() {
     let (stage, old) = Stage::start().await;
     let client = stage.client().await;

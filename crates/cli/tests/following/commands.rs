@@ -205,3 +205,14 @@ async fn a_spell_of_fast_clocks_is_booked_at_its_setback_whenever_the_books_are_
         assert_eq!(times(books).unwrap(), times("live.db").unwrap(), "{books}");
     }
 }
+
+/// The nearest validator offers the receipt of the lost side.
+#[tokio::test]
+async fn a_path_anchors_a_saved_receipt_however_far_below_the_base_it_is() {
+    let (stage, lost) = Stage::start().await;
+    stage.serve(&lost.fork_at(2).idle(300).pay(1).idle(1500).hand_over_at(1803, true).give_paths());
+    stage.cast(0, Role::Serves(lost.pay(1)));
+    let found = stage.succeeds(&format!("nonce 0 {} --save old.json", NONCES[0])).await;
+    assert_eq!(found["receipt"]["height"], 303);
+    assert_eq!(placement(&stage.succeeds("verify old.json").await), json!([0, true, true]));
+}

@@ -49,13 +49,22 @@ struct Heights {
     pruned_below: u64,
     is_awaited: bool,
     ahead_ms: u64,
+    gives_paths: bool,
 }
 
 impl Branch {
     fn new(genesis: &Genesis) -> Self {
         let (chain, state) = (Chain::new(genesis.clone()).unwrap(), State::genesis(genesis));
         let (records, is_awaited) = (Vec::new(), false);
-        let heights = Heights { chain, records, state, pruned_below: 1, is_awaited, ahead_ms: 0 };
+        let heights = Heights {
+            chain,
+            records,
+            state,
+            pruned_below: 1,
+            is_awaited,
+            ahead_ms: 0,
+            gives_paths: false,
+        };
         Self(Arc::new(heights.into()))
     }
 
@@ -122,6 +131,12 @@ impl Branch {
     /// Stamps later heights as they look to a client whose clock is this slow.
     pub fn run_ahead(&self, ms: u64) {
         self.lock().ahead_ms = ms;
+    }
+
+    /// Has it anchor old heights by paths, and by nothing else.
+    pub fn give_paths(&self) -> Self {
+        self.lock().gives_paths = true;
+        self.clone()
     }
 
     pub fn prune_below(&self, height: u64) {
@@ -196,6 +211,16 @@ impl Heights {
         AccountRead { certified, proof: self.state.prove_account(AccountId(id)) }
     }
 
+    fn history_page(&self, paging: Paging, number: u64) -> HistoryPage {
+        let digest = |height: u64| self.records[height as usize - 1].header().digest();
+        let digests = |number| Vec::from_iter(paging.heights(number).map(digest));
+        let roots = (0..paging.count()).map(|number| MerkleTree::new(digests(number)).root());
+        HistoryPage {
+            digests: digests(number),
+            path: MerkleTree::new(roots.collect()).path(number as usize),
+        }
+    }
+
     fn record(&self, height: u64) -> Option<&HeightRecord> {
         self.records.get(height.checked_sub(1)? as usize).filter(|_| height >= self.pruned_below)
     }
@@ -229,6 +254,7 @@ impl Heights {
     /// The body of the response, or `None` for `not_held`.
     fn answer(
         &mut self,
+        signer: u8,
         path: &str,
         query: &HashMap<String, String>,
         body: &Bytes,
@@ -245,9 +271,21 @@ impl Heights {
                 let after = serde_json::from_value(query["after"].as_str().into()).unwrap();
                 Epochs { hand_overs: self.chain.hand_overs_after(after) }.encode().into()
             }
+            ["epochs", "confirmation"] => {
+                let [after, challenge] = ["after", "challenge"]
+                    .map(|name| serde_json::from_value(query[name].as_str().into()).unwrap());
+                Confirmation::sign(&self.chain, &key(signer), after, challenge).encode().into()
+            }
+            ["epochs", epoch, "history", height] if self.gives_paths => {
+                let paging =
+                    Paging::of(&self.chain, &self.chain.end_of(Epoch(epoch.parse().ok()?))?)?;
+                self.history_page(paging, paging.page_of(Height(height.parse().ok()?))?)
+                    .encode()
+                    .into()
+            }
             ["headers", "latest"] => latest?.encode().into(),
             ["headers", height] => self.record(height.parse().ok()?)?.certified.encode().into(),
-            ["ancestors", top] => {
+            ["ancestors", top] if !self.gives_paths => {
                 let header = |below| Some(*self.record(top.parse::<u64>().ok()? - below)?.header());
                 (0..number("limit")).map(header).collect::<Option<Vec<_>>>()?.encode().into()
             }
@@ -282,6 +320,8 @@ pub enum Role {
     Withholds(Branch),
     /// It serves a branch, whose newest hand-over it shows with too few signatures.
     Invents(Branch),
+    /// It serves a branch from a validator's address. It lacks the key, and has an old confirmation.
+    Replays(Branch),
     /// It serves a branch, but says that it holds none of the log.
     Pruned(Branch),
     /// It serves a branch, and counts the requests for the log.
@@ -291,11 +331,12 @@ pub enum Role {
 impl Role {
     async fn answer(
         self,
+        signer: u8,
         uri: Uri,
-        query: HashMap<String, String>,
+        mut query: HashMap<String, String>,
         body: Bytes,
     ) -> (StatusCode, Vec<u8>) {
-        let is_of_epochs = uri.path() == "/v1/epochs";
+        let is_of_epochs = uri.path().starts_with("/v1/epochs");
         let is_of_log = uri.path() == "/v1/log";
         if let Self::Counts(_, requests) = &self {
             requests.fetch_add(is_of_log.into(), Ordering::Relaxed);
@@ -307,13 +348,21 @@ impl Role {
             Self::Invents(branch) if is_of_epochs => {
                 let mut hand_overs = branch.lock().chain.hand_overs();
                 Arc::make_mut(hand_overs.last_mut().unwrap()).validators.pop();
-                Some(Epochs { hand_overs }.encode().into())
+                let signature = Signature::BLANK;
+                Some(match query.contains_key("challenge") {
+                    true => Confirmation { hand_overs, signature }.encode().into(),
+                    false => Epochs { hand_overs }.encode().into(),
+                })
+            }
+            Self::Replays(branch) => {
+                query.insert("challenge".into(), Digest::default().to_string());
+                branch.lock().answer(signer, uri.path(), &query, &body)
             }
             Self::Serves(branch)
             | Self::Withholds(branch)
             | Self::Invents(branch)
             | Self::Pruned(branch)
-            | Self::Counts(branch, _) => branch.lock().answer(uri.path(), &query, &body),
+            | Self::Counts(branch, _) => branch.lock().answer(signer, uri.path(), &query, &body),
         };
         let not_held = || serde_json::to_vec(&ApiError::new(Code::NotHeld, "not held")).unwrap();
         answer.map_or_else(|| (StatusCode::NOT_FOUND, not_held()), |body| (StatusCode::OK, body))
@@ -331,23 +380,19 @@ impl Drop for Running {
 pub struct Stage {
     genesis: Genesis,
     roles: Arc<Mutex<Vec<Role>>>,
-    connections: Connections,
     folder: TempDir,
 }
-
-type Connections = Arc<Mutex<tokio::task::JoinSet<hyper::Result<()>>>>;
 
 impl Stage {
     /// Starts the validators, which all serve the branch that is returned. It has two empty heights.
     pub async fn start() -> (Self, Branch) {
         let (roles, mut validators) = (Arc::new(Mutex::new(vec![Role::Silent; 4])), Vec::new());
-        let connections = Connections::default();
         for id in 0..4 {
             let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
             let address = listener.local_addr().unwrap().to_string();
             let api = format!("http://{address}");
             validators.push(ValidatorEntry { key: key(id).public(), address, api });
-            tokio::spawn(serve(listener, id.into(), roles.clone(), connections.clone()));
+            tokio::spawn(serve(listener, id.into(), roles.clone()));
         }
         let ledger = "assets = ['USD', 'EUR']\nvenues = 2\nopen_quota = 2\n\
                       [[accounts]]\ncount = 2\nvenue = 0\nasset = 0\nbalance = 1000\n\
@@ -361,8 +406,7 @@ impl Stage {
             validators,
         );
         save_genesis(&folder.path().join("genesis.toml"), &genesis).unwrap();
-        let (branch, stage) =
-            (Branch::new(&genesis).idle(2), Self { genesis, roles, connections, folder });
+        let (branch, stage) = (Branch::new(&genesis).idle(2), Self { genesis, roles, folder });
         stage.serve(&branch);
         (stage, branch)
     }
@@ -370,16 +414,6 @@ impl Stage {
     /// Has every validator serve this branch.
     pub fn serve(&self, branch: &Branch) {
         self.roles.lock().unwrap().fill(Role::Serves(branch.clone()));
-    }
-
-    /// Ends every connection, as stopping the validators does, and lets clients see that.
-    pub async fn restart(&self) {
-        let mut connections = std::mem::take(&mut *self.connections.lock().unwrap());
-        connections.shutdown().await;
-        // A client learns of it through several tasks, each of which needs a turn.
-        for _ in 0..20 {
-            tokio::time::sleep(Duration::from_millis(5)).await;
-        }
     }
 
     pub fn cast(&self, validator: usize, role: Role) {
@@ -435,16 +469,16 @@ impl Stage {
     }
 }
 
-async fn serve(listener: TcpListener, id: usize, roles: Arc<Mutex<Vec<Role>>>, open: Connections) {
+async fn serve(listener: TcpListener, id: usize, roles: Arc<Mutex<Vec<Role>>>) {
     let answer = move |uri: Uri, Query(query): Query<HashMap<String, String>>, body: Bytes| async move {
         tokio::time::sleep(if id == 0 { Duration::ZERO } else { DISTANCE }).await;
         let role = roles.lock().unwrap()[id].clone();
-        role.answer(uri, query, body).await
+        role.answer(id as u8, uri, query, body).await
     };
     let service = TowerToHyperService::new(Router::new().fallback(answer));
     while let Ok((socket, _)) = listener.accept().await {
         socket.set_nodelay(true).unwrap();
         let server = http2::Builder::new(TokioExecutor::new());
-        open.lock().unwrap().spawn(server.serve_connection(TokioIo::new(socket), service.clone()));
+        tokio::spawn(server.serve_connection(TokioIo::new(socket), service.clone()));
     }
 }

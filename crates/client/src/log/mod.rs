@@ -268,7 +268,6 @@ impl Log {
                 }
             }
             self.source = None;
-            self.client.doubt_epoch();
         }
     }
 

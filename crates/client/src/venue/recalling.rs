@@ -31,9 +31,7 @@ impl Venue {
 
     async fn stands(&self, id: u64, Taker { receipt, .. }: &mut Taker) -> Result<bool, Error> {
         let client = self.client();
-        // By a slow clock an old receipt may seem new, and verifying it would confirm its epoch.
-        let is_in_doubt = client.needs_canvass(&receipt.certified.header);
-        if is_in_doubt || !client.can_judge(&mut receipt.certified) {
+        if !client.can_judge(&mut receipt.certified) {
             client.follow_epochs().await?;
         }
         match client.verify_certificate(&mut receipt.certified).and(receipt.verify_path()) {
@@ -44,6 +42,13 @@ impl Venue {
                 let why = format!("a receipt that it has for the id {id} is false; move it aside");
                 return Err(self.failed(std::io::Error::other(why).into()));
             }
+        }
+        if !client.chain().latest().charter().honours(
+            self.id(),
+            id,
+            receipt.certified.header.epoch(),
+        ) {
+            return Ok(false);
         }
         match client.upholds(&receipt.certified.header).await {
             Err(Error::NotHeld) => Ok(false),

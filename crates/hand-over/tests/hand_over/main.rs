@@ -4,4 +4,5 @@
 mod converting;
 mod giving_up;
 mod network;
+mod paths;
 mod signing;

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::sync::mpsc::{self, Receiver, RecvTimeoutError, SyncSender};
 use std::time::{Duration, Instant};
 
-use tidewater_store::{Scrubber, StoreReader};
+use tidewater_store::{PageRoots, Scrubber, StoreReader};
 use tidewater_types::{CertifiedHeader, Chain, ValidatorId};
 use tidewater_validator::{Request, Witness, serve};
 
@@ -74,6 +74,7 @@ pub(crate) fn run(
     store: &StoreReader,
     chain: &Chain,
     mut scrubber: Scrubber,
+    mut page_roots: Option<PageRoots>,
     asked: &Receiver<Asked>,
     ordering: &Inbox,
 ) {
@@ -104,6 +105,8 @@ pub(crate) fn run(
             if let Some(heights) = scrubber.step() {
                 ordering.send(Input::Lacking(heights));
             }
+            // A disk that is full or failing is for the log to report.
+            _ = page_roots.as_mut().map(PageRoots::step);
             scrub_at = Instant::now() + BETWEEN_SCRUBS;
         }
     }

@@ -24,6 +24,8 @@ pub(super) struct Terms {
     hand_over: Option<Arc<HandOver>>,
     /// The lowest height in its headers' `history`: the first whose header has an [`Extension`].
     history_from: Height,
+    /// The last epoch, up to this one, that began without some validator of the one before, or 0.
+    last_retirement: Epoch,
 }
 
 /// The terms of each known epoch, from 0.
@@ -32,7 +34,14 @@ pub(super) type Known = RwLock<Vec<Arc<Terms>>>;
 impl Terms {
     pub(super) fn first(id: Digest, genesis: &Genesis) -> Self {
         let (charter, protocol) = (Charter::first(genesis), genesis.protocol);
-        Self { id, charter, protocol, hand_over: None, history_from: Height(1) }
+        Self {
+            id,
+            charter,
+            protocol,
+            hand_over: None,
+            history_from: Height(1),
+            last_retirement: Epoch(0),
+        }
     }
 }
 
@@ -124,6 +133,11 @@ impl Chain {
         }
         let ending = self.in_epoch(epoch - 1).ok_or(ProofError::UnknownEpoch(epoch - 1))?;
         let protocol = hand_over.verify(&ending)?;
+        let stays = |seated| hand_over.plan.charter.validators.contains(seated);
+        let last_retirement = match ending.charter().validators.iter().all(stays) {
+            true => ending.terms.last_retirement,
+            false => epoch,
+        };
         let history_from = match ending.is_protocol_9() {
             true => hand_over.plan.base.height + 1,
             false => ending.terms.history_from,
@@ -135,7 +149,14 @@ impl Chain {
             Some(other) if other.id == id => Ok(false),
             Some(_) => Err(ProofError::RivalHandOver(epoch)),
             None => {
-                known.push(Arc::new(Terms { id, charter, protocol, hand_over, history_from }));
+                known.push(Arc::new(Terms {
+                    id,
+                    charter,
+                    protocol,
+                    hand_over,
+                    history_from,
+                    last_retirement,
+                }));
                 Ok(true)
             }
         }
@@ -165,12 +186,19 @@ impl Chain {
 
     /// The base that `header` must be [joined](Anchor::joins) to before it is believed, if any.
     ///
-    /// Signatures are enough unless the hand-over that ended its epoch gave heights up. Then the
-    /// epoch may have forked below its base, and certified both sides.
+    /// Signatures are enough but in two cases. If the hand-over that ended its epoch gave heights
+    /// up, the epoch may have forked, and certified both sides. And once any validator has left
+    /// since, its retired key and `f` liars could sign anything.
     pub fn anchor_needed(&self, header: &Header) -> Option<Header> {
         let next = self.in_epoch(header.epoch() + 1)?;
         let plan = &next.terms.hand_over.as_ref()?.plan;
-        (plan.gives_up && *header != plan.base).then_some(plan.base)
+        let has_retired_keys = header.epoch() < self.latest().terms.last_retirement;
+        ((plan.gives_up || has_retired_keys) && *header != plan.base).then_some(plan.base)
+    }
+
+    /// The height whose header is the first leaf of this epoch's headers' `history`.
+    pub fn history_from(&self) -> Height {
+        self.terms.history_from
     }
 
     /// Fails if `header` [needs an anchor](Chain::anchor_needed).

@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use super::Chain;
-use crate::{Digest, Epoch, HandOver, Header, ProofError, Time, Timestamp};
+use crate::{Digest, Epoch, HandOver, Header, Nonce, ProofError, Time, Timestamp, VenueId};
 
 impl Chain {
     /// Believes only the history that has the hand-over with this digest. Nobody can then hide
@@ -16,6 +16,11 @@ impl Chain {
     pub fn trust(&self, digest: Digest) {
         assert_eq!(self.latest().epoch(), Epoch(0), "hand-overs have been followed");
         self.trusted.set(digest).expect("only one digest is trusted");
+    }
+
+    /// Whether this is the very epoch that is [trusted](Chain::trust).
+    pub fn is_trusted(&self) -> bool {
+        self.trusted.get() == Some(&self.epoch_id())
     }
 
     /// The trusted digest, while its hand-over has not been followed.
@@ -52,6 +57,18 @@ impl Chain {
     pub fn began_by(&self) -> Time {
         let set_back = Time { setbacks: self.first_setbacks(), ms: Timestamp(0) };
         self.base().map_or(set_back, |base| base.time().max(set_back))
+    }
+
+    /// Refuses what `header` says of a venue's nonce, if a new key has freed its id since. That
+    /// payment was a thief's, and the venue has yet to make its own.
+    pub fn check_series(
+        &self,
+        header: &Header,
+        venue: VenueId,
+        nonce: Nonce,
+    ) -> Result<(), ProofError> {
+        let holds = self.latest().charter().honours(venue, nonce.cycle(), header.epoch());
+        holds.then_some(()).ok_or(ProofError::Irrelevant("is from before its id was freed"))
     }
 
     /// The base of the known hand-over that ended `epoch`, if one has.

@@ -1,0 +1,50 @@
+//! Neither a given-up header nor one that retired keys have signed passes as anchored.
+
+use tidewater_client::{Cycle, Venue};
+use tidewater_types::Epoch;
+use tidewater_types::api::CONFIRMED_FOR;
+
+use crate::in_time;
+use crate::stage::{Role, Stage, payment};
+
+/// The epoch of an id's receipt, and whether it is anchored.
+async fn settle(venue: &Venue, id: u64) -> (Epoch, bool) {
+    let settled = in_time(venue.settle(id, Cycle::new(vec![payment()]))).await.unwrap();
+    let header = settled[0].receipt().unwrap().certified.header;
+    (header.epoch(), venue.client().is_anchored(&header))
+}
+
+/// The whole program is paused meanwhile, so it sees no connection end, and renews nothing.
+#[tokio::test]
+async fn a_venue_gives_no_given_up_receipt_once_the_signers_have_waited() {
+    let (stage, old) = Stage::start().await;
+    let venue = stage.venue().await;
+    assert_eq!(settle(&venue, 1).await, (Epoch(0), true));
+    std::thread::sleep(CONFIRMED_FOR);
+    stage.serve(&old.hand_over_at(2, true));
+    assert_eq!(settle(&venue, 1).await, (Epoch(1), true));
+}
+
+/// The nearest validator pays the batch at once, in a height of the ended epoch that is stamped now.
+#[tokio::test]
+async fn a_fresh_header_does_not_vouch_for_its_own_epoch() {
+    let (stage, old) = Stage::start().await;
+    stage.serve(&old.hand_over_at(2, false));
+    stage.cast(0, Role::Serves(old));
+    assert_eq!(settle(&stage.venue().await, 1).await, (Epoch(1), true));
+}
+
+#[tokio::test]
+async fn a_venue_that_is_cut_off_from_a_quorum_knows_that_its_receipt_is_not_anchored() {
+    let (stage, forged) = Stage::start().await;
+    stage.cast(2, Role::Replays(forged.clone()));
+    stage.cast(3, Role::Replays(forged.clone()));
+    let venue = stage.venue().await;
+    assert_eq!(settle(&venue, 1).await, (Epoch(0), false));
+    assert_eq!(stage.succeeds("epochs").await["current"], false);
+    assert_eq!(stage.succeeds("nonce 0 1048576").await["receipt"]["anchored"], false);
+
+    stage.serve(&forged.hand_over_at(2, false));
+    venue.client().ask_for_hand_overs().await.unwrap();
+    assert_eq!(settle(&venue, 1).await, (Epoch(1), true));
+}

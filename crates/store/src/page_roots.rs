@@ -1,0 +1,94 @@
+//! The roots of the pages of the tree of headers, from which an archive makes paths.
+//!
+//! The file has one slot for each full page: its root, and a checksum. It is only a cache of what
+//! the log holds, so it is never synced, and a slot that is torn or damaged is computed again.
+
+use std::io;
+use std::ops::Range;
+
+use tidewater_types::{Digest, Domain, Height, HistoryPage, MerkleTree, Paging};
+
+use crate::StoreReader;
+
+pub(crate) const PAGE_ROOTS: &str = "page-roots";
+const SLOT: Domain = Domain::new("tidewater/page-root");
+const SLOT_BYTES: usize = 40;
+/// One request reads the heights of its own page, and of at most this many that have no slot.
+const MOST_COMPUTED: usize = 3;
+
+/// Fills the file, one page at a time.
+pub struct PageRoots {
+    reader: StoreReader,
+    /// The first page that may have no slot.
+    next: u64,
+}
+
+impl PageRoots {
+    /// Goes on from the first slot that is missing or damaged.
+    pub fn new(reader: StoreReader) -> Self {
+        let next = reader.page_roots().iter().take_while(|root| root.is_some()).count() as u64;
+        Self { reader, next }
+    }
+
+    /// Adds the next page's root, if the log holds all of its heights.
+    pub fn step(&mut self) -> io::Result<()> {
+        let (chain, disk) = (self.reader.0.chain.latest(), &self.reader.0.disk);
+        let first = chain.history_from().0 + self.next * HistoryPage::HEIGHTS;
+        let Some(digests) = self.reader.digests(first..first + HistoryPage::HEIGHTS) else {
+            return Ok(());
+        };
+        let create = |_| disk.create(PAGE_ROOTS).and_then(|_| disk.open(PAGE_ROOTS));
+        let slot = slot(self.next, MerkleTree::new(digests).root());
+        disk.open(PAGE_ROOTS).or_else(create)?.write_at(self.next * SLOT_BYTES as u64, &slot)?;
+        self.next += 1;
+        Ok(())
+    }
+}
+
+impl StoreReader {
+    /// One page with its path, if the log and the file have what that takes. Also gives how many
+    /// heights it may have read.
+    pub fn history_page(&self, paging: Paging, number: u64) -> (Option<HistoryPage>, u64) {
+        let mut roots = self.page_roots();
+        // The last page may be short here, and full in the file.
+        roots.truncate(paging.count() as usize - 1);
+        roots.resize(paging.count() as usize, None);
+        let missing = roots.iter().filter(|root| root.is_none()).count();
+        if missing > MOST_COMPUTED {
+            return (None, 0);
+        }
+        let compute = |number| Some(MerkleTree::new(self.digests(paging.heights(number))?).root());
+        let roots = (0..).zip(roots).map(|(number, root)| root.or_else(|| compute(number)));
+        let page = roots.collect::<Option<_>>().and_then(|roots| {
+            let path = MerkleTree::new(roots).path(number as usize);
+            Some(HistoryPage { digests: self.digests(paging.heights(number))?, path })
+        });
+        (page, (1 + missing as u64) * HistoryPage::HEIGHTS)
+    }
+
+    fn digests(&self, heights: Range<u64>) -> Option<Vec<Digest>> {
+        let held = self.0.catalogue.lock().held_runs();
+        held.iter().find(|run| run.first <= heights.start && heights.end <= run.last + 1)?;
+        heights.map(|height| Some(self.height(Height(height))?.header().digest())).collect()
+    }
+
+    /// A file that cannot be read has no roots.
+    fn page_roots(&self) -> Vec<Option<Digest>> {
+        let read = || -> io::Result<Vec<u8>> {
+            let file = self.0.disk.open(PAGE_ROOTS)?;
+            let mut bytes = vec![0; file.size()? as usize];
+            file.read_at(0, &mut bytes).map(|_| bytes)
+        };
+        let bytes = read().unwrap_or_default();
+        let check = |(number, stored): (u64, &[u8; SLOT_BYTES])| {
+            let root = Digest(*stored.first_chunk()?);
+            (slot(number, root) == *stored).then_some(root)
+        };
+        (0..).zip(bytes.as_chunks().0).map(check).collect()
+    }
+}
+
+fn slot(number: u64, root: Digest) -> [u8; SLOT_BYTES] {
+    let both = [root.0, SLOT.hash_value(&(number, root)).0];
+    *both.as_flattened().first_chunk().expect("a slot is shorter than two digests")
+}
