@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use tidewater_consensus::Orderer;
+use tidewater_consensus::Resume;
 use tidewater_types::{Batch, Transaction};
 use tidewater_validator::Message;
 
@@ -60,7 +60,7 @@ fn a_liar_cannot_renew_a_standbys_wait_for_ever() {
     let (mut network, liars) = running(16);
     let collected = |network: &Network| {
         let last = network.records(0).next_back().unwrap();
-        Orderer::resume(&network.chain, &last.resume).unwrap().collected().0
+        Resume::decode(&network.chain, &last.resume).unwrap().collected.0
     };
     let before = collected(&network);
     while collected(&network) == before {

@@ -6,7 +6,7 @@ use tidewater_consensus::Equivocation;
 use tidewater_types::{Header, Height, Round, Wire};
 use tidewater_validator::{Hinted, Message, Phase, Record, Tuning};
 
-use crate::lost_disk::payment;
+use crate::lost_disk::{payment, relay_first_vertex};
 use crate::network::{Network, first_height, plain};
 
 fn patient(size: u16) -> Network {
@@ -41,7 +41,7 @@ fn a_lost_disk_does_not_believe_a_peer_that_has_yet_to_learn_that_its_image_is_o
     assert_eq!(network.batches_ordered(2), 1);
     let first = *network.record(2, Height(1)).header();
 
-    let (old_vertex, rest) = (network.proposed[&1][&0].0.clone(), [0, 3, 4, 5, 6]);
+    let rest = [0, 3, 4, 5, 6];
     (0..7).for_each(|id| network.link(id, false));
     network.run_ms(100);
     network.start_holding(0, &[]);
@@ -51,8 +51,8 @@ fn a_lost_disk_does_not_believe_a_peer_that_has_yet_to_learn_that_its_image_is_o
     network.run_ms(100);
     rest.into_iter().for_each(|id| network.cut(id, 1));
     // That gives round 1 a second quorum.
-    network.tell(5, [0, 3, 4, 6], Message::Relay(plain(&old_vertex)));
-    network.say(6, 5, Message::Relay(plain(&old_vertex)));
+    relay_first_vertex(&mut network, 5, [0, 3, 4, 6]);
+    relay_first_vertex(&mut network, 6, [5]);
     network.submit(3, &rival, 0);
     network.run_ms(10_000);
     assert!(network.forgettings(1) > 0 && network.status(1).proposals == 0);

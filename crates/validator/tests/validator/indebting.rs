@@ -55,9 +55,9 @@ impl Scene {
             }
             let due =
                 Vec::from_iter(acks.iter().copied().filter(|it| it.slot.round.0 <= liars.round));
-            let vertices = liars.next(network, || due.clone());
-            acks.retain(|it| vertices.is_empty() || !due.contains(it));
-            network.publish(&vertices, 0..liars.ids.start);
+            if liars.propose(network, 0..liars.ids.start, &due) {
+                acks.retain(|it| !due.contains(it));
+            }
         });
     }
 

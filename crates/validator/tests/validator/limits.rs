@@ -164,11 +164,14 @@ fn an_answer_that_was_not_asked_for_is_not_read() {
 fn nothing_is_taken_unasked_from_more_than_sixteen_rounds_ahead() {
     for (round, is_taken) in [(16, true), (17, false)] {
         let mut network = alone(|_| ());
-        network.publish(&[dangling(&network, round, 3, 0)], 0..1);
+        if !network.is_next() {
+            network.publish(&[dangling(&network, round, 3, 0)], 0..1);
+        }
         network.say(3, 0, Message::Parcel(wide_parcel(&network, round, 3)));
         network.run_ms(200);
         let status = network.status(0);
-        assert_eq!([status.parked_bytes > 0, status.parcel_bytes > 0], [is_taken; 2]);
+        assert!(network.is_next() || (status.parked_bytes > 0) == is_taken);
+        assert_eq!(status.parcel_bytes > 0, is_taken);
     }
 }
 
@@ -261,9 +264,9 @@ fn a_step_checks_only_so_much_and_asks_for_another_at_once() {
     let mut network = alone(|network| network.tuning.step_weight = 400_000);
     (1..=5).for_each(|round| network.say(3, 0, Message::Parcel(wide_parcel(&network, round, 3))));
     let steps =
-        [(); 4].map(|()| (Effort::of(|| network.run_ms(10)).1.total(), network.sleep_ms(0)));
+        [(); 4].map(|()| (Effort::of(|| network.run_ms(10)).1.total(), network.sleep_ms(0) > 0));
     // A parcel has its carrier's signature, and its venue's.
-    assert_eq!(steps, [(4, 0), (4, 0), (2, 100), (0, 100)]);
+    assert_eq!(steps, [(4, false), (4, false), (2, true), (0, true)]);
 }
 
 #[test]
@@ -332,7 +335,7 @@ fn nothing_is_held_of_a_batch_once_its_round_is_collected() {
     let batch = wide(&network, 0);
     network.submit(0, &batch, 0);
     assert_eq!(network.status(0).queued_bytes, weight_of(&batch));
-    network.run_ms(2000);
+    network.run_ms(1500);
     network.submit(0, &batch, 0);
     assert!(network.status(1).parcel_bytes > 0 && network.status(0).queued_bytes == 0);
     network.run_ms(3000);

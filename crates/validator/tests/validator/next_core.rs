@@ -7,7 +7,7 @@ use crate::network::Network;
 /// Four validators, of which the first `running` have run for a while.
 fn network(running: u16) -> Network {
     let protocol = Protocol { preview: Preview::CORE, ..Protocol::default() };
-    let mut network = Network::with_protocol(4, protocol);
+    let mut network = Network::resting(4, protocol);
     network.keeps_logs = true;
     (0..running).for_each(|id| network.start(id));
     network.run_ms(5000);

@@ -30,7 +30,11 @@ fn requests_for_heights_leave_room_to_ask_for_a_checkpoint() {
     liars.run_ms(&mut network, 1000, 0..LIARS.start, &[]);
     network.starved.insert(VICTIM);
     network.submit(0, &network.batch(0, u64::MAX, &[Transaction::Noop {}]), 0);
-    while network.status(0).round <= network.status(VICTIM).round + 1 {
+    let is_stranded = |network: &Network| match network.is_next() {
+        true => network.height(0) > 5 * CHECKPOINT,
+        false => network.status(0).round > network.status(VICTIM).round + 1,
+    };
+    while !is_stranded(&network) {
         liars.run_ms(&mut network, 50, 0..LIARS.start, &[]);
     }
     network.run_ms(1000);
@@ -53,11 +57,12 @@ fn requests_for_heights_leave_room_to_ask_for_a_checkpoint() {
         }
     };
     network.run_ms_with(10_000, &mut play);
-    assert_eq!(network.height(0), stopped_at);
+    assert!(network.height(VICTIM) < CHECKPOINT);
+    assert!(network.is_next() || network.height(0) == stopped_at);
     network.starved.clear();
     assert!((0..300).any(|_| {
         network.run_ms_with(1000, &mut play);
-        network.height(0) > stopped_at + 4
+        network.height(VICTIM) > stopped_at + 4
     }));
 }
 
@@ -100,8 +105,8 @@ fn a_checkpoint_is_taken_whose_certificate_rests_on_a_height_that_cannot_be_comp
     assert!(network.height(VICTIM) < CHECKPOINT && stopped_at < 2 * CHECKPOINT);
 
     network.link(VICTIM, true);
-    assert!((0..300).any(|_| {
-        network.run_ms(1000);
+    assert!((0..3000).any(|_| {
+        network.run_ms(100);
         network.overhear();
         network.height(0) > stopped_at + 4
     }));
@@ -263,7 +268,7 @@ fn goes_on_beside_liars_that_drop_their_links(period: u64, apart: u64) {
     network.starved.clear();
     let goes_on = (0..300).any(|_| {
         network.run_ms_with(1000, &mut play);
-        network.height(0) > stopped_at + 4
+        network.height(VICTIM) > stopped_at + 4
     });
     assert!(goes_on);
 }

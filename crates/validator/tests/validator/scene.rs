@@ -107,14 +107,14 @@ impl Scene {
     fn new(chain: Chain, size: u16) -> Self {
         let mut protocol = Protocol { checkpoint_heights: 64, ..Protocol::default() };
         protocol.preview.core = chain != Chain::Released;
-        let mut trial = Network::with_protocol(size, protocol);
+        let mut trial = Network::resting(size, protocol);
         (0..size).for_each(|id| trial.start(id));
         while trial.height(0) == 0 {
             trial.run_ms(100);
         }
         let leader = trial.leaders_of(0, trial.status(0).round.0 + 1)[0];
 
-        let mut network = Network::with_protocol(size, protocol);
+        let mut network = Network::resting(size, protocol);
         network.keeps_logs = true;
         network.fast.extend((0..size).map(|id| (id, TRUE_MS)));
         let quorum = network.chain.committee().quorum() as u16;

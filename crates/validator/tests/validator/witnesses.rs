@@ -119,10 +119,10 @@ fn a_receipt_that_is_shown_too_late_halts_the_fork_for_good() {
             (0..3).for_each(|id| network.cut_power(id));
             (0..4).for_each(|id| network.link(id, false));
         }
-        let before = (network.height(1), network.proposed.len());
+        let before = (network.height(1), network.proposed.len() + network.vertices.len());
         network.signed.clear();
         network.run_ms(5000);
-        assert_eq!((network.height(1), network.proposed.len()), before);
+        assert_eq!((network.height(1), network.proposed.len() + network.vertices.len()), before);
         assert!(network.signed.keys().all(|id| *id == 3) && !network.status(0).serves_reads);
         for fork in (0..3).map(|id| network.status(id).fork.unwrap()) {
             assert_eq!((fork.height, fork.ours), (height, ours));
