@@ -7,6 +7,7 @@ use std::process::ExitCode;
 use serde::Serialize;
 use tidewater_node::FileError;
 use tidewater_store::StoreError;
+use tidewater_types::SigningError;
 
 /// The choice between text and JSON.
 #[derive(Clone, Copy, clap::Args)]
@@ -34,6 +35,12 @@ impl Failure {
 impl From<FileError> for Failure {
     fn from(error: FileError) -> Self {
         Self::new(error.code(), error)
+    }
+}
+
+impl From<SigningError> for Failure {
+    fn from(error: SigningError) -> Self {
+        Self::new(SigningError::CODE, error)
     }
 }
 

@@ -232,18 +232,13 @@ impl Sender {
         // A draft has a deadline already. Whoever holds every key gives no option, and needs no end.
         let deadline = terms.deadline.or((!cosigners.is_empty()).then_some(Time::MAX));
         let (chain, terms) = (self.client().chain(), BatchTerms { deadline, ..terms });
-        let draft = Batch::of_signing(
-            self.signing,
-            chain,
-            &self.shared.key,
-            terms,
-            part,
-            cosigners,
-            transactions,
-        )?;
-        Ok(cosigners.iter().fold(draft, |batch, &id| {
-            self.cosigners_key(id).and_then(|key| batch.cosigned(chain, id, &key)).unwrap_or(batch)
-        }))
+        let draft = self.shared.key.signing(|key| {
+            Batch::of_signing(self.signing, chain, key, terms, part, cosigners, transactions)
+        })??;
+        cosigners.iter().try_fold(draft, |batch, &id| {
+            let Some(key) = self.cosigners_key(id) else { return Ok(batch) };
+            Ok(key.signing(|key| batch.cosigned(chain, id, key))?.unwrap_or(batch))
+        })
     }
 
     /// The batches of an earlier call, as this call would have signed them.
@@ -268,9 +263,10 @@ impl Sender {
     }
 
     /// Another venue's batch with our signature, if it names us as a cosigner.
-    pub(crate) fn cosign(&self, batch: &Batch) -> Option<Batch> {
-        let theirs = Some(batch).filter(|batch| batch.terms().venue != self.shared.id)?;
-        theirs.cosigned(self.client().chain(), self.shared.id, &self.shared.key)
+    pub(crate) fn cosign(&self, batch: &Batch) -> Result<Option<Batch>, Error> {
+        let (chain, id) = (self.client().chain(), self.shared.id);
+        let theirs = Some(batch).filter(|batch| batch.terms().venue != id);
+        Ok(self.shared.key.signing(|key| theirs?.cosigned(chain, id, key))?)
     }
 }
 

@@ -10,10 +10,11 @@ use std::sync::Arc;
 use rcgen::{
     Certificate, CertificateParams, DistinguishedName, DnType, KeyPair, PKCS_ED25519, SanType,
 };
-use rustls::pki_types::{PrivatePkcs8KeyDer, TrustAnchor};
-use rustls::{ClientConfig, RootCertStore};
+use rustls::pki_types::TrustAnchor;
+use rustls::sign::{CertifiedKey, SingleCertAndKey};
+use rustls::{ClientConfig, RootCertStore, SignatureScheme};
 use tidewater_types::api::{GENESIS_TLS_NAME, Identity, Signer, issuer_name};
-use tidewater_types::{Chain, ValidatorId};
+use tidewater_types::{Chain, SecretKey, ValidatorId};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio_rustls::TlsConnector;
 use tokio_rustls::client::TlsStream;
@@ -31,7 +32,7 @@ pub async fn connect<S: AsyncRead + AsyncWrite + Unpin>(
     identity: Option<&Identity>,
     socket: S,
 ) -> io::Result<TlsStream<S>> {
-    let connector = TlsConnector::from(Arc::new(config(chain, id, identity)));
+    let connector = TlsConnector::from(Arc::new(config(chain, id, identity)?));
     let name = GENESIS_TLS_NAME.try_into().expect("it is a name");
     connector.connect(name, socket).await.map_err(|error| {
         match error.get_ref().and_then(|cause| cause.downcast_ref()) {
@@ -43,11 +44,13 @@ pub async fn connect<S: AsyncRead + AsyncWrite + Unpin>(
 
 /// The client certificate of `identity` **and its private key**, in PEM, as `curl --cert` takes them.
 pub fn expose_pem(chain: &Chain, identity: &Identity) -> String {
-    let (certificate, key) = certify(chain, identity);
-    certificate.pem() + &key.serialize_pem()
+    let secret = identity.key().expose_pkcs8().into();
+    let key =
+        KeyPair::from_pkcs8_der_and_sign_algo(&secret, &PKCS_ED25519).expect("any seed is a key");
+    certify(chain, identity).expect("a key in memory always signs").pem() + &key.serialize_pem()
 }
 
-fn config(chain: &Chain, id: ValidatorId, identity: Option<&Identity>) -> ClientConfig {
+fn config(chain: &Chain, id: ValidatorId, identity: Option<&Identity>) -> io::Result<ClientConfig> {
     let key = chain.validator_key(id).expect("the chain has that validator");
     let anchor = TrustAnchor {
         subject: issuer_name(chain).into(),
@@ -59,19 +62,20 @@ fn config(chain: &Chain, id: ValidatorId, identity: Option<&Identity>) -> Client
         .with_protocol_versions(&[&rustls::version::TLS13])
         .expect("the provider has TLS 1.3")
         .with_root_certificates(RootCertStore { roots: vec![anchor] });
-    let mut config = match identity.map(|identity| certify(chain, identity)) {
-        Some((certificate, key)) => {
-            let key = PrivatePkcs8KeyDer::from(key.serialize_der()).into();
-            builder.with_client_auth_cert(vec![certificate.into()], key).expect("they go together")
+    let mut config = match identity {
+        Some(identity) => {
+            let certificates = vec![certify(chain, identity)?.into()];
+            let key = CertifiedKey::new(certificates, Arc::new(TlsKey::of(identity.key())));
+            builder.with_client_cert_resolver(Arc::new(SingleCertAndKey::from(key)))
         }
         None => builder.with_no_client_auth(),
     };
     config.alpn_protocols = vec![b"h2".into()];
-    config
+    Ok(config)
 }
 
 /// A self-signed certificate. A validator reads only its key, and a read key's delegation.
-fn certify(chain: &Chain, identity: &Identity) -> (Certificate, KeyPair) {
+fn certify(chain: &Chain, identity: &Identity) -> io::Result<Certificate> {
     let mut terms = CertificateParams::default();
     terms.distinguished_name = DistinguishedName::new();
     terms.distinguished_name.push(DnType::CommonName, chain.id().to_string());
@@ -79,8 +83,56 @@ fn certify(chain: &Chain, identity: &Identity) -> (Certificate, KeyPair) {
         let uri = delegation.to_uri().try_into().expect("it is ASCII");
         terms.subject_alt_names = vec![SanType::URI(uri)];
     }
-    let secret = identity.key().expose_pkcs8().into();
-    let key =
-        KeyPair::from_pkcs8_der_and_sign_algo(&secret, &PKCS_ED25519).expect("any seed is a key");
-    (terms.self_signed(&key).expect("its terms are ours"), key)
+    let key = TlsKey::of(identity.key());
+    terms.self_signed(&key).map_err(|_| io::Error::other("the key's device did not sign"))
+}
+
+/// A key as the TLS libraries take one whose secret they may not have.
+#[derive(Clone, Debug)]
+struct TlsKey {
+    key: SecretKey,
+    public: [u8; 32],
+}
+
+impl TlsKey {
+    fn of(key: &SecretKey) -> Self {
+        Self { key: key.clone(), public: key.public().to_bytes() }
+    }
+}
+
+impl rcgen::PublicKeyData for TlsKey {
+    fn der_bytes(&self) -> &[u8] {
+        &self.public
+    }
+
+    fn algorithm(&self) -> &'static rcgen::SignatureAlgorithm {
+        &PKCS_ED25519
+    }
+}
+
+impl rcgen::SigningKey for TlsKey {
+    fn sign(&self, message: &[u8]) -> Result<Vec<u8>, rcgen::Error> {
+        rustls::sign::Signer::sign(self, message).or(Err(rcgen::Error::RemoteKeyError))
+    }
+}
+
+impl rustls::sign::SigningKey for TlsKey {
+    fn choose_scheme(&self, offered: &[SignatureScheme]) -> Option<Box<dyn rustls::sign::Signer>> {
+        offered.contains(&SignatureScheme::ED25519).then(|| Box::new(self.clone()) as _)
+    }
+
+    fn algorithm(&self) -> rustls::SignatureAlgorithm {
+        rustls::SignatureAlgorithm::ED25519
+    }
+}
+
+impl rustls::sign::Signer for TlsKey {
+    fn sign(&self, message: &[u8]) -> Result<Vec<u8>, rustls::Error> {
+        let signed = self.key.sign_for_tls(message);
+        signed.map(|it| it.0.into()).map_err(|why| rustls::Error::General(why.to_string()))
+    }
+
+    fn scheme(&self) -> SignatureScheme {
+        SignatureScheme::ED25519
+    }
 }

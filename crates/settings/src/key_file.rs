@@ -11,10 +11,10 @@ use serde::{Deserialize, Serialize};
 use tidewater_types::api::{Delegation, Identity};
 use tidewater_types::{Chain, KeyUse, PublicKey, SecretKey};
 
-use super::{FileError, FileKind};
+use super::{FileError, FileKind, TokenKey};
 
 const KEY: FileKind = FileKind::new("key file", "bad_key")
-    .secret("it must be TOML with exactly `use`, `public` and `secret`");
+    .secret("it must be TOML with exactly `use`, `public`, and `secret` or `[pkcs11]`");
 
 /// A private key, marked with what it is meant for.
 #[derive(Clone, Debug)]
@@ -33,10 +33,13 @@ struct Stored {
     #[serde(rename = "use")]
     usage: KeyUse,
     public: PublicKey,
-    #[serde(with = "hex")]
-    secret: [u8; 32],
+    secret: Option<Seed>,
     delegation: Option<Delegation>,
+    pkcs11: Option<TokenKey>,
 }
+
+#[derive(Serialize, Deserialize)]
+struct Seed(#[serde(with = "hex")] [u8; 32]);
 
 impl KeyFile {
     /// Draws a new key at random.
@@ -51,10 +54,25 @@ impl KeyFile {
 
     /// Writes a new file with mode 0600. It is an error if there is one already.
     pub fn save(&self, path: &Path) -> Result<(), FileError> {
+        self.write(path, Some(Seed(*self.key.expose_seed())), None)
+    }
+
+    /// The same for a key in a token. The file says only where it is.
+    pub fn save_place(&self, path: &Path, place: TokenKey) -> Result<(), FileError> {
+        self.write(path, None, Some(place))
+    }
+
+    fn write(
+        &self,
+        path: &Path,
+        secret: Option<Seed>,
+        pkcs11: Option<TokenKey>,
+    ) -> Result<(), FileError> {
         let stored = Stored {
             usage: self.usage,
             public: self.key.public(),
-            secret: *self.key.expose_seed(),
+            secret,
+            pkcs11,
             delegation: self.delegation.clone(),
         };
         let text = toml::to_string(&stored).expect("strings and numbers are valid TOML");
@@ -81,9 +99,19 @@ impl KeyFile {
                 "other users can read or change it; run `chmod 600` or `chmod 440` on it",
             ));
         }
-        let key = SecretKey::from_seed(stored.secret);
+        let (key, mismatch) = match (stored.secret, stored.pkcs11) {
+            (Some(Seed(seed)), None) => {
+                (SecretKey::from_seed(seed), "it is damaged: `public` does not match `secret`")
+            }
+            (None, Some(mut place)) => {
+                place.pin_file = place.pin_file.map(|file| path.with_file_name(file));
+                let key = place.find().map_err(|why| KEY.error(path, why))?;
+                (key, "the token has another key than `public` under that label")
+            }
+            _ => return Err(refuse("it must have either `secret` or `[pkcs11]`")),
+        };
         if key.public() != stored.public {
-            return Err(refuse("it is damaged: `public` does not match `secret`"));
+            return Err(refuse(mismatch));
         }
         Ok(Self { usage: stored.usage, key, delegation: stored.delegation })
     }
@@ -91,6 +119,12 @@ impl KeyFile {
     /// Reads a key that may be used on `chain`.
     pub fn load_for(path: &Path, chain: &Chain) -> Result<SecretKey, FileError> {
         Ok(Self::load_usable(path, chain)?.key)
+    }
+
+    /// The same for a key whose secret is needed: a validator's, or one that is to be exported.
+    pub fn load_in_memory(path: &Path, chain: &Chain) -> Result<SecretKey, FileError> {
+        let key = Some(Self::load_for(path, chain)?).filter(SecretKey::is_in_memory);
+        key.ok_or_else(|| KEY.error(path, "this needs the secret itself, which is in a token"))
     }
 
     /// Reads a venue's key or a read key, with which to call `chain`'s validators.

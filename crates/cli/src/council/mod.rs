@@ -105,7 +105,7 @@ fn sign(SignOptions { review, key, agree, out }: &SignOptions) -> Result<Signed,
     let councillor = charter.councillor_of(&secret.public()).ok_or_else(|| {
         Failure::new("not_a_councillor", format!("{} is no councillor's key", key.display()))
     })?;
-    proposal.decree.sign(councillor, &secret);
+    secret.signing(|key| proposal.decree.sign(councillor, key))?;
     proposal.save(out)?;
     let (serial, signatures) = (proposal.decree.serial, proposal.decree.signatures.len());
     let (threshold, file) = (charter.threshold, out.clone());

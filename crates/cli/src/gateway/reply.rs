@@ -47,7 +47,7 @@ fn status_of(code: &str) -> StatusCode {
         | "stranded" | "too_late" | "given_up" => StatusCode::CONFLICT,
         "used_before" | "not_held" => StatusCode::GONE,
         "too_large" => StatusCode::PAYLOAD_TOO_LARGE,
-        "not_current" | "forked" => StatusCode::SERVICE_UNAVAILABLE,
+        "not_current" | "forked" | "signing_failed" => StatusCode::SERVICE_UNAVAILABLE,
         "unanswered" => StatusCode::GATEWAY_TIMEOUT,
         _ => StatusCode::INTERNAL_SERVER_ERROR,
     }

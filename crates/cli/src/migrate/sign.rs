@@ -61,7 +61,8 @@ pub fn run(options: &Options) -> Result<Signed, Failure> {
             signed.validator = Some(home.validator());
         } else if let Some(key) = &options.key {
             let chain = options.known.load()?;
-            signed.councillor = Some(proposal.approve(&chain, &KeyFile::load_for(key, &chain)?)?);
+            let key = KeyFile::load_for(key, &chain)?;
+            signed.councillor = Some(key.signing(|key| proposal.approve(&chain, key))??);
         }
         Ok(proposal)
     })?;

@@ -6,9 +6,9 @@ use std::process::ExitCode;
 
 use serde::Serialize;
 use tidewater_node::{KeyFile, KeyUse, NodeConfig};
-use tidewater_settings::create_folder;
+use tidewater_settings::{TokenKey, create_folder};
 use tidewater_types::contribution::check_name;
-use tidewater_types::{Contribution, PublicKey, Role as Offer};
+use tidewater_types::{Contribution, PublicKey, Role as Offer, SecretKey};
 
 use super::contribution::{self, Addresses};
 use super::{cannot_write, refuse_to_replace, ticket};
@@ -44,6 +44,47 @@ pub struct Options {
     test: bool,
     #[command(flatten)]
     format: Format,
+    #[command(flatten)]
+    token: InToken,
+}
+
+#[derive(clap::Args)]
+#[command(next_help_heading = "A venue's or a councillor's key in an HSM")]
+struct InToken {
+    /// The HSM's PKCS #11 library. The key is made in the token, and never leaves it.
+    #[arg(long, value_name = "MODULE", requires = "token")]
+    pkcs11: Option<PathBuf>,
+    /// The token's label.
+    #[arg(long, value_name = "LABEL", requires = "pkcs11")]
+    token: Option<String>,
+    /// Use the Ed25519 key pair that has this label, and make none.
+    #[arg(long, value_name = "LABEL", requires = "pkcs11")]
+    existing_key: Option<String>,
+    /// A file that has the token's PIN, now and whenever the key is used [default: $TIDEWATER_PIN].
+    #[arg(long, value_name = "FILE", requires = "pkcs11")]
+    pin_file: Option<PathBuf>,
+}
+
+impl InToken {
+    fn key(&self, offer: &Offer) -> Result<Option<(SecretKey, TokenKey)>, Failure> {
+        let (Some(module), Some(token)) = (&self.pkcs11, self.token.clone()) else {
+            return Ok(None);
+        };
+        let failure = |why: &dyn fmt::Display| Failure::new("bad_key", why);
+        if matches!(offer, Offer::Validator { .. }) {
+            return Err(failure(&"a validator's key cannot be in a token; leave out --pkcs11"));
+        }
+        let absolute = |path: &PathBuf| std::path::absolute(path).map_err(|why| failure(&why));
+        let fresh = || format!("tidewater-{}-{:08x}", offer.name(), rand::random::<u32>());
+        let place = TokenKey {
+            module: absolute(module)?,
+            token,
+            label: self.existing_key.clone().unwrap_or_else(fresh),
+            pin_file: self.pin_file.as_ref().map(absolute).transpose()?,
+        };
+        let key = if self.existing_key.is_some() { place.find() } else { place.generate() };
+        Ok(Some((key.map_err(|why| failure(&why))?, place)))
+    }
 }
 
 #[derive(Serialize)]
@@ -78,26 +119,33 @@ pub fn run(role: Role) -> ExitCode {
 }
 
 fn generate(
-    Options { dir, test, .. }: &Options,
+    Options { dir, test, token, .. }: &Options,
     offer: Offer,
     name: &str,
 ) -> Result<Generated, Failure> {
     check_name("--name", name).map_err(|flaw| Failure::new("bad_name", flaw))?;
-    let secret = KeyFile::generate(if *test { KeyUse::Test } else { KeyUse::Real });
-    let public_key = secret.key.public();
-    let unsigned = Contribution::unsigned(public_key.clone(), secret.usage, offer);
-    let public = Contribution { name: name.into(), ..unsigned }.signed_by(&secret.key);
-    let key_file = dir.join(public.role.name()).with_extension("key");
+    let key_file = dir.join(offer.name()).with_extension("key");
     let contribution = key_file.with_extension("toml");
     refuse_to_replace(&key_file)?;
     refuse_to_replace(&contribution)?;
+
+    let mut secret = KeyFile::generate(if *test { KeyUse::Test } else { KeyUse::Real });
+    let in_token = token.key(&offer)?;
+    secret.key = in_token.as_ref().map_or(secret.key, |(key, _)| key.clone());
+    let public_key = secret.key.public();
+    let unsigned = Contribution::unsigned(public_key.clone(), secret.usage, offer);
+    let unsigned = Contribution { name: name.into(), ..unsigned };
+    let public = secret.key.signing(|key| unsigned.signed_by(key))?;
 
     create_folder(dir, 0o700).map_err(|error| cannot_write(dir, error))?;
     let data_dir = dir.join(NodeConfig::default().data_dir);
     if !test && matches!(public.role, Offer::Validator { .. }) {
         ticket::demand_births(&data_dir)?;
     }
-    secret.save(&key_file)?;
+    match in_token {
+        Some((_, place)) => secret.save_place(&key_file, place)?,
+        None => secret.save(&key_file)?,
+    }
     if let Offer::Validator { .. } = public.role {
         ticket::issue(&data_dir, &public_key)?;
     }

@@ -96,6 +96,7 @@ pub fn certificate(options: &ValidatorOptions) -> ExitCode {
 
 fn write_client_certificate(options: &ClientCertificateOptions) -> Result<Certified, Failure> {
     let chain = options.genesis.load()?;
+    KeyFile::load_in_memory(&options.key, &chain)?;
     let pem = expose_pem(&chain, &KeyFile::load_identity(&options.key, &chain)?);
     (File::options().write(true).create_new(true).mode(0o600).open(&options.file))
         .and_then(|mut file| file.write_all(pem.as_bytes()))
@@ -113,7 +114,8 @@ fn make_read_key(options: &DelegateOptions) -> Result<Delegated, Failure> {
     };
     let mut file = KeyFile::generate(KeyUse::Real);
     let valid_until = wall_clock() + options.days * DAY_MS;
-    file.delegation = Some(Delegation::sign(&chain, (venue, &key), file.key.public(), valid_until));
+    let delegate = |key: &_| Delegation::sign(&chain, (venue, key), file.key.public(), valid_until);
+    file.delegation = Some(key.signing(delegate)?);
     file.save(&options.file)?;
     Ok(Delegated { key_file: options.file.clone(), venue, valid_until, days: options.days })
 }

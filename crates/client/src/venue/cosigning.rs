@@ -129,7 +129,7 @@ impl Venue {
         check_id(id)?;
         let chain = self.client().chain();
         draft.verify(chain)?;
-        let batch = self.0.sender.cosign(draft.batch()).ok_or(DraftError::NotAsked(self.id()))?;
+        let batch = self.0.sender.cosign(draft.batch())?.ok_or(DraftError::NotAsked(self.id()))?;
         if draft.id_of(self.id()) != Some(id) {
             return Err(DraftError::OtherId(id).into());
         }
