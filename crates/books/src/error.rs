@@ -116,9 +116,12 @@ impl From<rusqlite::Error> for Error {
     }
 }
 
-impl From<postgres::Error> for Error {
-    fn from(error: postgres::Error) -> Self {
+impl From<tokio_postgres::Error> for Error {
+    fn from(error: tokio_postgres::Error) -> Self {
         Self::Database(match error.source() {
+            Some(cause) if cause.to_string().contains("UnknownIssuer") => {
+                format!("{error}: {cause}; give the server's authority as `sslrootcert`")
+            }
             Some(cause) => format!("{error}: {cause}"),
             None => error.to_string(),
         })

@@ -13,11 +13,10 @@ use crate::database::{Database, row};
 /// Reads it, unverified. It is `None` until a height has been committed with it.
 pub(crate) fn open(database: &mut dyn Database) -> Result<Option<Arc<CertifiedHeader>>, Error> {
     // PostgreSQL wants the right to create tables even for `IF NOT EXISTS`, which may be withdrawn.
-    let Ok(row) = database.one("SELECT certified FROM last_certified", &[]) else {
-        return database
-            .run("CREATE TABLE last_certified (certified TEXT NOT NULL)")
-            .map(|()| None);
-    };
+    if !database.has_table("last_certified")? {
+        database.run("CREATE TABLE last_certified (certified TEXT NOT NULL)")?;
+    }
+    let row = database.one("SELECT certified FROM last_certified", &[])?;
     Ok(row.and_then(|row| serde_json::from_str(row[0].text()).ok()))
 }
 

@@ -234,6 +234,30 @@ fn tls_to_postgresql_checks_the_certificate() {
         serde_json::from_slice::<Value>(&output.unwrap().stdout).unwrap()["error"]["code"].take()
     };
     assert_eq!([ask(&server), ask(&stranger)], ["no_books", "database_failed"]);
+
+    server.demand_client_certificate();
+    let pair = server.path().join("data/server").display().to_string();
+    let ask = |more: &str| {
+        let url = format!("postgresql://books@localhost:{port}/postgres?sslmode=verify-full");
+        let words = format!("books balances 0 --json --books {url}&sslrootcert={pair}.crt{more}");
+        let output = command(&folder, &words).output().unwrap();
+        serde_json::from_slice::<Value>(&output.stdout).unwrap()["error"]["code"].take()
+    };
+    assert_eq!(ask(""), "database_failed");
+    assert_eq!(ask(&format!("&sslcert={pair}.crt&sslkey={pair}.key")), "no_books");
+}
+
+#[tokio::test]
+#[ignore = "needs a PostgreSQL server and PgBouncer installed; see CONTRIBUTING.md"]
+async fn a_pooler_before_postgresql_keeps_neither_the_lock_nor_the_statements() {
+    let (folder, server) = (TempDir::new().unwrap(), Server::start());
+    let (pooled, (_network, venue)) = (server.pooled_url(), network(&folder).await);
+    for (url, reference) in [&pooled, &pooled, &server.url()].iter().zip(["T-1", "T-2", "T-3"]) {
+        settle(&venue, json!([{"settle": [[0, -1], [1, 1]], "ref": reference}])).await;
+        run(&folder, &format!("index --until now --books {url}"));
+        let found = run(&folder, &format!("books reference {reference} --csv --books {pooled}"));
+        assert!(found.lines().count() > 1, "{found}");
+    }
 }
 
 #[tokio::test]

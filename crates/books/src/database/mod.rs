@@ -2,6 +2,7 @@
 //!
 //! Every column is a 64-bit integer or text, and parameters are `$1`, `$2` and so on.
 
+mod connection_string;
 mod postgresql;
 mod sqlite;
 

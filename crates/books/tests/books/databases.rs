@@ -60,6 +60,30 @@ impl Server {
         self.folder.path()
     }
 
+    /// Starts PgBouncer before it, pooling by transaction, and gives that one's URL.
+    pub fn pooled_url(&self) -> String {
+        let (path, port) = (self.path().display(), self.port);
+        let settings = format!(
+            "[databases]\npostgres = host={path} port={port} user=books\n[pgbouncer]\n\
+             unix_socket_dir = {path}\nlisten_port = 1\nauth_type = any\n\
+             pool_mode = transaction\npidfile = pooler.pid\nlogfile = pooler.log"
+        );
+        fs::write(self.path().join("pooler.ini"), settings).unwrap();
+        self.run("/usr/sbin/pgbouncer".as_ref(), ["-d", "pooler.ini"]);
+        while !self.path().join(".s.PGSQL.1").exists() {
+            std::thread::sleep(std::time::Duration::from_millis(20));
+        }
+        format!("postgresql://books@/postgres?host={path}&port=1")
+    }
+
+    /// From now on, a caller over TCP must show the server's own certificate.
+    pub fn demand_client_certificate(&self) {
+        let rule = "hostssl all all 127.0.0.1/32 trust clientcert=verify-ca";
+        fs::write(self.path().join("data/pg_hba.conf"), rule).unwrap();
+        self.stop();
+        self.resume("-c listen_addresses=127.0.0.1 -c ssl=on -c ssl_ca_file=server.crt");
+    }
+
     /// Ends every process without a checkpoint, and starts again by recovering from the log.
     pub fn crash(&self) {
         self.stop();
@@ -90,6 +114,7 @@ impl Server {
 
 impl Drop for Server {
     fn drop(&mut self) {
+        self.run("sh".as_ref(), ["-c", "[ ! -e pooler.pid ] || kill -9 $(cat pooler.pid)"]);
         self.stop();
     }
 }

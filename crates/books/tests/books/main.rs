@@ -28,6 +28,7 @@ mod databases;
 mod generated;
 mod hand_overs;
 mod history;
+mod hosted;
 
 use tempfile::TempDir;
 use tidewater_books::Books;
