@@ -55,6 +55,7 @@ mod present;
 mod reads;
 mod relay;
 mod remote;
+mod route;
 pub mod routing;
 mod sender;
 mod statement;

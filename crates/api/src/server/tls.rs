@@ -99,6 +99,7 @@ fn issue(
     let mut terms = CertificateParams::new(Vec::from_iter(names.map(str::to_owned)))?;
     terms.distinguished_name = named(format!("Tidewater validator {id}"));
     terms.extended_key_usages = vec![ExtendedKeyUsagePurpose::ServerAuth];
+    terms.use_authority_key_identifier_extension = true;
 
     let genesis_key =
         KeyPair::from_pkcs8_der_and_sign_algo(&key.expose_pkcs8().into(), &PKCS_ED25519)?;
