@@ -40,6 +40,7 @@ They are numbered in order of time. `scripts/check_journal.py --write` makes thi
 | 105 | [A client asks for hand-overs unless a header is fresh](105-a-hand-over-cannot-be-hidden.md) | A header of the newest known epoch counts only if, in the last ten seconds, the client has seen a fresh header or asked every validator for hand-overs. Books that hold a given-up transaction are closed, and never rewound. | partly superseded by [118](118-a-lease-on-the-newest-epoch.md) |
 | 109 | [A gateway that keeps nothing, and calls the commands' code](109-a-gateway-that-keeps-nothing.md) | Each route of the gateway calls the matching command's function, and all that a caller must remember is its ids and one cursor. | in force |
 | 118 | [A client holds a lease on the newest epoch](118-a-lease-on-the-newest-epoch.md) | A quorum's signatures on a random challenge confirm the newest epoch for ten seconds. Clients renew that in the background, and a hand-over that gives up waits it out. Archives give paths for ended epochs. | in force |
+| 120 | [Ordinary networks, hosted databases, and keys in a token](120-ordinary-networks-and-keys-in-a-token.md) | The client dials with hyper's connectors, the books hold their PostgreSQL connection in a transaction, and a key file may name a key in a PKCS #11 token. | in force |
 | 014 | [Escaping a validator that sits on a batch](014-escaping-a-validator.md) | A venue sends each batch to a near validator and to three near standbys. | superseded by [076](076-quiet-validators.md) |
 | 018 | [A client written from the documents](018-the-python-package.md) | The Python package is a second client, written from the documents alone. | superseded by [087](087-python-is-a-binding.md) |
 | 026 | [Never paying twice](026-never-paying-twice.md) | A cycle has an id, which a journal ties to its signed batches and their answers. | superseded by [080](080-paying-once-by-number.md) |

@@ -12,6 +12,7 @@ mod migrate;
 mod node;
 mod operator;
 mod output;
+mod status;
 mod venue;
 mod when;
 
@@ -66,6 +67,8 @@ enum Command {
     Nonce(venue::read::NonceOptions),
     /// Verifies a saved receipt against the genesis file, offline, and shows what it proves.
     Verify(venue::verify::Options),
+    /// Shows each validator's height and health. It fails unless a quorum is healthy.
+    Status(status::Options),
     /// Shows the newest epoch, and the verified hand-overs that lead to it.
     Epochs(epochs::Options),
     /// Lists every movement on a venue's accounts, from the verified log.
@@ -122,6 +125,7 @@ fn main() -> ExitCode {
         Command::Accounts(options) => venue::accounts::run(&options),
         Command::Nonce(options) => venue::read::nonce(&options),
         Command::Verify(options) => venue::verify::run(&options),
+        Command::Status(options) => status::run(&options),
         Command::Epochs(options) => epochs::run(&options),
         Command::Statement(options) => venue::statement::run(&options),
         Command::Index(options) => books::index::run(&options),

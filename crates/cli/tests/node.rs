@@ -183,11 +183,12 @@ fn the_metrics_show_how_it_executes() {
 }
 
 #[test]
-fn the_alerts_use_metrics_that_exist() {
+fn the_alerts_and_the_dashboard_use_metrics_that_exist() {
     let site = Site::new();
     let (_process, api) = site.start();
     let (metrics, alerts) = (get(api, "/metrics"), include_str!("../../../deploy/alerts.yml"));
-    let words = alerts.split(|c: char| !c.is_ascii_alphanumeric() && c != '_');
+    let both = [alerts, include_str!("../../../deploy/grafana.json")].concat();
+    let words = both.split(|c: char| !c.is_ascii_alphanumeric() && c != '_');
     for name in words.filter(|word| word.starts_with("tidewater_")) {
         let is_sample = |line: &str| line.split([' ', '{']).next() == Some(name);
         assert!(metrics.lines().any(is_sample), "there is no metric {name}");

@@ -4,6 +4,8 @@
 mod council;
 #[path = "venue/read_back.rs"]
 mod read_back;
+#[path = "venue/status.rs"]
+mod status;
 
 use std::io::{Read, Write};
 use std::net::{Shutdown, SocketAddr, TcpListener, TcpStream};
