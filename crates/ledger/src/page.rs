@@ -14,6 +14,8 @@ pub(crate) struct Page {
     /// Most pages have one run, and it is read without following another pointer.
     first: Profile,
     rest: Vec<Run>,
+    /// Where each of `rest` starts.
+    starts: Starts,
     /// The profiles of `rest` that are not [`Common`], one for each such run, and the slots that no run uses.
     own: Vec<Profile>,
     vacant: Vec<u16>,
@@ -26,6 +28,31 @@ struct Run {
     start: u16,
     /// Where its profile is: in the page's own, or from [`PAGE_ACCOUNTS`] on among the common.
     slot: u16,
+}
+
+/// A set of offsets as a bitmap with a rank index. It finds an account's run in one trip to memory,
+/// where a binary search of a full page takes six. See `journal/decisions/095-what-a-net-costs.md`.
+#[derive(Clone, Default, PartialEq)]
+struct Starts {
+    bits: [u64; PAGE_ACCOUNTS / 64],
+    /// How many bits are set in the words before each.
+    before: [u16; PAGE_ACCOUNTS / 64],
+}
+
+impl Starts {
+    /// How many are at or below `offset`.
+    #[inline]
+    fn rank(&self, offset: usize) -> usize {
+        let within = self.bits[offset / 64] << (63 - offset % 64);
+        usize::from(self.before[offset / 64]) + within.count_ones() as usize
+    }
+
+    fn toggle(&mut self, offset: u16) {
+        let (word, bit) = (usize::from(offset / 64), 1 << (offset % 64));
+        self.bits[word] ^= bit;
+        let change = if self.bits[word] & bit == 0 { -1 } else { 1 };
+        self.before[word + 1..].iter_mut().for_each(|sum| *sum = sum.wrapping_add_signed(change));
+    }
 }
 
 /// Lets runs that are far apart share one profile. Where each customer has an account of each
@@ -68,7 +95,8 @@ impl Common {
 
 impl Page {
     pub fn uniform(len: usize, profile: Profile) -> Self {
-        Self { first: profile, rest: Vec::new(), own: Vec::new(), vacant: Vec::new(), len }
+        let (rest, starts, own, vacant) = Default::default();
+        Self { first: profile, rest, starts, own, vacant, len }
     }
 
     /// The page of `runs`, if there are any.
@@ -111,7 +139,10 @@ impl Page {
 
     #[inline]
     pub fn get<'a>(&'a self, offset: usize, common: &'a Common) -> &'a Profile {
-        match self.rest.partition_point(|run| usize::from(run.start) <= offset) {
+        if self.rest.is_empty() {
+            return &self.first;
+        }
+        match self.starts.rank(offset) {
             0 => &self.first,
             run => self.profile_of(self.rest[run - 1], common),
         }
@@ -121,6 +152,7 @@ impl Page {
         if self.rest.last().map_or(&self.first, |&run| self.profile_of(run, common)) != profile {
             let run = self.new_run(self.len, profile.clone(), common);
             self.rest.push(run);
+            self.starts.toggle(run.start);
         }
         self.len += count;
     }
@@ -145,7 +177,9 @@ impl Page {
         }
         let [before, after] = [before, after]
             .map(|run| run.map(|(start, profile)| self.new_run(start, profile, common)));
-        self.rest.splice(from..to, before.into_iter().chain(after));
+        let new = before.into_iter().chain(after);
+        let old = self.rest.splice(from..to, new.clone());
+        old.chain(new).for_each(|run| self.starts.toggle(run.start));
     }
 
     fn new_run(&mut self, start: usize, profile: Profile, common: &mut Common) -> Run {
