@@ -163,3 +163,46 @@ fn each_account_of_a_large_hostile_net_moves_by_just_its_settled_trades_and_draw
         assert_eq!(state.supplies(), supplies, "seed {seed}");
     }
 }
+
+/// A net of payments, which waits for the nonce before its own.
+fn slice(nonce: u64, payments: impl IntoIterator<Item = (u32, u32)>) -> Batch {
+    let trade = |(from, to)| {
+        let posting = |(account, delta)| Posting { account: AccountId(account), delta };
+        Instruction::from(Transaction::Settle([(from, -1), (to, 1)].map(posting).into()))
+    };
+    let net = Net::try_from(Vec::from_iter(payments.into_iter().map(trade))).unwrap();
+    batch(BatchTerms { after: nonce.checked_sub(1).map(Nonce), ..terms(0, nonce) }, &[net.into()])
+}
+
+fn commit(state: &mut State, batches: &[Batch]) -> Vec<Netted> {
+    let results = reference::execute(state, block(batches)).results;
+    let read_back = results.iter().map(|result| BatchResult::decode(&result.encode()).unwrap());
+    let netted = read_back.filter_map(|result| match result.outcomes.get(0)? {
+        Outcome::Netted(netted) => Some(*netted),
+        _ => None,
+    });
+    netted.collect()
+}
+
+#[test]
+fn slices_are_netted_as_one_only_if_they_commit_back_to_back() {
+    let (there, back) = (slice(0, [(0, 1)]), slice(1, [(1, 0)]));
+    let other = batch(terms(1, 0), &[Transaction::Noop {}]);
+    let settled = |batches: &[Batch]| {
+        let netted = commit(&mut ledger(vec![range(2, 0, 0, 0)]), batches);
+        netted.iter().map(Netted::settled_count).sum::<usize>()
+    };
+    // The second copy is dropped.
+    assert_eq!(settled(&[there.clone(), there.clone(), back.clone()]), 2);
+    assert_eq!(settled(&[there, other, back]), 0);
+}
+
+#[test]
+fn joined_nets_may_draw_for_more_accounts_than_one_receipt_can_list() {
+    const EACH: u32 = MAX_NET_TRADES as u32;
+    let mut state = ledger(vec![range(2, 0, 0, 1 << 20), funded(5 * EACH, 0, 0)]);
+    let payers = |nth| (0..EACH).map(move |at| (2 + nth * EACH + at, 1));
+    let slices = Vec::from_iter((0..5).map(|nth| slice(nth.into(), payers(nth))));
+    let draws = Vec::from_iter(commit(&mut state, &slices).iter().map(|one| one.draws.len()));
+    assert_eq!(draws, [MAX_NET_TRADES; 5]);
+}

@@ -183,7 +183,7 @@ pub struct Netted {
     pub trades: Outcomes,
     /// What covered the net positions, in rising order of account. A trade that was taken out,
     /// and then settled by itself, has its own draws in its outcome. Of [joined](crate::Batch::joins)
-    /// nets the last has them all.
+    /// nets, the first that names an account has its draw.
     pub draws: Vec<Draw>,
 }
 

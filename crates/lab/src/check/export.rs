@@ -31,6 +31,9 @@ struct Entry<'a> {
     /// The outcome of each trade of a `net`.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     trades: Vec<&'static str>,
+    /// Whether it is a `net` that joins the one on the line before.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    joins: bool,
 }
 
 impl Export {
@@ -45,8 +48,10 @@ impl Export {
     pub fn add(&mut self, record: &HeightRecord) -> io::Result<()> {
         let batches: HashMap<_, _> =
             record.batches.iter().map(|batch| (batch.digest(), batch)).collect();
+        let mut earlier = None;
         for result in &record.results {
             let Some(batch) = batches.get(&result.batch) else { continue };
+            let joins = earlier.replace(*batch).is_some_and(|earlier| batch.joins(earlier));
             let (transactions, cosigners) = (batch.instructions(), &batch.signers().cosigners);
             for ((tx, outcome), index) in transactions.zip(result.outcomes.iter()).zip(0..) {
                 let trades = match &outcome {
@@ -62,6 +67,7 @@ impl Export {
                     tx,
                     outcome: outcome.code(),
                     trades,
+                    joins,
                 };
                 serde_json::to_writer(&mut self.log, &entry)?;
                 self.log.write_all(b"\n")?;

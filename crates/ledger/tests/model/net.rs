@@ -45,7 +45,8 @@ impl Model {
         let mut all = Vec::from_iter(refusals.into_iter().enumerate().map(outcome));
         let share = |net: &&Net| {
             let trades = all.drain(..net.trade_count()).collect();
-            let draws = if all.is_empty() { draws.clone() } else { Vec::new() };
+            let is_named = |it: &mut Draw| net.postings().iter().any(|p| p.account == it.account);
+            let draws = draws.extract_if(.., is_named).collect();
             Outcome::Netted(Box::new(Netted { trades, draws }))
         };
         nets.iter().map(share).collect()

@@ -71,7 +71,8 @@ pub(super) struct Leg {
 
 pub(super) struct Cells {
     list: Vec<Cell>,
-    posted: CellId,
+    /// For each net, how many accounts have a posting in it or in an earlier one.
+    posted: Vec<CellId>,
 }
 
 impl Cells {
@@ -79,9 +80,12 @@ impl Cells {
     pub fn read(state: &State, signers: &Signers, nets: &[&Net]) -> (Self, Vec<Leg>) {
         let (list, by_number) = (Vec::new(), HashMap::with_capacity(nets[0].postings().len()));
         let mut found = Found { list, by_number };
-        let mut leg = |one: &Posting| Leg { delta: one.delta, cell: found.cell(one.account) };
         let mut legs = Vec::with_capacity(nets.iter().map(|net| net.postings().len()).sum());
-        nets.iter().for_each(|net| legs.extend(net.postings().iter().map(&mut leg)));
+        let ends = Vec::from_iter(nets.iter().map(|net| {
+            let leg = |one: &Posting| Leg { delta: one.delta, cell: found.cell(one.account) };
+            legs.extend(net.postings().iter().map(leg));
+            found.list.len() as CellId
+        }));
         let posted = found.list.len();
         for start in (0..posted).step_by(TOGETHER) {
             let some = start..posted.min(start + TOGETHER);
@@ -94,7 +98,7 @@ impl Cells {
                 cell.held = state.balances.get(cell.number).into();
             }
         }
-        (Self { list: found.list, posted: posted as CellId }, legs)
+        (Self { list: found.list, posted: ends }, legs)
     }
 
     /// Makes the tentative balances and rooms the true ones.
@@ -119,7 +123,12 @@ impl Cells {
 
     /// The cells of the accounts that have postings.
     pub fn posted(&self) -> Range<CellId> {
-        0..self.posted
+        0..self.posted[self.posted.len() - 1]
+    }
+
+    /// The same, by the first net in which each has one.
+    pub fn posted_by_net(&self) -> Vec<Range<CellId>> {
+        self.posted.iter().scan(0, |start, &end| Some(std::mem::replace(start, end)..end)).collect()
     }
 
     pub fn all_mut(&mut self) -> impl Iterator<Item = &mut Cell> {

@@ -42,16 +42,15 @@ pub(crate) fn joined_nets(state: &mut State, signers: &Signers, nets: &[&Net]) -
     let fate = |legs: &&[Leg]| admit(&cells, legs).map_or_else(Fate::Refused, |()| Fate::Remains);
     let mut fates = Vec::from_iter(trades.iter().map(fate));
     take_out_until_covered(&mut cells, &trades, &mut fates);
-    let mut draws = cover_needs(&mut cells);
+    let draws = cover_needs(&mut cells);
 
     let mut outcomes = fates.into_iter().zip(trades).map(|(fate, legs)| match fate {
         Fate::Refused(failure) => Outcome::Failed(failure),
         Fate::Remains => Outcome::Ok,
         Fate::TakenOut => settle_alone(&mut cells, legs).unwrap_or_else(Outcome::Failed),
     });
-    let netted = Vec::from_iter(nets.iter().zip(1..).map(|(net, nth)| {
+    let netted = Vec::from_iter(nets.iter().zip(draws).map(|(net, draws)| {
         let trades = outcomes.by_ref().take(net.trade_count()).collect();
-        let draws = if nth == nets.len() { std::mem::take(&mut draws) } else { Vec::new() };
         Outcome::Netted(Box::new(Netted { trades, draws }))
     }));
     cells.write(state);
@@ -74,18 +73,22 @@ fn admit(cells: &Cells, legs: &[Leg]) -> Result<(), Failure> {
     first.map_or(Ok(()), |(bar, account)| Err(bar.failure(account)))
 }
 
-/// Step 4, once no account is short.
-fn cover_needs(cells: &mut Cells) -> Vec<Draw> {
-    let mut draws = Vec::new();
-    for index in cells.posted() {
-        if cells[index].need() > 0 {
-            draws.push(cells.draw(index).expect("an account that is not short can draw its need"));
+/// Step 4, once no account is short. Each draw is listed with the first net that names its account,
+/// so that no receipt has more draws than postings.
+fn cover_needs(cells: &mut Cells) -> Vec<Vec<Draw>> {
+    let by_net = Vec::from_iter(cells.posted_by_net().into_iter().map(|posted| {
+        let mut draws = Vec::new();
+        for index in posted {
+            if cells[index].need() > 0 {
+                draws.push(cells.draw(index).expect("one that is not short can draw its need"));
+            }
         }
-    }
+        draws.sort_unstable_by_key(|draw| draw.account);
+        draws
+    }));
     // Only a room can be over, since all the balances of an asset sum to less.
     cells.all_mut().for_each(|cell| cell.held = cell.held.min(MOST));
-    draws.sort_unstable_by_key(|draw| draw.account);
-    draws
+    by_net
 }
 
 /// Step 5: the rest of a `settle`, for a trade that step 1 has admitted.
