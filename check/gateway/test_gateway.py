@@ -218,3 +218,25 @@ def test_a_stall_and_a_kill_cost_only_a_repeat(chain: Chain) -> None:
     assert restarted.ok("PUT", "/cycles/13", cycle)["failures"] == []
     assert restarted.balance(15) == OPENING + 3000
     assert restarted.ok("GET", "/health")["height"] > 0
+
+
+def test_a_late_cycle_is_withdrawn_and_a_timely_one_is_paid(north: Gateway) -> None:
+    cycle = pay(50, 51, 1, "fee")
+    assert north.call("PUT", "/cycles/50?not_after=2100-01-01", cycle).refusal == (400, "bad_request")
+    north.ok("PUT", "/cycles/50?not_after=2100-01-01T00:00:00%2B01:00", cycle)
+    assert north.call("PUT", "/cycles/51?not_after=2026-01-01T00:00:00Z", cycle).refusal == (409, "too_late")
+    standings = [north.ok("GET", f"/cycles/{id}") for id in (50, 51)]
+    assert [(it["state"], it["settled"]) for it in standings] == [("committed", ["fee"]), ("withdrawn", [])]
+
+
+def test_names_follow_the_directory_as_it_changes(chain: Chain) -> None:
+    directory = chain.folder / "names.csv"
+    directory.write_text("account,id\n52,Ash\n")
+    gateway = Gateway(chain, 0, "named", "--directory names.csv")
+    cycle = b'{"settle": [["Ash", "-7"], ["Elm", "7"]]}'
+    assert gateway.call("PUT", "/cycles/52", cycle).refusal == (400, "malformed_transaction")
+    directory.write_text("account,id\n52,Ash\n53,Elm\n")
+    gateway.ok("PUT", "/cycles/52", cycle)
+    accounts = gateway.ok("GET", "/accounts?numbers=52-53,99999")["accounts"]
+    assert {number: int(it["balance"]) - OPENING for number, it in accounts.items()} == {"52": -7, "53": 7}
+    assert gateway.call("GET", "/accounts?numbers=0-99999").refusal == (400, "bad_request")

@@ -83,6 +83,10 @@ impl Options {
                 Some(Directory::read(path)?.names(statement.account).ok_or_else(lacks)?.clone());
         }
         if self.smallest_unit {
+            // The account's name must still tell the unit.
+            if let Some(name) = statement.names.as_mut().and_then(|names| names.asset.take()) {
+                statement.asset.name = name;
+            }
             statement.asset = camt::smallest_unit(&statement.asset);
         }
         Ok(if self.camt053 {

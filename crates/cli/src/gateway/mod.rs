@@ -38,7 +38,7 @@ use crate::venue::Genesis;
 use crate::venue::accounts;
 use crate::venue::cycle_file::CycleFile;
 use crate::venue::desk::load_venue_key;
-use crate::venue::directory::Directory;
+use crate::venue::directory::KeptDirectory;
 use crate::venue::read::{AccountReport, account_report};
 
 /// The largest body: 512 bytes for each of the most transactions that a cycle can have.
@@ -64,7 +64,7 @@ pub struct Options {
     #[arg(long, value_name = "FILE")]
     token_file: Option<PathBuf>,
     /// A CSV file of your own names for accounts, such as IBANs, which the lines may then use. An
-    /// amount beside a name is in whole units, such as "98.50". It is read for each cycle.
+    /// amount beside a name is in whole units, such as "98.50". It is read again when it changes.
     #[arg(long, value_name = "FILE")]
     directory: Option<PathBuf>,
     /// Answers `unanswered` when no receipt has come for this many seconds.
@@ -80,7 +80,7 @@ pub struct Options {
 struct Gateway {
     venue: Venue,
     token: Token,
-    directory: Option<PathBuf>,
+    directory: Option<KeptDirectory>,
     timeout: Duration,
     statement: events::IdleStatement,
     monitor: monitor::Monitor,
@@ -89,8 +89,11 @@ struct Gateway {
 impl Gateway {
     /// This blocks, so call it within `block_in_place`.
     fn read_cycle(&self, body: &[u8]) -> Result<CycleFile, Failure> {
-        let (directory, client) = (self.directory.as_deref(), self.venue.client());
-        Handle::current().block_on(CycleFile::parse_named(body, "the body", directory, client))
+        const NAME: &str = "the body";
+        let Some(directory) = &self.directory else { return CycleFile::parse(body, NAME) };
+        let directory = directory.current()?;
+        let translated = directory.translate(self.venue.client(), body, NAME);
+        CycleFile::parse(&Handle::current().block_on(translated)?, NAME)
     }
 }
 
@@ -106,7 +109,7 @@ pub fn run(options: &Options) -> ExitCode {
 async fn serve(options: &Options) -> Result<(), Failure> {
     let chain = options.genesis.load()?;
     let (id, key) = load_venue_key(&options.key, &chain)?;
-    options.directory.as_deref().map(Directory::read).transpose()?;
+    let directory = options.directory.as_deref().map(KeptDirectory::open).transpose()?;
     let (listener, address) = listen(&options.listen).await?;
     let identity = Identity::venue(&chain, key.clone());
     let settings = tidewater_client::Options { identity, ..Default::default() };
@@ -118,7 +121,7 @@ async fn serve(options: &Options) -> Result<(), Failure> {
     let gateway = Gateway {
         venue,
         token: Token::load_or_make(&token_file)?,
-        directory: options.directory.clone(),
+        directory,
         timeout: Duration::from_secs(options.timeout.into()),
         statement: Default::default(),
         monitor: Default::default(),

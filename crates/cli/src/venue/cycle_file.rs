@@ -9,7 +9,7 @@ use std::{fmt, fs, io, iter};
 
 use serde::Deserialize;
 use serde_json::{Map, Value};
-use tidewater_client::{Client, Cycle, Error};
+use tidewater_client::{Cycle, Error};
 use tidewater_types::{Instruction, Reference, Restriction, Transaction, amount};
 
 use super::desk::Signer;
@@ -64,23 +64,10 @@ impl CycleFile {
         };
         read.map_err(|why| unreadable(name, why))?;
         let name = name.display().to_string();
-        match directory {
-            None => Self::parse(&bytes, &name),
-            Some(_) => {
-                signer.connect(async |it| Self::parse_named(&bytes, &name, directory, &it).await)
-            }
+        if let Some(directory) = directory.map(Directory::read).transpose()? {
+            bytes = signer.connect(async |it| directory.translate(&it, &bytes, &name).await)?;
         }
-    }
-
-    /// Like [`CycleFile::parse`], and it may use the names of a `directory`.
-    pub async fn parse_named(
-        bytes: &[u8],
-        name: &str,
-        directory: Option<&Path>,
-        client: &Client,
-    ) -> Result<Self, Failure> {
-        let Some(path) = directory else { return Self::parse(bytes, name) };
-        Self::parse(&Directory::read(path)?.translate(client, bytes, name).await?, name)
+        Self::parse(&bytes, &name)
     }
 
     /// Takes one transaction a line, in UTF-8, or in UTF-16 with a byte order mark. Blank lines are

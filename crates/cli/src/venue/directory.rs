@@ -6,7 +6,9 @@
 
 use std::collections::{BTreeSet, HashMap};
 use std::fs;
-use std::path::Path;
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, Mutex};
 
 use serde::Deserialize;
 use serde_json::Value;
@@ -35,6 +37,33 @@ pub struct Directory {
     names: HashMap<AccountId, Names>,
     /// By `id/asset` and by `id`. An id that several accounts share has `None`.
     numbers: HashMap<String, Option<AccountId>>,
+}
+
+/// A directory for a program that runs for long. Parsing 333,000 rows takes about half a second, so
+/// it does that again only when the file has changed.
+pub struct KeptDirectory {
+    path: PathBuf,
+    last: Mutex<Option<(Version, Arc<Directory>)>>,
+}
+
+/// A file's inode, its length, and when it last changed.
+type Version = (u64, u64, i64, i64);
+
+impl KeptDirectory {
+    pub fn open(path: &Path) -> Result<Self, Failure> {
+        let kept = Self { path: path.into(), last: Mutex::default() };
+        kept.current().map(|_| kept)
+    }
+
+    pub fn current(&self) -> Result<Arc<Directory>, Failure> {
+        let file = self.path.metadata().map_err(|why| unreadable(&self.path, why))?;
+        let version = (file.ino(), file.len(), file.ctime(), file.ctime_nsec());
+        let mut last = self.last.lock().expect("no panic under the lock");
+        match &*last {
+            Some((known, directory)) if *known == version => Ok(directory.clone()),
+            _ => Ok(last.insert((version, Directory::read(&self.path)?.into())).1.clone()),
+        }
+    }
 }
 
 impl Directory {
