@@ -155,6 +155,7 @@ fn ailment(
     Some(match (status.phase, quiet_for) {
         (Phase::Starting, _) => "is waiting for a quorum to say what it last signed".into(),
         (Phase::Forgotten, _) => "has forgotten what it signed, and may not sign yet".into(),
+        (Phase::Unseated, _) => format!("has no seat in epoch {}", status.epoch),
         (Phase::CatchingUp, _) => format!("is catching up, {behind} heights behind"),
         _ if behind > BEHIND_BY => format!("is {behind} heights behind"),
         (_, quiet)

@@ -17,6 +17,9 @@ use crate::{Cut, Error, Location, Moment, Time};
 
 pub(crate) const SCHEMA_VERSION: u64 = 2;
 
+/// Where the table `books` counts the venues. The first books of version 2 lack that column.
+pub(crate) const VENUES_COLUMN: usize = 8;
+
 /// Books, open for reading, as they were when they were opened.
 pub struct Books {
     pub(crate) database: Box<dyn Database>,
@@ -236,7 +239,6 @@ impl Books {
 
     /// Whether the books can tell that the chain has this venue.
     fn knows(&mut self, venue: VenueId) -> Result<bool, Error> {
-        const VENUES_COLUMN: usize = 8;
         const ANY: &str = "SELECT account FROM accounts WHERE venue >= $1 AND opened <= $2 LIMIT 1";
         let books = self.database.one("SELECT * FROM books", &[])?.ok_or(Error::Missing)?;
         Ok(match books.get(VENUES_COLUMN) {

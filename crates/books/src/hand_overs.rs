@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use tidewater_types::{Chain, Digest, HandOver, Header, Height};
 
-use crate::books::Summary;
+use crate::books::{Summary, VENUES_COLUMN};
 use crate::database::{Database, row};
 use crate::{Error, Moment};
 
@@ -47,6 +47,9 @@ fn cross(database: &mut dyn Database, hand_over: &HandOver) -> Result<(), Error>
     }
     if !summary.has_trades {
         database.create_tables(include_str!("trades.sql"))?;
+    }
+    if database.one("SELECT * FROM books", &[])?.is_some_and(|books| books.len() > VENUES_COLUMN) {
+        database.all("UPDATE books SET venues = $1", &row![plan.charter.venues.len() as u64])?;
     }
     let json = serde_json::to_string(hand_over).expect("it holds only text, numbers and lists");
     database.insert("hand_overs", &[row![plan.epoch().0, plan.base.height.0, json]])?;

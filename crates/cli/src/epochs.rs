@@ -1,14 +1,14 @@
 //! `tidewater epochs`, and what every command that verifies may be told of hand-overs.
 
 use std::fmt;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use std::sync::Arc;
 
 use serde::Serialize;
 use tidewater_books::Time;
 use tidewater_client::{Client, Error};
-use tidewater_settings::load_epochs;
+use tidewater_settings::{KeyFile, load_epochs};
 use tidewater_types::api::Identity;
 use tidewater_types::state::Pending;
 use tidewater_types::{Chain, Digest, Epoch, HandOver, Header, Height, ProofError, ValidatorId};
@@ -44,6 +44,22 @@ impl Known {
 /// Has `chain` follow the hand-overs of whichever validators can be reached.
 pub fn follow(chain: &Arc<Chain>, identity: Option<Identity>) -> Result<(), Failure> {
     block_on(async { Ok(client_of(chain, identity)?.follow_epochs().await?) })
+}
+
+/// Reads a venue's key or a read key. If `chain` does not have it, a later epoch may.
+pub fn load_identity(path: &Path, chain: &Chain) -> Result<Identity, Failure> {
+    follow_for_key(path, chain)?;
+    Ok(KeyFile::load_identity(path, chain)?)
+}
+
+/// Asks for hand-overs, unless the key in this file is known already.
+pub fn follow_for_key(path: &Path, chain: &Chain) -> Result<(), Failure> {
+    let file = KeyFile::load(path)?;
+    if file.suits(chain) && file.clone().identity(chain).is_none() {
+        // If nobody takes the key, the caller finds it unknown, and says so.
+        _ = follow(&chain.latest().into(), Some(Identity::unplaced(file.key, file.delegation)));
+    }
+    Ok(())
 }
 
 /// Asks the validators whether a verified header is of the chain's history.
@@ -108,7 +124,7 @@ async fn report(options: &Options) -> Result<Report, Failure> {
     let client = client_of(&chain, options.caller.identity(&chain)?)?;
     let current = match client.ask_for_hand_overs().await {
         Err(Error::Unanswered { .. }) if options.genesis.known.epochs.is_some() => false,
-        answers => answers? >= chain.committee().quorum(),
+        answers => answers? >= client.committee().quorum(),
     };
     if let Some(digest) = chain.awaited() {
         return Err(Error::UnknownHandOver(digest).into());

@@ -60,12 +60,19 @@ async fn gather(options: &Options) -> Result<Status, Failure> {
     let client = Client::unsurveyed(chain.clone(), settings)?;
     let patience = Duration::from_secs(options.timeout.into());
     let ask = |id| ask(id, client.validator(id), patience);
-    let validators = join_all(chain.committee().members().map(ask)).await;
+    // An answer from a later epoch shows who sits now.
+    let validators = loop {
+        let seated = client.validators();
+        let shown = join_all(seated.iter().map(ask)).await;
+        if seated == client.validators() {
+            break shown;
+        }
+    };
     Ok(Status {
         chain_id: chain.id(),
         height: validators.iter().filter_map(|shown| shown.height).max(),
         healthy: validators.iter().filter(|shown| shown.problem.is_none()).count(),
-        quorum: chain.committee().quorum(),
+        quorum: client.committee().quorum(),
         validators,
     })
 }

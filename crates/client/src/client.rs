@@ -16,6 +16,7 @@ use tokio::time::{Instant, sleep_until};
 
 use crate::anchors::Anchors;
 use crate::certificates::Certificates;
+use crate::committee::Links;
 use crate::denials::{Denials, WAIT_FOR_THE_REST};
 use crate::epochs::{Following, keep_confirming};
 use crate::link::Link;
@@ -42,7 +43,7 @@ pub(crate) struct Shared {
     chain: Arc<Chain>,
     options: Options,
     identity: OnceLock<Identity>,
-    links: Vec<Link>,
+    pub(crate) links: Links,
     ranking: Mutex<Ranking>,
     /// Tells the survey that the ranking may want a check.
     pub(crate) wakes_survey: Arc<Notify>,
@@ -86,16 +87,21 @@ impl Client {
     /// [`Client::validator`] itself, as a monitor does. It learns only of the hand-overs that
     /// those validators show it, unless it is asked to [follow epochs](Client::follow_epochs).
     pub fn unsurveyed(chain: Arc<Chain>, options: Options) -> Result<Self, Error> {
-        let link = |id: ValidatorId| {
-            let url = &chain.genesis().validators[id.index()].api;
-            let one_way = options.delays.get(id.index()).copied().unwrap_or_default();
-            let outages = options.outages.get(id.index()).cloned();
-            Link::new(chain.clone(), id, Distance { one_way, packets: options.packets }, outages)
-                .ok_or_else(|| Error::BadUrl(id, url.clone()))
+        let (of, Options { delays, outages, packets, .. }) = (chain.clone(), options.clone());
+        let link = move |id: ValidatorId| {
+            let one_way = delays.get(id.index()).copied().unwrap_or_default();
+            let outages = outages.get(id.index()).cloned();
+            Link::new(of.clone(), id, Distance { one_way, packets }, outages)
         };
-        let links: Vec<_> = chain.committee().members().map(link).collect::<Result<_, _>>()?;
+        if let Some((id, bad)) = chain.entries().find(|(id, _)| link(*id).is_none()) {
+            return Err(Error::BadUrl(id, bad.api.clone()));
+        }
+        let links = Links::new(Box::new(link));
         Ok(Self(Arc::new(Shared {
-            ranking: Mutex::new(Ranking::new(links.iter().map(|_| rand::random()), Instant::now())),
+            ranking: Mutex::new(Ranking::new(
+                chain.entries().map(|_| rand::random()),
+                Instant::now(),
+            )),
             wakes_survey: Arc::default(),
             health_news: watch::Sender::default(),
             identity: options.identity.clone().map(OnceLock::from).unwrap_or_default(),
@@ -121,7 +127,10 @@ impl Client {
 
     /// One validator of the committee, for asking it and no other.
     pub fn validator(&self, id: ValidatorId) -> Remote {
-        assert!(self.chain().committee().contains(id), "there is no validator {id}");
+        assert!(
+            self.validators().contains(id) || self.chain().last_entry(id).is_some(),
+            "there is no validator {id}"
+        );
         Remote::new(self.clone(), id)
     }
 
@@ -159,15 +168,16 @@ impl Client {
     /// It also fails once the client has seen rival hand-overs, and so do cycles.
     pub fn check_unforked(&self) -> Result<(), Error> {
         self.check_unrivalled()?;
-        let mut forks = self.0.links.iter().filter_map(Link::fork);
-        forks.nth(self.chain().committee().max_faulty()).map_or(Ok(()), |it| Err(Error::Forked(it)))
+        let mut forks = self.validators().iter().filter_map(|id| self.link(id).fork());
+        forks.nth(self.committee().max_faulty()).map_or(Ok(()), |it| Err(Error::Forked(it)))
     }
 
     /// If the last tries to connect have failed at more than `f` validators, says so and why. It is
     /// for one who has given up waiting for a cycle.
     pub fn describe_unreachable(&self) -> Option<String> {
-        let committee = self.chain().committee();
-        let failed = committee.members().filter_map(|id| Some((id, self.link(id).dial_fault()?)));
+        let committee = self.committee();
+        let failed =
+            self.validators().iter().filter_map(|id| Some((id, self.link(id).dial_fault()?)));
         let failed = Vec::from_iter(failed);
         let (id, why) = failed.get(committee.max_faulty())?;
         let (count, size) = (failed.len(), committee.size());
@@ -187,7 +197,7 @@ impl Client {
     /// The latest of `f + 1` validators' reads, so no older than what some honest validator has.
     /// Unlike [`Client::used_nonces`] it waits for no commit, and may miss the last few.
     pub async fn latest_nonce_read(&self, venue: VenueId) -> Result<NonceRead, Error> {
-        let enough = self.chain().committee().max_faulty() + 1;
+        let enough = self.committee().max_faulty() + 1;
         let question = |remote: Remote| async move { Ok(remote.read_nonces(venue).await?.0) };
         let reads = self.ask_several(enough, Height(0), question).await?;
         Ok(reads.into_iter().max_by_key(|read| place(&read.certified)).expect("one at least"))
@@ -275,7 +285,7 @@ impl Client {
                     self.ranking().failed(id, &fault, Instant::now());
                     self.check_unforked()?;
                     denials.note(id, &fault);
-                    match denials.check(self.chain().committee()) {
+                    match denials.check(self.committee()) {
                         Err(Error::NotHeld) if asked >= order.len() => {
                             deadline = deadline.min(Instant::now() + WAIT_FOR_THE_REST);
                             is_pruned = true;
@@ -337,7 +347,7 @@ impl Client {
 
     /// A killed validator shows by its closed connection, before anything is sent to it.
     pub(crate) fn note_broken_links(&self) {
-        let broken = self.chain().committee().members().filter(|&id| self.link(id).is_broken());
+        let broken = self.validators().iter().filter(|&id| self.link(id).is_broken());
         broken.for_each(|id| self.ranking().health.lost(id));
     }
 
@@ -368,12 +378,10 @@ impl Client {
         &self.0.window
     }
 
-    pub(crate) fn link(&self, id: ValidatorId) -> &Link {
-        &self.0.links[id.index()]
-    }
-
     pub(crate) fn ranking(&self) -> MutexGuard<'_, Ranking> {
-        self.0.ranking.lock().expect("no panic under the lock")
+        let mut ranking = self.0.ranking.lock().expect("no panic under the lock");
+        ranking.seat(self.validators(), rand::random);
+        ranking
     }
 }
 

@@ -70,6 +70,8 @@ struct Delivery<'a> {
     read_less_timed_out: isize,
     /// The check of a validator's word that a signer is suspended. At most one is under way.
     inquiry: FuturesUnordered<BoxFuture<'static, Option<VenueId>>>,
+    /// Requests for hand-overs. Each gives the validator that has answered it.
+    following: FuturesUnordered<BoxFuture<'static, Option<ValidatorId>>>,
     news: Arc<News>,
 }
 
@@ -106,6 +108,7 @@ pub(crate) async fn deliver(
         listening: FuturesUnordered::new(),
         read_less_timed_out: 0,
         inquiry: FuturesUnordered::new(),
+        following: FuturesUnordered::new(),
         news: news.clone(),
     };
     delivery.run().await
@@ -154,6 +157,11 @@ impl Delivery<'_> {
                 Some((attempt, heard)) = self.listening.next() => self.hear(attempt, heard),
                 Some(Some(signer)) = self.inquiry.next() => return Err(Error::Suspended(signer)),
                 Some(taken) = self.uploading.next() => self.taken(taken),
+                Some(teller) = self.following.next() => {
+                    if let Some((uploader, teller)) = self.client.0.uploader.get().zip(teller) {
+                        uploader.submit(Vec::new(), teller, self.client.chain());
+                    }
+                }
                 _ = health_news.changed() => {}
                 () = sleep_until(deadline) => {}
             }
@@ -233,7 +241,7 @@ impl Delivery<'_> {
     /// Once every validator has been asked, and `n - f` have said `not_held` of one batch that still
     /// has no answer, how many have not.
     fn may_yet_hold(&self) -> Option<usize> {
-        let committee = self.client.chain().committee();
+        let committee = self.client.committee();
         let lacking = (self.recipients.sent() > committee.size()).then_some(&self.lacking)?;
         let pruned = lacking.iter().filter(|&&lacking| committee.is_quorum(lacking));
         pruned.map(|lacking| committee.size() - lacking.len()).min()
@@ -291,7 +299,16 @@ impl Delivery<'_> {
         let validator = attempt.validator;
         self.client.observe(Observation::Told { validator, batch: &self.batches[place], progress });
         match progress {
-            Progress::Pending => self.set_back(attempt, Setback::LetGo),
+            Progress::Pending => {
+                // A change of epoch drops every piece, and ends every wait like this.
+                if attempt.holds_all && self.client.0.uploader.get().is_some() {
+                    let remote = self.client.validator(validator);
+                    let follow =
+                        async move { remote.follow_epochs().await.ok().map(|()| validator) };
+                    self.following.push(follow.boxed());
+                }
+                self.set_back(attempt, Setback::LetGo)
+            }
             Progress::Dropped(reason) => {
                 if reason == DropReason::Suspended && self.inquiry.is_empty() {
                     let batch = self.batches[place].clone();

@@ -190,7 +190,9 @@ impl Draft {
         let (proved, deadline) = (read.certified.header.time(), terms.expires_after());
         match read.verify(chain, terms.venue) {
             // The header may be false, but the chain has certainly reached the newest epoch.
-            Err(ProofError::Unanchored(_)) => Self::life_from(chain.latest().began_by(), deadline),
+            Err(ProofError::Unanchored(_)) => {
+                Self::life_from(chain.latest().first_time(), deadline)
+            }
             Err(why) => Err(DraftError::FalseTime(why)),
             Ok(_) => Self::life_from(proved, deadline),
         }
@@ -229,7 +231,11 @@ impl Draft {
     /// false. `chain` follows its hand-overs, so this comes before any of its proofs is asked for.
     pub fn verify(&self, chain: &Chain) -> Result<(), DraftError> {
         chain.follow_all(&self.hand_overs).map_err(DraftError::FalseEpochs)?;
-        let chain = &chain.latest();
+        self.verify_in(&chain.latest())
+    }
+
+    /// The same, by the keys of the epoch of `chain`.
+    pub fn verify_in(&self, chain: &Chain) -> Result<(), DraftError> {
         let (mut claims, unsigned) = (Vec::new(), self.unsigned());
         self.batch.add_claims(chain, &mut claims)?;
         let is_false =

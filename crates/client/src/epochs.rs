@@ -157,7 +157,10 @@ impl Client {
     /// Asks the committee of one epoch. It stops early if that epoch is shown to have ended.
     async fn count_confirmations(&self, chain: &Chain) -> Result<usize, Error> {
         let (committee, challenge) = (chain.committee(), Digest(rand::random()));
-        let ask = |id| async move { (id, self.validator(id).confirm(chain, id, challenge).await) };
+        let ask = |seat| async move {
+            let id = chain.number_of(seat);
+            (id, self.validator(id).confirm(chain, seat, challenge).await)
+        };
         let mut asked = FuturesUnordered::from_iter(committee.members().map(ask));
         let (mut signers, mut denials, mut failure) = (0, Denials::default(), None);
         // The trusted hand-over may be one that most validators have a rival of.

@@ -33,6 +33,7 @@ mod anchors;
 mod belief;
 mod certificates;
 mod client;
+mod committee;
 mod connection;
 mod council;
 mod cycle;

@@ -62,7 +62,7 @@ impl Client {
 
     /// The highest of the latest headers of `f + 1` validators. It waits for no commit.
     pub async fn header_of_an_honest_validator(&self) -> Result<Arc<CertifiedHeader>, Error> {
-        let among = self.chain().committee().one_honest();
+        let among = self.committee().one_honest();
         let latest = |remote: Remote| async move { remote.latest_header().await };
         let highest = |headers: Vec<Arc<CertifiedHeader>>| {
             headers.into_iter().max_by_key(|one| place(one)).expect("one at least")

@@ -27,8 +27,9 @@ pub struct Relay {
 impl Relay {
     /// A relay to a validator of the committee. It dials when it is first asked.
     pub fn new(chain: Arc<Chain>, id: ValidatorId, identity: Identity) -> Result<Self, Error> {
-        let link = Link::new(chain.clone(), id, Distance::default(), None)
-            .ok_or_else(|| Error::BadUrl(id, chain.genesis().validators[id.index()].api.clone()))?;
+        let link = Link::new(chain.clone(), id, Distance::default(), None).ok_or_else(|| {
+            Error::BadUrl(id, chain.last_entry(id).map(|it| it.api).unwrap_or_default())
+        })?;
         link.require_proof();
         Ok(Self { link, identity })
     }

@@ -62,7 +62,7 @@ impl Sender {
         key: SecretKey,
         next_nonce: Nonce,
     ) -> Result<Self, Error> {
-        if client.chain().venue_key(id) != Some(&key.public()) {
+        if client.chain().latest().venue_key(id) != Some(&key.public()) {
             return Err(Error::WrongKey(id));
         }
         client.adopt(Identity::venue(client.chain(), key.clone()).ok_or(Error::WrongKey(id))?);
@@ -74,7 +74,7 @@ impl Sender {
 
     /// Takes another venue's key, so that cycles may name it among their [`Cycle::cosigners`].
     pub fn add_cosigner(&self, id: VenueId, key: SecretKey) -> Result<(), Error> {
-        if self.client().chain().venue_key(id) != Some(&key.public()) {
+        if self.client().chain().latest().venue_key(id) != Some(&key.public()) {
             return Err(Error::WrongKey(id));
         }
         self.shared.cosigners.lock().expect("no panic under the lock").insert(id, key);
@@ -108,10 +108,10 @@ impl Sender {
     }
 
     pub(crate) fn check_via(&self, cycle: &Cycle) -> Result<(), Error> {
-        if cycle.via.iter().all(|&id| self.client().chain().committee().contains(id)) {
+        if cycle.via.iter().all(|&id| self.client().chain().last_entry(id).is_some()) {
             Ok(())
         } else {
-            Err(Error::BadCycle("via names a validator that is not in the genesis"))
+            Err(Error::BadCycle("via names a validator that the chain has never had"))
         }
     }
 

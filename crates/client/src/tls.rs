@@ -51,7 +51,7 @@ pub fn expose_pem(chain: &Chain, identity: &Identity) -> String {
 }
 
 fn config(chain: &Chain, id: ValidatorId, identity: Option<&Identity>) -> io::Result<ClientConfig> {
-    let key = chain.validator_key(id).expect("the chain has that validator");
+    let key = chain.last_entry(id).expect("the chain has that validator").key;
     let anchor = TrustAnchor {
         subject: issuer_name(chain).into(),
         subject_public_key_info: [KEY_PREFIX, &key.to_bytes()].concat().into(),

@@ -59,6 +59,7 @@ impl Uploader {
     /// Sends those of `batches` that are not under way already.
     pub(crate) fn submit(&self, batches: Vec<Batch>, listener: ValidatorId, chain: &Chain) {
         let (mut sender, latest) = (self.sender(), chain.latest());
+        let listener = latest.seat_of(listener).unwrap_or_default();
         if latest.epoch() != sender.epoch() {
             sender.enter_epoch(latest.into(), listener);
         }
@@ -75,6 +76,15 @@ impl Uploader {
     /// See [`Sender::dropped`].
     pub(crate) fn dropped(&self, batch: &Batch) {
         self.sender().dropped(batch.digest());
+    }
+
+    /// The next shipment, with its carriers' numbers in place of their seats.
+    fn poll(&self, chain: &Chain) -> Option<Shipment> {
+        let mut sender = self.sender();
+        let mut shipment = sender.poll(self.started.elapsed())?;
+        let chain = chain.in_epoch(sender.epoch()).expect("it has been followed");
+        shipment.pieces.iter_mut().for_each(|(seat, _)| *seat = chain.number_of(*seat));
+        Some(shipment)
     }
 
     fn sender(&self) -> MutexGuard<'_, Sender> {
@@ -140,8 +150,7 @@ async fn upload(client: Weak<Shared>, news: Arc<Notify>) {
         Flight { landings: FuturesUnordered::new(), bytes: 0, most_bytes: LEAST_FLIGHT_BYTES };
     while let Some(client) = client.upgrade().map(Client) {
         let uploader = client.0.uploader.get().expect("it is set before this task starts");
-        let shipment = uploader.sender().poll(uploader.started.elapsed());
-        if let Some(shipment) = shipment {
+        if let Some(shipment) = uploader.poll(client.chain()) {
             flight.send(client.clone(), shipment).await;
             uploader.sender().sent(uploader.started.elapsed());
             // Its pieces start to leave while the next stripe is coded.

@@ -18,7 +18,7 @@ pub struct Reading {
     pub seen: Round,
 }
 
-/// The part of the ordering state that tells the time. It starts afresh in each epoch.
+/// The part of the ordering state that tells the time. It counts only its own epoch's setbacks.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(crate) struct ChainClock {
     time: Time,
@@ -28,6 +28,10 @@ pub(crate) struct ChainClock {
 wire_struct!(ChainClock { time, moved_in });
 
 impl ChainClock {
+    pub(crate) fn starting_at(ms: Timestamp) -> Self {
+        Self { time: Time { setbacks: 0, ms }, moved_in: Round(0) }
+    }
+
     pub(crate) fn time(&self) -> Time {
         self.time
     }

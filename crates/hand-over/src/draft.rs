@@ -56,7 +56,7 @@ impl Draft {
     pub fn add(&mut self, report: Report) -> Result<(), Refusal> {
         let Report { validator, previous, token, drained, problem, replays_from, heights } = report;
         let bad = |problem: &str| Refusal::BadReport { validator, problem: problem.into() };
-        if previous != self.chain.epoch_id() || !self.chain.committee().contains(validator) {
+        if previous != self.chain.epoch_id() || self.chain.seat_of(validator).is_none() {
             return Err(bad("is of another chain or epoch; check the genesis and the epochs file"));
         } else if self.reported.insert(validator, (token, heights.last().copied())).is_some() {
             return Err(bad("is given twice; give only its latest"));

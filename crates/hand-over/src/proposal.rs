@@ -47,7 +47,7 @@ impl Proposal {
     /// The validators that gave no report.
     pub fn absent(&self, ending: &Chain) -> Vec<ValidatorId> {
         let has_reported = |id: &ValidatorId| self.plan().tokens.iter().any(|(of, _)| of == id);
-        ending.committee().members().filter(|id| !has_reported(id)).collect()
+        ending.charter().validator_set().iter().filter(|id| !has_reported(id)).collect()
     }
 
     /// With this many signatures missing, some honest signer still held every ordered parcel. Each

@@ -100,7 +100,8 @@ impl Seat<'_> {
         let (mut folder, gives_up) = self.judge(proposal)?;
         folder.seal(proposal.plan().digest())?;
         let signature = proposal.plan().sign(&self.chain(), &self.key);
-        merge(&mut proposal.hand_over.validators, &[(self.options.validator, signature)]);
+        let seat = self.options.chain.seat_of(self.options.validator).expect("it is a validator");
+        merge(&mut proposal.hand_over.validators, &[(seat, signature)]);
         Ok(gives_up)
     }
 
@@ -207,7 +208,9 @@ impl Seat<'_> {
             || token.is_some_and(|token| latest.tokens.contains(&token));
         // An image of a whole disk looks intact. It is an old one if it lacks the seal of a plan that it signed.
         let is_old_image = hand_overs[epoch.0 as usize..].iter().any(|it| {
-            it.validators.iter().any(|(signer, _)| *signer == self.options.validator)
+            let ended = self.options.chain.in_epoch(it.plan.epoch() - 1);
+            let seat = ended.and_then(|ended| ended.seat_of(self.options.validator));
+            it.validators.iter().any(|(signer, _)| Some(*signer) == seat)
                 && folder.sealed_for() != Some(it.plan.digest())
         });
         let is_unsigned = is_current && !is_old_image;

@@ -41,12 +41,14 @@ impl State {
     /// decree can pass in an epoch that has ended.
     pub fn take_notes(&mut self, notes: &[(ValidatorId, Note)], now: Timestamp) {
         let Some(council) = self.council() else { return };
-        if notes.is_empty() || council.closing_decree().is_some() {
+        if notes.is_empty() || council.pending.is_none() || council.closing_decree().is_some() {
             return;
         }
-        let mut council = CouncilState::clone(council);
-        notes.iter().for_each(|&(author, note)| council.take_note(author, note, now));
-        self.set_council(council);
+        let mut after = CouncilState::clone(council);
+        notes.iter().for_each(|&(author, note)| after.take_note(author, note, now));
+        if after.pending != council.pending {
+            self.set_council(after);
+        }
     }
 
     /// Begins the next epoch, after the hand-over with this digest. This one must have ended.
@@ -66,14 +68,23 @@ impl State {
         self.set_council(next);
     }
 
-    /// Takes the state at the base of an offline hand-over into the epoch of `chain`: it gets that
-    /// epoch's rules and charter, and loses any pending decree. In that epoch already, it stays as
-    /// it is, so call this before each height.
+    /// Takes the state at the base of a hand-over into the epoch of `chain`: it gets that epoch's
+    /// rules and charter, and loses any pending decree. In that epoch already, it stays as it is,
+    /// so call this before each height.
     ///
     /// As with [`State::begin_epoch`], a root, a proof or a snapshot of the base comes first.
     pub fn enter_epoch(&mut self, chain: &Chain) {
         let present = self.council().map(|council| council.charter.epoch).unwrap_or_default();
         if present >= chain.epoch() {
+            return;
+        }
+        // The epochs between made no height.
+        self.enter_epoch(&chain.in_epoch(chain.epoch() - 1).expect("earlier epochs are known"));
+        if let Some(online) = chain.online() {
+            // Otherwise a quorum has lied, and the next state root will show that.
+            if self.closing_decree() == Some(&online.decree) {
+                self.begin_epoch(chain.epoch_id());
+            }
             return;
         }
         let ended = match self.council() {

@@ -30,8 +30,14 @@ pub enum NodeError {
          an image, empty its data folder first"
     )]
     EpochEnded,
+    /// The council has raised the protocol to this version, which the program lacks.
+    #[error("the chain now runs protocol {0}, which this program lacks; start a later program")]
+    UpgradeNeeded(u32),
     /// The key is no validator's.
-    #[error("the key {0} is not a validator's in this genesis; check `key_file` and `genesis`")]
+    #[error(
+        "the key {0} is not a validator's in this genesis; check `key_file` and `genesis`, or set \
+         `number` if the council is to seat it"
+    )]
     NotAValidator(Box<PublicKey>),
     /// The config of a real chain has this setting, which is for tests.
     #[error("`{0}` works on a test chain only; remove it from the config file")]
@@ -81,6 +87,7 @@ impl NodeError {
             Self::File(error) => error.code(),
             Self::MigrationNeeded => "migration_needed",
             Self::EpochEnded => "epoch_ended",
+            Self::UpgradeNeeded(_) => "upgrade_needed",
             Self::NotAValidator(_) => "bad_key",
             Self::TestChainsOnly(_) | Self::ReleasedCoreOnly(_) => "bad_config",
             Self::Listen { source, .. } if source.kind() == io::ErrorKind::AddrInUse => {

@@ -213,7 +213,7 @@ impl Client {
 
 impl Client {
     fn known(&self, Number(venue): Number<u16>) -> PyResult<VenueId> {
-        match self.scope.get()?.client.chain().venue_key(VenueId(venue)) {
+        match self.scope.get()?.client.chain().latest().charter().venues.get(usize::from(venue)) {
             Some(_) => Ok(VenueId(venue)),
             None => Err(invalid("unknown_venue", format!("venue {venue} is not in the genesis"))),
         }

@@ -138,8 +138,13 @@ impl Key {
 
     pub fn venue(&self, chain: &Chain) -> PyResult<(VenueId, SecretKey)> {
         let key = self.usable(chain)?.key;
-        let number = chain.genesis().venues.iter().position(|venue| *venue == key.public());
-        let refuse = || invalid("unknown_venue", "this key is not a venue's in this genesis");
-        Ok((VenueId(number.ok_or_else(refuse)? as u16), key))
+        let number = chain.latest().charter().venue_of(&key.public());
+        let refuse = || {
+            invalid(
+                "unknown_venue",
+                "this key is not a venue's in this genesis, or in its `epochs`",
+            )
+        };
+        Ok((number.ok_or_else(refuse)?, key))
     }
 }

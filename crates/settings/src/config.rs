@@ -6,7 +6,7 @@ use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
-use tidewater_types::{Flaw, VenueId};
+use tidewater_types::{Flaw, ValidatorId, VenueId};
 
 use super::{DelayProfile, FileError, FileKind, OldConfig, Timers};
 
@@ -21,11 +21,13 @@ pub struct NodeConfig {
     pub genesis: PathBuf,
     /// The opening accounts, if the genesis names a file. It is not read once there is a checkpoint.
     pub accounts_file: PathBuf,
-    /// The chain's hand-overs, once it has had any. `tidewater migrate apply` writes it. It is kept
+    /// The chain's hand-overs, once it has had any. The validator writes it. It is kept
     /// outside the data folder, so that a validator which loses that still knows its epoch.
     pub epochs_file: PathBuf,
     /// The validator's key file. Its key says which validator of the genesis this is.
     pub key_file: PathBuf,
+    /// The number that the council is to seat it under, if it is not in the genesis.
+    pub number: Option<ValidatorId>,
     /// The folder for the log and the checkpoints.
     pub data_dir: PathBuf,
     /// Where to listen for other validators.
@@ -147,6 +149,7 @@ impl Default for NodeConfig {
             accounts_file: "accounts.csv".into(),
             epochs_file: "epochs.json".into(),
             key_file: "validator.key".into(),
+            number: None,
             data_dir: "data".into(),
             peer_listen: ([0, 0, 0, 0], 7400).into(),
             api_listen: ([127, 0, 0, 1], 7401).into(),

@@ -4,7 +4,7 @@ use std::fs;
 use std::path::Path;
 
 use tidewater_types::api::Epochs;
-use tidewater_types::{Chain, ProofError};
+use tidewater_types::{Chain, Epoch, MAX_VALIDATORS, ProofError, PublicKey, ValidatorId};
 
 use crate::{FileError, FileKind, NodeConfig, load_chain, publish};
 
@@ -39,5 +39,14 @@ impl NodeConfig {
             load_epochs(path, &chain)?;
         }
         Ok(chain.latest())
+    }
+
+    /// The number of the validator with this key: the one that it sits under, or else the setting
+    /// `number`, or else the last that it sat under.
+    pub fn number_in(&self, chain: &Chain, key: &PublicKey) -> Option<ValidatorId> {
+        let epochs = (0..=chain.epoch().0).rev().filter_map(|epoch| chain.in_epoch(Epoch(epoch)));
+        let mut held = epochs.map(|epoch| epoch.charter().validator_of(key));
+        let set = self.number.filter(|number| number.index() < MAX_VALIDATORS);
+        held.next().flatten().or(set).or_else(|| held.flatten().next())
     }
 }

@@ -45,9 +45,9 @@ impl Timekeeper {
             }
             _ => false,
         };
-        let are_overruled = 2 * untrue < plan.size && plan.incidents.iter().all(parts_nobody);
+        let are_overruled = 2 * untrue < plan.founders() && plan.incidents.iter().all(parts_nobody);
         Self {
-            stays_right: untrue <= tolerated(plan.size) || are_overruled,
+            stays_right: untrue <= tolerated(plan.founders()) || are_overruled,
             none_is_slow: (skewed(|ms| ms < 0) - traitors).is_empty(),
             begun: BTreeMap::new(),
         }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use rand::{Rng, RngExt};
 use tidewater_types::state::CouncilState;
-use tidewater_types::{Council, Decree, NewAsset, Order, SecretKey, Time, VenueId};
+use tidewater_types::{Contribution, Council, Decree, NewAsset, Order, SecretKey, Time, VenueId};
 
 use super::venues::{VENUES, key};
 
@@ -32,24 +32,29 @@ pub(super) fn draw(state: &CouncilState, clock: Time, rng: &mut impl Rng) -> Arc
     } else {
         Order::Suspend(venue)
     };
-    approved(state, vec![order], clock + rng.random_range(0..3000))
+    approved(state, vec![order], Vec::new(), clock + rng.random_range(0..3000))
 }
 
 /// Resumes whoever is suspended, so that their batches can have a final answer.
 pub(super) fn resume_all(state: &CouncilState) -> Option<Arc<Decree>> {
     let suspended = (0..VENUES).map(VenueId).filter(|&venue| state.suspended.contains(venue));
     let orders = Vec::from_iter(suspended.map(Order::Resume));
-    (!orders.is_empty()).then(|| approved(state, orders, Time::MAX))
+    (!orders.is_empty()).then(|| approved(state, orders, Vec::new(), Time::MAX))
 }
 
-fn approved(state: &CouncilState, orders: Vec<Order>, until: Time) -> Arc<Decree> {
+pub(super) fn approved(
+    state: &CouncilState,
+    orders: Vec<Order>,
+    contributions: Vec<Contribution>,
+    until: Time,
+) -> Arc<Decree> {
     let mut decree = Decree {
         chain: state.chain,
         serial: state.serial + 1,
         hand_over: state.hand_over,
         deadline: until,
         orders,
-        contributions: Vec::new(),
+        contributions,
         signatures: Vec::new(),
     };
     (0..THRESHOLD).for_each(|number| decree.sign(number, &councillor_key(number)));

@@ -15,11 +15,13 @@ use tidewater_ledger::{Block, State, reference};
 use tidewater_parcels::{Ack, Acks, Order, Stripe, StripeId};
 use tidewater_types::state::CouncilState;
 use tidewater_types::{
-    AccountId, AccountProof, Batch, Chain, Digest, Height, HeightRecord, Nonce, Round, ValidatorId,
-    ValidatorSet, VenueId, Wire,
+    AccountId, AccountProof, Batch, Chain, Digest, Epoch, Height, HeightRecord, Nonce, Round,
+    ValidatorId, ValidatorSet, VenueId, Wire,
 };
 use tidewater_validator::{HeaderSignature, Memory, Parcel, Recovered, SignedVertex, core_params};
 use tidewater_workload::netting::Netting;
+
+use crate::world::epochs::{epoch_of, round_in};
 
 /// What must hold in every run. The first five are those of `docs/promises.md`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
@@ -123,8 +125,7 @@ pub(super) fn tolerated(size: usize) -> usize {
 }
 
 impl Judge {
-    pub(super) fn new(chain: Arc<Chain>) -> Self {
-        let size = chain.committee().size();
+    pub(super) fn new(chain: Arc<Chain>, size: usize) -> Self {
         Self {
             netting: Netting::default(),
             reference: State::genesis(chain.genesis()),
@@ -160,7 +161,7 @@ impl Judge {
 
     /// Whether more than `f` have started on old images. Only safety is promised then.
     pub(super) fn has_too_many_images(&self) -> bool {
-        self.rolled_back.len() > tolerated(self.last_sent.len())
+        self.rolled_back.len() > tolerated(self.chain.committee().size())
     }
 
     pub(super) fn last_read(&self, validator: ValidatorId) -> Height {
@@ -196,11 +197,18 @@ impl Judge {
         self.acknowledged_stripes[validator.index()].clear();
     }
 
-    /// An honest validator has opened its disk.
-    pub(super) fn started(&mut self, validator: ValidatorId, recovered: &Recovered) -> Verdict {
-        self.remembers_vertices(validator, &recovered.memory)?;
+    /// An honest validator has opened its disk, in the epoch of `chain`.
+    pub(super) fn started(
+        &mut self,
+        validator: ValidatorId,
+        chain: &Chain,
+        recovered: &Recovered,
+    ) -> Verdict {
+        self.remembers_vertices(validator, chain.epoch(), &recovered.memory)?;
+        self.entered(validator, chain.epoch());
         let (round, collected) = recovered.height.as_ref().map_or(Default::default(), |record| {
-            let resume = Resume::decode(&self.chain, &record.resume).expect("it was certified");
+            let resume =
+                Resume::of(chain, record.header(), &record.resume).expect("it was certified");
             (resume.round, resume.collected)
         });
         self.keeps_stripes(validator, round, recovered)?;
@@ -210,6 +218,14 @@ impl Judge {
         Promise::KeptParcels.holds_if(lost.is_none(), || {
             format!("validator {validator} acknowledged {lost:?}, and its sound disk lacks it")
         })
+    }
+
+    /// What a validator acknowledged in an earlier epoch binds it no more.
+    fn entered(&mut self, validator: ValidatorId, epoch: Epoch) {
+        if epoch > epoch_of(self.last_sent[validator.index()]) {
+            self.acknowledged[validator.index()].clear();
+            self.acknowledged_stripes[validator.index()].clear();
+        }
     }
 
     /// The disk's last height has an anchor of `round`.
@@ -224,14 +240,21 @@ impl Judge {
         })
     }
 
-    fn remembers_vertices(&mut self, validator: ValidatorId, memory: &Memory) -> Verdict {
+    fn remembers_vertices(
+        &mut self,
+        validator: ValidatorId,
+        epoch: Epoch,
+        memory: &Memory,
+    ) -> Verdict {
         let sent = self.last_sent[validator.index()];
         let last = match memory {
             Memory::LastSigned(bytes) => SignedVertex::remembered(&self.chain, bytes),
             Memory::NeverSigned | Memory::Forgotten => None,
         };
+        let slot = |round| Slot { round: round_in(epoch, round), author: validator };
+        let last = last.map(|vertex| SignedVertex { slot: slot(vertex.slot.round), ..vertex });
         let remembered = match memory {
-            Memory::NeverSigned => Some(Round(0)),
+            Memory::NeverSigned => Some(round_in(epoch, Round(0))),
             Memory::LastSigned(_) => last.as_ref().map(|vertex| vertex.slot.round),
             Memory::Forgotten => None,
         };
@@ -252,6 +275,7 @@ impl Judge {
     /// An honest validator has let a vertex of its own out.
     pub(super) fn sent_vertex(&mut self, vertex: &SignedVertex) -> Verdict {
         let Slot { round, author } = vertex.slot;
+        self.entered(author, epoch_of(round));
         if vertex.is_new && self.chain.protocol().preview.parcels {
             let Acks { seen, ranges } = Acks::read(&vertex.payload);
             for stripe in ranges.into_iter().flat_map(Ack::stripes) {
@@ -282,8 +306,13 @@ impl Judge {
         reached.map(|reached| *reached = round).is_some()
     }
 
-    pub(super) fn is_quorum(&self, set: ValidatorSet) -> bool {
-        set.len() >= self.reached.len() - tolerated(self.reached.len())
+    pub(super) fn is_quorum(&self, round: Round, set: ValidatorSet) -> bool {
+        let size = self.seated_in(round).len();
+        set.len() >= size - tolerated(size)
+    }
+
+    fn seated_in(&self, round: Round) -> ValidatorSet {
+        self.chain.in_epoch(epoch_of(round)).expect("it has begun").charter().validator_set()
     }
 
     /// An honest validator has signed `slot` while it `held` these vertices of the round before, or
@@ -293,11 +322,11 @@ impl Judge {
     /// once. Each of fewer may stand for its own earlier vertex, which it has overtaken or never sent.
     pub(super) fn held(&self, Slot { round, author }: Slot, held: ValidatorSet) -> Verdict {
         let is_ahead = |id: &ValidatorId| *id != author && self.reached[id.index()] >= round;
-        let ahead: ValidatorSet = self.chain.committee().members().filter(is_ahead).collect();
-        let is_current = ahead.len() <= tolerated(self.reached.len());
-        let has_parents = round > Round(core_params().depth);
+        let ahead: ValidatorSet = self.seated_in(round).iter().filter(is_ahead).collect();
+        let is_current = ahead.len() <= tolerated(self.seated_in(round).len());
+        let has_parents = round > round_in(epoch_of(round), Round(core_params().depth));
         Promise::CitesAQuorum
-            .holds_if(!(is_current && has_parents) || self.is_quorum(held | ahead), || {
+            .holds_if(!(is_current && has_parents) || self.is_quorum(round, held | ahead), || {
                 format!("validator {author} signed round {round} on {held:?}, with {ahead:?} ahead")
             })
     }
@@ -343,22 +372,42 @@ impl Judge {
         Promise::OneLog
             .holds_if(follows, || format!("height {height} does not follow the last"))?;
 
+        let chain = self.chain.in_epoch(header.epoch()).expect("a host has entered it");
         let signers = record.certified.certificate.signatures.len();
-        let proved = signers > tolerated(self.last_sent.len())
+        let proved = signers > tolerated(chain.committee().size())
             && record.verify_unanchored(&self.chain).is_ok();
         Promise::FinalReceipts.holds_if(proved, || {
             format!("height {height} is taken as final on {signers} signatures")
         })?;
 
+        self.check_epoch(record, &chain)?;
         self.check_batches(record)?;
         self.netting.add(&self.reference, &record.batches, &record.results);
         let results = reference::execute(&mut self.reference, Block::of(record)).results;
+        self.reference.take_notes(&record.notes(), header.timestamp);
         let same = results == record.results && self.reference.root() == header.state;
         Promise::SerialState
             .holds_if(same, || format!("height {height} differs from the reference"))?;
         // A copy, or the validator's meter would never see its own freed.
         self.log.push(Arc::new(HeightRecord::decode(&record.encode()).expect("it was encoded")));
         Ok(())
+    }
+
+    /// Takes the reference into the epoch of `chain`, which is the record's.
+    fn check_epoch(&mut self, record: &HeightRecord, chain: &Chain) -> Verdict {
+        self.reference.enter_epoch(chain);
+        let (height, charter) = (record.height(), chain.charter());
+        Promise::OneLog.holds_if(self.reference.closing_decree().is_none(), || {
+            format!("height {height} comes after the last of its epoch")
+        })?;
+        if height == chain.base_height() + 1 {
+            self.used_nonces
+                .retain(|(venue, it), _| charter.honours(*venue, it.cycle(), chain.epoch() - 1));
+        }
+        let is_signed =
+            chain.online().is_none() || Batch::verify_all(&record.batches, chain).is_ok();
+        Promise::RightCommits
+            .holds_if(is_signed, || format!("height {height} orders an old key's batch"))
     }
 
     fn check_batches(&mut self, record: &HeightRecord) -> Verdict {

@@ -53,6 +53,8 @@ pub(super) enum LogWork {
 
 pub(super) struct Process {
     pub validator: Box<dyn Participant>,
+    /// In the epoch that the effects which were carried out so far have reached.
+    pub chain: Arc<Chain>,
     pub execution: Execution,
     pub log: LogWriter,
     pub checkpoints: CheckpointWriter,
@@ -79,6 +81,8 @@ pub(super) struct Queues {
     /// What the job that is taking its time will report.
     pub reports: Vec<Report>,
     pub enclosed: Vec<Letter>,
+    /// Whether it has entered an epoch since it started.
+    pub is_new_epoch: bool,
     /// When it last signed a vertex.
     pub signed_at: Option<Duration>,
     /// Answers that wait for their height to be certified.

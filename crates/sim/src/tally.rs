@@ -28,6 +28,14 @@ pub enum Count {
     Listings,
     /// Heights after which a venue was suspended.
     SuspendedHeights,
+    /// Epochs that began.
+    EpochChanges,
+    /// Venues that got a new key.
+    Rekeys,
+    /// Validators that took a seat.
+    Seatings,
+    /// Validators that left one.
+    Unseatings,
     /// Account reads that were answered.
     Reads,
     /// Lies that were told.

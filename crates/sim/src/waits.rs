@@ -4,7 +4,7 @@
 use std::collections::HashMap;
 use std::time::Duration;
 
-use tidewater_types::{Batch, Digest, Height, HeightRecord, ValidatorId};
+use tidewater_types::{Batch, Chain, Digest, Height, HeightRecord, ValidatorId};
 
 use super::judge::Judge;
 
@@ -69,6 +69,11 @@ impl Waits {
     /// A validator has stopped, and its queue has gone with it.
     pub(super) fn abandon(&mut self, carrier: ValidatorId) {
         self.open.retain(|waiting| waiting.carrier != carrier);
+    }
+
+    /// A new epoch has begun, in which no batch with an old key is answered.
+    pub(super) fn keep_signed_in(&mut self, chain: &Chain) {
+        self.open.retain(|it| Batch::verify_all(std::slice::from_ref(&it.batch), chain).is_ok());
     }
 
     /// The waits that go on, oldest first, as long as they have been so far.

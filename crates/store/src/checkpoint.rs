@@ -87,7 +87,8 @@ impl CheckpointWriter {
     pub fn write(&mut self, step: CheckpointWrite) -> io::Result<()> {
         match step {
             CheckpointWrite::Begin { record, collected, manifest } => {
-                self.begin(record, self.shared.tag(collected), manifest)
+                let collected = self.shared.tag_collected(&record, collected);
+                self.begin(record, collected, manifest)
             }
             CheckpointWrite::Piece { index, bytes } => {
                 self.draft.as_mut().map_or(Ok(()), |draft| draft.add(index, &bytes))

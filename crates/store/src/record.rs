@@ -7,9 +7,11 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use tidewater_types::state::CouncilState;
 use tidewater_types::wire::TRUSTED;
 use tidewater_types::{
-    CertifiedHeader, Height, HeightRecord, Parcel, Round, UsedNonces, VenueId, Wire, wire_struct,
+    CertifiedHeader, Epoch, Height, HeightRecord, Parcel, Round, UsedNonces, VenueId, Wire,
+    wire_struct,
 };
 
 /// One entry of the log. Entries become durable in the order that they were appended.
@@ -23,6 +25,9 @@ pub enum Record {
     Stripe(StripeRecord),
     /// This validator may have signed vertices that it no longer knows of.
     Forgotten,
+    /// The validator enters a later epoch, in which it remembers this much. It is durable at once,
+    /// and so must that epoch's hand-over be by then.
+    Epoch(Epoch, Memory),
     /// It replaces the last, and is durable at once. `None` removes that.
     Witness(Option<KeptWitness>),
     /// A certified height. Heights rise by one, except across a checkpoint taken from peers, and a
@@ -135,6 +140,8 @@ pub struct Recovered {
     pub height: Option<Arc<HeightRecord>>,
     /// The nonces that are used at that height.
     pub nonces: BTreeMap<VenueId, UsedNonces>,
+    /// What the council had decided by that height.
+    pub council: Option<Arc<CouncilState>>,
     /// The core's records above that height's collection round, in the log's order.
     pub core: Vec<CoreRecord>,
     /// Logged parcels that name a round above it.

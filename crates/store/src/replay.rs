@@ -6,7 +6,9 @@ use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
 
+use bytes::Bytes;
 use tidewater_ledger::{Restore, State};
+use tidewater_types::state::CouncilState;
 use tidewater_types::{Chain, Halt, Header, Height, HeightRecord, Round, UsedNonces, VenueId};
 
 use crate::blocks::BlockReader;
@@ -30,6 +32,16 @@ pub trait Replay {
 
     /// Every venue's used nonces, as the state stands.
     fn used_nonces(&self) -> BTreeMap<VenueId, UsedNonces>;
+
+    /// What the council has decided, as the state stands.
+    fn council(&self) -> Option<Arc<CouncilState>> {
+        None
+    }
+
+    /// Whether these bytes of a [`crate::Memory::LastSigned`] say that the core has forgotten.
+    fn says_forgotten(_last_signed: &Bytes) -> bool {
+        false
+    }
 }
 
 /// A height that the state stands at, and its collection round. `None` is the genesis.

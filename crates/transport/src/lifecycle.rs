@@ -4,8 +4,9 @@ use std::net::SocketAddr;
 use std::time::Instant;
 
 use mio::{Interest, Token};
-use tidewater_types::{Chain, ValidatorId, ValidatorSet};
+use tidewater_types::{Chain, Roster, Urgency, ValidatorEntry, ValidatorId, ValidatorSet};
 
+use super::dialler::Dialler;
 use super::handshakes::Authenticated;
 use super::link::Link;
 use super::session::{Head, Session};
@@ -95,12 +96,32 @@ impl Mesh {
         }
     }
 
+    /// From now on keeps links to those on `roster`, and to no others.
+    pub fn set_roster(&mut self, roster: &Roster, now: Instant) {
+        self.broadcast_enclosed(Urgency::Now, now);
+        self.pending.tls.set_roster(roster);
+        for (peer, old) in std::mem::replace(&mut self.roster, roster.clone()).entries {
+            if roster.entries.get(&peer) != Some(&old) {
+                self.diallers.retain(|(dialled, _)| *dialled != peer);
+                self.with_link(peer, now, |_, _| Err(LinkError::Replaced));
+            }
+        }
+        for (peer, entry) in roster.entries.iter().filter(|(peer, _)| **peer > self.me) {
+            if self.diallers.iter().all(|(dialled, _)| dialled != peer) {
+                self.diallers.push((*peer, Dialler::new(&entry.address, now)));
+            }
+        }
+    }
+
     /// From now on, dials the addresses in `chain`. A link that is up is left alone, and a false
     /// address can do no more than keep one down, since a peer is known by its key.
     pub fn readdress(&mut self, chain: &Chain, now: Instant) {
         for (peer, dialler) in &mut self.diallers {
-            let address = &chain.genesis().validators[peer.index()].address;
-            if dialler.rename(address, now) {
+            let founder = chain.genesis().validators.get(peer.index());
+            if let Some(ValidatorEntry { key, address, .. }) = founder
+                && *key == self.roster.entries[peer].key
+                && dialler.rename(address, now)
+            {
                 tracing::info!(%peer, address, "a peer has moved");
             }
         }

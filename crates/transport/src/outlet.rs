@@ -3,7 +3,7 @@
 
 use std::time::Instant;
 
-use tidewater_types::{Committee, ValidatorId, ValidatorSet};
+use tidewater_types::{MAX_VALIDATORS, ValidatorId, ValidatorSet};
 
 use super::Traffic;
 use super::emulator::Emulator;
@@ -23,9 +23,9 @@ pub(super) struct Outlet {
 }
 
 impl Outlet {
-    pub fn new(me: ValidatorId, committee: Committee, uplink: Uplink, emulator: Emulator) -> Self {
-        let sockets = committee.members().map(|_| None).collect();
-        let traffic = vec![Traffic::default(); committee.size()];
+    pub fn new(me: ValidatorId, uplink: Uplink, emulator: Emulator) -> Self {
+        let sockets = (0..MAX_VALIDATORS).map(|_| None).collect();
+        let traffic = vec![Traffic::default(); MAX_VALIDATORS];
         Self { me, uplink, emulator, traffic, sockets, burst: Vec::new() }
     }
 

@@ -5,7 +5,7 @@
 //! begin with 64 spaces, and so can never pass for a vertex's or a header's.
 
 use std::net::IpAddr;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex, MutexGuard};
 
 use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
 use rustls::client::{AlwaysResolvesClientRawPublicKeys, Resumption};
@@ -21,7 +21,7 @@ use rustls::{
     CertificateError, ClientConfig, ClientConnection, Connection, DigitallySignedStruct,
     DistinguishedName, Error, PeerIncompatible, ServerConfig, ServerConnection, SignatureScheme,
 };
-use tidewater_types::{Chain, SecretKey, ValidatorId};
+use tidewater_types::{Chain, PublicKey, Roster, SecretKey, ValidatorId};
 
 use super::session::Key;
 
@@ -50,7 +50,10 @@ impl Tls {
                 .load_private_key(PrivatePkcs8KeyDer::from(key.expose_pkcs8()).into())?,
         ));
         let protocols = vec![format!("tidewater/{}", chain.id()).into_bytes()];
-        let pins = Arc::new(Pins { chain, algorithms: provider.signature_verification_algorithms });
+        let pins = Arc::new(Pins {
+            roster: chain.roster(None).into(),
+            algorithms: provider.signature_verification_algorithms,
+        });
 
         let mut client = ClientConfig::builder_with_provider(provider.clone())
             .with_protocol_versions(&[&TLS13])?
@@ -71,6 +74,10 @@ impl Tls {
         server.send_tls13_tickets = 0;
 
         Ok(Self { client: Arc::new(client), server: Arc::new(server), pins })
+    }
+
+    pub fn set_roster(&self, roster: &Roster) {
+        self.pins.roster().clone_from(roster);
     }
 
     pub fn dial(&self, address: IpAddr) -> Result<Connection, Error> {
@@ -99,19 +106,22 @@ pub(super) fn packet_keys(session: &Connection, dialled: bool) -> Result<(Key, K
     Ok((key(dialled)?, key(!dialled)?))
 }
 
-/// Accepts the keys of the genesis, and no others.
+/// Accepts the keys of the roster, and no others.
 #[derive(Debug)]
 struct Pins {
-    chain: Arc<Chain>,
+    roster: Mutex<Roster>,
     algorithms: WebPkiSupportedAlgorithms,
 }
 
 impl Pins {
     fn owner(&self, presented: &CertificateDer<'_>) -> Result<ValidatorId, Error> {
         let key = presented.strip_prefix(PUBLIC_PREFIX).ok_or(CertificateError::BadEncoding)?;
-        (self.chain.committee().members())
-            .find(|&id| self.chain.validator_key(id).is_some_and(|own| own.to_bytes() == key))
-            .ok_or(CertificateError::UnknownIssuer.into())
+        let key = PublicKey::from_bytes(key.try_into().or(Err(CertificateError::BadEncoding))?);
+        self.roster().number_of(&key).ok_or(CertificateError::UnknownIssuer.into())
+    }
+
+    fn roster(&self) -> MutexGuard<'_, Roster> {
+        self.roster.lock().expect("only the mesh's thread takes it")
     }
 }
 

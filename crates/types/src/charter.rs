@@ -230,7 +230,7 @@ impl Charter {
         Ok(())
     }
 
-    fn seat(&self, id: ValidatorId) -> Result<usize, usize> {
+    pub(crate) fn seat(&self, id: ValidatorId) -> Result<usize, usize> {
         self.validators.binary_search_by_key(&id, |&(id, _)| id)
     }
 }

@@ -10,8 +10,9 @@ use serde::{Deserialize, Serialize};
 use crate::protocol::VERSION;
 use crate::protocol::council::MAX_COUNCILLORS;
 use crate::{
-    Chain, Charter, Claim, Digest, Domain, Epoch, Header, Kind, MAX_VALIDATORS, Preview,
-    ProofError, Protocol, PublicKey, SecretKey, Signature, ValidatorId, wire_struct,
+    Chain, Charter, Claim, DecodeError, Digest, Domain, Epoch, Header, Kind, MAX_VALIDATORS,
+    Online, Preview, ProofError, Protocol, PublicKey, Reader, SecretKey, Signature, ValidatorId,
+    Wire, wire_enum, wire_struct,
 };
 
 const PLAN: Domain = Domain::new("tidewater/hand-over");
@@ -24,8 +25,8 @@ pub struct Plan {
     pub previous: Digest,
     /// The header that the new epoch's first header follows.
     pub base: Header,
-    /// The new epoch's number, version, parameters and council. Its validators and venues are the
-    /// ending epoch's.
+    /// The new epoch's number, version, parameters and council. Offline, its validators and
+    /// venues are the ending epoch's.
     pub charter: Charter,
     /// The unfinished parts that the new epoch runs. Only a test chain may have any.
     pub preview: Preview,
@@ -37,8 +38,39 @@ pub struct Plan {
     /// A random number from each validator's report, in rising order of validator. A folder that
     /// holds its own knows that the plan is newer than anything that it has signed.
     pub tokens: Vec<(ValidatorId, Digest)>,
+    /// Its decree, if running validators make it. It then gives nothing up, and has no tokens.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub online: Option<Online>,
 }
-wire_struct!(Plan { previous, base, charter, preview, gives_up, tokens[MAX_VALIDATORS] });
+
+/// How an epoch ends, as a plan encodes it.
+enum Manner {
+    Drained,
+    GivenUp,
+    Online(Online),
+}
+wire_enum!(Manner { 0 => Drained, 1 => GivenUp, 2 => Online(online) });
+
+impl Wire for Plan {
+    fn put(&self, out: &mut Vec<u8>) {
+        (self.previous, self.base).put(out);
+        self.charter.put(out);
+        let offline = if self.gives_up { Manner::GivenUp } else { Manner::Drained };
+        (self.preview, self.online.clone().map_or(offline, Manner::Online)).put(out);
+        self.tokens.put(out);
+    }
+
+    fn take(reader: &mut Reader<'_>) -> Result<Self, DecodeError> {
+        let ((previous, base), (charter, preview)) = reader.take()?;
+        let (gives_up, online) = match reader.take()? {
+            Manner::Drained => (false, None),
+            Manner::GivenUp => (true, None),
+            Manner::Online(online) => (false, Some(online)),
+        };
+        let tokens = reader.list(MAX_VALIDATORS, "number of tokens")?;
+        Ok(Self { previous, base, charter, preview, gives_up, tokens, online })
+    }
+}
 
 impl Plan {
     /// A plan to end the latest epoch of `chain` at `base`, which changes nothing else but to bring
@@ -56,6 +88,7 @@ impl Plan {
             preview: ending.protocol().preview,
             gives_up: false,
             tokens: Vec::new(),
+            online: None,
         }
     }
 
@@ -86,6 +119,9 @@ impl Plan {
         // An epoch that made no height hands on the base that it was given.
         let is_inside = self.base.epoch() == ending.epoch() && ending.holds(&self.base);
         require(is_inside || ending.base() == Some(&self.base), "has a base outside its epoch")?;
+        if let Some(online) = &self.online {
+            return self.check_online(online, ending);
+        }
 
         let Charter { validators, venues, removed, series, .. } = new;
         let keeps_members = (validators, venues, removed, series)
@@ -117,9 +153,10 @@ impl Plan {
 pub struct HandOver {
     /// What was agreed.
     pub plan: Plan,
-    /// Signatures by a quorum of the ending epoch's validators, in rising order of validator.
+    /// Signatures by a quorum of the ending epoch's validators, in rising order of seat.
     pub validators: Vec<(ValidatorId, Signature)>,
     /// Signatures by a threshold of the ending epoch's councillors, if it has any, in rising order.
+    /// An online hand-over has none, since they have signed its decree.
     pub councillors: Vec<(u8, Signature)>,
 }
 wire_struct!(HandOver { plan, validators[MAX_VALIDATORS], councillors[MAX_COUNCILLORS] });
@@ -134,9 +171,13 @@ impl HandOver {
         let councillor = |at: u8| charter.councillors.get(usize::from(at)).map(|one| &one.key);
 
         let quorum = ending.committee().quorum();
-        if !are_signed(&self.validators, quorum, |id| ending.validator_key(id), claim) {
+        let signers = || self.validators.iter().map(|(seat, _)| *seat).collect();
+        let threshold = if self.plan.online.is_some() { 0 } else { charter.threshold.into() };
+        if !are_signed(&self.validators, quorum, |id| ending.validator_key(id), claim)
+            || !self.plan.is_carried_by(signers(), ending)
+        {
             Err(ProofError::BadHandOver("is not signed by a quorum of the validators"))
-        } else if !are_signed(&self.councillors, charter.threshold.into(), councillor, claim) {
+        } else if !are_signed(&self.councillors, threshold, councillor, claim) {
             Err(ProofError::BadHandOver("is not signed by enough of the council"))
         } else {
             Ok(protocol)

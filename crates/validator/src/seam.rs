@@ -17,6 +17,7 @@ use crate::clock::Clock;
 use crate::coded::Coded;
 use crate::context::Context;
 use crate::disk::Withheld;
+use crate::epochs::{Bequest, Notes};
 use crate::finality::{Finality, Ordered};
 use crate::host::Host;
 use crate::ordering::Ordering;
@@ -103,6 +104,13 @@ pub(crate) trait Core: Send {
     fn leaders_of(&self, round: Round) -> Vec<ValidatorId>;
 
     fn describe(&self, peers: &Peers, status: &mut Status);
+
+    /// The ledger has ended the epoch.
+    fn close(&mut self) {}
+
+    fn bequest(&self) -> Bequest {
+        unreachable!("only the next core carries notes, and so ends an epoch")
+    }
 }
 
 /// A height that is ordered, and waits for its parcels or for room in execution.
@@ -123,6 +131,7 @@ pub(crate) struct Parts {
     pub(crate) coded: Option<Coded>,
     pub(crate) finality: Finality,
     pub(crate) ordered: VecDeque<Decided>,
+    pub(crate) notes: Notes,
 }
 
 impl Parts {

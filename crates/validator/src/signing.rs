@@ -6,7 +6,7 @@
 use bytes::Bytes;
 use tidewater_consensus::{Statement, Vertex};
 use tidewater_ordering as ordering;
-use tidewater_types::{Chain, Digest, ParcelId, Round, Slot, ValidatorSet, Wire};
+use tidewater_types::{Chain, Digest, Note, ParcelId, Round, Slot, ValidatorSet, Wire};
 
 use crate::{Hinted, Message, core_params};
 
@@ -76,11 +76,12 @@ impl SignedVertex {
 
     fn next(vertex: &ordering::Vertex, is_new: bool) -> Self {
         let ordering::Head { round, author, .. } = *vertex.head;
+        let (_, payload) = Note::split_payload(&vertex.body.payload);
         Self {
             slot: Slot { round, author },
             digest: vertex.head.digest(),
-            acks: Statement::read(&vertex.body.payload, round).acks,
-            payload: vertex.body.payload.clone(),
+            acks: Statement::read(&payload, round).acks,
+            payload,
             parents: vertex.cites(round - core_params().depth),
             is_new,
         }

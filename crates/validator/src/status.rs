@@ -3,7 +3,7 @@
 
 use bytes::Bytes;
 use serde::Serialize;
-use tidewater_types::{Height, Round, Slot, Timestamp, ValidatorId, ValidatorSet};
+use tidewater_types::{Epoch, Height, Round, Slot, Timestamp, ValidatorId, ValidatorSet};
 
 use crate::Fork;
 
@@ -12,6 +12,8 @@ use crate::Fork;
 pub struct Status {
     /// Which validator this is.
     pub validator: ValidatorId,
+    /// The epoch that it is in.
+    pub epoch: Epoch,
     /// What it is doing.
     pub phase: Phase,
     /// The highest round in which it holds a quorum.
@@ -116,6 +118,8 @@ pub enum Phase {
     Running,
     /// Halted, since it was shown a certified header that contradicts its own.
     Forked,
+    /// It has no seat in this epoch: it is waiting for one, or has left.
+    Unseated,
 }
 
 /// One validator's standing with this one.

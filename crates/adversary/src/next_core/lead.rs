@@ -40,6 +40,9 @@ impl Lead {
     }
 
     pub fn see_height(&mut self, record: &HeightRecord, pen: &Pen) {
+        if record.header().epoch() != pen.config.chain.epoch() {
+            return;
+        }
         let selector = Selector::resume(&pen.config.chain, &record.resume);
         let selector = selector.expect("a quorum has certified it");
         let state = selector.core().expect("every height has the core's state");

@@ -13,6 +13,7 @@ mod lead;
 mod noise;
 mod pen;
 mod pieces;
+mod seats;
 mod show;
 mod tactic;
 mod view;
@@ -58,6 +59,8 @@ pub struct NextLiar {
     heard: Vec<Vertex>,
     /// The last round that the real validator has signed.
     real_round: Round,
+    /// What the real validator has for those who have no seat. They are told no lies.
+    for_guests: Vec<Effect>,
     pinged_at: Duration,
     wake_at: Option<Duration>,
 }
@@ -80,6 +83,7 @@ impl NextLiar {
             noisemaker: Noisemaker::default(),
             heard: Vec::new(),
             real_round: Round(0),
+            for_guests: Vec::new(),
             pinged_at: Duration::ZERO,
             wake_at: None,
         }
@@ -213,7 +217,7 @@ impl NextLiar {
         });
         own.dedup();
         for peer in from.iter().filter(|_| !own.is_empty()) {
-            self.validator.receive(peer, wrap(&ordering::Message::Fetched(own.clone())).encode());
+            self.receive_as_from(peer, wrap(&ordering::Message::Fetched(own.clone())).encode());
         }
         if !wants.is_empty() {
             self.pen.send(from, &wrap(&ordering::Message::Fetch { wants, above }).encode());
@@ -276,7 +280,8 @@ impl Participant for NextLiar {
 
     fn receive(&mut self, peer: ValidatorId, message: Bytes) {
         if !self.pen.liars.is_empty() && Message::lane(&message) != Lane::Parcel {
-            match Message::decode(&message).ok().as_ref().and_then(unwrap) {
+            let bare = seats::opened(&message, &self.pen.config.chain);
+            match Message::decode(&bare).ok().as_ref().and_then(unwrap) {
                 Some(ordering::Message::Vertex(vertex)) => self.heard.push(vertex),
                 Some(ordering::Message::Fetched(vertices)) => self.heard.extend(vertices),
                 _ => {}
@@ -321,15 +326,24 @@ impl Participant for NextLiar {
         let Some(accomplices) = self.pen.role.accomplices() else {
             return self.validator.step(now);
         };
-        (self.pen.now, self.pen.liars) = (now, accomplices);
+        let heard = std::mem::take(&mut self.heard);
+        let effects = match self.step_seated(now) {
+            Ok(effects) => effects,
+            Err(honest) => {
+                self.wake_at = None;
+                return honest;
+            }
+        };
+        (self.pen.now, self.pen.liars) =
+            (now, seats::seats_of(accomplices, &self.pen.config.chain));
         self.pen.liars.insert(self.pen.config.id);
-        for vertex in std::mem::take(&mut self.heard) {
+        for vertex in heard {
             self.view.note(&vertex, &self.pen);
         }
         let behaviour = self.pen.role.behaviour();
         let is_silent = behaviour == Some(Behaviour::Silent);
         let tactic = behaviour.filter(|_| !is_silent).map(|behaviour| self.tactic(behaviour));
-        for effect in self.validator.step(now) {
+        for effect in effects {
             self.observe(&effect);
             let (to, bytes) = match (&effect, tactic) {
                 (Effect::Send(peer, bytes), _) => (ValidatorSet::from_iter([*peer]), bytes.clone()),
@@ -353,7 +367,7 @@ impl Participant for NextLiar {
             }
         }
         self.wake_at = tactic.and_then(|tactic| self.act(tactic));
-        std::mem::take(&mut self.pen.effects)
+        self.take_effects()
     }
 
     fn deadline(&self) -> Duration {

@@ -15,7 +15,7 @@ use rustls::{
     SignatureScheme,
 };
 use tidewater_types::api::{Code, Delegation, issuer_name};
-use tidewater_types::{Chain, PublicKey, Timestamp, VenueId};
+use tidewater_types::{Chain, Epoch, PublicKey, Timestamp, VenueId};
 use webpki::EndEntityCert;
 
 use crate::Refusal;
@@ -65,6 +65,12 @@ impl Member {
             _ => return None,
         };
         chain.venue_key(venue).map(|_| Self { party, until: None })
+    }
+
+    /// Whether its venue's key has changed since the epoch it was `known_in`.
+    pub fn is_revoked(&self, known_in: Epoch, chain: &Chain) -> bool {
+        let (then, now) = (chain.in_epoch(known_in).expect("it was known"), chain.latest());
+        self.party.venue().is_some_and(|venue| then.venue_key(venue) != now.venue_key(venue))
     }
 }
 

@@ -65,7 +65,8 @@ pub(super) async fn as_venue(socket: TcpStream) -> tokio_rustls::client::TlsStre
 
 /// Makes a session venue 1's, as a handshake would, and gives its quota.
 fn identify_venue(session: &Session) -> Quota {
-    session.identify(Ok(Member { party: Party::Venue(VenueId(1)), until: None }));
+    session
+        .identify(Ok(Member { party: Party::Venue(VenueId(1)), until: None }), Default::default());
     session.payer()
 }
 

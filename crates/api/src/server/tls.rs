@@ -93,7 +93,7 @@ fn issue(
     key: &SecretKey,
     provider: &CryptoProvider,
 ) -> Result<[Arc<CertifiedKey>; 2], Box<dyn std::error::Error + Send + Sync>> {
-    let url = chain.genesis().validators[id.index()].api.parse::<axum::http::Uri>().ok();
+    let url = chain.last_entry(id).and_then(|entry| entry.api.parse::<axum::http::Uri>().ok());
     let host = url.as_ref().and_then(|url| url.host()).map(|host| host.trim_matches(['[', ']']));
     let names = [GENESIS_TLS_NAME, "localhost", "127.0.0.1"].into_iter().chain(host);
     let mut terms = CertificateParams::new(Vec::from_iter(names.map(str::to_owned)))?;
@@ -149,7 +149,7 @@ pub fn authority_pem(chain: &Chain, id: ValidatorId) -> Option<String> {
         }
     }
 
-    let key = Unsigned(chain.validator_key(id)?.to_bytes());
+    let key = Unsigned(chain.last_entry(id)?.key.to_bytes());
     Some(authority(chain).self_signed(&key).expect("its terms are ours").pem())
 }
 

@@ -4,12 +4,14 @@ use std::fs;
 use std::path::{Path, PathBuf};
 use std::time::SystemTime;
 
+use serde::Deserialize;
 use serde_json::{Map, Value};
 use tidewater_types::{Decree, Flaw, Order, Time};
 
-use super::file::{NEEDS_AN_EPOCH, Proposal};
+use super::file::Proposal;
 use super::review::Review;
 use super::show::present;
+use crate::operator::contribution;
 use crate::output::{Failure, Format};
 use crate::venue::{Caller, Genesis, unreadable};
 
@@ -35,7 +37,21 @@ pub struct Options {
 }
 
 pub fn draft(options: &Options) -> Result<Review, Failure> {
-    let (lines, orders): (Vec<_>, _) = read_orders(&options.orders, parse)?.into_iter().unzip();
+    let (folder, mut contributions) =
+        (options.orders.parent().unwrap_or(Path::new("")), Vec::new());
+    let read = |line: &str| {
+        let (order, files) = parse(line)?;
+        let (role, count) = order.new_keys().unwrap_or(("member", 0));
+        if files.len() != count {
+            return Err(format!("needs the contribution of {count} {role}(s) in `files`"));
+        }
+        for file in files {
+            let loaded = contribution::load(&folder.join(file));
+            contributions.push(loaded.map_err(|why| format!("names {}", why.message))?);
+        }
+        Ok(order)
+    };
+    let (lines, orders): (Vec<_>, _) = read_orders(&options.orders, read)?.into_iter().unzip();
     let (chain, proof) = present(&options.genesis, &options.caller)?;
     let (state, Time { setbacks, ms }) = (&proof.proof.state, proof.certified.header.time());
     let ms = ms.max(SystemTime::now().into()) + options.valid_for.saturating_mul(1000);
@@ -45,7 +61,7 @@ pub fn draft(options: &Options) -> Result<Review, Failure> {
         hand_over: state.hand_over,
         deadline: Time { setbacks, ms },
         orders,
-        contributions: Vec::new(),
+        contributions,
         signatures: Vec::new(),
     };
     let proposal = Proposal::new(chain, decree, proof).map_err(|Flaw { key, problem }| {
@@ -83,16 +99,29 @@ pub fn read_orders<T>(
     (1..).zip(lines).filter(|(_, line)| !line.is_empty()).map(read).collect()
 }
 
-fn parse(line: &str) -> Result<Order, String> {
+/// An order that brings in keys, with the files of their contributions.
+#[derive(Deserialize)]
+struct WithFiles {
+    #[serde(flatten)]
+    order: Order,
+    files: Vec<PathBuf>,
+}
+
+fn parse(line: &str) -> Result<(Order, Vec<PathBuf>), String> {
     let object: Map<String, Value> = serde_json::from_str(line)
         .map_err(|_| format!("is not a JSON object, whole on one line, such as {EXAMPLES}"))?;
     // Only an order that brings in a key has `files`. The line is read again, since a map hides a
     // key that is given twice.
-    match serde_json::from_str::<Order>(line) {
-        _ if object.contains_key("files") => Err(NEEDS_AN_EPOCH.into()),
-        Ok(order) if order.changes_charter() => Err(NEEDS_AN_EPOCH.into()),
-        Ok(order) => Ok(order),
-        Err(_) if object.len() != 1 => Err(format!("must have one order, such as {EXAMPLES}")),
+    let has_files = object.contains_key("files");
+    let parsed = match has_files {
+        true => serde_json::from_str(line).map(|WithFiles { order, files }| (order, files)),
+        false => serde_json::from_str(line).map(|order| (order, Vec::new())),
+    };
+    match parsed {
+        _ if object.len() != 1 + usize::from(has_files) => {
+            Err(format!("must have one order, such as {EXAMPLES}"))
+        }
+        Ok(parsed) => Ok(parsed),
         Err(why) => {
             Err(format!("is no order ({}). Write {EXAMPLES}", why.to_string().escape_debug()))
         }

@@ -65,6 +65,10 @@ fn warnings(proposal: &Proposal) -> Vec<String> {
             _ => {}
         }
     }
+    if let Some(pending) = state.pending.as_ref().filter(|_| decree.changes_charter()) {
+        let serial = pending.decree.serial;
+        warnings.push(format!("It replaces decree {serial}, which is waiting for its epoch."));
+    }
     for new in decree.listed().filter(|new| !new.name.is_ascii()) {
         warnings.push(format!("The name {} is NOT ASCII.", new.asset().shown_name()));
     }
@@ -81,7 +85,8 @@ impl fmt::Display for Review {
         } else {
             writeln!(
                 f,
-                "By signing it you agree to these orders, which act from the next height:\n"
+                "By signing it you agree to these orders, which act from the next height \
+                 unless they say otherwise:\n"
             )?;
             for (number, order) in (1..).zip(&self.in_words) {
                 writeln!(f, "{number:>2}. {}", order.replace('\n', "\n    "))?;

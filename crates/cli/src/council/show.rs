@@ -7,7 +7,7 @@ use serde::Serialize;
 use tidewater_client::Error;
 use tidewater_types::api::CouncilRead;
 use tidewater_types::state::CouncilState;
-use tidewater_types::{Chain, Height};
+use tidewater_types::{Chain, Committee, Height};
 
 use super::words;
 use crate::output::{Failure, Format};
@@ -58,10 +58,12 @@ impl fmt::Display for Shown {
             writeln!(f, "Asset {number:<4} {}, {nature}", one.asset().display(one.outstanding))?;
         }
         if let Some(pending) = pending {
-            let serial = pending.decree.serial;
+            let (serial, due) = (pending.decree.serial, tidewater_books::Time(pending.due));
+            let (ready, quorum) =
+                (pending.ready.len(), Committee::of(charter.validators.len()).quorum());
             writeln!(
                 f,
-                "Pending    decree {serial}, which will NOT take effect with this program"
+                "Pending    decree {serial}, due at {due}. {ready} of the {quorum} validators that it needs are ready."
             )?;
         }
         let in_words = |id| match self.council.administrator_of(id) {

@@ -99,6 +99,9 @@ impl Report {
     fn new(Proposal { decree, .. }: &Proposal, outcome: &Outcome) -> Self {
         let message = match outcome {
             Outcome::Failed(refusal) => format!("It changed nothing: {}.", explain(refusal)),
+            _ if decree.changes_charter() => {
+                "It has passed, and `tidewater epochs` shows when its epoch has begun.".into()
+            }
             _ => "It is in effect from the next height.".into(),
         };
         let named = |(asset, account, new): (_, _, &NewAsset)| Listed {

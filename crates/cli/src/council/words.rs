@@ -6,7 +6,9 @@
 use std::fmt::Display;
 
 use tidewater_types::state::CouncilState;
-use tidewater_types::{Administration, AssetKind, Charter, Decree, Order, VenueId};
+use tidewater_types::{
+    Administration, AssetKind, Charter, Contribution, Decree, Order, Role, VenueId,
+};
 
 /// `venue 7 "Alder Bank"`, or without the name if it has none.
 pub fn member(role: &str, number: impl Display, name: &str) -> String {
@@ -37,7 +39,7 @@ pub fn orders(decree: &Decree, state: &CouncilState) -> Vec<String> {
     let charter = &state.charter;
     let listed = decree.listed().map(|new| new.asset());
     let assets = Vec::from_iter(state.assets.iter().map(|one| one.asset()).chain(listed));
-    let in_words = |order: &Order| match *order {
+    let in_words = |(order, keys): (&Order, &[Contribution])| match *order {
         Order::Suspend(id) => format!(
             "SUSPEND {}. Nothing that it signs will commit, and nobody will be able to debit\n\
              its accounts. Credits will still reach them.",
@@ -72,7 +74,51 @@ pub fn orders(decree: &Decree, state: &CouncilState) -> Vec<String> {
                 "but for what is pledged"
             }
         ),
-        _ => unreachable!("a proposal has no order that changes the charter"),
+        _ => format!("From the next epoch: {}", change(order, keys, charter)),
     };
-    decree.orders.iter().map(in_words).collect()
+    decree.orders_with_keys().expect("it was checked").into_iter().map(in_words).collect()
+}
+
+/// What an order that brings in these `keys` does to the charter.
+fn change(order: &Order, keys: &[Contribution], charter: &Charter) -> String {
+    let mut words = match *order {
+        Order::Seat(id) => format!("SEAT validator {id}."),
+        Order::Unseat(id) => {
+            let name = charter.validator(id).map_or("", |it| &it.name);
+            format!("UNSEAT {}.", member("validator", id, name))
+        }
+        Order::Admit(id) => format!("ADMIT venue {id}."),
+        Order::Rekey(id) => {
+            format!("GIVE {} and all its accounts to a new key.", venue(charter, id))
+        }
+        Order::Remove(id) => {
+            format!("REMOVE the key of {}. Its accounts and mandates stay.", venue(charter, id))
+        }
+        Order::Council { threshold, size } => {
+            format!("REPLACE THE WHOLE COUNCIL. {threshold} of these {size} must sign.")
+        }
+        Order::Set(ref set) => {
+            let one = |(name, value): (&String, _)| {
+                let was = charter.parameters.0.get(name).map_or("unset".into(), u64::to_string);
+                format!("\n{name:?} to {value} (now {was})")
+            };
+            format!("SET these parameters.{}", String::from_iter(set.0.iter().map(one)))
+        }
+        Order::Version(version) => {
+            format!("RAISE the protocol to version {version}. Every older program will stop.")
+        }
+        _ => serde_json::to_string(order).expect("an order has only text, numbers and lists"),
+    };
+    for Contribution { role, key, name, free_from, .. } in keys {
+        words += &format!("\n{}", member("Key", key, name));
+        if let Role::Validator { address, api } = role {
+            words += &format!(", at {address:?} and {api:?}");
+        }
+        if let Some(id) = free_from {
+            words += &format!(
+                "\nIt FREES the ids from {id} up. Any that the venue has paid could be paid again."
+            );
+        }
+    }
+    words
 }

@@ -5,6 +5,7 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 
 use serde::Serialize;
+use tidewater_client::parse_id;
 use tidewater_node::{KeyFile, KeyUse, NodeConfig};
 use tidewater_settings::{TokenKey, create_folder};
 use tidewater_types::contribution::check_name;
@@ -24,7 +25,14 @@ pub enum Role {
         options: Options,
     },
     /// Makes a venue's folder, with its key and its contribution to the genesis.
-    Venue(Options),
+    Venue {
+        /// For replacing a stolen key: frees this id and every higher one from whatever the thief
+        /// did. It must be above every id that the venue itself has paid, or those can be paid twice.
+        #[arg(long, value_name = "ID")]
+        free_from: Option<String>,
+        #[command(flatten)]
+        options: Options,
+    },
     /// Makes a councillor's folder, with its key and its contribution to the genesis.
     Councillor {
         /// What the other members will see you called.
@@ -109,11 +117,14 @@ impl fmt::Display for Generated {
 pub fn run(role: Role) -> ExitCode {
     match role {
         Role::Validator { addresses, options } => {
-            options.format.finish(generate(&options, addresses.role(), ""))
+            options.format.finish(generate(&options, addresses.role(), "", None))
         }
-        Role::Venue(options) => options.format.finish(generate(&options, Offer::Venue, "")),
+        Role::Venue { free_from, options } => {
+            let id = free_from.as_deref().map(parse_id).transpose().map_err(Failure::from);
+            options.format.finish(id.and_then(|id| generate(&options, Offer::Venue, "", id)))
+        }
         Role::Councillor { name, options } => {
-            options.format.finish(generate(&options, Offer::Councillor, &name))
+            options.format.finish(generate(&options, Offer::Councillor, &name, None))
         }
     }
 }
@@ -122,6 +133,7 @@ fn generate(
     Options { dir, test, token, .. }: &Options,
     offer: Offer,
     name: &str,
+    free_from: Option<u64>,
 ) -> Result<Generated, Failure> {
     check_name("--name", name).map_err(|flaw| Failure::new("bad_name", flaw))?;
     let key_file = dir.join(offer.name()).with_extension("key");
@@ -134,7 +146,7 @@ fn generate(
     secret.key = in_token.as_ref().map_or(secret.key, |(key, _)| key.clone());
     let public_key = secret.key.public();
     let unsigned = Contribution::unsigned(public_key.clone(), secret.usage, offer);
-    let unsigned = Contribution { name: name.into(), ..unsigned };
+    let unsigned = Contribution { name: name.into(), free_from, ..unsigned };
     let public = secret.key.signing(|key| unsigned.signed_by(key))?;
 
     create_folder(dir, 0o700).map_err(|error| cannot_write(dir, error))?;

@@ -4,9 +4,11 @@ use std::path::PathBuf;
 use std::str::FromStr;
 
 use anyhow::Result;
-use tidewater_types::{Council, Genesis, Protocol};
+use tidewater_types::{
+    Contribution, Council, Genesis, KeyUse, Protocol, Role, SecretKey, ValidatorId,
+};
 
-use super::{Testnet, replace_key, test_key};
+use super::{Endpoint, Testnet, replace_key, test_key};
 
 /// What a test chain has beside its members and its accounts.
 #[derive(Clone, Copy, Debug, Default)]
@@ -15,11 +17,13 @@ pub struct Founding {
     pub protocol: Protocol,
     /// Its council, which gives no notice.
     pub council: Option<CouncilSize>,
+    /// How many of its endpoints, the last, are for validators that are not in the genesis.
+    pub spares: usize,
 }
 
 impl From<Protocol> for Founding {
     fn from(protocol: Protocol) -> Self {
-        Self { protocol, council: None }
+        Self { protocol, council: None, spares: 0 }
     }
 }
 
@@ -55,10 +59,30 @@ impl FromStr for CouncilSize {
 }
 
 impl Testnet {
+    /// The numbers of the validators that are not in the genesis.
+    pub fn spares(&self) -> impl Iterator<Item = ValidatorId> + use<> {
+        (self.chain.committee().size() as u16..self.endpoints.len() as u16).map(ValidatorId)
+    }
+
+    /// What a validator offers the council, in order to be seated.
+    pub fn contribution(&self, id: ValidatorId) -> Contribution {
+        let Endpoint { host, port, .. } = &self.endpoints[id.index()];
+        let genesis = self.chain.genesis();
+        let (scheme, _) = genesis.validators[0].api.split_once(':').expect("it is a URL");
+        let (address, api) = (format!("{host}:{port}"), format!("{scheme}://{host}:{}", port + 1));
+        let key = test_key(&genesis.name, "validator", id.index());
+        Contribution::sign(&key, KeyUse::Test, Role::Validator { address, api })
+    }
+
+    /// A councillor's key.
+    pub fn councillor_key(&self, number: usize) -> SecretKey {
+        test_key(&self.chain.genesis().name, "councillor", number)
+    }
+
     /// Writes a councillor's key file, and says where.
     pub fn save_councillor_key(&self, number: usize) -> Result<PathBuf> {
         let path = self.dir.join("council").join(format!("councillor-{number}.key"));
-        replace_key(&path, test_key(&self.chain.genesis().name, "councillor", number))?;
+        replace_key(&path, self.councillor_key(number))?;
         Ok(path)
     }
 }

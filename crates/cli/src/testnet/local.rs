@@ -3,11 +3,13 @@
 use std::fs::File;
 use std::path::{Path, PathBuf};
 use std::process::Command;
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use tidewater_node::{Emulation, NodeConfig, load_chain};
-use tidewater_types::{LedgerFile, MAX_VALIDATORS, Protocol};
+use tidewater_settings::load_epochs;
+use tidewater_types::{Chain, LedgerFile, MAX_VALIDATORS, Protocol};
 
 use super::{Fleet, Founding, Ports, Testnet, local_uplink_mbit, portable_profile, ready};
 use crate::UNDER_WAY;
@@ -47,9 +49,10 @@ impl LocalNetwork {
         ledger: &LedgerFile,
         profile: &str,
     ) -> Result<Self> {
+        let founding = founding.into();
         ensure!(
-            (1..=MAX_VALIDATORS).contains(&validators),
-            "--validators must be 1 to {MAX_VALIDATORS}"
+            (1..=MAX_VALIDATORS.saturating_sub(founding.spares)).contains(&validators),
+            "--validators must be 1 to {MAX_VALIDATORS}, with any spares"
         );
         let network = Some(portable_profile(profile)?);
         let emulation = Emulation { network, ..Emulation::default() };
@@ -73,22 +76,40 @@ impl LocalNetwork {
             Err(_) => format!("localnet-{:016x}", rand::random::<u64>()),
         };
 
-        let ports = Ports::claim(validators)?;
+        let ports = Ports::claim(validators + founding.spares)?;
         let testnet = Testnet::create(dir, &name, ledger, founding, ports.endpoints())?;
         let members = || testnet.chain().committee().members();
-        members().try_for_each(|id| testnet.install(id, &settings))?;
+        members().chain(testnet.spares()).try_for_each(|id| testnet.install(id, &settings))?;
         migrate_if_old(program, &Vec::from_iter(members().map(|id| testnet.config_file(id))))?;
-        let mut fleet = Fleet::new()?;
-        for id in members() {
+        let (latest, mut fleet) = (latest_epoch(&testnet)?, Fleet::new()?);
+        for (id, _) in latest.entries() {
             fleet.start(
                 id,
                 &testnet.node_command(program, id),
                 &testnet.home(id).join("log.txt"),
             )?;
         }
-        fleet.until_ready(ready(testnet.chain())).await?;
+        fleet.until_ready(ready(&latest)).await?;
         Ok(Self { fleet, testnet, _ports: ports, _lock: lock })
     }
+}
+
+/// The chain in the latest epoch that any of the network's validators has saved.
+fn latest_epoch(testnet: &Testnet) -> Result<Arc<Chain>> {
+    let ids = testnet.chain().committee().members().chain(testnet.spares());
+    let files = ids.map(|id| testnet.home(id).join(NodeConfig::default().epochs_file));
+    let longest = files.filter_map(|file| Some((file.metadata().ok()?.len(), file))).max();
+    let chain = testnet.chain().afresh();
+    longest.map_or(Ok(()), |(_, file)| load_epochs(&file, &chain))?;
+    let latest = chain.latest();
+    for (id, entry) in latest.entries() {
+        ensure!(
+            entry.api.ends_with(&format!(":{}", testnet.api_port(id))),
+            "validator {id} was seated at {}, and this start has other ports; choose another folder",
+            entry.api
+        );
+    }
+    Ok(latest.into())
 }
 
 /// Migrates a network that the first release left, or finishes a migration that was cut short.

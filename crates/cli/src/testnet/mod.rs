@@ -67,10 +67,12 @@ impl Testnet {
             address: format!("{host}:{port}"),
             api: format!("http://{host}:{}", port + 1),
         };
-        let validators = endpoints.iter().enumerate().map(entry).collect();
+        let founding = founding.into();
+        let validators =
+            endpoints[..endpoints.len() - founding.spares].iter().enumerate().map(entry).collect();
         let venues = (0..ledger.venues).map(|number| test_key(name, "venue", number).public());
         let mut genesis = ledger.test_genesis(name, venues.collect(), validators);
-        founding.into().write_into(&mut genesis);
+        founding.write_into(&mut genesis);
         let earlier = load_chain(&dir.join("genesis.toml")).ok();
         // A chain keeps its genesis for life, whichever protocol it has since been migrated to.
         if let Some(earlier) = &earlier {
@@ -192,6 +194,7 @@ impl Testnet {
         let config = NodeConfig {
             genesis: self.genesis_file(),
             key_file: self.home(id).join("validator.key"),
+            number: self.spares().find(|spare| *spare == id),
             data_dir: self.data_dir(id),
             peer_listen: (listen, port).into(),
             api_listen: (listen, port + 1).into(),
@@ -224,7 +227,7 @@ pub async fn ready(chain: &Arc<Chain>) -> Result<()> {
         }
     };
     // All at once: across the world, a new connection to each of 150 in turn takes most of a minute.
-    let validators = chain.committee().members().map(|id| client.validator(id));
+    let validators = client.validators().iter().map(|id| client.validator(id));
     validators.map(serves).collect::<JoinSet<_>>().join_all().await;
     Ok(())
 }

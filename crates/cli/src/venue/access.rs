@@ -97,7 +97,7 @@ pub fn certificate(options: &ValidatorOptions) -> ExitCode {
 fn write_client_certificate(options: &ClientCertificateOptions) -> Result<Certified, Failure> {
     let chain = options.genesis.load()?;
     KeyFile::load_in_memory(&options.key, &chain)?;
-    let pem = expose_pem(&chain, &KeyFile::load_identity(&options.key, &chain)?);
+    let pem = expose_pem(&chain, &crate::epochs::load_identity(&options.key, &chain)?);
     (File::options().write(true).create_new(true).mode(0o600).open(&options.file))
         .and_then(|mut file| file.write_all(pem.as_bytes()))
         .map_err(|error| CLIENT_CERTIFICATE.error(&options.file, error))?;
@@ -107,6 +107,7 @@ fn write_client_certificate(options: &ClientCertificateOptions) -> Result<Certif
 fn make_read_key(options: &DelegateOptions) -> Result<Delegated, Failure> {
     let chain = options.genesis.load()?;
     let key = KeyFile::load_for(&options.key, &chain)?;
+    crate::epochs::follow_for_key(&options.key, &chain)?;
     let identity = Identity::venue(&chain, key.clone());
     let Some(&Signer::Venue(venue)) = identity.as_ref().map(Identity::signer) else {
         let message = format!("{} is not the key of a venue in the genesis", options.key.display());
@@ -123,7 +124,7 @@ fn make_read_key(options: &DelegateOptions) -> Result<Delegated, Failure> {
 impl ValidatorOptions {
     pub(super) fn load(&self) -> Result<(Arc<Chain>, ValidatorId), Failure> {
         let (chain, id) = (self.genesis.load()?, ValidatorId(self.validator));
-        if !chain.committee().contains(id) {
+        if chain.last_entry(id).is_none() {
             let message = format!("there is no validator {id}; they are numbered from 0");
             return Err(Failure::new("not_in_genesis", message));
         }

@@ -73,14 +73,15 @@ impl Desk {
 /// Reads a key, and finds the venue whose key it is.
 pub fn load_venue_key(path: &Path, chain: &Chain) -> Result<(VenueId, SecretKey), Failure> {
     let key = KeyFile::load_for(path, chain)?;
-    let Some(venue) = chain.genesis().venues.iter().position(|one| *one == key.public()) else {
+    crate::epochs::follow_for_key(path, chain)?;
+    let Some(venue) = chain.latest().charter().venue_of(&key.public()) else {
         let message = format!(
-            "{} is not the key of a venue in the genesis; a read key cannot sign",
+            "{} is not the key of a venue of this chain; a read key cannot sign",
             path.display()
         );
         return Err(Failure::new("unknown_venue", message));
     };
-    Ok((VenueId(venue as u16), key))
+    Ok((venue, key))
 }
 
 impl Signer<'_> {

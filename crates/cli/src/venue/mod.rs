@@ -24,7 +24,7 @@ use std::sync::Arc;
 use std::{fmt, fs, io};
 
 use tidewater_client::{Client, Error, Options};
-use tidewater_node::{KeyFile, load_chain};
+use tidewater_node::load_chain;
 use tidewater_types::api::Identity;
 use tidewater_types::{Chain, Height, VenueId};
 
@@ -58,7 +58,7 @@ pub struct Caller {
 
 impl Caller {
     pub fn identity(&self, chain: &Chain) -> Result<Option<Identity>, Failure> {
-        Ok(self.key.as_ref().map(|path| KeyFile::load_identity(path, chain)).transpose()?)
+        self.key.as_ref().map(|path| crate::epochs::load_identity(path, chain)).transpose()
     }
 }
 
@@ -89,8 +89,19 @@ pub fn block_on<T>(job: impl Future<Output = Result<T, Failure>>) -> Result<T, F
 }
 
 pub fn known_venue(chain: &Chain, venue: u16) -> Result<VenueId, Failure> {
-    let unknown = || Failure::new("unknown_venue", format!("venue {venue} is not in the genesis"));
-    chain.venue_key(VenueId(venue)).map(|_| VenueId(venue)).ok_or_else(unknown)
+    let unknown = || {
+        Failure::new(
+            "unknown_venue",
+            format!("venue {venue} is not in the genesis; if it was admitted later, pass --epochs"),
+        )
+    };
+    chain
+        .latest()
+        .charter()
+        .venues
+        .get(usize::from(venue))
+        .map(|_| VenueId(venue))
+        .ok_or_else(unknown)
 }
 
 /// A command that is repeated replaces its own file, which begins with `start`, but never a key or a

@@ -24,7 +24,6 @@ use axum::serve::ListenerExt;
 use axum::{Json, Router};
 use serde::Serialize;
 use tidewater_client::Relay;
-use tidewater_node::KeyFile;
 use tidewater_types::api::{ApiError, Code, MAX_REQUEST_BYTES};
 use tidewater_types::{Digest, Domain};
 use tokio::net::TcpListener;
@@ -75,7 +74,7 @@ pub fn run(options: &Options) -> ExitCode {
 
 async fn serve(options: &Options) -> Result<(), Failure> {
     let (chain, id) = options.validator.load()?;
-    let identity = KeyFile::load_identity(&options.key, &chain)?;
+    let identity = crate::epochs::load_identity(&options.key, &chain)?;
     let secret = format!("{:032x}", rand::random::<u128>());
     let proxy =
         Proxy { relay: Relay::new(chain, id, identity)?, secret: SECRET.hash(secret.as_bytes()) };

@@ -91,7 +91,8 @@ fn verify(options: &Options) -> Result<Report, Failure> {
             return Err(false_receipt(&"its batch is not the one that committed"));
         }
         // The digest covers all but the signatures. A signer's copy may lack those made after its own.
-        Draft::from(batch.clone()).verify(&chain).map_err(|why| false_receipt(&why))?;
+        let epoch = chain.place(&receipt.certified.header).map_err(refuse)?;
+        Draft::from(batch.clone()).verify_in(&epoch).map_err(|why| false_receipt(&why))?;
     }
     let draft = options.draft.as_deref().map(cosign::read).transpose()?;
     let drafted = draft.as_ref().map(Draft::batch);

@@ -70,10 +70,6 @@ pub fn transaction(assets: &Assets, transaction: &Transaction) -> Vec<String> {
             format!("set the restriction on account {account} to {}", to.code())
         }
         Transaction::Net(ref net) => format!("net {} trades", net.trade_count()),
-        Transaction::Decree(ref decree) if decree.changes_charter() => format!(
-            "hand in the council's decree {}, whose change of charter this program CANNOT carry out",
-            decree.serial
-        ),
         Transaction::Decree(ref decree) => {
             format!("hand in the council's decree {}", decree.serial)
         }

@@ -52,7 +52,9 @@ impl Client {
             let (plan, base) = (&hand_over.plan, &hand_over.plan.base);
             let is_ambiguous = if plan.gives_up {
                 first > Height(1)
-            } else if (1..=MOST_DROPPED).contains(&first.since(base.height + 1)) {
+            } else if plan.online.is_none()
+                && (1..=MOST_DROPPED).contains(&first.since(base.height + 1))
+            {
                 match self.header(first - 1).await {
                     Err(Error::NotHeld) => true,
                     last => last?.header.next_position() > base.next_position(),

@@ -113,7 +113,7 @@ enum Sweep {
 
 impl Log {
     pub(crate) fn new(client: Client, next: LogStart) -> Self {
-        let rotation = Rotation::new(client.chain().committee());
+        let rotation = Rotation::new();
         Self {
             client,
             next,
@@ -274,7 +274,7 @@ impl Log {
     async fn sweep_if_due(&mut self) -> Option<Found> {
         let (Search { sweep: state, denials, tried, .. }, client) =
             (&mut self.search, &self.client);
-        let members = || client.chain().committee().members();
+        let members = || client.validators().iter();
         if matches!(state, Sweep::Stalled) && members().any(|id| denials.lacks(id)) {
             let hopeful = members().filter(|&id| !tried.contains(id) && !self.rotation.is_over(id));
             *state =
@@ -290,10 +290,10 @@ impl Log {
     /// is asked again for a while, since it may be the only archive and have dropped a connection.
     fn verdict(&mut self) -> Result<(), Error> {
         let (Search { denials, pruned_at, .. }, committee) =
-            (&mut self.search, self.client.chain().committee());
+            (&mut self.search, self.client.committee());
         match denials.check(committee) {
             Err(Error::NotHeld)
-                if !committee.members().all(|id| denials.lacks(id))
+                if !self.client.validators().iter().all(|id| denials.lacks(id))
                     && pruned_at.get_or_insert_with(Instant::now).elapsed() < WAIT_FOR_THE_REST =>
             {
                 Ok(())

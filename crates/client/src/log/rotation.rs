@@ -9,7 +9,7 @@
 
 use std::time::Duration;
 
-use tidewater_types::{Committee, Timestamp, ValidatorId, ValidatorSet};
+use tidewater_types::{MAX_VALIDATORS, Timestamp, ValidatorId, ValidatorSet};
 
 /// A reader is behind while the heights that reach it are older than this by its own clock.
 const BEHIND_MS: u64 = 3000;
@@ -29,8 +29,8 @@ pub(super) struct Rotation {
 }
 
 impl Rotation {
-    pub fn new(committee: Committee) -> Self {
-        Self { wasted: vec![Duration::ZERO; committee.size()], turn: FIRST_TURN, reached: None }
+    pub fn new() -> Self {
+        Self { wasted: vec![Duration::ZERO; MAX_VALIDATORS], turn: FIRST_TURN, reached: None }
     }
 
     /// The first of `ranked` that is not `tried` and has some of its turn left. If only those without
@@ -83,6 +83,8 @@ impl Rotation {
 
 #[cfg(test)]
 mod tests {
+    use tidewater_types::Committee;
+
     use super::*;
 
     const HOUR_MS: u64 = 3_600_000;
@@ -92,8 +94,7 @@ mod tests {
     /// serves at its `pace` times the chain's, or refuses after 200 ms.
     fn seconds_to_catch_up(pace: impl Fn(u16) -> Option<u64>) -> u64 {
         let committee = Committee::of(150);
-        let (mut rotation, ranked) =
-            (Rotation::new(committee), Vec::from_iter(committee.members()));
+        let (mut rotation, ranked) = (Rotation::new(), Vec::from_iter(committee.members()));
         let (mut now_ms, mut reached_ms) = (HOUR_MS, 0);
         while now_ms > reached_ms + BEHIND_MS {
             assert!(now_ms < 10 * HOUR_MS, "it never caught up");
@@ -131,7 +132,7 @@ mod tests {
     fn a_liar_keeps_a_reader_behind_by_no_more_than_its_clock_is_slow() {
         const SLOW_MS: u64 = 60_000;
         let stays = |lag_ms| {
-            let mut rotation = Rotation::new(Committee::of(4));
+            let mut rotation = Rotation::new();
             (0..60).all(|second| {
                 let timestamp = Timestamp(1000 * second);
                 let now = timestamp + (lag_ms - SLOW_MS);
@@ -144,8 +145,7 @@ mod tests {
 
     #[test]
     fn a_reader_that_has_caught_up_goes_back_to_the_nearest_and_stays() {
-        let (mut rotation, ranked) =
-            (Rotation::new(Committee::of(4)), [0, 1, 2, 3].map(ValidatorId));
+        let (mut rotation, ranked) = (Rotation::new(), [0, 1, 2, 3].map(ValidatorId));
         rotation.failed(ranked[0]);
         assert_eq!(rotation.choose(&ranked, ValidatorSet::default()), Some(ranked[1]));
         for second in 1..100 {

@@ -14,7 +14,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use tidewater_types::{ValidatorId, ValidatorSet};
+use tidewater_types::{MAX_VALIDATORS, ValidatorId, ValidatorSet};
 use tokio::time::Instant;
 
 /// After this long the caller gives a check up, and reports it [unanswered](Health::unanswered).
@@ -33,7 +33,9 @@ const FIRST_WINDOW_BYTES: usize = 14_480;
 
 /// What one client knows of whether each validator answers.
 pub struct Health {
+    /// By number. Only the `members` are checked and counted.
     peers: Vec<Peer>,
+    members: ValidatorSet,
     down: ValidatorSet,
     /// Those to check as soon as they have no check under way.
     wanted: ValidatorSet,
@@ -66,12 +68,24 @@ impl Health {
     pub(super) fn new(validators: usize, first: usize, now: Instant) -> Self {
         Self {
             peers: vec![Peer::default(); validators],
+            members: ValidatorSet::below(validators),
             down: ValidatorSet::default(),
             wanted: (0..validators as u16).map(ValidatorId).collect(),
             rotation: (first % validators, now + ROTATION_GAP),
             wants_sweep: false,
             next_sweep_at: now,
         }
+    }
+
+    /// Takes the committee's numbers, and says whether they have changed.
+    pub(super) fn seat(&mut self, members: ValidatorSet) -> bool {
+        let before = std::mem::replace(&mut self.members, members);
+        if before != members {
+            self.peers.resize(MAX_VALIDATORS, Peer::default());
+            self.wanted |= members - before;
+            self.down = self.down & members;
+        }
+        before != members
     }
 
     /// Those who are late with a check, failed their last one, or have failed a request since.
@@ -82,7 +96,7 @@ impl Health {
     /// Those who are down, unless most are. Then the fault is in this venue's own network or in the
     /// whole chain, and sending to other validators would only make copies.
     pub(super) fn worth_replacing(&self) -> ValidatorSet {
-        if 2 * self.down.len() > self.peers.len() { ValidatorSet::default() } else { self.down }
+        if 2 * self.down.len() > self.members.len() { ValidatorSet::default() } else { self.down }
     }
 
     /// The least of the recent round trips, since load and queues only ever add to one.
@@ -94,7 +108,7 @@ impl Health {
     pub(crate) fn census(&self) -> (usize, usize) {
         let up = self.ids().filter(|&id| !self.down.contains(id));
         let measured = |id: &ValidatorId| self.peers[id.index()].round_trips.len() >= FIRST_SAMPLES;
-        (up.filter(measured).count(), self.peers.len() - self.down.len())
+        (up.filter(measured).count(), self.members.len() - self.down.len())
     }
 
     /// Notes who is late, and says whom to check now. Call it after anything else that changes
@@ -113,8 +127,8 @@ impl Health {
         }
         let (next, due_at) = self.rotation;
         if due_at <= now {
-            self.wanted.insert(ValidatorId(next as u16));
-            self.rotation = ((next + 1) % self.peers.len(), now + ROTATION_GAP);
+            self.wanted |= self.ids().skip(next).take(1).collect();
+            self.rotation = ((next + 1) % self.members.len(), now + ROTATION_GAP);
         }
         let wanted = std::mem::take(&mut self.wanted).iter();
         let checks: ValidatorSet =
@@ -164,6 +178,9 @@ impl Health {
     }
 
     fn set_up(&mut self, id: ValidatorId, is_up: bool) {
+        if !self.members.contains(id) {
+            return;
+        }
         self.wants_sweep |= is_up == self.down.contains(id);
         if is_up {
             self.down.remove(id);
@@ -173,7 +190,7 @@ impl Health {
     }
 
     pub(super) fn ids(&self) -> impl Iterator<Item = ValidatorId> + use<> {
-        (0..self.peers.len() as u16).map(ValidatorId)
+        self.members.iter()
     }
 }
 

@@ -5,8 +5,8 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use tidewater_types::ValidatorId;
 use tidewater_types::api::Code;
+use tidewater_types::{MAX_VALIDATORS, ValidatorId, ValidatorSet};
 use tokio::time::Instant;
 
 use super::health::{median, remember};
@@ -69,6 +69,14 @@ impl Ranking {
         Self { health, conducts, waits: VecDeque::new() }
     }
 
+    /// From now on ranks the validators with these numbers, and no others.
+    pub fn seat(&mut self, members: ValidatorSet, mut tie_break: impl FnMut() -> u64) {
+        if self.health.seat(members) {
+            let new = || Conduct { tie_break: tie_break(), ..Conduct::default() };
+            self.conducts.resize_with(MAX_VALIDATORS, new);
+        }
+    }
+
     /// The order to try validators in. Those who have not answered yet count as the furthest.
     pub fn order(&self, now: Instant) -> Order {
         let Self { health, conducts, .. } = self;
@@ -98,7 +106,7 @@ impl Ranking {
             usable: usable().count(),
             // A chain that slows down makes suspects of everyone, and one carrier would be slower still.
             carriers: trusted.max(near / 2).max(1),
-            round_trips: health.ids().map(round_trip).collect(),
+            round_trips: (0..conducts.len() as u16).map(ValidatorId).map(round_trip).collect(),
             usual_wait: median(&self.waits).unwrap_or_default(),
         }
     }

@@ -62,7 +62,8 @@ impl Venue {
     ) -> Result<Draft, Error> {
         let (venues, numbers): (Vec<_>, Vec<_>) = cosigners.iter().copied().unzip();
         numbers.iter().copied().try_for_each(check_id)?;
-        let known = venues.iter().all(|&one| self.client().chain().venue_key(one).is_some());
+        let known =
+            venues.iter().all(|&one| self.client().chain().latest().venue_key(one).is_some());
         if venues.is_empty() || !known || !Signers::are_well_formed(self.id(), &venues) {
             return Err(Error::BadCycle("cosigners must be 1 to 15 other venues, in rising order"));
         }

@@ -10,7 +10,7 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use tidewater_types::{
-    Chain, Committee, DecodeError, Height, ParcelId, Protocol, Round, Slot, Time, Timestamp,
+    Chain, Committee, DecodeError, Height, Note, ParcelId, Protocol, Round, Slot, Time, Timestamp,
     ValidatorId, ValidatorSet, Wire, wire_struct,
 };
 
@@ -87,12 +87,13 @@ pub struct Selector {
 impl Selector {
     /// Starts before the first height of the chain's epoch.
     pub fn genesis(chain: &Chain) -> Self {
-        Self::at(chain, State { height: chain.base_height(), ..State::default() })
+        let clock = ChainClock::starting_at(chain.first_time().ms);
+        Self::at(chain, State { height: chain.base_height(), clock, ..State::default() })
     }
 
     /// Goes on from the [`Selected::resume`] of some height.
     pub fn resume(chain: &Chain, resume: &Bytes) -> Result<Self, DecodeError> {
-        let (state, committee) = (State::decode(resume)?, chain.committee());
+        let (state, committee) = (State::decode(&Note::split_resume(resume).1)?, chain.committee());
         let fits = state.round_robin.fits(committee, state.round.since(state.collected))
             && state.tallies.fits(committee);
         if fits { Ok(Self::at(chain, state)) } else { Err(DecodeError::Invalid("ordering state")) }

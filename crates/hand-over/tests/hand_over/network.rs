@@ -316,6 +316,9 @@ impl Network {
                 }
             }
             Effect::Certified { record, .. } => self.certified.push(record),
+            Effect::Roster(_) | Effect::LetGo | Effect::UpgradeNeeded(_) => {
+                panic!("no decree needs {effect:?}")
+            }
             Effect::EpochEnded => self.ended.push(id),
             Effect::Forked(_) | Effect::Halt(_) => panic!("validator {id}: {effect:?}"),
         }

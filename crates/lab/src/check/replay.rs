@@ -120,6 +120,7 @@ impl Replay {
         self.state.enter_epoch(&epoch.expect("a verified height's epoch is known"));
         self.netting.add(&self.state, &record.batches, &record.results);
         let results = reference::execute(&mut self.state, Block::of(record)).results;
+        self.state.take_notes(&record.notes(), record.header().timestamp);
         let root = self.state.root();
         let difference = first_difference(&record.results, &results).or_else(|| {
             (root != certified).then(|| format!("the root is {certified}; serially it is {root}"))

@@ -42,9 +42,10 @@ impl<M: EncodeMetric + TypedMetric> EncodeMetric for Labelled<M> {
 
 /// `traffic` is by validator.
 pub(super) fn register_peers(registry: &mut Registry, status: &Status, traffic: &[Traffic]) {
-    let peers = || (0..status.peers.len()).filter(|&peer| peer != status.validator.index());
+    let others = || status.peers.iter().filter(|peer| peer.validator != status.validator);
+    let peers = || others().map(|peer| peer.validator.index());
     let mut gauge = |name, help, value: fn(&PeerStatus) -> u64| {
-        let series = peers().map(|peer| (peer, ConstGauge::new(value(&status.peers[peer]) as i64)));
+        let series = peers().zip(others().map(|peer| ConstGauge::new(value(peer) as i64)));
         registry.register(name, help, Labelled { label: "peer", series: series.collect() });
     };
     gauge("peer_connected", "1 while it has a link", |peer| peer.connected.into());

@@ -6,7 +6,7 @@ use std::f64::consts::SQRT_2;
 use std::fs;
 use std::path::PathBuf;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
-use std::sync::{Mutex, PoisonError};
+use std::sync::{Mutex, MutexGuard, PoisonError};
 
 use prometheus_client::encoding::text;
 use prometheus_client::metrics::counter::ConstCounter;
@@ -36,7 +36,8 @@ pub(crate) struct Metrics {
     pub traffic: Mutex<Vec<Traffic>>,
     pub greeter: Greeter,
     transactions: AtomicU64,
-    venues: Vec<VenueTotals>,
+    /// By number. It grows when the council admits a venue.
+    venues: Mutex<Vec<VenueTotals>>,
     wait_seconds: Histogram,
     data_dir: PathBuf,
 }
@@ -51,10 +52,12 @@ impl Metrics {
             execution_threads: config.execution_threads,
             steps: AtomicU64::default(),
             bulk_microseconds: AtomicU64::default(),
-            traffic: Mutex::new(vec![Traffic::default(); chain.committee().size()]),
+            traffic: Mutex::new(vec![Traffic::default(); tidewater_types::MAX_VALIDATORS]),
             greeter,
             transactions: AtomicU64::default(),
-            venues: chain.genesis().venues.iter().map(|_| VenueTotals::default()).collect(),
+            venues: Mutex::new(
+                chain.charter().venues.iter().map(|_| VenueTotals::default()).collect(),
+            ),
             wait_seconds: Histogram::new(exponential_buckets(0.062_5, SQRT_2, 16)),
             data_dir: config.data_dir.clone(),
         }
@@ -64,7 +67,7 @@ impl Metrics {
     pub fn certified(&self, record: &HeightRecord) {
         let header = record.header();
         for result in &record.results {
-            let venue = &self.venues[result.venue.index()];
+            let venue = &self.venues_up_to(result.venue)[result.venue.index()];
             venue.transactions.fetch_add(result.outcomes.len() as u64, Relaxed);
             venue.batches.fetch_add(1, Relaxed);
         }
@@ -74,7 +77,14 @@ impl Metrics {
 
     /// Counts a verified batch for which the queue had no room.
     pub fn refused(&self, venue: VenueId) {
-        self.venues[venue.index()].batches_refused.fetch_add(1, Relaxed);
+        self.venues_up_to(venue)[venue.index()].batches_refused.fetch_add(1, Relaxed);
+    }
+
+    fn venues_up_to(&self, last: VenueId) -> MutexGuard<'_, Vec<VenueTotals>> {
+        let mut venues = self.venues.lock().unwrap_or_else(PoisonError::into_inner);
+        let count = venues.len().max(last.index() + 1);
+        venues.resize_with(count, VenueTotals::default);
+        venues
     }
 
     pub fn encode(&self, status: &Status, store: &StoreReader) -> String {
@@ -90,7 +100,7 @@ impl Metrics {
         registry.register("execution_seconds", "Jobs of execution", self.execution_seconds.clone());
         registry.register("wait_seconds", "From proposed to certified", self.wait_seconds.clone());
         labelled::register_peers(&mut registry, status, &traffic);
-        labelled::register_venues(&mut registry, &self.venues);
+        labelled::register_venues(&mut registry, &self.venues_up_to(VenueId(0)));
         let mut out = String::new();
         text::encode(&mut out, &registry).expect("writing to a string cannot fail");
         out
@@ -101,7 +111,11 @@ impl Metrics {
         status: &Status,
         traffic: Traffic,
     ) -> Vec<(&'static str, &'static str, u64)> {
-        let refused = self.venues.iter().map(|venue| venue.batches_refused.load(Relaxed)).sum();
+        let refused = self
+            .venues_up_to(VenueId(0))
+            .iter()
+            .map(|venue| venue.batches_refused.load(Relaxed))
+            .sum();
         let executed = self.executed.lock().map(|stats| *stats).unwrap_or_default();
         let (again, serially) =
             (executed.executions - executed.transactions, executed.finished_serially);

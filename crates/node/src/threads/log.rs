@@ -82,8 +82,12 @@ pub(crate) fn run(
     chunks: &Receiver<Chunk>,
     ordering: &Inbox,
     metrics: &Metrics,
+    save_epochs: impl Fn() -> io::Result<()>,
 ) -> io::Result<()> {
     for Chunk { records, unsent } in chunks {
+        if records.iter().any(|record| matches!(record, Record::Epoch(..))) {
+            save_epochs()?;
+        }
         records.into_iter().try_for_each(|record| log.append(record))?;
         if let Some(unsent) = unsent {
             let started = Instant::now();

@@ -262,6 +262,13 @@ impl Outlets {
                 self.recent.push(Certified::new(record, dropped));
             }
             Effect::Halt(halt) => return Err(halt.into()),
+            Effect::LetGo => self.recent.let_go(),
+            Effect::Roster(roster) => self.mesh.set_roster(&roster, now),
+            Effect::UpgradeNeeded(version) => {
+                // Its signature on the hand-over may still be queued.
+                self.mesh.flush(now);
+                return Err(NodeError::UpgradeNeeded(version));
+            }
             Effect::EpochEnded => return Err(NodeError::EpochEnded),
         }
         Ok(())

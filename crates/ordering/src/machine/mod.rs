@@ -71,6 +71,8 @@ pub struct Core {
     has_work: bool,
     /// Whether anything has changed since the last [`Core::advance`].
     is_stale: bool,
+    /// Whether the host has reached the epoch's last height.
+    is_closed: bool,
     chores_at: Duration,
     fetched: u64,
 }
@@ -116,6 +118,7 @@ impl Core {
             loaded_round: Round(0),
             has_work: true,
             is_stale: true,
+            is_closed: false,
             chores_at: now,
             fetched: 0,
             config,

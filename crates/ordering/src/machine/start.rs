@@ -77,6 +77,20 @@ impl Core {
         }
     }
 
+    /// Rule 20: answers no more challenges. The host calls this before it signs the hand-over, so
+    /// that one who has lost its disk in the next epoch cannot rejoin this one.
+    pub fn close(&mut self) {
+        self.is_closed = true;
+    }
+
+    /// Signs without waiting for answers. Only for a validator that could sign in an earlier epoch
+    /// until just now, and so knows that it has signed nothing in this one.
+    pub fn carry_on(&mut self) {
+        assert!(self.rejoin.stage != Stage::Forgotten && self.voter.last() == Round(0));
+        self.rejoin.stage = Stage::Cleared;
+        self.pacemaker.begin(self.now);
+    }
+
     /// A link to `peer` has come up. Anything that was sent to it before may have been lost.
     pub fn linked(&mut self, peer: ValidatorId, now: Duration) {
         self.now = now;
@@ -108,6 +122,9 @@ impl Core {
     /// Answers even while starting, so that a restart of everyone gets through. But it gives its
     /// round only once it is cleared, since until then it may learn that its disk is old.
     pub(super) fn answer(&mut self, peer: ValidatorId) {
+        if self.is_closed {
+            return;
+        }
         let (asker, budget) = (&self.peers[peer.index()], self.serving[peer.index()]);
         let Some(challenge) = asker.challenge.filter(|_| budget.allows(self.now)) else { return };
         let is_sure = self.rejoin.stage == Stage::Cleared && self.voter.silent_through().is_none();

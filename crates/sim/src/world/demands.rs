@@ -103,6 +103,9 @@ impl World<'_> {
             self.hosts[host].probe = Some(probe.digest());
             self.submit(host, &probe, Duration::ZERO);
         }
+        if self.plan.spares > 0 {
+            self.venues.doubt_probes(self.agenda.now());
+        }
     }
 
     fn begin_watch(&mut self) {
@@ -123,7 +126,9 @@ impl World<'_> {
 
     /// One that an old disk led to sign twins counts among the `f`.
     fn is_blameless(&self, id: ValidatorId) -> bool {
-        !self.plan.traitors.contains_key(&id) && !self.judge.signed_twins.contains(id)
+        !self.plan.traitors.contains_key(&id)
+            && !self.judge.signed_twins.contains(id)
+            && self.seated().contains(id)
     }
 
     /// Holds every honest validator's memory and disk against their bounds.
@@ -205,6 +210,7 @@ impl World<'_> {
 
     fn has_recovered(&self, calm: Height) -> bool {
         self.laggards(calm).next().is_none()
+            && self.judge.council().is_none_or(|council| council.pending.is_none())
             && self.venues.outstanding().next().is_none()
             && self.cycles.unanswered() == 0
     }

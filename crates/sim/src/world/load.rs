@@ -8,18 +8,18 @@ use rand::RngExt;
 use rand::seq::IteratorRandom;
 use rand_chacha::ChaCha8Rng;
 use tidewater_types::state::CouncilState;
-use tidewater_types::{AccountId, Batch, Decree, Time, Verified};
+use tidewater_types::{AccountId, Batch, Chain, Decree, Time, Verified};
 
 use super::World;
 use super::demands::Act;
 use super::hosts::Host;
-use crate::council;
 use crate::cycles::{Ending, Request, Turn};
 use crate::judge::Verdict;
 use crate::network::HostId;
 use crate::plan::{Fault, pick};
 use crate::tally::Count;
 use crate::venues::ACCOUNTS;
+use crate::{changes, council};
 
 impl World<'_> {
     /// What the three awkward venues do at each tick.
@@ -36,7 +36,15 @@ impl World<'_> {
                     let batch = self.venues.contest(clock, now, &mut self.rng);
                     self.send_batch(&batch);
                 }
-                self.decree(|state, rng| Some(council::draw(state, clock, rng)));
+                let plan = self.plan;
+                self.decree(|state, rng| {
+                    // Now and then one replaces another that is pending.
+                    let odds = if state.pending.is_none() { 2 } else { 12 };
+                    Some(match plan.changes_epochs && rng.random_ratio(1, odds) {
+                        true => changes::draw(state, plan, rng),
+                        false => council::draw(state, clock, rng),
+                    })
+                });
             }
             Act::Watch(_) => self.probe(),
             Act::Recovery(_) => self.decree(|state, _| council::resume_all(state)),
@@ -135,6 +143,16 @@ impl World<'_> {
     pub(super) fn submit(&mut self, host: HostId, batch: &Batch, hold: Duration) -> bool {
         let now = self.agenda.now();
         self.judge.venue_sent(batch, now);
+        // The API checks a batch with the latest keys that it knows.
+        let known = self.hosts[host].process.as_ref().map_or(&self.chain, |it| &it.chain);
+        let is_false = |chain: &Chain| {
+            self.plan.changes_epochs
+                && Batch::verify_all(std::slice::from_ref(batch), &chain.latest()).is_err()
+        };
+        let is_stale = is_false(&self.chain);
+        if is_false(known) || is_stale && self.plan.protocol.preview.parcels {
+            return false;
+        }
         let taken = if self.plan.protocol.preview.parcels {
             // The wait then runs from the venue's first byte, until this host has the answer.
             self.upload(vec![batch.clone()], self.hosts[host].id);
@@ -146,11 +164,16 @@ impl World<'_> {
                 validator.submit(Verified::vouch(own), hold).is_ok()
             })
         };
-        assert!(taken != Some(false) || self.plan.rate > 0, "the queue is ample");
+        assert!(
+            taken != Some(false) || self.plan.rate > 0 || self.plan.changes_epochs,
+            "the queue is ample"
+        );
         let machine = &self.hosts[host];
         if let Some(process) = machine.process.as_ref().filter(|_| machine.traitor.is_none())
             && taken == Some(true)
             && hold.is_zero()
+            && !is_stale
+            && self.seated().contains(machine.id)
         {
             self.waits.open(batch, (machine.id, process.certified), &self.judge, now);
         }

@@ -2,6 +2,7 @@
 
 mod cargo;
 mod demands;
+pub(crate) mod epochs;
 mod flood;
 mod hosts;
 mod incidents;
@@ -22,7 +23,7 @@ use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 use tidewater_consensus::Orderer;
 use tidewater_node::Participant;
-use tidewater_types::{Chain, Timestamp, ValidatorId};
+use tidewater_types::{Chain, Timestamp, ValidatorId, ValidatorSet};
 
 use self::demands::{Act, SETTLING};
 use self::hosts::Host;
@@ -101,14 +102,15 @@ impl<'a> World<'a> {
     pub(super) fn new(plan: &'a Plan) -> Self {
         let (chain, mut rng) = (venues::chain(plan), ChaCha8Rng::seed_from_u64(plan.seed));
         let twins = plan.traitors.iter().filter(|(_, kind)| **kind == Traitor::Twin);
-        let ids: Vec<_> = chain.committee().members().chain(twins.map(|(id, _)| *id)).collect();
+        let ids: Vec<_> =
+            ValidatorSet::below(plan.size).iter().chain(twins.map(|(id, _)| *id)).collect();
         let network = Network::new(&ids, plan.links, &mut rng);
         Self {
             hosts: ids.iter().map(|&id| Host::new(plan, &chain, id, &mut rng)).collect(),
             venues: Venues::new(chain.clone(), plan.awkward_nets),
             cycles: Cycles::new(chain.clone(), plan, &network, &mut rng),
             uploads: Uploads::new(&chain, plan, &network),
-            judge: Judge::new(chain.clone()),
+            judge: Judge::new(chain.clone(), plan.size),
             agenda: Agenda::default(),
             current: Vec::new(),
             act: Act::Trouble,
@@ -242,7 +244,7 @@ impl<'a> World<'a> {
 
     fn honest_hosts(&self) -> impl Iterator<Item = HostId> + use<'a> {
         let plan = self.plan;
-        let honest = self.chain.committee().members().filter(|id| !plan.traitors.contains_key(id));
+        let honest = self.seated().iter().filter(|id| !plan.traitors.contains_key(id));
         honest.map(|id| id.index())
     }
 

@@ -2,10 +2,11 @@
 //! [`SignedVertex`], so the judge is the same for every ordering core.
 
 use bytes::Bytes;
-use tidewater_types::{ValidatorId, Wire};
+use tidewater_types::{ValidatorId, ValidatorSet, Wire};
 use tidewater_validator::{Message, Phase, SignedVertex, Start};
 
 use super::World;
+use super::epochs::round_in;
 use crate::judge::{Promise, Verdict};
 use crate::network::HostId;
 use crate::tally::Count;
@@ -18,12 +19,13 @@ impl World<'_> {
         to: Option<ValidatorId>,
         message: &Bytes,
     ) -> Verdict {
+        let message = &Message::open(message).1;
         tracing::trace!(?to, "sends {:.400}", format!("{:?}", Message::decode(message)));
         if !self.hosts[host].is_honest() {
             if self.plan.protocol.preview.core
                 && let Ok(message) = Message::decode(message)
             {
-                let vertices = SignedVertex::all_in(&message, Start::default());
+                let vertices = self.vertices_in(host, &message, Start::default());
                 vertices.iter().for_each(|vertex| _ = self.judge.reached(vertex.slot));
             }
             return Ok(());
@@ -46,13 +48,30 @@ impl World<'_> {
         self.judge_signed(host, &message)
     }
 
+    /// The vertices in a host's message, with numbers in place of seats, and the judge's rounds.
+    fn vertices_in(&mut self, host: HostId, message: &Message, start: Start) -> Vec<SignedVertex> {
+        let (chain, mut vertices) =
+            (&self.process(host).chain, SignedVertex::all_in(message, start));
+        if chain.online().is_some() {
+            let seats = ValidatorSet::below(chain.committee().size());
+            vertices.retain(|vertex| seats.contains(vertex.slot.author));
+            for SignedVertex { slot, parents, .. } in &mut vertices {
+                (slot.round, slot.author) =
+                    (round_in(chain.epoch(), slot.round), chain.number_of(slot.author));
+                *parents = (*parents & seats).iter().map(|seat| chain.number_of(seat)).collect();
+            }
+        }
+        vertices
+    }
+
     /// Shows the judge whatever the validator says in its own name.
     fn judge_signed(&mut self, host: HostId, message: &Message) -> Verdict {
         let (id, start) = (self.hosts[host].id, self.process(host).start);
         if let Message::Signature(signature) = message {
             return self.judge.signed_header(id, signature);
         }
-        for vertex in SignedVertex::all_in(message, start).iter().filter(|it| it.slot.author == id)
+        for vertex in
+            self.vertices_in(host, message, start).iter().filter(|it| it.slot.author == id)
         {
             // The next core signs again before it may vote again, and counts among the `f` until then.
             if vertex.is_new
@@ -75,13 +94,14 @@ impl World<'_> {
     /// The next core lets a vertex cite less than a quorum, so that no round waits for a fetch.
     fn judge_parents(&mut self, host: HostId, vertex: &SignedVertex) -> Verdict {
         self.tally.add(Count::Vertices, 1);
-        if self.judge.is_quorum(vertex.parents) {
+        if self.judge.is_quorum(vertex.slot.round, vertex.parents) {
             return Ok(());
         }
         let peers = self.process(host).validator.status().peers;
         let convicts = peers.iter().filter(|peer| peer.equivocated).map(|peer| peer.validator);
         let held = vertex.parents | convicts.collect();
-        self.tally.add(Count::ThinVertices, (!self.judge.is_quorum(held)).into());
+        self.tally
+            .add(Count::ThinVertices, (!self.judge.is_quorum(vertex.slot.round, held)).into());
         self.judge.held(vertex.slot, held)
     }
 
@@ -108,7 +128,7 @@ impl World<'_> {
             // These answer no request that is followed here.
             Message::AskTime(_) | Message::Time { .. } => {}
             Message::AskCertificate | Message::Certificate(_) | Message::Witness(_) => {}
-            Message::HandOver(_) => {}
+            Message::HandOver(_) | Message::AskHandOver(_) | Message::HandingOver(_) => {}
             _ => self.refusals.answered((to, from)),
         }
     }

@@ -7,6 +7,7 @@ use tidewater_types::{HeightRecord, ValidatorId, Wire};
 use tidewater_validator::{Effect, Message, Record};
 
 use super::demands::Act;
+use super::epochs::round_in;
 use super::{EPOCH, World};
 use crate::clocks::is_healed;
 use crate::judge::{Promise, Verdict};
@@ -16,10 +17,15 @@ use crate::tally::Count;
 impl World<'_> {
     /// Takes a step that has just ended. Its effects may be carried out only after a pause.
     pub(super) fn time_signing(&mut self, host: HostId) {
+        let mut epoch = self.process(host).chain.epoch();
         let signed = |effect: &Effect| match effect {
+            Effect::Append(Record::Epoch(entered, _)) => {
+                epoch = *entered;
+                None
+            }
             Effect::Append(Record::Signed(hinted)) => Some(hinted.vertex.round()),
             Effect::Append(Record::Core(CoreRecord { kind: CoreKind::Signed, round, .. })) => {
-                Some(*round)
+                Some(round_in(epoch, *round))
             }
             _ => None,
         };
@@ -34,7 +40,7 @@ impl World<'_> {
         let host = &self.hosts[to.index()];
         !host.is_honest()
             && host.skew_ms.abs() > 1000
-            && matches!(Message::decode(message), Ok(Message::Time { .. }))
+            && matches!(Message::decode(&Message::open(message).1), Ok(Message::Time { .. }))
     }
 
     /// A run has not recovered until this holds.
@@ -58,10 +64,15 @@ impl World<'_> {
                 Promise::Deadlines.holds_if(time <= deadline, || {
                     format!("height {} commits a batch that has expired", record.height())
                 })?;
-                let resume = Resume::of(&self.chain, record.header(), &record.resume)
-                    .expect("it is certified");
+                let chain = self.chain.in_epoch(record.header().epoch()).expect("it is certified");
+                let resume =
+                    Resume::of(&chain, record.header(), &record.resume).expect("it is certified");
                 let sent = EPOCH + self.judge.first_sent(batch).as_millis() as u64;
-                self.timekeeper.committed(resume.round, deadline.ms, sent)?;
+                self.timekeeper.committed(
+                    round_in(chain.epoch(), resume.round),
+                    deadline.ms,
+                    sent,
+                )?;
                 self.tally.add(Count::DeadlinesMet, 1);
             }
         }

@@ -11,7 +11,7 @@ use bytes::Bytes;
 use tidewater_client::routing;
 use tidewater_parcels::{Refusal, Sender, Shipment};
 use tidewater_types::{
-    Batch, Chain, Digest, Height, HeightRecord, ValidatorId, ValidatorSet, VenueId,
+    Batch, Chain, Digest, Height, HeightRecord, SecretKey, ValidatorId, ValidatorSet, VenueId,
 };
 
 use super::World;
@@ -35,6 +35,8 @@ pub(crate) enum Upload {
     Reaches(ValidatorId, Bytes),
     /// The venue learns what this height did with its batches.
     Answers(Height),
+    /// The venue learns of a new epoch.
+    Epoch,
 }
 
 struct Venue {
@@ -97,6 +99,14 @@ impl Uploads {
         let count = if plan.protocol.preview.parcels { chain.genesis().venues.len() } else { 0 };
         Self { venues: (0..count as u16).map(venue).collect(), news: BTreeMap::new() }
     }
+
+    pub(super) fn rekey(&mut self, id: VenueId, key: SecretKey, chain: &Arc<Chain>) {
+        if let Some(venue) = self.venues.get_mut(id.index()) {
+            let seed = *key.expose_seed();
+            venue.sender = Sender::new(chain.latest().into(), id, key, seed);
+            venue.open.clear();
+        }
+    }
 }
 
 impl World<'_> {
@@ -109,8 +119,17 @@ impl World<'_> {
             let open = venue.open.entry(batch.digest());
             open.or_insert((batch.clone(), ValidatorSet::EMPTY)).1.insert(listener);
         }
-        venue.sender.submit(batches, listener);
+        let chain = self.chain.in_epoch(venue.sender.epoch()).expect("it has begun");
+        venue.sender.submit(batches, chain.seat_of(listener).unwrap_or_default());
         self.take_upload(id, Upload::Poll);
+    }
+
+    /// Has each venue learn of the new epoch, a round trip after its furthest validator could tell it.
+    pub(super) fn upload_again(&mut self) {
+        for (id, venue) in (0..).map(VenueId).zip(&self.uploads.venues) {
+            let way = venue.delays.iter().max().copied().unwrap_or_default();
+            self.agenda.after(3 * way, Event::Upload(id, Upload::Epoch));
+        }
     }
 
     pub(super) fn take_upload(&mut self, id: VenueId, upload: Upload) {
@@ -120,6 +139,10 @@ impl World<'_> {
             Upload::Sent => self.uploads.venues[id.index()].sender.sent(now),
             Upload::Reaches(to, piece) => return self.hand_piece(id, to, piece),
             Upload::Answers(height) => self.learn(id, height),
+            Upload::Epoch => {
+                let sender = &mut self.uploads.venues[id.index()].sender;
+                sender.enter_epoch(self.chain.latest().into(), ValidatorId(0));
+            }
         }
         if let Some(shipment) = self.uploads.venues[id.index()].sender.poll(now) {
             self.ship(id, shipment);
@@ -132,8 +155,10 @@ impl World<'_> {
         }
     }
 
-    fn ship(&mut self, id: VenueId, Shipment { pieces, batches, .. }: Shipment) {
+    fn ship(&mut self, id: VenueId, Shipment { mut pieces, batches, .. }: Shipment) {
         let (venue, mut leaves) = (&mut self.uploads.venues[id.index()], self.agenda.now());
+        let chain = self.chain.in_epoch(venue.sender.epoch()).expect("it has begun");
+        pieces.iter_mut().for_each(|(seat, _)| *seat = chain.number_of(*seat));
         let carriers = pieces.iter().map(|(carrier, _)| *carrier).collect();
         for batch in batches {
             venue.open.entry(batch).and_modify(|(_, tellers)| *tellers |= carriers);
@@ -157,7 +182,12 @@ impl World<'_> {
         let (heard_from, now) = (self.heard_from(to.index()), self.agenda.now());
         if heard_from <= now {
             let taken = self.tell(to.index(), |it| it.carry(id, &Bytes::copy_from_slice(&piece)));
-            assert!(matches!(taken, None | Some(Ok(()) | Err(Refusal::Full))), "{taken:?}");
+            // A piece is signed for one epoch.
+            assert!(
+                matches!(taken, None | Some(Ok(()) | Err(Refusal::Full)))
+                    || self.plan.changes_epochs,
+                "{taken:?}"
+            );
         } else if heard_from <= now + TAKEN_WITHIN {
             self.agenda.at(heard_from, Event::Upload(id, Upload::Reaches(to, piece)));
         }

@@ -99,7 +99,7 @@ impl World<'_> {
                 reached.insert(self.hosts[host].id);
                 frontier.extend(left.extract_if(.., |other| self.can_link(host, *other)));
             }
-            if reached.len() >= self.plan.size - tolerated(self.plan.size) {
+            if reached.len() >= self.plan.founders() - tolerated(self.plan.founders()) {
                 return true;
             }
         }

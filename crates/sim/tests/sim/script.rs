@@ -61,6 +61,10 @@ impl Script {
         Self(self.0.with_decrees_and_nets())
     }
 
+    pub fn changing_epochs(self, spares: usize) -> Self {
+        Self(self.0.changing_epochs(spares))
+    }
+
     pub fn with_nets(mut self) -> Self {
         self.0.awkward_nets = true;
         self

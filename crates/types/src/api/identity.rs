@@ -45,7 +45,7 @@ impl Delegation {
 
     /// Whether its venue signed it, for this chain.
     pub fn is_signed(&self, chain: &Chain) -> bool {
-        chain.venue_key(self.venue).is_some_and(|key| {
+        chain.latest().venue_key(self.venue).is_some_and(|key| {
             Claim::new(Kind::Delegation, chain, self.digest(), key, &self.signature).holds()
         })
     }
@@ -84,15 +84,21 @@ pub struct Identity {
 impl Identity {
     /// The venue whose key this is, if the chain has one.
     pub fn venue(chain: &Chain, key: SecretKey) -> Option<Self> {
-        let public = key.public();
-        let number = chain.genesis().venues.iter().position(|venue| *venue == public)?;
-        Some(Self { signer: Signer::Venue(VenueId(number as u16)), key })
+        let venue = chain.latest().charter().venue_of(&key.public())?;
+        Some(Self { signer: Signer::Venue(venue), key })
     }
 
     /// A reader, if the delegation is of this key and for this chain.
     pub fn reader(chain: &Chain, key: SecretKey, delegation: Delegation) -> Option<Self> {
         let holds = delegation.key == key.public() && delegation.is_signed(chain);
         holds.then_some(Self { signer: Signer::Reader(delegation.into()), key })
+    }
+
+    /// A key that may have come in with a hand-over that is not known here. Validators know it by
+    /// the key alone, so it serves to ask them for hand-overs, and for nothing else.
+    pub fn unplaced(key: SecretKey, delegation: Option<Delegation>) -> Self {
+        let unknown = Signer::Venue(VenueId(u16::MAX));
+        Self { signer: delegation.map_or(unknown, |it| Signer::Reader(it.into())), key }
     }
 
     /// Whose key it is.

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use super::Chain;
 use crate::{
     Charter, Digest, Epoch, Extension, Frontier, Genesis, HandOver, Header, Height, MerklePath,
-    ProofError, Protocol, Time,
+    Online, ProofError, Protocol, Time, ValidatorEntry,
 };
 
 /// What is fixed for one epoch.
@@ -21,7 +21,11 @@ pub(super) struct Terms {
     pub id: Digest,
     pub charter: Charter,
     pub protocol: Protocol,
+    /// The validators, by seat.
+    pub entries: Vec<ValidatorEntry>,
     hand_over: Option<Arc<HandOver>>,
+    /// The base of the last offline hand-over, or 0.
+    restarted_at: Height,
     /// The lowest height in its headers' `history`: the first whose header has an [`Extension`].
     history_from: Height,
     /// The last epoch, up to this one, that began without some validator of the one before, or 0.
@@ -34,11 +38,14 @@ pub(super) type Known = RwLock<Vec<Arc<Terms>>>;
 impl Terms {
     pub(super) fn first(id: Digest, genesis: &Genesis) -> Self {
         let (charter, protocol) = (Charter::first(genesis), genesis.protocol);
+        let (entries, restarted_at) = (genesis.validators.clone(), Height(0));
         Self {
             id,
             charter,
             protocol,
+            entries,
             hand_over: None,
+            restarted_at,
             history_from: Height(1),
             last_retirement: Epoch(0),
         }
@@ -108,10 +115,35 @@ impl Chain {
         self.base().map(|base| base.height).unwrap_or_default()
     }
 
+    /// The decree and the leader with which this epoch began, if it began while the chain ran.
+    pub fn online(&self) -> Option<&Online> {
+        self.terms.hand_over.as_ref()?.plan.online.as_ref()
+    }
+
+    /// The base of the last offline hand-over up to this epoch, or 0. A validator that lacks that
+    /// height can pass it only by a checkpoint.
+    pub fn restarted_at(&self) -> Height {
+        self.terms.restarted_at
+    }
+
     /// The same chain in `epoch`, if that is known.
     pub fn in_epoch(&self, epoch: Epoch) -> Option<Self> {
         let terms = self.known().get(usize::try_from(epoch.0).ok()?)?.clone();
         Some(self.with(terms))
+    }
+
+    /// The known epoch that has this height.
+    pub fn epoch_at(&self, height: Height) -> Epoch {
+        let is_below =
+            |it: &Arc<Terms>| it.hand_over.as_ref().is_some_and(|it| it.plan.base.height < height);
+        Epoch(self.known()[1..].partition_point(is_below) as u64)
+    }
+
+    /// The chain as [`Chain::new`] gave it, which follows hand-overs apart from this one.
+    pub fn afresh(&self) -> Self {
+        let first = self.known()[0].clone();
+        let epochs = Arc::new(Known::new(vec![first.clone()]));
+        Self { epochs, trusted: Arc::default(), ..self.with(first) }
     }
 
     /// The same chain in the latest epoch that is known.
@@ -133,30 +165,35 @@ impl Chain {
         }
         let ending = self.in_epoch(epoch - 1).ok_or(ProofError::UnknownEpoch(epoch - 1))?;
         let protocol = hand_over.verify(&ending)?;
-        let stays = |seated| hand_over.plan.charter.validators.contains(seated);
-        let last_retirement = match ending.charter().validators.iter().all(stays) {
-            true => ending.terms.last_retirement,
-            false => epoch,
+        let last_retirement = match hand_over.plan.unseats_any(&ending) {
+            true => epoch,
+            false => ending.terms.last_retirement,
         };
         let history_from = match ending.is_protocol_9() {
             true => hand_over.plan.base.height + 1,
             false => ending.terms.history_from,
         };
-        let (charter, hand_over) = (hand_over.plan.charter.clone(), Some(hand_over));
+        let (charter, online) = (hand_over.plan.charter.clone(), hand_over.plan.online.as_ref());
+        let entries = ending.entries_after(charter.validator_set(), online.map(|it| &*it.decree));
+        let restarted_at = online.map_or(hand_over.plan.base.height, |_| ending.restarted_at());
+        let hand_over = Some(hand_over);
+        let terms = Terms {
+            id,
+            charter,
+            protocol,
+            entries,
+            hand_over,
+            restarted_at,
+            history_from,
+            last_retirement,
+        };
 
         let mut known = self.epochs.write().expect(UNPOISONED);
         match known.get(epoch.0 as usize) {
             Some(other) if other.id == id => Ok(false),
             Some(_) => Err(ProofError::RivalHandOver(epoch)),
             None => {
-                known.push(Arc::new(Terms {
-                    id,
-                    charter,
-                    protocol,
-                    hand_over,
-                    history_from,
-                    last_retirement,
-                }));
+                known.push(Arc::new(terms));
                 Ok(true)
             }
         }
@@ -214,7 +251,9 @@ impl Chain {
     pub fn extension_after(&self, last: Option<&Header>, frontier: &Frontier) -> Option<Extension> {
         let setbacks = last.map_or(0, |last| last.time().setbacks).max(self.first_setbacks());
         let (checkpoint, ripening) = match last {
-            Some(base) if last == self.base() => (base.height, Default::default()),
+            Some(base) if last == self.base() && self.online().is_none() => {
+                (base.height, Default::default())
+            }
             _ => last.map(Header::ripen).unwrap_or_default(),
         };
         let body = Digest::default();
@@ -253,9 +292,16 @@ impl Chain {
             && self.base().map_or(header.height > Height(0), follows)
     }
 
-    /// A hand-over sets the time back, so that every deadline of an earlier epoch has passed.
+    /// The setbacks of [`Chain::first_time`].
     pub fn first_setbacks(&self) -> u64 {
-        self.epoch().0 << u32::BITS
+        self.first_time().setbacks
+    }
+
+    /// The time with which this epoch begins. An offline hand-over sets it back, so that every
+    /// deadline of an earlier epoch has passed.
+    pub fn first_time(&self) -> Time {
+        let set_back = Time { setbacks: self.epoch().0 << u32::BITS, ..Time::default() };
+        self.online().and(self.base()).map_or(set_back, Header::time)
     }
 
     /// The known epoch that has this [id](Chain::epoch_id).

@@ -1,12 +1,14 @@
 //! A checked genesis, with the id and the thresholds that follow from it.
 
 mod epochs;
+mod seats;
 mod trust;
 
 use std::sync::{Arc, OnceLock};
 
 pub use epochs::Anchor;
 use epochs::{Known, Terms};
+pub use seats::Roster;
 
 use crate::{
     Accelerator, Digest, Flaw, Genesis, Protocol, PublicKey, ValidatorId, ValidatorSet, VenueId,
@@ -124,18 +126,18 @@ impl Chain {
         !self.latest().charter().councillors.is_empty()
     }
 
-    /// The committee.
+    /// This epoch's committee.
     pub fn committee(&self) -> Committee {
-        Committee::of(self.genesis.validators.len())
+        Committee::of(self.terms.entries.len())
     }
 
-    /// A validator's key, if there is such a validator.
+    /// The key of the validator in this seat, if this epoch has such a seat.
     pub fn validator_key(&self, id: ValidatorId) -> Option<&PublicKey> {
-        self.genesis.validators.get(id.index()).map(|entry| &entry.key)
+        self.terms.entries.get(id.index()).map(|entry| &entry.key)
     }
 
-    /// A venue's key, if there is such a venue.
+    /// A venue's key in this epoch, if it has one.
     pub fn venue_key(&self, id: VenueId) -> Option<&PublicKey> {
-        self.genesis.venues.get(id.index())
+        self.charter().venue_key(id)
     }
 }

@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use super::Chain;
-use crate::{Digest, Epoch, HandOver, Header, Nonce, ProofError, Time, Timestamp, VenueId};
+use crate::{Digest, Epoch, HandOver, Header, Nonce, ProofError, VenueId};
 
 impl Chain {
     /// Believes only the history that has the hand-over with this digest. Nobody can then hide
@@ -51,12 +51,6 @@ impl Chain {
     pub fn hand_overs_after(&self, digest: Digest) -> Vec<Arc<HandOver>> {
         let known = self.epoch_of(digest).unwrap_or_default();
         self.hand_overs().split_off(known.0 as usize)
-    }
-
-    /// A time that no height of this epoch is earlier than.
-    pub fn began_by(&self) -> Time {
-        let set_back = Time { setbacks: self.first_setbacks(), ms: Timestamp(0) };
-        self.base().map_or(set_back, |base| base.time().max(set_back))
     }
 
     /// Refuses what `header` says of a venue's nonce, if a new key has freed its id since. That

@@ -188,6 +188,7 @@ impl CouncilState {
     pub fn take_note(&mut self, author: ValidatorId, Note::Ready(digest): Note, now: Timestamp) {
         if let Some(pending) = &mut self.pending
             && pending.due <= now
+            && !pending.ready.contains(author)
             && self.charter.validator(author).is_some()
             && pending.decree.digest() == digest
         {

@@ -285,3 +285,62 @@ proptest! {
         prop_assert_eq!(frontier.root(), MerkleTree::new(leaves).root());
     }
 }
+
+/// Carries out a decree at `base`, while the chain runs. Validator `n` has `key(n)`.
+fn change(chain: &Chain, base: Header, orders: Vec<Order>, joining: Contribution) {
+    let ending = chain.latest();
+    let mut decree = Decree {
+        chain: chain.id(),
+        serial: ending.epoch().0 + 1,
+        hand_over: ending.epoch_id(),
+        deadline: base.time(),
+        orders,
+        contributions: vec![joining],
+        signatures: Vec::new(),
+    };
+    let hand_over = |decree: Decree| {
+        let online = Online { decree: decree.into(), leader: ValidatorId(0) };
+        let plan = Plan::online(&ending, base, online).unwrap();
+        let numbers = ending.charter().validators.iter().map(|(number, _)| number.0);
+        let signatures = numbers.map(|number| plan.sign(chain, &key(number)));
+        let validators = ending.committee().members().zip(signatures).collect();
+        Arc::new(HandOver { plan, validators, councillors: Vec::new() })
+    };
+    assert!(chain.follow(hand_over(decree.clone())).is_err(), "no councillor has signed");
+    decree.sign(0, &key(100));
+    assert_eq!(chain.follow(hand_over(decree)), Ok(true));
+}
+
+/// The first change only re-keys a venue, so epoch 0's keys retire in later epochs.
+#[test]
+fn a_header_of_epoch_0_outlives_every_key_and_retired_keys_anchor_nothing() {
+    let council = Some(Council { threshold: 1, notice_s: 0, members: vec![key(100).public()] });
+    let (venues, genesis) = (vec![venue_key().public()], chain("retiring", 4).genesis().clone());
+    let chain = Chain::new(Genesis { council, venues, accounts: Vec::new(), ..genesis }).unwrap();
+    let trunk = Branch::default().grow(&chain, 2, 0);
+    let (mut real, forged) = (trunk.clone().grow(&chain, 4, 0), trunk.grow(&chain, 5, 1));
+
+    let new_key = Contribution::unsigned(key(200).public(), KeyUse::Test, Role::Venue);
+    let new_key = Contribution { free_from: Some(9), ..new_key }.signed_by(&key(200));
+    change(&chain, real.at(6), vec![Order::Rekey(VenueId(0))], new_key);
+    assert_eq!(verify(&chain, real.at(3), 0), Ok(()));
+    let stays_paid = |id| chain.check_series(&real.at(3), VenueId(0), *Nonce::all_of(id).start());
+    assert_eq!([8, 9].map(|id| stays_paid(id).is_ok()), [true, false]);
+
+    for leaver in 0..4 {
+        real = real.grow(&chain, 2, 0);
+        let (address, api) = (format!("v{leaver}:1"), format!("http://v{leaver}:2"));
+        let role = Role::Validator { address, api };
+        let joining = Contribution::sign(&key(leaver + 4), KeyUse::Test, role);
+        let orders = vec![Order::Unseat(ValidatorId(leaver)), Order::Seat(ValidatorId(leaver + 4))];
+        change(&chain, real.at(real.headers.len()), orders, joining);
+    }
+
+    assert_eq!(verify(&chain, forged.at(3), 0), Err(ProofError::Unanchored(Epoch(0))));
+    assert!(matches!(verify(&chain, forged.at(7), 0), Err(ProofError::GivenUp { .. })));
+    assert_eq!(certify(&chain, real.at(3), &[1, 2]).verify_unanchored(&chain), Ok(()));
+    let base = chain.anchor_needed(&real.at(3)).unwrap();
+    let tree = MerkleTree::new(real.headers[..5].iter().map(Header::digest).collect());
+    let path = Anchor::Path(tree.path(2));
+    assert!(path.joins(&real.at(3), &base) && !path.joins(&forged.at(3), &base));
+}

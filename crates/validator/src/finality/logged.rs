@@ -13,7 +13,7 @@
 use std::collections::VecDeque;
 
 use tidewater_consensus::Resume;
-use tidewater_types::{Height, Protocol};
+use tidewater_types::{Epoch, Height, Protocol};
 
 use super::MAX_UNCERTIFIED;
 use crate::disk::Withheld;
@@ -64,6 +64,12 @@ impl Logged {
         }
     }
 
+    /// Goes on in an epoch whose heights are weighed from 0.
+    pub(super) fn enter(&mut self, protocol: &Protocol) {
+        self.most_weight = Self::new(protocol, self.synced).most_weight;
+        self.unsynced.iter_mut().chain([&mut self.synced]).for_each(|extent| extent.weight = 0);
+    }
+
     pub(super) fn synced_height(&self) -> Height {
         self.synced.height
     }
@@ -74,13 +80,13 @@ impl Logged {
 
     /// Notes in each sync among a step's effects which heights it covers. So heights ride on the
     /// syncs that vertices need anyway.
-    pub(super) fn mark_syncs(&mut self, effects: &mut [Effect]) {
+    pub(super) fn mark_syncs(&mut self, effects: &mut [Effect], epoch: Epoch) {
         for effect in effects {
             match effect {
                 Effect::Append(Record::Height { record, .. }) => {
                     self.appended = self.appended.max(record.height());
                 }
-                Effect::Sync(unsent) => unsent.covers = self.appended,
+                Effect::Sync(unsent) => (unsent.covers, unsent.epoch) = (self.appended, epoch),
                 _ => {}
             }
         }
@@ -97,13 +103,19 @@ impl Logged {
     pub(super) fn make_room_after(&mut self, last: Extent, outbox: &mut Outbox) -> bool {
         let has_room = last.height < self.synced.height + MAX_UNCERTIFIED
             && last.weight.saturating_sub(self.synced.weight) < self.most_weight;
-        if !has_room
-            && self.asked <= self.synced.height
+        if !has_room {
+            self.sync(outbox);
+        }
+        has_room
+    }
+
+    /// Asks for the certified heights to be synced, unless a sync that was asked for is under way.
+    pub(super) fn sync(&mut self, outbox: &mut Outbox) {
+        if self.asked <= self.synced.height
             && let Some(newest) = self.unsynced.back()
         {
             self.asked = newest.height;
             outbox.push(Effect::Sync(Unsent::new(Withheld::Nothing)));
         }
-        has_room
     }
 }

@@ -20,6 +20,11 @@ impl Waste {
         Self { committed: 0, dropped_by_carrier: vec![0; committee.size()] }
     }
 
+    /// Goes on counting by seat, whoever sits there now.
+    pub(super) fn resize(&mut self, committee: Committee) {
+        self.dropped_by_carrier.resize(committee.size(), 0);
+    }
+
     /// Takes one height. Its `results` are those of the `batches` that committed, in order.
     pub(super) fn count(
         &mut self,

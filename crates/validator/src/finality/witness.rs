@@ -119,6 +119,10 @@ impl Witnesses {
         witnesses
     }
 
+    pub(super) fn tip(&self) -> Option<Arc<CertifiedHeader>> {
+        self.recent.back().cloned()
+    }
+
     pub(super) fn fork(&self) -> Option<Fork> {
         self.forked.as_ref().map(|(fork, _)| *fork)
     }

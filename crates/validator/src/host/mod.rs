@@ -8,6 +8,7 @@
 //! A parcel is in the log before the vertex that acknowledges it. An acknowledgement that `f + 1`
 //! share is repeated until a height has counted it, or its parcel's slot is closed.
 
+mod notes;
 mod status;
 
 use std::collections::BTreeMap;
@@ -18,17 +19,18 @@ use tidewater_consensus::{
     Acknowledgements, Anchored, Reading, Resume, Selector, Stated, Statement,
 };
 use tidewater_ordering::{
-    self as ordering, Commit, Epoch, Outlook, Output, Params, Payload, Traffic,
+    self as ordering, Commit, Epoch, Outlook, Output, Params, Payload, Standing, Traffic,
 };
 use tidewater_store::{CoreKind, CoreRecord};
 use tidewater_types::{
-    HeightRecord, ParcelId, Round, Slot, Timestamp, ValidatorId, ValidatorSet, Wire,
+    HeightRecord, Note, ParcelId, Round, Slot, Timestamp, ValidatorId, ValidatorSet, Wire,
 };
 
-use self::status::Shown;
+pub(crate) use self::status::Shown;
 use crate::coded::Coded;
 use crate::context::Context;
 use crate::disk::Withheld;
+use crate::epochs::Bequest;
 use crate::finality::{Doubt, Extent};
 use crate::parcels::{Progress, life_rounds};
 use crate::peers::Peers;
@@ -46,7 +48,7 @@ const HORIZON_ROUNDS: u64 = 16;
 /// The parameters of the next core. Every validator must have the same.
 pub fn core_params() -> Params {
     const { assert!(tidewater_parcels::Acks::MAX_BYTES <= Statement::MAX_BYTES) };
-    Params { max_payload: Statement::MAX_BYTES, ..Params::default() }
+    Params { max_payload: Statement::MAX_BYTES + Note::MAX_PAYLOAD_BYTES, ..Params::default() }
 }
 
 pub(crate) struct Host {
@@ -69,6 +71,10 @@ pub(crate) struct Host {
     rose_at: Duration,
     stalls_at: Duration,
     shown: Shown,
+    /// Who anchored the last certified height.
+    anchored_by: ValidatorId,
+    /// Whether it was signing in an earlier epoch until this one began.
+    carries_on: bool,
 }
 
 impl Host {
@@ -96,7 +102,8 @@ impl Host {
         }
         let is_lost = matches!(memory, Memory::Forgotten);
         let recovered = ordering::Recovered { resume: core_state(&selector), records, is_lost };
-        let epoch = Epoch { chain: chain.clone(), first_leader: None, params };
+        let first_leader = chain.online().and_then(|online| chain.seat_of(online.leader));
+        let epoch = Epoch { chain: chain.clone(), first_leader, params };
         let Config { id, key, salt, .. } = config.clone();
         let serving = config.tuning.serving.for_one_of(chain.committee());
         let patience = config.tuning.hear_all_within;
@@ -108,6 +115,8 @@ impl Host {
             params,
             standing: core.status(),
             core,
+            anchored_by: core_state(&selector).anchor().author,
+            carries_on: false,
             selector,
             acks: Acknowledgements::new(chain.committee()),
             acknowledged: BTreeMap::new(),
@@ -120,6 +129,15 @@ impl Host {
         }
     }
 
+    /// Takes over from the core of an earlier epoch.
+    pub(crate) fn inheriting(mut self, bequest: Bequest) -> Self {
+        self.carries_on = matches!(bequest.standing, Standing::Voting | Standing::Rejoining);
+        if self.carries_on {
+            self.core.carry_on();
+        }
+        Self { shown: bequest.shown, ..self }
+    }
+
     /// The time for a vertex, or `None` if none may be signed now.
     fn stamp(&mut self, now: Now, parts: &mut Parts) -> Option<Timestamp> {
         let Parts { cx, clock, finality, .. } = parts;
@@ -127,6 +145,7 @@ impl Host {
         // A peer that was catching up may hold heights that an old image of our disk lacks, and no
         // vertex of ours to show for them.
         let may_sign = self.proposed > Round(0)
+            || self.carries_on
             || match finality.doubt(cx) {
                 Doubt::None => true,
                 Doubt::Claimed => cx.now >= self.doubts_until,
@@ -137,11 +156,11 @@ impl Host {
 
     /// Steps the core, and fills each vertex that it signs.
     fn step_core(&mut self, stamp: Option<Timestamp>, parts: &mut Parts) -> Vec<Output> {
-        let Parts { cx, parcels, coded, finality, .. } = parts;
+        let Parts { cx, parcels, coded, finality, notes, .. } = parts;
         let has_work = coded.as_ref().map_or_else(|| parcels.need_rounds(), Coded::needs_rounds);
         let outlook = Outlook {
             stamp,
-            is_waiting: has_work || !finality.serves_reads(),
+            is_waiting: has_work || !notes.is_empty() || !finality.serves_reads(),
             certified: finality.highest_certified(),
         };
         let seen = &self.acks;
@@ -149,7 +168,7 @@ impl Host {
         core.step(cx.now, outlook, |round| {
             *proposed = round;
             if let Some(coded) = coded {
-                return coded.acknowledge(round, cx);
+                return Note::add_to_payload(&notes.take(), coded.acknowledge(round, cx));
             }
             // Once overdue it goes in every vertex, so that all who repeat it do so in one height.
             for (id, since) in acknowledged.iter() {
@@ -164,7 +183,7 @@ impl Host {
             for id in &acks {
                 acknowledged.entry(*id).or_insert(round);
             }
-            Statement { acks }.payload()
+            Note::add_to_payload(&notes.take(), Statement { acks }.payload())
         })
     }
 
@@ -245,7 +264,8 @@ impl Host {
     }
 
     /// Makes a height of a committed anchor.
-    fn decide(&mut self, commit: Commit, parts: &mut Parts) {
+    fn decide(&mut self, mut commit: Commit, parts: &mut Parts) {
+        let notes = notes::take(&mut commit.vertices, &self.config.chain);
         let (height, rank) = (commit.resume.height(), commit.resume.rank());
         self.shown.count(&commit, self.resume.round);
         let anchored = Anchored {
@@ -282,7 +302,7 @@ impl Host {
         if self.core.is_current(&commit.resume) {
             parts.finality.open_reads_from(height);
         }
-        let (time, resume) = (selected.time, selected.resume);
+        let (time, resume) = (selected.time, Note::add_to_resume(&notes, selected.resume));
         parts.ordered.push_back(Decided { height, time, parcels, resume });
     }
 
@@ -317,6 +337,7 @@ impl Core for Host {
         let selector = selector_after(record, &self.config);
         let state = core_state(&selector);
         self.core.certified(&state);
+        self.anchored_by = state.anchor().author;
         self.acks.collect(after.collected);
         // A validator that is short of CPU may take every height from peers, and order none.
         if self.core.is_current(&state) {
@@ -400,6 +421,15 @@ impl Core for Host {
         self.shown.describe(&self.core, self.config.chain.committee(), peers, status);
         (status.proposed_round, status.ordered_height) = (self.proposed, self.resume.height);
     }
+
+    fn close(&mut self) {
+        self.core.close();
+    }
+
+    fn bequest(&self) -> Bequest {
+        let standing = self.core.status().standing;
+        Bequest { standing, leader: self.anchored_by, shown: self.shown.counts() }
+    }
 }
 
 /// The ordering state from which a validator starts.
@@ -421,5 +451,9 @@ fn core_state(selector: &Selector) -> ordering::Resume {
 
 fn stated(Payload { author, round, stamp, bytes }: &Payload) -> Stated {
     let slot = Slot { round: *round, author: *author };
-    Stated { slot, stamp: *stamp, statement: Statement::read(bytes, *round) }
+    Stated {
+        slot,
+        stamp: *stamp,
+        statement: Statement::read(&Note::split_payload(bytes).1, *round),
+    }
 }

@@ -14,8 +14,8 @@ const TERMS_SHOWN: usize = 16;
 const LARGEST_SHOWN_WITH_PARENTS: usize = 16;
 
 /// What has happened since this start. It is shown, and decides nothing.
-#[derive(Default)]
-pub(super) struct Shown {
+#[derive(Clone, Default)]
+pub(crate) struct Shown {
     pub(super) proposals: u64,
     pub(super) proposal_bytes: u64,
     committed: u64,
@@ -38,6 +38,11 @@ impl Shown {
         let wish = last.wish.map(Complaint::name);
         self.terms
             .push_back((EndedTerm { term: last.term, leader: last.leader, wish, ago_ms: 0 }, now));
+    }
+
+    /// The counts, which go on in the next epoch.
+    pub(super) fn counts(&self) -> Self {
+        Self { anchors: BTreeMap::new(), ..self.clone() }
     }
 
     /// Takes a commit, and the round of the anchor before it.

@@ -93,6 +93,7 @@ impl<'a> Auditor<'a> {
         }
         let Header { transactions, state, .. } = *record.header();
         let results = reference::execute(&mut self.state, Block::of(record)).results;
+        self.state.take_notes(&record.notes(), record.header().timestamp);
 
         let mut pairs = record.results.iter().zip(&results);
         pairs.try_for_each(|(logged, ours)| compare(logged, ours, &record.batches))?;

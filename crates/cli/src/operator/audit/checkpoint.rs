@@ -25,7 +25,8 @@ pub async fn fetch(
     chain: &Chain,
     at_most: Option<Height>,
 ) -> Result<Option<(Header, State)>, Fault> {
-    let most = Restore::max_part_bytes(chain.genesis(), chain.genesis().venues.len()) as usize;
+    let most =
+        Restore::max_part_bytes(chain.genesis(), chain.latest().charter().venues.len()) as usize;
     let Proved { value: manifest, certified } = match remote.checkpoint(most).await {
         Err(fault) if matches!(fault.code(), Some(Code::NotHeld | Code::UnknownPath)) => {
             return Ok(None);

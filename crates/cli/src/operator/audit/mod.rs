@@ -217,9 +217,11 @@ async fn audit_validator<'a>(
     start: Start,
     options: &Options,
 ) -> Result<Auditor<'a>, Failure> {
-    if !chain.committee().contains(id) {
+    if chain.last_entry(id).is_none() {
         let last = chain.committee().size() - 1;
-        let message = format!("there is no validator {id}; they are numbered 0 to {last}");
+        let message = format!(
+            "there is no validator {id}; they are numbered 0 to {last}, and a later one needs --epochs"
+        );
         return Err(Failure::new("not_in_genesis", message));
     }
     // A wrong file of accounts is named before any validator is asked.

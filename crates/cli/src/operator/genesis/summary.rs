@@ -179,7 +179,7 @@ impl Summary {
         writeln!(
             f,
             "Any {threshold} of the councillors can list assets and suspend venues at once. The rules \
-             also let them\nREPLACE ANY KEY after {notice_s} s of notice, which this program cannot yet do."
+             also let them\nREPLACE ANY KEY after {notice_s} s of notice."
         )
     }
 }

@@ -1,0 +1,105 @@
+//! Follows the hosts from epoch to epoch: what each saves, and what the venues and the judge learn.
+
+use std::sync::Arc;
+
+use rand::RngExt;
+use tidewater_types::{Chain, Epoch, Order, Round, ValidatorSet, Wire};
+use tidewater_validator::{Effect, Message, Record};
+
+use super::World;
+use crate::changes::new_key;
+use crate::judge::{Promise, Verdict};
+use crate::network::HostId;
+use crate::plan::Moment;
+use crate::tally::Count;
+
+const ROUND_BITS: u32 = 44;
+
+/// A round as the judge knows it: above every round of an earlier epoch.
+pub(crate) fn round_in(epoch: Epoch, round: Round) -> Round {
+    Round(epoch.0 << ROUND_BITS | round.0.min((1 << ROUND_BITS) - 1))
+}
+
+pub(crate) fn epoch_of(round: Round) -> Epoch {
+    Epoch(round.0 >> ROUND_BITS)
+}
+
+impl World<'_> {
+    /// The chain as a host that is starting knows it, from the hand-overs that it has saved.
+    pub(super) fn chain_of(&self, host: HostId) -> Arc<Chain> {
+        let chain = self.chain.afresh();
+        chain.follow_all(&self.hosts[host].hand_overs).expect("they were followed before");
+        Arc::new(chain.latest())
+    }
+
+    /// The numbers of the latest committee.
+    pub(super) fn seated(&self) -> ValidatorSet {
+        self.chain.latest().charter().validator_set()
+    }
+
+    /// A machine may lose its file of hand-overs with its disk.
+    pub(super) fn maybe_lose_hand_overs(&mut self, host: HostId) {
+        if self.plan.changes_epochs && self.rng.random() {
+            self.hosts[host].hand_overs.clear();
+        }
+    }
+
+    /// Says whether a host's trap is sprung by an effect that it is about to carry out.
+    pub(super) fn is_step_of_a_change(&mut self, host: HostId, effect: &Effect) -> bool {
+        let Some(crash) = self.hosts[host].trap else { return false };
+        let is_new_epoch = self.process(host).queues.is_new_epoch;
+        match (crash.moment, effect) {
+            (Moment::Entering(operations), Effect::Append(Record::Epoch(..))) => {
+                self.hosts[host].disk.fail_after(operations);
+                false
+            }
+            (moment @ (Moment::HandOver | Moment::NewEpoch), Effect::Broadcast(message, _)) => {
+                match Message::decode(&Message::open(message).1) {
+                    Ok(Message::HandingOver(_)) => moment == Moment::HandOver,
+                    Ok(Message::CoreVertex(_)) => moment == Moment::NewEpoch && is_new_epoch,
+                    _ => false,
+                }
+            }
+            _ => false,
+        }
+    }
+
+    /// A running host has entered `epoch`.
+    pub(super) fn enter(&mut self, host: HostId, epoch: Epoch) -> Verdict {
+        let process = self.process(host);
+        process.chain = Arc::new(process.chain.in_epoch(epoch).expect("it has followed that"));
+        (process.start.round, process.queues.is_new_epoch) = (Round(0), true);
+        for hand_over in process.chain.hand_overs() {
+            let rival = |error| Promise::OneLog.broken(format!("host {host}: {error}"));
+            if self.chain.follow(hand_over).map_err(rival)? {
+                self.begin_epoch();
+            }
+        }
+        Ok(())
+    }
+
+    /// The first host has entered the latest epoch.
+    fn begin_epoch(&mut self) {
+        let chain = self.chain.latest();
+        tracing::info!(epoch = %chain.epoch(), seated = ?self.seated(), "begins");
+        self.tally.add(Count::EpochChanges, 1);
+        let decree = &chain.online().expect("no plan makes an offline hand-over").decree;
+        for order in &decree.orders {
+            match *order {
+                Order::Rekey(venue) => {
+                    self.venues.rekey(venue, new_key(decree.serial));
+                    self.uploads.rekey(venue, new_key(decree.serial), &self.chain);
+                    self.tally.add(Count::Rekeys, 1);
+                }
+                Order::Seat(_) => self.tally.add(Count::Seatings, 1),
+                Order::Unseat(leaver) => {
+                    self.waits.abandon(leaver);
+                    self.tally.add(Count::Unseatings, 1);
+                }
+                _ => {}
+            }
+        }
+        self.waits.keep_signed_in(&chain);
+        self.upload_again();
+    }
+}

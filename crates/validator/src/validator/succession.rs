@@ -1,0 +1,220 @@
+//! How the validator passes from one epoch to the next. [`crate::epochs`] has the steps.
+//!
+//! The links, the log, the ledger and the queued batches go on. The core, the data plane and what is
+//! known of peers are made anew.
+
+use std::sync::Arc;
+
+use tidewater_ordering::Standing;
+use tidewater_types::protocol::NEWEST_VERSION;
+use tidewater_types::state::CouncilState;
+use tidewater_types::{Batch, Chain, Domain, Height, Roster, ValidatorId, Verified, Wire};
+
+use super::{Input, Validator};
+use crate::coded::Coded;
+use crate::epochs::{Bystander, Closing, Door, Guests, Heard};
+use crate::host::{Host, selector_at};
+use crate::parcels::Parcels;
+use crate::peers::Peers;
+use crate::{Config, Effect, Memory, Message, Record, Status};
+
+const SALT: Domain = Domain::new("tidewater/next-salt");
+
+/// What a validator keeps for the change of epoch.
+pub(super) struct Succession {
+    /// This validator's number. Its config has its seat, or seat 0 if it has none.
+    number: ValidatorId,
+    pub(super) door: Door,
+    pub(super) closing: Closing,
+    guests: Guests,
+    roster: Arc<Roster>,
+    /// The epoch in which this process started.
+    started_in: Arc<Chain>,
+}
+
+impl Succession {
+    /// Takes a config that has the validator's number, and gives it the seat instead.
+    pub(super) fn new(config: &mut Config) -> Self {
+        let (number, chain) = (config.id, config.chain.clone());
+        config.id = chain.seat_of(number).unwrap_or_default();
+        Self {
+            number,
+            door: Door::new(chain.clone()),
+            closing: Closing::new(config),
+            guests: Guests::default(),
+            roster: Arc::new(chain.roster(None)),
+            started_in: chain,
+        }
+    }
+
+    /// Its number may have gone to another key.
+    pub(super) fn is_seated(&self, config: &Config) -> bool {
+        let seated = config.chain.charter().validator(self.number);
+        seated.is_some_and(|member| member.key == config.key.public())
+    }
+}
+
+impl Validator {
+    /// The chain, in the epoch that this validator is in.
+    pub fn chain(&self) -> &Arc<Chain> {
+        &self.config.chain
+    }
+
+    pub(super) fn is_seated(&self) -> bool {
+        self.succession.is_seated(&self.config)
+    }
+
+    /// Turns an input from the links, which names a number, into those of this epoch's parts.
+    pub(super) fn admit(&mut self, input: Input) -> [Option<Input>; 2] {
+        let (Succession { door, guests, .. }, parts) = (&mut self.succession, &mut self.parts);
+        let admitted = match input {
+            Input::Connected(peer) => {
+                door.link(peer, parts.finality.height()).map(Input::Connected)
+            }
+            Input::Disconnected(peer) => {
+                guests.disconnected(peer);
+                door.unlink(peer).map(Input::Disconnected)
+            }
+            Input::Message(peer, bytes) => match door.hear(peer, &bytes, parts.cx.now) {
+                Heard::Member { seat, is_first, message } => {
+                    let connected = is_first.then_some(Input::Connected(seat));
+                    return [connected, Some(Input::Message(seat, message))];
+                }
+                Heard::Guest(bytes) => {
+                    if let Ok(message) = Message::decode(&bytes) {
+                        guests.hear(
+                            (peer, message),
+                            || parts.finality.highest(),
+                            door,
+                            parts.cx.now,
+                        );
+                    }
+                    None
+                }
+                Heard::Forged(seat) => {
+                    parts.cx.nonsense(seat, "showed a false hand-over");
+                    None
+                }
+                Heard::Nothing => None,
+            },
+            other => Some(other),
+        };
+        [admitted, None]
+    }
+
+    /// Whether a batch that the API has verified is signed with this epoch's keys. The API may have
+    /// checked it in another.
+    pub(super) fn has_current_keys(&self, batch: &Verified<Batch>) -> bool {
+        let (ours, latest) = (&self.config.chain, self.config.chain.latest());
+        let others = [&*self.succession.started_in, &latest];
+        let is_unchanged =
+            |venue| others.iter().all(|it| it.venue_key(venue) == ours.venue_key(venue));
+        batch.signers().iter().all(is_unchanged)
+            || Batch::verify_all(std::slice::from_ref(batch), ours).is_ok()
+    }
+
+    /// Takes the council's state after an executed height.
+    pub(super) fn follow_council(&mut self, council: &CouncilState, height: Height) {
+        let chain = &self.config.chain;
+        if council.hand_over != chain.epoch_id() || !chain.protocol().preview.core {
+            return;
+        }
+        let roster = chain.roster(council.pending.as_ref().map(|pending| &*pending.decree));
+        self.set_roster(roster);
+        if council.closing_decree().is_some() {
+            self.core.close();
+            self.parts.finality.end_at(height);
+        }
+        if self.is_seated() {
+            self.succession.closing.follow(council, height);
+        }
+    }
+
+    /// Takes whichever steps towards the next epoch are due.
+    pub(super) fn close_epoch(&mut self) {
+        let is_seated = self.is_seated();
+        let Succession { door, closing, guests, .. } = &mut self.succession;
+        let parts = &mut self.parts;
+        door.ask(!is_seated, parts.cx.now);
+        let Some(tip) = parts.finality.tip().copied() else { return };
+        guests.tell(tip.height, door);
+        parts.notes.ready = closing.ready_for(&tip, guests, &parts.cx);
+        if parts.finality.sync_last_height(&mut parts.cx) {
+            closing.sign(&tip, self.core.bequest().leader, parts.cx.now);
+            closing.gather(&mut parts.cx);
+        }
+    }
+
+    /// Whether the chain has followed a hand-over that ends this epoch.
+    pub(super) fn has_epoch_ended(&self) -> bool {
+        self.config.chain.in_epoch(self.config.chain.epoch() + 1).is_some()
+    }
+
+    /// Why the validator cannot go on into the latest known epoch, if it cannot.
+    pub(super) fn obstacle(&self) -> Option<Effect> {
+        let chain = &self.config.chain;
+        let mut later = chain.hand_overs_after(chain.epoch_id()).into_iter();
+        let version = chain.latest().version();
+        if later.any(|hand_over| hand_over.plan.online.is_none()) {
+            Some(Effect::EpochEnded)
+        } else {
+            (version > NEWEST_VERSION).then_some(Effect::UpgradeNeeded(version))
+        }
+    }
+
+    /// Drops this epoch's core, and starts the latest epoch's.
+    pub(super) fn enter_epoch(&mut self) {
+        let (bequest, chain) = (self.core.bequest(), Arc::new(self.config.chain.latest()));
+        let Self { config, parts, succession, .. } = self;
+        let salt = SALT.hash(&config.salt).0;
+        config.salt = std::array::from_fn(|at| salt[at]);
+        config.id = chain.seat_of(succession.number).unwrap_or_default();
+        let ended = std::mem::replace(&mut config.chain, chain.clone());
+        let is_seated = succession.is_seated(config);
+        tracing::info!(epoch = %chain.epoch(), base = %chain.base_height(), is_seated, "entered an epoch");
+
+        // It may have been in the new epoch before it lost its disk.
+        let has_forgotten = bequest.standing == Standing::Forgotten;
+        let memory = if has_forgotten { Memory::Forgotten } else { Memory::NeverSigned };
+        let cx = &mut parts.cx;
+        cx.outbox.push(Effect::Append(Record::Epoch(chain.epoch(), memory.clone())));
+        cx.peers = Peers::new(chain.committee(), config.tuning);
+        parts.clock.reseat(chain.committee(), |seat| chain.seat_of(ended.number_of(seat)));
+        parts.finality.enter(config, is_seated, cx);
+        parts.ordered.clear();
+        parts.notes.ready = None;
+        let start_coded = || Coded::new(config, &selector_at(None, config), Vec::new());
+        parts.coded = (chain.protocol().preview.parcels && is_seated).then(start_coded);
+        let parcels = Parcels::new(config, Vec::new(), cx.now);
+        let queued = std::mem::replace(&mut parts.parcels, parcels).into_queued();
+        if parts.coded.is_some() || !is_seated {
+            cx.outbox.push(Effect::LetGo);
+        }
+        self.core = match is_seated {
+            true => Box::new(Host::new(config, None, memory, &[], cx).inheriting(bequest)),
+            false => Box::new(Bystander::new(&chain, &memory)),
+        };
+        succession.door = succession.door.enter(chain.clone(), parts.finality.height());
+        succession.closing = Closing::new(config);
+        self.set_roster(chain.roster(None));
+        // A batch that no longer fits, or has an old key, is one that its venue will send again.
+        queued.for_each(|(batch, hold)| _ = self.submit(batch, hold));
+    }
+
+    /// Puts numbers in place of the seats that people would take for them.
+    pub(super) fn describe_epoch(&self, status: &mut Status) {
+        let chain = &self.config.chain;
+        (status.validator, status.epoch) = (self.succession.number, chain.epoch());
+        status.peers.iter_mut().for_each(|peer| peer.validator = chain.number_of(peer.validator));
+        status.evidence.iter_mut().for_each(|(slot, _)| slot.author = chain.number_of(slot.author));
+    }
+
+    fn set_roster(&mut self, roster: Roster) {
+        let succession = &mut self.succession;
+        if *succession.roster != roster {
+            succession.guests = Guests::new(roster.joining, self.config.chain.committee());
+            succession.roster = Arc::new(roster);
+            self.parts.cx.outbox.push(Effect::Roster(succession.roster.clone()));
+        }
+    }
+}
