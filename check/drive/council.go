@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"time"
 
+	"tidewater/check/record"
 	"tidewater/check/wire"
 )
 
@@ -29,9 +30,9 @@ func (d *driver) makeCouncillors() []string {
 // govern has decrees fail in each way, and suspends for a moment the bank, whose accounts fund
 // others' and which all may debit. Whether a decree should pass is for the judge's ledger to say.
 func (d *driver) govern(ctx context.Context) {
-	serial, nonce := uint64(1), uint64(clerkNonce)
+	serial, nonce, epoch := uint64(1), uint64(clerkNonce), d.verifier.Chain
 	carry := func(change func(*wire.Decree), signers int, orders ...wire.Order) {
-		decree := &wire.Decree{Chain: d.verifier.Chain, Serial: serial, HandOver: d.verifier.Chain,
+		decree := &wire.Decree{Chain: d.verifier.Chain, Serial: serial, HandOver: epoch,
 			Deadline: wire.Time{Ms: math.MaxUint64}, Orders: orders}
 		change(decree)
 		for number, key := range d.councillors[:signers] {
@@ -56,7 +57,25 @@ func (d *driver) govern(ctx context.Context) {
 		carry(func(it *wire.Decree) { it.HandOver[0]++ }, 2, suspend)
 		carry(func(it *wire.Decree) { it.Deadline.Ms = 1 }, 3, suspend)
 		carry(asItIs, 2, suspend, wire.Order{Kind: wire.Unseat, Number: 255})
-		// This stays pending, and so is in every checkpoint.
-		pass(wire.Order{Kind: wire.Set, Parameters: map[string]uint64{"notice_s": serial}})
+		// On the next core this begins an epoch. Otherwise it stays pending, in every checkpoint.
+		pass(wire.Order{Kind: wire.Set, Parameters: map[string]uint64{"notice_s": serial % 2}})
+		if d.NextCore {
+			epoch = d.awaitEpoch()
+		}
 	}
+}
+
+// awaitEpoch follows the next hand-over as soon as a validator shows it, and gives its digest.
+func (d *driver) awaitEpoch() (digest wire.Digest) {
+	ended, honest, turn := len(d.verifier.HandOvers()), d.honest(), 0
+	d.await(func() bool {
+		turn++
+		all, err := wire.Decode(d.get(record.Exchange{Ask: record.Epochs, Validator: honest[turn%len(honest)]}).Body, wire.ReadHandOvers)
+		if err != nil || len(all) <= ended || d.verifier.Follow(all...) != nil {
+			return false
+		}
+		digest = all[ended].Digest()
+		return true
+	})
+	return digest
 }

@@ -25,7 +25,10 @@ func (t *trial) follow() {
 		}
 	}
 	for epoch, h := range t.verifier.HandOvers() {
-		if t.hold(OneLog, epoch < len(t.endings), "nobody made the hand-over to epoch %d", epoch+1) {
+		if h.Online != nil {
+			// The replay demands that the ledger had ended its epoch.
+			t.count("hand-overs", "online")
+		} else if t.hold(OneLog, epoch < len(t.endings), "nobody made the hand-over to epoch %d", epoch+1) {
 			t.count("hand-overs", string(t.endings[epoch].HandOver))
 			t.hold(ReceiptsAreFinal, !h.GivesUp || t.mayLose(uint64(epoch)), "epoch %d gives heights up unasked", epoch+1)
 		}

@@ -14,15 +14,23 @@ func (t *trial) replay() {
 	for height := uint64(1); t.log[height] != nil; height++ {
 		entry := t.log[height]
 		for ; epoch < entry.Epoch; epoch++ {
-			state.Enter(t.verifier.HandOvers()[epoch])
+			if h := t.verifier.HandOvers()[epoch]; h.Online == nil {
+				state.Enter(h)
+			} else if t.hold(OneLog, state.HasEnded(), "the ledger had not ended epoch %d", epoch) {
+				state.BeginEpoch(h.Digest())
+			}
 		}
+		t.hold(OneLog, !state.HasEnded(), "height %d comes after the last of its epoch", height)
 		var batches []*wire.Batch
 		for _, bytes := range entry.Batches {
-			if b, err := t.signedBatch(bytes); err == nil {
+			if b, err := t.signedBatch(entry.Epoch, bytes); err == nil {
 				batches = append(batches, b)
 			}
 		}
 		results, reasons := state.RunHeight(batches, entry.Time())
+		for _, note := range entry.Notes() {
+			state.Ready(note.Validator, note.Decree, entry.Timestamp)
+		}
 		for i, reason := range reasons {
 			if reason != "" {
 				t.dropped[drop{batches[i].Digest(), reason}] = true

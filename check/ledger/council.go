@@ -118,13 +118,8 @@ func (s *State) HasEnded() bool {
 func (s *State) BeginEpoch(handOver wire.Digest) {
 	next := s.nextEpoch()
 	for _, series := range next.charter.Series[len(s.charter.Series):] {
-		venue, kept := &s.Venues[series.Venue], wire.Runs{}
-		for _, run := range venue.Used {
-			if first := series.From * wire.CycleNonces; run.First < first {
-				kept = append(kept, wire.Run{First: run.First, Last: min(run.Last, first-1)})
-			}
-		}
-		venue.Used = kept
+		venue := &s.Venues[series.Venue]
+		venue.Used = venue.Used.Below(series.From * wire.CycleNonces)
 		venue.Open = slices.DeleteFunc(slices.Clone(venue.Open), func(o wire.OpenCycle) bool { return o.Number >= series.From })
 		s.venueTree.touch(series.Venue)
 	}

@@ -14,9 +14,16 @@ type HandOver struct {
 	Charter  *Charter
 	Preview  []string
 	GivesUp  bool
+	Online   *Online // nil if stopped validators made it
 	Tokens   []Token
 
 	Validators, Councillors []Vote
+}
+
+// Online is what a hand-over has if running validators made it, in order to carry out a decree.
+type Online struct {
+	Decree *Decree
+	Leader uint64
 }
 
 // Token is the random number of one validator's report.
@@ -34,7 +41,12 @@ func (h *HandOver) Digest() Digest {
 	for _, name := range h.Preview {
 		w = w.Text(name)
 	}
-	w = w.Bool(h.GivesUp).Count(len(h.Tokens))
+	if h.Online != nil {
+		w = w.Uint(2).Decree(h.Online.Decree).Uint(h.Online.Leader)
+	} else {
+		w = w.Bool(h.GivesUp)
+	}
+	w = w.Count(len(h.Tokens))
 	for _, token := range h.Tokens {
 		w = w.Uint(token.Validator).Raw(token.Digest[:])
 	}
@@ -44,9 +56,18 @@ func (h *HandOver) Digest() Digest {
 // ReadHandOvers reads the answer of /v1/epochs.
 func ReadHandOvers(r *Reader) []*HandOver {
 	return list(r, func(r *Reader) *HandOver {
-		return &HandOver{r.digest(), readHeader(r), readCharter(r), list(r, (*Reader).text), r.bool(),
-			listOfAtMost(r, MaxValidators, func(r *Reader) Token { return Token{r.u16(), r.digest()} }),
-			listOfAtMost(r, MaxValidators, readVote), listOfAtMost(r, MaxCouncillors, readApproval)}
+		h := &HandOver{Previous: r.digest(), Base: readHeader(r), Charter: readCharter(r), Preview: list(r, (*Reader).text)}
+		switch manner := r.byte(); manner {
+		case 0, 1:
+			h.GivesUp = manner == 1
+		case 2:
+			h.Online = &Online{readDecree(r), r.u16()}
+		default:
+			r.fail("an unknown manner of hand-over")
+		}
+		h.Tokens = listOfAtMost(r, MaxValidators, func(r *Reader) Token { return Token{r.u16(), r.digest()} })
+		h.Validators, h.Councillors = listOfAtMost(r, MaxValidators, readVote), listOfAtMost(r, MaxCouncillors, readApproval)
+		return h
 	})
 }
 
@@ -83,9 +104,10 @@ func (v *Verifier) HandOvers() []*HandOver {
 
 // epoch is what a header is verified against.
 type epoch struct {
-	id      Digest
-	charter *Charter
-	base    *Header // nil in epoch 0
+	id       Digest
+	charter  *Charter
+	base     *Header // nil in epoch 0
+	setbacks uint64  // the fewest that a header has
 }
 
 func (v *Verifier) epoch(number uint64) (e epoch, isKnown bool) {
@@ -101,7 +123,7 @@ func (v *Verifier) epoch(number uint64) (e epoch, isKnown bool) {
 func (e epoch) holds(h Header) bool {
 	c, b := e.charter, e.base
 	return h.Epoch == c.Epoch && h.IsExtended == (c.Version != 9) && (!h.IsExtended || h.Version == c.Version) &&
-		h.Setbacks >= c.Epoch<<32 &&
+		h.Setbacks >= e.setbacks &&
 		(b == nil || h.Height > b.Height && h.FirstPosition >= b.FirstPosition+b.Transactions &&
 			(h.Height > b.Height+1 || h.Previous == b.Digest()))
 }
@@ -120,8 +142,12 @@ func (v *Verifier) Follow(handOvers ...*HandOver) error {
 		if isKnown {
 			return fmt.Errorf("forked: two hand-overs begin epoch %d", h.Charter.Epoch)
 		}
+		setbacks := h.Charter.Epoch << 32
+		if h.Online != nil {
+			setbacks = h.Base.Setbacks
+		}
 		v.mutex.Lock()
-		v.handOvers, v.epochs = append(v.handOvers, h), append(v.epochs, epoch{id, h.Charter, &h.Base})
+		v.handOvers, v.epochs = append(v.handOvers, h), append(v.epochs, epoch{id, h.Charter, &h.Base, setbacks})
 		v.mutex.Unlock()
 	}
 	return nil
@@ -140,6 +166,10 @@ func (v *Verifier) checkHandOver(h *HandOver) error {
 	switch {
 	case !ending.holds(h.Base) && (ending.base == nil || *ending.base != h.Base):
 		return errors.New("has a base outside the epoch that it ends")
+	case !areSigned(message, h.Validators, old.seats(), len(old.Validators)-old.MaxFaulty()):
+		return errors.New("is not signed by a quorum")
+	case h.Online != nil:
+		return v.checkOnline(h, ending)
 	case !maps.Equal(next.Validators, old.Validators) || !slices.Equal(next.Venues, old.Venues) ||
 		!maps.Equal(next.Removed, old.Removed) || !slices.Equal(next.Series, old.Series):
 		return errors.New("changes the validators or the venues")
@@ -147,12 +177,40 @@ func (v *Verifier) checkHandOver(h *HandOver) error {
 		return errors.New("changes the council")
 	case next.Version != 10 || len(h.Preview) > 0 && !v.Genesis.Test:
 		return errors.New("is for another version of the protocol")
-	case !areSigned(message, h.Validators, old.Validators, len(old.Validators)-old.MaxFaulty()):
-		return errors.New("is not signed by a quorum")
 	case !areSigned(message, h.Councillors, old.councillors(), int(old.Threshold)):
 		return errors.New("is not signed by enough councillors")
 	}
 	return nil
+}
+
+func (v *Verifier) checkOnline(h *HandOver, ending epoch) error {
+	old, decree, stayers := ending.charter, h.Online.Decree, 0
+	for _, vote := range h.Validators {
+		if number := old.Sitting()[vote.Validator]; h.Charter.Validators[number] == old.Validators[number] {
+			stayers++
+		}
+	}
+	decreed, err := old.After(decree)
+	switch {
+	case decree.Chain != v.Chain || decree.HandOver != ending.id || !old.Approves(decree):
+		return errors.New("has a decree that this epoch's council has not signed")
+	case err != nil || !slices.Equal(Writer{}.Charter(decreed), Writer{}.Charter(h.Charter)) || h.GivesUp || len(h.Tokens) > 0:
+		return errors.New("is not what its decree orders")
+	case h.Base.Epoch != old.Epoch:
+		return errors.New("has a base outside the epoch that it ends")
+	case stayers <= h.Charter.MaxFaulty():
+		return errors.New("is signed by too few of the new committee")
+	}
+	return nil
+}
+
+// seats gives the validators by their places in rising order of number, as signatures name them.
+func (c *Charter) seats() map[uint64]Member {
+	seats := map[uint64]Member{}
+	for seat, number := range c.Sitting() {
+		seats[uint64(seat)] = c.Validators[number]
+	}
+	return seats
 }
 
 // GivenUpBy gives the hand-over that went on without a header, or nil.

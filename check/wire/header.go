@@ -143,8 +143,12 @@ func (v *Verifier) signed(message []byte, key Digest, signature [64]byte) bool {
 	return true
 }
 
-// Batch checks a batch's chain, signers and signatures.
-func (v *Verifier) Batch(b *Batch) error {
+// Batch checks a batch's chain, signers and signatures, by the keys of the latest epoch.
+func (v *Verifier) Batch(b *Batch) error { return v.BatchIn(uint64(len(v.HandOvers())), b) }
+
+// BatchIn does so by the keys of a known epoch.
+func (v *Verifier) BatchIn(number uint64, b *Batch) error {
+	epoch, _ := v.epoch(number)
 	if err := v.checkKinds(b); err != nil {
 		return err
 	}
@@ -154,9 +158,9 @@ func (v *Verifier) Batch(b *Batch) error {
 	digest := b.Digest()
 	for i, signer := range b.Signers() {
 		switch {
-		case signer >= uint64(len(v.Genesis.Venues)):
+		case signer >= uint64(len(epoch.charter.Venues)) || epoch.charter.Removed[signer]:
 			return errors.New("unknown_venue")
-		case !v.signed(Message(b.domain(), v.Chain, digest), v.Genesis.Venues[signer], b.Signatures[i]):
+		case !v.signed(Message(b.domain(), v.Chain, digest), epoch.charter.Venues[signer].Key, b.Signatures[i]):
 			return errors.New("bad_signature")
 		}
 	}
@@ -179,14 +183,15 @@ func (v *Verifier) Certified(c *Certified) error {
 		}
 		digest = descendant.Digest()
 	}
-	if len(c.Votes) <= v.Genesis.MaxFaulty() {
+	if len(c.Votes) <= epoch.charter.MaxFaulty() {
 		return fmt.Errorf("only %d signatures", len(c.Votes))
 	}
+	seats := epoch.charter.seats()
 	for i, vote := range c.Votes {
-		if vote.Validator >= uint64(len(v.Genesis.Validators)) || (i > 0 && vote.Validator <= c.Votes[i-1].Validator) {
+		if vote.Validator >= uint64(len(seats)) || (i > 0 && vote.Validator <= c.Votes[i-1].Validator) {
 			return errors.New("the signers are unknown or do not rise")
 		}
-		if !v.signed(MessageIn("tidewater/header", epoch.id, c.Epoch, digest), v.Genesis.Validators[vote.Validator].Key, vote.Signature) {
+		if !v.signed(MessageIn("tidewater/header", epoch.id, c.Epoch, digest), seats[vote.Validator].Key, vote.Signature) {
 			return fmt.Errorf("the signature of validator %d is false", vote.Validator)
 		}
 	}

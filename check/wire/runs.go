@@ -45,3 +45,14 @@ func (s Runs) With(r Run) Runs {
 	}
 	return slices.Concat(s[:start], Runs{r}, s[end:])
 }
+
+// Below is what is left without a nonce and all higher ones.
+func (runs Runs) Below(nonce uint64) Runs {
+	kept := Runs{}
+	for _, run := range runs {
+		if run.First < nonce {
+			kept = append(kept, Run{run.First, min(run.Last, nonce-1)})
+		}
+	}
+	return kept
+}
