@@ -36,7 +36,7 @@ func (c *Council) notice() uint64 {
 }
 
 // Names are what people call the members of a genesis.
-type Names struct{ Validators, Venues, Councillors []string }
+type Names struct{ Validators, Venues, Councillors, Auditors []string }
 
 // coverFounders gives the chain id, from the digest of all but the version, the council and the names.
 func (g *Genesis) coverFounders(rest Digest) Digest {
@@ -52,6 +52,16 @@ func (g *Genesis) coverFounders(rest Digest) Digest {
 	}
 	for _, m := range members {
 		w = w.Text(m.Name)
+	}
+	if g.Private || len(g.Auditors) > 0 {
+		w = w.Bool(g.Private).members(g.FirstCharter().Auditors).Count(len(g.Openings))
+		for _, opening := range g.Openings {
+			w = w.Raw(opening[:])
+		}
+		w = w.Count(len(g.Supplies))
+		for _, supply := range g.Supplies {
+			w = w.Uint(supply)
+		}
 	}
 	return Hash("tidewater/chain-founding", w)
 }
@@ -76,6 +86,7 @@ type Charter struct {
 	Series         []Series
 	Threshold      byte
 	Councillors    []Member
+	Auditors       []Member
 }
 
 // FirstCharter is that of epoch 0.
@@ -97,6 +108,9 @@ func (g *Genesis) FirstCharter() *Charter {
 	if g.Council != nil {
 		c.Threshold, c.Councillors = g.Council.Threshold, named(g.Council.Members, g.Names.Councillors)
 		c.Parameters["notice_s"] = g.Council.notice()
+	}
+	if c.Auditors = named(g.Auditors, g.Names.Auditors); g.Private {
+		c.Parameters["private"] = 1
 	}
 	return c
 }
@@ -175,6 +189,11 @@ func (c *Charter) apply(o Order, joining []Contribution) bool {
 		for _, contribution := range joining {
 			c.Councillors = append(c.Councillors, contribution.Member)
 		}
+	case o.Kind == NewAuditors:
+		c.Auditors = nil
+		for _, contribution := range joining {
+			c.Auditors = append(c.Auditors, contribution.Member)
+		}
 	case o.Kind == Set:
 		maps.Copy(c.Parameters, o.Parameters)
 	case o.Kind == Version:
@@ -230,7 +249,15 @@ func (w Writer) Charter(c *Charter) Writer {
 	for _, s := range c.Series {
 		w = w.Uint(s.Venue).Uint(s.Epoch).Uint(s.From)
 	}
-	return w.Byte(c.Threshold).members(c.Councillors)
+	if w = w.Byte(c.Threshold); len(c.Auditors) == 0 {
+		return w.members(c.Councillors)
+	}
+	const auditorsMark = 64
+	w = w.Count(len(c.Councillors) + auditorsMark)
+	for _, m := range c.Councillors {
+		w = w.member(m)
+	}
+	return w.members(c.Auditors)
 }
 
 func (w Writer) member(m Member) Writer { return w.Raw(m.Key[:]).Text(m.Name) }

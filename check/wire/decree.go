@@ -39,6 +39,9 @@ const (
 	Administer
 )
 
+// NewAuditors is the order `auditors`, whose count is its Size.
+const NewAuditors OrderKind = 13
+
 // Asset is what the ledger holds about one.
 type Asset struct {
 	Name         string
@@ -70,6 +73,7 @@ const (
 	AsValidator Role = iota
 	AsVenue
 	AsCouncillor
+	AsAuditor
 )
 
 // Contribution is a member's key, name and addresses, signed by that key.
@@ -155,6 +159,8 @@ func (d *Decree) Joining() ([][]Contribution, error) {
 			count = 1
 		case NewCouncil:
 			role, count = AsCouncillor, int(o.Size)
+		case NewAuditors:
+			role, count = AsAuditor, int(o.Size)
 		}
 		if len(rest) < count || slices.ContainsFunc(rest[:count], func(c Contribution) bool { return c.Role != role }) {
 			return nil, fmt.Errorf("order %d lacks a contribution", i)
@@ -208,6 +214,8 @@ func (d *Decree) unsigned() Writer {
 		switch w = w.Byte(byte(o.Kind)); o.Kind {
 		case NewCouncil:
 			w = w.Byte(o.Threshold).Byte(o.Size)
+		case NewAuditors:
+			w = w.Byte(o.Size)
 		case Set:
 			w = w.parameters(o.Parameters)
 		case List:
@@ -253,7 +261,7 @@ func readDecree(r *Reader) *Decree {
 }
 
 func readOrder(r *Reader) Order {
-	o := Order{Kind: OrderKind(r.tag(byte(Administer)))}
+	o := Order{Kind: OrderKind(r.tag(byte(NewAuditors)))}
 	switch o.Kind {
 	case NewCouncil:
 		o.Threshold, o.Size = r.byte(), r.byte()
@@ -275,7 +283,7 @@ func readOrder(r *Reader) Order {
 }
 
 func readContribution(r *Reader) (c Contribution) {
-	if c.Role = Role(r.tag(byte(AsCouncillor))); c.Role == AsValidator {
+	if c.Role = Role(r.tag(byte(AsAuditor))); c.Role == AsValidator {
 		c.Address, c.API = r.text(), r.text()
 	}
 	c.TestKey, c.Key, c.Serial, c.Name = r.bool(), r.digest(), r.u64(), r.text()

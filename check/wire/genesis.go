@@ -12,6 +12,10 @@ type Genesis struct {
 	Version    uint32 `toml:"protocol_version" json:"protocol_version"`
 	Name       string
 	Test       bool
+	Private    bool
+	Auditors   []Digest
+	Openings   []Digest
+	Supplies   []uint64
 	OpenQuota  uint64 `toml:"open_quota" json:"open_quota"`
 	Assets     []any  // each a name, or a table of name, decimals, kind and issuer
 	Venues     []Digest

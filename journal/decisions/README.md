@@ -73,6 +73,7 @@ They are numbered in order of time. `scripts/check_journal.py --write` makes thi
 | 095 | [What a net costs](095-what-a-net-costs.md) | A `net` is a stretch by itself, and runs once on one thread, on a copy of the accounts that it can reach. It weighs 16 for each trade and posting. | in force |
 | 101 | [The protocol's version belongs to an epoch](101-the-version-belongs-to-an-epoch.md) | A genesis names the version of epoch 0, and a hand-over that of the next. Every verifier reads protocols 9 and 10, and a validator runs only 10. | in force |
 | 111 | [Issuers, pledges and administrators](111-issuers-pledges-and-administrators.md) | Each account has one controller: its pledgee, else its keeper's administrator, else its keeper. A batch with an `issue` or a `redeem` runs serially, in the ledger's own crate. | in force |
+| 116 | [Each venue gets a salted leaf at every height](116-privacy-between-venues.md) | A private height commits to one salted view for every venue, and blinds every venue's nonces afresh. A venue reads an account through a question that all validators answer. An open chain keeps every byte. | on test chains |
 | 117 | [Guessing that a credit covers it](117-guessing-that-a-credit-covers-it.md) | Speculation guesses that an account which its window credits is not short, and a window runs in order unless guessing has lately paid. | in force |
 
 ## Links

@@ -9,14 +9,15 @@ use std::time::Duration;
 use bytes::Bytes;
 use tidewater_ledger::State;
 use tidewater_store::StoreReader;
-use tidewater_types::api::Confirmation;
+use tidewater_types::api::{Code, Confirmation};
 use tidewater_types::{
-    Batch, Chain, Digest, Height, IncompatiblePeer, SecretKey, ValidatorId, VenueId, Verified,
+    Batch, Chain, Digest, Height, IncompatiblePeer, Question, SecretKey, ValidatorId, VenueId,
+    Verified,
 };
 use tidewater_validator::{Execution, QueueFull, Refusal, Status, Witness};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
 
-use crate::Recent;
+use crate::{LedgerNews, Recent};
 
 const CALLS_IN_FLIGHT: usize = 64;
 
@@ -53,6 +54,12 @@ pub trait Backend: Send + Sync {
 
     /// Has the ordering thread carry a piece. See [`Handle::carry`].
     fn carry(&self, venue: VenueId, piece: Bytes, reply: Reply<Result<(), Refusal>>);
+
+    /// Has the ordering thread put a question in a note. It replies whether it had room.
+    fn ask(&self, question: Question, reply: Reply<bool>);
+
+    /// What the execution thread has left for the API.
+    fn ledger(&self) -> &LedgerNews;
 
     /// Shows the ordering thread a witness. It replies once the validator has acted on it.
     fn witness(&self, witness: Witness, reply: Reply<()>);
@@ -153,6 +160,18 @@ impl Handle {
         piece: Bytes,
     ) -> Result<Result<(), Refusal>, Stopped> {
         call(&self.0.ordering_calls, |reply| self.0.backend.carry(venue, piece, reply)).await
+    }
+
+    /// Queues a question, to be ordered and answered by every validator.
+    pub(crate) async fn ask(&self, question: Question) -> Result<(), crate::Refusal> {
+        let is_queued = call(&self.0.ordering_calls, |reply| self.0.backend.ask(question, reply));
+        let problem = "too many of your questions are waiting; ask for less, or ask another";
+        is_queued.await?.then_some(()).ok_or_else(|| crate::Refusal::new(Code::RetryLater, problem))
+    }
+
+    /// What the execution thread has left for the API.
+    pub fn ledger(&self) -> &LedgerNews {
+        self.0.backend.ledger()
     }
 
     /// Shows the validator a witness, and returns once it has acted on it.

@@ -4,6 +4,7 @@
 //! jobs to workers. A request comes through the [`server`], which finds out whose it is. All that it
 //! then does or holds is charged to that [`party`]'s [`quota`], so a party can delay only itself.
 
+mod access;
 mod admit;
 mod allowance;
 mod checkpoints;
@@ -14,6 +15,7 @@ mod extract;
 mod fixture;
 mod handle;
 mod history;
+mod ledger_news;
 mod limits;
 mod log;
 mod openapi;
@@ -21,6 +23,7 @@ mod operator;
 mod page;
 mod party;
 mod pieces;
+mod questions;
 mod quota;
 mod reads;
 mod recent;
@@ -34,20 +37,26 @@ use std::net::Ipv4Addr;
 use std::time::SystemTime;
 
 use axum::middleware::{from_fn, map_request, map_request_with_state};
-use axum::routing::{get, post};
+use axum::routing::{MethodRouter, get, post};
 use axum::{Extension, Router};
 use tidewater_settings::{NodeConfig, NodeTimers};
 use tidewater_types::Timestamp;
 use tidewater_types::api::Code;
 
+use self::access::Access::{Anyone, Auditors, BySight, OwnVenue, Readers, Submitters};
+use self::access::Routes;
 use self::admit::Caller;
 pub use self::handle::{Backend, Handle, Reply, Stopped};
+pub use self::ledger_news::LedgerNews;
 pub use self::openapi::schemas;
 use self::party::{Party, Policy};
 use self::quota::{Class, Quota};
 pub use self::recent::{Certified, Recent};
 use self::refusal::Refusal;
 pub use self::server::{Interface, Server, TlsError, authority_pem};
+
+/// What all requests share.
+type Shared = (Handle, Policy, NodeTimers);
 
 /// What every request has at hand.
 #[derive(Clone)]
@@ -65,63 +74,57 @@ fn wall_clock() -> Timestamp {
 
 /// The routes that a validator serves at one of its addresses.
 pub fn routes(node: Handle, config: &NodeConfig, interface: Interface) -> Router {
-    let policy = Policy::of(config, node.chain());
-    let unforked = map_request_with_state(node.clone(), witness::only_unforked);
-    let mut history = Router::new()
-        .route("/v1/headers/{height}", get(log::header))
-        .route("/v1/ancestors/{height}", get(epochs::ancestors))
-        .route("/v1/epochs/{epoch}/history/{height}", get(epochs::history_page))
-        .route("/v1/checkpoints/latest", get(checkpoints::latest_checkpoint))
-        .route("/v1/checkpoints/{height}/pieces/{index}", get(checkpoints::checkpoint_piece))
-        .route("/v1/log", get(log::log));
+    let shared = (node.clone(), Policy::of(config, node.chain()), config.timers.node());
+    let only_unforked = map_request_with_state(node.clone(), witness::only_unforked);
+    let unforked = |handlers: MethodRouter<Shared>| handlers.route_layer(only_unforked.clone());
     // After a fork the operators must compare their histories.
-    if interface == Interface::Public {
-        history = history.route_layer(unforked.clone());
-    }
-    let mut for_readers = Router::new()
-        .route("/v1/accounts/{account}", get(reads::account))
-        .route("/v1/venues/{venue}/nonces", get(reads::used_nonces))
-        .route("/v1/venues/{venue}/nonces/{nonce}", get(reads::lookup))
-        .route("/v1/pages/{pages}", get(reads::pages))
-        .route("/v1/assets/{asset}", get(reads::asset))
-        .route("/v1/council", get(reads::council))
-        .route("/v1/headers/latest", get(reads::latest_header))
-        .route("/v1/witness", post(witness::show))
-        .route_layer(unforked.clone())
-        .route("/v1/epochs", get(epochs::epochs).post(witness::show_hand_overs))
-        .route("/v1/epochs/confirmation", get(epochs::confirmation))
-        .merge(history);
-    let submissions = if node.chain().protocol().preview.parcels {
-        let answers = post(coded::answers).route_layer(unforked.clone());
-        for_readers = for_readers.route("/v1/answers", answers);
-        Router::new()
-            .route("/v1/pieces", post(coded::carry))
-            .route("/v1/batches", post(coded::refuse_batches))
+    let history =
+        |handlers| if interface == Interface::Public { unforked(handlers) } else { handlers };
+
+    let mut routes = Routes::new(shared.clone());
+    let health = get(operator::health).layer(Extension(operator::Archive::of(config)));
+    routes.add("/health", Anyone, unforked(health));
+    routes.add("/openapi.json", Anyone, get(openapi::description));
+    routes.add("/v1/accounts/{account}", BySight, unforked(get(reads::account)));
+    routes.add("/v1/venues/{venue}/nonces", OwnVenue, unforked(get(reads::used_nonces)));
+    routes.add("/v1/venues/{venue}/nonces/{nonce}", OwnVenue, unforked(get(reads::lookup)));
+    routes.add("/v1/venues/{venue}/views", OwnVenue, history(get(log::views)));
+    routes.add("/v1/pages/{pages}", Auditors, unforked(get(reads::pages)));
+    routes.add("/v1/assets/{asset}", Readers, unforked(get(reads::asset)));
+    routes.add("/v1/council", Readers, unforked(get(reads::council)));
+    routes.add("/v1/headers/latest", Readers, unforked(get(reads::latest_header)));
+    routes.add("/v1/headers/{height}", Readers, history(get(log::header)));
+    routes.add("/v1/ancestors/{height}", Readers, history(get(epochs::ancestors)));
+    routes.add("/v1/witness", Readers, unforked(post(witness::show)));
+    routes.add("/v1/epochs", Readers, get(epochs::epochs).post(witness::show_hand_overs));
+    routes.add("/v1/epochs/confirmation", Readers, get(epochs::confirmation));
+    routes.add("/v1/epochs/{epoch}/history/{height}", Readers, history(get(epochs::history_page)));
+    routes.add("/v1/log", Auditors, history(get(log::log)));
+    routes.add("/v1/checkpoints/latest", Auditors, history(get(checkpoints::latest_checkpoint)));
+    let piece = history(get(checkpoints::checkpoint_piece));
+    routes.add("/v1/checkpoints/{height}/pieces/{index}", Auditors, piece);
+    if node.chain().protocol().preview.parcels {
+        routes.add("/v1/answers", BySight, unforked(post(coded::answers)));
+        routes.add("/v1/pieces", Submitters, unforked(post(coded::carry)));
+        routes.add("/v1/batches", Anyone, unforked(post(coded::refuse_batches)));
     } else {
-        Router::new().route("/v1/batches", post(submit::submit))
-    };
-    let mut routes = submissions
-        .route("/health", get(operator::health).layer(Extension(operator::Archive::of(config))))
-        .route_layer(unforked)
-        .route("/openapi.json", get(openapi::description));
+        routes.add("/v1/batches", Submitters, unforked(post(submit::submit)));
+    }
     if interface == Interface::Operator || config.operator_listen.is_none() {
         // Each tells how much is traded: even a vertex in evidence has the weights of its parcels.
-        for_readers = for_readers
-            .route("/v1/status", get(operator::status))
-            .route("/v1/evidence", get(operator::evidence))
-            .route("/metrics", get(operator::metrics));
-        routes = routes.merge(page::router(node.chain(), node.id()).with_state(()));
+        routes.add("/v1/status", Auditors, get(operator::status));
+        routes.add("/v1/evidence", Auditors, get(operator::evidence));
+        routes.add("/metrics", Auditors, get(operator::metrics));
+        page::add_routes(&mut routes, node.chain(), node.id());
     }
-    let only_readers = map_request_with_state(policy, admit::only_readers);
-    let routes = routes.merge(for_readers.route_layer(only_readers));
     let unknown = async || Refusal::new(Code::UnknownPath, "no such path; see /openapi.json");
     let wrong = async || Refusal::new(Code::MethodNotAllowed, "wrong method; see /openapi.json");
-    let routes = routes.fallback(unknown).method_not_allowed_fallback(wrong);
+    let routes = routes.finish().fallback(unknown).method_not_allowed_fallback(wrong);
     let routes = match interface {
         Interface::Operator => routes.layer(map_request(admit::only_local_names)),
         Interface::Public => routes,
     };
-    routes.layer(from_fn(admit::admit)).with_state((node, policy, config.timers.node()))
+    routes.layer(from_fn(admit::admit)).with_state(shared)
 }
 
 /// The routes with no server before them, for a test or a fuzzer that has no socket. Every request

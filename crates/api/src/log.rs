@@ -10,16 +10,17 @@ use bytes::Bytes;
 use futures_util::StreamExt;
 use futures_util::stream::iter;
 use serde::Deserialize;
-use tidewater_types::api::MAX_WAIT_MS;
-use tidewater_types::{Height, Position};
-use tokio::time::{Instant, timeout_at};
+use tidewater_types::api::{Code, MAX_WAIT_MS};
+use tidewater_types::{Height, Position, VenueId};
+use tokio::time::{Instant, timeout, timeout_at};
 use utoipa::IntoParams;
 
+use super::access::Sight;
 use super::extract::{Format, Path, Query, millis, stream, written_json};
 use super::history::weight_of_height;
 use super::limits::Pool;
 use super::openapi::{Refusals, schema};
-use super::pieces::{Piece, weight_of_frame};
+use super::pieces::{Lens, Piece, weight_of_frame};
 use super::{Api, Refusal};
 use crate::Certified;
 
@@ -88,12 +89,49 @@ pub(super) async fn log(
     Query(options): Query<Options>,
     format: Format,
 ) -> Result<Response, Refusal> {
+    serve(api, None, options, format).await
+}
+
+/// Read a venue's views
+///
+/// Gives consecutive heights, as the log does. Of a private height it gives only the batches that
+/// the venue signed and the movements on its accounts, with proof that there are no more.
+#[utoipa::path(
+    get,
+    path = "/v1/venues/{venue}/views",
+    tag = "venues",
+    params(("venue" = u16, Path, maximum = 65_535), Options),
+    responses(
+        (status = OK, description = "A page of heights in JSON, or a stream of them in binary", content(
+            (schema::ViewsPage = "application/json"), (schema::Binary = "application/octet-stream"))),
+        Refusals,
+    ),
+)]
+pub(super) async fn views(
+    api: Api,
+    Path(venue): Path<VenueId>,
+    Query(options): Query<Options>,
+    format: Format,
+) -> Result<Response, Refusal> {
+    api.check_reads_as(venue)?;
+    if venue.index() >= api.node.chain().latest().charter().venues.len() {
+        return Err(Refusal::new(Code::UnknownVenue, format!("there is no venue {venue}")));
+    }
+    serve(api, Some(venue), options, format).await
+}
+
+async fn serve(
+    api: Api,
+    venue: Option<VenueId>,
+    options: Options,
+    format: Format,
+) -> Result<Response, Refusal> {
     let started = Instant::now();
     let deadline = started + millis("wait_ms", options.wait_ms, MAX_WAIT_MS)?;
     let (place, quota) = (api.quota.hold(Pool::LogStreams, 1)?, api.quota.clone());
     // A height can be larger than any request.
     let transfer = 2 * api.timers.api_transfer;
-    let mut cursor = Cursor::at(api, &options).await?;
+    let mut cursor = Cursor::at(api, venue, &options).await?;
     if format == Format::Json {
         return cursor.page(deadline).await;
     }
@@ -109,6 +147,8 @@ pub(super) async fn log(
 
 struct Cursor {
     api: Api,
+    /// Whose views are given in place of private heights.
+    venue: Option<VenueId>,
     next: Height,
     /// Heights that end at or before this position are passed over.
     from: Option<Position>,
@@ -117,7 +157,7 @@ struct Cursor {
 
 impl Cursor {
     /// Refuses a start that is past and not held. One that is still to come is waited for.
-    async fn at(api: Api, options: &Options) -> Result<Self, Refusal> {
+    async fn at(api: Api, venue: Option<VenueId>, options: &Options) -> Result<Self, Refusal> {
         let from = options.from_position.map(Position);
         let oldest = || api.node.store().retained().map(|held| *held.start()).unwrap_or_default();
         let next = match from {
@@ -127,7 +167,7 @@ impl Cursor {
         if next <= api.last_height() && api.header(next).await.is_none() {
             return Err(Refusal::not_held(format_args!("height {next}")));
         }
-        Ok(Self { api, next, from, left: options.limit.unwrap_or(u64::MAX) })
+        Ok(Self { api, venue, next, from, left: options.limit.unwrap_or(u64::MAX) })
     }
 
     /// Heights in JSON. It waits for the first only, and ends early if no more will fit.
@@ -155,24 +195,41 @@ impl Cursor {
     /// The first piece of the next height, which is usually all of it.
     async fn next(&mut self, deadline: Instant, format: Format) -> Option<Result<Piece, Refusal>> {
         self.left = self.left.checked_sub(1)?;
-        let (from, quota) = (self.from, self.api.quota.clone());
-        let estimate = if format == Format::Json { weight_of_height } else { weight_of_frame };
-        let job = move |certified: Arc<Certified>| {
-            let is_wanted = from < Some(certified.record.header().next_position());
-            let (piece, weight) =
-                is_wanted.then(|| Piece::first(&certified.record, format, &quota)).unzip();
-            (piece, weight.unwrap_or_default())
-        };
+        let is_cheap = format == Format::Binary && self.venue.is_none();
+        let estimate = if is_cheap { weight_of_frame } else { weight_of_height };
         loop {
             if self.next > self.api.last_height() {
                 timeout_at(deadline, self.api.node.recent().reached(self.next)).await.ok()?;
             }
-            let written = self.api.with_height(self.next, estimate, job.clone()).await?;
+            let (api, from, lens) = (self.api.clone(), self.from, self.lens().await?);
+            let job = move |certified: Arc<Certified>| {
+                let header = certified.record.header();
+                // The chain may become private, or the caller lose its right, while it follows.
+                let is_permitted = api.sight_at(header) == Sight::Everything
+                    || lens.as_ref().is_some_and(|lens| api.reads_as(lens.venue));
+                if !is_permitted {
+                    return (Some(Err(api.forbid("you may not read that height"))), 0);
+                }
+                let epoch = api.node.chain().in_epoch(header.epoch());
+                let lens = lens.filter(|_| epoch.is_none_or(|it| it.charter().is_private()));
+                let is_wanted = from < Some(header.next_position());
+                let (piece, weight) =
+                    is_wanted.then(|| Piece::first(&certified, lens, format, &api.quota)).unzip();
+                (piece, weight.unwrap_or_default())
+            };
+            let written = self.api.with_height(self.next, estimate, job).await?;
             self.next = self.next + 1;
             if written.is_some() {
                 return written;
             }
         }
+    }
+
+    /// The lens for the next height, if views are wanted. It is `None` if execution lags too far.
+    async fn lens(&self) -> Option<Option<Lens>> {
+        let Some(venue) = self.venue else { return Some(None) };
+        let keepers = timeout(self.api.timers.api_read, self.api.node.ledger().keepers(self.next));
+        Some(Some(Lens { venue, keepers: keepers.await.ok()? }))
     }
 }
 

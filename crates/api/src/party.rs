@@ -1,5 +1,6 @@
 //! Identity and authorisation. A *party* is whoever a request is charged to: a venue, its readers,
-//! the operator, or a *stranger*, which is an unauthenticated caller known only by its address.
+//! an auditor, the operator, or a *stranger*, which is an unauthenticated caller known only by its
+//! address.
 
 use std::fmt;
 use std::net::{IpAddr, Ipv6Addr};
@@ -17,6 +18,8 @@ pub(super) enum Party {
     Venue(VenueId),
     /// All of a venue's read keys. They are apart from it, so a stolen one cannot slow its trades.
     Reader(VenueId),
+    /// An auditor, by its key, since the council may revoke that.
+    Auditor([u8; 32]),
     /// Whoever reaches `operator_listen`.
     Operator,
     /// Whoever has proved nothing, by address.
@@ -35,7 +38,7 @@ impl Party {
     pub fn venue(self) -> Option<VenueId> {
         match self {
             Self::Venue(venue) | Self::Reader(venue) => Some(venue),
-            Self::Operator | Self::Stranger(_) => None,
+            Self::Auditor(_) | Self::Operator | Self::Stranger(_) => None,
         }
     }
 
@@ -50,6 +53,7 @@ impl fmt::Display for Party {
         match self {
             Self::Venue(venue) => write!(f, "venue {venue}"),
             Self::Reader(venue) => write!(f, "a reader of venue {venue}"),
+            Self::Auditor(key) => write!(f, "the holder of key {}", hex::encode(key)),
             Self::Operator => write!(f, "the operator"),
             Self::Stranger(address) => write!(f, "a stranger at {address}"),
         }

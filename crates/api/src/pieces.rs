@@ -10,17 +10,23 @@ use bytes::Bytes;
 use futures_util::{Stream, StreamExt, stream};
 use serde::Serialize;
 use tidewater_types::api::BatchJson;
-use tidewater_types::{Height, HeightRecord, Wire};
+use tidewater_types::{Height, HeightRecord, Keepers, VenueId, View, Wire};
 use tokio::sync::oneshot;
 
 use super::extract::Format;
 use super::history::weight_of_height;
 use super::limits::{Pool, least_piece_bytes};
 use super::quota::{Held, Quota, guarded};
-use super::{Api, Refusal};
+use super::{Api, Certified, Refusal};
 
 /// A place in a height's encoding: so many bytes into one of its [parts](put_part).
 type Mark = (usize, usize);
+
+/// What turns a private height into one venue's view.
+pub(super) struct Lens {
+    pub venue: VenueId,
+    pub keepers: Arc<Keepers>,
+}
 
 /// A piece that is charged to its reader.
 pub(super) struct Piece {
@@ -31,6 +37,7 @@ pub(super) struct Piece {
 /// What is left of a height.
 struct Rest {
     height: Height,
+    lens: Option<Lens>,
     format: Format,
     from: Mark,
     room: usize,
@@ -41,19 +48,21 @@ struct Rest {
 impl Piece {
     /// The first, and what it weighed.
     pub fn first(
-        record: &HeightRecord,
+        certified: &Certified,
+        lens: Option<Lens>,
         format: Format,
         quota: &Quota,
     ) -> (Result<Self, Refusal>, usize) {
+        let record = &certified.record;
         let least = least_piece_bytes(weight_of_height(record));
         let room = 1 << quota.room_for_a_piece().max(least).ilog2();
-        let (bytes, next, weight) = cut(record, format, (0, 0), room);
+        let (bytes, next, weight) = cut(certified, lens.as_ref(), format, (0, 0), room);
         let whole = |bytes| Self { bytes, rest: None };
         let piece = match next {
             None if format == Format::Binary => quota.hold_response(bytes.into()).map(whole),
             _ => quota.hold(Pool::ResponseBytes, bytes.capacity()).map(|held| {
                 let (height, held) = (record.height(), Arc::new(held));
-                Rest { height, format, from: (0, 0), room, held }.piece(bytes, next)
+                Rest { height, lens, format, from: (0, 0), room, held }.piece(bytes, next)
             }),
         };
         (piece, weight)
@@ -64,7 +73,7 @@ impl Piece {
         let others = stream::try_unfold((self.rest, api), async |(rest, api)| {
             let Some((rest, gone)) = rest else { return Ok(None) };
             _ = gone.await;
-            let piece = api.with_height(rest.height, |_| usize::MAX, |it| rest.next(&it.record));
+            let piece = api.with_height(rest.height, |_| usize::MAX, |it| rest.next(&it));
             let piece = piece.await.ok_or(io::ErrorKind::NotFound)?;
             Ok(Some((piece.bytes, (piece.rest, api))))
         });
@@ -73,8 +82,9 @@ impl Piece {
 }
 
 impl Rest {
-    fn next(self, record: &HeightRecord) -> (Piece, usize) {
-        let (bytes, next, weight) = cut(record, self.format, self.from, self.room);
+    fn next(self, certified: &Certified) -> (Piece, usize) {
+        let (bytes, next, weight) =
+            cut(certified, self.lens.as_ref(), self.format, self.from, self.room);
         (self.piece(bytes, next), weight)
     }
 
@@ -91,7 +101,34 @@ pub(super) fn weight_of_frame(record: &HeightRecord) -> usize {
 
 /// Up to `room` bytes of a height from a mark, the mark after them unless they are its last, and what that weighed.
 fn cut(
-    record: &HeightRecord,
+    certified: &Certified,
+    lens: Option<&Lens>,
+    format: Format,
+    from: Mark,
+    room: usize,
+) -> (Vec<u8>, Option<Mark>, usize) {
+    let record = &certified.record;
+    let Some(Lens { venue, keepers }) = lens else {
+        let parts = record.batches.len() + record.results.len() + 3;
+        let put = |index, out: &mut Vec<u8>| put_part(record, format, index, out);
+        let (piece, next, written) = cut_parts(parts, put, format, from, room);
+        return (
+            piece,
+            next,
+            if format == Format::Json { written } else { weight_of_frame(record) },
+        );
+    };
+    let view = record.view(*venue, certified.tree(), keepers);
+    let search = if view.lines.is_empty() { 0 } else { weight_of_height(record) / 8 };
+    let put = |index, out: &mut Vec<u8>| put_view_part(&view, format, index, out);
+    let (piece, next, written) = cut_parts(2, put, format, from, room);
+    (piece, next, search + if format == Format::Json { written } else { written / 16 })
+}
+
+/// The same for an encoding in so many `parts`, with how many bytes had to be written.
+fn cut_parts(
+    parts: usize,
+    put_part: impl Fn(usize, &mut Vec<u8>),
     format: Format,
     (first, mut skip): Mark,
     room: usize,
@@ -99,9 +136,9 @@ fn cut(
     let (mut piece, mut part, mut next, mut written) = (Vec::new(), Vec::new(), None, 0);
     // A frame begins with its length, for which every part must be written.
     let needs_length = format == Format::Binary && first == 0;
-    for index in first..record.batches.len() + record.results.len() + 3 {
+    for index in first..parts {
         part.clear();
-        put_part(record, format, index, &mut part);
+        put_part(index, &mut part);
         written += part.len();
         if next.is_none() {
             // The first part is never cut, since another reading might have another certificate.
@@ -118,15 +155,48 @@ fn cut(
     if needs_length {
         piece[..4].copy_from_slice(&(written as u32 - 4).to_le_bytes());
     }
-    (piece, next, if format == Format::Json { written } else { weight_of_frame(record) })
+    (piece, next, written)
+}
+
+fn put_json(before: &str, value: &impl Serialize, out: &mut Vec<u8>) {
+    out.extend(before.bytes());
+    serde_json::to_writer(out, value).expect("every key in our JSON is a string");
+}
+
+/// A view has two parts: up to the end of its certificate, and the rest.
+fn put_view_part(view: &View, format: Format, index: usize, out: &mut Vec<u8>) {
+    let View { certified, venue, salt, path, batches, results, decrees, .. } = view;
+    match (format, index) {
+        (Format::Binary, 0) => {
+            out.extend([0; 4]);
+            view.put_head(out);
+        }
+        (Format::Binary, _) => view.put_body(out),
+        (Format::Json, 0) => put_json(r#"{"certified":"#, certified, out),
+        (Format::Json, _) => {
+            put_json(r#","venue":"#, venue, out);
+            put_json(r#","salt":"#, salt, out);
+            put_json(r#","path":"#, path, out);
+            put_json(r#","batches":"#, &Each(|| batches.iter().map(BatchJson::from)), out);
+            put_json(r#","results":"#, results, out);
+            put_json(r#","decrees":"#, decrees, out);
+            put_json(r#","lines":"#, &Each(|| view.lines()), out);
+            out.push(b'}');
+        }
+    }
+}
+
+/// A list whose items are made one at a time.
+struct Each<F>(F);
+
+impl<F: Fn() -> I, I: Iterator<Item: Serialize>> Serialize for Each<F> {
+    fn serialize<S: serde::Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.collect_seq(self.0())
+    }
 }
 
 /// The parts are a height's beginning, each batch, what comes between, each result, and its end.
 fn put_part(record: &HeightRecord, format: Format, index: usize, out: &mut Vec<u8>) {
-    fn put_json(before: &str, value: &impl Serialize, out: &mut Vec<u8>) {
-        out.extend(before.bytes());
-        serde_json::to_writer(out, value).expect("every key in our JSON is a string");
-    }
     let HeightRecord { certified, resume, batches, results } = record;
     let (between, comma) = (1 + batches.len(), |nth| if nth == 0 { "" } else { "," });
     let batch = index.checked_sub(1).and_then(|nth| Some((nth, batches.get(nth)?)));
@@ -167,7 +237,7 @@ mod tests {
     use crate::quota::Class;
 
     /// A height of so many batches, each of one `settle` with so many postings.
-    fn record(batches: usize, postings: u32) -> HeightRecord {
+    fn record(batches: usize, postings: u32) -> Certified {
         fn blank<T: Wire>() -> T {
             Reader::new(&vec![0; 512].into()).take().unwrap()
         }
@@ -184,9 +254,11 @@ mod tests {
             numbers: Default::default(),
             first_position: Position(0),
             outcomes: vec![Outcome::Ok].into(),
+            salt: None,
         };
         let (batches, results) = (vec![batch; batches], vec![result; batches]);
-        HeightRecord { certified: blank(), resume: "resume".into(), batches, results }
+        let record = HeightRecord { certified: blank(), resume: "resume".into(), batches, results };
+        Certified::new(record.into(), Vec::new())
     }
 
     #[test]
@@ -196,14 +268,14 @@ mod tests {
             let joined = |format| {
                 let (mut all, mut next) = (Vec::new(), Some((0, 0)));
                 while let Some(from) = next {
-                    let (piece, after, _) = cut(record, format, from, room);
+                    let (piece, after, _) = cut(record, None, format, from, room);
                     assert!(from == (0, 0) || (1..=room).contains(&piece.len()));
                     all.extend(piece);
                     next = after;
                 }
                 all
             };
-            let mut frame = Vec::new();
+            let (record, mut frame) = (&record.record, Vec::new());
             put_frame(record, &mut frame);
             assert_eq!(joined(Format::Binary), frame);
 
@@ -221,11 +293,12 @@ mod tests {
     #[test]
     fn large_heights_that_nobody_reads_stay_within_the_memory_that_is_counted_for_the_api() {
         let record = record(44, 16_000);
-        assert!(cut(&record, Format::Json, (0, 0), usize::MAX).0.len() > 20_000_000);
+        assert!(cut(&record, None, Format::Json, (0, 0), usize::MAX).0.len() > 20_000_000);
         for format in [Format::Json, Format::Binary] {
             let class = Class::new(MEMBERS, [].into());
             let parties = (0..60).map(VenueId).flat_map(|id| [Party::Venue(id), Party::Reader(id)]);
-            let first = |party| Piece::first(&record, format, &class.quota(party)).0.ok().unwrap();
+            let first =
+                |party| Piece::first(&record, None, format, &class.quota(party)).0.ok().unwrap();
             let unread = Vec::from_iter(parties.map(first));
             let bytes = unread.iter().map(|piece| piece.bytes.len()).sum::<usize>();
             assert!(bytes <= (64 + 120 * 2) << 20, "{bytes}");

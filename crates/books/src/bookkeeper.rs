@@ -8,7 +8,8 @@ use std::{io, mem};
 
 use tidewater_types::state::Profile;
 use tidewater_types::{
-    AccountId, CertifiedHeader, Chain, Digest, Header, Height, HeightRecord, Timestamp, VenueId,
+    AccountId, CertifiedHeader, Chain, Digest, Header, Height, HeightRecord, Seen, Timestamp,
+    VenueId,
 };
 
 use crate::balances::{Balances, last_brought_forward};
@@ -49,6 +50,8 @@ pub struct Bookkeeper {
     last_certified: Option<Arc<CertifiedHeader>>,
     balances: Balances,
     pending: Rows,
+    /// The first height that this run entered from a view.
+    first_view: Option<Height>,
     /// The digests of the headers since the last commit.
     pending_headers: Vec<Digest>,
 }
@@ -59,6 +62,16 @@ impl Bookkeeper {
     ///
     /// `chain` follows the hand-overs that the books have, and the books cross those that it has.
     pub fn open<Accounts: Iterator<Item = io::Result<(Profile, u64)>>>(
+        location: &Location,
+        chain: &Chain,
+        settings: Settings,
+        opening: impl FnOnce() -> io::Result<Accounts>,
+    ) -> Result<Self, Error> {
+        Self::open_numbered(location, chain, settings, || opening().map(numbered))
+    }
+
+    /// The same with each account's number, so that one venue's books need only its own.
+    pub fn open_numbered<Accounts: Iterator<Item = io::Result<Numbered>>>(
         location: &Location,
         chain: &Chain,
         settings: Settings,
@@ -89,6 +102,7 @@ impl Bookkeeper {
             summary,
             balances,
             pending: Rows::default(),
+            first_view: None,
         })
     }
 
@@ -117,16 +131,21 @@ impl Bookkeeper {
     /// It is booked at its own time. One who follows a real chain looks out for a [`crate::Leap`],
     /// and calls [`Bookkeeper::enter_at`].
     pub fn enter(&mut self, record: &HeightRecord) -> Result<(), Error> {
-        self.enter_at(record, record.header().timestamp)
+        self.enter_at(&Seen::Whole(record.clone()), record.header().timestamp)
     }
 
     /// The same with this booking time, or with the last height's if that is later.
-    pub fn enter_at(&mut self, record: &HeightRecord, time: Timestamp) -> Result<(), Error> {
+    /// One venue's books also take that venue's views.
+    pub fn enter_at(&mut self, record: &Seen, time: Timestamp) -> Result<(), Error> {
+        if record.venue().is_some() {
+            self.summary.check(&self.chain, record.venue())?;
+            self.first_view.get_or_insert(record.height());
+        }
         self.check_follows(record)?;
         self.pending_headers.push(record.header().digest());
         let summary = &mut self.summary;
         self.timestamp = self.timestamp.max(time);
-        self.last_certified = Some(record.certified.clone());
+        self.last_certified = Some(record.certified().clone());
         let before = self.pending.len();
         self.pending.add(record, self.timestamp, summary.period, summary.venue, &mut self.balances);
         summary.filled_rows += (self.pending.len() - before) as u64;
@@ -142,7 +161,7 @@ impl Bookkeeper {
         hand_overs::close(&mut *self.database, base)
     }
 
-    fn check_follows(&mut self, record: &HeightRecord) -> Result<(), Error> {
+    fn check_follows(&mut self, record: &Seen) -> Result<(), Error> {
         let header = record.header();
         if header.epoch() > self.chain.epoch() {
             return Err(Error::NewEpoch(header.height));
@@ -167,6 +186,11 @@ impl Bookkeeper {
             return Ok(());
         }
         self.database.run("BEGIN")?;
+        if let Some(height) = self.first_view.filter(|_| !self.summary.has_views) {
+            self.database.run("CREATE TABLE first_view (height BIGINT NOT NULL)")?;
+            self.database.insert("first_view", &[row![height.0]])?;
+            self.summary.has_views = true;
+        }
         mem::take(&mut self.pending).write(&mut *self.database, &self.summary)?;
         if self.summary.filled_rows >= self.summary.period_rows {
             self.begin_period()?;
@@ -203,12 +227,22 @@ impl Bookkeeper {
     }
 }
 
+/// An opening account's number, profile and balance.
+type Numbered = (AccountId, (Profile, u64));
+
+/// Numbers all of a chain's opening accounts, from 0.
+pub fn numbered(
+    accounts: impl Iterator<Item = io::Result<(Profile, u64)>>,
+) -> impl Iterator<Item = io::Result<Numbered>> {
+    accounts.zip(0..=u32::MAX).map(|(account, number)| Ok((AccountId(number), account?)))
+}
+
 /// Makes the tables and enters the genesis, in one transaction.
 fn start(
     database: &mut dyn Database,
     chain: &Chain,
     Settings { venue, period_rows }: Settings,
-    opening: impl Iterator<Item = io::Result<(Profile, u64)>>,
+    opening: impl Iterator<Item = io::Result<Numbered>>,
 ) -> Result<(), Error> {
     const ZERO: Value = Value::Integer(0);
     database.run("BEGIN")?;
@@ -227,11 +261,11 @@ fn start(
     let kinds = kinds.filter_map(|(number, asset)| Some(row![number, ZERO, asset.kind?.name()]));
     database.insert("asset_kinds", &Vec::from_iter(kinds))?;
 
-    let (mut opening, mut run_asset) = ((0u64..).zip(opening).peekable(), None);
+    let (mut opening, mut run_asset) = (opening.peekable(), None);
     while opening.peek().is_some() {
         let (mut accounts, mut balances, mut runs) = (Vec::new(), Vec::new(), Vec::new());
-        for (number, account) in opening.by_ref().take(CHUNK_ROWS) {
-            let (profile, balance) = account.map_err(Error::Opening)?;
+        for account in opening.by_ref().take(CHUNK_ROWS) {
+            let (AccountId(number), (profile, balance)) = account.map_err(Error::Opening)?;
             if venue.is_none_or(|venue| venue == profile.venue) && profile.meter_of().is_none() {
                 accounts.push(row![number, profile.venue.0, profile.asset.0, ZERO]);
                 balances.extend((balance > 0).then(|| row![ZERO, number, balance]));

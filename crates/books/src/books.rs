@@ -38,6 +38,8 @@ pub(crate) struct Summary {
     pub filled_rows: u64,
     /// Whether the books have what `trades.sql` adds.
     pub has_trades: bool,
+    /// Whether any height was entered from a view, so that `asset_runs` may be incomplete.
+    pub has_views: bool,
 }
 
 /// A transaction, or one trade of a `net`, that was found by its reference.
@@ -51,25 +53,33 @@ pub struct Referenced {
     pub time: Time,
     /// Whose batch it was in. Anyone can give a transaction any reference.
     pub venue: VenueId,
-    /// That venue's nonce, by which its receipt can be fetched.
-    pub nonce: Nonce,
+    /// That venue's nonce, by which its receipt can be fetched, unless it is withheld.
+    pub nonce: Option<Nonce>,
     /// The other venues that signed the batch.
     pub cosigners: Vec<VenueId>,
     /// Its place in its `net`, from 0, if it is a trade. It is then shown as a `settle`.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub trade: Option<usize>,
-    /// What was asked.
-    pub transaction: Transaction,
+    /// What was asked. A private chain withholds this, the nonce and the cosigners from a venue that
+    /// did not sign.
+    pub transaction: Option<Transaction>,
     /// What became of it.
     pub outcome: Outcome,
-    /// What it moved, which is nothing if it failed.
+    /// What it moved, which is nothing if it failed. One venue's books of a private chain show only
+    /// its own accounts.
     pub movements: Vec<Movement>,
 }
 
 impl Referenced {
     /// The trades at `indices`, if this is a `net` that has them.
     fn trades(&self, indices: impl Iterator<Item = usize>) -> Option<Vec<Self>> {
-        let (Transaction::Net(net), Outcome::Netted(netted)) = (&self.transaction, &self.outcome)
+        if self.transaction.is_none() {
+            return Some(
+                indices.map(|index| Self { trade: Some(index), ..self.clone() }).collect(),
+            );
+        }
+        let (Some(Transaction::Net(net)), Outcome::Netted(netted)) =
+            (&self.transaction, &self.outcome)
         else {
             return None;
         };
@@ -77,7 +87,7 @@ impl Referenced {
         let one = |index: usize| {
             let (trade, outcome) = all.get(index)?.clone();
             let (cosigners, movements) = (self.cosigners.clone(), Vec::new());
-            let transaction = trade.to_instruction().transaction;
+            let transaction = Some(trade.to_instruction().transaction);
             Some(Self { cosigners, trade: Some(index), transaction, outcome, movements, ..*self })
         };
         indices.map(one).collect()
@@ -188,7 +198,8 @@ impl Books {
     fn decode(row: &[Value]) -> Result<Referenced, Error> {
         let position = Position(row[0].unsigned());
         let damaged = |error| Error::Damaged(format!("at position {position}, {error}"));
-        let transaction: Transaction = serde_json::from_str(row[5].text()).map_err(damaged)?;
+        let transaction: Option<Transaction> =
+            serde_json::from_str(row[5].text()).map_err(damaged)?;
         let effects = row[6].present().map(|effects| serde_json::from_str(effects.text()));
         let outcome = effects.transpose().map_err(damaged)?.unwrap_or(Outcome::Ok);
         let cosigners = row[7].present().map_or("[]", Value::text);
@@ -198,7 +209,7 @@ impl Books {
             height: Height(row[1].unsigned()),
             time: Time(Timestamp(row[2].unsigned())),
             venue: VenueId(row[3].unsigned() as u16),
-            nonce: Nonce(row[4].unsigned()),
+            nonce: transaction.is_some().then(|| Nonce(row[4].unsigned())),
             cosigners,
             trade: None,
             transaction,
@@ -208,26 +219,55 @@ impl Books {
     }
 
     fn explain(&mut self, mut found: Referenced) -> Result<Referenced, Error> {
+        let Some(transaction) = &found.transaction else { return self.explain_withheld(found) };
         let mut moved = Vec::new();
-        for_each_movement(&found.transaction, &found.outcome, |account, amount, cause| {
+        for_each_movement(transaction, &found.outcome, |account, amount, cause| {
             moved.push((account, amount, cause));
         });
         for (account, amount, cause) in moved {
-            found.movements.push(Movement { account, asset: self.asset(account)?, amount, cause });
+            let asset = self.asset(account)?;
+            found.movements.extend(asset.map(|asset| Movement { account, asset, amount, cause }));
         }
         Ok(found)
     }
 
-    /// The asset of any venue's account, which must exist.
-    fn asset(&mut self, id: AccountId) -> Result<AssetId, Error> {
+    /// Entries are in the order of their accounts, so this goes through a whole period's.
+    fn explain_withheld(&mut self, mut found: Referenced) -> Result<Referenced, Error> {
+        const ENTRIES: &str = "SELECT e.account, asset, amount, cause, trade
+            FROM entries e JOIN accounts a ON a.account = e.account
+            WHERE period = $1 AND position = $2 ORDER BY line";
+        let period = after(&mut *self.database, found.height)?.period;
+        for row in self.database.all(ENTRIES, &row![period, found.position.0])? {
+            let trade = row[4].present().map(|trade| trade.unsigned() as usize);
+            let cause = Cause::ALL.iter().find(|cause| cause.name() == row[3].text());
+            let cause =
+                *cause.ok_or_else(|| Error::Damaged("an entry has no known cause".into()))?;
+            let (account, asset) =
+                (AccountId(row[0].unsigned() as u32), AssetId(row[1].unsigned() as u16));
+            if found.trade.is_none() || found.trade == trade {
+                found.movements.push(Movement {
+                    account,
+                    asset,
+                    amount: row[2].signed().into(),
+                    cause,
+                });
+            }
+        }
+        Ok(found)
+    }
+
+    /// The asset of any venue's account, which must exist, unless a private chain has hidden it.
+    fn asset(&mut self, id: AccountId) -> Result<Option<AssetId>, Error> {
         const RUN: &str = "SELECT asset FROM asset_runs WHERE first_account <= $1
             ORDER BY first_account DESC LIMIT 1";
         if let Some((_, asset)) = self.account(id)? {
-            return Ok(asset);
+            return Ok(Some(asset));
+        } else if self.summary.has_views {
+            return Ok(None);
         }
         let run = self.database.one(RUN, &row![id.0])?;
         let run = run.ok_or_else(|| Error::Damaged(format!("account {id} has no asset")))?;
-        Ok(AssetId(run[0].unsigned() as u16))
+        Ok(Some(AssetId(run[0].unsigned() as u16)))
     }
 
     /// An account's keeper and asset.
@@ -316,6 +356,7 @@ impl Summary {
             period: row[5].unsigned(),
             filled_rows: row[6].unsigned(),
             has_trades: database.has_table("trades")?,
+            has_views: database.has_table("first_view")?,
         })
     }
 

@@ -18,7 +18,7 @@ mod rows;
 mod statement;
 
 pub use booking::{Landing, Leap};
-pub use bookkeeper::{Bookkeeper, Settings};
+pub use bookkeeper::{Bookkeeper, Settings, numbered};
 pub use books::{Books, Holding, Movement, Referenced};
 pub use database::Location;
 pub use error::Error;

@@ -1,11 +1,12 @@
 //! Turning heights into rows, which wait in memory until they are committed together.
 
-use std::collections::{BTreeMap, HashMap, HashSet};
+use std::collections::{BTreeMap, HashSet};
+use std::iter::Peekable;
 
 use tidewater_client::{Cause, for_each_movement_by_trade};
 use tidewater_types::{
-    AccountId, AssetId, AssetKind, BatchResult, Height, HeightRecord, Instruction, Order, Outcome,
-    Timestamp, Transaction, TransactionRef, VenueId,
+    AccountId, AssetId, AssetKind, BatchResult, Height, Instruction, Line, Order, Outcome,
+    Position, Seen, Timestamp, Transaction, TransactionRef, VenueId, View, committed,
 };
 
 use crate::Error;
@@ -41,6 +42,17 @@ struct Entry {
     cause: Cause,
 }
 
+/// What all the rows of one height share.
+#[derive(Clone, Copy)]
+struct Stamp {
+    period: u64,
+    height: Height,
+    timestamp: Timestamp,
+}
+
+/// The `body` of a transaction that a private chain shows only as lines. Its `nonce` means nothing.
+const WITHHELD: &str = "null";
+
 impl Rows {
     pub fn len(&self) -> usize {
         self.heights.len() + self.transactions.len() + self.trades.len() + self.entries.len()
@@ -49,7 +61,7 @@ impl Rows {
     /// Adds a height's rows for the accounts of `venue`, or of all, and moves their balances.
     pub fn add(
         &mut self,
-        record: &HeightRecord,
+        record: &Seen,
         timestamp: Timestamp,
         period: u64,
         venue: Option<VenueId>,
@@ -57,13 +69,34 @@ impl Rows {
     ) {
         let height = record.height();
         self.heights.push(row![height.0, period, timestamp.0, record.header().next_position().0]);
-        let batches: HashMap<_, _> = record.batches.iter().map(|one| (one.digest(), one)).collect();
+        let view = match record {
+            Seen::Whole(_) => None,
+            Seen::Part(view) => Some(view),
+        };
+        for (decree, outcome) in record.decrees() {
+            for (asset, account, new) in decree.listings(&outcome) {
+                self.assets.push(row![asset.0, new.name.clone(), new.decimals]);
+                self.asset_kinds.insert((asset, height), new.kind);
+                self.open((account, new.venue, asset), height, venue, balances);
+            }
+            for order in &decree.orders {
+                if let Order::Asset { asset, kind, .. } = *order {
+                    self.asset_kinds.insert((asset, height), kind);
+                }
+            }
+        }
         let mut earlier = None;
-        for result in &record.results {
+        let mut lines = view.into_iter().flat_map(View::lines).peekable();
+        let stamp = Stamp { period, height, timestamp };
+        for (batch, result) in committed(record.batches(), record.results()) {
             let BatchResult { venue: signer, first_nonce, first_position, .. } = *result;
+            self.add_foreign(&mut lines, first_position, stamp, balances);
+            let end = first_position + result.outcomes.len() as u64;
+            while lines.next_if(|line| line.position < end).is_some() {}
             let is_ours = venue.is_none_or(|venue| venue == signer);
-            let batch = batches.get(&result.batch).expect("an honest validator signed for this");
-            let is_joined = earlier.replace(*batch).is_some_and(|earlier| batch.joins(earlier));
+            // In a view, another venue's batch may have come between the two.
+            let before = earlier.replace((batch, end)).filter(|before| before.1 == first_position);
+            let is_joined = before.is_some_and(|(before, _)| batch.joins(before));
             let cosigners: Vec<_> = batch.signers().iter().filter(|&one| one != signer).collect();
             let is_cosigned = venue.is_some_and(|venue| cosigners.contains(&venue));
             let cosigners = (!cosigners.is_empty()).then(|| json(&cosigners));
@@ -75,29 +108,10 @@ impl Rows {
                 }
                 let Instruction { transaction, reference } = instruction;
                 let position = (first_position + index).0;
-                let mut open = |account: AccountId, keeper: VenueId, asset: AssetId| {
-                    if venue.is_none_or(|venue| venue == keeper) {
-                        balances.keep(account, 0);
-                        self.accounts.push(row![account.0, keeper.0, asset.0, height.0]);
-                    } else {
-                        self.asset_runs.push(row![account.0, asset.0]);
-                    }
-                };
-                match (&transaction, &outcome) {
-                    (&Transaction::Open { asset }, &Outcome::Opened(id)) => open(id, signer, asset),
-                    (Transaction::Decree(decree), Outcome::Ok | Outcome::Listed { .. }) => {
-                        for (asset, account, new) in decree.listings(&outcome) {
-                            self.assets.push(row![asset.0, new.name.clone(), new.decimals]);
-                            self.asset_kinds.insert((asset, height), new.kind);
-                            open(account, new.venue, asset);
-                        }
-                        for order in &decree.orders {
-                            if let Order::Asset { asset, kind, .. } = *order {
-                                self.asset_kinds.insert((asset, height), kind);
-                            }
-                        }
-                    }
-                    _ => {}
+                if let (&Transaction::Open { asset }, &Outcome::Opened(id)) =
+                    (&transaction, &outcome)
+                {
+                    self.open((id, signer, asset), height, venue, balances);
                 }
                 let moved = self.add_entries(position, &transaction, &outcome, balances);
                 let is_signer = is_ours || is_cosigned;
@@ -120,7 +134,76 @@ impl Rows {
                 }
             }
         }
+        self.add_foreign(&mut lines, record.header().next_position(), stamp, balances);
         self.strike_balances(balances);
+    }
+
+    fn open(
+        &mut self,
+        (account, keeper, asset): (AccountId, VenueId, AssetId),
+        height: Height,
+        venue: Option<VenueId>,
+        balances: &mut Balances,
+    ) {
+        if venue.is_none_or(|venue| venue == keeper) {
+            balances.keep(account, 0);
+            self.accounts.push(row![account.0, keeper.0, asset.0, height.0]);
+        } else {
+            self.asset_runs.push(row![account.0, asset.0]);
+        }
+    }
+
+    /// Adds the transactions before `end` that the venue did not sign, and so sees only as lines.
+    fn add_foreign(
+        &mut self,
+        lines: &mut Peekable<impl Iterator<Item = Line>>,
+        end: Position,
+        Stamp { period, height, timestamp }: Stamp,
+        balances: &mut Balances,
+    ) {
+        const NONE: Option<String> = None;
+        let (text, ok) =
+            (|line: &Line| line.reference.as_ref().map(ToString::to_string), Outcome::Ok.code());
+        while let Some(first) = lines.peek().filter(|line| line.position < end) {
+            if !first.joined {
+                self.strike_balances(balances);
+            }
+            let (position, signer) = (first.position.0, first.signer.0);
+            let (start, mut reference, mut last_trade) = (self.entries.len(), None, None);
+            while let Some(next) = lines.next_if(|line| line.position.0 == position) {
+                let Line { account, trade, delta: amount, cause, .. } = next;
+                match trade {
+                    None => reference = text(&next),
+                    Some(trade) if last_trade.replace(trade) != Some(trade) => {
+                        self.trades.push(row![position, trade, period, text(&next), ok]);
+                    }
+                    Some(_) => {}
+                }
+                let line = (self.entries.len() - start) as u32;
+                self.entries.push(Entry {
+                    account,
+                    position,
+                    line,
+                    trade,
+                    amount,
+                    balance: 0,
+                    cause,
+                });
+            }
+            self.transactions.push(row![
+                position,
+                period,
+                height.0,
+                timestamp.0,
+                signer,
+                0u64,
+                NONE,
+                reference,
+                ok,
+                WITHHELD,
+                NONE
+            ]);
+        }
     }
 
     /// If the transaction is a `net`, adds those of its trades that are kept or that moved an entry.

@@ -54,7 +54,7 @@ CREATE TABLE transactions (
   cosigners TEXT,            -- a JSON list of venues, if the batch had any
   reference TEXT,
   outcome   TEXT   NOT NULL, -- 'ok', or the failure's name
-  body      TEXT   NOT NULL, -- the transaction, as the API's JSON
+  body      TEXT   NOT NULL, -- the transaction, as the API's JSON, or 'null' if it and its nonce are withheld
   effects   TEXT             -- the outcome as the API's JSON, unless that is "ok"
 );
 CREATE INDEX transactions_by_reference ON transactions (period, reference)

@@ -48,8 +48,8 @@ pub struct Line<'a> {
     pub line: u64,
     /// Whose batch the transaction was in.
     pub venue: VenueId,
-    /// That venue's nonce.
-    pub nonce: Nonce,
+    /// That venue's nonce, unless a private chain withheld it.
+    pub nonce: Option<Nonce>,
     /// The trade's reference, if it is of a `net` and has one, or else the transaction's.
     pub reference: Option<&'a str>,
     /// `posting`, `draw`, `sweep`, `listing`, `issue` or `redeem`.
@@ -109,12 +109,13 @@ impl Books {
         mut visit: impl FnMut(Line<'_>) -> Result<(), Error>,
     ) -> Result<(), Error> {
         const LINES: &str = "
-            SELECT timestamp, height, e.position, line, venue, nonce, reference, cause, amount, balance
+            SELECT timestamp, height, e.position, line, venue,
+              CASE WHEN body <> 'null' THEN nonce END, reference, cause, amount, balance
             FROM entries e JOIN transactions t ON t.position = e.position
             WHERE e.period = $1 AND account = $2 AND e.position >= $3 AND e.position < $4
             ORDER BY e.position, line";
         const LINES_WITH_TRADES: &str = "
-            SELECT timestamp, height, e.position, line, venue, nonce,
+            SELECT timestamp, height, e.position, line, venue, CASE WHEN body <> 'null' THEN nonce END,
               COALESCE(r.reference, t.reference), cause, amount, balance
             FROM entries e JOIN transactions t ON t.position = e.position
               LEFT JOIN trades r ON r.position = e.position AND r.trade = e.trade
@@ -133,7 +134,7 @@ impl Books {
                     position: Position(row[2].unsigned()),
                     line: row[3].unsigned(),
                     venue: VenueId(row[4].unsigned() as u16),
-                    nonce: Nonce(row[5].unsigned()),
+                    nonce: row[5].present().map(|nonce| Nonce(nonce.unsigned())),
                     reference: row[6].present().map(|reference| reference.text()),
                     cause: row[7].text(),
                     amount: row[8].signed(),

@@ -45,7 +45,7 @@ impl Booking {
         let Some(leap) = self.leap(header) else { return Ok(Some(self.decided.time)) };
         let open = |first| Reader::open(folder, chain.clone(), first);
         let read = |height| -> Result<Header, Failure> {
-            Ok(*open(Some(height))?.next()?.expect("it is not past the last").header())
+            Ok(*open(Some(height))?.next_seen()?.expect("it is not past the last").header())
         };
         let (clock, last) = (Time::now().0, read(open(None)?.last())?);
         let search = self.setbacks.search(*header, last, async |height| read(height));

@@ -9,9 +9,9 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use tidewater_books::{Moment, Time};
-use tidewater_client::{Client, Cursor, Error};
+use tidewater_client::{Client, Cursor, Error, Views};
 use tidewater_types::api::Identity;
-use tidewater_types::{CertifiedHeader, Chain, Epoch, Height, HeightRecord, Timestamp};
+use tidewater_types::{CertifiedHeader, Chain, Epoch, Height, Seen, Timestamp, VenueId};
 use tokio::signal::unix::{Signal, SignalKind, signal};
 use tokio::sync::Mutex;
 
@@ -30,12 +30,12 @@ const LOOK_EVERY: Duration = Duration::from_millis(200);
 const HANDED_OVER: &str = "handed_over";
 
 /// A height with its booking time.
-type Booked = (HeightRecord, Timestamp);
+type Booked = (Seen, Timestamp);
 
 /// Where heights go.
 pub trait Sink {
     /// Takes the next height.
-    fn take(&mut self, record: &HeightRecord, booked: Timestamp) -> Result<(), Failure>;
+    fn take(&mut self, record: &Seen, booked: Timestamp) -> Result<(), Failure>;
 
     /// The header of the last height that it had from earlier runs, for validators to be shown.
     fn witness(&self) -> Option<Arc<CertifiedHeader>>;
@@ -49,6 +49,8 @@ pub struct Feed {
     pub chain: Arc<Chain>,
     /// Who is reading.
     pub identity: Option<Identity>,
+    /// Whose views to take in place of private heights.
+    pub venue: Option<VenueId>,
     pub first: Height,
     /// Without this, it goes on until SIGTERM or SIGINT.
     pub until: Option<When>,
@@ -122,9 +124,9 @@ impl Feed {
     ) -> Result<Option<Height>, Failure> {
         let Some(folder) = &self.history else { return Ok(Some(self.first)) };
         let mut reader = Reader::open(folder, self.chain.clone(), Some(self.first))?;
-        while let Some(record) = reader.next()? {
+        while let Some(record) = reader.next_seen()? {
             check_epoch(&self.chain, epoch)?;
-            *last = Some(record.certified.clone());
+            *last = Some(record.certified().clone());
             let booked = match &mut self.booking {
                 Some(booking) => booking.by_history(record.header(), folder, &self.chain)?,
                 None => Some(record.header().timestamp),
@@ -148,7 +150,7 @@ impl Feed {
             Some(When::Now) => Some(When::At(Moment::Height(wait_for_present(client).await?))),
             until => until,
         };
-        let mut log = client.log(Cursor { epoch, next: first }.into());
+        let mut log = Views::new(client.clone(), self.venue, Cursor { epoch, next: first }.into());
         loop {
             let record = log.next().await;
             let record = check_epoch(&self.chain, epoch).and(record.map_err(Failure::from))?;

@@ -2,6 +2,8 @@
 
 #[path = "venue/council.rs"]
 mod council;
+#[path = "venue/privacy.rs"]
+mod privacy;
 #[path = "venue/read_back.rs"]
 mod read_back;
 #[path = "venue/status.rs"]

@@ -25,7 +25,7 @@ use crate::routing::{Order, Ranking};
 use crate::uploader::Uploader;
 use crate::window::Window;
 use crate::witness::{Witnesses, place};
-use crate::{Distance, Error, Fault, Log, LogStart, Observation, Options, Remote, survey};
+use crate::{Distance, Error, Fault, Log, LogStart, Observation, Options, Remote, Views, survey};
 
 /// A read that has had no answer for this long is put to as many validators again.
 const READ_PATIENCE: Duration = Duration::from_millis(500);
@@ -189,9 +189,14 @@ impl Client {
         self.ask(Height(0), |remote| async move { remote.header(height).await }).await
     }
 
-    /// The committed log from `start` on, for ever.
+    /// The committed log from `start` on, for ever. On a private chain it needs an auditor.
     pub fn log(&self, start: LogStart) -> Log {
         Log::new(self.clone(), start)
+    }
+
+    /// The same with a venue's views in place of private heights.
+    pub fn views(&self, venue: VenueId, start: LogStart) -> Views {
+        Views::new(self.clone(), Some(venue), start)
     }
 
     /// The latest of `f + 1` validators' reads, so no older than what some honest validator has.
@@ -363,6 +368,16 @@ impl Client {
 
     pub(crate) fn identity(&self) -> Option<&Identity> {
         self.0.identity.get()
+    }
+
+    /// The venue in whose name it reads, unless it is an auditor or a stranger.
+    pub fn venue(&self) -> Option<VenueId> {
+        self.identity()?.signer().venue()
+    }
+
+    /// That venue, if the chain is known to be private, and so shows it only its own part.
+    pub fn confined_to(&self) -> Option<VenueId> {
+        self.venue().filter(|_| self.chain().is_private())
     }
 
     /// Has a client that is a stranger prove this identity from now on.

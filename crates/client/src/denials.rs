@@ -23,7 +23,7 @@ impl Denials {
         let Fault::Refused(refusal) = fault else { return };
         match refusal.code {
             Code::NotHeld if !refusal.behind => _ = self.lacking.insert(id),
-            Code::CredentialRequired | Code::BadCredential => {
+            Code::CredentialRequired | Code::BadCredential | Code::NotPermitted => {
                 self.forbidding.insert(id);
                 self.reason = Some(refusal.clone());
             }

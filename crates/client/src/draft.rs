@@ -10,8 +10,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use tidewater_types::api::{AccountRead, NonceRead};
 use tidewater_types::{
-    Account, AccountId, Batch, BatchError, Chain, Claim, DecodeError, HandOver, Instruction, Nonce,
-    ProofError, Reader, Signature, Time, VenueId, Wire, wire,
+    Account, AccountId, Answered, Asked, Batch, BatchError, Chain, Claim, DecodeError, HandOver,
+    Instruction, Nonce, ProofError, Reader, Seen, Signature, Time, VenueId, Wire, wire,
 };
 
 /// How a draft's file begins. The digit is the format's version.
@@ -156,9 +156,11 @@ pub struct Draft {
     /// What is to be signed.
     pub batch: Batch,
     /// Its venue's nonces at a certified height. That proves a time which the chain has reached.
+    /// On a private chain they are [withheld](NonceRead::withheld).
     pub nonces: Option<NonceRead>,
     /// An [`AccountRead`] of each account that it names. They stay encoded until they are verified,
-    /// one at a time, since each may decode to several times its size.
+    /// one at a time, since each may decode to several times its size. On a private chain it has only
+    /// the labels of the drafter's own accounts, each an [`Answered`].
     pub accounts: Vec<(AccountId, Bytes)>,
     /// The chain's hand-overs, without which no proof of a later epoch could be verified offline.
     pub hand_overs: Vec<Arc<HandOver>>,
@@ -187,14 +189,18 @@ impl Draft {
     /// its draft look longer.
     pub fn life(&self, chain: &Chain) -> Result<Option<Duration>, DraftError> {
         let (terms, Some(read)) = (self.batch.terms(), &self.nonces) else { return Ok(None) };
+        let verified = match chain.is_private() {
+            true => read.certified.verify(chain),
+            false => read.verify(chain, terms.venue).map(drop),
+        };
         let (proved, deadline) = (read.certified.header.time(), terms.expires_after());
-        match read.verify(chain, terms.venue) {
+        match verified {
             // The header may be false, but the chain has certainly reached the newest epoch.
             Err(ProofError::Unanchored(_)) => {
                 Self::life_from(chain.latest().first_time(), deadline)
             }
             Err(why) => Err(DraftError::FalseTime(why)),
-            Ok(_) => Self::life_from(proved, deadline),
+            Ok(()) => Self::life_from(proved, deadline),
         }
     }
 
@@ -259,8 +265,7 @@ impl Draft {
                     ProofError::Irrelevant("is of an account that is not named, or is repeated");
                 return Err(DraftError::FalseAccount(id, why));
             }
-            let read = AccountRead::decode(read).map_err(|_| ProofError::Mismatch("encoding"));
-            let account = match read.and_then(|read| read.verify(chain, id)) {
+            let account = match verify_account(read, chain, id) {
                 // On the lost side of a fork, the same number may have been another's account.
                 Err(ProofError::Unanchored(_)) => None,
                 account => account.map_err(|why| DraftError::FalseAccount(id, why))?,
@@ -282,6 +287,20 @@ impl Draft {
             }
         }
         Ok(())
+    }
+}
+
+fn verify_account(
+    read: &Bytes,
+    chain: &Chain,
+    id: AccountId,
+) -> Result<Option<Account>, ProofError> {
+    match Seen::<AccountRead, Answered>::decode(read).or(Err(ProofError::Mismatch("encoding")))? {
+        Seen::Whole(read) => read.verify(chain, id),
+        Seen::Part(label) => {
+            label.certified.verify(chain)?;
+            Ok(label.verify_path(label.question.venue, id, Asked::Label)?.account())
+        }
     }
 }
 

@@ -1,20 +1,44 @@
 //! Which venue keeps which account, and in which asset, learnt as a statement needs it.
 //!
 //! Neither ever changes, and the proof of one account holds the profiles of its whole page. So one
-//! read, at any later height, answers for 1,024 accounts for ever, at four bytes each.
+//! read, at any later height, answers for 1,024 accounts for ever, at six bytes each.
+//!
+//! Views need none of this. But a chain that has become private has open heights too, and there a
+//! venue must ask which accounts of each page are its own.
 
 use std::collections::{BTreeMap, HashMap};
 
 use futures_util::{StreamExt, stream};
+use tidewater_types::api::AccountRead;
 use tidewater_types::state::layout::PAGE_ACCOUNTS;
-use tidewater_types::{AccountId, AssetId, Epoch, VenueId};
+use tidewater_types::{AccountId, Answered, AssetId, Epoch, Seen, VenueId};
 
 use crate::{Client, Error};
 
 const READS_AT_ONCE: usize = 16;
 
-/// An account's keeper and its asset.
-pub(crate) type Kept = (VenueId, AssetId);
+/// An account's keeper and its asset, unless a private chain hides those.
+pub(crate) type Kept = Option<(VenueId, AssetId)>;
+
+/// What a verified read tells of each account in its page.
+pub(crate) fn page_of(read: &Seen<AccountRead, Answered>) -> Vec<Kept> {
+    let mut page = Vec::new();
+    match read {
+        Seen::Whole(read) => {
+            for run in read.proof.leaves.iter().flat_map(|leaves| &leaves.profiles) {
+                let kept = Some((run.profile.venue, run.profile.asset));
+                page.resize(page.len() + usize::from(run.count), kept);
+            }
+        }
+        Seen::Part(answered) => {
+            page.resize(PAGE_ACCOUNTS, None);
+            for (id, account) in answered.answer.page() {
+                page[id.index() % PAGE_ACCOUNTS] = Some((account.venue, account.asset));
+            }
+        }
+    }
+    page
+}
 
 pub(crate) struct Keepers {
     /// Where each of the genesis's ranges of accounts ends, and who keeps it.
@@ -29,7 +53,7 @@ impl Keepers {
     pub fn new(client: &Client) -> Self {
         let ranges = client.chain().genesis().accounts.iter().scan(0, |end, range| {
             *end += range.count;
-            Some((*end, (range.venue, range.asset)))
+            Some((*end, Some((range.venue, range.asset))))
         });
         Self { ranges: ranges.collect(), pages: HashMap::new(), epoch: Epoch(0) }
     }

@@ -75,7 +75,7 @@ pub use draft::{Consent, Draft, DraftError};
 pub use error::{Error, Fault};
 pub use id::parse_id;
 pub use journal::{JournalError, Stage};
-pub use log::{Cursor, Log, LogStart};
+pub use log::{Cursor, Log, LogStart, Views};
 pub use observer::{Observation, Observer};
 pub use options::Options;
 pub use outage::Outages;
@@ -85,8 +85,6 @@ pub use relay::Relay;
 pub use remote::{Heights, Proved, Remote, Replies};
 pub use routing::Escape;
 pub use sender::{Sender, Settlement};
-pub use statement::{
-    Cause, Failed, Movement, Page, Statement, for_each_movement, for_each_movement_by_trade,
-    movements,
-};
+pub use statement::{Failed, Movement, Page, Statement, movements};
+pub use tidewater_types::{Cause, for_each_movement, for_each_movement_by_trade};
 pub use venue::{Netting, Paid, Venue};

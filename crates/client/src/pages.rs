@@ -5,7 +5,14 @@ use std::collections::{BTreeMap, BTreeSet};
 use tidewater_types::state::PagesProof;
 use tidewater_types::{Account, AccountId};
 
-use crate::{Error, Proved, Reads, Remote};
+use crate::{Client, Error, Proved, Reads, Remote};
+
+impl Client {
+    /// The most pages that one read can prove: 64, or 1 for a venue of a private chain.
+    pub fn pages_at_once(&self) -> usize {
+        if self.confined_to().is_some() { 1 } else { PagesProof::MAX_PAGES }
+    }
+}
 
 impl Reads<'_> {
     /// Those of `ids` that had been opened, all at one height. They must lie in at most 64 pages
@@ -19,9 +26,10 @@ impl Reads<'_> {
         Ok(read)
     }
 
-    /// Every account of up to 64 pages, all at one height.
+    /// Every account of up to 64 pages, all at one height. A venue of a private chain gets only its
+    /// own, [a page at a time](Client::pages_at_once).
     pub async fn pages(self, pages: &[u32]) -> Result<Proved<BTreeMap<AccountId, Account>>, Error> {
-        if !(1..=PagesProof::MAX_PAGES).contains(&pages.len()) {
+        if !(1..=self.client.pages_at_once()).contains(&pages.len()) {
             return Err(Error::BadPages(pages.len()));
         }
         let read = |remote: Remote| async move { remote.pages(pages).await };

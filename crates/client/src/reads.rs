@@ -4,15 +4,16 @@ use std::mem::take;
 use std::sync::Mutex;
 use std::time::Duration;
 
-use tidewater_types::api::{AccountRead, Lookup, NonceRead};
+use bytes::Bytes;
+use tidewater_types::api::{Lookup, NonceRead};
 use tidewater_types::{
-    Account, AccountId, Batch, Height, HeightRecord, Nonce, Receipt, UsedNonces, VenueId,
+    Account, AccountId, Asked, Batch, Height, Nonce, Receipt, Seen, UsedNonces, VenueId, Wire,
 };
 use tokio::time::timeout;
 
 use crate::keepers::Kept;
 use crate::remote::MAX_DOUBLINGS;
-use crate::{Client, Cursor, Error, Fault, Proved, Remote};
+use crate::{Client, Cursor, Error, Fault, LogStart, Proved, Remote, Views};
 
 /// Time to ask every validator for a height, and to learn that it is pruned. A longer
 /// [`read_timeout`](crate::Options::read_timeout) must not put off fetching a large one alone.
@@ -27,6 +28,9 @@ pub struct Reads<'a> {
 
 impl Client {
     /// An account as it is now, or `None` if it has not been opened.
+    ///
+    /// On a private chain a venue also gets `None` unless it keeps the account or has a right over
+    /// it. Each read then takes a commit, so a stalled chain gives none.
     ///
     /// This waits for [`Client::latest_header`]. To read many accounts, use [`Client::now`].
     pub async fn account(&self, id: AccountId) -> Result<Proved<Option<Account>>, Error> {
@@ -50,8 +54,8 @@ impl Client {
     /// The batch that a receipt is for, from the verified log. Together they show anyone what was paid.
     pub async fn batch_of(&self, receipt: &Receipt) -> Result<Batch, Error> {
         let record = self.record(receipt.certified.header.height).await?;
-        let batch = record.batches.into_iter().find(|it| it.digest() == receipt.result.batch);
-        batch.ok_or(Error::NotHeld)
+        let batch = record.batches().iter().find(|it| it.digest() == receipt.result.batch);
+        batch.cloned().ok_or(Error::NotHeld)
     }
 
     /// Reads that reflect everything that was final when this was called.
@@ -74,16 +78,19 @@ impl Client {
     ///
     /// Asking many at once gets past liars soonest. But on a narrow link their copies of a large
     /// height slow each other so that none arrives, and then only one at a time will do.
-    pub(crate) async fn record(&self, height: Height) -> Result<HeightRecord, Error> {
+    pub(crate) async fn record(&self, height: Height) -> Result<Seen, Error> {
+        let (venue, start) = (self.confined_to(), LogStart::Height(height));
         let senders = &Mutex::new(Vec::new());
         let fetch = |remote: Remote, doublings| async move {
-            let mut heights = remote.span(height, 1, Duration::from_secs(1)).await?;
+            let mut heights = remote.heights(venue, start, Some(1), Duration::from_secs(1)).await?;
             senders.lock().expect("no panic under the lock").push(remote);
             heights.next_patiently(doublings).await?.ok_or(Fault::TimedOut)
         };
         match timeout(FETCH_TOGETHER_FOR, self.ask(Height(0), |remote| fetch(remote, 0))).await {
             Err(_) | Ok(Err(Error::Unanswered { .. })) => {
-                self.log(Cursor::at(self.chain(), height).into()).next().await
+                Views::new(self.clone(), venue, Cursor::at(self.chain(), height).into())
+                    .next()
+                    .await
             }
             // One that had begun to send it may be an archive. Only one is tried, since liars can stall.
             Ok(Err(Error::NotHeld)) => {
@@ -100,9 +107,17 @@ impl Client {
         self.at_least(Height(0)).nonce_read(venue).await
     }
 
-    /// A verified read of an account, to be shown to someone else.
-    pub(crate) async fn account_read(&self, id: AccountId) -> Result<AccountRead, Error> {
-        self.ask(Height(0), |remote| async move { Ok(remote.read_account(id).await?.0) }).await
+    /// The encoded proof of an account's asset and keeper, to be shown to another venue. A private
+    /// chain gives one only to that keeper, and it shows no more.
+    pub(crate) async fn label(&self, id: AccountId) -> Result<Option<Bytes>, Error> {
+        let read = self
+            .ask(Height(0), |remote| async move { remote.read_account(id, Asked::Label).await });
+        let (read, account) = read.await?;
+        let may_show = match &read {
+            Seen::Whole(_) => !self.chain().is_private(),
+            Seen::Part(_) => account.is_some(),
+        };
+        Ok(may_show.then(|| read.encode()))
     }
 }
 

@@ -66,6 +66,9 @@ impl Sender {
             return Err(Error::WrongKey(id));
         }
         client.adopt(Identity::venue(client.chain(), key.clone()).ok_or(Error::WrongKey(id))?);
+        if client.confined_to().is_some_and(|reader| reader != id) {
+            return Err(Error::BadCycle("on a private chain each venue needs a client of its own"));
+        }
         let (cosigners, next_nonce) = (Mutex::default(), Mutex::new(next_nonce));
         let Options { valid_for, trust_chain_time: trusts_chain_time, .. } = *client.options();
         let shared = Arc::new(Shared { client, id, key, cosigners, next_nonce });

@@ -1,19 +1,19 @@
 //! A venue's statement: every movement on the accounts that it keeps, whoever signed for it.
 //!
-//! It is worked out here from the whole verified log. A validator that filtered the log for us
-//! could leave a credit out, and nothing would show.
+//! On an open chain it is worked out here from the whole verified log. On a private one it comes
+//! from the venue's views, each of which proves that nothing is left out.
 
 use std::collections::HashMap;
 use std::sync::Arc;
 
 use serde::Serialize;
 use tidewater_types::{
-    AccountId, AssetId, CertifiedHeader, Draw, HeightRecord, Nonce, Outcome, Position, Posting,
-    Reference, Trade, Transaction, VenueId, amount,
+    AccountId, AssetId, Cause, CertifiedHeader, HeightRecord, Line, Nonce, Outcome, Position,
+    Reference, Seen, Trade, Transaction, VenueId, View, amount, for_each_movement_by_trade,
 };
 
 use crate::keepers::Keepers;
-use crate::{Client, Cursor, Error, Log, LogStart};
+use crate::{Client, Cursor, Error, LogStart, Views};
 
 /// One change to one balance.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
@@ -22,8 +22,9 @@ pub struct Movement {
     pub position: Position,
     /// The venue that signed the transaction.
     pub signer: VenueId,
-    /// The signer's nonce.
-    pub nonce: Nonce,
+    /// The signer's nonce. A private chain shows it only to those who signed.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub nonce: Option<Nonce>,
     /// Whose balance.
     pub account: AccountId,
     /// What the account holds.
@@ -36,38 +37,6 @@ pub struct Movement {
     /// What the signer called the trade, if it is of a `net` and has a name, or else the transaction.
     #[serde(rename = "ref", skip_serializing_if = "Option::is_none")]
     pub reference: Option<Reference>,
-}
-
-/// What moved a balance.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
-#[serde(rename_all = "snake_case")]
-pub enum Cause {
-    /// A posting of a `settle`, or of a trade in a `net`.
-    Posting,
-    /// A funder covered a shortfall.
-    Draw,
-    /// A `sweep`.
-    Sweep,
-    /// The council listed an asset, and this is its supply.
-    Listing,
-    /// An `issue`.
-    Issue,
-    /// A `redeem`.
-    Redeem,
-}
-
-impl Cause {
-    /// Its name, as in JSON.
-    pub fn name(self) -> &'static str {
-        match self {
-            Self::Posting => "posting",
-            Self::Draw => "draw",
-            Self::Sweep => "sweep",
-            Self::Listing => "listing",
-            Self::Issue => "issue",
-            Self::Redeem => "redeem",
-        }
-    }
 }
 
 /// A transaction, or a trade of a `net`, that committed and failed.
@@ -112,9 +81,9 @@ impl Page {
 pub struct Statement {
     client: Client,
     venue: VenueId,
-    log: Log,
+    log: Views,
     /// A height that has been taken from the log and not yet returned.
-    current: Option<HeightRecord>,
+    current: Option<Seen>,
     keepers: Keepers,
 }
 
@@ -124,7 +93,7 @@ impl Client {
         Statement {
             client: self.clone(),
             venue,
-            log: self.log(start.into()),
+            log: self.views(venue, start.into()),
             current: None,
             keepers: Keepers::new(self),
         }
@@ -134,7 +103,7 @@ impl Client {
 impl Statement {
     /// Goes on from `start`, and keeps what it has learnt of who keeps which account.
     pub fn seek(&mut self, start: impl Into<LogStart>) {
-        (self.log, self.current) = (self.client.log(start.into()), None);
+        (self.log, self.current) = (self.client.views(self.venue, start.into()), None);
     }
 
     /// The next height's page. Nothing is lost if it fails, or if the future is dropped.
@@ -143,14 +112,20 @@ impl Statement {
             Some(record) => record,
             None => self.current.insert(self.log.next().await?),
         };
-        let (certified, mut movements) = (record.certified.clone(), movements(record));
-        let failures = failures(record, self.venue);
-        self.keepers.learn(&self.client, movements.iter().map(|moved| moved.account)).await?;
-        movements.retain_mut(|moved| {
-            let keeper;
-            (keeper, moved.asset) = self.keepers.get(moved.account).expect("it was learnt");
-            keeper == self.venue
-        });
+        let (certified, failures) = (record.certified().clone(), failures(record, self.venue));
+        let movements = match record {
+            Seen::Part(view) => movements_in(view),
+            Seen::Whole(record) => {
+                let mut movements = movements(record);
+                self.keepers.learn(&self.client, movements.iter().map(|it| it.account)).await?;
+                movements.retain_mut(|moved| {
+                    let kept = self.keepers.get(moved.account).expect("it was learnt");
+                    let ours = kept.filter(|&(keeper, _)| keeper == self.venue);
+                    ours.inspect(|kept| moved.asset = kept.1).is_some()
+                });
+                movements
+            }
+        };
         self.current = None;
         let cursor = self.log.cursor().expect("the log has returned a height");
         Ok(Page { certified, movements, failures, cursor })
@@ -177,7 +152,7 @@ pub fn movements(record: &HeightRecord) -> Vec<Movement> {
                     all.push(Movement {
                         position,
                         signer,
-                        nonce,
+                        nonce: Some(nonce),
                         account,
                         asset,
                         delta,
@@ -191,11 +166,25 @@ pub fn movements(record: &HeightRecord) -> Vec<Movement> {
     all
 }
 
-fn failures(record: &HeightRecord, venue: VenueId) -> Vec<Failed> {
-    let signed = record.batches.iter().filter(|batch| batch.signers().contains(venue));
+fn movements_in(view: &View) -> Vec<Movement> {
+    let nonce_at = |position: Position| {
+        let begun = view.results.partition_point(|result| result.first_position <= position);
+        let result = &view.results[begun.checked_sub(1)?];
+        let index = position.since(result.first_position);
+        (index < result.outcomes.len() as u64).then(|| result.first_nonce + index)
+    };
+    let movement = |Line { position, signer, account, asset, delta, cause, reference, .. }| {
+        let (nonce, delta) = (nonce_at(position), delta.into());
+        Movement { position, signer, nonce, account, asset, delta, cause, reference }
+    };
+    view.lines().map(movement).collect()
+}
+
+fn failures(record: &Seen, venue: VenueId) -> Vec<Failed> {
+    let signed = record.batches().iter().filter(|batch| batch.signers().contains(venue));
     let signed: HashMap<_, _> = signed.map(|batch| (batch.digest(), batch)).collect();
     let mut all = Vec::new();
-    for result in &record.results {
+    for result in record.results() {
         let transactions = signed.get(&result.batch).into_iter().flat_map(|one| one.instructions());
         for (index, (one, outcome)) in (0..).zip(transactions.zip(result.outcomes.iter())) {
             let (position, nonce) = (result.first_position + index, result.first_nonce + index);
@@ -221,77 +210,4 @@ fn failures(record: &HeightRecord, venue: VenueId) -> Vec<Failed> {
 fn references_of_trades(transaction: &Transaction) -> Vec<Option<Reference>> {
     let Transaction::Net(net) = transaction else { return Vec::new() };
     net.trades().map(Trade::to_reference).collect()
-}
-
-/// Calls `moved` with each change that a transaction made to a balance, in order.
-pub fn for_each_movement(
-    transaction: &Transaction,
-    outcome: &Outcome,
-    mut moved: impl FnMut(AccountId, i128, Cause),
-) {
-    for_each_movement_by_trade(transaction, outcome, |_, account, delta, cause| {
-        moved(account, delta, cause);
-    });
-}
-
-/// The same, and it first gives the index of the trade that made the change, if one did. A `net`
-/// has those of each settled trade, and then the draws that covered its positions.
-pub fn for_each_movement_by_trade(
-    transaction: &Transaction,
-    outcome: &Outcome,
-    mut moved: impl FnMut(Option<usize>, AccountId, i128, Cause),
-) {
-    match (transaction, outcome) {
-        (Transaction::Settle(postings), _) => visit_settle(None, postings, outcome, &mut moved),
-        (Transaction::Net(net), Outcome::Netted(netted)) => {
-            for (index, (trade, outcome)) in net.trades().zip(netted.trades.iter()).enumerate() {
-                visit_settle(Some(index), trade.postings, &outcome, &mut moved);
-            }
-            visit_draws(None, &netted.draws, &mut moved);
-        }
-        (&Transaction::Sweep { from, to, .. }, &Outcome::Swept(amount @ 1..)) => {
-            moved(None, from, -i128::from(amount), Cause::Sweep);
-            moved(None, to, amount.into(), Cause::Sweep);
-        }
-        (&Transaction::Issue { account, amount }, Outcome::Ok) => {
-            moved(None, account, amount.into(), Cause::Issue);
-        }
-        (&Transaction::Redeem { account, amount }, Outcome::Ok) => {
-            moved(None, account, -i128::from(amount), Cause::Redeem);
-        }
-        (Transaction::Decree(decree), _) => {
-            for (_, account, new) in decree.listings(outcome) {
-                if new.supply > 0 {
-                    moved(None, account, new.supply.into(), Cause::Listing);
-                }
-            }
-        }
-        _ => {}
-    }
-}
-
-fn visit_settle(
-    trade: Option<usize>,
-    postings: &[Posting],
-    outcome: &Outcome,
-    moved: &mut impl FnMut(Option<usize>, AccountId, i128, Cause),
-) {
-    let draws = match outcome {
-        Outcome::Ok => &[][..],
-        Outcome::Drew(draws) => draws,
-        _ => return,
-    };
-    postings.iter().for_each(|one| moved(trade, one.account, one.delta.into(), Cause::Posting));
-    visit_draws(trade, draws, moved);
-}
-
-fn visit_draws(
-    trade: Option<usize>,
-    draws: &[Draw],
-    moved: &mut impl FnMut(Option<usize>, AccountId, i128, Cause),
-) {
-    for draw in draws {
-        moved(trade, draw.funder, -i128::from(draw.amount), Cause::Draw);
-        moved(trade, draw.account, draw.amount.into(), Cause::Draw);
-    }
 }

@@ -15,6 +15,7 @@ fn options(name: Name, dir: &Path) -> Options {
     let (dir, network) = (dir.into(), "world".into());
     Options {
         preview: None,
+        private: false,
         name,
         dir,
         validators: 150,

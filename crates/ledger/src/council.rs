@@ -111,6 +111,8 @@ impl State {
     pub(crate) fn set_council(&mut self, council: CouncilState) {
         assert_eq!(council.charter.venues.len(), self.venues.all().len());
         self.profiles.is_protocol_9 = false;
+        self.seed = council.charter.is_private().then(|| self.seed.unwrap_or_default());
+        self.update_keepers();
         self.profiles.standing.follow(&council);
         self.council = Some(Hashed { digest: None, state: Arc::new(council) });
         self.summary = None;

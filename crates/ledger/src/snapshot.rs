@@ -9,7 +9,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use tidewater_types::state::layout::{ARITY, PAGE_ACCOUNTS};
 use tidewater_types::state::{CouncilState, VenueState};
-use tidewater_types::{DecodeError, Digest, Reader, Wire};
+use tidewater_types::{DecodeError, Digest, Reader, Seed, Wire};
 
 use crate::{SHARD_ACCOUNTS, State};
 
@@ -27,10 +27,12 @@ pub(crate) struct Manifest {
     pub accounts: u32,
     /// For each piece of accounts, its node in the balance tree and its node in the profile tree.
     pub nodes: Vec<(Digest, Digest)>,
-    /// The leaves of the venue tree.
+    /// The leaves of the venue tree, before they are blinded.
     pub venues: Vec<Digest>,
     /// The whole of it, since it says how many venues and accounts there may be.
     pub council: Option<Arc<CouncilState>>,
+    /// Present exactly if the council's charter is private.
+    pub seed: Option<Seed>,
 }
 
 /// The council's state is whatever follows the rest, so a manifest without one spends no byte on it.
@@ -40,12 +42,16 @@ impl Wire for Manifest {
         self.nodes.put(out);
         self.venues.put(out);
         self.council.iter().for_each(|council| council.put(out));
+        self.seed.iter().for_each(|seed| seed.put(out));
     }
 
     fn take(reader: &mut Reader<'_>) -> Result<Self, DecodeError> {
         let (accounts, (nodes, venues)) = reader.take()?;
-        let council = (!reader.is_empty()).then(|| reader.take()).transpose()?;
-        Ok(Self { accounts, nodes, venues, council })
+        let council: Option<Arc<CouncilState>> =
+            (!reader.is_empty()).then(|| reader.take()).transpose()?;
+        let is_private = council.as_ref().is_some_and(|council| council.charter.is_private());
+        let seed = is_private.then(|| reader.take()).transpose()?;
+        Ok(Self { accounts, nodes, venues, council, seed })
     }
 }
 
@@ -72,8 +78,7 @@ impl State {
         let nodes = (0..(accounts as usize).div_ceil(PIECE_ACCOUNTS))
             .map(|at| (balances.node(PIECE_SHARD_LEVEL, at), profiles.node(PIECE_PAGE_LEVEL, at)))
             .collect();
-        let venues =
-            (0..self.venues.all().len()).map(|at| self.venues.tree().node(0, at)).collect();
+        let venues = self.venues.digests().to_vec();
         self.balances.set_frozen(true);
         self.profiles.set_frozen(true);
         self.snapshot = Some(Snapshot {
@@ -83,7 +88,8 @@ impl State {
             balances: Vec::new(),
             opening_balances: Vec::new(),
         });
-        Manifest { accounts, nodes, venues, council: self.council().cloned() }.encode()
+        Manifest { accounts, nodes, venues, council: self.council().cloned(), seed: self.seed }
+            .encode()
     }
 
     /// Gives up any snapshot, which would otherwise go on remembering what every change overwrites.

@@ -5,9 +5,9 @@ use std::sync::mpsc::Sender;
 use std::time::Duration;
 
 use bytes::Bytes;
-use tidewater_api::{Backend, Reply};
+use tidewater_api::{Backend, LedgerNews, Reply};
 use tidewater_store::StoreReader;
-use tidewater_types::{Batch, IncompatiblePeer, VenueId, Verified};
+use tidewater_types::{Batch, IncompatiblePeer, Question, VenueId, Verified};
 use tidewater_validator::{Execution, QueueFull, Refusal, Status, Witness};
 
 use crate::metrics::Metrics;
@@ -17,6 +17,7 @@ use crate::threads::{Inbox, Input, Task};
 pub(crate) struct Threads {
     pub ordering: Inbox,
     pub execution: Sender<Task>,
+    pub ledger: LedgerNews,
     pub metrics: Arc<Metrics>,
 }
 
@@ -32,6 +33,14 @@ impl Backend for Threads {
 
     fn carry(&self, venue: VenueId, piece: Bytes, reply: Reply<Result<(), Refusal>>) {
         self.ordering.send(Input::Carry { venue, piece, reply });
+    }
+
+    fn ask(&self, question: Question, reply: Reply<bool>) {
+        self.ordering.send(Input::Ask(question, reply));
+    }
+
+    fn ledger(&self) -> &LedgerNews {
+        &self.ledger
     }
 
     fn witness(&self, witness: Witness, reply: Reply<()>) {

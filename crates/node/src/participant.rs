@@ -4,7 +4,7 @@ use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use bytes::Bytes;
-use tidewater_types::{Batch, Height, ValidatorId, VenueId, Verified};
+use tidewater_types::{Batch, Height, Question, ValidatorId, VenueId, Verified};
 use tidewater_validator::{
     Effect, Now, QueueFull, Refusal, Report, Status, Synced, Validator, Witness,
 };
@@ -27,6 +27,8 @@ pub trait Participant {
     fn submit(&mut self, batch: Verified<Batch>, hold: Duration) -> Result<(), QueueFull>;
     /// See [`Validator::carry`].
     fn carry(&mut self, venue: VenueId, piece: &Bytes) -> Result<(), Refusal>;
+    /// See [`Validator::ask`].
+    fn ask(&mut self, question: Question) -> bool;
     /// See [`Validator::mend`].
     fn mend(&mut self, heights: RangeInclusive<Height>);
     /// See [`Validator::step`].
@@ -68,6 +70,10 @@ impl Participant for Validator {
 
     fn carry(&mut self, venue: VenueId, piece: &Bytes) -> Result<(), Refusal> {
         self.carry(venue, piece)
+    }
+
+    fn ask(&mut self, question: Question) -> bool {
+        self.ask(question)
     }
 
     fn mend(&mut self, heights: RangeInclusive<Height>) {

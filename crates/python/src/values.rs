@@ -313,6 +313,7 @@ impl ToPython for Movement {
             Ok(narrow) => narrow.into_bound_py_any(py)?,
             Err(_) => delta.into_bound_py_any(py)?,
         };
-        (account.0, delta, cause, position.0, signer.0, nonce.0, reference).into_bound_py_any(py)
+        (account.0, delta, cause, position.0, signer.0, nonce.map(|it| it.0), reference)
+            .into_bound_py_any(py)
     }
 }

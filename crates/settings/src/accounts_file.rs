@@ -23,9 +23,9 @@ use tidewater_types::{AccountId, AccountsFile, AssetId, Chain, Digest, Nonce, Ti
 
 use super::{FileError, FileKind};
 
-const ACCOUNTS: FileKind = FileKind::new("accounts file", "bad_accounts_file");
+pub(crate) const ACCOUNTS: FileKind = FileKind::new("accounts file", "bad_accounts_file");
 /// A file has these columns in this order, and may leave out any from `funder` on.
-const COLUMNS: [&str; 11] = [
+pub(crate) const COLUMNS: [&str; 11] = [
     "account",
     "asset",
     "venue",
@@ -76,16 +76,22 @@ pub fn save_accounts(path: &Path, state: &State) -> Result<(), FileError> {
             write_account(state, id, out)?;
             writeln!(out, ",,")?;
         }
-        for (venue, VenueState { used, open, .. }) in state.venues().iter().enumerate() {
-            for run in used.runs() {
-                writeln!(out, ",,{venue},,,,,,,{}-{},", run.start(), run.end())?;
-            }
-            for (number, digest) in open {
-                writeln!(out, ",,{venue},,,,,,,,{number} {digest}")?;
-            }
-        }
-        Ok(())
+        state.venues().iter().enumerate().try_for_each(|(at, venue)| write_nonces(at, venue, out))
     })
+}
+
+pub(crate) fn write_nonces(
+    venue: usize,
+    state: &VenueState,
+    out: &mut impl Write,
+) -> io::Result<()> {
+    for run in state.used.runs() {
+        writeln!(out, ",,{venue},,,,,,,{}-{},", run.start(), run.end())?;
+    }
+    for (number, digest) in &state.open {
+        writeln!(out, ",,{venue},,,,,,,,{number} {digest}")?;
+    }
+    Ok(())
 }
 
 /// The same for only the accounts that one venue keeps, and their meters.
@@ -102,10 +108,16 @@ fn save(
     columns: &[&str],
     write_lines: impl FnOnce(&mut BufWriter<File>) -> io::Result<()>,
 ) -> Result<(), FileError> {
+    save_with(path, |out| writeln!(out, "{}", columns.join(",")).and_then(|()| write_lines(out)))
+}
+
+pub(crate) fn save_with(
+    path: &Path,
+    write_lines: impl FnOnce(&mut BufWriter<File>) -> io::Result<()>,
+) -> Result<(), FileError> {
     let draft = path.with_added_extension("draft");
     let write = || -> io::Result<()> {
         let mut out = BufWriter::new(crate::create_private(&draft)?);
-        writeln!(out, "{}", columns.join(","))?;
         write_lines(&mut out)?;
         out.flush()?;
         crate::publish(&draft, path)
@@ -113,7 +125,7 @@ fn save(
     write().map_err(|error| ACCOUNTS.error(path, error))
 }
 
-fn write_account(state: &State, id: AccountId, out: &mut impl Write) -> io::Result<()> {
+pub(crate) fn write_account(state: &State, id: AccountId, out: &mut impl Write) -> io::Result<()> {
     let account = state.account(id).expect("numbers are dense");
     let funder = account.funder.map(|funder| funder.to_string()).unwrap_or_default();
     let mandates: Vec<_> = account.mandates.iter().map(VenueId::to_string).collect();
@@ -140,9 +152,12 @@ pub struct Accounts {
     /// Where each of [`COLUMNS`] is, if it is there.
     places: [Option<usize>; COLUMNS.len()],
     line: StringRecord,
+    /// One more than the number of the last account.
     count: u32,
+    /// Whether this is one venue's [opening](crate::Opening).
+    has_gaps: bool,
     /// What the lines about venues have said so far.
-    venues: BTreeMap<VenueId, VenueState>,
+    pub(crate) venues: BTreeMap<VenueId, VenueState>,
 }
 
 struct Hashed(File, blake3::Hasher);
@@ -158,9 +173,27 @@ impl Read for Hashed {
 impl Accounts {
     /// If the file is not the one that is `expected`, the last item is an error.
     pub fn open(path: &Path, expected: Option<AccountsFile>) -> Result<Self, FileError> {
+        Self::start(path, expected, false)
+    }
+
+    pub(crate) fn open_with_gaps(path: &Path) -> Result<Self, FileError> {
+        Self::start(path, None, true)
+    }
+
+    /// The number of the account that was given last.
+    pub(crate) fn last_account(&self) -> AccountId {
+        AccountId(self.count - 1)
+    }
+
+    fn start(
+        path: &Path,
+        expected: Option<AccountsFile>,
+        has_gaps: bool,
+    ) -> Result<Self, FileError> {
         let file = File::open(path).map_err(|error| ACCOUNTS.error(path, error))?;
         let mut reader = csv::ReaderBuilder::new()
             .buffer_capacity(1 << 20)
+            .comment(has_gaps.then_some(b'#'))
             .from_reader(Hashed(file, blake3::Hasher::new()));
         let heading = reader.headers().map_err(|error| ACCOUNTS.error(path, error))?;
         let places = COLUMNS.map(|column| heading.iter().position(|name| name == column));
@@ -173,7 +206,7 @@ impl Accounts {
             return Err(ACCOUNTS.error(path, problem).at_line(1));
         }
         let (line, venues) = Default::default();
-        Ok(Self { path: path.into(), expected, reader, places, line, count: 0, venues })
+        Ok(Self { path: path.into(), expected, reader, places, line, count: 0, has_gaps, venues })
     }
 
     fn found(&self) -> AccountsFile {
@@ -203,6 +236,9 @@ impl Accounts {
         let cells = self.cells();
         let [_, _, venue, .., used, open] = cells;
         if used.1.is_empty() && open.1.is_empty() {
+            if self.has_gaps {
+                self.count = self.count.max(cells[0].number()?);
+            }
             let account = self.parse()?;
             self.count = self.count.checked_add(1).ok_or("too many accounts")?;
             return Ok(Some(account));

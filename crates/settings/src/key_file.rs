@@ -138,7 +138,8 @@ impl KeyFile {
     pub fn identity(self, chain: &Chain) -> Option<Identity> {
         match self.delegation {
             Some(delegation) => Identity::reader(chain, self.key, delegation),
-            None => Identity::venue(chain, self.key),
+            None => Identity::venue(chain, self.key.clone())
+                .or_else(|| Identity::auditor(chain, self.key)),
         }
     }
 

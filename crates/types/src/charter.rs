@@ -17,8 +17,10 @@ use crate::{
 
 /// The parameter that says how many seconds validators wait before they act on a new charter.
 pub const NOTICE_S: &str = "notice_s";
+/// The parameter that is 1 if venues see only their own parts. An open chain leaves it out.
+pub const PRIVATE: &str = "private";
 
-/// A validator, a venue or a councillor.
+/// A validator, a venue, a councillor or an auditor.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Member {
@@ -90,18 +92,62 @@ pub struct Charter {
     pub threshold: u8,
     /// The councillors, numbered from 0.
     pub councillors: Vec<Member>,
+    /// Those who may read everything, even on a private chain.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub auditors: Vec<Member>,
 }
-wire_struct!(Charter {
-    epoch,
-    version,
-    parameters,
-    validators[MAX_VALIDATORS],
-    venues,
-    removed,
-    series[MAX_SERIES],
-    threshold,
-    councillors[MAX_COUNCILLORS],
-});
+
+/// Added to the count of councillors, it says that one or more auditors follow them.
+const HAS_AUDITORS: usize = 64;
+
+impl Wire for Charter {
+    const MIN_BYTES: usize = 9;
+
+    fn put(&self, out: &mut Vec<u8>) {
+        (self.epoch, self.version).put(out);
+        self.parameters.put(out);
+        self.validators.put(out);
+        self.venues.put(out);
+        self.removed.put(out);
+        self.series.put(out);
+        let flag = if self.auditors.is_empty() { 0 } else { HAS_AUDITORS };
+        (self.threshold, self.councillors.len() + flag).put(out);
+        self.councillors.iter().for_each(|councillor| councillor.put(out));
+        if !self.auditors.is_empty() {
+            self.auditors.put(out);
+        }
+    }
+
+    fn take(reader: &mut Reader<'_>) -> Result<Self, DecodeError> {
+        let mut charter = Self {
+            epoch: reader.take()?,
+            version: reader.take()?,
+            parameters: reader.take()?,
+            validators: reader.list(MAX_VALIDATORS, "number of validators")?,
+            venues: reader.take()?,
+            removed: reader.take()?,
+            series: reader.list(MAX_SERIES, "number of series")?,
+            threshold: reader.take()?,
+            councillors: Vec::new(),
+            auditors: Vec::new(),
+        };
+        let count: usize = reader.take()?;
+        if count & !HAS_AUDITORS > MAX_COUNCILLORS {
+            return Err(DecodeError::Invalid("number of councillors"));
+        }
+        for _ in 0..count & !HAS_AUDITORS {
+            charter.councillors.push(reader.take()?);
+        }
+        if count >= HAS_AUDITORS {
+            charter.auditors = reader.list(MAX_AUDITORS, "number of auditors")?;
+            charter.auditors.first().ok_or(DecodeError::Invalid("number of auditors"))?;
+        }
+        Ok(charter)
+    }
+}
+
+/// The most auditors that a charter may have.
+pub const MAX_AUDITORS: usize = u8::MAX as usize;
 
 impl Charter {
     /// The charter of epoch 0.
@@ -114,6 +160,7 @@ impl Charter {
         let validators = named(validators.iter().map(|entry| &entry.key), &names.validators);
         let mut parameters = protocol.parameters();
         parameters.0.extend(council.iter().map(|council| (NOTICE_S.into(), council.notice_s)));
+        parameters.0.extend(genesis.private.then(|| (PRIVATE.into(), 1)));
         Self {
             epoch: Epoch(0),
             version: genesis.protocol_version,
@@ -124,7 +171,18 @@ impl Charter {
             series: Vec::new(),
             threshold: council.as_ref().map_or(0, |council| council.threshold),
             councillors: named(genesis.councillors().iter(), &names.councillors),
+            auditors: named(genesis.auditors.iter(), &names.auditors),
         }
+    }
+
+    /// Whether a venue may see only its own part of this epoch's heights.
+    pub fn is_private(&self) -> bool {
+        self.parameters.0.get(PRIVATE).is_some_and(|&value| value != 0)
+    }
+
+    /// Whether `key` is an auditor's.
+    pub fn has_auditor(&self, key: &PublicKey) -> bool {
+        self.auditors.iter().any(|member| member.key == *key)
     }
 
     /// A validator, if it sits in this epoch.
@@ -222,6 +280,7 @@ impl Charter {
                 self.threshold = threshold;
                 self.councillors = joining.iter().map(Member::from).collect();
             }
+            Order::Auditors(_) => self.auditors = joining.iter().map(Member::from).collect(),
             Order::Set(ref parameters) => self.parameters.0.extend(parameters.0.clone()),
             Order::Version(version) => self.version = version,
             Order::Suspend(_) | Order::Resume(_) | Order::List(_) | Order::Asset { .. } => {}

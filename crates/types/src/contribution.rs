@@ -40,17 +40,21 @@ pub enum Role {
     Venue,
     /// A member of the council.
     Councillor,
+    /// One who may read everything, and can move nothing.
+    Auditor,
 }
-// Tag 3 is kept for an auditor.
-crate::wire_enum!(Role { 0 => Validator { address, api }, 1 => Venue, 2 => Councillor });
+crate::wire_enum!(Role {
+    0 => Validator { address, api }, 1 => Venue, 2 => Councillor, 3 => Auditor
+});
 
 impl Role {
-    /// `validator`, `venue` or `councillor`.
+    /// `validator`, `venue`, `councillor` or `auditor`.
     pub fn name(&self) -> &'static str {
         match self {
             Self::Validator { .. } => "validator",
             Self::Venue => "venue",
             Self::Councillor => "councillor",
+            Self::Auditor => "auditor",
         }
     }
 }

@@ -56,8 +56,9 @@ pub enum Order {
     },
     /// Names the administrator of a suspended venue's accounts, in place of any other.
     Administer(Administration),
+    /// Replaces all the auditors with this many, perhaps none. It takes their contributions.
+    Auditors(u8),
 }
-// Tag 13 is kept for the auditors.
 wire_enum!(Order {
     0 => Seat(validator),
     1 => Unseat(validator),
@@ -72,6 +73,7 @@ wire_enum!(Order {
     10 => List(asset),
     11 => Asset { asset, kind, issuer },
     12 => Administer(administration),
+    13 => Auditors(count),
 });
 
 impl Order {
@@ -93,6 +95,7 @@ impl Order {
             Self::Seat(_) => Some(("validator", 1)),
             Self::Admit(_) | Self::Rekey(_) => Some(("venue", 1)),
             Self::Council { size, .. } => Some(("councillor", size.into())),
+            Self::Auditors(count) => Some(("auditor", count.into())),
             _ => None,
         }
     }

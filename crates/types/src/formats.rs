@@ -25,24 +25,25 @@ pub trait Proof {
 }
 
 fn needs_protocol_10(result: &BatchResult) -> bool {
-    result.outcomes.iter().any(|outcome| match outcome {
-        Outcome::Ok | Outcome::Opened(_) | Outcome::Swept(_) | Outcome::Drew(_) => false,
-        Outcome::Metered(_) | Outcome::RoomChanged(_) => false,
-        Outcome::Failed(failure) => !matches!(
-            failure,
-            Failure::UnknownAccount(_)
-                | Failure::Unbalanced
-                | Failure::NotAuthorised(_)
-                | Failure::InsufficientFunds(_)
-                | Failure::AssetMismatch
-                | Failure::UnknownAsset
-                | Failure::QuotaExceeded
-                | Failure::UnknownVenue
-                | Failure::Restricted(_)
-                | Failure::OverLimit(_)
-        ),
-        _ => true,
-    })
+    result.salt.is_some()
+        || result.outcomes.iter().any(|outcome| match outcome {
+            Outcome::Ok | Outcome::Opened(_) | Outcome::Swept(_) | Outcome::Drew(_) => false,
+            Outcome::Metered(_) | Outcome::RoomChanged(_) => false,
+            Outcome::Failed(failure) => !matches!(
+                failure,
+                Failure::UnknownAccount(_)
+                    | Failure::Unbalanced
+                    | Failure::NotAuthorised(_)
+                    | Failure::InsufficientFunds(_)
+                    | Failure::AssetMismatch
+                    | Failure::UnknownAsset
+                    | Failure::QuotaExceeded
+                    | Failure::UnknownVenue
+                    | Failure::Restricted(_)
+                    | Failure::OverLimit(_)
+            ),
+            _ => true,
+        })
 }
 
 impl Proof for Receipt {

@@ -1,5 +1,5 @@
-//! What a genesis has from protocol 10 on, and how the chain id covers it: its version, its council
-//! and its members' names.
+//! What a genesis has from protocol 10 on, and how the chain id covers it: its version, its
+//! council, its privacy and its members' names.
 //!
 //! Invariant: a genesis of protocol 9 keeps the chain id that the first release gave it.
 
@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use crate::charter::check_threshold;
 use crate::contribution::check_name;
 use crate::protocol::council::MAX_NOTICE_S;
-use crate::{Charter, Digest, Domain, Flaw, Genesis, PublicKey, Wire, wire_struct};
+use crate::{Charter, Digest, Domain, Flaw, Genesis, MAX_AUDITORS, PublicKey, Wire, wire_struct};
 
 const FOUNDING: Domain = Domain::new("tidewater/chain-founding");
 
@@ -47,12 +47,16 @@ pub struct MemberNames {
     /// The councillors'.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub councillors: Vec<String>,
+    /// The auditors'.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub auditors: Vec<String>,
 }
 
 impl MemberNames {
     /// Whether no member has a name.
     pub fn is_empty(&self) -> bool {
-        self.validators.iter().chain(&self.venues).chain(&self.councillors).all(String::is_empty)
+        let roles = [&self.validators, &self.venues, &self.councillors, &self.auditors];
+        roles.into_iter().flatten().all(String::is_empty)
     }
 }
 
@@ -70,10 +74,15 @@ impl Genesis {
         let mut out = Vec::new();
         (rest, self.protocol_version).put(&mut out);
         self.council.put(&mut out);
-        let Charter { validators, venues, councillors, .. } = Charter::first(self);
+        let Charter { validators, venues, councillors, auditors, .. } = Charter::first(self);
         let members =
             validators.iter().map(|(_, member)| member).chain(&venues).chain(&councillors);
         members.for_each(|member| member.name.put(&mut out));
+        if self.private || !auditors.is_empty() {
+            (self.private, auditors).put(&mut out);
+            self.openings.put(&mut out);
+            self.supplies.put(&mut out);
+        }
         FOUNDING.hash(&out)
     }
 
@@ -82,6 +91,9 @@ impl Genesis {
         let problem = "cannot be in a genesis of protocol 9";
         Flaw::unless(is_allowed || self.council.is_none(), "council", problem)?;
         Flaw::unless(is_allowed || self.names.is_empty(), "names", problem)?;
+        Flaw::unless(is_allowed || !self.private, "private", problem)?;
+        Flaw::unless(is_allowed || self.auditors.is_empty(), "auditors", problem)?;
+        Flaw::unless(self.auditors.len() <= MAX_AUDITORS, "auditors", "may be 255 at most")?;
         if let Some(Council { threshold, notice_s, members }) = &self.council {
             let flaw = |problem| Flaw { key: "council".into(), problem };
             check_threshold(*threshold, members.len()).map_err(flaw)?;
@@ -89,16 +101,40 @@ impl Genesis {
             let keys = members.iter().enumerate();
             Flaw::unless_distinct(keys.map(|(at, key)| (format!("council.members.{at}"), key)))?;
         }
+        self.check_privacy()?;
         self.check_names()
+    }
+
+    fn check_privacy(&self) -> Result<(), Flaw> {
+        let has_notes = self.protocol.preview.core;
+        Flaw::unless(has_notes || !self.private, "private", "needs the preview `core`")?;
+        let shows_balances = self.private && !self.test && !self.accounts.is_empty();
+        Flaw::unless(
+            !shows_balances,
+            "accounts",
+            "would show every venue's balances to the others",
+        )?;
+        let has_openings = usize::from(self.private && self.accounts_file.is_some());
+        for (key, count, of, each) in [
+            ("openings", self.openings.len(), self.venues.len(), "venue"),
+            ("supplies", self.supplies.len(), self.assets.len(), "asset"),
+        ] {
+            let problem = format_args!(
+                "are one for each {each} if the chain is private and has an `accounts_file`, and else none"
+            );
+            Flaw::unless(count == has_openings * of, key, problem)?;
+        }
+        Ok(())
     }
 
     /// Refuses a name that is malformed, given twice in one role, or of no member.
     fn check_names(&self) -> Result<(), Flaw> {
-        let MemberNames { validators, venues, councillors } = &self.names;
+        let MemberNames { validators, venues, councillors, auditors } = &self.names;
         for (role, names, members) in [
             ("validators", validators, self.validators.len()),
             ("venues", venues, self.venues.len()),
             ("councillors", councillors, self.councillors().len()),
+            ("auditors", auditors, self.auditors.len()),
         ] {
             let place = format!("names.{role}");
             Flaw::unless(names.len() <= members, &place, "are more than there are members")?;

@@ -21,6 +21,9 @@ pub struct MemberSignatures {
     /// The councillors'.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub councillors: Vec<Signature>,
+    /// The auditors'.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub auditors: Vec<Signature>,
     /// The [`Contribution::serial`] of each validator, or none if all are zero.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub serials: Vec<u64>,
@@ -68,6 +71,11 @@ impl Genesis {
                 self.signatures.councillors.push(signature);
                 (members.len(), &mut self.names.councillors)
             }
+            Role::Auditor => {
+                self.auditors.push(key);
+                self.signatures.auditors.push(signature);
+                (self.auditors.len(), &mut self.names.auditors)
+            }
         };
         if !name.is_empty() {
             names.resize(count - 1, String::new());
@@ -83,7 +91,9 @@ impl Genesis {
         let councillors = self.councillors().iter().enumerate();
         let councillors = councillors.map(|(at, key)| (format!("council.members.{at}"), key));
         let validators = self.of_validators("key", |entry| &entry.key);
-        let keys = Vec::from_iter(venues.chain(validators).chain(councillors));
+        let auditors = self.auditors.iter().enumerate();
+        let auditors = auditors.map(|(at, key)| (format!("auditors.{at}"), key));
+        let keys = Vec::from_iter(venues.chain(validators).chain(councillors).chain(auditors));
         // A sound key has one encoding, so keys that differ in their bytes are different keys.
         keys.iter().try_for_each(|(place, key)| key.check_sound(place))?;
         Flaw::unless_distinct(keys)?;
@@ -109,12 +119,15 @@ impl Genesis {
     }
 
     fn check_signatures(&self) -> Result<(), Flaw> {
-        let MemberSignatures { validators, venues, councillors, serials } = &self.signatures;
+        let MemberSignatures { validators, venues, councillors, auditors, serials } =
+            &self.signatures;
         let complete =
             validators.len() == self.validators.len() && venues.len() == self.venues.len();
         Flaw::unless(complete, "signatures", "must have one for each validator and each venue")?;
         let complete = councillors.len() == self.councillors().len();
         Flaw::unless(complete, "signatures.councillors", "must have one for each councillor")?;
+        let complete = auditors.len() == self.auditors.len();
+        Flaw::unless(complete, "signatures.auditors", "must have one for each auditor")?;
         let complete = serials.is_empty() || serials.len() == validators.len();
         Flaw::unless(complete, "signatures.serials", "must have one for each validator")?;
         let charter = Charter::first(self);
@@ -127,6 +140,9 @@ impl Genesis {
         }
         for (at, (member, signature)) in charter.councillors.iter().zip(councillors).enumerate() {
             self.check_signature(at, Role::Councillor, member, *signature)?;
+        }
+        for (at, (member, signature)) in charter.auditors.iter().zip(auditors).enumerate() {
+            self.check_signature(at, Role::Auditor, member, *signature)?;
         }
         Ok(())
     }
@@ -142,6 +158,7 @@ impl Genesis {
             Role::Validator { .. } => ("validators", self.signatures.serial(at)),
             Role::Venue => ("venues", 0),
             Role::Councillor => ("council.members", 0),
+            Role::Auditor => ("auditors", 0),
         };
         let Member { key, name } = member.clone();
         let unsigned = Contribution::unsigned(key, KeyUse::Real, role);

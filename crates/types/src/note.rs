@@ -6,7 +6,10 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{Digest, HeightRecord, MAX_VALIDATORS, Reader, ValidatorId, Wire, wire, wire_enum};
+use crate::{
+    Digest, HeightRecord, MAX_VALIDATORS, Question, Reader, Secrets, ValidatorId, Wire, wire,
+    wire_enum,
+};
 
 /// Begins a list of notes. It is a padded integer, with which no other encoding begins.
 const MARK: [u8; 2] = [0x80, 0x00];
@@ -17,8 +20,10 @@ const MARK: [u8; 2] = [0x80, 0x00];
 pub enum Note {
     /// The validator can run the charter that the pending decree of this digest gives.
     Ready(Digest),
+    /// A venue of a private chain has asked this.
+    Question(Question),
 }
-wire_enum!(Note { 0 => Ready(decree) });
+wire_enum!(Note { 0 => Ready(decree), 1 => Question(question) });
 
 impl Note {
     /// The most in one vertex.
@@ -46,7 +51,7 @@ impl Note {
 
     /// The notes of a height, and its ordering state.
     pub fn split_resume(resume: &Bytes) -> (Vec<(ValidatorId, Self)>, Bytes) {
-        split(resume, MAX_VALIDATORS * Self::MAX_IN_HEIGHT)
+        split(&Secrets::split_resume(resume).1, MAX_VALIDATORS * Self::MAX_IN_HEIGHT)
     }
 }
 

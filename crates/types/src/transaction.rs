@@ -321,7 +321,7 @@ impl<P: Holding> Transaction<P> {
 
 /// Reads a rare, large value through a copy of `reader`, which so stays in its caller's registers.
 #[inline(always)]
-fn take_apart<T: Wire>(reader: &mut Reader<'_>) -> Result<T, DecodeError> {
+pub(crate) fn take_apart<T: Wire>(reader: &mut Reader<'_>) -> Result<T, DecodeError> {
     #[cold]
     fn take<T: Wire>(mut reader: Reader<'_>) -> Result<(T, Reader<'_>), DecodeError> {
         Ok((reader.take()?, reader))

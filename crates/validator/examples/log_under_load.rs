@@ -153,6 +153,7 @@ fn height(round: u64, batches: Vec<Batch>, previous: &mut Digest) -> Record {
         numbers: Vec::new(),
         first_position,
         outcomes: vec![Outcome::Ok; batch.count()].into(),
+        salt: None,
     };
     let header = Header {
         height: Height(round),

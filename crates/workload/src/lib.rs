@@ -85,6 +85,6 @@ impl Workload {
         let keys = vec![key.public(); self.ledger.venues];
         let mut genesis = self.ledger.test_genesis("offline", keys, vec![only]);
         genesis.protocol.preview = self.scenario.preview;
-        genesis
+        Genesis { private: self.scenario.private, ..genesis }
     }
 }

@@ -33,12 +33,14 @@ pub enum PestKind {
     Wide,
     /// The last venue sends full batches of `noop`s.
     Noops,
+    /// The last venue calls every route, and tests guesses at the others' trades on each answer.
+    Snoop,
 }
 
 impl PestKind {
     /// Whether it has the last venue's key.
     pub fn is_a_venue(self) -> bool {
-        matches!(self, Self::Wide | Self::Noops)
+        matches!(self, Self::Wide | Self::Noops | Self::Snoop)
     }
 }
 

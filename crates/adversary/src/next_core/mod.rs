@@ -310,6 +310,10 @@ impl Participant for NextLiar {
         self.validator.submit(batch, hold)
     }
 
+    fn ask(&mut self, question: tidewater_types::Question) -> bool {
+        self.validator.ask(question)
+    }
+
     fn carry(&mut self, venue: VenueId, piece: &Bytes) -> Result<(), Refusal> {
         if self.pen.role.sits_on_batches() {
             self.pen.role.count(1);

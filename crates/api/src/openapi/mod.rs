@@ -39,6 +39,7 @@ use super::{Api, checkpoints, log, operator, reads, submit, witness};
         crate::epochs::history_page,
         crate::epochs::ancestors,
         log::log,
+        log::views,
         checkpoints::latest_checkpoint,
         checkpoints::checkpoint_piece,
         witness::show,

@@ -2,9 +2,11 @@
 
 use axum::http::header::{CACHE_CONTROL, CONTENT_SECURITY_POLICY, CONTENT_TYPE};
 use axum::response::Json;
-use axum::{Router, routing};
+use axum::routing;
 use serde_json::{Value, json};
 use tidewater_types::{Asset, Chain, ValidatorId};
+
+use crate::access::{Access, Routes};
 
 const SCRIPT: &str = "text/javascript";
 const FILES: [(&str, &str, &str); 8] = [
@@ -19,17 +21,17 @@ const FILES: [(&str, &str, &str); 8] = [
 ];
 
 /// The page's files, and what it shows of the genesis. Anyone may have these, and none has a figure.
-pub(crate) fn router(chain: &Chain, validator: ValidatorId) -> Router {
+pub(crate) fn add_routes(routes: &mut Routes, chain: &Chain, validator: ValidatorId) {
     let facts = Json(facts(chain, validator));
-    let router = Router::new().route("/page/chain.json", routing::get(async || facts));
-    FILES.into_iter().fold(router, |router, (path, media_type, text)| {
+    routes.add("/page/chain.json", Access::Anyone, routing::get(async || facts));
+    for (path, media_type, text) in FILES {
         let headers = [
             (CONTENT_TYPE, media_type),
             (CONTENT_SECURITY_POLICY, "default-src 'self'"),
             (CACHE_CONTROL, "no-cache"),
         ];
-        router.route(path, routing::get(async move || (headers, text)))
-    })
+        routes.add(path, Access::Anyone, routing::get(async move || (headers, text)));
+    }
 }
 
 fn facts(chain: &Chain, validator: ValidatorId) -> Value {

@@ -24,7 +24,7 @@ use crate::party::Party;
 /// The DER that precedes an Ed25519 public key (RFC 8410).
 const KEY_PREFIX: &[u8] = b"\x30\x2a\x30\x05\x06\x03\x2b\x65\x70\x03\x21\x00";
 
-/// A venue or its readers, and until when a connection is theirs.
+/// A venue, its readers or an auditor, and until when a connection is theirs.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) struct Member {
     pub party: Party,
@@ -37,8 +37,8 @@ impl Member {
         Self::find(chain, certificate).ok_or_else(|| {
             Refusal::new(
                 Code::BadCredential,
-                "the client certificate is of neither a venue's key nor a read key on this chain; \
-                 make one with `tidewater client-certificate`",
+                "the client certificate is of neither a venue's key nor a read key on this chain, nor \
+                 an auditor's; make one with `tidewater client-certificate`",
             )
         })
     }
@@ -50,6 +50,9 @@ impl Member {
         if let Some(venue) = chain.charter().venue_of(&key) {
             return Some(Self { party: Party::Venue(venue), until: None });
         }
+        if chain.latest().charter().has_auditor(&key) {
+            return Some(Self { party: Party::Auditor(key.to_bytes()), until: None });
+        }
         let delegation = certificate.valid_uri_names().find_map(Delegation::from_uri)?;
         let (party, until) = (Party::Reader(delegation.venue), Some(delegation.valid_until));
         (delegation.key == key && delegation.is_signed(chain)).then_some(Self { party, until })
@@ -57,6 +60,10 @@ impl Member {
 
     /// The member that a [share header](tidewater_types::api::SHARE_HEADER) names. It proves nothing.
     pub fn named(chain: &Chain, header: &str) -> Option<Self> {
+        if header == "auditor" {
+            let key = chain.latest().charter().auditors.first()?.key.to_bytes();
+            return Some(Self { party: Party::Auditor(key), until: None });
+        }
         let (role, number) = header.split_once(' ')?;
         let venue = VenueId(number.parse().ok()?);
         let party = match role {

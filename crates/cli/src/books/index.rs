@@ -7,10 +7,11 @@ use std::time::Duration;
 use std::{fmt, io};
 
 use serde::Serialize;
-use tidewater_books::{Bookkeeper, Settings};
+use tidewater_books::{Bookkeeper, Settings, numbered};
 use tidewater_node::{Accounts, start_logging};
+use tidewater_settings::Opening;
 use tidewater_types::api::Identity;
-use tidewater_types::{CertifiedHeader, Chain, HandOver, Height, HeightRecord, Timestamp};
+use tidewater_types::{CertifiedHeader, Chain, HandOver, Height, Seen, Timestamp};
 
 use super::Where;
 use crate::booking::Booking;
@@ -32,7 +33,8 @@ pub struct Options {
     caller: Caller,
     #[command(flatten)]
     books: Where,
-    /// Keeps only this venue's accounts, and the transactions that concern it.
+    /// Keeps only this venue's accounts, and the transactions that concern it. On a private
+    /// chain the default is the venue of your key.
     #[arg(long, value_name = "NUMBER")]
     venue: Option<u16>,
     /// Stops once the books have passed this height, date or time, or `now`.
@@ -41,7 +43,8 @@ pub struct Options {
     /// Takes what it can from exported history, and only the rest from validators.
     #[arg(long, value_name = "FOLDER")]
     history: Option<PathBuf>,
-    /// For new books: the opening accounts, if the genesis names a file of them.
+    /// For new books: the opening accounts, if the genesis names a file of them. On a private
+    /// chain, a venue gives its own opening.
     #[arg(long, value_name = "FILE", default_value = "accounts.csv")]
     accounts: PathBuf,
     /// For new books: the rows of a period, which should fit in the database's cache.
@@ -89,20 +92,29 @@ fn index_known_epochs(
     identity: Option<Identity>,
 ) -> Result<Ending, Failure> {
     let venue = options.venue.map(|venue| known_venue(&chain, venue)).transpose()?;
+    let reader = identity.as_ref().and_then(|identity| identity.signer().venue());
+    let venue = venue.or(reader.filter(|_| chain.is_private()));
     let settings = Settings { venue, period_rows: options.period_rows };
-    let opening = || {
+    let opening = || -> io::Result<Box<dyn Iterator<Item = _>>> {
+        let own = Opening::load(&options.accounts, chain.genesis()).map_err(io::Error::other)?;
+        if let Some(Opening { venue: whose, accounts, .. }) = own {
+            let is_theirs = || io::Error::other(format!("they are only venue {whose}'s"));
+            venue.filter(|&venue| venue == whose).ok_or_else(is_theirs)?;
+            return Ok(Box::new(accounts.into_iter().map(Ok)));
+        }
         let open = |file| Accounts::open(&options.accounts, Some(file)).map_err(io::Error::other);
         let listed = chain.genesis().accounts_file.map(open).transpose()?.into_iter().flatten();
         let listed = listed.map(|account| account.map_err(io::Error::other));
-        Ok(chain.genesis().ranged_accounts().map(Ok).chain(listed))
+        Ok(Box::new(numbered(chain.genesis().ranged_accounts().map(Ok).chain(listed))))
     };
-    let mut keeper = Bookkeeper::open(&options.books.location, &chain, settings, opening)?;
+    let mut keeper = Bookkeeper::open_numbered(&options.books.location, &chain, settings, opening)?;
     tracing::info!(height = %keeper.height(), "opened the books");
     let (first, history) = (keeper.height() + 1, options.history.clone());
     let booking = Some(Booking::after(keeper.height(), keeper.booked()));
     let feed = Feed {
         chain: chain.clone(),
         identity: identity.clone(),
+        venue,
         first,
         until: options.until,
         history,
@@ -136,7 +148,7 @@ fn check_anchor(
 }
 
 impl Sink for Bookkeeper {
-    fn take(&mut self, record: &HeightRecord, booked: Timestamp) -> Result<(), Failure> {
+    fn take(&mut self, record: &Seen, booked: Timestamp) -> Result<(), Failure> {
         Ok(self.enter_at(record, booked)?)
     }
 

@@ -178,6 +178,7 @@ fn write_sheet(
     books.lines(statement, |line| {
         let Line { height, position, venue, nonce, cause, .. } = &line;
         let time = &zone.show(line.time);
+        let nonce = &nonce.map(|nonce| nonce.to_string()).unwrap_or_default();
         let (amount, balance) = (&asset.decimal(line.amount), &asset.decimal(line.balance));
         let reference = &line.reference.unwrap_or_default();
         Ok(sheet.row([time, height, position, venue, nonce, cause, amount, balance, reference])?)

@@ -77,7 +77,7 @@ async fn compare(
 ) -> Result<Report, Failure> {
     let mut report = Report { height: end, accounts: balances.len(), differences: Vec::new() };
     let (mut statement, mut height) = (client.statement(venue, end + 1), end);
-    for pages in pages_of(balances.keys()).chunks(PagesProof::MAX_PAGES) {
+    for pages in pages_of(balances.keys()).chunks(client.pages_at_once()) {
         let mut proved = client.at_least(height).pages(pages).await?;
         while height < proved.height() {
             let page = statement.next().await?;

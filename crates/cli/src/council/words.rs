@@ -97,6 +97,9 @@ fn change(order: &Order, keys: &[Contribution], charter: &Charter) -> String {
         Order::Council { threshold, size } => {
             format!("REPLACE THE WHOLE COUNCIL. {threshold} of these {size} must sign.")
         }
+        Order::Auditors(count) => {
+            format!("REPLACE ALL THE AUDITORS with these {count}. Each can READ EVERY TRADE.")
+        }
         Order::Set(ref set) => {
             let one = |(name, value): (&String, _)| {
                 let was = charter.parameters.0.get(name).map_or("unset".into(), u64::to_string);

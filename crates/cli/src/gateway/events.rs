@@ -44,9 +44,9 @@ pub struct Events {
 struct Event {
     height: Height,
     timestamp: Timestamp,
-    /// The id of the signer's cycle or trade.
-    #[serde(serialize_with = "as_text")]
-    id: u64,
+    /// The id of the signer's cycle or trade, unless a private chain withholds the nonce.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    id: Option<String>,
     #[serde(flatten)]
     kind: Kind,
 }
@@ -142,10 +142,13 @@ impl Start {
 
 fn add(events: &mut Vec<Event>, page: Page) {
     let (height, timestamp) = (page.certified.header.height, page.certified.header.timestamp);
-    let moved = page.movements.into_iter().map(|it| (it.nonce.cycle(), Kind::Movement(it)));
-    let failed = page.failures.into_iter().map(|it| (it.nonce.cycle(), Kind::Failure(it)));
+    let moved = page.movements.into_iter().map(|it| (it.nonce, Kind::Movement(it)));
+    let failed = page.failures.into_iter().map(|it| (Some(it.nonce), Kind::Failure(it)));
     let from = events.len();
-    events.extend(moved.chain(failed).map(|(id, kind)| Event { height, timestamp, id, kind }));
+    for (nonce, kind) in moved.chain(failed) {
+        let id = nonce.map(|nonce| nonce.cycle().to_string());
+        events.push(Event { height, timestamp, id, kind });
+    }
     events[from..].sort_by_key(Event::position);
 }
 
@@ -156,8 +159,4 @@ impl Event {
             Kind::Failure(failed) => failed.position,
         }
     }
-}
-
-fn as_text<S: serde::Serializer>(id: &u64, serializer: S) -> Result<S::Ok, S::Error> {
-    serializer.collect_str(id)
 }

@@ -1,4 +1,4 @@
-//! A hand-over's orders, which may found a council and set parameters, and nothing else.
+//! A hand-over's orders, which may only found a council, name auditors and set parameters.
 
 use std::collections::HashSet;
 use std::path::{Path, PathBuf};
@@ -18,6 +18,7 @@ const EXAMPLES: &str = r#"{"set": {"checkpoint_heights": 512}} or {"council": {"
 enum Line {
     Set { set: Parameters },
     Council { council: Size, files: Vec<PathBuf> },
+    Auditors { auditors: u8, files: Vec<PathBuf> },
 }
 
 #[derive(Deserialize)]
@@ -43,6 +44,15 @@ pub fn carry_out(path: &Path, ending: &Chain, charter: &mut Charter) -> Result<(
             let files = Vec::from_iter(files.iter().map(|file| folder.join(file)));
             found_council(council, &files, ending, charter)
         }
+        Ok(Line::Auditors { auditors, files }) => {
+            if files.len() != usize::from(auditors) {
+                return Err(format!("names {auditors} auditors, and {} files", files.len()));
+            }
+            let files = Vec::from_iter(files.iter().map(|file| folder.join(file)));
+            charter.auditors.clear();
+            charter.auditors = new_members(&files, &Role::Auditor, ending, charter)?;
+            Ok(())
+        }
         Err(_) => Err(format!("is not an order that a hand-over takes. Write {EXAMPLES}")),
     };
     read_orders(path, carry_out_line).map(drop)
@@ -54,7 +64,6 @@ fn found_council(
     ending: &Chain,
     charter: &mut Charter,
 ) -> Result<(), String> {
-    let is_test = ending.genesis().test;
     if !charter.councillors.is_empty() {
         return Err("founds a council, and the chain has one".into());
     } else if files.len() != size {
@@ -62,22 +71,37 @@ fn found_council(
     } else if !(size / 2 + 1..=size).contains(&threshold.into()) {
         return Err(format!("has a threshold of {threshold}, which is no majority of {size}"));
     }
+    charter.councillors = new_members(files, &Role::Councillor, ending, charter)?;
+    charter.threshold = threshold;
+    charter.parameters.0.entry(NOTICE_S.into()).or_insert(Council::default_notice_s());
+    Ok(())
+}
+
+/// The members whose contributions are in `files`, if each has `role` and a key of its own.
+fn new_members(
+    files: &[PathBuf],
+    role: &Role,
+    ending: &Chain,
+    charter: &Charter,
+) -> Result<Vec<Member>, String> {
+    let (is_test, mut all) = (ending.genesis().test, Vec::new());
+    let other_role =
+        format!("is not {} {}'s", if *role == Role::Auditor { "an" } else { "a" }, role.name());
     let members = charter.validators.iter().map(|(_, member)| member).chain(&charter.venues);
+    let members = members.chain(&charter.councillors).chain(&charter.auditors);
     let mut keys: HashSet<_> = members.map(|member| member.key.to_bytes()).collect();
     for path in files {
         let new = contribution::load(path).map_err(|why| format!("names {}", why.message))?;
         let problem = match &new {
-            new if new.role != Role::Councillor => "is not a councillor's",
+            new if new.role != *role => other_role.as_str(),
             new if new.usage == KeyUse::Test && !is_test => "has a test key",
             new if !keys.insert(new.key.to_bytes()) => "has the key of another member",
             new => {
-                charter.councillors.push(Member::from(new));
+                all.push(Member::from(new));
                 continue;
             }
         };
         return Err(format!("names {}, which {problem}", path.display()));
     }
-    charter.threshold = threshold;
-    charter.parameters.0.entry(NOTICE_S.into()).or_insert(Council::default_notice_s());
-    Ok(())
+    Ok(all)
 }

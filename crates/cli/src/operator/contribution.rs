@@ -34,6 +34,7 @@ enum RoleName {
     Validator,
     Venue,
     Councillor,
+    Auditor,
 }
 
 impl Written {
@@ -50,6 +51,7 @@ impl Written {
             },
             RoleName::Venue => Role::Venue,
             RoleName::Councillor => Role::Councillor,
+            RoleName::Auditor => Role::Auditor,
         };
         let contribution = Contribution { role, usage, key, serial, name, free_from, signature };
         contribution.check().map(|()| contribution)

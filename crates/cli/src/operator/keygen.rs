@@ -41,6 +41,14 @@ pub enum Role {
         #[command(flatten)]
         options: Options,
     },
+    /// Makes an auditor's folder. Its key reads all of a private chain, and can move nothing.
+    Auditor {
+        /// What the other members will see you called.
+        #[arg(long, default_value = "", hide_default_value = true)]
+        name: String,
+        #[command(flatten)]
+        options: Options,
+    },
 }
 
 #[derive(clap::Args)]
@@ -125,6 +133,9 @@ pub fn run(role: Role) -> ExitCode {
         }
         Role::Councillor { name, options } => {
             options.format.finish(generate(&options, Offer::Councillor, &name, None))
+        }
+        Role::Auditor { name, options } => {
+            options.format.finish(generate(&options, Offer::Auditor, &name, None))
         }
     }
 }

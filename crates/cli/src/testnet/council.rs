@@ -4,6 +4,7 @@ use std::path::PathBuf;
 use std::str::FromStr;
 
 use anyhow::Result;
+use tidewater_types::api::Identity;
 use tidewater_types::{
     Contribution, Council, Genesis, KeyUse, Protocol, Role, SecretKey, ValidatorId,
 };
@@ -19,17 +20,23 @@ pub struct Founding {
     pub council: Option<CouncilSize>,
     /// How many of its endpoints, the last, are for validators that are not in the genesis.
     pub spares: usize,
+    /// Whether it is private. It then has one auditor.
+    pub private: bool,
 }
 
 impl From<Protocol> for Founding {
     fn from(protocol: Protocol) -> Self {
-        Self { protocol, council: None, spares: 0 }
+        Self { protocol, ..Self::default() }
     }
 }
 
 impl Founding {
     pub(super) fn write_into(self, genesis: &mut Genesis) {
         genesis.protocol = self.protocol;
+        genesis.private = self.private;
+        genesis
+            .auditors
+            .extend(self.private.then(|| test_key(&genesis.name, "auditor", 0).public()));
         if let Some(CouncilSize { threshold, size }) = self.council {
             let key = |number| test_key(&genesis.name, "councillor", number).public();
             let members = (0..size.into()).map(key).collect();
@@ -77,6 +84,17 @@ impl Testnet {
     /// A councillor's key.
     pub fn councillor_key(&self, number: usize) -> SecretKey {
         test_key(&self.chain.genesis().name, "councillor", number)
+    }
+
+    /// The auditor, if the chain is private.
+    pub fn auditor(&self) -> Option<Identity> {
+        Identity::auditor(&self.chain, test_key(&self.chain.genesis().name, "auditor", 0))
+    }
+
+    /// Writes that auditor's key file, and says where.
+    pub fn save_auditor_key(&self) -> Result<Option<PathBuf>> {
+        let path = self.dir.join("auditor.key");
+        self.auditor().map(|it| replace_key(&path, it.key().clone()).map(|()| path)).transpose()
     }
 
     /// Writes a councillor's key file, and says where.

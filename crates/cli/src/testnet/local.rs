@@ -9,9 +9,9 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail, ensure};
 use tidewater_node::{Emulation, NodeConfig, load_chain};
 use tidewater_settings::load_epochs;
-use tidewater_types::{Chain, LedgerFile, MAX_VALIDATORS, Protocol};
+use tidewater_types::{Chain, LedgerFile, MAX_VALIDATORS, Protocol, VenueId};
 
-use super::{Fleet, Founding, Ports, Testnet, local_uplink_mbit, portable_profile, ready};
+use super::{Fleet, Founding, Ports, Testnet, local_uplink_mbit, portable_profile, ready_for};
 use crate::UNDER_WAY;
 
 /// Validators that have all committed. Dropping this kills them.
@@ -77,7 +77,12 @@ impl LocalNetwork {
         };
 
         let ports = Ports::claim(validators + founding.spares)?;
-        let testnet = Testnet::create(dir, &name, ledger, founding, ports.endpoints())?;
+        let mut testnet = Testnet::create(dir, &name, ledger, founding, ports.endpoints())?;
+        let mut reader = None;
+        if settings.strangers_may_read == Some(false) {
+            testnet = testnet.with_tls()?;
+            reader = Some(testnet.reader(VenueId(0)));
+        }
         let members = || testnet.chain().committee().members();
         members().chain(testnet.spares()).try_for_each(|id| testnet.install(id, &settings))?;
         migrate_if_old(program, &Vec::from_iter(members().map(|id| testnet.config_file(id))))?;
@@ -89,7 +94,7 @@ impl LocalNetwork {
                 &testnet.home(id).join("log.txt"),
             )?;
         }
-        fleet.until_ready(ready(&latest)).await?;
+        fleet.until_ready(ready_for(&latest, reader)).await?;
         Ok(Self { fleet, testnet, _ports: ports, _lock: lock })
     }
 }

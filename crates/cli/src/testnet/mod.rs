@@ -220,7 +220,11 @@ impl Testnet {
 
 /// Waits until every validator has committed a vertex of its own, and so serves reads.
 pub async fn ready(chain: &Arc<Chain>) -> Result<()> {
-    let client = Client::unsurveyed(chain.clone(), Options::default())?;
+    ready_for(chain, None).await
+}
+
+async fn ready_for(chain: &Arc<Chain>, identity: Option<Identity>) -> Result<()> {
+    let client = Client::unsurveyed(chain.clone(), Options { identity, ..Options::default() })?;
     let serves = |validator: Remote| async move {
         while validator.latest_header().await.is_err() {
             tokio::time::sleep(Duration::from_millis(250)).await;

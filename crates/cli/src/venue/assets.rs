@@ -43,13 +43,14 @@ impl Assets {
     }
 
     pub fn of(&self, account: AccountId) -> Option<&Asset> {
-        let mut end = 0;
-        let range = self.chain.genesis().accounts.iter().find(|range| {
-            end += range.count;
-            account.0 < end
-        });
+        let range = self.chain.genesis().range_of(account);
         let known = range.map(|range| range.asset).or_else(|| self.proved.get(&account).copied());
         known.map_or(self.only(), |asset| self.get(asset))
+    }
+
+    /// Takes in an account's asset, which has been verified.
+    pub fn learn(&mut self, account: AccountId, asset: AssetId) {
+        self.proved.insert(account, asset);
     }
 
     /// Takes in the accounts that a draft proves.

@@ -50,8 +50,8 @@ impl Genesis {
 /// Who is reading.
 #[derive(clap::Args)]
 pub struct Caller {
-    /// A venue's key file, or a read key's. Without one you are a stranger, who may read only a
-    /// test chain, and slowly.
+    /// The file of a venue's key, a read key or an auditor's. Without one you are a stranger, who
+    /// may read only a test chain, and slowly.
     #[arg(long, value_name = "FILE")]
     key: Option<PathBuf>,
 }

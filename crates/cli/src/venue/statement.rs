@@ -176,9 +176,10 @@ impl fmt::Display for Line<'_> {
         write!(
             f,
             "height {:<8} position {position:<12} account {account:<10} {delta:>24}  {cause:<7}  \
-             venue {signer} nonce {nonce}",
+             venue {signer}",
             self.height,
         )?;
+        nonce.iter().try_for_each(|nonce| write!(f, " nonce {nonce}"))?;
         reference.iter().try_for_each(|reference| write!(f, "  ref {:?}", reference.as_str()))
     }
 }

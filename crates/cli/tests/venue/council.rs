@@ -17,7 +17,7 @@ use super::{Desk, LEDGER, PROGRAM};
 
 const EURO: &str = r#"{"list": {"name": "EUR", "decimals": 2, "venue": 1, "supply": 100000}}"#;
 
-fn signer(venue: u16, id: u64) -> String {
+pub(super) fn signer(venue: u16, id: u64) -> String {
     format!("--key venues/venue-{venue}.key --journal {venue}.journal --id {id}")
 }
 
@@ -27,7 +27,7 @@ impl Desk {
         let (folder, ledger) = (TempDir::new().unwrap(), toml::from_str(LEDGER).unwrap());
         // Checkpoints come often, so that restarts and exports go through the council's state.
         let protocol = Protocol { checkpoint_heights: 8, ..Protocol::default() };
-        let founding = Founding { protocol, council: "2/3".parse().ok(), spares: 0 };
+        let founding = Founding { council: "2/3".parse().ok(), ..protocol.into() };
         let (base, program) = (NodeConfig::default(), Path::new(PROGRAM));
         let network =
             LocalNetwork::start_from(base, founding, program, folder.path(), 4, &ledger, "none");
@@ -60,7 +60,7 @@ impl Desk {
         report
     }
 
-    fn pass(&self, orders: &str, id: u64) -> Value {
+    pub(super) fn pass(&self, orders: &str, id: u64) -> Value {
         self.approve("decree", orders);
         let report = self.hand_in("decree.0 decree.2", id);
         assert_eq!(report["outcome"], "ok");
@@ -68,16 +68,16 @@ impl Desk {
     }
 
     /// What `submit` says of one transaction.
-    fn send(&self, venue: u16, id: u64, transaction: Value) -> Value {
+    pub(super) fn send(&self, venue: u16, id: u64, transaction: Value) -> Value {
         self.write("one.jsonl", &transaction.to_string());
         self.run(&format!("submit one.jsonl {} --json", signer(venue, id))).1.parse().unwrap()
     }
 
-    fn outcome(&self, venue: u16, id: u64, transaction: Value) -> Value {
+    pub(super) fn outcome(&self, venue: u16, id: u64, transaction: Value) -> Value {
         self.send(venue, id, transaction)["batches"][0]["outcomes"][0].take()
     }
 
-    fn says(&self, arguments: &str, expected: &str) {
+    pub(super) fn says(&self, arguments: &str, expected: &str) {
         let (succeeded, text) = self.run(arguments);
         assert!(succeeded && text.contains(expected), "{arguments}: {text}");
     }

@@ -8,7 +8,9 @@ use std::mem::take;
 use std::time::Duration;
 
 use rand::seq::SliceRandom;
-use tidewater_types::{Epoch, Header, Height, HeightRecord, Position, ValidatorId, ValidatorSet};
+use tidewater_types::{
+    Epoch, Header, Height, HeightRecord, Position, Seen, ValidatorId, ValidatorSet, VenueId,
+};
 use tokio::task::JoinHandle;
 use tokio::time::{Instant, sleep, timeout_at};
 
@@ -67,6 +69,8 @@ impl LogStart {
 /// own heights in their place. No transaction is ever given twice.
 pub struct Log {
     client: Client,
+    /// Whose views it takes in place of private heights.
+    venue: Option<VenueId>,
     next: LogStart,
     /// The last header that was returned, until it has been held against the end of its epoch.
     last: Option<Header>,
@@ -80,6 +84,26 @@ pub struct Log {
     source: Option<(ValidatorId, Heights)>,
     rotation: Rotation,
     search: Search,
+}
+
+/// A [`Log`] that gives a venue's verified view in place of each private height.
+pub struct Views(Log);
+
+impl Views {
+    /// With no venue, it gives every height whole.
+    pub fn new(client: Client, venue: Option<VenueId>, start: LogStart) -> Self {
+        Self(Log { venue, ..Log::new(client, start) })
+    }
+
+    /// See [`Log::cursor`].
+    pub fn cursor(&self) -> Option<Cursor> {
+        self.0.cursor()
+    }
+
+    /// The next height, as in [`Log::next`].
+    pub async fn next(&mut self) -> Result<Seen, Error> {
+        self.0.next_seen().await
+    }
 }
 
 /// The search for the next height. It outlives a future that is dropped, or a caller with a short timeout would
@@ -116,6 +140,7 @@ impl Log {
         let rotation = Rotation::new();
         Self {
             client,
+            venue: None,
             next,
             last: None,
             last_busy: None,
@@ -133,9 +158,30 @@ impl Log {
     ///
     /// Nothing is lost if the future is dropped.
     pub async fn next(&mut self) -> Result<HeightRecord, Error> {
-        let found = self.find().await;
-        self.search = Search::default();
-        found
+        match self.next_seen().await? {
+            Seen::Whole(record) => Ok(record),
+            Seen::Part(_) => unreachable!("a view that was not asked for is refused"),
+        }
+    }
+
+    async fn next_seen(&mut self) -> Result<Seen, Error> {
+        loop {
+            let asked_for = self.viewer();
+            let found = self.find().await;
+            self.search = Search::default();
+            if !matches!(found, Err(Error::NotAdmitted(_))) || asked_for == self.venue {
+                return found;
+            }
+            // A hand-over may have made the chain private.
+            if self.client.follow_epochs().await.is_err() || self.viewer().is_none() {
+                return found;
+            }
+        }
+    }
+
+    /// The venue whose views to ask for, unless the whole log will do.
+    fn viewer(&self) -> Option<VenueId> {
+        self.venue.filter(|_| self.client.chain().is_private())
     }
 
     /// Where to go on after the last height that was returned, if one has been.
@@ -208,7 +254,7 @@ impl Log {
 
     /// Moves past a height that has been found. If finding it brought a hand-over to light, it may
     /// not be the next one, and is asked for again.
-    fn accept(&mut self, record: HeightRecord) -> Option<HeightRecord> {
+    fn accept(&mut self, record: Seen) -> Option<Seen> {
         let header = *record.header();
         if self.client.chain().end_of(self.epoch).is_some() {
             (self.source, self.search) = (None, Search::default());
@@ -221,7 +267,7 @@ impl Log {
         Some(record)
     }
 
-    async fn find(&mut self) -> Result<HeightRecord, Error> {
+    async fn find(&mut self) -> Result<Seen, Error> {
         loop {
             self.cross_hand_overs().await?;
             if let Some((id, record, rest)) = self.sweep_if_due().await {
@@ -272,13 +318,14 @@ impl Log {
     }
 
     async fn sweep_if_due(&mut self) -> Option<Found> {
+        let (venue, next) = (self.viewer(), self.next);
         let (Search { sweep: state, denials, tried, .. }, client) =
             (&mut self.search, &self.client);
         let members = || client.validators().iter();
         if matches!(state, Sweep::Stalled) && members().any(|id| denials.lacks(id)) {
             let hopeful = members().filter(|&id| !tried.contains(id) && !self.rotation.is_over(id));
             *state =
-                Sweep::Running(tokio::spawn(sweep(client.clone(), hopeful.collect(), self.next)));
+                Sweep::Running(tokio::spawn(sweep(client.clone(), hopeful.collect(), venue, next)));
         }
         let Sweep::Running(running) = state else { return None };
         let found = running.await.ok().flatten();
@@ -316,12 +363,17 @@ impl Log {
         self.rotation.choose(&validators, *tried).inspect(|id| _ = tried.insert(*id))
     }
 
-    async fn next_from(&mut self, id: ValidatorId) -> Result<Option<HeightRecord>, Fault> {
+    async fn next_from(&mut self, id: ValidatorId) -> Result<Option<Seen>, Fault> {
+        let venue = self.viewer();
         let (_, heights) = match &mut self.source {
             Some(source) => source,
             none => {
                 let (remote, start) = (self.client.validator(id), self.next);
-                let request = || tokio::spawn(async move { remote.log(start, FOLLOW_FOR).await });
+                let request = || {
+                    tokio::spawn(
+                        async move { remote.heights(venue, start, None, FOLLOW_FOR).await },
+                    )
+                };
                 let begun = self.search.request.get_or_insert_with(request).await;
                 none.insert((id, begun.unwrap_or(Err(Fault::TimedOut))?))
             }

@@ -7,7 +7,7 @@ use std::time::Duration;
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use rand::seq::SliceRandom;
-use tidewater_types::{HeightRecord, ValidatorId};
+use tidewater_types::{Seen, ValidatorId, VenueId};
 use tokio::time::sleep;
 
 use super::FOLLOW_FOR;
@@ -17,12 +17,13 @@ use crate::{Client, Heights, LogStart};
 const STEP: Duration = Duration::from_millis(250);
 
 /// A validator, the height that it has served, and the rest of its response.
-pub(super) type Found = (ValidatorId, HeightRecord, Heights);
+pub(super) type Found = (ValidatorId, Seen, Heights);
 
 /// The first of `candidates` to serve the height. They are drawn by lot, so being near wins nothing.
 pub(super) async fn sweep(
     client: Client,
     mut candidates: Vec<ValidatorId>,
+    venue: Option<VenueId>,
     start: LogStart,
 ) -> Option<Found> {
     candidates.shuffle(&mut rand::rng());
@@ -30,8 +31,8 @@ pub(super) async fn sweep(
         let remote = client.validator(id);
         async move {
             sleep(STEP * rank.ilog2()).await;
-            let mut heights = remote.log(start, FOLLOW_FOR).await.ok()?;
-            Some((id, heights.next().await.ok()??, heights))
+            let mut heights = remote.heights(venue, start, None, FOLLOW_FOR).await.ok()?;
+            Some((id, heights.next_seen().await.ok()??, heights))
         }
     };
     let mut asked = FuturesUnordered::from_iter(candidates.into_iter().zip(1..).map(ask));
@@ -74,7 +75,7 @@ mod tests {
             biased;
             _ = near.accept() => true,
             _ = far.accept() => false,
-            _ = sweep(client.unwrap(), candidates, LogStart::Height(Height(1))) => {
+            _ = sweep(client.unwrap(), candidates, None, LogStart::Height(Height(1))) => {
                 panic!("nobody was asked")
             }
         }

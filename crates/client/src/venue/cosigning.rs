@@ -12,11 +12,9 @@ use std::slice;
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures_util::{StreamExt, TryStreamExt, stream};
+use futures_util::{StreamExt, TryStreamExt, future, stream};
 use tidewater_types::api::{Answer, Lookup, NonceRead};
-use tidewater_types::{
-    AccountId, Batch, Height, Instruction, Nonce, Part, Signers, Time, VenueId, Wire,
-};
+use tidewater_types::{AccountId, Batch, Height, Instruction, Nonce, Part, Signers, Time, VenueId};
 use tokio::time::sleep;
 
 use super::Venue;
@@ -98,7 +96,8 @@ impl Venue {
             if taker.is_withdrawal() {
                 return Err(Error::Superseded(id));
             }
-            let read = self.client().nonce_read(taker.batch.terms().venue).await?;
+            let whose = self.client().confined_to().unwrap_or(taker.batch.terms().venue);
+            let read = self.client().nonce_read(whose).await?;
             Draft::dated(taker.batch, read)
         } else if earlier.is_none() && !recorded.signed.is_empty() {
             return Err(Error::IdInUse(id));
@@ -118,7 +117,10 @@ impl Venue {
             self.record_signed(id, vec![batch.clone()]).await?;
             Draft::dated(batch, read)
         };
-        Ok(Draft { accounts, hand_overs: self.client().chain().hand_overs(), ..draft })
+        let chain = self.client().chain();
+        let nonces =
+            draft.nonces.map(|read| if chain.is_private() { read.withheld() } else { read });
+        Ok(Draft { batch: draft.batch, nonces, accounts, hand_overs: chain.hand_overs() })
     }
 
     /// Signs another venue's draft, and gives it back with that signature. This asks nobody.
@@ -271,12 +273,15 @@ impl Venue {
         }
     }
 
-    /// Reads the signers' leaves in turn.
+    /// Reads the signers' leaves in turn. A private chain shows only this venue's own.
     async fn watch(&self, batch: &Batch) -> Result<Fate, Error> {
         let (client, terms) = (self.client(), batch.terms());
         let theirs = batch.numbers().into_iter().map(|(venue, id)| (venue, Nonce::all_of(id)));
         let signers = Vec::from_iter([(terms.venue, batch.nonces())].into_iter().chain(theirs));
-        for (asked, (venue, nonces)) in signers.iter().cycle().enumerate() {
+        let is_shown = |venue| client.confined_to().is_none_or(|_| venue == self.id());
+        for (asked, (venue, nonces)) in
+            signers.iter().cycle().filter(|it| is_shown(it.0)).enumerate()
+        {
             let read = match (asked + 1) % WIDELY_ONE_IN {
                 0 => client.latest_nonce_read(*venue).await,
                 _ => client.nonce_read(*venue).await,
@@ -284,7 +289,7 @@ impl Venue {
             match read {
                 Ok(read) if read.proof.leaf.used.overlaps(nonces.clone()) => break,
                 Ok(read) if terms.has_expired_at(read.certified.header.time()) => {
-                    if *venue == terms.venue {
+                    if *venue == terms.venue || !is_shown(terms.venue) {
                         return Ok(Fate::Expired(read));
                     }
                 }
@@ -350,10 +355,9 @@ impl Venue {
     ) -> Result<Vec<(AccountId, Bytes)>, Error> {
         // No later read goes back behind this one, so no liar can show an account as not yet opened.
         self.latest_leaf().await?;
-        let read = |id| async move {
-            self.client().account_read(id).await.map(|read| (id, read.encode()))
-        };
+        let read = |id| async move { Ok(self.client().label(id).await?.map(|label| (id, label))) };
         let reads = stream::iter(named(trade.to_vec())).take(MAX_DESCRIBED).map(read);
-        reads.buffered(READS_AT_ONCE).inspect_ok(|_| self.note_fetched()).try_collect().await
+        let reads = reads.buffered(READS_AT_ONCE).inspect_ok(|_| self.note_fetched());
+        reads.try_filter_map(future::ok).try_collect().await
     }
 }

@@ -74,7 +74,7 @@ impl Venue {
                         && (batch.digest() == receipt.result.batch
                             || batch.terms().first_nonce.cycle() == id)
                 };
-                for batch in record.batches.iter().filter(of_id) {
+                for batch in record.batches().iter().filter(of_id) {
                     // A copy, or the batch would keep the whole height in memory.
                     let copy = Batch::parse(Bytes::copy_from_slice(batch.bytes()))?;
                     known.insert(batch.digest(), copy);

@@ -11,6 +11,7 @@ mod quorum;
 mod replay;
 #[cfg(test)]
 mod tests;
+mod views;
 
 use std::collections::BTreeMap;
 
@@ -20,6 +21,7 @@ pub use evidence::{Evidence, HeldReceipt, Lookup, Read, check, unchecked};
 pub use export::Export;
 pub use quorum::check_blackouts;
 pub use replay::Replay;
+pub use views::{Sums, viewers};
 
 /// One fault usually breaks a promise thousands of times over, and the first few say it all.
 const KEPT_FOR_EACH_PROMISE: usize = 20;
@@ -40,6 +42,10 @@ pub enum Promise {
     NoCommitWithoutQuorum,
     /// A read is true at the height that it names, and never goes backwards on one validator.
     Reads,
+    /// A venue's views have every batch that it signed, and every movement on its accounts.
+    ViewsComplete,
+    /// A venue of a private chain learns nothing more of the others.
+    ViewsPrivate,
     /// Nothing that a peer or a venue sends stops an honest validator.
     KeepsRunning,
     /// An honest validator's resident memory stays within its bound.

@@ -11,7 +11,7 @@ use tidewater_types::{
 
 use tidewater_workload::netting::Netting;
 
-use super::{HeldReceipt, Promise, Violations};
+use super::{HeldReceipt, Promise, Sums, Violations};
 
 /// The log as far as it has been replayed, with what later checks need from it.
 pub struct Replay {
@@ -28,6 +28,8 @@ pub struct Replay {
     nonces: BTreeMap<(VenueId, Nonce), (Nonce, Position)>,
     /// Each watched account, at every height that changed it.
     watched: HashMap<AccountId, Vec<(Height, Option<Account>)>>,
+    /// What the viewers of a private chain should see.
+    views: Sums,
     /// After one difference, every later root would differ too, and say nothing new.
     diverged: bool,
     violations: Violations,
@@ -47,6 +49,7 @@ impl Replay {
             netting: Netting::default(),
             committed: HashMap::new(),
             nonces: BTreeMap::new(),
+            views: Sums::default(),
             diverged: false,
             violations: Violations::default(),
         }
@@ -129,12 +132,20 @@ impl Replay {
             self.diverged = true;
             self.violations.add(Promise::SerialState, format!("at height {height}, {difference}"));
         }
+        if self.state.is_private() && !self.diverged {
+            self.views.add_filtered(record, &self.state);
+        }
         for (&id, changes) in &mut self.watched {
             let account = self.state.account(id);
             if changes.last().is_none_or(|(_, last)| *last != account) {
                 changes.push((height, account));
             }
         }
+    }
+
+    /// What the viewers of a private chain should have seen.
+    pub fn views(&self) -> &Sums {
+        &self.views
     }
 
     /// The last height replayed.

@@ -40,6 +40,8 @@ pub struct Cost {
     pub execute_ns: f64,
     /// Wall time of the state root, which is taken after every block.
     pub root_ns: f64,
+    /// Wall time to make the venues' views, on a private chain.
+    pub views_ns: f64,
     /// CPU time of both, on all threads.
     pub cpu_ns: f64,
 }
@@ -162,7 +164,7 @@ impl Run<'_> {
     /// Runs every block. What `inspect` does with each result is not counted.
     fn time(&self, side: &mut impl Side, mut inspect: impl FnMut(&Executed, Digest)) -> Cost {
         let mut state = State::genesis(self.chain.genesis());
-        let [mut execution, mut hashing, mut uncounted] = [Duration::ZERO; 3];
+        let [mut execution, mut hashing, mut viewing, mut uncounted] = [Duration::ZERO; 4];
         let (mut position, mut items) = (Position(0), 0);
         let cpu = ProcessTime::now();
         let mut arrived = VecDeque::new();
@@ -180,6 +182,9 @@ impl Run<'_> {
             let root = side.root(&mut state);
             hashing += middle.elapsed();
             execution += middle - start;
+            let last = Instant::now();
+            std::hint::black_box(state.secrets(batches, &executed.results, &[]));
+            viewing += last.elapsed();
 
             let aside = ThreadTime::now();
             position = executed.results.iter().fold(position, |at, r| at + r.outcomes.len() as u64);
@@ -190,7 +195,12 @@ impl Run<'_> {
         }
         let each = |time: Duration| round(time.as_nanos() as f64 / items.max(1) as f64, 1);
         let cpu_ns = each(cpu.elapsed().saturating_sub(uncounted));
-        Cost { execute_ns: each(execution), root_ns: each(hashing), cpu_ns }
+        Cost {
+            execute_ns: each(execution),
+            root_ns: each(hashing),
+            views_ns: each(viewing),
+            cpu_ns,
+        }
     }
 }
 

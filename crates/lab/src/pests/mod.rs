@@ -7,6 +7,7 @@
 //! pestered cannot pass for a test.
 
 mod process;
+mod snoop;
 mod stranger;
 mod target;
 mod venue;
@@ -23,7 +24,7 @@ use tidewater_types::{ValidatorId, VenueId};
 use tidewater_workload::{PestKind, Scenario, to_ms};
 
 pub use self::process::{Options, run};
-use crate::check::HeldReceipt;
+use crate::check::{Evidence, HeldReceipt, Promise, Violation};
 use crate::clock::Clock;
 
 /// What a pest's process needs beside its connections.
@@ -60,6 +61,8 @@ struct Findings {
     nuisance: Nuisance,
     /// The first receipt of each request, for the checker.
     receipts: Vec<HeldReceipt>,
+    /// What a `snoop` learnt that it should not have.
+    leaks: Vec<String>,
 }
 
 /// How many requests a pest keeps open on each validator.
@@ -69,6 +72,7 @@ fn connections(kind: PestKind) -> usize {
         PestKind::SlowLog => 64,
         PestKind::Bodies | PestKind::Forged | PestKind::Pages => 8,
         PestKind::Wide | PestKind::Noops => 2,
+        PestKind::Snoop => 1,
     }
 }
 
@@ -116,17 +120,19 @@ impl Swarm {
         self.0.is_empty()
     }
 
-    /// Ends them, and gives what each kind did and the receipts that hostile venues hold.
-    pub fn stop(mut self) -> Result<(BTreeMap<PestKind, Nuisance>, Vec<HeldReceipt>)> {
+    /// Ends them, and gives what each kind did and what hostile venues were told.
+    pub fn stop(mut self) -> Result<(BTreeMap<PestKind, Nuisance>, Evidence)> {
         self.0.iter_mut().for_each(|(_, child)| child.stdin = None);
-        let (mut nuisances, mut receipts) = (BTreeMap::<_, Nuisance>::new(), Vec::new());
+        let (mut nuisances, mut evidence) = (BTreeMap::<_, Nuisance>::new(), Evidence::default());
         for (kind, child) in self.0 {
             let output = child.wait_with_output()?;
             ensure!(output.status.success(), "the `{kind}` pest failed: {}", output.status);
             let findings: Findings = serde_json::from_slice(&output.stdout)?;
             *nuisances.entry(kind).or_default() += findings.nuisance;
-            receipts.extend(findings.receipts);
+            evidence.receipts.extend(findings.receipts);
+            let leak = |evidence| Violation { promise: Promise::ViewsPrivate, evidence };
+            evidence.caught.extend(findings.leaks.into_iter().map(leak));
         }
-        Ok((nuisances, receipts))
+        Ok((nuisances, evidence))
     }
 }

@@ -13,6 +13,7 @@ use tidewater_types::api::Identity;
 use tidewater_types::{Chain, SecretKey, Timestamp, ValidatorId};
 use tidewater_workload::PestKind;
 
+use super::snoop::Snoop;
 use super::stranger::Stranger;
 use super::target::Target;
 use super::venue::HostileVenue;
@@ -73,6 +74,14 @@ async fn unleash(
     let stranger = Arc::new(Stranger::new(kind, chain));
     for id in options.validator.iter().copied().map(ValidatorId) {
         let target = Arc::new(Target::new(chain, kind, id, findings.clone())?);
+        if kind == PestKind::Snoop {
+            let snoop = Snoop::new(&client, id)?;
+            tokio::spawn(async move {
+                tokio::time::sleep_until(start).await;
+                snoop.pester(&target).await;
+            });
+            continue;
+        }
         for _ in 0..connections(kind) {
             let (target, stranger) = (target.clone(), stranger.clone());
             let venue = |key| HostileVenue::new(kind, chain.clone(), key, client.validator(id));

@@ -36,7 +36,7 @@ impl Stranger {
             PestKind::SlowLog => {
                 head(&format!("GET /v1/log?wait_ms={MAX_WAIT_MS}"), &format!("Accept: {BINARY}"))
             }
-            PestKind::Idle | PestKind::Wide | PestKind::Noops => Vec::new(),
+            PestKind::Idle | PestKind::Wide | PestKind::Noops | PestKind::Snoop => Vec::new(),
         };
         Self { kind, request }
     }

@@ -17,7 +17,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use rayon::prelude::*;
-use tidewater_cli::testnet::{self, Endpoint, Ports, Scratch, Testnet};
+use tidewater_cli::testnet::{self, Endpoint, Founding, Ports, Scratch, Testnet};
 use tidewater_node::{Emulation, NodeConfig, wall_clock};
 use tidewater_types::{Timestamp, ValidatorId, VenueId};
 use tidewater_workload::{Action, Cut, Trace, Workload};
@@ -219,7 +219,8 @@ impl<'a> Site<'a> {
         let ours = options.hosts.validators(workload.scenario.committee());
         let disk::Fit { protocol, retention_mb, footprints } =
             disk::fit(options, workload, trace, dir, &ours)?;
-        let testnet = Testnet::create(dir, name, &workload.ledger, protocol, endpoints)?;
+        let founding = Founding { private: workload.scenario.private, ..protocol.into() };
+        let testnet = Testnet::create(dir, name, &workload.ledger, founding, endpoints)?;
         let testnet = if options.tls { testnet.with_tls()? } else { testnet };
         // So that a command from outside, such as `tidewater index`, can follow the run as a venue.
         testnet.save_venue_key(VenueId((workload.ledger.venues - 1) as u16))?;

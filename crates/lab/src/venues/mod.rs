@@ -11,6 +11,7 @@ mod play;
 mod probe;
 mod tally;
 mod tap;
+mod viewers;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
@@ -27,7 +28,7 @@ use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio::time::timeout;
 
-use crate::check::{self, Evidence, Export, HeldReceipt, Replay};
+use crate::check::{self, Evidence, Export, Replay};
 use crate::clock::Clock;
 use crate::pests::Swarm;
 use crate::record::{Run, VenuesRecord};
@@ -37,6 +38,7 @@ use outlook::Outlook;
 use play::Played;
 use probe::{Ending, Findings, Probe};
 use tap::Tap;
+use viewers::Viewers;
 
 /// When the scenario ends with no quorum, only answers that are already on their way can come.
 const HOPELESS_PATIENCE: Duration = Duration::from_secs(3);
@@ -156,6 +158,7 @@ impl Venues {
         let outlook = Outlook::new(&self.testnet, self.run.clone(), clock, self.outages.clone());
         let outlook = Arc::new(outlook?);
         let follower = self.replayer.follow(outlook.clone());
+        let viewers = Viewers::start(&self.testnet, &self.outages);
         let (end, ending) = watch::channel(None);
         let (mut probes, mut counters) = (JoinSet::new(), JoinSet::new());
         let ours =
@@ -181,11 +184,10 @@ impl Venues {
         let patience = Duration::from_secs(self.options.patience_s);
         let patience = if has_quorum { patience } else { HOPELESS_PATIENCE };
         let mut record = VenuesRecord::default();
-        let receipts = outlast(swarm, lines, outlook.hostile, patience, &mut record).await?;
+        let mut evidence = outlast(swarm, lines, outlook.hostile, patience, &mut record).await?;
         playing.shutdown().await;
 
         record.ended_ms = outlook.now_ms();
-        let mut evidence = Evidence { receipts, ..Evidence::default() };
         for Played { line, log } in lines.iter() {
             tally::add_line(
                 line,
@@ -209,13 +211,17 @@ impl Venues {
         add_findings(probes.join_all().await, &mut record, &mut evidence);
         let replay = follower.finish(evidence.highest(), patience).await?;
         evidence.caught.extend(outlook.caught().into_vec());
+        let (views, unseen) = viewers.finish(height, patience).await;
+        let lines = views.check(replay.views(), &mut evidence.caught);
         judge(&evidence, &replay, &mut record);
+        record.unchecked.extend(unseen);
+        record.checked.extend(scenario.private.then(|| ("lines_of_views".into(), lines)));
         visits.await?.add_to(&mut record);
         Ok(record)
     }
 }
 
-/// Waits for every answer, and gives the receipts that pests hold. Pests go on while any venue but
+/// Waits for every answer, and gives the evidence that pests hold. Pests go on while any venue but
 /// their own is waiting, for `patience` at most: one can let answers trickle for hours.
 async fn outlast(
     swarm: Swarm,
@@ -223,7 +229,7 @@ async fn outlast(
     hostile: Option<VenueId>,
     patience: Duration,
     record: &mut VenuesRecord,
-) -> Result<Vec<HeldReceipt>> {
+) -> Result<Evidence> {
     if !swarm.is_empty() {
         let others = lines.iter().filter(|played| Some(played.line.venue) != hostile).collect();
         // With twice the patience of its own, so that it ends in time only if all are answered.
@@ -231,10 +237,10 @@ async fn outlast(
             record.warnings.push("the pests were stopped while venues were still waiting".into());
         }
     }
-    let (pests, receipts) = tokio::task::spawn_blocking(|| swarm.stop()).await??;
+    let (pests, evidence) = tokio::task::spawn_blocking(|| swarm.stop()).await??;
     record.pests = pests;
     play::await_answers(lines.iter().collect(), patience).await;
-    Ok(receipts)
+    Ok(evidence)
 }
 
 fn add_findings(findings: Vec<Findings>, record: &mut VenuesRecord, evidence: &mut Evidence) {

@@ -21,7 +21,7 @@ pub struct Outlook {
     pub clock: Clock,
     /// The venue that is also a pest.
     pub hostile: Option<VenueId>,
-    /// A read key of the first venue's.
+    /// The auditor's key, or on an open chain a read key of the first venue's.
     pub identity: Identity,
     client: Client,
     seen: Mutex<Seen>,
@@ -37,7 +37,8 @@ struct Seen {
 
 impl Outlook {
     pub fn new(testnet: &Testnet, run: Run, clock: Clock, outages: Vec<Outages>) -> Result<Self> {
-        let (chain, identity) = (testnet.chain().clone(), testnet.reader(VenueId(0)));
+        let chain = testnet.chain().clone();
+        let identity = testnet.auditor().unwrap_or_else(|| testnet.reader(VenueId(0)));
         let hostile = pests::hostile_venue(&run.scenario, chain.genesis().venues.len());
         let options = Options { identity: Some(identity.clone()), outages, ..Options::default() };
         let client = Client::unsurveyed(chain, options)?;

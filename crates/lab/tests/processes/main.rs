@@ -9,6 +9,7 @@ mod liars;
 mod machines;
 mod memory;
 mod pests;
+mod privacy;
 mod reports;
 mod tidiness;
 mod traces;

@@ -216,6 +216,10 @@ fn charter_after(now: &Charter, decree: &Decree) -> Option<Charter> {
                 next.councillors =
                     (0..size).map(|_| take("councillor").map(member)).collect::<Option<_>>()?;
             }
+            Order::Auditors(count) => {
+                next.auditors =
+                    (0..count).map(|_| take("auditor").map(member)).collect::<Option<_>>()?;
+            }
             Order::Set(set) => next.parameters.0.extend(set.0),
             Order::Version(version) => next.version = version,
             Order::Suspend(_) | Order::Resume(_) | Order::List(_) | Order::Asset { .. } => {}

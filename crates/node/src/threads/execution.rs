@@ -4,6 +4,7 @@ use std::io;
 use std::sync::mpsc::{Receiver, Sender, SyncSender};
 use std::time::Instant;
 
+use tidewater_api::LedgerNews;
 use tidewater_store::CheckpointWriter;
 use tidewater_validator::{CheckpointWrite, Execution, Job, Output};
 
@@ -29,8 +30,10 @@ pub(crate) fn run(
     tasks: &Receiver<Task>,
     checkpoints: &SyncSender<CheckpointWrite>,
     ordering: &Inbox,
+    news: &LedgerNews,
     metrics: &Metrics,
 ) {
+    news.update(&execution);
     let mut unwritten = 0;
     for task in tasks {
         let mut writes = Vec::new();
@@ -43,6 +46,7 @@ pub(crate) fn run(
                         Output::Checkpoint(write) => writes.push(write),
                     }
                 }
+                news.update(&execution);
                 metrics.execution_seconds.observe(started.elapsed().as_secs_f64());
                 if let Ok(mut executed) = metrics.executed.lock() {
                     *executed = execution.stats();

@@ -12,7 +12,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use mio::Waker;
 use tidewater_api::Reply;
-use tidewater_types::{Batch, Chain, Height, ValidatorId, VenueId, Verified};
+use tidewater_types::{Batch, Chain, Height, Question, ValidatorId, VenueId, Verified};
 use tidewater_validator::{QueueFull, Refusal, Report, Status, Synced, Witness};
 
 pub(crate) enum Input {
@@ -29,6 +29,7 @@ pub(crate) enum Input {
         hold: Duration,
         reply: Reply<Vec<Result<(), QueueFull>>>,
     },
+    Ask(Question, Reply<bool>),
     Carry {
         venue: VenueId,
         piece: Bytes,

@@ -195,6 +195,7 @@ impl<P: Participant> Driver<P> {
                 };
                 reply.send(batches.into_iter().map(submit).collect());
             }
+            Input::Ask(question, reply) => reply.send(self.validator.ask(question)),
             Input::Carry { venue, piece, reply } => {
                 let verdict = self.validator.carry(venue, &piece);
                 reply.send(verdict.inspect_err(|_| self.outlets.metrics.refused(venue)));

@@ -1,4 +1,4 @@
-//! Who is calling a validator: a venue, or a reader that a venue has delegated.
+//! Who is calling a validator: a venue, a reader that a venue has delegated, or an auditor.
 //!
 //! A caller proves its key in the TLS handshake, with a client certificate. The proof holds for that
 //! connection alone, so it is of no use to whoever sees it, a lying validator included.
@@ -72,6 +72,19 @@ pub enum Signer {
     Venue(VenueId),
     /// One that a venue has delegated for reading.
     Reader(Arc<Delegation>),
+    /// An auditor's.
+    Auditor,
+}
+
+impl Signer {
+    /// The venue in whose name it reads, unless it is an auditor's.
+    pub fn venue(&self) -> Option<VenueId> {
+        match self {
+            Self::Venue(venue) => Some(*venue),
+            Self::Reader(delegation) => Some(delegation.venue),
+            Self::Auditor => None,
+        }
+    }
 }
 
 /// A private key, and whose it is.
@@ -99,6 +112,12 @@ impl Identity {
     pub fn unplaced(key: SecretKey, delegation: Option<Delegation>) -> Self {
         let unknown = Signer::Venue(VenueId(u16::MAX));
         Self { signer: delegation.map_or(unknown, |it| Signer::Reader(it.into())), key }
+    }
+
+    /// An auditor, if the latest known charter has this key for one.
+    pub fn auditor(chain: &Chain, key: SecretKey) -> Option<Self> {
+        let is_auditor = chain.latest().charter().has_auditor(&key.public());
+        is_auditor.then_some(Self { signer: Signer::Auditor, key })
     }
 
     /// Whose key it is.

@@ -29,7 +29,7 @@ pub const BINARY: &str = "application/octet-stream";
 /// The name that a TLS client asks for, to be shown a certificate by the validator's genesis key.
 pub const GENESIS_TLS_NAME: &str = "validator.tidewater.invalid";
 /// The header in which a caller with no TLS says, without proof, whose share of the limits it uses:
-/// `venue 3` or `reader 3`. It counts only at a test chain's validator that is open to strangers.
+/// `venue 3`, `reader 3` or `auditor`. It counts only at a test chain's validator that is open to strangers.
 pub const SHARE_HEADER: &str = "tidewater-share";
 /// The largest body of a request.
 pub const MAX_REQUEST_BYTES: usize = 4 << 20;

@@ -126,6 +126,11 @@ impl Chain {
         !self.latest().charter().councillors.is_empty()
     }
 
+    /// Whether the latest known epoch is private. Every later one then is too.
+    pub fn is_private(&self) -> bool {
+        self.latest().charter().is_private()
+    }
+
     /// This epoch's committee.
     pub fn committee(&self) -> Committee {
         Committee::of(self.terms.entries.len())

@@ -147,7 +147,7 @@ impl CouncilState {
     pub fn max_bytes(genesis: &Genesis, venues: usize) -> usize {
         /// Enough for a member, a parameter, a series or an asset: a name, a key and some numbers.
         const ENTRY: usize = MAX_NAME_BYTES + 48;
-        let members = MAX_VALIDATORS + MAX_COUNCILLORS + venues;
+        let members = MAX_VALIDATORS + MAX_COUNCILLORS + crate::MAX_AUDITORS + venues;
         let entries = members + MAX_PARAMETERS + MAX_SERIES + MAX_ASSETS;
         // Nothing bounds the name of an asset of the genesis.
         let names: usize = genesis.assets.iter().map(|asset| asset.name.len()).sum();
@@ -169,6 +169,12 @@ impl CouncilState {
         self.administrations.iter().find(|one| one.venue == venue).map(|one| one.by)
     }
 
+    /// Whether `reader` may read `venue`'s accounts, views and receipts on a private chain.
+    pub fn reads_as(&self, reader: VenueId, venue: VenueId) -> bool {
+        self.has_working_key(reader)
+            && (reader == venue || self.administrator_of(venue) == Some(reader))
+    }
+
     /// The state that `decree` leaves at a height with the time `now`, or why it fails. The ledger
     /// opens the accounts of the assets that it lists.
     ///
@@ -185,8 +191,9 @@ impl CouncilState {
 
     /// Counts a validator's note at a height with the timestamp `now`. A note that is early, is a
     /// stranger's, or names any but the pending decree changes nothing.
-    pub fn take_note(&mut self, author: ValidatorId, Note::Ready(digest): Note, now: Timestamp) {
-        if let Some(pending) = &mut self.pending
+    pub fn take_note(&mut self, author: ValidatorId, note: Note, now: Timestamp) {
+        if let Note::Ready(digest) = note
+            && let Some(pending) = &mut self.pending
             && pending.due <= now
             && !pending.ready.contains(author)
             && self.charter.validator(author).is_some()

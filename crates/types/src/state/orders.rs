@@ -14,8 +14,8 @@ use crate::protocol::council::{
 };
 use crate::state::{AssetState, CouncilState, Pending};
 use crate::{
-    Administration, Charter, Committee, Contribution, Decree, Flaw, KeyUse, NewAsset, Order, Role,
-    Timestamp, ValidatorSet, VenueId,
+    Administration, Charter, Committee, Contribution, Decree, Flaw, KeyUse, NewAsset, Order,
+    PRIVATE, Role, Timestamp, ValidatorSet, VenueId,
 };
 
 /// The rest of a sentence that begins with an order.
@@ -74,6 +74,9 @@ impl CouncilState {
             }
             Order::Set(ref set) if set.0.keys().any(|name| name.len() > MAX_NAME_BYTES) => {
                 return Err("sets a parameter whose name is longer than 64 bytes".into());
+            }
+            Order::Set(ref set) if set.0.get(PRIVATE).is_some_and(|&value| value != 1) => {
+                return Err("sets `private` to other than 1, and a private chain stays so".into());
             }
             Order::Suspend(venue) => self.set_suspended(venue, true),
             Order::Resume(venue) => {
@@ -145,7 +148,8 @@ impl CouncilState {
         let (Contribution { role, usage, key, .. }, charter) = (contribution, &*self.charter);
         let mut others = charter.validators.iter().map(|(_, member)| member).chain(&charter.venues);
         let is_taken = others.any(|member| member.key == *key)
-            || *role != Role::Councillor && charter.councillor_of(key).is_some();
+            || *role != Role::Councillor && charter.councillor_of(key).is_some()
+            || *role != Role::Auditor && charter.has_auditor(key);
         if is_taken {
             return Err(format!("brings in the key {key}, which a member already has"));
         }

@@ -69,8 +69,9 @@ impl PagesProof {
 
 impl PageLeaves {
     fn holds(&self, summary: &StateSummary, first: u32) -> bool {
-        let climb =
-            |node, path| layout::climb(node, first as usize / PAGE_ACCOUNTS, path, PROFILE_DEPTH);
+        let climb = |node, path| {
+            super::proof::top(node, first as usize / PAGE_ACCOUNTS, path, PROFILE_DEPTH)
+        };
         // A leaf is padded with zeros, so only the count shows that no empty account is left out.
         self.balances.len() == PAGE_ACCOUNTS.min((summary.accounts - first) as usize)
             && climb(self.balance_node(), &self.balance_path) == Some(summary.balances)

@@ -1,6 +1,9 @@
 //! Proofs of one account, or of one venue's used nonces, under a header's state root.
 //!
 //! A proof names no account or venue: the verifier's own question picks the way up the tree.
+//!
+//! On a private chain each path ends with a salt. It blinds the root of the balance tree or the
+//! profile tree, and each leaf of the venue tree, so a venue's proof shows nothing of the others.
 
 use serde::{Deserialize, Serialize};
 
@@ -95,14 +98,12 @@ impl AccountProof {
 impl AccountLeaves {
     fn verify(&self, summary: &StateSummary, account: usize) -> Result<Account, ProofError> {
         let leaf = layout::BALANCES.hash(&self.balances);
-        let root =
-            layout::climb(leaf, account / LEAF_ACCOUNTS, &self.balance_path, layout::BALANCE_DEPTH);
+        let root = top(leaf, account / LEAF_ACCOUNTS, &self.balance_path, layout::BALANCE_DEPTH);
         require(root == Some(summary.balances), "balance")?;
         let balance = u64::from_le_bytes(self.balances.as_chunks().0[account % LEAF_ACCOUNTS]);
 
         let page = layout::page_digest(&self.profiles);
-        let root =
-            layout::climb(page, account / PAGE_ACCOUNTS, &self.profile_path, layout::PROFILE_DEPTH);
+        let root = top(page, account / PAGE_ACCOUNTS, &self.profile_path, layout::PROFILE_DEPTH);
         require(root == Some(summary.profiles), "profile")?;
         let mut end = 0;
         let run = self.profiles.iter().find(|run| {
@@ -130,11 +131,25 @@ impl NonceProof {
     /// The nonces that `venue` has used in the state that has `state_root`.
     pub fn verify(&self, state_root: Digest, venue: VenueId) -> Result<UsedNonces, ProofError> {
         require(self.summary.root() == state_root, "state summary")?;
-        let leaf = layout::venue_digest(&self.leaf);
-        let root = layout::climb(leaf, venue.index(), &self.path, layout::VENUE_DEPTH);
+        let (siblings, blind) = split_salt(&self.path, layout::VENUE_DEPTH);
+        let leaf = blind(layout::venue_digest(&self.leaf));
+        let root = layout::climb(leaf, venue.index(), siblings, layout::VENUE_DEPTH);
         require(root == Some(self.summary.venues), "set of used nonces")?;
         Ok(self.leaf.used.clone())
     }
+}
+
+/// The siblings in the path of a tree of `depth`, and what its salt, if it has one, does.
+fn split_salt(path: &[Digest], depth: usize) -> (&[Digest], impl Fn(Digest) -> Digest) {
+    let salted = path.split_last().filter(|(_, rest)| rest.len() == depth * (layout::ARITY - 1));
+    let blind = move |digest: Digest| salted.map_or(digest, |(&salt, _)| digest.blinded(salt));
+    (salted.map_or(path, |(_, siblings)| siblings), blind)
+}
+
+/// What the summary holds for the tree in which `leaf` has this path.
+pub(super) fn top(leaf: Digest, index: usize, path: &[Digest], depth: usize) -> Option<Digest> {
+    let (siblings, blind) = split_salt(path, depth);
+    layout::climb(leaf, index, siblings, depth).map(blind)
 }
 
 fn require(matches: bool, what: &'static str) -> Result<(), ProofError> {

@@ -84,7 +84,8 @@ pub fn first_height_of(chain: &Chain, batches: Vec<Batch>) -> (HeightRecord, Sta
     let (timestamp, first_position) = (Timestamp(1_800_000_000_001), Position(0));
     let block = Block { time: timestamp.into(), first_position, batches: &batches };
     let results = reference::execute(&mut state, block).results;
-    let resume = Bytes::from_static(b"opaque");
+    let (resume, secrets) = (Bytes::from_static(b"opaque"), state.secrets(&batches, &results, &[]));
+    let resume = secrets.as_ref().map(|secrets| secrets.add_to_resume(&resume)).unwrap_or(resume);
     let header = Header {
         height: Height(1),
         previous: chain.id(),
@@ -92,7 +93,7 @@ pub fn first_height_of(chain: &Chain, batches: Vec<Batch>) -> (HeightRecord, Sta
         first_position,
         transactions: results.iter().map(|result| result.outcomes.len() as u64).sum(),
         order: Batch::order_digest(&batches),
-        results: HeightRecord::results_tree(&results).root(),
+        results: HeightRecord::tree_of(&results, secrets.as_ref()).root(),
         state: state.root(),
         resume: Header::resume_digest(&resume),
         extension: chain.extension_after(None, &Default::default()),

@@ -16,14 +16,17 @@ Cause = Literal["settle", "draw", "sweep", "listing", "issue", "redeem"]
 # A statement has millions, and a frozen one is slower to make.
 @dataclass(slots=True, unsafe_hash=True)
 class Movement:
-    """A change to one balance, by the transaction at `position`, which `venue` signed with `nonce`."""
+    """A change to one balance, by the transaction at `position`, which `venue` signed with `nonce`.
+
+    A private chain shows the nonce only to those who signed, and otherwise it is None.
+    """
 
     account: int
     delta: int
     cause: Cause
     position: int
     venue: int
-    nonce: int
+    nonce: int | None
     ref: str | None = None
 
 

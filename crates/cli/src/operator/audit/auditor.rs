@@ -6,7 +6,7 @@ use std::fmt;
 
 use tidewater_ledger::{Block, State, reference};
 use tidewater_types::{
-    Batch, BatchResult, Chain, Header, Height, HeightRecord, Netted, Outcome, Unpacked,
+    Batch, BatchResult, Chain, Header, Height, HeightRecord, Netted, Outcome, Question, Unpacked,
 };
 
 /// The first thing in a log that is not as it should be.
@@ -100,6 +100,10 @@ impl<'a> Auditor<'a> {
         same("the number of committed batches", record.results.len(), results.len())?;
         let committed = results.iter().map(|result| result.outcomes.len() as u64).sum();
         same("the number of transactions", transactions, committed)?;
+        let questions = Question::all_in(&record.resume);
+        if self.state.secrets(&record.batches, &results, &questions) != record.secrets() {
+            return Err("the venues' views or answers are not those of the replay".into());
+        }
         same("the state root", state, self.state.root())
     }
 }

@@ -331,6 +331,9 @@ fn explain(fault: Fault, id: ValidatorId, height: Height) -> Failure {
         Fault::Refused(refusal) if refusal.code == Code::CredentialRequired => {
             Failure::new("credential_required", refusal)
         }
+        Fault::Refused(refusal) if refusal.code == Code::NotPermitted => {
+            Failure::new("not_permitted", refusal)
+        }
         _ => Failure::new("unanswered", format!("validator {id} gave no height {height}: {fault}")),
     }
 }
@@ -340,6 +343,9 @@ fn explain_checkpoint(fault: Fault, id: ValidatorId) -> Failure {
         Fault::False(_) | Fault::Garbled(_) => "false_log",
         Fault::Refused(refusal) if refusal.code == Code::CredentialRequired => {
             return Failure::new("credential_required", refusal);
+        }
+        Fault::Refused(refusal) if refusal.code == Code::NotPermitted => {
+            return Failure::new("not_permitted", refusal);
         }
         _ => "unanswered",
     };

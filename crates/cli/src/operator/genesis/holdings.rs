@@ -8,6 +8,7 @@ use std::fmt;
 
 use serde::Serialize;
 use tidewater_ledger::State;
+use tidewater_settings::Opening;
 use tidewater_types::state::{Profile, VenueState};
 use tidewater_types::{AccountId, Asset, AssetId, Restriction, VenueId, amount};
 
@@ -86,27 +87,34 @@ struct Finding {
     accounts: Vec<(AccountId, AccountId)>,
 }
 
+type Row<'a> = (&'a Profile, u64);
+
 /// One pass over the opening state, for the venue `me`.
 struct Survey<'a> {
-    state: &'a State,
+    /// Any account's profile and balance, unless a private chain hides it.
+    find: &'a dyn Fn(AccountId) -> Option<Row<'a>>,
     me: VenueId,
     found: BTreeMap<(Tie, VenueId, AssetId), Finding>,
     /// Ties to the reader's accounts as funders. Many accounts may name one funder, in any order.
     funders: BTreeSet<(AccountId, Tie, VenueId)>,
 }
 
-impl Survey<'_> {
-    fn profile(&self, id: AccountId) -> &Profile {
-        self.state.profiles().get(id).expect("the opening state names only what exists")
+impl<'a> Survey<'a> {
+    fn profile(&self, id: AccountId) -> Option<&'a Profile> {
+        (self.find)(id).map(|(profile, _)| profile)
+    }
+
+    fn row(&self, id: AccountId) -> Row<'a> {
+        (self.find)(id).expect("an account that is shown is shown with its meters")
     }
 
     fn note(&mut self, kind: Tie, venue: VenueId, id: AccountId, meter: Option<AccountId>) {
-        let (asset, accounts) = (self.profile(id).asset, Vec::new());
+        let (asset, accounts) = (self.row(id).0.asset, Vec::new());
         let empty = Finding { kind, venue, asset, count: 0, balance: 0, room: 0, accounts };
+        let (balance, room) = (self.row(id).1, meter.map_or(0, |meter| self.row(meter).1));
         let finding = self.found.entry((kind, venue, asset)).or_insert(empty);
         finding.count += 1;
-        finding.balance += self.state.balance(id);
-        let room = meter.map_or(0, |meter| self.state.balance(meter));
+        finding.balance += balance;
         finding.room = (finding.room + room).min(i64::MAX as u64);
         let has_space = finding.accounts.len() < MOST_RANGES;
         match finding.accounts.last_mut() {
@@ -130,7 +138,7 @@ impl Survey<'_> {
         for idle in profile.meters().iter().filter(|one| !profile.mandates.contains(one.venue)) {
             self.note(Tie::IdleMeter, idle.venue, id, Some(idle.meter));
         }
-        if let Some(funder) = profile.funder.map(|funder| self.profile(funder)) {
+        if let Some(funder) = profile.funder.and_then(|funder| self.profile(funder)) {
             let kind = if funder.may_be_debited_by(me) { Tie::FundedBy } else { Tie::NotFundedBy };
             self.note(kind, funder.venue, id, None);
         }
@@ -154,10 +162,9 @@ impl Survey<'_> {
     /// reaches its funder, with no mandate of its own there.
     fn funded_account(&mut self, funded: &Profile) {
         let me = self.me;
-        let Some(funder) = funded.funder.filter(|&funder| self.profile(funder).venue == me) else {
-            return;
-        };
-        if self.profile(funder).may_be_debited_by(funded.venue) {
+        let is_own = |&funder: &AccountId| self.profile(funder).is_some_and(|it| it.venue == me);
+        let Some(funder) = funded.funder.filter(is_own) else { return };
+        if self.row(funder).0.may_be_debited_by(funded.venue) {
             let debtors = funded.mandates.iter().chain([funded.venue]).filter(|&one| one != me);
             self.funders.extend(debtors.map(|venue| (funder, Tie::Draw, venue)));
         } else {
@@ -168,10 +175,28 @@ impl Survey<'_> {
 
 impl Holdings {
     pub fn of(me: VenueId, state: &State) -> Self {
-        let mut survey = Survey { state, me, found: BTreeMap::new(), funders: BTreeSet::new() };
+        let find = |id| Some((state.profiles().get(id)?, state.balance(id)));
+        let all = (0..state.account_count()).map(AccountId);
+        Self::survey(me, all, &find, state.venues()[me.index()].clone())
+    }
+
+    /// The same from one venue's own accounts. It shows every mandate on them, and no other venue
+    /// can draw on one without a mandate.
+    pub fn in_opening(Opening { venue, accounts, ids }: &Opening) -> Self {
+        let find = |id| accounts.get(&id).map(|(profile, balance)| (profile, *balance));
+        Self::survey(*venue, accounts.keys().copied(), &find, ids.clone())
+    }
+
+    fn survey<'a>(
+        me: VenueId,
+        all: impl Iterator<Item = AccountId>,
+        find: &'a dyn Fn(AccountId) -> Option<Row<'a>>,
+        ids: VenueState,
+    ) -> Self {
+        let mut survey = Survey { find, me, found: BTreeMap::new(), funders: BTreeSet::new() };
         let (mut accounts, mut more_accounts, mut previous) = (Vec::<Run>::new(), 0, None);
-        for id in (0..state.account_count()).map(AccountId) {
-            let profile = state.profiles().get(id).expect("numbers are dense");
+        for id in all {
+            let (profile, balance) = survey.row(id);
             if profile.meter_of().is_some() {
                 continue;
             }
@@ -183,8 +208,7 @@ impl Holdings {
                 continue;
             }
             survey.own_account(id, profile);
-            let (asset, balance, has_space) =
-                (profile.asset, state.balance(id), accounts.len() < MOST_RUNS);
+            let (asset, has_space) = (profile.asset, accounts.len() < MOST_RUNS);
             match accounts.last_mut() {
                 Some(run) if (run.last.0 + 1, run.asset, run.balance) == (id.0, asset, balance) => {
                     run.last = id;
@@ -198,7 +222,6 @@ impl Holdings {
         }
         let (rights_of_others, arrangements) =
             survey.found.into_values().partition(|one| one.kind <= Tie::IdleFunder);
-        let ids = state.venues()[me.index()].clone();
         Self { accounts, more_accounts, rights_of_others, arrangements, ids }
     }
 

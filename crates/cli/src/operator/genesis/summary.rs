@@ -24,6 +24,7 @@ pub struct Summary {
     chain_id: Digest,
     name: String,
     test: bool,
+    private: bool,
     /// Whether every member has signed its entry. On a real chain each has.
     signed: bool,
     validators: usize,
@@ -33,6 +34,8 @@ pub struct Summary {
     venues: usize,
     accounts: u64,
     accounts_file: Option<AccountsFile>,
+    #[serde(skip)]
+    has_accounts: bool,
     open_quota: u64,
     protocol_version: u32,
     protocol: Protocol,
@@ -62,6 +65,8 @@ struct Supply {
 struct Members {
     validators: Vec<ValidatorEntry>,
     venues: Vec<VenueEntry>,
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    auditors: Vec<PublicKey>,
 }
 
 #[derive(Serialize)]
@@ -101,13 +106,18 @@ impl Summary {
             issuer,
             supply,
         };
-        let supplies = opening.map(State::supplies).unwrap_or_default();
-        let members =
-            Members { validators: genesis.validators.clone(), venues: venues(genesis, opening) };
+        let supplies = opening.map_or_else(|| genesis.supplies.clone(), State::supplies);
+        let members = Members {
+            validators: genesis.validators.clone(),
+            venues: venues(genesis, opening),
+            auditors: genesis.auditors.clone(),
+        };
         Self {
             chain_id: chain.id(),
             name: genesis.name.clone(),
             test: genesis.test,
+            private: genesis.private,
+            has_accounts: opening.is_some(),
             signed: !genesis.signatures.is_empty(),
             validators: chain.committee().size(),
             max_faulty: chain.committee().max_faulty(),
@@ -171,6 +181,10 @@ impl Summary {
             }
             writeln!(f)?;
         }
+        for (number, key) in self.members.auditors.iter().enumerate() {
+            let name = self.names.auditors.get(number).map_or("", String::as_str);
+            writeln!(f, "  {}  {key}  READS EVERYTHING", member("auditor", number, name))?;
+        }
         let Some(Council { threshold, notice_s, members }) = &self.council else { return Ok(()) };
         for (number, key) in members.iter().enumerate() {
             let name = self.names.councillors.get(number).map_or("", String::as_str);
@@ -209,6 +223,12 @@ impl fmt::Display for Summary {
         let kind =
             if self.test { "a TEST chain, which strangers may read" } else { "a real chain" };
         writeln!(f, "Name        {:?}, {kind}", self.name)?;
+        if self.private {
+            writeln!(
+                f,
+                "Private     a venue sees its own accounts; validators and auditors see all"
+            )?;
+        }
         writeln!(f, "Validators  {}, of which {} may fail", self.validators, self.max_faulty)?;
         if !self.archives.is_empty() {
             let archives = Vec::from_iter(self.archives.iter().map(usize::to_string)).join(", ");
@@ -220,8 +240,11 @@ impl fmt::Display for Summary {
         writeln!(f, "Venues      {}", self.venues)?;
         writeln!(f, "Accounts    {}", self.accounts)?;
         if let Some(file) = self.accounts_file {
-            let checked =
-                if self.assets.is_empty() { "NOT checked: pass --accounts" } else { "checked" };
+            let checked = match (self.has_accounts, self.private) {
+                (true, _) => "checked",
+                (false, true) => "each validator checks it, and the supplies",
+                (false, false) => "NOT checked: pass --accounts",
+            };
             writeln!(f, "Their file  {} ({checked})", file.digest)?;
         }
         let asset = |one: &Supply| Asset { decimals: one.decimals, ..one.name.clone().into() };

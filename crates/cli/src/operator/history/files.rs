@@ -15,7 +15,9 @@ use std::{fmt, vec};
 use tidewater_settings::{create_folder, create_private, load_epochs, save_epochs};
 use tidewater_types::api::{Frames, put_frame};
 use tidewater_types::protocol::MAX_HEIGHT_WEIGHT;
-use tidewater_types::{CertifiedHeader, Chain, Digest, Epoch, Height, HeightRecord, Timestamp};
+use tidewater_types::{
+    CertifiedHeader, Chain, Digest, Epoch, Height, HeightRecord, Seen, Timestamp, VenueId, View,
+};
 
 use crate::epochs::explain;
 use crate::feed::Sink;
@@ -31,8 +33,8 @@ const UNFINISHED: &str = "unfinished";
 const FOLDER_HEIGHTS: u64 = 1_000_000;
 /// A file is ended early once it holds this much, uncompressed.
 const FILE_BYTES: usize = 256 << 20;
-/// The batches and results of the heaviest height, and ample room for its certificate.
-const MAX_FRAME_BYTES: usize = HeightRecord::max_body_bytes(MAX_HEIGHT_WEIGHT) as usize + (1 << 20);
+/// The heaviest height or a view of it, and ample room for its certificate.
+const MAX_FRAME_BYTES: usize = View::max_body_bytes(MAX_HEIGHT_WEIGHT) as usize + (1 << 20);
 
 /// One file, and the heights that its name says that it holds.
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
@@ -142,7 +144,23 @@ impl Reader {
         self.next
     }
 
+    /// The next height, which must be whole.
     pub fn next(&mut self) -> Result<Option<HeightRecord>, Failure> {
+        match self.next_seen()? {
+            None => Ok(None),
+            Some(Seen::Whole(record)) => Ok(Some(record)),
+            Some(Seen::Part(view)) => {
+                let problem = format!("this history has only venue {}'s views", view.venue);
+                Err(Failure::new(
+                    "not_permitted",
+                    format!("{problem}; export it with an auditor's key"),
+                ))
+            }
+        }
+    }
+
+    /// The next height, which may be one venue's view.
+    pub fn next_seen(&mut self) -> Result<Option<Seen>, Failure> {
         let next = self.next;
         if next > self.last {
             return Ok(None);
@@ -154,7 +172,10 @@ impl Reader {
         let file = self.open.insert(file);
         let record = file.read(next).map_err(|why| file.listed.damaged(why))?;
         let false_height = |why| format!("height {next} is not of this chain, since {why}");
-        let verified = record.verify_unanchored(&self.chain).and_then(|()| record.verify_results());
+        let verified = record
+            .certified()
+            .verify_unanchored(&self.chain)
+            .and_then(|()| record.verify_parts(&self.chain));
         let damaged = |why| file.listed.damaged(false_height(why));
         verified.map_err(|why| {
             explain(file.listed.path.display(), why).unwrap_or_else(|| damaged(why))
@@ -178,10 +199,10 @@ impl Reader {
 
 impl OpenFile {
     /// Passes over any earlier heights.
-    fn read(&mut self, wanted: Height) -> anyhow::Result<HeightRecord> {
+    fn read(&mut self, wanted: Height) -> anyhow::Result<Seen> {
         let mut chunk = [0; 8 << 10];
         loop {
-            match self.frames.pop::<HeightRecord>()? {
+            match self.frames.pop::<Seen>()? {
                 Some(record) if record.height() == wanted => return Ok(record),
                 Some(record) => {
                     anyhow::ensure!(record.height() < wanted, "it lacks height {wanted}")
@@ -206,6 +227,8 @@ pub struct Writer {
     previous: Option<Digest>,
     /// The last header that the folder had when it was opened.
     opened_at: Option<Arc<CertifiedHeader>>,
+    /// Whose views the folder holds, if its last height is one.
+    viewer: Option<VenueId>,
     draft: Option<Draft>,
 }
 
@@ -228,11 +251,13 @@ impl Writer {
         }
         let last = list_kept(folder, chain)?.iter().map(|file| file.last).max();
         record_hand_overs(folder, chain)?;
-        let read = |last| Reader::open(folder, chain.clone(), Some(last))?.next();
-        let opened_at = last.map(read).transpose()?.flatten().map(|last| last.certified);
+        let read = |last| Reader::open(folder, chain.clone(), Some(last))?.next_seen();
+        let newest = last.map(read).transpose()?.flatten();
+        let viewer = newest.as_ref().and_then(Seen::venue);
+        let opened_at = newest.map(|last| last.certified().clone());
         let previous = opened_at.as_ref().map(|last| last.header.digest());
         let next = last.map_or(first, |last| last + 1);
-        Ok(Self { folder: folder.into(), handle, next, previous, opened_at, draft: None })
+        Ok(Self { folder: folder.into(), handle, next, previous, opened_at, viewer, draft: None })
     }
 
     /// The height that it needs next.
@@ -246,7 +271,7 @@ impl Writer {
     }
 
     /// Returns how much the file now holds.
-    fn append(&mut self, record: &HeightRecord) -> io::Result<usize> {
+    fn append(&mut self, record: &Seen) -> io::Result<usize> {
         if self.draft.is_none() {
             let file = create_private(&self.folder.join(UNFINISHED))?;
             let mut encoder = zstd::Encoder::new(file, zstd::DEFAULT_COMPRESSION_LEVEL)?;
@@ -297,8 +322,15 @@ impl Sink for Writer {
         self.opened_at.clone()
     }
 
-    fn take(&mut self, record: &HeightRecord, _: Timestamp) -> Result<(), Failure> {
+    fn take(&mut self, record: &Seen, _: Timestamp) -> Result<(), Failure> {
         assert_eq!(record.height(), self.next, "heights come in order");
+        if let Some(venue) = self.viewer.filter(|&venue| Some(venue) != record.venue()) {
+            let problem = format!("{} holds venue {venue}'s views", self.folder.display());
+            return Err(Failure::new(
+                "bad_history",
+                format!("{problem}; go on with that venue's key"),
+            ));
+        }
         if self.previous.is_some_and(|previous| previous != record.header().previous) {
             let problem = "does not follow the last that was exported; the chain has two histories";
             return Err(Failure::new("forked", format!("height {} {problem}", self.next)));

@@ -115,6 +115,7 @@ fn export_known_epochs(
     }
     let feed = Feed {
         chain,
+        venue: identity.as_ref().and_then(|identity| identity.signer().venue()),
         identity,
         first: writer.next(),
         until: options.until,

@@ -10,16 +10,21 @@ use std::process::ExitCode;
 use std::time::Duration;
 use std::{fmt, fs, io};
 
+use futures_util::{StreamExt, TryStreamExt, stream};
 use serde::Serialize;
 use tidewater_client::{Consent, Draft, Error, Settled, parse_id};
+use tidewater_settings::Opening;
 use tidewater_types::{Chain, Digest, Nonce, VenueId, Wire};
 
 use self::review::{Deadline, Review};
 use super::cycle_file::CycleFile;
 use super::desk::{Desk, Open, Signer};
 use super::submit::Fate;
-use super::{Genesis, known_venue, replace_only, unreadable, unwritable, write_whole};
+use super::{Genesis, known_venue, replace_only, unreadable, unwritable, with_client, write_whole};
 use crate::output::{Failure, Format};
+
+/// How many accounts a review asks about at a time.
+const READS_AT_ONCE: usize = 8;
 
 #[derive(clap::Subcommand)]
 pub enum Step {
@@ -87,6 +92,12 @@ pub struct ReviewOptions {
     /// Your venue's number.
     #[arg(long)]
     venue: u16,
+    /// On a private chain, your key or a read key, with which to ask which accounts are yours.
+    #[arg(long, value_name = "FILE")]
+    key: Option<PathBuf>,
+    /// On a private chain, your opening, which tells that of your first accounts with no network.
+    #[arg(long, value_name = "FILE")]
+    accounts: Option<PathBuf>,
     #[command(flatten)]
     genesis: Genesis,
     #[command(flatten)]
@@ -195,7 +206,31 @@ pub fn parse_cosigner(text: &str) -> Result<(VenueId, u64), Failure> {
 fn review(options: &ReviewOptions) -> Result<Review, Failure> {
     let chain = options.genesis.load()?;
     let reader = known_venue(&chain, options.venue)?;
-    Ok(Review::new(&read(&options.draft)?, chain, reader).map_err(Error::from)?)
+    let mut review =
+        Review::new(&read(&options.draft)?, chain.clone(), reader).map_err(Error::from)?;
+    if let Some(path) = &options.accounts {
+        let unnamed = || {
+            Failure::new(
+                "bad_accounts_file",
+                format!("{} is no opening of this genesis", path.display()),
+            )
+        };
+        let opening = Opening::load(path, chain.genesis())?.ok_or_else(unnamed)?;
+        let own = |id| Some((id, opening.accounts.get(&id)?.0.with_balance(0)));
+        review.describe(review.undescribed().into_iter().filter_map(own));
+    }
+    if let Some(key) = &options.key {
+        let identity = crate::epochs::load_identity(key, &chain)?;
+        with_client(chain, Some(identity), async |client| {
+            let now = client.now().await?;
+            let read =
+                |id| async move { now.account(id).await.map(|read| read.value.map(|it| (id, it))) };
+            let reads = stream::iter(review.undescribed()).map(read).buffered(READS_AT_ONCE);
+            review.describe(reads.try_collect::<Vec<_>>().await?.into_iter().flatten());
+            Ok(())
+        })?;
+    }
+    Ok(review)
 }
 
 fn sign(options: &SignOptions) -> Result<Written, Failure> {

@@ -3,7 +3,7 @@
 //! Its drafter may be hostile. So every word comes from the signed bytes, the genesis or a proof,
 //! and a debit is shown as somebody else's only if it is proved to be on another signer's account.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::sync::Arc;
 
@@ -11,8 +11,10 @@ use serde::Serialize;
 use tidewater_books::Time;
 use tidewater_client::{Draft, DraftError};
 use tidewater_types::api::BatchJson;
+use tidewater_types::state::Profile;
 use tidewater_types::{
-    AccountId, AssetId, Chain, Digest, Instruction, Posting, Signers, Trade, Transaction, VenueId,
+    Account, AccountId, AssetId, Batch, Chain, Digest, Instruction, Posting, Signers, Trade,
+    Transaction, VenueId,
 };
 
 use super::totals::{Total, totals};
@@ -31,6 +33,8 @@ pub struct Review {
     /// Those that the draft proves to be accounts.
     accounts: BTreeMap<AccountId, Described>,
     totals: Vec<Total>,
+    #[serde(skip)]
+    signed: Batch,
     #[serde(skip)]
     signers: Signers,
     #[serde(skip)]
@@ -82,26 +86,47 @@ impl Review {
         if !signers.contains(reader) {
             return Err(DraftError::NotAsked(reader));
         }
-        let accounts =
-            draft.accounts(&chain)?.into_iter().filter(|(_, one)| one.meter_of.is_none());
-        let accounts =
-            accounts.map(|(id, one)| (id, Described { asset: one.asset, venue: one.venue }));
-        let accounts = BTreeMap::from_iter(accounts);
-        let describe = |id| accounts.get(&id).map(|one| (one.asset, one.venue));
-        let mut assets = Assets::new(&chain);
-        assets.learn_from_draft(draft)?;
-        Ok(Self {
+        let mut review = Self {
             digest: draft.batch().digest(),
             id: draft.id_of(reader).map(|id| id.to_string()),
             batch: draft.batch().into(),
             unsigned: draft.unsigned(),
             deadline: Deadline::of(draft, &chain)?,
-            totals: totals(draft.batch(), reader, describe),
-            accounts,
+            totals: Vec::new(),
+            accounts: BTreeMap::new(),
+            signed: draft.batch().clone(),
             signers,
             reader,
-            assets,
-        })
+            assets: Assets::new(&chain),
+        };
+        review.describe(draft.accounts(&chain)?);
+        // A private chain's draft labels only its drafter's accounts, but a genesis's ranges are public.
+        let ranged = |id| {
+            let range = chain.genesis().range_of(id).filter(|_| chain.is_private())?;
+            Some((id, Profile::new(range.asset, range.venue).with_balance(0)))
+        };
+        review.describe(review.undescribed().into_iter().filter_map(ranged));
+        Ok(review)
+    }
+
+    /// The accounts that the draft names, and whose keepers are not known.
+    pub fn undescribed(&self) -> BTreeSet<AccountId> {
+        let mut named = BTreeSet::new();
+        for one in &self.batch.txs {
+            one.transaction.as_ref().for_each_account(|account| _ = named.insert(account));
+        }
+        named.retain(|id| !self.accounts.contains_key(id));
+        named
+    }
+
+    /// Takes in accounts that have been verified.
+    pub fn describe(&mut self, accounts: impl IntoIterator<Item = (AccountId, Account)>) {
+        for (id, Account { asset, venue, meter_of, .. }) in accounts {
+            self.accounts.extend(meter_of.is_none().then_some((id, Described { asset, venue })));
+            self.assets.learn(id, asset);
+        }
+        let describe = |id| self.accounts.get(&id).map(|one| (one.asset, one.venue));
+        self.totals = totals(&self.signed, self.reader, describe);
     }
 
     /// Who can sit on the signed batch, and for how long.

@@ -1,0 +1,118 @@
+//! The ledger's part in a private chain: its seed, and what a venue may know of an account.
+//!
+//! Invariant: a state has a seed exactly if its charter is private. The root covers the seed, since
+//! each of its three trees is blinded with a salt from it.
+
+use std::sync::Arc;
+
+use tidewater_types::protocol::PAGE_ACCOUNTS;
+use tidewater_types::state::{Metering, Profile, ProfileRun};
+use tidewater_types::{
+    Account, AccountId, Asked, Batch, BatchResult, Digest, Keepers, KeptRun, Question, Salted,
+    Secrets, Seed, Told, VenueId, view_digests,
+};
+
+use crate::State;
+
+/// What stands for `digest` in a state that has this seed, or none.
+pub(crate) fn blind(seed: Option<Seed>, of: Salted, digest: Digest) -> Digest {
+    seed.map_or(digest, |seed| digest.blinded(seed.long_salt(of)))
+}
+
+impl State {
+    /// Whether venues may see only their own parts of it.
+    pub fn is_private(&self) -> bool {
+        self.seed.is_some()
+    }
+
+    /// The keeper of every account, as of the last root. It is empty on an open chain.
+    pub fn keepers(&self) -> &Arc<Keepers> {
+        &self.keepers
+    }
+
+    /// The views and the answers of the height that has just been executed, if it has any.
+    pub fn secrets(
+        &self,
+        batches: &[Batch],
+        results: &[BatchResult],
+        questions: &[Question],
+    ) -> Option<Secrets> {
+        let seed = self.seed.filter(|_| !results.is_empty() || !questions.is_empty())?;
+        let venues = if results.is_empty() { 0 } else { self.venues.all().len() };
+        let views = view_digests(batches, results, &self.keepers, venues);
+        let answers = questions.iter().map(|asked| asked.leaf(&self.answer(asked))).collect();
+        Some(Secrets { seed, venues, views, answers })
+    }
+
+    /// What the venue that asks may know.
+    pub fn answer(&self, question: &Question) -> Told {
+        let Question { venue, account, kind, .. } = *question;
+        match kind {
+            Asked::Account => Told::Account(self.account_for(venue, account)),
+            Asked::Label => Told::Account(self.label_for(venue, account)),
+            Asked::Page => Told::Page(self.page_for(venue, account)),
+        }
+    }
+
+    fn label_for(&self, venue: VenueId, id: AccountId) -> Option<Account> {
+        let profile = self.profiles.get(id).filter(|profile| profile.venue == venue)?;
+        let metering = profile.meter_of().map(|capped| Arc::new(Metering::MeterOf(capped)));
+        Some(Profile { metering, ..Profile::new(profile.asset, venue) }.with_balance(0))
+    }
+
+    fn page_for(&self, reader: VenueId, id: AccountId) -> Vec<KeptRun> {
+        let (mut next, mut kept) = (id.0 - id.0 % PAGE_ACCOUNTS as u32, Vec::new());
+        for ProfileRun { count, profile } in self.profiles.runs_around(id) {
+            let numbers = next..next + u32::from(count);
+            next = numbers.end;
+            if self.reads_as(reader, profile.venue) {
+                let first = AccountId(numbers.start);
+                let balances = numbers.map(|number| self.balance(AccountId(number))).collect();
+                kept.push(KeptRun { first, profile, balances });
+            }
+        }
+        kept
+    }
+
+    /// Its keeper, or the keeper's administrator, may know everything. Whoever else may debit it
+    /// could find its balance by trying, and so is told that and its own rights, but not the funder
+    /// or any other venue's rights.
+    fn account_for(&self, venue: VenueId, id: AccountId) -> Option<Account> {
+        let profile = self.profiles.get(id)?;
+        self.council().filter(|council| council.has_working_key(venue))?;
+        let whole = || profile.with_balance(self.balance(id));
+        if self.reads_as(venue, profile.venue) {
+            return Some(whole());
+        }
+        let is_own_room = profile.meter_of().is_some_and(|capped| capped.venue == venue);
+        let is_pledgee =
+            profile.restriction.pledge().is_some_and(|pledge| { pledge.venue } == venue);
+        let mut account =
+            (is_own_room || is_pledgee || profile.mandates.contains(venue)).then(whole)?;
+        account.mandates.retain(|&holder| holder == venue);
+        account.meters.retain(|meter| meter.venue == venue);
+        Some(Account { funder: None, ..account })
+    }
+
+    fn reads_as(&self, reader: VenueId, venue: VenueId) -> bool {
+        self.council().is_some_and(|council| council.reads_as(reader, venue))
+    }
+
+    /// Gives the results of a block their salts.
+    pub(crate) fn salt(&self, results: &mut [BatchResult]) {
+        let Some(seed) = self.seed else { return };
+        for (index, result) in results.iter_mut().enumerate() {
+            result.salt = Some(seed.salt(Salted::Result(index)));
+        }
+    }
+
+    /// Adds the accounts that have been opened since the last call.
+    pub(crate) fn update_keepers(&mut self) {
+        let new = self.keepers.count()..self.profiles.count();
+        if self.is_private() && !new.is_empty() {
+            let keepers = Arc::make_mut(&mut self.keepers);
+            let profiles = new.filter_map(|id| self.profiles.get(AccountId(id)));
+            profiles.for_each(|profile| keepers.push(profile.venue, profile.asset));
+        }
+    }
+}

@@ -1,0 +1,229 @@
+//! Views, salts and answers, on blocks that are hard on the ledger.
+
+mod common;
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use common::{World, batch, block, genesis, range, restored, terms};
+use tidewater_ledger::{State, reference};
+use tidewater_types::state::layout;
+use tidewater_types::*;
+
+/// The bytes of a line that has no trade and no reference.
+const LINE_BYTES: usize = 21;
+
+struct Private {
+    chain: Chain,
+    state: State,
+}
+
+impl Private {
+    fn new(genesis: &Genesis) -> Self {
+        let key = SecretKey::from_seed([2; 32]).public();
+        let validators = vec![ValidatorEntry { key, address: String::new(), api: String::new() }];
+        let mut genesis = Genesis { private: true, validators, ..genesis.clone() };
+        genesis.protocol.preview = Preview::CORE;
+        Self { state: State::genesis(&genesis), chain: Chain::new(genesis).unwrap() }
+    }
+
+    /// Executes a height. Its header has only what views rest on.
+    fn execute(&mut self, batches: Vec<Batch>) -> HeightRecord {
+        let results = reference::execute(&mut self.state, block(&batches)).results;
+        let secrets = self.state.secrets(&batches, &results, &[]);
+        let mut certified: CertifiedHeader = Reader::new(&vec![0; 512].into()).take().unwrap();
+        certified.header.first_position = block(&batches).first_position;
+        certified.header.transactions = results.iter().map(|it| it.outcomes.len() as u64).sum();
+        certified.header.results = HeightRecord::tree_of(&results, secrets.as_ref()).root();
+        let resume = secrets.map(|it| it.add_to_resume(&Bytes::new())).unwrap_or_default();
+        HeightRecord { certified: Arc::new(certified), resume, batches, results }
+    }
+
+    fn view(&self, record: &HeightRecord, venue: usize) -> View {
+        record.view(VenueId(venue as u16), &record.tree(), self.state.keepers())
+    }
+
+    fn balances(&self) -> Vec<i128> {
+        let accounts = (0..self.state.account_count()).map(|id| self.state.account(AccountId(id)));
+        accounts
+            .flatten()
+            .map(|it| if it.meter_of.is_some() { 0 } else { it.balance.into() })
+            .collect()
+    }
+}
+
+/// Venue `v` keeps accounts `2v` and `2v + 1`.
+fn three_venues() -> Private {
+    Private::new(&genesis(3, 1, 9, (0..3).map(|venue| range(2, 0, venue, 100_000)).collect()))
+}
+
+fn pay(from: u32, to: u32, delta: i64) -> Transaction {
+    let mut postings = [(from, -delta), (to, delta)];
+    postings.sort_unstable();
+    Transaction::Settle(
+        postings.map(|(id, delta)| Posting { account: AccountId(id), delta }).into(),
+    )
+}
+
+#[test]
+fn the_views_of_a_height_have_every_movement_once_and_each_only_for_its_keeper() {
+    let mut causes = BTreeSet::new();
+    for seed in 0..60 {
+        let mut world = World::with_nets(seed, [0, 10, 400][seed as usize % 3]);
+        let mut private = Private::new(&world.genesis);
+        for _ in 0..4 {
+            let mut balances = private.balances();
+            let record = private.execute(world.batches(200));
+            balances.resize(private.state.account_count() as usize, 0);
+            for venue in 0..world.genesis.venues.len() {
+                let view = private.view(&record, venue);
+                assert_eq!(view.verify_parts(&private.chain), Ok(()), "seed {seed}");
+                assert_eq!(View::decode(&view.encode()).as_ref(), Ok(&view));
+                let all = committed(&record.batches, &record.results).map(|(batch, _)| batch);
+                assert!(all.filter(|it| it.signers().contains(view.venue)).eq(&view.batches));
+                let mut last = None;
+                for line in view.lines() {
+                    if last.replace(line.position) != Some(line.position) && !line.joined {
+                        assert!(balances.iter().all(|&balance| balance >= 0), "seed {seed}");
+                    }
+                    let account = private.state.account(line.account).unwrap();
+                    assert_eq!((account.venue, account.asset), (view.venue, line.asset));
+                    balances[line.account.index()] += i128::from(line.delta);
+                    causes.insert((line.cause.name(), line.trade.is_some()));
+                }
+            }
+            assert_eq!(balances, private.balances(), "seed {seed}");
+        }
+    }
+    assert!(causes.len() >= 5, "not every kind of line came up: {causes:?}");
+}
+
+#[test]
+fn a_view_too_long_to_be_hashed_at_once_verifies() {
+    let mut private = three_venues();
+    let payments = |nth: u64| batch(terms(0, 1000 * nth), &vec![pay(0, 2, 1); 1000]);
+    let record = private.execute((0..4).map(payments).collect());
+    let view = private.view(&record, 1);
+    assert_eq!((view.verify_parts(&private.chain), view.lines().count()), (Ok(()), 4000));
+}
+
+#[test]
+fn a_view_with_anything_dropped_added_moved_or_changed_is_refused() {
+    let mut private = three_venues();
+    let record = private.execute(vec![
+        batch(terms(0, 0), &[pay(0, 2, 5), pay(1, 3, 6)]),
+        batch(terms(1, 0), &[pay(2, 0, 7)]),
+        batch(terms(1, 1), &[Transaction::Noop {}]),
+    ]);
+    let (view, idle) = (private.view(&record, 1), private.view(&record, 2));
+    assert_eq!((view.lines().count(), idle.verify_parts(&private.chain)), (3, Ok(())));
+    let lines = Vec::from_iter(view.lines.chunks(LINE_BYTES));
+    let with_lines = |order: &[usize]| {
+        let lines = order.iter().flat_map(|&nth| lines[nth].to_vec()).collect();
+        View { lines, ..view.clone() }
+    };
+    let with_batches = |order: &[usize]| {
+        let pair = |&nth: &usize| (view.batches[nth].clone(), view.results[nth].clone());
+        let (batches, results) = order.iter().map(pair).unzip();
+        View { batches, results, ..view.clone() }
+    };
+    assert_eq!((with_lines(&[0, 1, 2]), with_batches(&[0, 1])), (view.clone(), view.clone()));
+
+    let later = private.execute(vec![batch(terms(0, 2), &[pay(0, 2, 5)])]).certified;
+    let empty = private.execute(Vec::new());
+    let mut lies = vec![
+        View { venue: view.venue, ..idle },
+        View { certified: later, ..view.clone() },
+        View { certified: empty.certified.clone(), ..view.clone() },
+        View { certified: view.certified.clone(), ..private.view(&empty, 1) },
+    ];
+    lies.extend([&[][..], &[1, 2], &[0, 2], &[0, 1], &[0, 1, 2, 2], &[1, 0, 2]].map(with_lines));
+    lies.extend([&[][..], &[0], &[1], &[1, 0], &[0, 1, 1]].map(with_batches));
+    let bytes = view.encode();
+    for at in view.certified.encode().len()..bytes.len() {
+        let mut changed = bytes.to_vec();
+        changed[at] ^= 1;
+        lies.extend(View::decode(&changed.into()));
+    }
+    for lie in lies {
+        assert!(lie.verify_parts(&private.chain).is_err(), "{lie:?}");
+    }
+}
+
+/// Venue 0 knows exactly what the others did, and lacks only venue 1's signature.
+#[test]
+fn no_digest_that_a_venue_gets_confirms_a_perfect_guess() {
+    let shown_if_venue_1_signs = |signature| {
+        let mut private = three_venues();
+        let theirs = batch(terms(1, 0), &[pay(2, 3, 7)]).with_signature(VenueId(1), signature);
+        let record = private.execute(vec![batch(terms(0, 0), &[pay(0, 1, 5)]), theirs.unwrap()]);
+        let (root, tree) = (private.state.root(), record.tree());
+        let nonces = private.state.prove_nonces(VenueId(0)).unwrap();
+        assert!(nonces.verify(root, VenueId(0)).is_ok());
+        let summary = nonces.summary;
+        let roots = vec![root, tree.root(), summary.balances, summary.profiles, summary.venues];
+        let paths = [record.receipt(&tree, 0).path, private.view(&record, 0).path];
+        let all = [roots, nonces.path].into_iter().chain(paths.map(|path| path.siblings));
+        BTreeSet::from_iter(all.flatten().filter(|&digest| digest != Digest::default()))
+    };
+    let (truth, guess) = [1, 2].map(|byte| shown_if_venue_1_signs(Signature([byte; 64]))).into();
+    assert!(truth.len() > 8 && truth.is_disjoint(&guess));
+    assert!(!truth.contains(&layout::venue_digest(&Default::default())));
+}
+
+#[test]
+fn a_restored_state_goes_on_with_the_same_salts_and_proves_its_accounts() {
+    let mut world = World::with_nets(3, 10);
+    let mut private = Private::new(&world.genesis);
+    private.execute(world.batches(200));
+    let state = restored(private.chain.genesis(), &mut private.state);
+    let mut other = Private { state, chain: private.chain.latest() };
+    let batches = world.batches(200);
+    assert_eq!(private.execute(batches.clone()), other.execute(batches));
+    let (root, id) = (private.state.root(), AccountId(1));
+    assert_eq!(other.state.root(), root);
+    assert_eq!(other.state.prove_account(id).verify(root, id), Ok(private.state.account(id)));
+    assert!(other.state.prove_pages(&[0]).verify(root, &[0]).is_ok());
+}
+
+#[test]
+fn a_venue_is_told_of_an_account_only_as_far_as_its_rights_go() {
+    let (mut private, account) = (three_venues(), AccountId(0));
+    let grant = |venue| Transaction::Mandate { account, venue: VenueId(venue), allow: true };
+    let cap = Transaction::Cap { account, venue: VenueId(1) };
+    let fund = Transaction::Funder { account, from: Some(AccountId(1)) };
+    private.execute(vec![batch(terms(0, 0), &[cap, grant(1), grant(2), fund])]);
+    let ask = |venue, account, kind| {
+        let (venue, account) = (VenueId(venue), AccountId(account));
+        private.state.answer(&Question { salt: Salt::default(), venue, account, kind })
+    };
+    let read = |venue, account| ask(venue, account, Asked::Account).account();
+    let whole = private.state.account(account).unwrap();
+    assert_eq!((read(0, 0), whole.meters.len()), (Some(whole.clone()), 1));
+    let holders = |venue| Account { funder: None, mandates: vec![VenueId(venue)], ..whole.clone() };
+    assert_eq!(read(1, 0), Some(holders(1)));
+    assert_eq!(read(2, 0), Some(Account { meters: Vec::new(), ..holders(2) }));
+    assert_eq!([read(1, 6).is_some(), read(2, 6).is_some()], [true, false], "it is 1's meter");
+    assert_eq!([read(1, 1), read(1, 99)], [None, None]);
+
+    let label = Account { balance: 0, mandates: Vec::new(), meters: Vec::new(), ..holders(0) };
+    assert_eq!([0, 1].map(|venue| ask(venue, 0, Asked::Label).account()), [Some(label), None]);
+    let own = [2, 3].map(|id| (AccountId(id), read(1, id).unwrap()));
+    assert_eq!(ask(1, 0, Asked::Page).page(), own);
+}
+
+#[test]
+fn lines_of_nets_that_were_netted_together_say_so() {
+    let net = |terms, trade| {
+        batch(terms, &[Net::try_from(vec![Instruction::from(trade)]).unwrap().into()])
+    };
+    let mut private = three_venues();
+    let second = BatchTerms { after: Some(Nonce(0)), ..terms(0, 1) };
+    let nets = [terms(0, 0), second, terms(0, 2)].map(|terms| net(terms, pay(0, 2, 1)));
+    let record = private.execute(nets.into());
+    assert_eq!(
+        Vec::from_iter(private.view(&record, 1).lines().map(|it| it.joined)),
+        [false, true, false]
+    );
+}

@@ -1,0 +1,148 @@
+//! Questions: how a venue gets a proved read of an account on a private chain.
+//!
+//! A proof from the state would show the neighbouring accounts. So a validator puts the question in
+//! a [`crate::Note`], and every validator answers it after that height's transactions, with a leaf
+//! under the header's `results`.
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+use crate::protocol::PAGE_ACCOUNTS;
+use crate::state::Profile;
+use crate::{
+    Account, AccountId, CertifiedHeader, Digest, Domain, MerklePath, Note, ProofError, Salt,
+    VenueId, Wire, wire_enum, wire_struct,
+};
+
+const ANSWER: Domain = Domain::new("tidewater/answer");
+
+/// What a venue asks of one account.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Question {
+    /// Drawn at random by the validator that asks. It hides the question and its answer.
+    pub salt: Salt,
+    /// Whose rights decide the answer.
+    pub venue: VenueId,
+    /// The account.
+    pub account: AccountId,
+    /// What is asked of it.
+    #[serde(rename = "as")]
+    pub kind: Asked,
+}
+wire_struct!(Question { salt, venue, account, kind });
+
+/// The kinds of question.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Asked {
+    /// All that the venue may know of the account.
+    #[default]
+    Account,
+    /// Only the asset and the keeper of the venue's own account, to be shown to cosigners.
+    Label,
+    /// The venue's own accounts in that account's page of 1,024.
+    Page,
+}
+wire_enum!(Asked { 0 => Account, 1 => Label, 2 => Page });
+
+/// An answer to a question.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Told {
+    /// It is `None` if the venue may know nothing, whether or not the account exists.
+    Account(Option<Account>),
+    /// In rising order.
+    Page(Vec<KeptRun>),
+}
+wire_enum!(Told { 0 => Account(account), 1 => Page(runs[PAGE_ACCOUNTS]) });
+
+/// Consecutive accounts with one profile.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+pub struct KeptRun {
+    /// The number of the first.
+    pub first: AccountId,
+    /// What they share. Their keeper is the venue that asked, or one that it administers.
+    pub profile: Profile,
+    /// What each holds.
+    #[serde(serialize_with = "amounts")]
+    pub balances: Vec<u64>,
+}
+wire_struct!(KeptRun { first, profile, balances[PAGE_ACCOUNTS] });
+
+fn amounts<S: serde::Serializer>(amounts: &[u64], serializer: S) -> Result<S::Ok, S::Error> {
+    serializer.collect_seq(amounts.iter().map(u64::to_string))
+}
+
+impl Told {
+    /// The accounts of a page, in rising order.
+    pub fn page(&self) -> Vec<(AccountId, Account)> {
+        let Self::Page(runs) = self else { return Vec::new() };
+        let mut accounts = Vec::new();
+        for KeptRun { first, profile, balances } in runs {
+            let whole = balances.iter().map(|&balance| profile.with_balance(balance));
+            accounts.extend((first.0..=u32::MAX).map(AccountId).zip(whole));
+        }
+        accounts
+    }
+
+    /// The account, if it tells of one.
+    pub fn account(&self) -> Option<Account> {
+        match self {
+            Self::Account(account) => account.clone(),
+            Self::Page(_) => None,
+        }
+    }
+}
+
+impl Question {
+    /// The questions among the notes of a height with this ordering state.
+    pub fn all_in(resume: &bytes::Bytes) -> Vec<Self> {
+        let question = |(_, note)| if let Note::Question(it) = note { Some(it) } else { None };
+        Note::split_resume(resume).0.into_iter().filter_map(question).collect()
+    }
+
+    /// The leaf that gives it this answer.
+    pub fn leaf(&self, answer: &Told) -> Digest {
+        let mut bytes = Vec::with_capacity(64);
+        self.put(&mut bytes);
+        answer.put(&mut bytes);
+        ANSWER.hash(&bytes)
+    }
+}
+
+/// A question's answer at one height.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+pub struct Answered {
+    /// The height that ordered the question.
+    pub certified: Arc<CertifiedHeader>,
+    /// The question.
+    pub question: Question,
+    /// The answer.
+    #[serde(flatten)]
+    pub answer: Told,
+    /// Where the answer lies under the header's `results`.
+    pub path: MerklePath,
+}
+wire_struct!(Answered { certified, question, answer, path });
+
+impl Answered {
+    /// Checks that it answers what `venue` asked, for one who has already verified the header.
+    pub fn verify_path(
+        &self,
+        venue: VenueId,
+        account: AccountId,
+        kind: Asked,
+    ) -> Result<&Told, ProofError> {
+        if self.question != (Question { venue, account, kind, salt: self.question.salt }) {
+            Err(ProofError::Irrelevant("answers another question"))
+        } else if self.path.root(self.question.leaf(&self.answer))
+            != Some(self.certified.header.results)
+        {
+            Err(ProofError::Mismatch("answer"))
+        } else {
+            Ok(&self.answer)
+        }
+    }
+}

@@ -1,0 +1,129 @@
+//! A view's lines: one for each movement on a venue's accounts, in the order of execution.
+//!
+//! Every validator writes several for each transaction, so their fields have fixed widths.
+
+use bytes::Bytes;
+
+use crate::instruction::{put_reference, take_reference};
+use crate::{AccountId, AssetId, Cause, DecodeError, Position, Reader, Reference, VenueId, Wire};
+
+/// The bits of a line's last fixed byte, above its cause.
+const JOINED: u8 = 1 << 4;
+const HAS_TRADE: u8 = 1 << 5;
+const HAS_REFERENCE: u8 = 1 << 6;
+/// The line has the reference of the one before, which is of the same transaction and trade.
+const SAME_REFERENCE: u8 = 1 << 7;
+
+/// One change to one balance, as its keeper sees it. It has no nonce, which would show the
+/// payer's id.
+#[derive(Clone, Debug, PartialEq, Eq, serde::Serialize)]
+pub struct Line {
+    /// The position of its transaction.
+    pub position: Position,
+    /// The venue that signed the transaction, or drafted it.
+    pub signer: VenueId,
+    /// The place of its trade in a `net`, if a trade made it.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub trade: Option<u32>,
+    /// Whether it is of the same `net` as the line before, or of one that was netted with that. A
+    /// balance may be below zero between two such lines.
+    pub joined: bool,
+    /// Whose balance.
+    pub account: AccountId,
+    /// What the account holds.
+    pub asset: AssetId,
+    /// Negative for a debit.
+    #[serde(serialize_with = "crate::amount::serialize")]
+    pub delta: i64,
+    /// What moved it.
+    pub cause: Cause,
+    /// What the signer called the trade, or else the transaction.
+    #[serde(rename = "ref", skip_serializing_if = "Option::is_none")]
+    pub reference: Option<Reference>,
+}
+
+/// What the lines of one transaction, or of one trade, have in common.
+#[derive(Clone, Copy)]
+pub(super) struct Origin<'a> {
+    /// The transaction's position, less the first of its height.
+    pub offset: u32,
+    pub signer: VenueId,
+    /// For a `net`, a number that it shares only with those that were netted with it.
+    pub net: Option<u32>,
+    pub trade: Option<usize>,
+    pub reference: Option<&'a str>,
+}
+
+/// Encodes one venue's lines.
+#[derive(Default)]
+pub(super) struct LineWriter {
+    pub bytes: Vec<u8>,
+    /// The transaction and the trade whose reference was written last.
+    referenced: Option<(u32, Option<usize>)>,
+    last_net: Option<u32>,
+}
+
+impl LineWriter {
+    #[inline(always)]
+    pub fn put(
+        &mut self,
+        origin: Origin<'_>,
+        (account, asset): (AccountId, AssetId),
+        delta: i64,
+        cause: Cause,
+    ) {
+        // In whole words, since a wide copy of narrow stores has to wait for them.
+        let words = [
+            u64::from(origin.offset) | u64::from(account.0) << 32,
+            delta as u64,
+            u64::from(asset.0) | u64::from(origin.signer.0) << 16 | (cause as u64) << 32,
+        ];
+        self.bytes.extend_from_slice(words.map(u64::to_le_bytes).as_flattened());
+        self.bytes.truncate(self.bytes.len() - 3);
+        if origin.net.is_some() || origin.reference.is_some() {
+            self.put_names(origin);
+        }
+    }
+
+    fn put_names(&mut self, Origin { offset, net, trade, reference, .. }: Origin<'_>) {
+        let flags = self.bytes.len() - 1;
+        if net.is_some() && std::mem::replace(&mut self.last_net, net) == net {
+            self.bytes[flags] |= JOINED;
+        }
+        if let Some(trade) = trade {
+            self.bytes[flags] |= HAS_TRADE;
+            trade.put(&mut self.bytes);
+        }
+        if reference.is_some() {
+            let is_same = self.referenced.replace((offset, trade)) == Some((offset, trade));
+            self.bytes[flags] |= if is_same { SAME_REFERENCE } else { HAS_REFERENCE };
+            put_reference(reference.filter(|_| !is_same), &mut self.bytes);
+        }
+    }
+}
+
+/// Decodes the lines of a height that begins at `first_position`. Stop at the first error.
+pub(super) fn decode(
+    bytes: &Bytes,
+    first_position: Position,
+) -> impl Iterator<Item = Result<Line, DecodeError>> {
+    let (mut reader, mut last_reference) = (Reader::new(bytes), None);
+    let mut take = move |reader: &mut Reader<'_>| {
+        let position = first_position + u32::from_le_bytes(reader.take()?).into();
+        let account = AccountId(u32::from_le_bytes(reader.take()?));
+        let delta = i64::from_le_bytes(reader.take()?);
+        let asset = AssetId(u16::from_le_bytes(reader.take()?));
+        let signer = VenueId(u16::from_le_bytes(reader.take()?));
+        let flags: u8 = reader.take()?;
+        let cause = Cause::ALL.get(usize::from(flags % JOINED));
+        let cause = *cause.ok_or(DecodeError::Invalid("cause"))?;
+        let trade = (flags & HAS_TRADE != 0).then(|| reader.take()).transpose()?;
+        if flags & HAS_REFERENCE != 0 {
+            last_reference = take_reference(reader)?.and_then(|text| Reference::new(text).ok());
+        }
+        let reference = last_reference.as_ref().filter(|_| flags >= HAS_REFERENCE).cloned();
+        let joined = flags & JOINED != 0;
+        Ok(Line { position, signer, trade, joined, account, asset, delta, cause, reference })
+    };
+    std::iter::from_fn(move || (!reader.is_empty()).then(|| take(&mut reader)))
+}

@@ -1,0 +1,140 @@
+//! Making views, in one pass over a height's postings: every venue's digest as the height is
+//! executed, and one venue's contents when it asks.
+
+use super::lines::{LineWriter, Origin};
+use super::{Contents, Keepers, Passed, View, put_signed};
+use crate::instruction::take_reference;
+use crate::transaction::{SETTLE_TAG, take_apart};
+use crate::{
+    AccountId, Batch, BatchResult, Cause, Digest, HeightRecord, MerkleTree, Outcome, Salted,
+    Transaction, VenueId, batch::CHECKED, for_each_movement_by_trade,
+};
+
+/// A venue's lines are hashed once they come to this much, so a huge view is never held whole.
+const HASHED_TOGETHER_BYTES: usize = 16 << 10;
+
+/// Each result of an executed height, with its batch.
+pub fn committed<'a>(
+    batches: &'a [Batch],
+    results: &'a [BatchResult],
+) -> impl Iterator<Item = (&'a Batch, &'a BatchResult)> + Clone {
+    results.iter().scan(batches.iter(), |batches, result| {
+        let batch = batches.find(|batch| batch.digest() == result.batch);
+        Some((batch.expect("results are in the order of their batches"), result))
+    })
+}
+
+/// The digest of each view that is not empty, in rising order of venue.
+pub fn view_digests(
+    batches: &[Batch],
+    results: &[BatchResult],
+    keepers: &Keepers,
+    venues: usize,
+) -> Vec<(VenueId, Digest)> {
+    let mut lines = Vec::from_iter((0..venues).map(|_| LineWriter::default()));
+    let mut begun: Vec<Option<Box<Contents>>> = vec![None; venues];
+    for_each_line(batches, results, |origin, account, delta, cause| {
+        let (keeper, asset) = keepers.get(account);
+        let lines = &mut lines[keeper.index()];
+        lines.put(origin, (account, asset), delta, cause);
+        if lines.bytes.len() >= HASHED_TOGETHER_BYTES {
+            std::hint::cold_path();
+            let whole = lines.bytes.drain(..HASHED_TOGETHER_BYTES);
+            begun[keeper.index()].get_or_insert_default().add_lines(whole.as_slice());
+        }
+    });
+
+    let mut signed = vec![Vec::new(); venues];
+    for (batch, result) in committed(batches, results) {
+        batch
+            .signers()
+            .iter()
+            .for_each(|venue| put_signed(batch, result, &mut signed[venue.index()]));
+    }
+    let decrees = decrees(batches, results);
+    let mut digests = Vec::new();
+    for (venue, ((lines, begun), signed)) in (0..=u16::MAX).zip(lines.iter().zip(begun).zip(signed))
+    {
+        if begun.is_some() || !(lines.bytes.is_empty() && signed.is_empty() && decrees.is_empty()) {
+            let mut contents = begun.map_or_else(Contents::default, |begun| *begun);
+            contents.add_lines(&lines.bytes);
+            digests.push((VenueId(venue), contents.finish(&signed, &decrees)));
+        }
+    }
+    digests
+}
+
+impl HeightRecord {
+    /// A venue's view of this height, which is of a private epoch. `tree` is its [`Self::tree`],
+    /// and `keepers` has every account that it moves.
+    pub fn view(&self, venue: VenueId, tree: &MerkleTree, keepers: &Keepers) -> View {
+        let Self { certified, batches, results, .. } = self;
+        let mut view = View::empty(certified.clone(), venue);
+        let Some(secrets) = self.secrets().filter(|secrets| venue.index() < secrets.venues) else {
+            return view;
+        };
+        view.salt = secrets.seed.salt(Salted::View(venue));
+        view.path = tree.path(results.len() + venue.index());
+        if secrets.views.iter().all(|&(other, _)| other != venue) {
+            return view;
+        }
+        let signed = committed(batches, results).filter(|it| it.0.signers().contains(venue));
+        (view.batches, view.results) = signed.map(|it| (it.0.clone(), it.1.clone())).unzip();
+        let mut lines = LineWriter::default();
+        for_each_line(batches, results, |origin, account, delta, cause| {
+            let (keeper, asset) = keepers.get(account);
+            if keeper == venue {
+                lines.put(origin, (account, asset), delta, cause);
+            }
+        });
+        View { lines: lines.bytes.into(), decrees: decrees(batches, results), ..view }
+    }
+}
+
+pub(super) fn decrees(batches: &[Batch], results: &[BatchResult]) -> Vec<Passed> {
+    let passed = |(batch, result): (&Batch, &BatchResult)| {
+        let (decree, outcome) = (batch.decree()?, result.outcomes.get(0)?);
+        (!matches!(outcome, Outcome::Failed(_))).then_some((decree, outcome))
+    };
+    committed(batches, results).filter_map(passed).collect()
+}
+
+/// Calls `moved` with every movement of a height, in order. A plain `settle` is read in place.
+#[inline(always)]
+fn for_each_line(
+    batches: &[Batch],
+    results: &[BatchResult],
+    mut moved: impl FnMut(Origin<'_>, AccountId, i64, Cause),
+) {
+    let (mut offsets, mut earlier, mut nets) = (0.., None, 0);
+    for (batch, result) in committed(batches, results) {
+        let (_, mut reader) = batch.open();
+        if !earlier.replace(batch).is_some_and(|earlier| batch.joins(earlier)) {
+            nets += 1;
+        }
+        let net = batch.is_net().then_some(nets);
+        let mut outcomes = result.outcomes.reader();
+        for (_, offset) in (0..batch.count()).zip(&mut offsets) {
+            let reference = take_reference(&mut reader).expect(CHECKED);
+            let origin = Origin { offset, signer: result.venue, net, trade: None, reference };
+            if reader.peek() == Ok(SETTLE_TAG) && outcomes.skip_mark(&[Outcome::OK_TAG]) {
+                let (_, postings): (u8, usize) = reader.take().expect(CHECKED);
+                for _ in 0..postings {
+                    let (account, delta) = reader.two_integers().expect(CHECKED);
+                    moved(origin, AccountId(account), delta, Cause::Posting);
+                }
+                continue;
+            }
+            let outcome: Outcome = outcomes.take().expect("outcomes are well-formed");
+            let transaction: Transaction = take_apart(&mut reader).expect(CHECKED);
+            for_each_movement_by_trade(&transaction, &outcome, |trade, account, delta, cause| {
+                let own = match (&transaction, trade) {
+                    (Transaction::Net(net), Some(trade)) => net.trade(trade).reference,
+                    _ => None,
+                };
+                let origin = Origin { trade, reference: own.or(reference), ..origin };
+                moved(origin, account, delta as i64, cause);
+            });
+        }
+    }
+}
