@@ -787,6 +787,21 @@ def starts():
             hold("P32 a good draft is ordered", told == ["committed"] * 2, seen)
 
 
+def rewrite_fuse(folder):
+    """An image also keeps the time of birth of the fuse that ends its log, as three varints in the last block."""
+    log = max(folder.glob("log-*"))
+    blocks = log.read_bytes()
+    last = blocks[-4096:]
+    body = last[12 : 12 + struct.unpack_from("<H", last, 8)[0]]
+    for fuse in folder.glob("fuse-*"):
+        named = b"".join(wire.unsigned(int(number)) for number in fuse.name.split("-")[1:])
+        born = wire.unsigned(int(subprocess.check_output(["stat", "-c", "%.9W", fuse]).replace(b".", b"")))
+        if body[: -len(born)].endswith(named):
+            last = (last[:12] + body[: -len(born)] + born).ljust(4096, b"\0")
+    checksum = zlib.crc32(last[4:], zlib.crc32(f"{log.name.split('.')[0]}.f4.p9".encode()) ^ (len(blocks) // 4096 - 1))
+    log.write_bytes(blocks[:-4096] + struct.pack("<I", checksum) + last[4:])
+
+
 def put_back(how, *validators):
     for v in validators:
         shutil.rmtree(f"v{v}/data")
@@ -795,6 +810,7 @@ def put_back(how, *validators):
             with open(f"v{v}/data/watermark", "r+b") as mark:
                 born = int(subprocess.check_output(["stat", "-c", "%.9W", mark.name]).replace(b".", b""))
                 os.pwrite(mark.fileno(), struct.pack("<QQ", born, born ^ (2**64 - 1)), 24)
+            rewrite_fuse(Path(f"v{v}/data"))
 
 
 def backups():

@@ -17,7 +17,6 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 | S5 | [A flood from many addresses can keep a venue's new connections out](api/S5-floods-from-many-addresses.md) | partly mended | while over 256 addresses hold strangers' connections, one from a new address waits in line, about 2 ms for each address ahead of it |
 |  | [Hostile venues make an honest venue's reads take many times as long](api/reads-wait-beside-hostile-venues.md) | partly mended | one more thread, which took 2 to 7 MB; the API can now take about 1.4 cores and not one, beside its workers; speed: forty venues that read as fast as they could got a third fewer answers on an overloaded machine |
 |  | [A chain cannot go on if its base is lost](disks/a-lost-base-ends-the-chain.md) | open | none yet |
-|  | [With 150 validators on one disk, a cycle is no longer always final in under a second](disks/a-third-sync-slows-a-shared-disk.md) | open | none yet |
 |  | [One lost disk beside `f` convicted liars stopped the chain, though they went on signing](disks/convicts-beside-a-lost-disk.md) | partly mended | none within `f` faults. Beyond them, liars can have up to a third of a stock cited by each honest validator, and by arithmetic prolong that stall by up to 14 minutes |
 |  | [A liar that alone holds certified heights can stretch a start by 30 s for each](disks/dripped-heights.md) | open | none |
 |  | [Liars that hold many of a venue's batches can use up its rate limit](mempool/liars-use-up-a-venues-limit.md) | partly mended | all carriers together may send one `venue_window_mb` of a venue's in 64 rounds although it is over its limit; for 1,024 rounds after a lapse a flood gets up to about 20% more in a model, and on a full chain it can have twice as much under way |
@@ -179,6 +178,7 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 |  | [The override gave up an honest holder whose rounds were still coming, and contradicted receipts](disks/a-slow-holder-is-contradicted.md) | mended | a liar can again delay the override by five minutes for each lost round that it holds |
 |  | [A start on a full disk could cut off the last vertex that it had signed](disks/a-start-cuts-a-large-last-vertex.md) | mended | none |
 |  | [A peer that was about to learn that its image was old led a wiped validator into a fork](disks/a-starting-peer-vouches-for-its-image.md) | mended | availability: a wiped validator waits until the peers that it needs are cleared to sign; each start answers every peer twice |
+|  | [With 150 validators on one disk, a cycle is no longer always final in under a second](disks/a-third-sync-slows-a-shared-disk.md) | mended | none |
 |  | [A peer on an old image, beside f liars, made a returning validator serve old reads](disks/an-old-peer-opens-reads.md) | mended | none |
 |  | [A conversion trusted a folder that it could not place](disks/apply-trusted-an-old-folder.md) | mended | After a hand-over that gives up, a folder that is far behind waits for a peer to run. A validator that gave no report needs a quorum of others to start. |
 |  | [Three kinds of copied folder passed for the validator's own](disks/copies-pass-for-images.md) | mended | speed: each sync also makes a file and syncs the folder, which added 1.4 to 10 ms in a script of those calls, on a busy virtual disk, and 24 to 44 ms to a cycle's p99 at 31 validators, and about 240 ms at 150 on one disk, which takes it past a second; availability: a real chain's validator refuses a file system with no times of birth, and a folder that is moved to another file system before its first start counts as a lost disk |

@@ -114,6 +114,11 @@ impl BlockWriter {
         })
     }
 
+    /// Whether its file system says when a file was made.
+    pub(crate) fn has_birth(&self) -> io::Result<bool> {
+        Ok(self.file.born()?.is_some())
+    }
+
     /// How many blocks the file has.
     pub(crate) fn blocks(&self) -> u64 {
         self.written

@@ -1,7 +1,7 @@
 # With 150 validators on one disk, a cycle is no longer always final in under a second
 
-**State:** open
-**Cost:** none yet
+**State:** mended
+**Cost:** none
 
 ## How it showed
 In [the independent check](../../reviews/the-check-at-a7e4c72.md) at `095f1dd`, with all 150 on one idle machine and one disk:
@@ -22,10 +22,10 @@ At `22717e7` one run gave 839 and 1,152. Every cycle was answered. Validators wi
 Rounds fell from 8.4 a second to 6.8.
 
 ## The fix
-None yet. The earlier fix stays, since without it a backup of the last 32 syncs can undo a receipt.
+[Fuses](../../decisions/112-fuses.md): a vertex waits for the log and the folder, and for no new file. That page has the runs.
 
 **One attempt was undone** (`6807f61`). It wrote the watermark over, and at each sync durably renamed one of two files whose names held their own times of birth. That gave a p99 of 846, 849 and 922 ms, beside 1,086 without it.
-But an independent check restored two kinds of backup that then passed for the original, and which this design catches:
+But an independent check restored two kinds of backup that then passed for the original, and which the watermark and the fuses both catch:
 
 | The backup | Why it passed |
 | --- | --- |
@@ -40,4 +40,5 @@ Two other ways would not do, by reading:
 - Making the next watermark after the vertex is sent. A backup passes if the validator dies in between.
 
 ## The test
-`few_rounds_wait_for_a_sync_of_the_folder`, in `crates/store/tests/store/folder.rs`, is expected to fail. It counts the folder's syncs, and times nothing.
+`a_vertex_waits_for_two_syncs_and_for_no_new_file`, in `crates/store/tests/store/calls.rs`. It counts calls, and times nothing.
+It replaces a test that asked for few syncs of the folder, which no design that catches restores can meet.

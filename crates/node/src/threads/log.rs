@@ -93,6 +93,7 @@ pub(crate) fn run(
             let started = Instant::now();
             ordering.send(Input::Synced(unsent.sync(&mut log)?));
             metrics.fsync_seconds.observe(started.elapsed().as_secs_f64());
+            log.prepare_sync()?;
         }
     }
     log.sync()

@@ -281,8 +281,8 @@ impl File for SimulatedFile {
         let old_size = contents.bytes.len();
         if (size as usize) < old_size {
             contents.remember(size as usize, old_size);
-            contents.bytes.truncate(size as usize);
         }
+        contents.bytes.resize(size as usize, 0);
         Ok(())
     }
 

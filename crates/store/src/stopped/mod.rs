@@ -73,7 +73,7 @@ impl Stopped {
             }
             let segment = BlockReader::open(&*view, Name::Segment(number))?;
             catalogue.add_unwritten(Index::rebuild(&segment).seal(number, segment.file_bytes()));
-            tail = is_last.then(|| tail::examine(&segment, number, noted));
+            tail = is_last.then(|| tail::examine(&*view, &segment, number, noted)).transpose()?;
             segment.confirm_damage()?;
         }
         for name in names {

@@ -35,6 +35,8 @@ struct Fault {
     at: u64,
     then: Then,
     calls: u64,
+    /// The kind of each call.
+    kinds: Vec<&'static str>,
     /// While this is set, writing over a block of the log fails, as on a full disk that copies on writing.
     full: Option<io::ErrorKind>,
     first: Option<(&'static str, String)>,
@@ -49,14 +51,15 @@ struct Failing(SimulatedDisk, Arc<Mutex<Fault>>);
 
 impl Failing {
     fn new(disk: &SimulatedDisk, at: u64, then: Then) -> Self {
-        let (unsynced, dropped) = Default::default();
-        let fault = Fault { at, then, calls: 0, full: None, first: None, unsynced, dropped };
+        let (kinds, unsynced, dropped) = Default::default();
+        let fault = Fault { at, then, calls: 0, kinds, full: None, first: None, unsynced, dropped };
         Self(disk.clone(), Arc::new(Mutex::new(fault)))
     }
 
     fn call(&self, kind: &'static str, name: &str) -> io::Result<()> {
         let fault = &mut *self.1.lock();
         fault.calls += 1;
+        fault.kinds.push(kind);
         let Some(since) = (fault.calls - 1).checked_sub(fault.at) else { return Ok(()) };
         let first = fault.first.get_or_insert((kind, name.into()));
         let fails = match fault.then {
@@ -296,6 +299,21 @@ fn no_failed_call_costs_a_height_or_a_vertex_while_a_checkpoint_ripens() {
 #[test]
 fn no_failed_call_costs_a_height_or_a_vertex_where_all_are_kept() {
     no_fault_loses_anything(options(Retention::Bytes(4 << 20)), true, 19..22);
+}
+
+/// Speed is never tested by a clock here, so this counts what was measured to cost it.
+#[test]
+fn a_vertex_waits_for_two_syncs_and_for_no_new_file() {
+    let disk = Failing::new(&disk_with(1, Retention::Archive), u64::MAX, Then::Kind);
+    let mut store = disk.open_store(&options(Retention::Archive)).unwrap();
+    for round in 2..=20 {
+        store.log.prepare_sync().unwrap();
+        disk.1.lock().kinds.clear();
+        SCRIPT.scene(round).append_vertices(&mut store).unwrap();
+        store.log.sync().unwrap();
+        let count = |kind| disk.1.lock().kinds.iter().filter(|&&it| it == kind).count();
+        assert_eq!([count("sync"), count("create")], [2, 0]);
+    }
 }
 
 /// A start that fails to read must not destroy the sign, either.

@@ -4,11 +4,12 @@ use std::fs;
 use std::path::Path;
 use std::sync::Arc;
 
-use rand::SeedableRng;
+use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tidewater_store::{Disk, Folder, Retention, SimulatedDisk, initialise};
 
-use crate::faults::BORN;
+use crate::faults::{BORN, newest, scratch};
+use crate::folder::write_over;
 use crate::script::*;
 
 fn contents(disk: &SimulatedDisk, name: &str) -> Vec<u8> {
@@ -88,4 +89,70 @@ fn so_has_one_that_is_part_links_and_part_later_copies() {
         fs::copy(backup.join(&name), path.join(&name)).unwrap();
     }
     assert_eq!(last_signed(&start()), None);
+}
+
+/// The first fuses of a start are made within one step of the file system's clock.
+#[test]
+fn tracking_renames_revives_no_fuse_even_where_all_have_one_time_of_birth() {
+    for syncs in 1..=3 {
+        let disk = new_disk();
+        disk.keep_births(BORN);
+        let mut store = start(&disk, Retention::Archive);
+        let backup = disk.copy();
+        assert_eq!(play(&mut store, 1..=syncs), syncs);
+        drop(store);
+        // A time of birth that is lost is believed, like one that is equal.
+        disk.garble_births(0);
+        restore_tracking_renames(&disk, &backup);
+        assert_eq!(last_signed(&start(&disk, Retention::Archive)), None, "{syncs}");
+    }
+}
+
+/// Each file of the folder is put back as it was in one of two rounds, or is left as it is.
+#[test]
+fn no_mix_of_old_and_new_files_passes_with_an_old_vertex() {
+    for seed in 0..200 {
+        let (disk, mut random) = (new_disk(), ChaCha8Rng::seed_from_u64(seed));
+        disk.keep_births(BORN);
+        let (mut store, mut round) = (start(&disk, TIGHT), 0);
+        let backups = [(); 3].map(|()| {
+            let (backup, more) = (disk.copy(), [1, 1, 2, 9][random.random_range(0..4)]);
+            round = play(&mut store, round + 1..=round + more);
+            backup
+        });
+        drop(store);
+        disk.cut_power(&mut random);
+        let mix = disk.copy();
+        for backup in &backups[1..] {
+            for name in backup.list().unwrap().iter().filter(|_| random.random_bool(0.4)) {
+                mix.create(name).unwrap().write_at(0, &contents(backup, name)).unwrap();
+            }
+        }
+        write_over(&disk, &mix);
+        let believed = last_signed(&start(&disk, TIGHT));
+        assert!(believed.is_none_or(|it| it == round), "{seed}: {believed:?} of {round}");
+    }
+}
+
+/// Only a fuse speaks for the last write here, since the watermark is as old as the segment.
+#[test]
+fn a_last_write_that_is_damaged_or_lost_after_a_loss_of_power_is_noticed_by_its_fuse() {
+    for (seed, rounds) in (0..24).zip([1, 2, 9].into_iter().cycle()) {
+        let disk = new_disk();
+        disk.keep_births(BORN);
+        let mut store = start(&disk, Retention::Archive);
+        play(&mut store, 1..=rounds - 1);
+        let log = disk.open(&newest(&disk, "log")).unwrap();
+        let before = log.size().unwrap();
+        SCRIPT.scene(rounds).append_vertices(&mut store).unwrap();
+        store.log.sync().unwrap();
+        disk.cut_power(&mut ChaCha8Rng::seed_from_u64(seed));
+        match seed % 2 {
+            0 => scratch(&disk, &newest(&disk, "log"), 100),
+            _ => log.truncate(before).unwrap(),
+        }
+        for _restart in 0..2 {
+            assert_eq!(last_signed(&start(&disk, Retention::Archive)), None, "seed {seed}");
+        }
+    }
 }

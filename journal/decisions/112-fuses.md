@@ -1,0 +1,38 @@
+# A sync blows a fuse
+
+**State:** in force
+**Area:** disks
+**Decision:** Each sync of the log names an empty file that was made beforehand, and destroys the one before. A vertex waits for two syncs, where it waited for three and a new file.
+**Cost:** A third sync still follows each vertex, off its path. Disks with no times of birth keep the old way, so there are still two.
+
+## The problem
+With 150 validators on one disk, `standard` had a p99 of 986 to 1,118 ms, and [851 with its data in memory](../measurements/the-next-core-at-its-gate.md).
+A vertex waited for the log, then for [a new watermark, and then for the folder](../bugs/disks/a-third-sync-slows-a-shared-disk.md). A commit takes five rounds, and pays that in each.
+
+## The limit is two
+A restore can put back any bytes and names, but no file that was destroyed. So between logging a vertex and sending it, a file must be durably destroyed.
+If that shared a sync with the vertex, a loss of power could keep the one and lose the other. That looks just like a restored backup, and can come to every validator at once.
+
+## The options
+[`sync_costs MODE 150 40`](../designs/sync_costs.c) makes only the calls, in 150 folders, with 128 KiB every 115 ms. The disk was ext4 without a journal, and the machine was busy. There were two runs of each.
+
+| Mode | What a vertex waits for after the log | Wait p50, ms | p99 | Kernel time, µs | |
+| --- | --- | --- | --- | --- | --- |
+| `log` | Nothing | 1.8, 2.0 | 12, 59 | 247, 264 | The floor. It notices nothing. |
+| `over` | The watermark, written over | 4.0, 3.9 | 17, 17 | 366, 361 | It misses restores. |
+| `three` | A new watermark, and the folder | 8.5, 10.8 | 31, 38 | 783, 714 | As released |
+| `beside` | The folder. A second thread makes the watermark meanwhile. | 6.0, 5.2 | 21, 22 | 844, 792 | No change of format |
+| **`token`** | The folder. A fuse is made after each vertex. | **4.1, 3.6** | 19, 17 | 940, 866 | Chosen |
+| `pool` | The same, with 32 made at once | 3.4, 3.9 | 17, 17 | 513, 573 | One round in 32 would queue behind 32 syncs. |
+
+Not waiting for the folder would reach the floor. But after a loss of power, damage to the last write would then pass for a torn tail. That weakens a promise, so it was not built.
+
+## What the first design lacked
+[The study of the hardware's limits](../reviews/findings/roofline.md) called these files tokens.
+- **Empty files are all alike,** and those of one start share a time of birth, since that moves in steps of milliseconds. A restore that tracks renames would give a surviving one the name of a destroyed one.
+  The study proposed inode numbers, but some file systems change those at each mount, and every validator would forget. Neighbouring fuses differ in length instead, which takes no block.
+- **It noted the watermark only at a start.** A backup that was written over earlier segments alone would have passed. So it is made anew for each segment.
+- **It synced the folder twice in a round.** Making a fuse two rounds ahead lets one sync serve both.
+
+## Tests
+`no_mix_of_old_and_new_files_passes_with_an_old_vertex` puts back each file from one of several rounds. Hard links from the very sync in which a validator crashed used to pass for an image, and are now caught.
