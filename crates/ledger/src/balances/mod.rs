@@ -19,7 +19,7 @@ use self::partition::Worklist;
 pub use self::partition::{Partition, Partitioning};
 use self::rehash::Backlog;
 pub use self::shard::SHARD_ACCOUNTS;
-use self::shard::{Changes, Shard};
+use self::shard::{Changes, Frozen, Shard};
 use crate::hashing::Cell;
 use crate::tree::{self, Span, Tree};
 use crate::{Hasher, Threads, each_line, prefetch, prefetch_to_write};
@@ -229,8 +229,7 @@ impl Balances {
     /// From now on, remembers what each account held before its first write, or forgets all of that.
     pub(crate) fn set_frozen(&mut self, frozen: bool) {
         for changes in &mut self.changes[..self.count.div_ceil(SHARD_ACCOUNTS)] {
-            changes.frozen = frozen;
-            changes.overwritten.clear();
+            changes.frozen = if frozen { Frozen::Logged(Vec::new()) } else { Frozen::No };
         }
     }
 
@@ -238,12 +237,8 @@ impl Balances {
     pub(crate) fn thaw(&mut self, accounts: Range<usize>, out: &mut Vec<u64>) {
         out.clear();
         for number in accounts.start / SHARD_ACCOUNTS..accounts.end.div_ceil(SHARD_ACCOUNTS) {
-            let balances = shard::balances(&self.memory.shards()[number]);
-            out.extend(balances.iter().copied().map(u64::from_le_bytes));
-            self.changes[number].frozen = false;
-            for (account, balance) in std::mem::take(&mut self.changes[number].overwritten) {
-                out[account.index() - accounts.start] = balance;
-            }
+            std::mem::take(&mut self.changes[number].frozen)
+                .thaw(&self.memory.shards()[number], out);
         }
         out.truncate(accounts.len());
     }

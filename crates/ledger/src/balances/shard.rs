@@ -4,8 +4,6 @@
 //! the digests of cells `4i + 1` to `4i + 4`, and the last 256 cells are the balances themselves,
 //! stored as they are hashed.
 
-use std::collections::BTreeMap;
-
 use tidewater_types::AccountId;
 use tidewater_types::state::layout::{ARITY, LEAF_ACCOUNTS};
 
@@ -62,10 +60,46 @@ pub(super) struct Changes {
     dirty: [u64; LEAVES / 64],
     /// Whether the shard is in a list of those to be hashed.
     listed: bool,
-    /// Whether a snapshot is waiting for this shard.
-    pub frozen: bool,
-    /// What each account that was written while frozen held before.
-    pub overwritten: BTreeMap<AccountId, u64>,
+    pub frozen: Frozen,
+}
+const _: () = assert!(size_of::<Changes>() == 64);
+
+/// How to get back what a shard held when a snapshot began. It never takes more memory than the
+/// shard's balances do.
+#[derive(Default)]
+pub(super) enum Frozen {
+    /// No snapshot waits for the shard.
+    #[default]
+    No,
+    /// An undo log: each account that has been written since, with what it held just before.
+    Logged(Vec<(AccountId, u64)>),
+    /// The balances themselves, which replace a log that is as large. Later writes cost nothing.
+    Copied(Box<[u64]>),
+}
+
+impl Frozen {
+    const LONGEST_LOG: usize = SHARD_ACCOUNTS * size_of::<u64>() / size_of::<(AccountId, u64)>();
+
+    /// Appends what the accounts of `shard` held when it was frozen.
+    pub fn thaw(self, shard: &Shard, out: &mut Vec<u64>) {
+        let log = match self {
+            Self::Copied(balances) => return out.extend_from_slice(&balances),
+            Self::Logged(log) => log,
+            Self::No => Vec::new(),
+        };
+        let first = out.len();
+        out.extend(balances(shard).iter().copied().map(u64::from_le_bytes));
+        for (account, balance) in log.into_iter().rev() {
+            out[first + account.index() % SHARD_ACCOUNTS] = balance;
+        }
+    }
+
+    #[cold]
+    fn copy(&mut self, shard: &Shard) {
+        let mut balances = Vec::with_capacity(SHARD_ACCOUNTS);
+        std::mem::take(self).thaw(shard, &mut balances);
+        *self = Self::Copied(balances.into());
+    }
 }
 
 impl Changes {
@@ -82,8 +116,11 @@ impl Changes {
         let before = u64::from_le_bytes(*bytes);
         *bytes = before.wrapping_add_signed(delta).to_le_bytes();
         self.mark_if(delta != 0, account, listed);
-        if self.frozen {
-            self.remember(account, before);
+        if let Frozen::Logged(log) = &mut self.frozen {
+            log.push((account, before));
+            if log.len() == Frozen::LONGEST_LOG {
+                self.frozen.copy(shard);
+            }
         }
         before
     }
@@ -97,11 +134,6 @@ impl Changes {
             self.listed = true;
             listed.push(number(account) as u32);
         }
-    }
-
-    #[cold]
-    fn remember(&mut self, account: AccountId, balance: u64) {
-        self.overwritten.entry(account).or_insert(balance);
     }
 
     /// How many leaves were written since the last root.
