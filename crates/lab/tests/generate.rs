@@ -19,6 +19,7 @@ fn options(name: Name, dir: &Path) -> Options {
         name,
         dir,
         validators: 150,
+        venues: 60,
         accounts: 200_000,
         rate: 5000,
         seconds: None,
@@ -63,6 +64,32 @@ fn executed(workload: &Workload) -> Vec<(Transaction, Outcome)> {
         }
     }
     log
+}
+
+#[test]
+fn venues_beyond_sixty_are_mostly_idle_and_their_trades_settle_like_any_other() {
+    let dir = tempfile::tempdir().unwrap();
+    for (name, venues) in [(Name::Standard, 2), (Name::Standard, 2000), (Name::Capped, 200)] {
+        let workload = generated(&Options { venues, rate: 1000, ..options(name, dir.path()) });
+        assert_eq!(workload.ledger.venues, venues);
+        let mut cycles = vec![0; venues];
+        workload.trace().unwrap().lines.iter().for_each(|line| cycles[line.venue.index()] += 1);
+        let (busy, idle) = cycles.split_at(venues.min(60));
+        assert!(busy.iter().all(|&sent| sent >= 17) && idle.iter().all(|&sent| sent <= 2));
+        assert!(idle.iter().sum::<usize>() >= idle.len() / 3);
+        assert!(percent(&executed(&workload), |(_, it)| matches!(it, Outcome::Failed(_))) < 5.0);
+    }
+}
+
+#[test]
+fn an_auction_comes_at_one_instant_and_half_of_it_in_one_cycle() {
+    let dir = tempfile::tempdir().unwrap();
+    let workload = generated(&Options { rate: 1000, ..options(Name::Auction, dir.path()) });
+    let lines = workload.trace().unwrap().lines;
+    let size = |line: &tidewater_workload::Line| line.transactions().unwrap().len();
+    let largest = lines.iter().max_by_key(|line| size(line)).unwrap();
+    let all: usize = lines.iter().filter(|line| line.at_ms == largest.at_ms).map(size).sum();
+    assert_eq!((size(largest), all), (25_000, 50_000));
 }
 
 fn percent<T>(items: &[T], counts: impl Fn(&T) -> bool) -> f64 {
@@ -273,6 +300,7 @@ fn every_workload_can_be_as_small_as_its_venues_allow() {
         }
         // The keeper begins with a cap and its room for each of the other venues.
         let grants = if name == Name::Capped { 2 * 59 } else { 0 };
-        assert_eq!(executed(&generated(&tiny)).len(), 50 + grants);
+        let auction = if name == Name::Auction { 50 * 50 } else { 0 };
+        assert_eq!(executed(&generated(&tiny)).len(), 50 + grants + auction);
     }
 }

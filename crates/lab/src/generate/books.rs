@@ -9,7 +9,8 @@ use rand::{Rng, RngExt};
 use rand_distr::{Distribution, Zipf};
 use tidewater_types::{AccountId, AccountRange, AssetId, LedgerFile, Mandates, VenueId};
 
-pub const VENUES: usize = 60;
+use super::cycles::activity;
+
 pub const ASSETS: [&str; 8] =
     ["USD", "GILT-2030", "UST-2034", "BUND-2031", "ACME", "GLOBEX", "INITECH", "UMBRA"];
 pub const CASH: usize = 0;
@@ -87,25 +88,27 @@ pub struct Books(pub Vec<Book>);
 impl Books {
     pub fn lay_out(
         accounts: u32,
+        venues: usize,
         short_maker: bool,
         rng: &mut impl Rng,
     ) -> Result<(Self, LedgerFile)> {
-        let fewest = 1 + VENUES as u32 * SMALLEST_BOOK;
-        ensure!(accounts >= fewest, "--accounts must be {fewest} or more, for {VENUES} venues");
+        let fewest = 1 + venues as u32 * SMALLEST_BOOK;
+        ensure!(accounts >= fewest, "--accounts must be {fewest} or more, for {venues} venues");
         let mut layout = Layout { ranges: Vec::new(), next: 0, venue: VenueId(0) };
         layout.add(1, CASH, if short_maker { SHORT_MAKER_BALANCE } else { MAKER_BALANCE }, None);
         layout.ranges[0].mandates = Some(Mandates::All);
 
-        let book = |venue: u32| {
+        let mut parts_left: u64 = (0..venues).map(activity).sum();
+        let book = |venue: usize| {
             layout.venue = VenueId(venue as u16);
-            layout.book((accounts - layout.next) / (VENUES as u32 - venue), rng)
+            let spare = accounts - layout.next - (venues - venue) as u32 * SMALLEST_BOOK;
+            let own = u64::from(spare) * activity(venue) / parts_left;
+            parts_left -= activity(venue);
+            layout.book(SMALLEST_BOOK + own as u32, rng)
         };
-        let books = Self((0..VENUES as u32).map(book).collect());
+        let books = Self((0..venues).map(book).collect());
         let assets = ASSETS.map(Into::into).into();
-        Ok((
-            books,
-            LedgerFile { venues: VENUES, assets, open_quota: None, accounts: layout.ranges },
-        ))
+        Ok((books, LedgerFile { venues, assets, open_quota: None, accounts: layout.ranges }))
     }
 }
 

@@ -5,7 +5,7 @@ use tidewater_types::{
     AccountId, Instruction, MAX_BATCH_TRANSACTIONS, Reference, RoomChange, Transaction, VenueId,
 };
 
-use super::books::{MAKER, VENUES};
+use super::books::MAKER;
 use super::cycles::Cycle;
 
 /// The maker's keeper.
@@ -18,8 +18,8 @@ const ONE_IN: u32 = 10;
 
 /// The keeper's first line, which caps every other venue's mandate. Meters are opened by
 /// transactions and never at genesis, so they take the numbers after the last of `accounts`.
-pub fn grants(accounts: u32) -> Vec<Instruction> {
-    let others = (0..VENUES as u16).map(VenueId).filter(|&venue| venue != KEEPER);
+pub fn grants(accounts: u32, venues: usize) -> Vec<Instruction> {
+    let others = (0..venues as u16).map(VenueId).filter(|&venue| venue != KEEPER);
     let grant = |(venue, meter)| {
         let room = RoomChange::set(AccountId(meter), ROOM);
         [Transaction::Cap { account: MAKER, venue }, Transaction::Room(room)]
@@ -28,12 +28,12 @@ pub fn grants(accounts: u32) -> Vec<Instruction> {
 }
 
 /// Gives a cosigner to each cycle that comes while less than a tenth of the batches have had one.
-pub fn choose_cosigners(cycles: &mut [Cycle], rng: &mut impl Rng) {
+pub fn choose_cosigners(cycles: &mut [Cycle], venues: usize, rng: &mut impl Rng) {
     let (mut all, mut cosigned) = (0, 0);
     for cycle in cycles {
         let batches = cycle.count.div_ceil(MAX_BATCH_TRANSACTIONS);
         if cosigned * (ONE_IN as usize) < all {
-            let other = (cycle.venue.index() + rng.random_range(1..VENUES)) % VENUES;
+            let other = (cycle.venue.index() + rng.random_range(1..venues)) % venues;
             cycle.cosigner = Some(VenueId(other as u16));
             cosigned += batches;
         }

@@ -4,10 +4,16 @@ use rand::RngExt;
 use tidewater_types::VenueId;
 use tidewater_workload::timed_until_ms;
 
-use super::books::VENUES;
 use super::{Name, Options, Stream};
 
 const ALIGNED_PERIOD_MS: u64 = 3000;
+/// Venues beyond these are mostly idle.
+pub const BUSY_VENUES: usize = 60;
+/// A busy venue sends this many times as often as one of those, and has as many times the accounts.
+const BUSY_ACTIVITY: u64 = 20;
+/// An auction settles this many seconds' transactions, up to [`AUCTION_TRANSACTIONS`].
+const AUCTION_S: u64 = 50;
+const AUCTION_TRANSACTIONS: u64 = 2_000_000;
 
 /// One line of the trace, before its transactions are drawn.
 pub struct Cycle {
@@ -18,20 +24,26 @@ pub struct Cycle {
     pub cosigner: Option<VenueId>,
 }
 
-/// A venue's part of the volume, in no particular unit: 1/rank.
+/// How often a venue sends, in no particular unit.
+pub fn activity(venue: usize) -> u64 {
+    if venue < BUSY_VENUES { BUSY_ACTIVITY } else { 1 }
+}
+
+/// A venue's part of the volume, in no particular unit. The size of its cycles is as 1/rank.
 pub fn weight(venue: usize) -> f64 {
-    1.0 / (venue + 1) as f64
+    activity(venue) as f64 / BUSY_ACTIVITY as f64 / (venue + 1) as f64
 }
 
 /// Every cycle, in order of time.
 pub fn schedule(options: &Options) -> Vec<Cycle> {
     let mut rng = options.rng(Stream::Cycles);
     let mut due = Vec::new();
-    for venue in 0..VENUES {
+    for venue in 0..options.venues {
+        let rarer = BUSY_ACTIVITY / activity(venue);
         let (period_ms, phase_ms) = if options.name == Name::Aligned {
-            (ALIGNED_PERIOD_MS, 0)
+            (ALIGNED_PERIOD_MS * rarer, 0)
         } else {
-            let period_ms = rng.random_range(2000..=4000);
+            let period_ms = rng.random_range(2000..=4000u64) * rarer;
             (period_ms, rng.random_range(0..period_ms))
         };
         let times = (phase_ms..options.seconds() * 1000).step_by(period_ms as usize);
@@ -58,5 +70,23 @@ pub fn schedule(options: &Options) -> Vec<Cycle> {
             cosigner: None,
         })
     };
-    due.into_iter().filter_map(cycle).collect()
+    let mut cycles = Vec::from_iter(due.into_iter().filter_map(cycle));
+    if options.name == Name::Auction {
+        cycles.extend(auction(options, start_ms + (end_ms - start_ms) / 3));
+        cycles.sort_by_key(|cycle| (cycle.at_ms, cycle.venue));
+    }
+    cycles
+}
+
+/// Half of an auction is one cycle of the largest venue's, and the others share the rest.
+fn auction(options: &Options, at_ms: u64) -> impl Iterator<Item = Cycle> {
+    let half = (options.rate.saturating_mul(AUCTION_S).min(AUCTION_TRANSACTIONS) / 2) as f64;
+    let (others, mut owed) = ((1..options.venues).map(weight).sum::<f64>(), 0.0);
+    let cycle = move |venue| {
+        owed += if venue == 0 { half } else { half * weight(venue) / others };
+        let count = f64::round(owed);
+        owed -= count;
+        Cycle { at_ms, venue: VenueId(venue as u16), count: count as usize, cosigner: None }
+    };
+    (0..options.venues).map(cycle).filter(|cycle| cycle.count > 0)
 }

@@ -6,7 +6,7 @@ use rand::{Rng, RngExt};
 use rand_distr::Distribution;
 use tidewater_types::{AccountId, Posting, Transaction};
 
-use super::books::{ASSETS, Book, Books, CASH, MAKER, Pool, VENUES};
+use super::books::{ASSETS, Book, Books, CASH, MAKER, Pool};
 use super::cycles::{Cycle, weight};
 
 /// Amounts are 1 to 10^6, evenly over the orders of magnitude.
@@ -25,7 +25,8 @@ pub struct Mix {
 
 impl Mix {
     pub fn new(Books(books): Books, short_maker: bool) -> Self {
-        let venues = WeightedIndex::new((0..VENUES).map(weight)).expect("weights are positive");
+        let venues =
+            WeightedIndex::new((0..books.len()).map(weight)).expect("weights are positive");
         Self { books, venues, short_maker }
     }
 

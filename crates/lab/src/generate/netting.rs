@@ -8,7 +8,7 @@ use rand::Rng;
 use tidewater_types::{AccountId, AccountRange, AssetId, Instruction, LedgerFile, VenueId};
 use tidewater_workload::netting::{self, ASSETS};
 
-use super::books::{self, VENUES, golden_stride};
+use super::books::{self, golden_stride};
 use super::cycles::Cycle;
 
 const TREASURY_BALANCE: u64 = 1 << 55;
@@ -29,14 +29,14 @@ struct Book {
 
 impl Members {
     /// Where `accounts` are too few, cycles have fewer members.
-    pub fn lay_out(accounts: u32, cycles: &[Cycle]) -> Result<(Self, LedgerFile)> {
-        let fewest = (ASSETS * (VENUES + 2 * cycles.len())) as u64;
+    pub fn lay_out(accounts: u32, venues: usize, cycles: &[Cycle]) -> Result<(Self, LedgerFile)> {
+        let fewest = (ASSETS * (venues + 2 * cycles.len())) as u64;
         let spare = u64::from(accounts).checked_sub(fewest).map(|spare| spare / ASSETS as u64);
         ensure!(spare.is_some(), "--accounts must be {fewest} or more, to net for this long");
         let beyond_two = |cycle: &Cycle| netting::member_count(cycle.count) as u64 - 2;
         let (spare, wanted) = (spare.unwrap_or(0), cycles.iter().map(beyond_two).sum::<u64>());
 
-        let mut used = [0; VENUES];
+        let mut used = vec![0; venues];
         let cast = |cycle: &Cycle| {
             let count = 2 + beyond_two(cycle) * spare.min(wanted) / wanted.max(1);
             used[cycle.venue.index()] += count;
@@ -44,10 +44,10 @@ impl Members {
         };
         let casts = cycles.iter().map(cast).collect();
         // The idle accounts lie among the members', so that these are as scattered as in `standard`.
-        let all_places = u64::from(accounts) / ASSETS as u64 - VENUES as u64;
+        let all_places = u64::from(accounts) / ASSETS as u64 - venues as u64;
         let all_used = used.iter().sum::<u64>().max(1);
         let (mut books, mut ranges, mut next) = (Vec::new(), Vec::new(), 0);
-        for (used, venue) in used.into_iter().zip(0..) {
+        for (used, venue) in used.into_iter().zip(0..=u16::MAX) {
             let places = used * all_places / all_used;
             books.push(Book { first: next, places, stride: golden_stride(places) });
             for (count, balance) in [(1, TREASURY_BALANCE), (places as u32, 0)] {
@@ -58,7 +58,7 @@ impl Members {
         ranges.push(range(accounts - next, 0, 0, 0));
         ranges.retain(|range| range.count > 0);
         let assets = books::ASSETS[..ASSETS].iter().map(|&name| name.into()).collect();
-        let ledger = LedgerFile { venues: VENUES, assets, open_quota: None, accounts: ranges };
+        let ledger = LedgerFile { venues, assets, open_quota: None, accounts: ranges };
         Ok((Self { books, casts }, ledger))
     }
 

@@ -7,7 +7,7 @@ use tidewater_types::{
     AccountId, AccountRange, AssetId, Instruction, LedgerFile, Posting, Transaction, VenueId,
 };
 
-use super::books::{ASSETS, VENUES};
+use super::books::ASSETS;
 use super::cycles::Cycle;
 
 /// The share of deliveries that only an earlier one covers.
@@ -25,8 +25,8 @@ pub struct Traders {
 }
 
 impl Traders {
-    pub fn lay_out(accounts: u32) -> Result<(Self, LedgerFile)> {
-        let ranges = (VENUES * KINDS.len()) as u32;
+    pub fn lay_out(accounts: u32, venues: usize) -> Result<(Self, LedgerFile)> {
+        let ranges = (venues * KINDS.len()) as u32;
         let members = accounts / ranges;
         ensure!(members >= 2, "--accounts must be {} or more", 2 * ranges);
         let range = |venue: usize, (asset, balance)| {
@@ -34,10 +34,10 @@ impl Traders {
             AccountRange { count: members, asset, venue, balance, mandates: None, funder: None }
         };
         let mut all: Vec<_> =
-            (0..VENUES).flat_map(|venue| KINDS.map(|kind| range(venue, kind))).collect();
+            (0..venues).flat_map(|venue| KINDS.map(|kind| range(venue, kind))).collect();
         all.last_mut().expect("there are venues").count += accounts % ranges;
         let assets = ASSETS[..2].iter().map(|&name| name.into()).collect();
-        let ledger = LedgerFile { venues: VENUES, assets, open_quota: None, accounts: all };
+        let ledger = LedgerFile { venues, assets, open_quota: None, accounts: all };
         Ok((Self { members }, ledger))
     }
 
