@@ -16,7 +16,7 @@ import (
 
 // The limits of docs/ledger.md.
 const (
-	MaxValidators, MaxCouncillors = 256, 32
+	MaxValidators, MaxCouncillors = 320, 32
 	MaxOrders, MaxParameters      = 512, 64
 )
 

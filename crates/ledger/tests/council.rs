@@ -345,7 +345,7 @@ fn one_bad_order_fails_the_whole_decree_and_is_named() {
         (json!([{"seat": 4}, {"seat": 5}]), "seat 2 validators, and may seat 1"),
         (json!([{"unseat": 3}, {"seat": 3}]), "must rest for an epoch"),
         (json!([{"seat": 3}]), "already sits"),
-        (json!([{"seat": 256}]), "numbers end at 255"),
+        (json!([{"seat": 320}]), "numbers end at 319"),
         (json!([{"seat": 4}, {"unseat": 4}]), "does not sit"),
         (json!([{"admit": 3}]), "the next free number is 2"),
         (json!([{"admit": 2}, {"suspend": 2}]), "not in the present charter"),
@@ -523,7 +523,7 @@ fn the_largest_change_of_the_largest_committee_fits_a_batch() {
         api: "".into(),
     };
     let venues = (1000..6000).map(|number| secret(number).public()).collect();
-    let validators = (0..193).map(entry).collect();
+    let validators = (0..241).map(entry).collect();
     let mut ledger = Ledger::of(Genesis { validators, venues, ..Ledger::new().genesis });
     let (host, name) = (["h"; 127].join("."), "n".repeat(64));
     let role = Role::Validator { address: format!("{host}:1"), api: format!("https://{host}:2") };
@@ -532,8 +532,8 @@ fn the_largest_change_of_the_largest_committee_fits_a_batch() {
         Contribution { name: name.clone(), ..unsigned }.signed_by(&secret(number))
     };
     let decree = Decree {
-        orders: (193..256).map(|id| Order::Seat(ValidatorId(id))).collect(),
-        contributions: (193..256).map(joining).collect(),
+        orders: (241..320).map(|id| Order::Seat(ValidatorId(id))).collect(),
+        contributions: (241..320).map(joining).collect(),
         ..ledger.unsigned(json!([]))
     };
     assert!(decree.encode().len() < MAX_BATCH_BYTES / 4);

@@ -131,7 +131,7 @@ mod tests {
     #[test]
     fn any_needed_pieces_rebuild_a_stripe() {
         let rng = &mut ChaCha8Rng::seed_from_u64(0);
-        for validators in [1, 2, 3, 4, 7, 31, 150, 256] {
+        for validators in [1, 2, 3, 4, 7, 31, 150, 256, 320] {
             for bytes in [1, 111, PIECE_BYTES, PIECE_BYTES + 1, 100_001, 1 << 20] {
                 let stripe = Bytes::from_iter((0..bytes).map(|_| rng.random::<u8>()));
                 let repair = Shape::of_repair(bytes, Committee::of(validators));
@@ -148,7 +148,7 @@ mod tests {
 
     #[test]
     fn the_honest_suffice_for_the_widest_coding() {
-        for validators in 1..=256 {
+        for validators in 1..=320 {
             let shape = Shape::of_venue(1 << 20, validators, u32::MAX);
             assert!(shape.total - Committee::of(validators).max_faulty() >= shape.needed);
         }

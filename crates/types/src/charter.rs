@@ -250,7 +250,8 @@ impl Charter {
         let venues = self.venues.len();
         match *order {
             Order::Seat(id) if id.index() >= MAX_VALIDATORS => {
-                return Err(format!("seats validator {id}, and numbers end at 255"));
+                let last = MAX_VALIDATORS - 1;
+                return Err(format!("seats validator {id}, and numbers end at {last}"));
             }
             Order::Seat(id) => match self.seat(id) {
                 Ok(_) => return Err(format!("seats validator {id}, which already sits")),

@@ -3,6 +3,7 @@
 use std::fmt;
 use std::ops::{BitAnd, BitOr, BitOrAssign, BitXor, Sub};
 
+use serde::de::Error;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::{DecodeError, MAX_VALIDATORS, Reader, ValidatorId, Wire};
@@ -130,9 +131,11 @@ impl Serialize for ValidatorSet {
 
 impl<'de> Deserialize<'de> for ValidatorSet {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        // A byte holds every validator's number, and no other.
-        let numbers = Vec::<u8>::deserialize(deserializer)?;
-        Ok(numbers.into_iter().map(|number| ValidatorId(number.into())).collect())
+        let checked = |id: ValidatorId| match id.index() < MAX_VALIDATORS {
+            true => Ok(id),
+            false => Err(D::Error::custom(format_args!("no validator can have the number {id}"))),
+        };
+        Vec::deserialize(deserializer)?.into_iter().map(checked).collect()
     }
 }
 

@@ -337,7 +337,7 @@ async fn a_busy_venues_read_takes_little_longer_beside_three_that_send_frames_wh
 
 #[tokio::test]
 async fn a_flood_of_connections_leaves_descriptors_for_the_peer_port_and_the_log() {
-    const DESCRIPTORS: usize = 700;
+    const DESCRIPTORS: usize = 2 * MAX_VALIDATORS + 188;
     let (config, chain) = (NodeConfig::default(), chain("ours"));
     let server = Server::within(DESCRIPTORS, &config, &chain, ValidatorId(0), &key(9)).unwrap();
     let socket = tokio::net::TcpSocket::new_v4().unwrap();
