@@ -5,8 +5,8 @@ use std::sync::atomic::AtomicUsize;
 
 use futures_util::FutureExt;
 use futures_util::future::join_all;
-use tidewater_types::VenueId;
 use tidewater_types::api::Identity;
+use tidewater_types::{Genesis, VenueId};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::task::JoinSet;
 
@@ -362,6 +362,26 @@ async fn a_flood_of_connections_leaves_descriptors_for_the_peer_port_and_the_log
         _ = async { ask(&mut TcpStream::connect(address).await.unwrap(), "").await } => {}
     }
     assert!(most_open + 2 * MAX_VALIDATORS + 64 <= DESCRIPTORS, "{most_open} were open");
+}
+
+#[tokio::test]
+async fn two_thousand_venues_and_their_readers_can_dial_at_once_and_stay_connected() {
+    const VENUES: u16 = 2000;
+    let seed = |venue: u16| std::array::from_fn(|at| [venue % 256, venue / 256, 200][at % 3] as u8);
+    let venues = (0..VENUES).map(|venue| SecretKey::from_seed(seed(venue)).public()).collect();
+    let chain =
+        Arc::new(Chain::new(Genesis { venues, ..chain("ours").genesis().clone() }).unwrap());
+    let server = Server::within(524_288, &NodeConfig::default(), &chain, ValidatorId(0), &key(9));
+    let server = server.unwrap();
+    let parties = (0..VENUES).map(VenueId).flat_map(|id| [Party::Venue(id), Party::Reader(id)]);
+    let dial = |_| Session::new(server.clone(), Party::at(LOCAL.into()));
+    let sessions = Vec::from_iter(parties.clone().map(dial));
+    join_all(sessions.iter().map(|session| session.spoke())).await;
+    for (session, party) in sessions.iter().zip(parties) {
+        session.identify(Ok(Member { party, until: None }));
+    }
+    let is_evicted = |it: &Arc<Session>| tokio::task::unconstrained(it.evicted()).now_or_never();
+    assert_eq!(sessions.iter().filter_map(is_evicted).count(), 0);
 }
 
 #[tokio::test]
