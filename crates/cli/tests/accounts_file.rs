@@ -3,13 +3,15 @@
 use std::fs;
 use std::process::{Child, Command, Stdio};
 use std::sync::Arc;
+use std::time::Duration;
 
 use serde_json::{Value, json};
 use tempfile::TempDir;
 use tidewater_cli::testnet::Ports;
 use tidewater_client::{Client, Cycle, Options, Venue};
 use tidewater_node::{KeyFile, load_chain};
-use tidewater_types::{AccountId, Instruction, VenueId};
+use tidewater_types::api::Identity;
+use tidewater_types::{AccountId, Instruction, ValidatorId, VenueId};
 
 const ASSEMBLE: &str = "genesis assemble --name harbour --ledger ledger.toml \
     alder/validator.toml north/venue.toml south/venue.toml --accounts";
@@ -21,8 +23,8 @@ const ACCOUNTS: &str = "account,asset,venue,balance,funder,mandates
 ";
 
 struct Site {
+    node: Option<Running>,
     folder: TempDir,
-    node: Option<Child>,
     _ports: Ports,
 }
 
@@ -83,11 +85,11 @@ impl Site {
     }
 }
 
-impl Drop for Site {
+struct Running(Child);
+
+impl Drop for Running {
     fn drop(&mut self) {
-        if let Some(node) = &mut self.node {
-            _ = node.kill().and_then(|()| node.wait());
-        }
+        _ = self.0.kill().and_then(|()| self.0.wait());
     }
 }
 
@@ -96,7 +98,7 @@ fn an_amount_is_shown_one_way_although_the_genesis_does_not_tell_its_asset() {
     let mut site = Site::new();
     site.run(&format!("{} --accounts opening.csv", site.assemble()));
     let node = site.command("node --config alder/config.toml").stderr(Stdio::null()).spawn();
-    site.node = Some(node.unwrap());
+    site.node = Some(Running(node.unwrap()));
     let says = |arguments: &str, expected: &str| {
         let words = site.words(arguments);
         assert!(words.contains(expected), "{arguments}: {words}");
@@ -130,7 +132,7 @@ fn clients_need_no_file_and_the_state_is_exported_in_its_form() {
     let setup = site.assemble();
     assert_eq!(site.run(&format!("{setup} --accounts opening.csv"))["data"], "never_signed");
     let node = site.command("node --config alder/config.toml").stderr(Stdio::null()).spawn();
-    site.node = Some(node.unwrap());
+    site.node = Some(Running(node.unwrap()));
 
     let cycle = [
         json!({"settle": [[0, -20], [3, 20]]}),
@@ -211,6 +213,65 @@ fn no_other_file_passes_for_the_one_that_the_genesis_names() {
     site.write("alder/accounts.csv", &site.read("other.csv"));
     let said = site.command("node --config alder/config.toml").output().unwrap().stderr;
     assert!(String::from_utf8(said).unwrap().contains("error[bad_accounts_file]"));
+}
+
+#[test]
+fn a_wiped_validator_reads_the_file_only_while_no_peer_has_a_checkpoint() {
+    let (mut site, ports) = (Site::new(), Ports::claim(3).unwrap());
+    let (others, mut assemble) = (["birch", "cedar", "elm"], format!("{ASSEMBLE} opening.csv"));
+    for (name, at) in others.iter().zip(ports.endpoints()) {
+        let at = format!("--address 127.0.0.1:{} --api http://127.0.0.1:{}", at.port, at.port + 1);
+        site.run(&format!("keygen validator {name} {at}"));
+        assemble += &format!(" {name}/validator.toml");
+    }
+    site.run(&assemble);
+    let genesis = site.read("genesis.toml");
+    site.write("genesis.toml", &genesis.replace("transactions = 8000000", "transactions = 5000"));
+    let chain_id = load_chain(&site.folder.path().join("genesis.toml")).unwrap().id();
+    let start = |site: &Site, name| {
+        site.command(&format!("node --config {name}/config.toml")).spawn().map(Running).unwrap()
+    };
+    let set_up = |name| {
+        let files = "--genesis genesis.toml --accounts opening.csv";
+        site.run(&format!("setup {name} {files} --chain-id {chain_id}"));
+        let config = format!("{name}/config.toml");
+        site.write(&config, &site.read(&config).replace("archive = true", "archive = false"));
+        start(&site, name)
+    };
+    let (_others, alder) = (others.map(set_up), set_up("alder"));
+    site.node = Some(alder);
+
+    let pay = |site: &Site, id: u64, noops: usize| {
+        let payment = r#"{"settle": [[2, -1], [3, 1]]}"#.to_owned();
+        site.write("cycle.jsonl", &(payment + &"\n{\"noop\": {}}".repeat(noops)));
+        let submit = format!("submit cycle.jsonl --key north/venue.key --journal j --id {id}");
+        site.run(&submit)["batches"][0]["height"].as_u64().unwrap()
+    };
+    let comes_back_with = |site: &mut Site, balance: u64| {
+        site.node = None;
+        fs::remove_dir_all(site.folder.path().join("alder/data")).unwrap();
+        let mut node = start(site, "alder");
+        let chain = Arc::new(load_chain(&site.folder.path().join("genesis.toml")).unwrap());
+        let key = KeyFile::load_for(&site.folder.path().join("south/venue.key"), &chain).unwrap();
+        let options = Options { identity: Identity::venue(&chain, key), ..Options::default() };
+        tokio::runtime::Runtime::new().unwrap().block_on(async {
+            let alder = Client::unsurveyed(chain, options).unwrap().validator(ValidatorId(0));
+            let read = async || alder.account(AccountId(3)).await.ok()?.value;
+            while read().await.is_none_or(|account| account.balance != balance) {
+                assert!(node.0.try_wait().unwrap().is_none(), "it has stopped");
+                tokio::time::sleep(Duration::from_millis(50)).await;
+            }
+        });
+        site.node = Some(node);
+    };
+    pay(&site, 0, 0);
+    comes_back_with(&mut site, 5);
+
+    // Peers offer a checkpoint once it is 64 heights old.
+    let checkpoint = pay(&site, 1, 5000);
+    let last = (2..).find(|&id| pay(&site, id, 0) > checkpoint + 80).unwrap();
+    fs::remove_file(site.folder.path().join("alder/accounts.csv")).unwrap();
+    comes_back_with(&mut site, 5 + last);
 }
 
 #[test]

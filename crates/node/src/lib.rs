@@ -12,6 +12,7 @@ mod heap;
 mod logging;
 mod metrics;
 mod node;
+mod opening;
 mod participant;
 mod port;
 mod threads;

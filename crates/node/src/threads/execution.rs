@@ -9,7 +9,9 @@ use tidewater_store::CheckpointWriter;
 use tidewater_validator::{CheckpointWrite, Execution, Job, Output};
 
 use super::{Inbox, Input};
+use crate::NodeError;
 use crate::metrics::Metrics;
+use crate::opening::Opening;
 
 /// Enough to keep the disk busy, without copying the state into the queue.
 const PIECES_IN_FLIGHT: usize = 2;
@@ -27,18 +29,22 @@ pub(crate) enum Task {
 
 pub(crate) fn run(
     mut execution: Execution,
+    mut unread: Option<Opening>,
     tasks: &Receiver<Task>,
     checkpoints: &SyncSender<CheckpointWrite>,
     ordering: &Inbox,
     news: &LedgerNews,
     metrics: &Metrics,
-) {
+) -> Result<(), NodeError> {
     news.update(&execution);
     let mut unwritten = 0;
     for task in tasks {
         let mut writes = Vec::new();
         match task {
             Task::Run(job) => {
+                if let Some(opening) = unread.take_if(|_| execution.is_first_height(&job)) {
+                    execution.open(opening.read()?);
+                }
                 let started = Instant::now();
                 for output in execution.run(job) {
                     match output {
@@ -67,6 +73,7 @@ pub(crate) fn run(
             let _ = checkpoints.send(write);
         }
     }
+    Ok(())
 }
 
 pub(crate) fn write_checkpoints(
