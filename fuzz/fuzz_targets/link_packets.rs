@@ -7,7 +7,8 @@
 
 use std::time::{Duration, Instant};
 
-use aws_lc_rs::aead::{Aad, CHACHA20_POLY1305, LessSafeKey, Nonce, UnboundKey};
+use aws_lc_rs::aead::{AES_256_GCM, Aad, LessSafeKey, Nonce, UnboundKey};
+use aws_lc_rs::hmac;
 use bytes::Bytes;
 use tidewater_fuzz::bounded_beyond;
 use tidewater_transport::session::{Head, Key, PACKET_BYTES, Session, Violation};
@@ -22,7 +23,9 @@ fn seal(number: u64, plain: &[u8]) -> Vec<u8> {
     let len = (12 + plain.len() + 16) as u16;
     let head = [&len.to_le_bytes()[..], &[1, 0], &number.to_le_bytes()].concat();
     let nonce = Nonce::try_assume_unique_for_key(&u128::from(number).to_le_bytes()[..12]).unwrap();
-    let key = LessSafeKey::new(UnboundKey::new(&CHACHA20_POLY1305, &PEERS_SECRET).unwrap());
+    let secret = hmac::Key::new(hmac::HMAC_SHA256, &PEERS_SECRET);
+    let key = hmac::sign(&secret, &(number >> 23).to_le_bytes());
+    let key = LessSafeKey::new(UnboundKey::new(&AES_256_GCM, key.as_ref()).unwrap());
     let mut sealed = plain.to_vec();
     key.seal_in_place_append_tag(nonce, Aad::from(&head), &mut sealed).unwrap();
     [head, sealed].concat()

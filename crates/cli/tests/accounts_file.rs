@@ -171,7 +171,7 @@ async fn the_library_does_not_pay_an_id_of_the_old_chain_on_the_new() {
         site.write("opening.csv", accounts);
         site.run(&format!("{} --accounts opening.csv", site.assemble()));
         let node = site.command("node --config alder/config.toml").stderr(Stdio::null()).spawn();
-        site.node = Some(node.unwrap());
+        site.node = Some(Running(node.unwrap()));
         let path = |name| site.folder.path().join(name);
         let chain = Arc::new(load_chain(&path("genesis.toml")).unwrap());
         let key = KeyFile::load_for(&path("north/venue.key"), &chain).unwrap();

@@ -5,7 +5,8 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use aws_lc_rs::aead::{Aad, CHACHA20_POLY1305, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
+use aws_lc_rs::aead::{AES_256_GCM, Aad, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
+use aws_lc_rs::hmac;
 use bytes::{Buf, BufMut};
 use tidewater_types::MAX_MESSAGE_BYTES;
 use tidewater_types::ValidatorId;
@@ -22,6 +23,8 @@ pub(super) const OVERHEAD_BYTES: usize = HEAD_BYTES + PREFACE_BYTES + TAG_BYTES;
 const HEAD_BYTES: usize = 12;
 const PREFACE_BYTES: usize = 29;
 const TAG_BYTES: usize = 16;
+/// The limit of RFC 9001, section 6.6.
+pub(super) const PACKETS_OF_A_KEY: u64 = 1 << 23;
 
 /// The size of a packet that a piece of so many units fills.
 pub(super) const fn packet_bytes(units: u16) -> usize {
@@ -192,22 +195,53 @@ impl<'a> Piece<'a> {
     }
 }
 
-/// The key for one direction of one link.
+/// The keys for one direction of one link.
 ///
-/// ChaCha20-Poly1305, unlike AES-GCM, may seal any number of packets (RFC 9001, section 6.6), so a
-/// link never has to change its keys.
-pub struct Key(LessSafeKey);
+/// One key of AES-GCM may seal only so many packets. So a packet's number decides its key, and the
+/// two ends change keys with no message.
+pub struct Key {
+    secret: [u8; 32],
+    /// The generation of the first of `nearest`.
+    generation: u64,
+    /// The two keys whose packets are nearest to the latest. A forged number thus costs no new key.
+    nearest: [LessSafeKey; 2],
+}
 
 impl Key {
-    /// A key that is used for nothing else.
+    /// Keys from a secret that is used for nothing else.
     pub fn new(secret: &[u8; 32]) -> Self {
-        Self(LessSafeKey::new(UnboundKey::new(&CHACHA20_POLY1305, secret).expect("it is 32 bytes")))
+        Self::from_generation(*secret, 0)
+    }
+
+    fn from_generation(secret: [u8; 32], generation: u64) -> Self {
+        let nearest = [generation, generation + 1].map(|generation| {
+            let key =
+                hmac::sign(&hmac::Key::new(hmac::HMAC_SHA256, &secret), &generation.to_le_bytes());
+            LessSafeKey::new(UnboundKey::new(&AES_256_GCM, key.as_ref()).expect("it is 32 bytes"))
+        });
+        Self { secret, generation, nearest }
+    }
+
+    fn of(&self, number: u64) -> Option<&LessSafeKey> {
+        let later = (number / PACKETS_OF_A_KEY).checked_sub(self.generation)?;
+        self.nearest.get(usize::try_from(later).ok()?)
+    }
+
+    /// Takes it that a true packet has this number.
+    fn follow(&mut self, number: u64) {
+        let generation = number.saturating_sub(PACKETS_OF_A_KEY / 2) / PACKETS_OF_A_KEY;
+        if generation > self.generation {
+            *self = Self::from_generation(self.secret, generation);
+        }
     }
 
     /// Decrypts the packet that `head` was read from, unless it is forged or damaged.
-    pub(super) fn open<'a>(&self, head: Head, packet: &'a mut [u8]) -> Option<&'a [u8]> {
+    pub(super) fn open<'a>(&mut self, head: Head, packet: &'a mut [u8]) -> Option<&'a [u8]> {
         let (clear, sealed) = packet[..head.len].split_at_mut(HEAD_BYTES);
-        Some(self.0.open_in_place(head.nonce(), Aad::from(clear), sealed).ok()?)
+        let key = self.of(head.number)?;
+        let plain = key.open_in_place(head.nonce(), Aad::from(clear), sealed).ok()?;
+        self.follow(head.number);
+        Some(plain)
     }
 }
 
@@ -239,7 +273,7 @@ impl<'a> Draft<'a> {
         self.out.put_bytes(0, self.most_bytes - self.len());
     }
 
-    pub fn seal(self, key: &Key, sender: ValidatorId, number: u64, preface: Preface) {
+    pub fn seal(self, key: &mut Key, sender: ValidatorId, number: u64, preface: Preface) {
         let head = Head { len: self.len(), sender, number };
         let (clear, plain) = self.out[self.start..].split_at_mut(HEAD_BYTES);
         let mut fields = &mut *clear;
@@ -247,7 +281,9 @@ impl<'a> Draft<'a> {
         fields.put_u16_le(sender.0);
         fields.put_u64_le(number);
         preface.put(plain);
-        let tag = key.0.seal_in_place_separate_tag(head.nonce(), Aad::from(clear), plain);
+        key.follow(number);
+        let key = key.of(number).expect("packets' numbers only rise");
+        let tag = key.seal_in_place_separate_tag(head.nonce(), Aad::from(clear), plain);
         self.out.put_slice(tag.expect("a packet is far below the cipher's limit").as_ref());
     }
 

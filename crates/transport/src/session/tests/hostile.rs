@@ -1,6 +1,6 @@
 //! What a session does with packets that no honest peer sends.
 
-use super::super::packet::{Ack, units_in};
+use super::super::packet::{Ack, PACKETS_OF_A_KEY, units_in};
 use super::*;
 
 /// A packet from validator 0, under the key `[secret; 32]`.
@@ -9,7 +9,7 @@ fn packet(secret: u8, number: u64, ack: Ack, pieces: &[Piece<'_>]) -> Vec<u8> {
     let mut draft = Draft::new(&mut packet, PACKET_BYTES);
     assert!(pieces.iter().all(|piece| draft.add(piece)));
     let preface = Preface { prompt: false, is_padded: false, ack, ack_delay: Duration::ZERO };
-    draft.seal(&Key::new(&[secret; 32]), ValidatorId(0), number, preface);
+    draft.seal(&mut Key::new(&[secret; 32]), ValidatorId(0), number, preface);
     packet
 }
 
@@ -46,6 +46,21 @@ fn a_packet_that_is_altered_reflected_or_replayed_is_ignored() {
     assert!(!read(altered).unwrap().contains(&true));
     assert_eq!(read([packet(1, 5, Ack::default(), &[])]), Ok(vec![false]));
     assert_eq!(read([5, 5, 4, 500, 5].map(empty)), Ok(vec![true, false, true, true, false]));
+}
+
+#[test]
+fn packets_that_overtake_each_other_at_a_change_of_key_are_all_read() {
+    let around =
+        |half: u64| [0, -2, 1, -1].map(|by| (half * PACKETS_OF_A_KEY / 2).strict_add_signed(by));
+    let numbers = (1..9).flat_map(around);
+    let packets = numbers.map(|number| packet(0, number, Ack::default(), &[]));
+    assert_eq!(read(packets), Ok(vec![true; 32]));
+}
+
+#[test]
+fn a_forged_packet_changes_no_key() {
+    let forged = packet(1, 2 * PACKETS_OF_A_KEY - 1, Ack::default(), &[]);
+    assert_eq!(read([forged, packet(0, 0, Ack::default(), &[])]), Ok(vec![false, true]));
 }
 
 #[test]

@@ -167,8 +167,8 @@ fn a_packet_is_laid_out_as_documented() {
         hex::encode(packet),
         concat!(
             "4b0001000000000000000000",
-            "00274dd1ee5216c204fb698daea45b52e98b6f0fdd046dcc3a86bb079e37f024147e4e875d59a9ef42",
-            "2be620dc26f753326d051e33ae76fb983a0b5d4a322d"
+            "0fe34de6b53bbea3bc8ce3147dbecdf79c72a046c1c4ab062ed85418e87288db7ce1a3653e2ccae225",
+            "1c1bec4571dda65b3bd35b41acd168bd019892385f3f"
         )
     );
 }
