@@ -22,6 +22,9 @@ pub const CHECK_TIMEOUT: Duration = Duration::from_secs(2);
 /// The gap between two checks of the rotation. If one region in eight goes dark, the rotation
 /// meets it in about eight of these.
 const ROTATION_GAP: Duration = Duration::from_millis(100);
+/// The most checks a second that all venues' rotations together give one validator. That is about
+/// 2% of a thread, where 2,000 venues would otherwise fill all that one of four validators allows.
+const CHECKS_OF_ALL_VENUES_PER_S: u32 = 250;
 /// What is allowed for a check beyond two round trips, for queues and scheduling at both ends.
 const SLACK: Duration = Duration::from_millis(50);
 /// How many round trips are remembered for each validator.
@@ -41,6 +44,7 @@ pub struct Health {
     wanted: ValidatorSet,
     /// Who is next in the rotation, and when.
     rotation: (usize, Instant),
+    rotation_gap: Duration,
     wants_sweep: bool,
     next_sweep_at: Instant,
 }
@@ -72,6 +76,7 @@ impl Health {
             down: ValidatorSet::default(),
             wanted: (0..validators as u16).map(ValidatorId).collect(),
             rotation: (first % validators, now + ROTATION_GAP),
+            rotation_gap: ROTATION_GAP,
             wants_sweep: false,
             next_sweep_at: now,
         }
@@ -128,7 +133,7 @@ impl Health {
         let (next, due_at) = self.rotation;
         if due_at <= now {
             self.wanted |= self.ids().skip(next).take(1).collect();
-            self.rotation = ((next + 1) % self.members.len(), now + ROTATION_GAP);
+            self.rotation = ((next + 1) % self.members.len(), now + self.rotation_gap);
         }
         let wanted = std::mem::take(&mut self.wanted).iter();
         let checks: ValidatorSet =
@@ -143,6 +148,12 @@ impl Health {
         let late = up.filter_map(|id| self.peers[id.index()].late_at());
         late.chain(self.wants_sweep.then_some(self.next_sweep_at))
             .fold(self.rotation.1, Instant::min)
+    }
+
+    /// Slows the rotation, if so many venues would otherwise burden each validator.
+    pub fn share_with(&mut self, venues: usize) {
+        let checks_per_s = CHECKS_OF_ALL_VENUES_PER_S * self.members.len() as u32;
+        self.rotation_gap = ROTATION_GAP.max(Duration::from_secs(venues as u64) / checks_per_s);
     }
 
     /// A part is being sent to a validator, so a check of it is due.
@@ -240,6 +251,17 @@ mod tests {
         assert_eq!(health.down(), set([16]));
         run(&mut health, &mut now, ms(2 * 68 + 50), dark);
         assert_eq!(health.down(), dark);
+    }
+
+    #[test]
+    fn more_idle_venues_give_a_validator_no_more_checks() {
+        let checks_of = |venues| {
+            let mut now = Instant::now();
+            let mut health = virginia(4, now).health;
+            health.share_with(venues);
+            venues * run(&mut health, &mut now, ms(100_000), set([]))
+        };
+        assert!(checks_of(2000) <= checks_of(200) * 11 / 10);
     }
 
     #[test]
