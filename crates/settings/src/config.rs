@@ -12,6 +12,9 @@ use super::{DelayProfile, FileError, FileKind, OldConfig, Timers};
 
 pub(crate) const CONFIG: FileKind = FileKind::new("config file", "bad_config");
 const UPLINKS_MBIT: RangeInclusive<u64> = 1..=1_000_000;
+const USUAL_UPLINK_MBIT: u64 = 1000;
+/// This brings in more than one thread can order, so a quicker one raises no limit.
+const MOST_USEFUL_UPLINK_MBIT: u64 = 4000;
 
 /// The config file. Every setting has a default, and paths are relative to the file.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -159,7 +162,7 @@ impl Default for NodeConfig {
             strangers_may_read: None,
             strangers_may_submit: None,
             shares: Vec::new(),
-            uplink_mbit: 1000,
+            uplink_mbit: USUAL_UPLINK_MBIT,
             retention_mb: 16 << 10,
             archive: false,
             archive_from_height: 1,
@@ -193,6 +196,13 @@ impl NodeConfig {
     /// Writes a config file.
     pub fn save(&self, path: &Path) -> Result<(), FileError> {
         CONFIG.save(path, self)
+    }
+
+    /// A limit that suits the default uplink, raised in proportion for a quicker one. The uplink is
+    /// the one rate that an operator declares, and bounds how many transactions can come.
+    pub fn for_its_uplink(&self, usual: usize) -> usize {
+        let mbit = self.uplink_mbit.clamp(USUAL_UPLINK_MBIT, MOST_USEFUL_UPLINK_MBIT);
+        (usual as u64 * mbit / USUAL_UPLINK_MBIT) as usize
     }
 
     /// The share of each venue that has been given one.

@@ -378,7 +378,7 @@ async fn two_thousand_venues_and_their_readers_can_dial_at_once_and_stay_connect
     let sessions = Vec::from_iter(parties.clone().map(dial));
     join_all(sessions.iter().map(|session| session.spoke())).await;
     for (session, party) in sessions.iter().zip(parties) {
-        session.identify(Ok(Member { party, until: None }));
+        session.identify(Ok(Member { party, until: None }), chain.epoch());
     }
     let is_evicted = |it: &Arc<Session>| tokio::task::unconstrained(it.evicted()).now_or_never();
     assert_eq!(sessions.iter().filter_map(is_evicted).count(), 0);
