@@ -167,7 +167,10 @@ async fn an_id_settles_once_and_keeps_its_receipts_with_the_chain_down() {
 
     desk.network.fleet.kill(&[0, 1, 2, 3].map(ValidatorId));
     let again = desk.submit("0 --receipts again --timeout 0");
-    assert_eq!((&again["run"], &again["batches"]), (&json!("repeated"), &first["batches"]));
+    // No quorum can confirm that its height has not been given up since.
+    let mut unconfirmed = first["batches"].clone();
+    unconfirmed[0]["anchored"] = false.into();
+    assert_eq!((&again["run"], &again["batches"]), (&json!("repeated"), &unconfirmed));
     let receipt = |folder| fs::read(desk.path(folder).join("0-0.json")).unwrap();
     assert_eq!(receipt("again"), receipt("first"));
 
