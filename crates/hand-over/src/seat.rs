@@ -82,7 +82,9 @@ impl Seat<'_> {
 
     /// Whether `base` descends from `header`, if this folder holds every height between them.
     pub fn joins(&self, header: &Header, base: &Header) -> Option<bool> {
-        assert!(header.height < base.height);
+        if header.height >= base.height {
+            return Some(header.digest() == base.digest());
+        }
         let (folder, mut child) = (self.open().ok()?, *base);
         while child.height > header.height + 1 {
             let parent = *folder.height(child.height - 1)?.header();
