@@ -14,7 +14,7 @@ fn lab(dir: &Path, words: &str) -> Vec<u8> {
 fn exec_reports_that_both_sides_agree() {
     let dir = tempfile::tempdir().unwrap();
     lab(dir.path(), "generate short-maker load --accounts 100000 --rate 5000 --seconds 6");
-    let report = lab(dir.path(), "exec load --threads 3 --block 700");
+    let report = lab(dir.path(), "exec load --threads 4 --block 700");
     let report: serde_json::Value = serde_json::from_slice(&report).unwrap();
     assert_eq!((&report["equal"], &report["max_executions"]), (&true.into(), &2.into()));
     for side in ["serial", "parallel"] {
