@@ -3,7 +3,7 @@
 **State:** in force
 **Area:** ledger
 **Decision:** A `net` applies all its trades, takes out the last debit of the lowest short account until none is short, and then tries those trades one by one. Of the accounts that overdraw a shared funder, only the neediest is short.
-**Cost:** The rule is greedy. A signer can pay more than its net position. A cycle of over about 7,000 trades goes as slices, which lose much of the saving and make the largest venue slower.
+**Cost:** The rule is greedy. A signer can pay more than its net position. A cycle of over about 7,000 trades goes as slices, which lose much of the saving and make the largest venue slower, unless they commit together.
 
 ## The problem
 The product's main job is a netting cycle, and it did not net. [A review](../reviews/findings/user.md) tried one `settle` of net positions with 2% of members out of
@@ -64,7 +64,7 @@ each trade that is taken out leaves someone else short. Through `submit --net`, 
 | 1,000,000 | 123 | 87.2% | 9.6 s |
 
 That is one run each, with 4 validators on loopback, in the test profile on an overloaded machine. The design's model gives 95% for one `net` of 100,000. So slices cost
-about 20 points, until a batch can be larger. `MAX_NET_TRADES` is the one limit, and the rules are tested at 131,072.
+about 20 points. The ledger has since come to [join them](123-slices-join-in-the-ledger.md), and that page has later figures for this section and the next.
 
 ## How long it takes
 `tidewater-lab measure standard netting`, at 40,000 a second. These are each seed's p99 of cycle time, in simulated ms.

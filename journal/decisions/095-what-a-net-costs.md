@@ -38,7 +38,23 @@ its neighbours is a binary search and three pointers away, and the rules asked f
 | 64 for each posting | A full net would weigh 2.4 MiB, and a parcel holds 1. Ordinary nets, which cost under 3 ns a unit, would be throttled for nothing. |
 | A quarter as many trades in a net | 5,000 trades would already be three slices. |
 | **Weigh each distinct account,** at about 56 | It is right, since ordinary nets name far fewer accounts than postings. But it needs a parcel of over 1 MiB too. |
-| A flatter store of profiles | It would mend `settle` as well, and was not tried. |
+| A flatter store of profiles | It would mend `settle` as well. A first step is below. |
+
+### Finding a profile by rank
+Each page now has a bitmap of where its runs start, so a population count takes the place of a binary search. These are the ranges of three runs of each, side by side, in the test profile at a
+load of about 100. They are in nanoseconds for each unit, and rough.
+
+| Members | `net`, before | **After** | `settle`s, before | **After** |
+| --- | ---: | ---: | ---: | ---: |
+| Scattered over a million, which has no runs to search | 14–18 | 10–30 | 6–8 | 6–10 |
+| 16,384, own lines | 33–105 | 28–50 | 101–215 | 67–143 |
+| Scattered, own lines | 76–148 | 62–91 | 190–333 | 151–228 |
+| The same, in trades of 16,384 postings | 62–164 | 57–125 | 724–1,304 | 507–710 |
+| Scattered, one funder | 48–83 | 32–68 | 98–192 | 61–125 |
+
+It gains a quarter to a third by itself. **The worst `net` still costs four times its weight or more.** I worked through the weight for each distinct account again. At the 112 that these figures ask for, and with
+a posting's weight cut to a `settle`'s, an ordinary cycle of 100,000 trades would weigh about 16.5 MB, by arithmetic, and its heaviest slice more than a parcel may. So it would lose [the single commit](123-slices-join-in-the-ledger.md),
+and a hostile venue would send `settle`s, which cost it less. A weight that charges for a profile's cost, in both, would have to be known before ordering.
 
 An ordinary trade of `netting` took 215 ns to execute and 50 to hash, where a transaction of `standard` took 152 and 182 (`tidewater-lab exec`, serial, test profile, busy machine).
 At 40,000 a second that is 1% of a core, so I did not try to run nets side by side.

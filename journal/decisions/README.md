@@ -41,6 +41,7 @@ They are numbered in order of time. `scripts/check_journal.py --write` makes thi
 | 109 | [A gateway that keeps nothing, and calls the commands' code](109-a-gateway-that-keeps-nothing.md) | Each route of the gateway calls the matching command's function, and all that a caller must remember is its ids and one cursor. | in force |
 | 118 | [A client holds a lease on the newest epoch](118-a-lease-on-the-newest-epoch.md) | A quorum's signatures on a random challenge confirm the newest epoch for ten seconds. Clients renew that in the background, and a hand-over that gives up waits it out. Archives give paths for ended epochs. | in force |
 | 120 | [Ordinary networks, hosted databases, and keys in a token](120-ordinary-networks-and-keys-in-a-token.md) | The client dials with hyper's connectors, the books hold their PostgreSQL connection in a transaction, and a key file may name a key in a PKCS #11 token. | in force |
+| 124 | [A venue's tools stay on its own side](124-a-venues-tools.md) | Cut-offs, names and the check of the books need no rule of the ledger. The one new thing that a validator serves is a proof of whole pages of accounts. | in force |
 | 014 | [Escaping a validator that sits on a batch](014-escaping-a-validator.md) | A venue sends each batch to a near validator and to three near standbys. | superseded by [076](076-quiet-validators.md) |
 | 018 | [A client written from the documents](018-the-python-package.md) | The Python package is a second client, written from the documents alone. | superseded by [087](087-python-is-a-binding.md) |
 | 026 | [Never paying twice](026-never-paying-twice.md) | A cycle has an id, which a journal ties to its signed batches and their answers. | superseded by [080](080-paying-once-by-number.md) |
@@ -76,6 +77,7 @@ They are numbered in order of time. `scripts/check_journal.py --write` makes thi
 | 111 | [Issuers, pledges and administrators](111-issuers-pledges-and-administrators.md) | Each account has one controller: its pledgee, else its keeper's administrator, else its keeper. A batch with an `issue` or a `redeem` runs serially, in the ledger's own crate. | in force |
 | 116 | [Each venue gets a salted leaf at every height](116-privacy-between-venues.md) | A private height commits to one salted view for every venue, and blinds every venue's nonces afresh. A venue reads an account through a question that all validators answer. An open chain keeps every byte. | on test chains |
 | 117 | [Guessing that a credit covers it](117-guessing-that-a-credit-covers-it.md) | Speculation guesses that an account which its window credits is not short, and a window runs in order unless guessing has lately paid. | in force |
+| 123 | [A cycle's slices join in the ledger](123-slices-join-in-the-ledger.md) | No batch grows. The ledger nets as one all the chained nets that commit back to back, and coded parcels order such a cycle whole. | in force |
 
 ## Links
 
