@@ -10,11 +10,14 @@ import sqlite3
 import subprocess
 import sys
 import time
+from datetime import UTC, datetime, timedelta
 
+import httpx
 import pytest
 from tidewater import Client, InvalidError, Receipt, Sender, Venue
 
 from desk import Desk, offer, payment, wrong_clock
+from proxy import BINARY, standing_in
 from workspace import HANG_S, Workspace
 from workspace import venue as signer
 
@@ -86,3 +89,35 @@ async def test_payments_trades_and_books_go_on_after_the_clocks_were_a_day_fast(
     )
     times = [began_ms, *(booked for (booked,) in rows), 1000 * time.time()]
     assert (len(times), times) == (7, sorted(times))
+
+
+async def test_a_setback_before_a_cycles_cut_off_does_not_end_it(workspace: Workspace) -> None:
+    """Its batch is signed while the clocks are fast, and reaches no validator until they are put right."""
+    net, sent, set_back = workspace, asyncio.Event(), asyncio.Event()
+    net.write("pay.jsonl", json.dumps({"settle": [[0, -5], [1, 5]]}))
+    fast, apis = start(net, 86_400), net.genesis().apis
+    net.run(f"submit pay.jsonl {signer(0)} --id 0")
+
+    async def answer(number: int, path: str, body: bytes) -> tuple[int, bytes]:
+        if path.startswith(("/v1/batches", "/v1/pieces")) and not set_back.is_set():
+            sent.set()
+            return 503, b""
+        url = f"{apis[number]}{path}"
+        response = await web.request("POST" if body else "GET", url, content=body, headers=BINARY)
+        return response.status_code, response.content
+
+    cut_off = (datetime.now(UTC) + timedelta(days=2)).isoformat()
+    line = f"submit pay.jsonl {signer(0)} --id 1 --not-after {cut_off} --genesis held.toml --timeout {HANG_S}"
+    async with (
+        httpx.AsyncClient(timeout=None, trust_env=False) as web,
+        standing_in(net.folder / "genesis.toml", net.folder / "held.toml", answer),
+        asyncio.timeout(HANG_S),
+    ):
+        report = asyncio.create_task(asyncio.to_thread(net.json, line))
+        await sent.wait()
+        await asyncio.to_thread(start, net, 0, fast)
+        async with Client(net.genesis()) as client:
+            while not (await client.latest()).setbacks:
+                pass
+        set_back.set()
+        assert [batch["answer"] for batch in (await report)["batches"]] == ["committed"]

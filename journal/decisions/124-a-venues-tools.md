@@ -30,6 +30,3 @@ One run each, of the whole command, with 4 validators on loopback, in the test p
 | The example, netting and reconciling 100,000 trades in 16 cycles | 7.4 |
 
 The gateway first read its directory for each cycle. After the fourth row it keeps it until the file changes.
-
-## Not tested
-Signing again after a setback of the chain's clock, before the cut-off, has no test. The tests of real processes cannot yet set a chain's clock back.
