@@ -64,6 +64,9 @@ pub trait Backend: Send + Sync {
     /// Shows the ordering thread a witness. It replies once the validator has acted on it.
     fn witness(&self, witness: Witness, reply: Reply<()>);
 
+    /// Tells the ordering thread that a read waits for a height.
+    fn hasten(&self, height: Height, reply: Reply<()>);
+
     /// Asks the ordering thread for its status.
     fn status(&self, reply: Reply<Arc<Status>>);
 
@@ -177,6 +180,11 @@ impl Handle {
     /// Shows the validator a witness, and returns once it has acted on it.
     pub async fn witness(&self, witness: Witness) -> Result<(), Stopped> {
         call(&self.0.ordering_calls, |reply| self.0.backend.witness(witness, reply)).await
+    }
+
+    /// Wakes an idle chain until it has made `height`.
+    pub(crate) async fn hasten(&self, height: Height) -> Result<(), Stopped> {
+        call(&self.0.ordering_calls, |reply| self.0.backend.hasten(height, reply)).await
     }
 
     /// The validator's view, as of a moment ago.

@@ -29,6 +29,8 @@ pub trait Participant {
     fn carry(&mut self, venue: VenueId, piece: &Bytes) -> Result<(), Refusal>;
     /// See [`Validator::ask`].
     fn ask(&mut self, question: Question) -> bool;
+    /// See [`Validator::hasten`]. It is only a hint.
+    fn hasten(&mut self, _height: Height) {}
     /// See [`Validator::mend`].
     fn mend(&mut self, heights: RangeInclusive<Height>);
     /// See [`Validator::step`].
@@ -74,6 +76,10 @@ impl Participant for Validator {
 
     fn ask(&mut self, question: Question) -> bool {
         self.ask(question)
+    }
+
+    fn hasten(&mut self, height: Height) {
+        self.hasten(height);
     }
 
     fn mend(&mut self, heights: RangeInclusive<Height>) {

@@ -132,6 +132,8 @@ pub(crate) struct Parts {
     pub(crate) finality: Finality,
     pub(crate) ordered: VecDeque<Decided>,
     pub(crate) notes: Notes,
+    /// The highest height that a read has waited for.
+    pub(crate) awaited: Height,
 }
 
 impl Parts {

@@ -22,6 +22,8 @@ pub(crate) enum Input {
     Served(ValidatorId, Bytes),
     /// From a client, who waits for the reply, or from the history thread.
     Witness(Witness, Option<Reply<()>>),
+    /// A read waits for this height.
+    Hasten(Height, Reply<()>),
     /// Heights that the disk has lost.
     Lacking(RangeInclusive<Height>),
     Submit {

@@ -207,6 +207,10 @@ impl<P: Participant> Driver<P> {
                 self.validator.witness(witness);
                 self.shown_by.extend(reply);
             }
+            Input::Hasten(height, reply) => {
+                self.validator.hasten(height);
+                reply.send(());
+            }
             Input::Lacking(heights) => self.validator.mend(heights),
             Input::Status(reply) => reply.send(self.status(now)),
             Input::Readdress(chain) => self.outlets.mesh.readdress(&chain, now),

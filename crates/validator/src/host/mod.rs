@@ -156,8 +156,10 @@ impl Host {
 
     /// Steps the core, and fills each vertex that it signs.
     fn step_core(&mut self, stamp: Option<Timestamp>, parts: &mut Parts) -> Vec<Output> {
+        let is_awaited = parts.awaited > self.resume.height;
         let Parts { cx, parcels, coded, finality, notes, .. } = parts;
-        let has_work = coded.as_ref().map_or_else(|| parcels.need_rounds(), Coded::needs_rounds);
+        let has_work =
+            is_awaited || coded.as_ref().map_or_else(|| parcels.need_rounds(), Coded::needs_rounds);
         let outlook = Outlook {
             stamp,
             is_waiting: has_work || !notes.is_empty() || !finality.serves_reads(),

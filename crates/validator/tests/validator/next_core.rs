@@ -1,6 +1,6 @@
 //! What the next core's host promises beyond the simulator's judge: reads and an idle chain.
 
-use tidewater_types::{Preview, Protocol, Transaction};
+use tidewater_types::{Height, Preview, Protocol, Transaction};
 
 use crate::network::Network;
 
@@ -36,6 +36,21 @@ fn an_idle_chain_slows_down_and_wakes_for_a_carrier_or_a_standby() {
             assert_eq!(committed(&network), 1, "held for {hold_ms} ms, {phase_ms} ms on");
         }
     }
+}
+
+#[test]
+fn an_idle_chain_wakes_for_a_read_and_then_rests_again() {
+    let mut network = network(4);
+    network.run_ms(10_000);
+    for _ in 0..5 {
+        let next = network.height(1) + 1;
+        network.hasten(1, Height(next));
+        network.run_ms(200);
+        assert!(network.height(1) >= next);
+    }
+    let before = network.height(1);
+    network.run_ms(10_000);
+    assert!(network.height(1) <= before + 8 && network.status(1).term == Some(1));
 }
 
 #[test]
