@@ -129,7 +129,9 @@ pub enum Traffic {
     Vertex,
     /// The same, if the chain would wait for it, so that a lossy link should carry several copies.
     Critical,
-    /// A request, an answer or a ping.
+    /// An answer to a peer that has lately been sent many. It must not delay anyone's payloads.
+    Bulk,
+    /// A request, any other answer, or a ping.
     Other,
 }
 

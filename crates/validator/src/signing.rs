@@ -47,7 +47,9 @@ impl SignedVertex {
             Message::Fetched(all) => {
                 all.iter().map(|it| Self::released(&it.vertex, false)).collect()
             }
-            Message::CoreVertex(bytes) | Message::Core(bytes) => Self::all_next(bytes, start),
+            Message::CoreVertex(bytes) | Message::Core(bytes) | Message::CoreBulk(bytes) => {
+                Self::all_next(bytes, start)
+            }
             _ => Vec::new(),
         }
     }

@@ -22,3 +22,8 @@ The host gives the core each peer's share of `serving`, which at 150 is a sixth 
 Their simulated figures did not change at all with it: both at 31 validators, and `hide` at 150 for 6 s. The sweep now draws `drain`.
 
 The test is `liars_requests_leave_room_on_an_uplink_of_200_mbit`.
+
+## The burst
+Each budget still began with 2 MiB, which for all the liars is seconds of such an uplink, ahead of every parcel. A smaller burst would starve honest validators who
+must fetch a hoarded history from two holders. So the burst stays, and a peer that is 64 KiB into it is answered in the lane of history.
+The test is `the_first_burst_of_liars_requests_delays_no_parcel`.

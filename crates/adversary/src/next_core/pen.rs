@@ -114,6 +114,9 @@ pub(super) fn wrap(message: &ordering::Message) -> Message {
 
 /// The core's message inside a validator's, if there is one.
 pub(super) fn unwrap(message: &Message) -> Option<ordering::Message> {
-    let (Message::CoreVertex(bytes) | Message::Core(bytes)) = message else { return None };
+    let (Message::CoreVertex(bytes) | Message::Core(bytes) | Message::CoreBulk(bytes)) = message
+    else {
+        return None;
+    };
     ordering::Message::decode(bytes).ok()
 }

@@ -245,6 +245,11 @@ impl Core {
                 Traffic::Critical
             }
             Message::Vertex(_) => Traffic::Vertex,
+            Message::Fetched(_) | Message::Certificates { .. }
+                if to.iter().any(|peer| self.is_greedy(peer)) =>
+            {
+                Traffic::Bulk
+            }
             _ => Traffic::Other,
         };
         if !to.is_empty() {

@@ -111,6 +111,12 @@ impl Core {
         self.serving[peer.index()].spend(bytes, self.now);
     }
 
+    /// Whether a peer is well into its budget. All the liars' budgets would fill an uplink for seconds.
+    pub(super) fn is_greedy(&self, peer: ValidatorId) -> bool {
+        self.serving[peer.index()].left(self.now) + PEER_BYTES / 8
+            < self.config.serving.left(self.now)
+    }
+
     pub(super) fn serve_vertices(&mut self, peer: ValidatorId, wants: &[Want], above: Rank) {
         if !self.serving[peer.index()].allows(self.now) {
             return;

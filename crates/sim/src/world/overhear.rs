@@ -124,7 +124,7 @@ impl World<'_> {
             | Message::Words(_)
             | Message::Proofs(_) => {}
             // The next core does its own asking, which its own tests follow.
-            Message::CoreVertex(_) | Message::Core(_) => {}
+            Message::CoreVertex(_) | Message::Core(_) | Message::CoreBulk(_) => {}
             // These answer no request that is followed here.
             Message::AskTime(_) | Message::Time { .. } => {}
             Message::AskCertificate | Message::Certificate(_) | Message::Witness(_) => {}

@@ -78,6 +78,17 @@ fn liars_requests_leave_room_on_an_uplink_of_200_mbit() {
 }
 
 #[test]
+fn the_first_burst_of_liars_requests_delays_no_parcel() {
+    let [abstain, drain] = [Abstain, Drain].map(|behaviour| {
+        let mut plan = plan(16, behaviour, false);
+        plan.links.uplink_mbit = 200;
+        plan.scale_bytes();
+        figures_of(&plan).wait_ms.max
+    });
+    assert!(drain < abstain + 400, "{drain} ms, against {abstain}");
+}
+
+#[test]
 fn parcels_that_are_never_ordered_do_not_delay_the_rest() {
     let figures =
         figures_of(&Plan { rate: 500, calm: Duration::from_secs(7), ..plan(52, Clog, false) });

@@ -229,10 +229,13 @@ impl Host {
         let (message, urgency) = match traffic {
             Traffic::Vertex => (Message::CoreVertex(bytes).encode(), Urgency::Now),
             Traffic::Critical => (Message::CoreVertex(bytes).encode(), Urgency::Critical),
+            Traffic::Bulk => (Message::CoreBulk(bytes).encode(), Urgency::Now),
             Traffic::Other => (Message::Core(bytes).encode(), Urgency::Now),
         };
         // Header signatures ride with a vertex's broadcast, or leave by themselves if none comes.
-        if traffic != Traffic::Other && to.len() + 1 == self.config.chain.committee().size() {
+        if matches!(traffic, Traffic::Vertex | Traffic::Critical)
+            && to.len() + 1 == self.config.chain.committee().size()
+        {
             self.shown.proposals += 1;
             self.shown.proposal_bytes += message.len() as u64;
             cx.outbox.push(Effect::Broadcast(message, urgency));
@@ -321,7 +324,7 @@ impl Core for Host {
 
     fn hear(&mut self, from: ValidatorId, message: Message, cx: &mut Context) {
         match message {
-            Message::CoreVertex(bytes) | Message::Core(bytes) => {
+            Message::CoreVertex(bytes) | Message::Core(bytes) | Message::CoreBulk(bytes) => {
                 self.core.receive(from, &bytes, cx.now);
             }
             _ => cx.nonsense(from, "sent a message of another ordering core"),

@@ -17,7 +17,10 @@ pub fn wrap(message: ordering::Message) -> Message {
 }
 
 pub fn unwrap(message: &Message) -> Option<ordering::Message> {
-    let (Message::CoreVertex(bytes) | Message::Core(bytes)) = message else { return None };
+    let (Message::CoreVertex(bytes) | Message::Core(bytes) | Message::CoreBulk(bytes)) = message
+    else {
+        return None;
+    };
     Some(Wire::decode(bytes).unwrap())
 }
 
