@@ -88,6 +88,8 @@ pub(crate) struct Pacemaker {
     /// Since when something has waited to be ordered. With `None` the chain is idle.
     awake_since: Option<Duration>,
     pub(crate) wish: Option<Complaint>,
+    /// A running mean of how late this validator's timers fire.
+    lag: Duration,
 }
 
 impl Pacemaker {
@@ -111,6 +113,16 @@ impl Pacemaker {
     /// hurry the rounds away from slow votes, and yet the pace is back as soon as commits are.
     pub(crate) fn beat(&self, is_lagging: bool) -> Duration {
         self.params.beat * if is_lagging { 1 << self.backoff } else { 1 }
+    }
+
+    /// A timer has fired this late. One long pause says little about the CPU.
+    pub(crate) fn see_lag(&mut self, lag: Duration) {
+        self.lag = (15 * self.lag + lag.min(self.params.beat)) / 16;
+    }
+
+    /// How many rounds to keep in flight. While CPU is short, more than one would only queue.
+    pub(crate) fn stride(&self) -> u64 {
+        if self.lag > self.params.beat / 16 { 1 } else { self.params.depth }
     }
 
     fn in_term(&self, now: Duration) -> Duration {

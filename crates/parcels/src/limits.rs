@@ -13,6 +13,8 @@ pub struct Limits {
     pub stripe_bytes: usize,
     /// How much of one peer's unused pieces a validator keeps.
     pub ring_bytes: usize,
+    /// How many rounds are in flight at once.
+    pub depth: u64,
 }
 
 impl Limits {
@@ -39,7 +41,8 @@ impl Limits {
 
     /// The limits of a chain.
     pub fn of(chain: &Chain) -> Self {
-        Self::new(chain.committee().size(), chain.charter().venues.len())
+        let depth = chain.protocol().preview.depth();
+        Self { depth, ..Self::new(chain.committee().size(), chain.charter().venues.len()) }
     }
 
     /// The limits for so many validators and venues.
@@ -49,7 +52,13 @@ impl Limits {
             (Self::RESERVES_BYTES / venues.max(1)).max(MAX_BATCH_BYTES + LENGTH_BYTES);
         // A small committee has few and long pieces. A ring holds at least three of the longest.
         let ring_bytes = ((75 << 20) / validators).min(4 << 20);
-        Self { validators, reserve_bytes, stripe_bytes: reserve_bytes.min(1 << 20), ring_bytes }
+        Self {
+            validators,
+            reserve_bytes,
+            stripe_bytes: reserve_bytes.min(1 << 20),
+            ring_bytes,
+            depth: 1,
+        }
     }
 
     /// The most that a validator's pieces and stripes take. Ordered stripes that are not yet

@@ -18,7 +18,7 @@ use tidewater_types::{
     AccountId, AccountProof, Batch, Chain, Digest, Epoch, Height, HeightRecord, Nonce, Round,
     ValidatorId, ValidatorSet, VenueId, Wire,
 };
-use tidewater_validator::{HeaderSignature, Memory, Parcel, Recovered, SignedVertex, core_params};
+use tidewater_validator::{HeaderSignature, Memory, Parcel, Recovered, SignedVertex};
 use tidewater_workload::netting::Netting;
 
 use crate::world::epochs::{epoch_of, round_in};
@@ -321,10 +321,14 @@ impl Judge {
     /// It is not current if more than `f` others are at that round already, and it must then sign at
     /// once. Each of fewer may stand for its own earlier vertex, which it has overtaken or never sent.
     pub(super) fn held(&self, Slot { round, author }: Slot, held: ValidatorSet) -> Verdict {
-        let is_ahead = |id: &ValidatorId| *id != author && self.reached[id.index()] >= round;
-        let ahead: ValidatorSet = self.seated_in(round).iter().filter(is_ahead).collect();
-        let is_current = ahead.len() <= tolerated(self.seated_in(round).len());
-        let has_parents = round > round_in(epoch_of(round), Round(core_params().depth));
+        let (depth, seated) = (self.chain.protocol().preview.depth(), self.seated_in(round));
+        let reached =
+            |id: ValidatorId| if id == author { round - 1 } else { self.reached[id.index()] };
+        let past =
+            |round| -> ValidatorSet { seated.iter().filter(|id| reached(*id) > round).collect() };
+        let ahead = past(round - depth);
+        let is_current = past(round - 1).len() <= tolerated(seated.len());
+        let has_parents = round > round_in(epoch_of(round), Round(depth));
         Promise::CitesAQuorum
             .holds_if(!(is_current && has_parents) || self.is_quorum(round, held | ahead), || {
                 format!("validator {author} signed round {round} on {held:?}, with {ahead:?} ahead")

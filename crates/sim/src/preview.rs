@@ -13,7 +13,8 @@ use crate::plan::{Plan, Traitor, pick};
 use crate::venues;
 use crate::world::World;
 
-pub(super) const NEEDS_CORE: &str = "`parcels` needs the next core; give --preview core,parcels";
+pub(super) const NEEDS_CORE: &str =
+    "`parcels` needs the next core, and `pipeline` needs both; give --preview core,parcels";
 
 impl Plan {
     /// The same network, load and incidents under `preview`. For the next core the seed draws the
@@ -64,7 +65,7 @@ impl Plan {
     pub(super) fn keep_leader_across_planes(&mut self) {
         if self.protocol.preview.parcels {
             let mut whole = self.clone();
-            whole.protocol.preview.parcels = false;
+            whole.protocol.preview = Preview::CORE;
             let leader = whole.winner_of(1);
             while self.winner_of(1) != leader {
                 self.renamings += 1;

@@ -137,7 +137,10 @@ impl Plan {
         require(new.version == VERSION, "is for a version that this program does not have")?;
         let may_run = ending.genesis().test || self.preview.is_none();
         require(may_run, "turns on a preview, which only a test chain may run")?;
-        require(self.preview.is_whole(), "previews `parcels` without `core`")?;
+        require(
+            self.preview.is_whole(),
+            "previews `parcels` without `core`, or `pipeline` without both",
+        )?;
         require(self.preview.includes(ending.protocol().preview), "turns a preview off")?;
         let protocol = ending.protocol().with(&new.parameters);
         let protocol = protocol.map_err(|_| ProofError::BadHandOver("has a bad parameter"))?;

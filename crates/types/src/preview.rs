@@ -23,6 +23,10 @@ pub struct Preview {
     /// so that lying carriers cost no time. Overload is fair too. It needs `core`, and validators
     /// send two to three times as much. See `journal/decisions/100-coded-parcels.md`.
     pub parcels: bool,
+    /// Two rounds in flight at once. It saves about 0.1 s beside crashes and 0.3 to 0.5 s among
+    /// liars, for half as many messages again. It needs `parcels`, and nobody has attacked it. Try
+    /// it where each validator has its own machine. See `journal/decisions/115-pipelined-rounds.md`.
+    pub pipeline: bool,
 }
 
 /// A name that is no preview's.
@@ -32,13 +36,13 @@ pub struct UnknownPreview(String);
 
 impl Preview {
     /// No preview.
-    pub const NONE: Self = Self { core: false, parcels: false };
+    pub const NONE: Self = Self { core: false, parcels: false, pipeline: false };
     /// Only [`Self::core`].
     pub const CORE: Self = Self { core: true, ..Self::NONE };
     /// [`Self::parcels`], with the core that it needs.
     pub const PARCELS: Self = Self { parcels: true, ..Self::CORE };
     /// Every part.
-    pub const ALL: Self = Self { core: true, parcels: true };
+    pub const ALL: Self = Self { pipeline: true, ..Self::PARCELS };
 
     /// Whether every part is off.
     pub fn is_none(&self) -> bool {
@@ -47,7 +51,12 @@ impl Preview {
 
     /// Whether each part that is on has the parts that it needs.
     pub fn is_whole(self) -> bool {
-        self.core || !self.parcels
+        (self.core || !self.parcels) && (self.parcels || !self.pipeline)
+    }
+
+    /// How many rounds of the ordering core are in flight at once.
+    pub fn depth(self) -> u64 {
+        if self.pipeline { 2 } else { 1 }
     }
 
     /// The names of the parts that are on, in a fixed order. The chain id covers them.
@@ -61,8 +70,8 @@ impl Preview {
         other.names().iter().all(|name| names.contains(name))
     }
 
-    fn switches(&mut self) -> [(&'static str, &mut bool); 2] {
-        [("core", &mut self.core), ("parcels", &mut self.parcels)]
+    fn switches(&mut self) -> [(&'static str, &mut bool); 3] {
+        [("core", &mut self.core), ("parcels", &mut self.parcels), ("pipeline", &mut self.pipeline)]
     }
 }
 

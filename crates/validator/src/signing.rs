@@ -8,7 +8,7 @@ use tidewater_consensus::{Statement, Vertex};
 use tidewater_ordering as ordering;
 use tidewater_types::{Chain, Digest, Note, ParcelId, Round, Slot, ValidatorSet, Wire};
 
-use crate::{Hinted, Message, core_params};
+use crate::{Hinted, Message};
 
 /// What tells the vertices that a validator has signed in this run from those that it repeats.
 #[derive(Clone, Copy, Debug, Default)]
@@ -17,6 +17,8 @@ pub struct Start {
     pub salt: [u8; 8],
     /// The round of the last vertex that its disk held.
     pub round: Round,
+    /// Its chain's depth of rounds.
+    pub depth: u64,
 }
 
 /// A vertex, or its signed head.
@@ -60,7 +62,9 @@ impl SignedVertex {
             let Ok(ordering::Record::Signed { vertices, .. }) = Wire::decode(record) else {
                 return None;
             };
-            return vertices.last().map(|vertex| Self::next(vertex, false));
+            return vertices
+                .last()
+                .map(|vertex| Self::next(vertex, chain.protocol().preview.depth(), false));
         }
         Hinted::decode(record).ok().map(|hinted| Self::released(&hinted.vertex, false))
     }
@@ -76,7 +80,7 @@ impl SignedVertex {
         }
     }
 
-    fn next(vertex: &ordering::Vertex, is_new: bool) -> Self {
+    fn next(vertex: &ordering::Vertex, depth: u64, is_new: bool) -> Self {
         let ordering::Head { round, author, .. } = *vertex.head;
         let (_, payload) = Note::split_payload(&vertex.body.payload);
         Self {
@@ -84,7 +88,7 @@ impl SignedVertex {
             digest: vertex.head.digest(),
             acks: Statement::read(&payload, round).acks,
             payload,
-            parents: vertex.cites(round - core_params().depth),
+            parents: vertex.cites(round - depth),
             is_new,
         }
     }
@@ -92,7 +96,7 @@ impl SignedVertex {
     fn all_next(bytes: &Bytes, start: Start) -> Vec<Self> {
         let Ok(message) = ordering::Message::decode(bytes) else { return Vec::new() };
         if let ordering::Message::Vertex(vertex) = &message {
-            return vec![Self::next(vertex, vertex.head.round > start.round)];
+            return vec![Self::next(vertex, start.depth, vertex.head.round > start.round)];
         }
         let head = |head: &ordering::SignedHead| Self {
             slot: Slot { round: head.round, author: head.author },

@@ -91,8 +91,8 @@ impl Lead {
         view: &View,
     ) -> Option<(Name, Anchor)> {
         let (previous, before) = self.tip(face, round, pen, view)?;
-        let (is_first, base) = (previous.term < view.term, round - 1);
-        if previous.round > base || !is_first && previous.round != base {
+        let (is_first, base) = (previous.term < view.term, round - pen.epoch.params.depth);
+        if previous.round >= round || !is_first && previous.round + 1 != round {
             return None;
         }
         let is_fit = |author: &ValidatorId| {

@@ -29,7 +29,14 @@ pub(super) struct Pen {
 impl Pen {
     pub fn new(config: Config, role: Arc<Role>) -> Self {
         Self {
-            epoch: Epoch { chain: config.chain.clone(), first_leader: None, params: core_params() },
+            epoch: Epoch {
+                chain: config.chain.clone(),
+                first_leader: None,
+                params: tidewater_ordering::Params {
+                    depth: config.chain.protocol().preview.depth(),
+                    ..core_params()
+                },
+            },
             random: ChaCha8Rng::seed_from_u64(u64::from_le_bytes(config.salt)),
             now: Now { elapsed: Duration::ZERO, timestamp: Timestamp(0) },
             effects: Vec::new(),

@@ -156,6 +156,7 @@ impl Core {
             self.empty_inbox();
         }
         if has_chores {
+            self.pacemaker.see_lag(now - self.chores_at);
             self.chores_at = now + self.config.epoch.params.wait(Wait::Patience);
             self.do_chores();
         }

@@ -128,7 +128,8 @@ impl Core {
         if self.graph.frontier >= round {
             return true;
         }
-        if self.graph.quorum_round + params.depth < round {
+        let stride = self.pacemaker.stride();
+        if self.graph.quorum_round + stride < round {
             return false;
         }
         // Any one validator that has work can take an idle chain along.
@@ -138,7 +139,7 @@ impl Core {
         // A vertex that misses its round's anchor puts the commit off by a round. So an anchor is
         // given three beats, unless it is a whole round late or the round waits for everyone anyway.
         let behind = self.leader.map(|leader| round.since(self.graph.reached(leader)));
-        let awaits_anchor = behind == Some(params.depth + 1) && !self.signer.is_narrow;
+        let awaits_anchor = stride == 1 && behind == Some(2) && !self.signer.is_narrow;
         let beat = if awaits_anchor { beat.max(3 * params.beat) } else { beat };
         let due = self.signer.signed_at.map(|at| at + beat).filter(|&due| due > self.now);
         due.inspect(|&due| self.signer.wake_by(due)).is_none()

@@ -1,6 +1,6 @@
 //! How quickly the chain goes, in simulated time.
 
-use tidewater_ordering::{MAX_UNCERTIFIED, Standing};
+use tidewater_ordering::{MAX_UNCERTIFIED, Params, Standing};
 use tidewater_types::ValidatorSet;
 
 use crate::liars::{Liar, Lie};
@@ -343,4 +343,19 @@ fn everyone_can_show_the_proof_of_twins_that_one_validator_found() {
         let core = world.nodes[at].core.as_ref().unwrap();
         assert!(core.twins().any(|twins| twins.first.author == id(1)), "validator {at}");
     }
+}
+
+#[test]
+fn pipelined_rounds_give_way_while_cpu_is_short() {
+    let [plain, pipelined] = [1, 2].map(|depth| {
+        let mut world = World::with(7, 1, Params { depth, ..Params::default() });
+        world.nodes.iter_mut().for_each(|node| node.distance = ms(65));
+        [0, 20, 0].map(|slice| {
+            world.time_slice = ms(slice);
+            world.run(5000);
+            world.heights_in(5000)
+        })
+    });
+    let is_quicker = [0, 1, 2].map(|at| pipelined[at] * 10 > plain[at] * 12);
+    assert_eq!(is_quicker, [true, false, true], "{pipelined:?} against {plain:?}");
 }

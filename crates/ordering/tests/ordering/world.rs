@@ -63,6 +63,8 @@ pub struct World {
     /// The most that is added at random to a message's delay.
     pub jitter: Duration,
     pub sync_time: Duration,
+    /// The least time between one validator's steps, as on a machine that is short of CPU.
+    pub time_slice: Duration,
     /// While this is false, no more heights are certified.
     pub certifies: bool,
     certified: Height,
@@ -89,6 +91,7 @@ impl World {
             loss: 0.0,
             jitter: ms(2),
             sync_time: ms(2),
+            time_slice: Duration::ZERO,
             certifies: true,
             certified: Height(0),
             events: BTreeMap::new(),
@@ -240,6 +243,8 @@ impl World {
     }
 
     fn schedule(&mut self, time: Duration, at: usize, event: Event) {
+        let slice = (self.time_slice.as_nanos() as u64).max(1);
+        let time = Duration::from_nanos((time.as_nanos() as u64).next_multiple_of(slice));
         self.scheduled += 1;
         self.events.insert((time, self.scheduled), (at, event));
     }
@@ -261,7 +266,7 @@ impl World {
                 node.synced = node.synced.max(entries);
                 core.synced(token, now);
             }
-            Event::Wake if node.wake_at == now => node.wake_at = Duration::MAX,
+            Event::Wake if node.wake_at <= now => node.wake_at = Duration::MAX,
             Event::Wake | Event::Synced { .. } => return,
         }
         self.step(at);

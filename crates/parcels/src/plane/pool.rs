@@ -16,7 +16,7 @@ use super::{GIVE_UP_HEIGHTS, Output};
 use crate::{Ack, Acks, Fair, Head, Limits, Name, Order, StripeId};
 
 /// A vertex is ordered by the next anchor or two. An acknowledgement that no anchor has counted
-/// this many rounds on is overdue.
+/// this many rounds on, times their depth, is overdue.
 const ROUNDS_TO_COUNT: u64 = 3;
 /// A stripe is logged for this many rounds more than it must be, so a repeat needs no new record.
 const SPARE_ROUNDS: u64 = 16;
@@ -76,6 +76,7 @@ pub(super) struct Pool {
     me: ValidatorId,
     committee: Committee,
     reserve_bytes: usize,
+    rounds_to_count: u64,
     parcels: BTreeMap<Name, Parcel>,
     accounts: [Shares; 3],
     /// How many parcels of each venue were wanted at the last height, or have come since.
@@ -90,6 +91,7 @@ impl Pool {
             me,
             committee: Committee::of(limits.validators),
             reserve_bytes: limits.reserve_bytes,
+            rounds_to_count: ROUNDS_TO_COUNT * limits.depth,
             parcels: BTreeMap::new(),
             accounts: Default::default(),
             wanted: BTreeMap::new(),
@@ -263,7 +265,7 @@ impl Pool {
         let seen = order.round();
         // An overdue one goes in every vertex, so that all who repeat it do so in one height.
         let mut due = Vec::from_iter(self.parcels.iter_mut().filter(|(name, parcel)| {
-            let is_overdue = parcel.said_in + ROUNDS_TO_COUNT <= seen
+            let is_overdue = parcel.said_in + self.rounds_to_count <= seen
                 && order.counted(name, self.me) < parcel.said;
             (parcel.granted > parcel.said || is_overdue)
                 && parcel.granted > past.next(name)

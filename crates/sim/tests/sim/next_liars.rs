@@ -13,8 +13,12 @@ const TARGET_MS: u64 = 1600;
 
 /// A committee on `internet`, of whom `f` lie from 2 s on, with the leader or without it.
 fn plan(size: usize, behaviour: Behaviour, with_leader: bool) -> Plan {
+    plan_under(Preview::CORE, size, behaviour, with_leader)
+}
+
+fn plan_under(preview: Preview, size: usize, behaviour: Behaviour, with_leader: bool) -> Plan {
     let plan = Plan { rate: 200, calm: Duration::from_secs(8), ..Plan::internet(size, 0) };
-    let (mut plan, committee) = (plan.previewing(Preview::CORE), Committee::of(size));
+    let (mut plan, committee) = (plan.previewing(preview), Committee::of(size));
     let leader = plan.winner_of(1);
     let others = committee.members().filter(|id| *id != leader);
     let liars =
@@ -129,4 +133,16 @@ fn each_further_lying_leader_in_a_row_costs_under_two_seconds() {
     let mut bounds = Bounds::of(&plan);
     bounds.wait += Bounds::FOR_A_FURTHER_LYING_LEADER * run as u32;
     assert!(figures.are_within(bounds), "{figures}");
+}
+
+#[test]
+fn pipelined_rounds_shorten_the_wait_among_liars() {
+    for (behaviour, with_leader) in [(Hide, false), (LeadCensor, true)] {
+        let [plain, pipelined] = [Preview::PARCELS, Preview::ALL].map(|preview| {
+            let figures = figures_of(&plan_under(preview, 10, behaviour, with_leader));
+            assert!(figures.violation.is_none() && figures.tally.of(Terms) == 0, "{figures}");
+            figures.cycle_ms.p50
+        });
+        assert!(pipelined + 100 < plain, "{behaviour}: {pipelined} ms against {plain}");
+    }
 }

@@ -45,7 +45,7 @@ const ROUNDS_TO_COUNT: u32 = 3;
 /// reached. It is twice a carrier's longest lead.
 const HORIZON_ROUNDS: u64 = 16;
 
-/// The parameters of the next core. Every validator must have the same.
+/// The parameters of the next core, but for the depth that a chain may preview. Every validator must have the same.
 pub fn core_params() -> Params {
     const { assert!(tidewater_parcels::Acks::MAX_BYTES <= Statement::MAX_BYTES) };
     Params { max_payload: Statement::MAX_BYTES + Note::MAX_PAYLOAD_BYTES, ..Params::default() }
@@ -85,10 +85,8 @@ impl Host {
         logged: &[CoreRecord],
         cx: &Context,
     ) -> Self {
-        let (chain, params) = (&config.chain, core_params());
-        // The mempool tells time in rounds, and parcels lapse at the core's collection round. With
-        // deeper rounds, its numbers and `ROUNDS_TO_COUNT` must be multiplied by the depth.
-        assert_eq!(params.depth, 1, "parcels are timed for one round in each network delay");
+        let chain = &config.chain;
+        let params = Params { depth: chain.protocol().preview.depth(), ..core_params() };
         let selector = selector_at(last, config);
         let resume = selector.summary();
 
