@@ -172,14 +172,8 @@ impl World<'_> {
         let mut lying_terms = BTreeMap::new();
         for wait in waits.iter().filter(|wait| in_calm(wait) > bounds.wait) {
             let Wait { carrier, since, lasted } = *wait;
-            let terms =
-                lying_terms.entry(carrier).or_insert_with(|| self.further_lying_terms(carrier));
-            // A term excuses no more than the part of the wait that it took.
-            let excused = terms.iter().map(|&(began, ended)| {
-                let took = ended.min(since + lasted).saturating_sub(began.max(since).max(calm));
-                took.min(Bounds::FOR_A_FURTHER_LYING_LEADER)
-            });
-            let allowed = bounds.wait + excused.sum::<Duration>();
+            let terms = lying_terms.entry(carrier).or_insert_with(|| self.lying_terms(carrier));
+            let allowed = super::lots::allowed(bounds, since.max(calm)..since + lasted, terms);
             Promise::BoundedWait.holds_if(in_calm(wait) <= allowed, || {
                 format!(
                     "it has been calm since {calm:?}, and a batch that validator {carrier} took at \
