@@ -71,10 +71,10 @@ impl Timekeeper {
             })
     }
 
-    /// The anchor of `round` has committed a batch with this `deadline`, which left its venue at `sent`.
+    /// An anchor whose parents are of `round` has committed a batch with this `deadline`, which left
+    /// its venue at `sent`.
     pub(super) fn committed(&self, round: Round, deadline: Timestamp, sent: Timestamp) -> Verdict {
-        let (_, begun) =
-            self.begun.range(round - 1..).next().expect("an anchor has honest parents");
+        let (_, begun) = self.begun.range(round..).next().expect("an anchor has honest parents");
         let is_timely =
             sent.since(deadline) <= GRACE_MS + ERROR_MS && begun.since(deadline) <= ERROR_MS;
         Promise::Deadlines.holds_if(is_timely || !(self.stays_right || self.none_is_slow), || {

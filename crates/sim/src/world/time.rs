@@ -69,7 +69,7 @@ impl World<'_> {
                     Resume::of(&chain, record.header(), &record.resume).expect("it is certified");
                 let sent = EPOCH + self.judge.first_sent(batch).as_millis() as u64;
                 self.timekeeper.committed(
-                    round_in(chain.epoch(), resume.round),
+                    round_in(chain.epoch(), resume.round) - chain.protocol().preview.depth(),
                     deadline.ms,
                     sent,
                 )?;
