@@ -72,3 +72,5 @@ In the simulator at 150 with coded parcels, rounds after a crash of `f` took 200
 1. A cheaper change of leader, which stops receipts for 1.2 to 1.4 s.
 2. Fewer syncs before a vertex.
 3. Depth 2, where each validator has a machine.
+
+[Decision 114](../decisions/114-a-term-opens-on-a-quorum.md) has what came of the open questions.

@@ -5,6 +5,9 @@
 //! later tries share `n` requests, half of them at random. A few wants thus go to `f + 1` each, one
 //! of whom is honest, and many wants between them find out who answers.
 //!
+//! A leader has no time to find that out. What holds up its anchor is *urgent*, and is asked of so
+//! many at once that one of them is honest.
+//!
 //! Invariant: it wants only what it was last given, which is at most [`MAX_WANTED`] things.
 
 use std::collections::BTreeMap;
@@ -17,6 +20,8 @@ use crate::pacemaker::Wait;
 use crate::{Config, Name, Params, Want};
 
 pub(crate) const MAX_WANTED: usize = 8 * MAX_ASKED;
+/// So many honest holders are asked for what is urgent, on average, if `f` of the claimants lie.
+const URGENT_COPIES: usize = 8;
 
 /// Something that is missing, and the anchor that needs it, if any.
 pub(crate) type Need = (Want, Option<Name>);
@@ -25,6 +30,7 @@ struct Attempt {
     anchor: Option<Name>,
     due: Duration,
     tries: u32,
+    is_urgent: bool,
     /// Who was asked in the last try, and when.
     asked: ValidatorSet,
     asked_at: Duration,
@@ -32,6 +38,7 @@ struct Attempt {
 
 pub(crate) struct Fetcher {
     params: Params,
+    max_faulty: usize,
     others: ValidatorSet,
     wanted: BTreeMap<Want, Attempt>,
     /// When [`Fetcher::ask`] next has something to do.
@@ -45,6 +52,7 @@ impl Fetcher {
         let epoch = &config.epoch;
         Self {
             params: epoch.params,
+            max_faulty: epoch.committee().max_faulty(),
             others: config.others(),
             wanted: BTreeMap::new(),
             next: None,
@@ -53,14 +61,22 @@ impl Fetcher {
         }
     }
 
-    /// Replaces what is wanted. The most urgent comes first.
-    pub(crate) fn want(&mut self, needs: impl Iterator<Item = Need>, now: Duration) {
+    /// Replaces what is wanted, each with whether it is urgent. The most needed comes first.
+    pub(crate) fn want(&mut self, needs: impl Iterator<Item = (Need, bool)>, now: Duration) {
         let mut before = std::mem::take(&mut self.wanted);
         // What is missing is usually on its way.
         let due = now + self.params.beat / 8;
-        for (want, anchor) in needs.take(MAX_WANTED) {
-            let new = Attempt { anchor, due, tries: 0, asked: ValidatorSet::EMPTY, asked_at: now };
-            self.wanted.entry(want).or_insert_with(|| before.remove(&want).unwrap_or(new));
+        for ((want, anchor), is_urgent) in needs.take(MAX_WANTED) {
+            let new = Attempt {
+                anchor,
+                due,
+                tries: 0,
+                is_urgent,
+                asked: ValidatorSet::EMPTY,
+                asked_at: now,
+            };
+            let old = before.remove(&want).filter(|old| old.is_urgent || !is_urgent);
+            self.wanted.entry(want).or_insert(old.unwrap_or(new));
         }
         self.next = self.wanted.values().map(|attempt| attempt.due).min();
     }
@@ -113,7 +129,11 @@ impl Fetcher {
         let mut loads = vec![0; self.costs.len()];
         for (&want, attempt) in wanted.iter_mut().filter(|(_, attempt)| attempt.due <= now) {
             let holders = holders((want, attempt.anchor)) & self.others;
-            let asked = self.choose(holders, if attempt.tries == 0 { 2 } else { width }, &loads);
+            let asked = match attempt.tries {
+                _ if attempt.is_urgent => self.sample(holders),
+                0 => self.choose(holders, 2, &loads),
+                _ => self.choose(holders, width, &loads),
+            };
             let longest = asked.iter().map(|peer| self.costs[peer.index()]).max();
             let wait = longest.unwrap_or_default().min(self.params.wait(Wait::Lateness));
             attempt.due = now + wait + self.params.beat / 2 * (1 << attempt.tries.min(4));
@@ -128,6 +148,15 @@ impl Fetcher {
         self.next = wanted.values().map(|attempt| attempt.due).min();
         self.wanted = wanted;
         requests
+    }
+
+    /// `f + 1` of `holders`, or fewer if so many of them are honest that chance will do.
+    fn sample(&mut self, holders: ValidatorSet) -> ValidatorSet {
+        let honest = holders.len().saturating_sub(self.max_faulty).max(1);
+        let count = (URGENT_COPIES * holders.len() / honest).min(self.max_faulty + 1);
+        let mut asked = ValidatorSet::EMPTY;
+        (0..count).for_each(|_| asked |= ValidatorSet::from_iter(self.any(holders - asked)));
+        asked
     }
 
     fn choose(&mut self, holders: ValidatorSet, count: usize, loads: &[u32]) -> ValidatorSet {

@@ -98,6 +98,12 @@ impl Resume {
         slots.map(|(_, slots)| *slots - self.ordered(round)).unwrap_or_default()
     }
 
+    /// The slots that the term's next few anchors will owe, by round.
+    pub(crate) fn debts(&self) -> impl Iterator<Item = (Round, ValidatorSet)> {
+        let cited = self.0.cited.iter().flat_map(|cited| &cited.slots);
+        cited.map(|&(round, slots)| (round, slots - self.ordered(round)))
+    }
+
     /// Judges the anchor that follows this state, given the vertices that it pins, in its order.
     ///
     /// # Panics

@@ -51,8 +51,11 @@ pub(crate) struct Reading {
     pub(crate) covered: Round,
     /// The round up to which the leader's anchors have come, if this validator has voted.
     pub(crate) anchored: Option<Round>,
-    /// Its lock, if it has voted.
+    /// Its lock, if it has voted and has the history.
     pub(crate) lock: Option<Rank>,
+    /// Whether it still fetches what earlier terms proved, as the leader and its holders may have
+    /// to. Only the commit's timer then runs, and nothing puts that one off.
+    pub(crate) lacks_history: bool,
     /// Whether the term has committed.
     pub(crate) is_settled: bool,
 }
@@ -68,10 +71,9 @@ pub(crate) struct Pacemaker {
     /// Whether a vertex has come so late in this term that a longer `T` might help.
     has_straggler: bool,
     entered_at: Duration,
-    /// When it first saw a quorum in its term. Until then it neither votes nor complains.
-    opened_at: Option<Duration>,
-    /// The time and round from which the leader could have begun.
-    pub(crate) started: (Duration, Round),
+    /// When it first saw a quorum in its term, and in which round. Until then it neither votes nor
+    /// complains.
+    pub(crate) opened: Option<(Duration, Round)>,
     /// No anchor of this round or below is waited for.
     excused: Round,
     /// The last round in which half of `T` would have been too little.
@@ -156,7 +158,7 @@ impl Pacemaker {
     /// Times the term from now, as when this validator may first sign.
     pub(crate) fn begin(&mut self, now: Duration) {
         (self.entered_at, self.has_straggler) = (now, false);
-        (self.opened_at, self.locked, self.wish) = (None, None, None);
+        (self.opened, self.locked, self.wish) = (None, None, None);
         self.hear_leader(now);
     }
 
@@ -202,25 +204,17 @@ impl Pacemaker {
 
     /// A quorum is in the term, and none of the honest is past `frontier` by more than a round.
     pub(crate) fn open(&mut self, now: Duration, frontier: Round) {
-        if self.opened_at.is_none() {
-            self.opened_at = Some(now);
-            self.spare(now, frontier);
-        }
-    }
-
-    /// Starts the leader's time afresh.
-    pub(crate) fn spare(&mut self, now: Duration, frontier: Round) {
-        self.started = (now, frontier);
+        self.opened.get_or_insert((now, frontier));
     }
 
     fn is_spared(&self, now: Duration) -> bool {
-        self.opened_at.is_none() || now < self.started.0 + self.wait(Wait::Lot)
+        self.opened.is_none_or(|(at, _)| now < at + self.wait(Wait::Lot))
     }
 
     /// Whether the wait for tickets is over, given when anyone who has yet to enter the term was
     /// last heard. Silence shows a validator to be down only while the chain is awake.
     pub(crate) fn has_gathered(&self, heard_at: Option<Duration>, now: Duration) -> bool {
-        let Some(opened_at) = self.opened_at else { return false };
+        let Some((opened_at, _)) = self.opened else { return false };
         let since = heard_at.map(|at| at.max(self.awake_since.unwrap_or(now)).min(opened_at));
         since.is_none_or(|since| now >= since + self.wait(Wait::Lot))
     }
@@ -249,8 +243,11 @@ impl Pacemaker {
         if self.locked.map(|(lock, ..)| lock) != reading.lock {
             self.locked = reading.lock.map(|lock| (lock, now, reading.round));
         }
-        let first_due = self.started.1 + 1 + self.params.depth;
-        if self.is_spared(now) || reading.anchored.is_none() && reading.round <= first_due {
+        let first_due = self.opened.unwrap_or_default().1 + 1 + self.params.depth;
+        if self.is_spared(now)
+            || reading.lacks_history
+            || reading.anchored.is_none() && reading.round <= first_due
+        {
             self.excused = self.quorum_round();
         }
         // A lying leader could keep a raised `T` for good by being just slow enough.
@@ -273,16 +270,16 @@ impl Pacemaker {
     /// How the leader would be too late if `T` had doubled `backoff` times.
     fn complain(&self, reading: &Reading, now: Duration, backoff: u8) -> Option<Complaint> {
         let limit = |wait| self.params.wait(wait) * (1 << backoff);
-        self.opened_at?;
+        let (opened_at, opened_in) = self.opened?;
         let awaited = self.excused.max(reading.anchored.unwrap_or_default()) + 1;
         if self.quorum_at(awaited).is_some_and(|at| now > at + limit(Wait::Lateness)) {
             return Some(Complaint::LateAnchor);
         }
-        let timed_from = self.awake_since?.max(self.started.0 + limit(Wait::Lot));
+        let timed_from = self.awake_since?.max(opened_at + limit(Wait::Lot));
         let rounds = self.params.commit_rounds();
         let is_overdue = self.uncommitted.front().is_some_and(|&(round, signed_at)| {
             now > signed_at.max(timed_from) + limit(Wait::Commit)
-                && reading.round > round.max(self.started.1 + rounds / 2) + rounds
+                && reading.round > round.max(opened_in + rounds / 2) + rounds
         });
         // Twins, split votes, invalid anchors and hidden pins all show as proofs that stop.
         let has_stopped = self.locked.is_some_and(|(_, at, round)| {

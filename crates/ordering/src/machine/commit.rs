@@ -31,6 +31,8 @@ pub(super) struct Certificates {
     goal: Name,
     /// The first anchor that this validator followed in its term.
     first_followed: Rank,
+    /// Whether `proof` is of an earlier term, and its anchor is not yet whole here.
+    pub(super) lacks_history: bool,
     is_forked: bool,
 }
 
@@ -105,11 +107,12 @@ impl Core {
         self.commit();
         if !self.is_left_behind() && !self.is_full() {
             self.hold();
-            self.inherit();
+            self.certificates.lacks_history = self.inherit();
             if let Some(previous) = self.anchor_to_extend() {
                 self.validate(previous);
             }
         }
+        self.foresee_debts();
         self.has_work = self.find_work();
         self.size_up_inbox();
         self.update_wants();
@@ -127,16 +130,12 @@ impl Core {
         self.pacemaker.adopt(self.committee(), backoffs, is_settled, self.now);
     }
 
-    /// Fetches what earlier terms have proved. The leader and its holders may have to as well, so
-    /// its time starts only when that is here.
-    fn inherit(&mut self) {
+    /// Fetches what earlier terms have proved. Says whether any of it is still missing.
+    fn inherit(&mut self) -> bool {
         let proved = self.certificates.proved();
-        if proved.term < self.voter.term()
+        proved.term < self.voter.term()
             && proved.rank() > self.committed.rank()
             && self.validate(proved).is_some_and(|valid| valid.last() != Some(&proved))
-        {
-            self.pacemaker.spare(self.now, self.voter.last().max(self.graph.frontier));
-        }
     }
 
     /// Whether a validator has sent nothing in this term. One that rejoins, in term 0, has no ticket.

@@ -29,7 +29,8 @@ impl Core {
             // change. So only a rival's proof ends it.
             let may_win = leads || proved.term < term;
             // Votes stop `32d` anchors past a commit, and a chain that runs on only costs memory.
-            let voted = self.voter.vote().map_or(self.pacemaker.started.1, |vote| vote.round);
+            let opened = self.pacemaker.opened.map_or(head.round, |(_, round)| round);
+            let voted = self.voter.vote().map_or(opened, |vote| vote.round);
             let is_followed = head.round < voted + 2 * self.config.epoch.pin_rounds();
             return (may_win && is_followed && head.round == self.voter.last())
                 .then(|| head.name());
@@ -37,6 +38,17 @@ impl Core {
         // Once a chain has begun and broken off, nobody who voted for it can vote for another.
         let may_begin = leads && self.voter.vote().is_none() && proved.term < term;
         (may_begin && proved.round <= self.voter.last()).then_some(proved)
+    }
+
+    /// Rule 8: a leader fetches what it will owe from when its parents have made that certain.
+    pub(super) fn foresee_debts(&mut self) {
+        let last = self.anchor_to_extend().filter(|name| name.term == self.voter.term());
+        let commit = last.and_then(|name| self.anchors.entries.get(&name)?.commit());
+        self.needs.debts.clear();
+        for (round, slots) in commit.iter().flat_map(|commit| commit.resume.debts()) {
+            let lacked = slots - self.graph.row(round).slots;
+            self.needs.debts.extend(lacked.iter().map(|author| (Want::Slot(round, author), None)));
+        }
     }
 
     /// The anchor to sign next, if any, with the name of the one before it.
@@ -119,7 +131,11 @@ impl Core {
         if parents.len() < quorum {
             // The wait runs from when the round filled, so that the waits do not add up.
             let until = self.pacemaker.quorum_at(base)? + self.pacemaker.wait(Wait::Patience);
-            if self.now < until {
+            // Beside `f` dead there is nobody to wait for, and no choice to make.
+            let lately = base - self.config.epoch.params.commit_rounds();
+            let has_choice =
+                self.graph.latest().filter(|it| it.head.round > lately).count() > quorum;
+            if self.now < until && has_choice {
                 self.signer.wake_by(until);
                 return None;
             }

@@ -22,6 +22,8 @@ pub(super) struct Needs {
     pub(super) chain: Vec<Need>,
     /// For this validator's own next anchor.
     pub(super) lead: Vec<Need>,
+    /// For its next few anchors.
+    pub(super) debts: Vec<Need>,
     /// Slots that many others cite.
     cited: Vec<Need>,
     /// The term, and the authors whose twins its leader has been shown.
@@ -79,13 +81,15 @@ impl Core {
     }
 
     pub(super) fn update_wants(&mut self) {
-        let Needs { chain, lead, cited, .. } = &self.needs;
+        let Needs { chain, lead, debts, cited, .. } = &self.needs;
         let is_missing = |(want, _): &Need| match *want {
             Want::Slot(round, author) => self.graph.get(round, author).is_none(),
             Want::Anchor(_) | Want::Pin(_) => true,
         };
-        let needs = chain.iter().chain(lead).chain(cited).copied();
-        self.fetcher.want(needs.filter(is_missing), self.now);
+        let leads = self.leader == Some(self.config.id) && self.anchor_to_extend().is_some();
+        let pressing = chain.iter().chain(lead).map(|need| (*need, leads));
+        let needs = pressing.chain(debts.iter().chain(cited).map(|need| (*need, false)));
+        self.fetcher.want(needs.filter(|(need, _)| is_missing(need)), self.now);
     }
 
     pub(super) fn ask_for_vertices(&mut self) {

@@ -1,10 +1,12 @@
 //! The core by itself, through its public interface.
 
 mod fixture;
+mod gang;
 mod judge;
 mod liars;
 mod model;
 mod pace;
+mod plots;
 mod puppets;
 mod seeds;
 mod validity;

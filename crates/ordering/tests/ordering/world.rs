@@ -35,6 +35,8 @@ pub struct Node {
     pub height: Height,
     logged: Height,
     pub liar: Option<Liar>,
+    /// What has come for a liar that runs no core, with each sender.
+    pub mail: Option<Vec<(usize, Bytes)>>,
     /// Added to each message to or from it.
     pub distance: Duration,
     /// It hears only those on its own side.
@@ -62,6 +64,8 @@ pub struct World {
     pub loss: f64,
     /// The most that is added at random to a message's delay.
     pub jitter: Duration,
+    /// One-way delays between regions, beside each `distance`. Validators take regions in turn.
+    pub regions: Vec<Vec<Duration>>,
     pub sync_time: Duration,
     /// The least time between one validator's steps, as on a machine that is short of CPU.
     pub time_slice: Duration,
@@ -90,6 +94,7 @@ impl World {
             rng,
             loss: 0.0,
             jitter: ms(2),
+            regions: vec![vec![Duration::ZERO]],
             sync_time: ms(2),
             time_slice: Duration::ZERO,
             certifies: true,
@@ -256,6 +261,9 @@ impl World {
 
     fn happen(&mut self, at: usize, event: Event) {
         let (node, now) = (&mut self.nodes[at], self.now);
+        if let (Some(mail), Event::Deliver { from, bytes }) = (&mut node.mail, &event) {
+            mail.push((*from, bytes.clone()));
+        }
         let Some(core) = &mut node.core else { return };
         match event {
             Event::Deliver { from, bytes } => core.receive(id(from), &bytes, now),
@@ -345,12 +353,18 @@ impl World {
         }
     }
 
+    /// How long a message takes, before jitter.
+    pub fn delay(&self, from: usize, to: usize) -> Duration {
+        let between = self.regions[from % self.regions.len()][to % self.regions.len()];
+        self.nodes[from].distance + between + self.nodes[to].distance
+    }
+
     pub fn send(&mut self, from: usize, to: ValidatorSet, traffic: Traffic, bytes: &Bytes) {
         let loss = if traffic == Traffic::Critical { self.loss * self.loss } else { self.loss };
         for peer in to.iter().map(|peer| peer.index()) {
             let (a, b) = (&self.nodes[from], &self.nodes[peer]);
             if a.side == b.side && !self.rng.random_bool(loss) {
-                let delay = a.distance + b.distance + self.jitter.mul_f64(self.rng.random());
+                let delay = self.delay(from, peer) + self.jitter.mul_f64(self.rng.random());
                 self.schedule(
                     self.now + delay,
                     peer,
