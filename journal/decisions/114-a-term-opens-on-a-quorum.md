@@ -67,13 +67,14 @@ Beside `f` dead, rounds at 150 take about 117 and 215 ms by turns, which is the 
 the leader then waited `T/12` in each of 64 rounds for a parent that could not come. It no longer waits when only a quorum is up.
 
 ## What failed on the way
-A second independent attack found three faults within half an hour. Two were in these very mends. Its plots are the tests in `plots.rs`, and the figures are at 64 validators across the world.
+A second independent attack found four faults within half an hour. Two were in these very mends. Its plots are the tests in `plots.rs`, and the figures are at 64 validators across the world.
 
 | Plot | Before | Mend | After |
 | --- | --- | --- | --- |
 | We first restarted *every* timer while a proved history was fetched. Liars fed the followers secret proofs. | No height for 12 s with two lying leaders, and 33 s with three | Nothing puts off the commit's timer. | 4.0 and 5.5 s, as without the proofs |
 | The bound on a barren chain read the last term's opening, so a winner that had parents early broke its chain. | 5 of 8 honest winners lost | There is no bound until the term opens. | None of 8 |
 | Liars made a leader owe slots that few held, and claimed them too, so its first tries went to liars. | 8 of 10 well-placed leaders fell | It fetches each debt when it becomes certain, and asks up to `f + 1` at once when one holds it up. | None of 10, and none of 12 with other holders and more slots |
+| Liars gave one secret proof to the winner alone. The others did not know whom to ask for its history. | 7 of 10 honest winners lost | The others take the proof from the first anchor, or sooner if the winner must fetch. Only such a proof spares it. | None of 8 |
 
 We also tried no sparing at all for a history. `lead-hoard` then cost a second term again, in one seed of four.
 

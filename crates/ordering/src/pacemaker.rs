@@ -51,11 +51,8 @@ pub(crate) struct Reading {
     pub(crate) covered: Round,
     /// The round up to which the leader's anchors have come, if this validator has voted.
     pub(crate) anchored: Option<Round>,
-    /// Its lock, if it has voted and has the history.
+    /// Its lock, if it has voted.
     pub(crate) lock: Option<Rank>,
-    /// Whether it still fetches what earlier terms proved, as the leader and its holders may have
-    /// to. Only the commit's timer then runs, and nothing puts that one off.
-    pub(crate) lacks_history: bool,
     /// Whether the term has committed.
     pub(crate) is_settled: bool,
 }
@@ -74,6 +71,11 @@ pub(crate) struct Pacemaker {
     /// When it first saw a quorum in its term, and in which round. Until then it neither votes nor
     /// complains.
     pub(crate) opened: Option<(Duration, Round)>,
+    /// Whether the leader has shown the proof that it builds on.
+    has_basis: bool,
+    /// Whether this validator has been fetching the proved history since, as the leader and its
+    /// holders may have to. Only the commit's timer then runs, and nothing puts that one off.
+    pub(crate) awaits_history: bool,
     /// No anchor of this round or below is waited for.
     excused: Round,
     /// The last round in which half of `T` would have been too little.
@@ -158,6 +160,7 @@ impl Pacemaker {
     /// Times the term from now, as when this validator may first sign.
     pub(crate) fn begin(&mut self, now: Duration) {
         (self.entered_at, self.has_straggler) = (now, false);
+        (self.has_basis, self.awaits_history) = (false, false);
         (self.opened, self.locked, self.wish) = (None, None, None);
         self.hear_leader(now);
     }
@@ -207,6 +210,13 @@ impl Pacemaker {
         self.opened.get_or_insert((now, frontier));
     }
 
+    /// The leader has shown a proof from an earlier term. An honest one takes no higher proof once
+    /// the honest have entered its term.
+    pub(crate) fn await_history(&mut self, now: Duration) {
+        let is_early = self.opened.is_none_or(|(at, _)| now < at + self.wait(Wait::Grace));
+        self.awaits_history |= !std::mem::replace(&mut self.has_basis, true) || is_early;
+    }
+
     fn is_spared(&self, now: Duration) -> bool {
         self.opened.is_none_or(|(at, _)| now < at + self.wait(Wait::Lot))
     }
@@ -240,12 +250,12 @@ impl Pacemaker {
     /// Says whether the vertex that is being signed wishes for the next term.
     pub(crate) fn sign(&mut self, reading: &Reading, now: Duration) -> bool {
         while self.uncommitted.pop_front_if(|(round, _)| *round <= reading.covered).is_some() {}
-        if self.locked.map(|(lock, ..)| lock) != reading.lock {
+        if self.locked.map(|(lock, ..)| lock) != reading.lock || self.awaits_history {
             self.locked = reading.lock.map(|lock| (lock, now, reading.round));
         }
         let first_due = self.opened.unwrap_or_default().1 + 1 + self.params.depth;
         if self.is_spared(now)
-            || reading.lacks_history
+            || self.awaits_history
             || reading.anchored.is_none() && reading.round <= first_due
         {
             self.excused = self.quorum_round();

@@ -33,6 +33,8 @@ pub(super) struct Certificates {
     first_followed: Rank,
     /// Whether `proof` is of an earlier term, and its anchor is not yet whole here.
     pub(super) lacks_history: bool,
+    /// The last such proof that this validator showed to everyone, and the term that it led then.
+    pub(super) announced: (u64, Name),
     is_forked: bool,
 }
 
@@ -108,6 +110,7 @@ impl Core {
         if !self.is_left_behind() && !self.is_full() {
             self.hold();
             self.certificates.lacks_history = self.inherit();
+            self.pacemaker.awaits_history &= self.certificates.lacks_history;
             if let Some(previous) = self.anchor_to_extend() {
                 self.validate(previous);
             }
@@ -211,6 +214,21 @@ impl Core {
             }
             self.voter.follow(name, previous);
             self.anchors.take_offer(&self.config.epoch, name);
+            self.take_opening_proof(name);
+        }
+    }
+
+    /// A first anchor's proof may be new here, and it says who holds the history.
+    fn take_opening_proof(&mut self, first: Name) {
+        let proof = self.anchors.entries.get(&first).and_then(|it| it.anchor().proof.clone());
+        if let Some(proof) = proof.filter(|proof| proof.anchor.term < first.term) {
+            self.pacemaker.await_history(self.now);
+            if proof.anchor.rank() > self.certificates.proved().rank()
+                && proof.is_sound(self.committee())
+                && self.verify(proof.heads.iter()).is_ok()
+            {
+                self.take_proof(proof);
+            }
         }
     }
 

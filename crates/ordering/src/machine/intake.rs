@@ -56,7 +56,12 @@ impl Core {
             Message::Fetched(vertices) => self.hear_fetched(peer, vertices)?,
             Message::AskAbove(theirs) => self.serve_certificates(peer, theirs),
             Message::Certificates { wishes, proof, decision } => {
-                if std::mem::take(&mut self.peers[peer.index()].owes_certificates) {
+                let leads = self.leader == Some(peer);
+                if leads && proof.is_some() {
+                    self.pacemaker.await_history(self.now);
+                    self.is_stale = true;
+                }
+                if std::mem::take(&mut self.peers[peer.index()].owes_certificates) || leads {
                     self.hear_certificates(wishes, proof, decision)?;
                 }
             }

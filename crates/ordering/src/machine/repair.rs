@@ -54,6 +54,7 @@ impl Core {
         self.find_cited_slots();
         self.advance();
         self.ask_for_certificates();
+        self.show_basis();
         self.show_twins();
         self.challenge_again();
 
@@ -200,6 +201,24 @@ impl Core {
         self.serve(peer, &message);
     }
 
+    /// Rule 9: a winner that must fetch a proved history says so, and the others fetch it with it.
+    fn show_basis(&mut self) {
+        let basis = (self.voter.term(), self.certificates.proved());
+        // Until the term opens, the others may not take this validator for the leader.
+        if self.certificates.lacks_history
+            && self.pacemaker.opened.is_some()
+            && !self.owes_ticket(self.config.id)
+            && self.anchor_to_extend() == Some(basis.1)
+            && std::mem::replace(&mut self.certificates.announced, basis) != basis
+        {
+            let proof = self.certificates.proof.clone();
+            self.send(
+                self.config.others(),
+                &Message::Certificates { wishes: None, proof, decision: None },
+            );
+        }
+    }
+
     /// Rule 8: shows the leader each proof of twins that the chain lacks. Its next anchor carries
     /// that to everyone.
     fn show_twins(&mut self) {
@@ -228,8 +247,9 @@ fn holders(graph: &Graph, proof: Option<&Proof>, (want, anchor): Need) -> Valida
     let has_marked = |marks: &Marks| {
         anchor.is_some_and(|anchor| {
             let voted = marks.vote.map(|vote| vote.round).unwrap_or_default();
-            let reach = if is_anchor { voted } else { marks.hold };
-            marks.commit >= anchor.rank() || marks.term == anchor.term && reach >= anchor.round
+            // A hold in a later term probably extends this anchor too.
+            let reach = if is_anchor && marks.term == anchor.term { voted } else { marks.hold };
+            marks.commit >= anchor.rank() || marks.term >= anchor.term && reach >= anchor.round
         })
     };
     let has_cited = |latest: &Vertex| {

@@ -193,9 +193,7 @@ impl Core {
         });
         let (round, is_settled) = (self.voter.last() + 1, self.committed.rank().term == term);
         let covered = self.covered(self.committee().quorum());
-        let lacks_history = self.certificates.lacks_history;
-        let lock = anchored.filter(|_| !lacks_history).map(|_| self.voter.lock());
-        Reading { round, covered, anchored, lock, lacks_history, is_settled }
+        Reading { round, covered, anchored, lock: anchored.map(|_| self.voter.lock()), is_settled }
     }
 
     /// Rule 4: logs what has just been signed, with the certificates behind its marks. The anchors
