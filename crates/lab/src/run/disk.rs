@@ -23,6 +23,9 @@ use super::Options;
 use crate::host::{Footprints, size_of_folder};
 
 const MB: f64 = (1 << 20) as f64;
+/// The bound on memory covers this many venues. Each further one may add a connection.
+const USUAL_VENUES: usize = 60;
+const CONNECTION_BYTES: u64 = 64_000;
 /// The part of the free disk that a run may fill. The rest allows for errors in the forecast.
 const USABLE: f64 = 0.8;
 /// Validators run for about this long before the trace and after it.
@@ -98,7 +101,8 @@ fn footprints(
 ) -> Footprints {
     let (validators, liars) = (workload.scenario.validators, workload.scenario.liars().len());
     let rate = forecast.transactions as u64 * 1000 / trace.end_ms().max(1000);
-    let memory_bytes = resident_bound_bytes(validators, workload.ledger.account_count(), rate);
+    let memory_bytes = resident_bound_bytes(validators, workload.ledger.account_count(), rate)
+        + workload.ledger.venues.saturating_sub(USUAL_VENUES) as u64 * CONNECTION_BYTES;
     let limit = Retention::Bytes(config.retention_mb << 20);
     let retention = if config.archive { Retention::Archive } else { limit };
     let graph_bytes = resident_bound_bytes(validators, 0, rate);
