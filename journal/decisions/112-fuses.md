@@ -27,6 +27,26 @@ If that shared a sync with the vertex, a loss of power could keep the one and lo
 
 Not waiting for the folder would reach the floor. But after a loss of power, damage to the last write would then pass for a torn tail. That weakens a promise, so it was not built.
 
+## 150 real processes
+One quiet machine of 32 cores and one disk. [One build](../designs/rate_trials_1.patch) had the old ways behind a variable, and they took turns.
+
+```sh
+tidewater-lab generate standard w --network internet --seconds 35 --preview core --seed S
+scripts/rate_run.py target/release w 0
+```
+
+| Cycle p50 / p99, ms | Seed 9100 | 9101 | 9102 | The log's thread, ns for a transaction |
+| --- | --- | --- | --- | --- |
+| Three syncs, and ChaCha20 | 886 / 1,477* | 830 / 1,158 | 810 / 1,037 | 189 to 277 |
+| Three syncs, and AES-GCM | | | 791 / 1,037 | 301 |
+| **Fuses, and AES-GCM** | 797 / 966 | 776 / 1,007* | 805 / 1,011 | 163 to 170 |
+
+\* The machine waited 41 and 31 s for its host's CPUs, during this run and those that followed it.
+
+**The target of 850 is missed.** The gain is 26 to 150 ms on the two comparable seeds, where we had guessed 200.
+The ordering threads take 17 of the 32 cores, and the cipher made no difference there that we could measure. Their profile at 64 validators is flat: the kernel 28%, signatures 16%, allocation 6%, the cipher 4%.
+Building curve25519-dalek for AVX-512 would save a real chain 0.01 of a core, by the study's figures, and these runs nothing. It needs a flag for the whole build, and was left out.
+
 ## What the first design lacked
 [The study of the hardware's limits](../reviews/findings/roofline.md) called these files tokens.
 - **Empty files are all alike,** and those of one start share a time of birth, since that moves in steps of milliseconds. A restore that tracks renames would give a surviving one the name of a destroyed one.
