@@ -63,7 +63,7 @@ fn main() {
 
 /// A parcel that is carried, acknowledged, ordered and served, and the same one repaired.
 fn piece_scripts() -> [Bytes; 2] {
-    use tidewater_parcels::{Ack, Acks, Message, Order, Piece, Stripe, Vote};
+    use tidewater_parcels::{Ack, Acks, Message, Order, Piece, Stripe, Supply, Vote};
 
     let (chain, liar, none) = (&WORLD.chain, ValidatorId(1), Bytes::new);
     let stripes =
@@ -73,13 +73,15 @@ fn piece_scripts() -> [Bytes; 2] {
     let votes = [3, 11, 19].map(|tag| (tag, acks.encode()));
     let pieces = Piece::deal(&stripes[0], &[ValidatorId(0), liar], chain, &key(0));
     let sent = |piece: Piece| (0, Message::Piece(piece.into()).encode());
-    let request = Message::Request(vec![stripes[1].label.id()]).encode();
+    let request = Message::Request(vec![(stripes[1].label.id(), Supply::Common)]).encode();
     let mut order = Order::default();
     order.next(Round(1), &[Vote { author: liar, is_timely: true, acks }], chain.committee(), 0);
 
     let carried = [sent(pieces[1].clone()), (1, pieces[0].encode()), (2, stripes[1].encode())];
     let served = [(4, none()), (6, none()), (5, none()), (0, request), (7, order.encode())];
-    let repairs = stripes.iter().map(|stripe| sent(Piece::repair(stripe, chain.committee(), liar)));
+    let repairs = stripes
+        .iter()
+        .map(|stripe| sent(Piece::repair(stripe, chain.committee(), Supply::Common, liar)));
     [
         join(carried.into_iter().chain(votes.clone()).chain(served)),
         join(votes.into_iter().chain([(5, none())]).chain(repairs)),

@@ -7,6 +7,8 @@ use bytes::Bytes;
 use reed_solomon_simd::ReedSolomonDecoder;
 use tidewater_types::{Committee, wire_struct};
 
+use crate::Supply;
+
 /// A stripe is cut into pieces of up to this length, unless that would make too many.
 const PIECE_BYTES: usize = 12 << 10;
 /// With this many carriers beyond twice the need, liars spoil under one draw in a thousand.
@@ -34,8 +36,8 @@ impl Shape {
     }
 
     /// The coding for a repair. Every validator has a piece, and the honest holders suffice.
-    pub fn of_repair(bytes: usize, committee: Committee) -> Self {
-        Self { bytes, needed: committee.max_faulty().max(1), total: committee.size() }
+    pub fn of_repair(bytes: usize, committee: Committee, supply: Supply) -> Self {
+        Self { bytes, needed: supply.repair_pieces(committee), total: committee.size() }
     }
 
     /// The length of each piece. The code works on pairs of bytes.
@@ -134,8 +136,10 @@ mod tests {
         for validators in [1, 2, 3, 4, 7, 31, 150, 256, 320] {
             for bytes in [1, 111, PIECE_BYTES, PIECE_BYTES + 1, 100_001, 1 << 20] {
                 let stripe = Bytes::from_iter((0..bytes).map(|_| rng.random::<u8>()));
-                let repair = Shape::of_repair(bytes, Committee::of(validators));
-                for shape in [Shape::of_venue(bytes, validators, 0), repair] {
+                let committee = Committee::of(validators);
+                let repair = |supply: &Supply| Shape::of_repair(bytes, committee, *supply);
+                let repairs = Supply::all(committee).iter().map(repair);
+                for shape in repairs.chain([Shape::of_venue(bytes, validators, 0)]) {
                     let mut pieces = Vec::from_iter(shape.split(&stripe).into_iter().enumerate());
                     assert_eq!(pieces.len(), shape.total);
                     pieces.shuffle(rng);

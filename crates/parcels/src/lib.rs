@@ -20,6 +20,7 @@ mod piece;
 mod plane;
 mod sender;
 mod stripe;
+mod supply;
 mod window;
 
 pub use acks::{Ack, Acks};
@@ -31,3 +32,4 @@ pub use piece::{Message, Piece};
 pub use plane::{Config, Fault, Gauges, Output, Plane, Refusal};
 pub use sender::{Sender, Shipment};
 pub use stripe::{Head, Label, Name, Stripe, StripeId};
+pub use supply::Supply;

@@ -1,6 +1,6 @@
 //! Which stripes a height orders.
 //!
-//! A stripe is ordered once `2f + 1` validators acknowledge it and the stripe before it is ordered.
+//! A stripe is ordered once it has a [`Supply`] of holders, and the stripe before it is ordered.
 //! The counts ride in each height's ordering state, so a height follows from its anchor and the
 //! state before it, and a validator can go on from any checkpoint.
 //!
@@ -20,7 +20,7 @@ use tidewater_types::{
 };
 
 use crate::stripe::Fingerprint;
-use crate::{Ack, Acks, Fair, Name, StripeId};
+use crate::{Ack, Acks, Fair, Name, StripeId, Supply};
 
 /// A tally is dropped after this many rounds, and its holders acknowledge the parcel again.
 const TALLY_ROUNDS: u64 = 32;
@@ -29,6 +29,10 @@ const PLACES_OF_A_VENUE: usize = 16;
 const PLACES_OF_ALL_VENUES: usize = 1024;
 /// Any other tally takes a place of one of its holders.
 const PLACES_OF_A_HOLDER: usize = 8;
+/// A token bucket of weight bounds the scarce stripes. Their fewest honest holders can repair this
+/// much for everyone in the time of a height.
+const SCARCE_WEIGHT_OF_A_HEIGHT: u32 = 512 << 10;
+const SCARCE_WEIGHT_AT_ONCE: u32 = 4 << 20;
 const MAX_TALLIES: usize = PLACES_OF_ALL_VENUES + PLACES_OF_A_HOLDER * MAX_VALIDATORS;
 
 /// The acknowledgements of one vertex that an anchor orders.
@@ -49,6 +53,8 @@ pub struct Ordered {
     pub id: StripeId,
     /// Who has acknowledged it.
     pub holders: ValidatorSet,
+    /// Which repair they suffice for.
+    pub supply: Supply,
 }
 
 /// Who holds how much of one parcel.
@@ -102,6 +108,8 @@ pub struct Order {
     marks: BTreeMap<Fingerprint, Mark>,
     /// Empty unless the last height was full.
     fair: Fair<VenueId>,
+    /// What scarce stripes have taken from their bucket.
+    scarce_weight: u32,
 }
 
 impl Order {
@@ -157,7 +165,8 @@ impl Order {
             u64::from(mark.age) < Self::FRESH
         });
         self.round = round;
-        let mut ordered = self.take_ready(2 * committee.max_faulty() + 1, room);
+        self.scarce_weight = self.scarce_weight.saturating_sub(SCARCE_WEIGHT_OF_A_HEIGHT);
+        let mut ordered = self.take_ready(committee, room);
         self.trim(committee);
         // A draft that was held in time runs before a withdrawal that came after it.
         ordered.sort_by_key(|stripe| !stripe.id.name.has_deadline);
@@ -192,22 +201,34 @@ impl Order {
         }
     }
 
-    fn take_ready(&mut self, least_holders: usize, mut room: u64) -> Vec<Ordered> {
-        let ends = self.tallies.iter_mut().map(|(name, it)| (*name, it.held_by(least_holders), it));
+    fn take_ready(&mut self, committee: Committee, mut room: u64) -> Vec<Ordered> {
+        let least = [Supply::Common, Supply::Scarce].map(|it| it.holders(committee));
+        let ends = self
+            .tallies
+            .iter_mut()
+            .map(|(name, tally)| (*name, least.map(|it| tally.held_by(it)), tally));
         let (mut ready, mut ordered) = (Vec::from_iter(ends), Vec::new());
         loop {
-            ready.retain(|(_, end, tally)| tally.next < *end);
+            let scarce_room = SCARCE_WEIGHT_AT_ONCE.saturating_sub(self.scarce_weight);
+            ready.retain(|(name, [common, scarce], tally)| {
+                tally.next < if name.weight <= scarce_room { *scarce } else { *common }
+            });
             if ready.is_empty() {
                 self.fair = Fair::default();
             }
             let waiting = ready.iter_mut().map(|it| (it.0.venue, it.0.weight.into(), it));
-            let Some((name, _, tally)) = self.fair.serve_if(waiting, |weight| weight <= room)
+            let Some((name, [common, _], tally)) =
+                self.fair.serve_if(waiting, |weight| weight <= room)
             else {
                 return ordered;
             };
             room -= u64::from(name.weight);
             let id = StripeId { name: *name, index: tally.next };
-            ordered.push(Ordered { id, holders: tally.ends.keys().copied().collect() });
+            let supply = if id.index < *common { Supply::Common } else { Supply::Scarce };
+            if supply == Supply::Scarce {
+                self.scarce_weight += name.weight;
+            }
+            ordered.push(Ordered { id, holders: tally.ends.keys().copied().collect(), supply });
             tally.advance(id.index + 1);
             let mark = self.marks.entry(name.fingerprint()).or_insert(Mark { next: 0, age: 0 });
             *mark = Mark { next: mark.next.max(tally.next), age: 0 };
@@ -258,6 +279,7 @@ impl Wire for Order {
         }
         put_list(&Vec::from_iter(self.marks.clone()), out);
         put_list(&Vec::from_iter(self.fair.debts.clone()), out);
+        self.scarce_weight.put(out);
     }
 
     fn take(reader: &mut Reader<'_>) -> Result<Self, DecodeError> {
@@ -280,7 +302,7 @@ impl Wire for Order {
         }
         let (tallies, marks) = (rising(tallies)?, rising(reader.take()?)?);
         let debts = rising(reader.list(1 << u16::BITS, "number of venues")?)?;
-        Ok(Self { round, tallies, marks, fair: Fair { debts } })
+        Ok(Self { round, tallies, marks, fair: Fair { debts }, scarce_weight: reader.take()? })
     }
 }
 

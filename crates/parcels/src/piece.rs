@@ -7,7 +7,7 @@ use tidewater_types::{
 };
 
 use crate::stripe::root_at;
-use crate::{Label, Limits, Shape, Stripe, StripeId};
+use crate::{Label, Limits, Shape, Stripe, StripeId, Supply};
 
 const DATA: Domain = Domain::new("tidewater/piece-data");
 const LEAF: Domain = Domain::new("tidewater/piece");
@@ -51,8 +51,13 @@ impl Piece {
     }
 
     /// The piece with which `holder` answers a request for a stripe.
-    pub fn repair(stripe: &Stripe, committee: Committee, holder: ValidatorId) -> Self {
-        let shape = Shape::of_repair(stripe.contents.len(), committee);
+    pub fn repair(
+        stripe: &Stripe,
+        committee: Committee,
+        supply: Supply,
+        holder: ValidatorId,
+    ) -> Self {
+        let shape = Shape::of_repair(stripe.contents.len(), committee, supply);
         let (_, mut pieces) = code(stripe, shape, &Vec::from_iter(committee.members()));
         pieces.swap_remove(holder.index())
     }
@@ -67,7 +72,9 @@ impl Piece {
             let fewest = if widest.needed == 1 { 1 } else { widest.needed + 1 };
             shape.needed == widest.needed && (fewest..=widest.total).contains(&shape.total)
         } else {
-            *shape == Shape::of_repair(shape.bytes, Committee::of(limits.validators))
+            let committee = Committee::of(limits.validators);
+            let is_for = |it: &Supply| *shape == Shape::of_repair(shape.bytes, committee, *it);
+            Supply::all(committee).iter().any(is_for)
         };
         let is_well_formed = is_usual
             && (1..=limits.stripe_bytes).contains(&shape.bytes)
@@ -120,7 +127,7 @@ pub enum Message {
     /// The sender's own piece: one that it carries for a venue, or its answer to a request.
     Piece(Box<Piece>),
     /// Asks for the receiver's piece of each of these ordered stripes.
-    Request(Vec<StripeId>),
+    Request(Vec<(StripeId, Supply)>),
 }
 wire_enum!(Message { 0 => Piece(piece), 1 => Request(stripes[Message::MAX_REQUESTED]) });
 

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 
 use bytes::Bytes;
-use tidewater_parcels::{self as parcels, Ack, Acks, Limits, Name, Piece, Stripe};
+use tidewater_parcels::{self as parcels, Ack, Acks, Limits, Name, Piece, Stripe, Supply};
 use tidewater_types::{Digest, Round, VenueId, Wire};
 use tidewater_validator::Message;
 
@@ -31,7 +31,8 @@ impl Hoard {
 
     /// Asks everyone to repair their stripes, as many times as a request can.
     pub fn beg(&self, pen: &mut Pen) {
-        let stripes = self.0.iter().rev().map(|piece| piece.label.id()).cycle();
+        let ids = self.0.iter().rev().map(|piece| piece.label.id());
+        let stripes = ids.flat_map(|id| [(id, Supply::Scarce), (id, Supply::Common)]).cycle();
         let stripes = Vec::from_iter(stripes.take(parcels::Message::MAX_REQUESTED));
         if !stripes.is_empty() {
             pen.lie(
@@ -54,7 +55,10 @@ pub(super) fn falsify(message: &Bytes, pen: &Pen) -> Option<Bytes> {
         Piece { data: vec![0; real.data.len()].into(), ..real }
     } else {
         let stripe = Stripe { contents: vec![0; real.shape.bytes].into(), label: real.label };
-        Piece::repair(&stripe, pen.config.chain.committee(), pen.config.id)
+        let committee = pen.config.chain.committee();
+        let fits = |it: &&Supply| it.repair_pieces(committee) == real.shape.needed;
+        let supply = *Supply::all(committee).iter().find(fits)?;
+        Piece::repair(&stripe, committee, supply, pen.config.id)
     };
     Some(parcels::Message::Piece(piece.into()).encode())
 }

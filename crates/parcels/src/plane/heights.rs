@@ -9,7 +9,7 @@ use std::time::Duration;
 use tidewater_types::{Committee, Height, ValidatorId};
 
 use super::held::Held;
-use crate::{Limits, Message, Ordered, Piece, Shape, StripeId};
+use crate::{Limits, Message, Ordered, Piece, Shape, StripeId, Supply};
 
 /// A request is repeated after this long, since links lose messages when they break.
 const ASK_AGAIN: Duration = Duration::from_secs(1);
@@ -75,23 +75,28 @@ impl Heights {
         &mut self,
         limits: &Limits,
         now: Duration,
-    ) -> BTreeMap<ValidatorId, Vec<StripeId>> {
+    ) -> BTreeMap<ValidatorId, Vec<(StripeId, Supply)>> {
         let mut requests = BTreeMap::<_, Vec<_>>::new();
         let (mut room, mut left) =
             (limits.ring_bytes / 2, self.lacking.min(Message::MAX_REQUESTED));
-        for Ordered { id, holders } in self.lists.iter().flat_map(|(_, list)| list) {
+        for Ordered { id, holders, supply } in self.lists.iter().flat_map(|(_, list)| list) {
             if left == 0 || room == 0 {
                 break;
             }
             let Some(entry) = self.stripes.get_mut(id).filter(|it| it.held.is_none()) else {
                 continue;
             };
-            let longest =
-                Shape::of_repair(id.name.weight as usize, Committee::of(limits.validators));
+            let longest = Shape::of_repair(
+                id.name.weight as usize,
+                Committee::of(limits.validators),
+                *supply,
+            );
             (room, left) = (room.saturating_sub(Piece::footprint(longest)), left - 1);
             if entry.ask_at <= now {
                 entry.ask_at = now + ASK_AGAIN;
-                holders.iter().for_each(|holder| requests.entry(holder).or_default().push(*id));
+                for holder in holders.iter() {
+                    requests.entry(holder).or_default().push((*id, *supply));
+                }
             }
         }
         requests

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use tidewater_types::{Batch, Committee, ValidatorId, Wire};
 
-use crate::{Message, Piece, Shape, Stripe};
+use crate::{Message, Piece, Shape, Stripe, Supply};
 
 /// What a parsed batch takes beside its bytes.
 const BYTES_FOR_A_BATCH: usize = 256;
@@ -11,24 +11,33 @@ const BYTES_FOR_A_BATCH: usize = 256;
 pub(super) struct Held {
     pub(super) stripe: Stripe,
     pub(super) batches: Vec<Batch>,
-    /// At least the memory that it takes, with `repair`.
+    /// At least the memory that it takes, with `repairs`.
     pub(super) footprint: usize,
-    /// Our answer to requests. It is kept so that beggars cannot have a stripe coded twice.
-    repair: Option<Bytes>,
+    /// Our answers, by [`Supply`]. They are kept so that beggars cannot have a stripe coded again.
+    repairs: [Option<Bytes>; 2],
 }
 
 impl Held {
     pub(super) fn new(stripe: Stripe, batches: Vec<Batch>, committee: Committee) -> Box<Self> {
         let footprint = Self::footprint(stripe.contents.len(), batches.len(), committee);
-        Box::new(Self { stripe, batches, footprint, repair: None })
+        Box::new(Self { stripe, batches, footprint, repairs: [None, None] })
     }
 
     pub(super) fn footprint(bytes: usize, batches: usize, committee: Committee) -> usize {
-        bytes + BYTES_FOR_A_BATCH * batches + Piece::footprint(Shape::of_repair(bytes, committee))
+        let repair = |it: &Supply| Piece::footprint(Shape::of_repair(bytes, committee, *it));
+        bytes
+            + BYTES_FOR_A_BATCH * batches
+            + Supply::all(committee).iter().map(repair).sum::<usize>()
     }
 
-    pub(super) fn repair(&mut self, committee: Committee, me: ValidatorId) -> Bytes {
-        let code = || Message::Piece(Piece::repair(&self.stripe, committee, me).into()).encode();
-        self.repair.get_or_insert_with(code).clone()
+    pub(super) fn repair(
+        &mut self,
+        committee: Committee,
+        supply: Supply,
+        me: ValidatorId,
+    ) -> Bytes {
+        let piece = || Piece::repair(&self.stripe, committee, supply, me);
+        let code = || Message::Piece(piece().into()).encode();
+        self.repairs[supply as usize].get_or_insert_with(code).clone()
     }
 }

@@ -37,7 +37,7 @@ use self::past::Past;
 use self::pool::{Account, Pool};
 use self::queue::Queue;
 use self::rings::Rings;
-use crate::{Limits, Message, Order, Ordered, Piece, Stripe, StripeId, Vote};
+use crate::{Limits, Message, Order, Ordered, Piece, Stripe, StripeId, Supply, Vote};
 
 /// A parcel is given up after this many heights without progress.
 const GIVE_UP_HEIGHTS: u32 = 256;
@@ -449,14 +449,15 @@ impl Plane {
         self.forward_at = Some(now + self.forwarding.wait(now) + Duration::from_millis(1));
     }
 
-    fn serve(&mut self, peer: ValidatorId, stripes: &[StripeId], now: Duration) {
+    fn serve(&mut self, peer: ValidatorId, stripes: &[(StripeId, Supply)], now: Duration) {
+        let committee = self.config.chain.committee();
         let (budget, mut is_behind) = (&mut self.serving[peer.index()], false);
-        for &id in stripes {
+        for &(id, supply) in stripes.iter().filter(|it| Supply::all(committee).contains(&it.1)) {
             if !budget.allows(now) {
                 break;
             }
             let held = self.heights.get_mut(id).or_else(|| self.pool.get_mut(id));
-            let piece = held.map(|it| it.repair(self.config.chain.committee(), self.config.id));
+            let piece = held.map(|it| it.repair(committee, supply, self.config.id));
             budget.spend(cost_of(piece.as_ref().map_or(0, Bytes::len)), now);
             is_behind |= piece.is_none();
             self.outputs.extend(piece.map(|piece| Output::Answer(peer, piece)));

@@ -23,7 +23,7 @@ const SPARE_ROUNDS: u64 = 16;
 /// Pieces take less than this to spread, and a venue waits longer before it sends any again.
 const HELD_BACK_HEIGHTS: u32 = 6;
 /// The most acknowledgements of one venue in a vertex.
-const ACKS_OF_A_VENUE: usize = 4;
+const ACKS_OF_A_VENUE: usize = 8;
 
 /// The part of the pool that pays for a stripe.
 #[derive(Clone, Copy)]

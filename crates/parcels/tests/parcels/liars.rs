@@ -2,7 +2,7 @@
 //! cannot have an ordered stripe, or makes another height than the rest.
 
 use bytes::Bytes;
-use tidewater_parcels::{Fault, Label, Limits, Message, Piece, Refusal, Stripe, Work};
+use tidewater_parcels::{Fault, Label, Limits, Message, Piece, Refusal, Stripe, Supply, Work};
 use tidewater_types::{
     Batch, BatchTerms, Nonce, Signature, Time, Transaction, ValidatorId, VenueId, Wire,
 };
@@ -64,7 +64,7 @@ fn false_repairs_are_blamed_on_their_senders_and_spoil_no_true_ones() {
     let false_stripe = Stripe { contents, ..stripe.clone() };
     for (honest, liar) in ids(3..6).into_iter().zip(world.liars()) {
         for (from, stripe) in [(liar, &false_stripe), (honest, &stripe)] {
-            let piece = Piece::repair(stripe, world.chain.committee(), from);
+            let piece = Piece::repair(stripe, world.chain.committee(), Supply::Common, from);
             world.tell(from, victim, &Message::Piece(piece.into()));
         }
     }
@@ -217,7 +217,8 @@ fn beggars_have_a_stripe_coded_once_and_get_less_than_their_share_of_the_uplink(
     let stripe = parcel(&cycle(&world.chain, 0, 0..1, 200_000)).remove(0);
     world.hand(&stripe, &ids(0..10));
     world.run(1);
-    let request = Message::Request(vec![stripe.label.id(); Message::MAX_REQUESTED]);
+    let request =
+        Message::Request(vec![(stripe.label.id(), Supply::Common); Message::MAX_REQUESTED]);
     let ((), work) = Work::of(|| {
         for _ in 0..10 {
             world.liars().into_iter().for_each(|liar| world.tell(liar, ValidatorId(0), &request));

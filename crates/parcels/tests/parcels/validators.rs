@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tidewater_parcels::{Acks, Order, Piece, Refusal, Vote};
+use tidewater_parcels::{Acks, Order, Piece, Refusal, Supply, Vote};
 use tidewater_types::{Height, Round, ValidatorId, VenueId, Wire};
 
 use crate::world::{ROUND, World, cycle, ids, key, parcel};
@@ -107,7 +107,7 @@ fn a_piece_is_carried_only_for_its_own_venue_and_by_its_own_carrier() {
     let mut world = World::new(4, 0, 2);
     let stripe = &parcel(&cycle(&world.chain, 0, 0..1, 50_000))[0];
     let [good, forged] = [0, 1].map(|by| Piece::deal(stripe, &ids(0..4), &world.chain, &key(by)));
-    let repair = Piece::repair(stripe, world.chain.committee(), ValidatorId(0));
+    let repair = Piece::repair(stripe, world.chain.committee(), Supply::Common, ValidatorId(0));
     let mut carry = |venue, piece: &Piece| world.planes[0].carry(VenueId(venue), &piece.encode());
     assert_eq!(carry(1, &good[0]), Err(Refusal::OtherVenue(VenueId(0))));
     for bad in [&good[1], &forged[0], &repair] {
