@@ -9,7 +9,9 @@ use std::time::Duration;
 
 use tidewater_fuzz::world::{VENUE, WORLD, key};
 use tidewater_fuzz::{bounded, decode, parts};
-use tidewater_parcels::{Ack, Acks, Config, Message, Order, Output, Piece, Plane, Stripe, Vote};
+use tidewater_parcels::{
+    Ack, Acks, Config, Message, Order, Output, Piece, Plane, Source, Stripe, Vote,
+};
 use tidewater_types::{Height, Round, Time, ValidatorId, Wire};
 
 const MAX_STEPS: usize = 64;
@@ -38,6 +40,13 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
                 _ = plane.carry(VENUE, &pieces[0].encode());
                 let piece = pieces[peer.index()].clone();
                 plane.receive(peer, &Message::Piece(piece.into()).encode(), now);
+                let mut own = stripe;
+                own.label.head.source = Source::Relay(peer);
+                plane.receive(
+                    peer,
+                    &Message::Piece(Piece::relayed(&own, peer).into()).encode(),
+                    now,
+                );
             }
             3 => {
                 decode::<Acks>(&bytes);
@@ -65,7 +74,7 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
         plane.step(false, now);
         for output in plane.outputs() {
             match output {
-                Output::Broadcast(bytes, _) | Output::Ask(_, bytes) | Output::Answer(_, bytes) => {
+                Output::Broadcast(bytes) | Output::Ask(_, bytes) | Output::Answer(_, bytes) => {
                     assert!(Message::decode(&bytes).is_ok());
                 }
                 Output::Log { until, prefix, batches } => {
@@ -74,7 +83,7 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
                     logged.push(Stripe::decode(&record.clone().into()).unwrap().label.id());
                     log.push((until, record.into()));
                 }
-                Output::Behind(_) | Output::Misbehaved(..) => {}
+                Output::Behind(_) | Output::Release { .. } | Output::Misbehaved(..) => {}
             }
         }
         assert!(

@@ -1,6 +1,6 @@
 # Coded parcels run behind a preview, and their counts ride in the header
 
-**State:** on test chains
+**State:** partly superseded by [119](119-coded-parcels-go-near-first.md)
 **Area:** mempool
 **Decision:** Venues erasure-code their cycles over carriers drawn by lot, in a crate of its own. Counts of acknowledgements carry over in each height's `resume`, and age by rounds, so that a validator knows how long to keep a stripe.
 **Cost:** Validators send two to three times as much. With all well, the p99 of a cycle is 0.03 to 0.2 s longer than with standbys.

@@ -106,7 +106,8 @@ They are numbered in order of time. `scripts/check_journal.py --write` makes thi
 | 046 | [Common and scarce parcels](046-common-and-scarce.md) | A parcel that few validators hold is ordered only within 2 MiB of room in each height. | in force |
 | 061 | [Acknowledging by digest, or by bitmap](061-digest-or-bitmap.md) | Vertices acknowledge parcels by digest, since a bitmap would add 90 ms to the p99. | in force |
 | 075 | [One rate limiter](075-one-rate-limiter.md) | One congestion window limits the weight that each venue has between being seen in a parcel and being certified. | in force |
-| 100 | [Coded parcels run behind a preview, and their counts ride in the header](100-coded-parcels.md) | Venues erasure-code their cycles over carriers drawn by lot, in a crate of its own. Counts of acknowledgements carry over in each height's `resume`, and age by rounds, so that a validator knows how long to keep a stripe. | on test chains |
+| 100 | [Coded parcels run behind a preview, and their counts ride in the header](100-coded-parcels.md) | Venues erasure-code their cycles over carriers drawn by lot, in a crate of its own. Counts of acknowledgements carry over in each height's `resume`, and age by rounds, so that a validator knows how long to keep a stripe. | partly superseded by [119](119-coded-parcels-go-near-first.md) |
+| 119 | [Coded parcels go to the nearest first, and whole batches have a relay](119-coded-parcels-go-near-first.md) | Coding is the data plane to keep. The pieces that a stripe needs go to the venue's nearest validators, and the lot holds spares. A stripe is ordered on 45% of the acknowledgements, within a budget. A validator relays whole batches. | on test chains |
 | 058 | [A pace for each venue](058-a-pace-for-each-venue.md) | Carriers pace each venue, so that its flood cannot fill the heights. | superseded by [075](075-one-rate-limiter.md) |
 
 ## Operations

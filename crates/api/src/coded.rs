@@ -7,21 +7,40 @@ use serde::Deserialize;
 use tidewater_types::Reader;
 use tidewater_types::api::{Awaited, Code, MAX_REQUEST_BATCHES, MAX_WAIT_MS};
 use tokio::time::Instant;
+use utoipa::IntoParams;
 
 use super::extract::{Format, Query, millis};
 use super::limits::CHECK_WEIGHT;
+use super::openapi::{Refusals, schema};
 use super::party::Party;
 use super::submit::{hold_share, receive, respond};
 use super::waiting::Waiting;
 use super::{Api, Refusal};
 
-#[derive(Default, Deserialize)]
+#[derive(Default, Deserialize, IntoParams)]
 #[serde(default, deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
 pub(super) struct Options {
+    /// How long to wait for final answers. With 0, only those that exist already are given.
+    #[param(maximum = 30_000, required = false)]
     wait_ms: u64,
 }
 
-/// Takes one piece, to be forwarded to every validator.
+/// Hand a carrier its piece
+///
+/// It forwards the piece to every validator. Only the venue that signed the piece may hand it in,
+/// and only on a chain that previews `parcels`.
+#[utoipa::path(
+    post,
+    path = "/v1/pieces",
+    tag = "venues",
+    request_body(content = schema::Binary, content_type = "application/octet-stream"),
+    responses(
+        (status = OK, description = "The piece is taken"),
+        (status = PAYLOAD_TOO_LARGE, description = "`oversized_request`", body = schema::Error),
+        Refusals,
+    ),
+)]
 pub(super) async fn carry(api: Api, body: Body) -> Result<(), Refusal> {
     let party = api.quota.party();
     api.policy.check_submit(party, &[])?;
@@ -42,7 +61,21 @@ pub(super) async fn carry(api: Api, body: Body) -> Result<(), Refusal> {
     })
 }
 
-/// Replies as a submission of the named batches would.
+/// Await answers
+///
+/// Replies in binary as a submission of the named batches would, and submits nothing.
+#[utoipa::path(
+    post,
+    path = "/v1/answers",
+    tag = "venues",
+    params(Options),
+    request_body(content = schema::Binary, content_type = "application/octet-stream"),
+    responses(
+        (status = OK, description = "A reply for each batch", body = schema::Binary, content_type = "application/octet-stream"),
+        (status = PAYLOAD_TOO_LARGE, description = "`oversized_request`", body = schema::Error),
+        Refusals,
+    ),
+)]
 pub(super) async fn answers(
     api: Api,
     Query(options): Query<Options>,
@@ -66,9 +99,4 @@ pub(super) async fn answers(
     drop(reserved);
     let waiting = Waiting::new(api.clone(), batches, Format::Binary).await;
     Ok(respond(api, waiting, share, deadline, Format::Binary).await)
-}
-
-pub(super) async fn refuse_batches() -> Refusal {
-    let advice = "send coded pieces with the client library, or `tidewater submit`";
-    Refusal::new(Code::BadRequest, format!("this chain previews `parcels`; {advice}"))
 }

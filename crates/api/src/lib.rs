@@ -106,10 +106,8 @@ pub fn routes(node: Handle, config: &NodeConfig, interface: Interface) -> Router
     if node.chain().protocol().preview.parcels {
         routes.add("/v1/answers", BySight, unforked(post(coded::answers)));
         routes.add("/v1/pieces", Submitters, unforked(post(coded::carry)));
-        routes.add("/v1/batches", Anyone, unforked(post(coded::refuse_batches)));
-    } else {
-        routes.add("/v1/batches", Submitters, unforked(post(submit::submit)));
     }
+    routes.add("/v1/batches", Submitters, unforked(post(submit::submit)));
     if interface == Interface::Operator || config.operator_listen.is_none() {
         // Each tells how much is traded: even a vertex in evidence has the weights of its parcels.
         routes.add("/v1/status", Auditors, get(operator::status));

@@ -59,6 +59,8 @@ struct Delivery<'a> {
     pass: Pass<'a>,
     client: Client,
     recipients: Recipients,
+    /// See [`Client::coder_of`].
+    coder: Option<VenueId>,
     batches: Vec<Batch>,
     settled: Vec<Option<Settled>>,
     /// Who has said `not_held` of each batch that has no answer.
@@ -82,6 +84,7 @@ pub(crate) async fn deliver(
     batches: Vec<Batch>,
     part: Part,
     pass: Pass<'_>,
+    coder: Option<VenueId>,
     news: &Arc<News>,
 ) -> Result<Option<Vec<Settled>>, Error> {
     assert_eq!(batches.len(), pass.count);
@@ -93,9 +96,10 @@ pub(crate) async fn deliver(
     let delivery = Delivery {
         pass,
         client: client.clone(),
+        coder,
         recipients: Recipients::sized(
             part,
-            request_sizes(client, &batches).sum(),
+            request_sizes(coder, &batches).sum(),
             escape,
             &client.order(),
             Instant::now(),
@@ -115,8 +119,11 @@ pub(crate) async fn deliver(
 }
 
 /// What each batch adds to a request. One that travels in a coded parcel is only named there.
-pub(crate) fn request_sizes(client: &Client, batches: &[Batch]) -> impl Iterator<Item = usize> {
-    let is_coded = client.chain().latest().protocol().preview.parcels;
+pub(crate) fn request_sizes(
+    coder: Option<VenueId>,
+    batches: &[Batch],
+) -> impl Iterator<Item = usize> {
+    let is_coded = coder.is_some();
     batches.iter().map(move |it| if is_coded { size_of::<Awaited>() } else { it.bytes().len() })
 }
 
@@ -132,7 +139,7 @@ impl Drop for Delivery<'_> {
 impl Delivery<'_> {
     async fn run(mut self) -> Result<Option<Vec<Settled>>, Error> {
         let mut health_news = self.client.0.health_news.subscribe();
-        self.recipients.first().to_vec().into_iter().try_for_each(|one| self.send(one))?;
+        self.recipients.first().to_vec().into_iter().for_each(|one| self.send(one));
         let mut give_up_at = None;
         while self.unanswered > 0 {
             self.client.check_unrivalled()?;
@@ -149,7 +156,7 @@ impl Delivery<'_> {
                 return Ok(None);
             }
             let more = self.recipients.poll(&self.client.ranking(), Instant::now());
-            more.into_iter().try_for_each(|one| self.send(one))?;
+            more.into_iter().for_each(|one| self.send(one));
             let deadline = self.recipients.deadline(&self.client.ranking());
             let deadline = give_up_at.into_iter().chain(stuck_at).fold(deadline, Instant::min);
             tokio::select! {
@@ -159,7 +166,7 @@ impl Delivery<'_> {
                 Some(taken) = self.uploading.next() => self.taken(taken),
                 Some(teller) = self.following.next() => {
                     if let Some((uploader, teller)) = self.client.0.uploader.get().zip(teller) {
-                        uploader.submit(Vec::new(), teller, self.client.chain());
+                        uploader.submit(Vec::new(), teller, &self.client);
                     }
                 }
                 _ = health_news.changed() => {}
@@ -172,18 +179,16 @@ impl Delivery<'_> {
     }
 
     /// Sends every batch that has no answer, in order.
-    fn send(&mut self, Recipient { validator, hold, .. }: Recipient) -> Result<(), Error> {
+    fn send(&mut self, Recipient { validator, hold, .. }: Recipient) {
         let places: Vec<_> =
             (0..self.batches.len()).filter(|&place| self.settled[place].is_none()).collect();
         let batches: Vec<_> = places.iter().map(|&place| self.batches[place].clone()).collect();
-        let uploader = self.client.uploader_for(&batches)?;
-        uploader.inspect(|it| it.submit(batches.clone(), validator, self.client.chain()));
-        let is_coded = uploader.is_some();
+        if let Some(venue) = self.coder {
+            self.client.uploader(venue).submit(batches.clone(), validator, &self.client);
+        }
+        let is_coded = self.coder.is_some();
         self.client.observe(Observation::Sent { validator, batches: &batches, hold });
-        self.client
-            .ranking()
-            .health
-            .sending(validator, request_sizes(&self.client, &batches).sum());
+        self.client.ranking().health.sending(validator, request_sizes(self.coder, &batches).sum());
         self.client.0.wakes_survey.notify_one();
 
         let (attempt, remote) =
@@ -198,7 +203,6 @@ impl Delivery<'_> {
             (attempt, mark, replies)
         };
         self.uploading.push(request.boxed());
-        Ok(())
     }
 
     fn taken(&mut self, (attempt, mark, replies): Taken) {

@@ -61,6 +61,7 @@ pub mod routing;
 mod sender;
 mod statement;
 mod survey;
+mod thin;
 mod throttle;
 pub mod tls;
 mod uploader;

@@ -11,13 +11,13 @@ use futures_util::stream::FuturesUnordered;
 use futures_util::{FutureExt, StreamExt};
 use tidewater_parcels::{Sender, Shipment};
 use tidewater_types::api::Signer;
-use tidewater_types::{Batch, Chain, ValidatorId};
+use tidewater_types::{Batch, Chain, ValidatorId, VenueId};
 use tokio::sync::{Notify, oneshot};
 use tokio::time::{Instant, timeout};
 
+use crate::Client;
 use crate::client::Shared;
 use crate::window::SPAN;
-use crate::{Client, Error};
 
 /// This much may always be in flight. It is about the pieces of one stripe.
 const LEAST_FLIGHT_BYTES: usize = 512 << 10;
@@ -29,19 +29,18 @@ pub(crate) struct Uploader {
 }
 
 impl Client {
-    /// The uploader for `batches`, if the chain now takes only coded parcels.
-    pub(crate) fn uploader_for(&self, batches: &[Batch]) -> Result<Option<&Uploader>, Error> {
-        const RULE: &str =
-            "a chain that previews `parcels` takes a batch only from a venue that signed it";
-        let chain = self.chain().latest();
-        if !chain.protocol().preview.parcels {
-            return Ok(None);
-        }
-        let identity = self.identity().ok_or(Error::BadCycle(RULE))?;
-        let venue = match *identity.signer() {
-            Signer::Venue(venue) if batches.iter().all(|it| it.signers().contains(venue)) => venue,
-            _ => return Err(Error::BadCycle(RULE)),
-        };
+    /// The venue that can code `batches`, if the chain takes coded parcels. They go whole if this
+    /// client has not signed them all, or if its caller names their carriers.
+    pub(crate) fn coder_of(&self, batches: &[Batch], via: &[ValidatorId]) -> Option<VenueId> {
+        let Signer::Venue(venue) = *self.identity()?.signer() else { return None };
+        let is_own = batches.iter().all(|batch| batch.signers().contains(venue));
+        (self.chain().latest().protocol().preview.parcels && via.is_empty() && is_own)
+            .then_some(venue)
+    }
+
+    /// The uploader of the venue that [`Client::coder_of`] gave.
+    pub(crate) fn uploader(&self, venue: VenueId) -> &Uploader {
+        let (chain, identity) = (self.chain().latest(), self.identity().expect("it is a venue's"));
         let mut is_new = false;
         let uploader = self.0.uploader.get_or_init(|| {
             is_new = true;
@@ -51,18 +50,21 @@ impl Client {
         if is_new {
             tokio::spawn(upload(Arc::downgrade(&self.0), uploader.news.clone()));
         }
-        Ok(Some(uploader))
+        uploader
     }
 }
 
 impl Uploader {
     /// Sends those of `batches` that are not under way already.
-    pub(crate) fn submit(&self, batches: Vec<Batch>, listener: ValidatorId, chain: &Chain) {
-        let (mut sender, latest) = (self.sender(), chain.latest());
+    pub(crate) fn submit(&self, batches: Vec<Batch>, listener: ValidatorId, client: &Client) {
+        let (order, latest) = (client.order(), client.chain().latest());
+        let nearest = order.validators[..order.usable].iter().filter_map(|id| latest.seat_of(*id));
+        let (mut sender, nearest) = (self.sender(), nearest.collect());
         let listener = latest.seat_of(listener).unwrap_or_default();
         if latest.epoch() != sender.epoch() {
             sender.enter_epoch(latest.into(), listener);
         }
+        sender.prefer(nearest);
         sender.submit(batches, listener);
         self.news.notify_one();
     }

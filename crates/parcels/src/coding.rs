@@ -24,20 +24,28 @@ pub struct Shape {
     pub needed: usize,
     /// How many pieces there are.
     pub total: usize,
+    /// Whether all but the first `needed` are **spares**, which their carriers hold back at first.
+    pub has_spares: bool,
 }
-wire_struct!(Shape { bytes, needed, total });
+wire_struct!(Shape { bytes, needed, total, has_spares });
 
 impl Shape {
     /// A venue's coding, whose carriers have been doubled `widenings` times.
     pub fn of_venue(bytes: usize, validators: usize, widenings: u32) -> Self {
         let needed = bytes.div_ceil(PIECE_BYTES).min(validators * 3 / 5).max(1);
         let total = (2 * needed + SPARE_CARRIERS) << widenings.min(8);
-        Self { bytes, needed, total: total.min(validators) }
+        Self { bytes, needed, total: total.min(validators), has_spares: false }
     }
 
     /// The coding for a repair. Every validator has a piece, and the honest holders suffice.
     pub fn of_repair(bytes: usize, committee: Committee, supply: Supply) -> Self {
-        Self { bytes, needed: supply.repair_pieces(committee), total: committee.size() }
+        let (needed, total) = (supply.repair_pieces(committee), committee.size());
+        Self { bytes, needed, total, has_spares: false }
+    }
+
+    /// A relay's one piece is its whole stripe.
+    pub fn of_relay(bytes: usize) -> Self {
+        Self { bytes, needed: 1, total: 1, has_spares: false }
     }
 
     /// The length of each piece. The code works on pairs of bytes.
@@ -70,6 +78,10 @@ impl Shape {
         assert!(pieces.len() >= self.needed);
         if self.needed == 1 {
             return Bytes::copy_from_slice(pieces.values().next().expect("there is one"));
+        }
+        if pieces.range(..self.needed).count() == self.needed {
+            let plain = Vec::from_iter(pieces.values().take(self.needed).map(|it| &it[..]));
+            return Bytes::from(plain.concat()).slice(..self.bytes);
         }
         Work::add(Work { decodings: 1, decoded_bytes: self.bytes as u64, ..Work::default() });
         let (extra, length) = (self.total - self.needed, self.piece_bytes());

@@ -4,7 +4,7 @@
 //! 1. A venue's [`Sender`] cuts a cycle into **parcels**, and each parcel into [`Stripe`]s. It
 //!    erasure-codes a stripe into [`Piece`]s, one for each of some **carriers** drawn by lot.
 //! 2. Each validator's [`Plane`] forwards its own pieces to everyone, rebuilds stripes from the
-//!    pieces of others, and acknowledges them in its vertices.
+//!    pieces of others, and acknowledges them in its vertices. It also **relays** whole batches.
 //! 3. The [`Order`] counts the acknowledgements that each anchor commits, and picks the height's
 //!    stripes. It alone decides anything that a header depends on.
 //!
@@ -31,5 +31,5 @@ pub use order::{Order, Ordered, Vote};
 pub use piece::{Message, Piece};
 pub use plane::{Config, Fault, Gauges, Output, Plane, Refusal};
 pub use sender::{Sender, Shipment};
-pub use stripe::{Head, Label, Name, Stripe, StripeId};
+pub use stripe::{Head, Label, Name, Source, Stripe, StripeId};
 pub use supply::Supply;

@@ -15,11 +15,17 @@ pub struct Limits {
     pub ring_bytes: usize,
     /// How many rounds are in flight at once.
     pub depth: u64,
+    /// What one relay may have in a validator's pool, beyond its first stripe.
+    pub relay_bytes: usize,
 }
 
 impl Limits {
     /// The longest parcel, and the widest window of a venue.
     pub const PARCEL_BYTES: usize = 24 << 20;
+    /// The heaviest parcel that is ordered only whole.
+    pub const WHOLE_WEIGHT: u64 = 16 << 20;
+    /// The longest batch with its length, and so the longest stripe of a relay.
+    pub const LEAST_STRIPE_BYTES: usize = MAX_BATCH_BYTES + 3;
     /// The most stripes in a parcel.
     pub const STRIPES: u8 = 128;
     /// The most parcels that a venue has under way.
@@ -28,6 +34,10 @@ impl Limits {
     pub const HELD_PARCELS: usize = 2 * Self::OPEN_PARCELS;
     /// Venues' pieces that wait to be forwarded.
     pub const QUEUE_BYTES: usize = 32 << 20;
+    /// Whole batches that wait at their relay.
+    pub const RELAY_QUEUE_WEIGHT: usize = 32 << 20;
+    /// The part of the pool that is for relays' parcels.
+    pub const RELAYED_BYTES: usize = 32 << 20;
     /// All venues' reserves together.
     pub const RESERVES_BYTES: usize = 32 << 20;
     /// The part of the pool that venues share.
@@ -47,17 +57,19 @@ impl Limits {
 
     /// The limits for so many validators and venues.
     pub fn new(validators: usize, venues: usize) -> Self {
-        const LENGTH_BYTES: usize = 3;
-        let reserve_bytes =
-            (Self::RESERVES_BYTES / venues.max(1)).max(MAX_BATCH_BYTES + LENGTH_BYTES);
-        // A small committee has few and long pieces. A ring holds at least three of the longest.
-        let ring_bytes = ((75 << 20) / validators).min(4 << 20);
+        let reserve_bytes = (Self::RESERVES_BYTES / venues.max(1)).max(Self::LEAST_STRIPE_BYTES);
+        // A small committee has few and long pieces. A ring holds three of a venue's longest, or
+        // a relay's whole stripe.
+        let ring_bytes = ((75 << 20) / validators).clamp(MAX_BATCH_BYTES * 9 / 8, 4 << 20);
+        // Liars can take two thirds of that part of the pool.
+        let relay_bytes = 2 * Self::RELAYED_BYTES / validators.max(4);
         Self {
             validators,
             reserve_bytes,
             stripe_bytes: reserve_bytes.min(1 << 20),
             ring_bytes,
             depth: 1,
+            relay_bytes,
         }
     }
 
@@ -66,6 +78,8 @@ impl Limits {
     pub fn memory_bytes(&self) -> usize {
         Self::QUEUE_BYTES
             + self.validators * self.ring_bytes
+            + Self::RELAY_QUEUE_WEIGHT
+            + Self::RELAYED_BYTES
             + Self::RESERVES_BYTES
             + Self::SHARED_BYTES
             + Self::SERVED_BYTES

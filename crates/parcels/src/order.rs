@@ -15,12 +15,12 @@ use std::collections::BTreeMap;
 
 use tidewater_types::wire::put_list;
 use tidewater_types::{
-    Committee, DecodeError, MAX_VALIDATORS, Reader, Round, ValidatorId, ValidatorSet, VenueId,
-    Wire, wire_struct,
+    Committee, DecodeError, MAX_VALIDATORS, Reader, Round, ValidatorId, ValidatorSet, Wire,
+    wire_struct,
 };
 
 use crate::stripe::Fingerprint;
-use crate::{Ack, Acks, Fair, Name, StripeId, Supply};
+use crate::{Ack, Acks, Fair, Name, Source, StripeId, Supply};
 
 /// A tally is dropped after this many rounds, and its holders acknowledge the parcel again.
 const TALLY_ROUNDS: u64 = 32;
@@ -31,8 +31,8 @@ const PLACES_OF_ALL_VENUES: usize = 1024;
 const PLACES_OF_A_HOLDER: usize = 8;
 /// A token bucket of weight bounds the scarce stripes. Their fewest honest holders can repair this
 /// much for everyone in the time of a height.
-const SCARCE_WEIGHT_OF_A_HEIGHT: u32 = 512 << 10;
-const SCARCE_WEIGHT_AT_ONCE: u32 = 4 << 20;
+const SCARCE_WEIGHT_OF_A_HEIGHT: u64 = 512 << 10;
+const SCARCE_WEIGHT_AT_ONCE: u64 = 4 << 20;
 const MAX_TALLIES: usize = PLACES_OF_ALL_VENUES + PLACES_OF_A_HOLDER * MAX_VALIDATORS;
 
 /// The acknowledgements of one vertex that an anchor orders.
@@ -107,14 +107,15 @@ pub struct Order {
     /// The parcels that have had a stripe ordered in the last [`Self::FRESH`] rounds.
     marks: BTreeMap<Fingerprint, Mark>,
     /// Empty unless the last height was full.
-    fair: Fair<VenueId>,
+    fair: Fair<Source>,
     /// What scarce stripes have taken from their bucket.
-    scarce_weight: u32,
+    scarce_weight: u64,
 }
 
 impl Order {
     /// An acknowledgement is counted only within this many rounds of its [`Acks::seen`].
-    pub const FRESH: u64 = 24;
+    /// A lying leader can keep its seat while an acknowledgement ages by about half of this.
+    pub const FRESH: u64 = 64;
     /// See the module's first invariant.
     pub const HORIZON: u64 = Self::FRESH + TALLY_ROUNDS;
 
@@ -208,28 +209,36 @@ impl Order {
             .iter_mut()
             .map(|(name, tally)| (*name, least.map(|it| tally.held_by(it)), tally));
         let (mut ready, mut ordered) = (Vec::from_iter(ends), Vec::new());
+        // Nothing passes the next in fair order, so one that fits no height would stop them all.
+        ready.retain(|(name, _, tally)| name.weight_at_once(tally.next) <= room);
         loop {
             let scarce_room = SCARCE_WEIGHT_AT_ONCE.saturating_sub(self.scarce_weight);
             ready.retain(|(name, [common, scarce], tally)| {
-                tally.next < if name.weight <= scarce_room { *scarce } else { *common }
+                let end =
+                    if name.weight_at_once(tally.next) <= scarce_room { scarce } else { common };
+                tally.next < *end && name.end_at_once(tally.next) <= *end
             });
             if ready.is_empty() {
                 self.fair = Fair::default();
             }
-            let waiting = ready.iter_mut().map(|it| (it.0.venue, it.0.weight.into(), it));
+            let waiting =
+                ready.iter_mut().map(|it| (it.0.source, it.0.weight_at_once(it.2.next), it));
             let Some((name, [common, _], tally)) =
                 self.fair.serve_if(waiting, |weight| weight <= room)
             else {
                 return ordered;
             };
-            room -= u64::from(name.weight);
-            let id = StripeId { name: *name, index: tally.next };
-            let supply = if id.index < *common { Supply::Common } else { Supply::Scarce };
+            let (end, weight) = (name.end_at_once(tally.next), name.weight_at_once(tally.next));
+            room -= weight;
+            let supply = if end <= *common { Supply::Common } else { Supply::Scarce };
             if supply == Supply::Scarce {
-                self.scarce_weight += name.weight;
+                self.scarce_weight += weight;
             }
-            ordered.push(Ordered { id, holders: tally.ends.keys().copied().collect(), supply });
-            tally.advance(id.index + 1);
+            for index in tally.next..end {
+                let holders = tally.ends.keys().copied().collect();
+                ordered.push(Ordered { id: StripeId { name: *name, index }, holders, supply });
+                tally.advance(index + 1);
+            }
             let mark = self.marks.entry(name.fingerprint()).or_insert(Mark { next: 0, age: 0 });
             *mark = Mark { next: mark.next.max(tally.next), age: 0 };
         }
@@ -250,7 +259,7 @@ impl Order {
             let (taken, places) = if tally.ends.len() >= committee.one_honest() {
                 let has_room = self.tallies.len() < PLACES_OF_ALL_VENUES;
                 (
-                    of_venues.entry(name.venue).or_insert(0),
+                    of_venues.entry(name.source).or_insert(0),
                     usize::from(has_room) * PLACES_OF_A_VENUE,
                 )
             } else {

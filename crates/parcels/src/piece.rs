@@ -7,7 +7,7 @@ use tidewater_types::{
 };
 
 use crate::stripe::root_at;
-use crate::{Label, Limits, Shape, Stripe, StripeId, Supply};
+use crate::{Label, Limits, Shape, Source, Stripe, StripeId, Supply};
 
 const DATA: Domain = Domain::new("tidewater/piece-data");
 const LEAF: Domain = Domain::new("tidewater/piece");
@@ -22,7 +22,7 @@ pub struct Piece {
     pub label: Label,
     /// How it was coded.
     pub shape: Shape,
-    /// The venue's signature on the coding. A repair has none.
+    /// The venue's signature on the coding. A repair has none, nor has a relay's piece.
     pub signature: Option<Signature>,
     /// Which piece of the coding this is.
     pub position: usize,
@@ -42,7 +42,16 @@ impl Piece {
         key: &SecretKey,
     ) -> Vec<Self> {
         let shape = Shape::of_venue(stripe.contents.len(), chain.committee().size(), 0);
-        let shape = Shape { total: carriers.len(), ..shape };
+        Self::deal_as(Shape { total: carriers.len(), ..shape }, stripe, carriers, chain, key)
+    }
+
+    pub(crate) fn deal_as(
+        shape: Shape,
+        stripe: &Stripe,
+        carriers: &[ValidatorId],
+        chain: &Chain,
+        key: &SecretKey,
+    ) -> Vec<Self> {
         let (root, mut pieces) = code(stripe, shape, carriers);
         let coding = digest(CODING, &stripe.label, shape, root);
         let signature = Some(key.sign(Kind::Coding, chain, coding));
@@ -62,6 +71,18 @@ impl Piece {
         pieces.swap_remove(holder.index())
     }
 
+    /// The piece in which a relay sends its own stripe.
+    pub fn relayed(stripe: &Stripe, relay: ValidatorId) -> Self {
+        code(stripe, Shape::of_relay(stripe.contents.len()), &[relay]).1.remove(0)
+    }
+
+    /// Whether it is such a piece of `sender`'s. The link vouches for it, in place of a signature.
+    pub(crate) fn is_relayed_by(&self, sender: ValidatorId) -> bool {
+        (self.label.head.source, self.label.head.stripes) == (Source::Relay(sender), 1)
+            && self.signature.is_none()
+            && self.shape == Shape::of_relay(self.shape.bytes.min(Limits::LEAST_STRIPE_BYTES))
+    }
+
     /// The digest of its coding, if it is well-formed. That covers the label, the shape and the
     /// root, so only pieces with the same digest are decoded together. It comes out differently
     /// for any `carrier` but the piece's own.
@@ -74,7 +95,7 @@ impl Piece {
         } else {
             let committee = Committee::of(limits.validators);
             let is_for = |it: &Supply| *shape == Shape::of_repair(shape.bytes, committee, *it);
-            Supply::all(committee).iter().any(is_for)
+            self.is_relayed_by(carrier) || Supply::all(committee).iter().any(is_for)
         };
         let is_well_formed = is_usual
             && (1..=limits.stripe_bytes).contains(&shape.bytes)
@@ -90,7 +111,8 @@ impl Piece {
 
     /// Whether its venue has signed `coding` in this epoch.
     pub(crate) fn is_signed(&self, coding: Digest, chain: &Chain) -> bool {
-        let signer = chain.venue_key(self.label.head.venue).zip(self.signature);
+        let Source::Venue(venue) = self.label.head.source else { return false };
+        let signer = chain.venue_key(venue).zip(self.signature);
         signer.is_some_and(|(key, it)| Claim::new(Kind::Coding, chain, coding, key, &it).holds())
     }
 

@@ -31,6 +31,10 @@ const STRIPE_WEIGHT: usize = 480 << 10;
 /// By then it has gone to every validator.
 const TIMEOUTS_OF_A_NAME: u32 = 7;
 
+/// After a timeout, no piece is a spare and every carrier is drawn by lot for this long. So liars
+/// that surround a venue delay under one cycle in a hundred, if it sends one every few seconds.
+const WARY_FOR: Duration = Duration::from_secs(600);
+
 /// One stripe, coded. All of it is uploaded before the next.
 #[derive(Clone, Debug)]
 pub struct Shipment {
@@ -63,11 +67,25 @@ struct Parcel {
     waits_since: Option<Duration>,
 }
 
+impl Parcel {
+    fn bytes_under_way(&self) -> usize {
+        self.stripes.iter().filter(|it| it.is_under_way).map(|it| it.stripe.contents.len()).sum()
+    }
+
+    /// Whether it is ordered only whole, and has begun to leave. No answer can then open the window
+    /// before the rest has left.
+    fn needs_the_rest(&self) -> bool {
+        self.stripes[0].stripe.label.head.is_whole && self.stripes[0].is_under_way
+    }
+}
+
 struct Cycle {
     listener: ValidatorId,
     /// The batches of each stripe of each parcel that has not begun.
     waiting: VecDeque<Vec<Vec<Batch>>>,
     parcels: Vec<Parcel>,
+    /// True once a parcel has had all its timeouts. The pools may have no room for a whole one.
+    has_stalled: bool,
 }
 
 impl Cycle {
@@ -76,7 +94,7 @@ impl Cycle {
     }
 
     fn bytes_under_way(&self) -> usize {
-        self.stripes().filter(|it| it.is_under_way).map(|it| it.stripe.contents.len()).sum()
+        self.parcels.iter().map(Parcel::bytes_under_way).sum()
     }
 
     /// The length of its next stripe, which may be of a new parcel if one `may_begin`.
@@ -101,6 +119,9 @@ pub struct Sender {
     cycle_of: BTreeMap<Digest, u64>,
     submitted: u64,
     fair: Fair<u64>,
+    /// See [`Sender::prefer`].
+    nearest: Vec<ValidatorId>,
+    wary_until: Duration,
     /// The length of the stripe that is being uploaded, and since when.
     uploading: Option<(usize, Duration)>,
 }
@@ -120,8 +141,17 @@ impl Sender {
             cycle_of: BTreeMap::new(),
             submitted: 0,
             fair: Fair::default(),
+            nearest: Vec::new(),
+            wary_until: Duration::ZERO,
             uploading: None,
         }
+    }
+
+    /// Takes the validators that seem to be up, nearest first. While no parcel times out, the pieces
+    /// that a stripe needs go to the first of these, and the rest are spares.
+    pub fn prefer(&mut self, mut nearest: Vec<ValidatorId>) {
+        nearest.retain(|id| self.chain.committee().contains(*id));
+        self.nearest = nearest;
     }
 
     /// Takes a cycle that this venue has signed or co-signed, whose receipts will be awaited at
@@ -135,7 +165,10 @@ impl Sender {
         });
         if !batches.is_empty() {
             let waiting = cut(&batches, &self.limits);
-            self.cycles.insert(self.submitted, Cycle { listener, waiting, parcels: Vec::new() });
+            self.cycles.insert(
+                self.submitted,
+                Cycle { listener, waiting, parcels: Vec::new(), has_stalled: false },
+            );
         }
     }
 
@@ -145,6 +178,7 @@ impl Sender {
         self.limits = Limits::of(&chain);
         (self.window, self.chain) = (Window::new(&self.limits), chain);
         self.cycle_of.clear();
+        self.nearest.clear();
         for Cycle { waiting, parcels, .. } in std::mem::take(&mut self.cycles).into_values() {
             let begun = parcels.into_iter().flat_map(|it| it.stripes).map(|it| it.unanswered);
             self.submit(begun.chain(waiting.into_iter().flatten()).flatten().collect(), listener);
@@ -221,7 +255,8 @@ impl Sender {
         let cycle = self.cycles.get_mut(&number)?;
         if cycle.next_bytes(false).is_none() {
             let runs = cycle.waiting.pop_front()?;
-            cycle.parcels.push(begin(runs, self.venue, cycle.listener, &self.chain, &mut self.rng));
+            let parcel = begin(runs, self.venue, cycle, &self.chain, &mut self.rng);
+            cycle.parcels.push(parcel);
         }
         let (open, lot, widenings) = cycle.parcels.iter_mut().find_map(|parcel| {
             let open = parcel.stripes.iter_mut().find(|it| !it.is_under_way)?;
@@ -230,10 +265,14 @@ impl Sender {
         let bytes = open.stripe.contents.len();
         (open.is_under_way, self.uploading) = (true, Some((bytes, now)));
         // Stripes take the lot by turns, so that fewer connections outgrow TCP's first window.
-        let total = Shape::of_venue(bytes, lot.len(), widenings).total;
-        let turn = usize::from(open.stripe.label.index) * total % lot.len();
-        let carriers = Vec::from_iter(lot.iter().copied().cycle().skip(turn).take(total));
-        let pieces = Piece::deal(&open.stripe, &carriers, &self.chain, &self.key);
+        let mut shape = Shape::of_venue(bytes, lot.len(), widenings);
+        let turn = usize::from(open.stripe.label.index) * shape.total % lot.len();
+        let near = self.nearest.get(..shape.needed).filter(|_| self.wary_until <= now);
+        shape.has_spares = near.is_some();
+        let near = near.unwrap_or_default();
+        let drawn = lot.iter().cycle().skip(turn).filter(|id| !near.contains(id));
+        let carriers = Vec::from_iter(near.iter().chain(drawn).copied().take(shape.total));
+        let pieces = Piece::deal_as(shape, &open.stripe, &carriers, &self.chain, &self.key);
         Some(Shipment {
             pieces: carriers.iter().copied().zip(pieces.iter().map(Wire::encode)).collect(),
             batches: open.unanswered.iter().map(Batch::digest).collect(),
@@ -245,6 +284,9 @@ impl Sender {
         let (bytes, since) = self.uploading.take().expect("a shipment was being uploaded");
         self.window.uploaded(bytes, now - since);
         for parcel in self.cycles.values_mut().flat_map(|cycle| &mut cycle.parcels) {
+            if parcel.needs_the_rest() && !parcel.stripes.iter().all(|it| it.is_under_way) {
+                continue;
+            }
             for open in parcel.stripes.iter_mut().filter(|it| it.is_under_way) {
                 open.sent_at.get_or_insert(now);
                 parcel.waits_since.get_or_insert(now);
@@ -253,15 +295,22 @@ impl Sender {
     }
 
     /// Picks in fair order among the cycles whose next stripe has room. The last eighth of the
-    /// window, and of the parcels, is only for a cycle that has nothing under way.
+    /// window, and of the parcels, is only for a cycle that has nothing under way. The oldest parcel
+    /// that needs its rest is outside the window.
     fn next_cycle(&mut self) -> Option<u64> {
-        let (window, taken) = (self.window.bytes(), self.bytes_under_way());
+        let outside = self.cycles.iter().find_map(|(number, cycle)| {
+            Some((*number, cycle.parcels.iter().find(|it| it.needs_the_rest())?))
+        });
+        let taken = self.bytes_under_way() - outside.map_or(0, |(_, it)| it.bytes_under_way());
+        let unsent = outside.filter(|(_, parcel)| parcel.stripes.iter().any(|it| !it.is_under_way));
+        let (window, urgent) = (self.window.bytes(), unsent.map(|(number, _)| number));
         let parcels: usize = self.cycles.values().map(|cycle| cycle.parcels.len()).sum();
-        assert!(parcels <= Limits::OPEN_PARCELS && taken <= Limits::PARCEL_BYTES);
+        assert!(parcels <= Limits::OPEN_PARCELS && taken <= 2 * Limits::PARCEL_BYTES);
         self.fair.serve(self.cycles.iter().filter_map(|(&number, cycle)| {
             let eighths = if cycle.bytes_under_way() == 0 { 8 } else { 7 };
             let bytes = cycle.next_bytes(parcels < Limits::OPEN_PARCELS * eighths / 8)?;
-            (taken + bytes <= window * eighths / 8).then_some((number, bytes as u64, number))
+            let fits = urgent == Some(number) || taken + bytes <= window * eighths / 8;
+            fits.then_some((number, bytes as u64, number))
         }))
     }
 
@@ -273,6 +322,7 @@ impl Sender {
                     return true;
                 }
                 self.window.timed_out();
+                self.wary_until = now + WARY_FOR;
                 parcel.timeouts += 1;
                 parcel.lot.shuffle(&mut self.rng);
                 parcel.stripes.iter_mut().for_each(|open| open.is_under_way = false);
@@ -281,6 +331,7 @@ impl Sender {
                 let is_alive = self.cycle_of.contains_key(&parcel.last_batch)
                     && !parcel.is_dropped
                     && parcel.timeouts < TIMEOUTS_OF_A_NAME;
+                cycle.has_stalled |= parcel.timeouts >= TIMEOUTS_OF_A_NAME;
                 if !is_alive {
                     let rest =
                         Vec::from_iter(parcel.stripes.drain(..).flat_map(|it| it.unanswered));
@@ -298,7 +349,7 @@ impl Sender {
 fn begin(
     runs: Vec<Vec<Batch>>,
     venue: VenueId,
-    listener: ValidatorId,
+    cycle: &Cycle,
     chain: &Chain,
     rng: &mut ChaCha20Rng,
 ) -> Parcel {
@@ -307,8 +358,10 @@ fn begin(
     let last_batch = runs.iter().flatten().next_back().expect("a parcel has a batch").digest();
     let open =
         |(stripe, unanswered)| Open { stripe, unanswered, sent_at: None, is_under_way: false };
-    let stripes =
-        Stripe::pack(&runs, venue, listener, rng.random()).into_iter().zip(runs).map(open);
+    let mut stripes = Stripe::pack(&runs, venue, cycle.listener, rng.random());
+    let fits = stripes[0].label.head.name().weight_at_once(0) <= chain.protocol().height_weight;
+    stripes.iter_mut().for_each(|it| it.label.head.is_whole &= fits && !cycle.has_stalled);
+    let stripes = stripes.into_iter().zip(runs).map(open);
     Parcel {
         stripes: stripes.collect(),
         last_batch,

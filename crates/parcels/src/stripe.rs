@@ -6,8 +6,8 @@
 use bytes::Bytes;
 use tidewater_types::protocol::{MAX_PARCEL_WEIGHT, MIN_PARCEL_WEIGHT};
 use tidewater_types::{
-    Batch, Digest, Domain, MerklePath, MerkleTree, Nonce, Reader, Time, UnpackedAllowance,
-    ValidatorId, VenueId, Wire, weight_of, wire_struct,
+    Batch, DecodeError, Digest, Domain, MerklePath, MerkleTree, Nonce, Reader, Time,
+    UnpackedAllowance, ValidatorId, VenueId, Wire, weight_of, wire_struct,
 };
 
 use crate::Limits;
@@ -15,11 +15,49 @@ use crate::Limits;
 const HEAD: Domain = Domain::new("tidewater/parcel-head");
 const STRIPE: Domain = Domain::new("tidewater/stripe");
 
-/// What a venue says of a whole parcel.
+/// Who sends a parcel, and whose share it takes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Source {
+    /// A venue, which has signed or co-signed each batch.
+    Venue(VenueId),
+    /// A validator, which was handed the batches whole.
+    Relay(ValidatorId),
+}
+
+impl Default for Source {
+    fn default() -> Self {
+        Self::Venue(VenueId(0))
+    }
+}
+
+impl From<VenueId> for Source {
+    fn from(venue: VenueId) -> Self {
+        Self::Venue(venue)
+    }
+}
+
+/// Twice the number, and one more for a relay. A tag would lengthen every acknowledgement.
+impl Wire for Source {
+    fn put(&self, out: &mut Vec<u8>) {
+        match *self {
+            Self::Venue(venue) => 2 * u32::from(venue.0),
+            Self::Relay(relay) => 2 * u32::from(relay.0) + 1,
+        }
+        .put(out);
+    }
+
+    fn take(reader: &mut Reader<'_>) -> Result<Self, DecodeError> {
+        let code: u32 = reader.take()?;
+        let id = u16::try_from(code / 2).or(Err(DecodeError::Invalid("source of a parcel")))?;
+        Ok(if code & 1 == 0 { Self::Venue(VenueId(id)) } else { Self::Relay(ValidatorId(id)) })
+    }
+}
+
+/// What its source says of a whole parcel.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Head {
-    /// Who sends it, and whose share it takes. That venue has signed or co-signed each batch.
-    pub venue: VenueId,
+    /// Who sends it.
+    pub source: Source,
     /// The venue whose nonces its batches have.
     pub owner: VenueId,
     /// The last nonce of its last batch. Once that is used, validators ignore the parcel.
@@ -34,36 +72,66 @@ pub struct Head {
     pub stripes: u8,
     /// What each counts as. None weighs more.
     pub weight: u32,
+    /// Whether one height must order all its stripes, as the slices of one netting need.
+    pub is_whole: bool,
     /// The Merkle root of its stripes.
     pub root: Digest,
 }
-wire_struct!(Head { venue, owner, last_nonce, deadline, listener, salt, stripes, weight, root });
+wire_struct!(Head {
+    source,
+    owner,
+    last_nonce,
+    deadline,
+    listener,
+    salt,
+    stripes,
+    weight,
+    is_whole,
+    root
+});
 
 impl Head {
     /// The parcel's name.
     pub fn name(&self) -> Name {
-        let Self { venue, stripes, weight, .. } = *self;
+        let Self { source, stripes, weight, is_whole, .. } = *self;
         let (has_deadline, digest) = (self.deadline.is_some(), HEAD.hash_value(self));
-        Name { venue, stripes, weight, has_deadline, digest }
+        Name { source, stripes, weight, has_deadline, is_whole, digest }
     }
 }
 
 /// The digest of a [`Head`], with what ordering must know of it. Acknowledgements count together
-/// only if every field agrees. Names sort by venue first.
+/// only if every field agrees. Names sort by source first.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Name {
-    /// See [`Head::venue`].
-    pub venue: VenueId,
+    /// See [`Head::source`].
+    pub source: Source,
     /// See [`Head::stripes`].
     pub stripes: u8,
     /// See [`Head::weight`].
     pub weight: u32,
     /// Whether it needs timely acknowledgements.
     pub has_deadline: bool,
+    /// See [`Head::is_whole`].
+    pub is_whole: bool,
     /// The digest.
     pub digest: Digest,
 }
-wire_struct!(Name { venue, stripes, weight, has_deadline, digest });
+
+/// Both flags share a byte.
+impl Wire for Name {
+    fn put(&self, out: &mut Vec<u8>) {
+        let flags = u8::from(self.has_deadline) | u8::from(self.is_whole) << 1;
+        ((self.source, self.stripes), (self.weight, (flags, self.digest))).put(out);
+    }
+
+    fn take(reader: &mut Reader<'_>) -> Result<Self, DecodeError> {
+        let ((source, stripes), (weight, (flags @ 0..4u8, digest))) = reader.take()? else {
+            return Err(DecodeError::Invalid("flags of a parcel"));
+        };
+        let (has_deadline, is_whole) = (flags & 1 != 0, flags & 2 != 0);
+        Ok(Self { source, stripes, weight, has_deadline, is_whole, digest })
+    }
+}
 
 /// Enough of a name to tell it among the parcels that were lately ordered. Names are salted, so
 /// nobody can aim at another's, and a collision only delays a parcel.
@@ -73,6 +141,17 @@ impl Name {
     pub(crate) fn is_valid(&self) -> bool {
         (1..=Limits::STRIPES).contains(&self.stripes)
             && (MIN_PARCEL_WEIGHT..=MAX_PARCEL_WEIGHT).contains(&self.weight)
+            && self.weight_at_once(0) <= Limits::WHOLE_WEIGHT
+    }
+
+    /// The end of the stripes that must be ordered together with stripe `next`.
+    pub(crate) fn end_at_once(&self, next: u8) -> u8 {
+        if self.is_whole { self.stripes } else { next + 1 }
+    }
+
+    /// Their weight.
+    pub(crate) fn weight_at_once(&self, next: u8) -> u64 {
+        u64::from(self.weight) * u64::from(self.end_at_once(next).saturating_sub(next))
     }
 
     pub(crate) fn fingerprint(&self) -> Fingerprint {
@@ -121,9 +200,10 @@ wire_struct!(Stripe { label, contents });
 
 impl Stripe {
     /// Makes a parcel with a stripe for each of `runs`, whose batches share an owner and a deadline.
+    /// Several stripes of nothing but nets are to be ordered whole, if they can be.
     pub fn pack(
         runs: &[Vec<Batch>],
-        venue: VenueId,
+        source: impl Into<Source>,
         listener: ValidatorId,
         salt: [u8; 8],
     ) -> Vec<Self> {
@@ -136,15 +216,20 @@ impl Stripe {
         let tree = MerkleTree::new(contents.iter().map(|it| Self::digest(it)).collect());
         let last = runs.iter().flatten().next_back().expect("a parcel has a batch");
         let weights = runs.iter().map(|run| run.iter().map(weight_of).sum::<usize>() as u32);
+        let weight = weights.fold(MIN_PARCEL_WEIGHT, u32::max);
+        let is_whole = runs.len() > 1
+            && runs.iter().flatten().all(Batch::is_net)
+            && runs.len() as u64 * u64::from(weight) <= Limits::WHOLE_WEIGHT;
         let head = Head {
-            venue,
+            source: source.into(),
             owner: last.terms().venue,
             last_nonce: *last.nonces().end(),
             deadline: last.terms().deadline,
             listener,
             salt,
             stripes: runs.len().try_into().expect("a parcel has few stripes"),
-            weight: weights.fold(MIN_PARCEL_WEIGHT, u32::max),
+            weight,
+            is_whole,
             root: tree.root(),
         };
         let stripe = |(contents, index): (Bytes, u8)| Self {
@@ -152,6 +237,11 @@ impl Stripe {
             contents,
         };
         contents.into_iter().zip(0..).map(stripe).collect()
+    }
+
+    /// Its encoding, up to its batches.
+    pub(crate) fn prefix(&self) -> Bytes {
+        (self.label.clone(), self.contents.len()).encode()
     }
 
     fn digest(contents: &[u8]) -> Digest {
@@ -172,7 +262,7 @@ impl Stripe {
             let batch = Batch::parse_keeping(reader.take().ok()?, allowance).ok()?;
             room = room.checked_sub(weight_of(&batch))?;
             if (batch.terms().venue, batch.terms().deadline) != (head.owner, head.deadline)
-                || !batch.signers().contains(head.venue)
+                || matches!(head.source, Source::Venue(it) if !batch.signers().contains(it))
             {
                 return None;
             }

@@ -1,7 +1,7 @@
 //! The two thresholds of acknowledgements, and the repair that each makes possible.
 //!
 //! Invariant: the honest holders of an ordered stripe are one more than its repair needs, so one of
-//! them may lose its disk. See `journal/decisions/100-coded-parcels.md`.
+//! them may lose its disk. See `journal/decisions/119-coded-parcels-go-near-first.md`.
 
 use tidewater_types::{Committee, wire_enum};
 

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use serde::Serialize;
-use tidewater_consensus::{ParcelId, Resume, Slot};
+use tidewater_consensus::{ParcelId, Resume, Selector, Slot};
 use tidewater_ledger::{Block, State, reference};
 use tidewater_parcels::{Ack, Acks, Order, Stripe, StripeId};
 use tidewater_types::state::CouncilState;
@@ -228,13 +228,25 @@ impl Judge {
         }
     }
 
-    /// The disk's last height has an anchor of `round`.
+    /// The disk's last height has an anchor of `round`. A stripe is owed until one of the disk's
+    /// heights has ordered it.
     fn keeps_stripes(&self, validator: ValidatorId, round: Round, disk: &Recovered) -> Verdict {
         let stripes = disk.stripes.iter().filter_map(|(_, record)| Stripe::decode(record).ok());
         let whole = stripes.filter(|stripe| stripe.open(None).is_some());
         let held = BTreeSet::from_iter(whole.map(|stripe| stripe.label.id()));
         let mut owed = self.acknowledged_stripes[validator.index()].iter();
-        let lost = owed.find(|(stripe, until)| round <= **until && !held.contains(stripe));
+        let is_ordered = |stripe: &StripeId| {
+            let height = disk.height.as_ref().map_or(0, |record| record.height().0 as usize);
+            self.log[..height].iter().rev().take(Order::HORIZON as usize + 1).any(|record| {
+                let selector =
+                    Selector::resume(&self.chain, &record.resume).expect("it was certified");
+                let order = selector.coded().and_then(|state| Order::decode(state).ok());
+                order.is_some_and(|order| stripe.index < order.ordered(&stripe.name))
+            })
+        };
+        let lost = owed.find(|(stripe, until)| {
+            round <= **until && !held.contains(stripe) && !is_ordered(stripe)
+        });
         Promise::KeptParcels.holds_if(lost.is_none(), || {
             format!("validator {validator} acknowledged {lost:?}, and its sound disk lacks it")
         })

@@ -75,6 +75,17 @@ pub struct StripeRecord {
 wire_struct!(StripeRecord { round, prefix, batches[TRUSTED] });
 
 impl StripeRecord {
+    /// A tombstone, which has no batches. A start after `height` does not load the earlier records
+    /// that have this `prefix`.
+    pub fn release(round: Round, height: Height, prefix: Bytes) -> Self {
+        Self { round, prefix: (height, prefix).encode(), batches: Vec::new() }
+    }
+
+    /// What it releases, if it is a tombstone.
+    pub(crate) fn released(&self) -> Option<(Height, Bytes)> {
+        self.batches.is_empty().then(|| Wire::decode(&self.prefix).ok())?
+    }
+
     /// Its round, and all its bytes in memory of their own.
     pub(crate) fn join(self) -> (Round, Bytes) {
         let mut bytes = self.prefix.to_vec();

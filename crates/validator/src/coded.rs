@@ -12,13 +12,14 @@ use tidewater_ordering::Payload;
 use tidewater_parcels::{self as parcels, Acks, Order, Output, Plane, Refusal, Vote};
 use tidewater_store::StripeRecord;
 use tidewater_types::{
-    Batch, Height, HeightRecord, Round, UsedNonces, ValidatorId, ValidatorSet, VenueId, Wire,
+    Batch, Height, HeightRecord, Round, UsedNonces, ValidatorId, ValidatorSet, VenueId, Verified,
+    Wire,
 };
 
 use crate::context::Context;
 use crate::finality::Carriers;
 use crate::parcels::life_rounds;
-use crate::{Config, Effect, Message, Record, Status};
+use crate::{Config, Effect, Message, QueueFull, Record, Status, Urgency};
 
 pub(crate) struct Coded {
     plane: Plane,
@@ -45,6 +46,14 @@ impl Coded {
 
     pub(crate) fn carry(&mut self, venue: VenueId, piece: &Bytes) -> Result<(), Refusal> {
         self.plane.carry(venue, piece)
+    }
+
+    pub(crate) fn submit(
+        &mut self,
+        batch: Verified<Batch>,
+        hold: Duration,
+    ) -> Result<(), QueueFull> {
+        self.plane.submit(batch, hold).or(Err(QueueFull))
     }
 
     pub(crate) fn hear(&mut self, from: ValidatorId, message: &Bytes, cx: &mut Context) {
@@ -120,6 +129,8 @@ impl Coded {
     }
 
     pub(crate) fn certified(&mut self, record: &HeightRecord) {
+        let committed = record.results.iter().map(|result| result.batch).collect();
+        self.plane.settle_relays(record.height(), &record.batches, committed);
         let spent = record.results.iter().flat_map(|result| result.spent());
         self.plane.certified(record.height(), record.header().time(), spent);
     }
@@ -130,6 +141,7 @@ impl Coded {
 
     pub(crate) fn describe(&self, status: &mut Status) {
         let held = self.plane.gauges();
+        status.queue_stalled_ms = self.plane.stalled_for().as_millis() as u64;
         status.queued_bytes = held.queued_bytes;
         status.parcel_bytes = held.piece_bytes + held.pooled_bytes + held.ordered_bytes;
         (status.parcels_fetched, status.parcels_refused) = (held.repaired, held.refused);
@@ -138,8 +150,8 @@ impl Coded {
     fn carry_out(&mut self, cx: &mut Context) {
         for output in self.plane.outputs() {
             match output {
-                Output::Broadcast(bytes, urgency) => {
-                    cx.outbox.broadcast(&Message::Piece(bytes), urgency);
+                Output::Broadcast(bytes) => {
+                    cx.outbox.broadcast(&Message::Piece(bytes), Urgency::Now)
                 }
                 Output::Ask(peer, bytes) => cx.outbox.send(peer, &Message::AskRepair(bytes)),
                 Output::Answer(peer, bytes) => cx.outbox.send(peer, &Message::Repair(bytes)),
@@ -147,6 +159,11 @@ impl Coded {
                     // The first height that collects this round has an anchor past `until`.
                     let round = until - (self.collection_depth - 1);
                     let record = Record::Stripe(StripeRecord { round, prefix, batches });
+                    cx.outbox.push(Effect::Append(record));
+                }
+                Output::Release { until, height, prefix } => {
+                    let round = until - (self.collection_depth - 1);
+                    let record = Record::Stripe(StripeRecord::release(round, height, prefix));
                     cx.outbox.push(Effect::Append(record));
                 }
                 Output::Behind(peer) => drop(self.behind.insert(peer)),

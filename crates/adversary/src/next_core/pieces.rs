@@ -70,8 +70,13 @@ pub(super) fn invented(round: Round, pen: &Pen) -> Bytes {
         let mut digest = Digest([number as u8; 32]);
         digest.0[..8].copy_from_slice(&round.0.to_le_bytes());
         let venue = VenueId((number % pen.config.chain.charter().venues.len()) as u16);
-        let name =
-            Name { venue, stripes: Limits::STRIPES, weight: 1 << 18, has_deadline: false, digest };
+        let name = Name {
+            source: venue.into(),
+            stripes: Limits::STRIPES,
+            weight: 1 << 18,
+            digest,
+            ..Name::default()
+        };
         Ack { name, start: 0, end: 1 + pen.place() as u8 % Limits::STRIPES }
     };
     Acks { seen: round, ranges: (0..Acks::MAX).map(invent).collect() }.payload()

@@ -26,6 +26,8 @@ use super::{Api, checkpoints, log, operator, reads, submit, witness};
     ),
     paths(
         submit::submit,
+        crate::coded::carry,
+        crate::coded::answers,
         reads::lookup,
         reads::account,
         reads::used_nonces,
@@ -77,12 +79,15 @@ pub(super) enum Refusals {
 }
 
 pub(super) async fn description(api: Api) -> Response {
-    let policy = api.policy;
-    written_json(api.quota.work(usize::MAX, move || weighed(to_json(&describe(policy)))).await)
+    let (policy, is_coded) = (api.policy, api.node.chain().protocol().preview.parcels);
+    let write = move || weighed(to_json(&describe(policy, is_coded)));
+    written_json(api.quota.work(usize::MAX, write).await)
 }
 
-fn describe(policy: Policy) -> Value {
+fn describe(policy: Policy, is_coded: bool) -> Value {
     let mut description = json!(Description::openapi());
+    let paths = description["paths"].as_object_mut().expect("there are paths");
+    paths.retain(|path, _| is_coded || !["/v1/pieces", "/v1/answers"].contains(&path.as_str()));
     declare_authentication(&mut description, policy);
     description["components"]["schemas"] = schemas();
     description
@@ -102,6 +107,7 @@ fn declare_authentication(description: &mut Value, policy: Policy) {
     for (path, methods) in description["paths"].as_object_mut().expect("there are paths") {
         let (mut ways, is_open) = match path.as_str() {
             "/health" => (vec![], true),
+            "/v1/pieces" => (member(), false),
             "/v1/batches" => (member(), policy.strangers_may_submit),
             _ => (member(), policy.strangers_may_read),
         };

@@ -52,7 +52,8 @@ impl Client {
         batches: &[Batch],
         course: &Course<'_>,
     ) -> Result<Vec<Settled>, Error> {
-        let sizes = Vec::from_iter(request_sizes(self, batches));
+        let coder = self.coder_of(batches, course.via);
+        let sizes = Vec::from_iter(request_sizes(coder, batches));
         let (is_chained, cycle_bytes) = (is_chained(batches), sizes.iter().sum());
         let route = Route { order: &self.order(), via: course.via, chained: is_chained };
         let load = |part: Part| Load { places: part.batches.clone(), part };
@@ -83,7 +84,7 @@ impl Client {
                     let load = take_first(&mut waiting, pass.count);
                     let (batches, part) = (batches[load.places.clone()].to_vec(), load.part.clone());
                     under_way.push(async move {
-                        (load, deliver(self, batches, part, pass, &course.news).await)
+                        (load, deliver(self, batches, part, pass, coder, &course.news).await)
                     });
                 }
             }

@@ -130,6 +130,7 @@ impl Venues {
             },
             observer: Some(Arc::new(Tap { liars: self.run.scenario.liars() })),
             outages: self.outages.clone(),
+            uplink_mbit: self.run.scenario.venue_uplink_mbit.and_then(std::num::NonZero::new),
             ..Options::default()
         };
         let ids: BTreeSet<_> = self.lines.iter().map(|played| played.line.venue).collect();

@@ -56,18 +56,26 @@ async fn a_batch_that_was_dropped_commits_once_the_one_that_it_follows_has() {
 }
 
 #[tokio::test]
-async fn whole_batches_strangers_pieces_and_garbled_requests_are_refused_with_the_reason() {
+async fn strangers_pieces_and_garbled_requests_are_refused_with_the_reason() {
     let network = start().await;
     let batch = network.sign(network.terms(0), &[pay(0, 1, 1)]);
+    let (_, description) = network.get(0, "/openapi.json").await;
     let trailing = (vec![Awaited::of(&batch)], 0u8).encode();
     for (path, body, reason) in [
-        ("batches", vec![batch.clone()].encode(), "previews `parcels`"),
         ("pieces", batch.encode(), "only from its venue"),
         ("answers", trailing, "must name up to"),
     ] {
+        assert!(description["paths"][format!("/v1/{path}")]["post"].is_object());
         let (status, refusal) = network.http(0, &format!("POST /v1/{path}"), BINARY, &body).await;
         assert!((400..500).contains(&status) && refusal.to_string().contains(reason), "{refusal}");
     }
-    let refusal = network.client().await.submit(&[batch]).await.unwrap_err().to_string();
-    assert!(refusal.contains("a venue that signed it"), "{refusal}");
+}
+
+#[tokio::test]
+async fn a_client_that_has_no_key_to_code_with_sends_a_batch_whole() {
+    let network = start().await;
+    let (client, batch) =
+        (network.client().await, [network.sign(network.terms(0), &[pay(0, 1, 1)])]);
+    let settled = timeout(PATIENCE, client.submit(&batch)).await.unwrap().unwrap();
+    assert!(settled[0].receipt().is_some());
 }

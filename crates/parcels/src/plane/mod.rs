@@ -15,19 +15,20 @@ mod pace;
 mod past;
 mod pool;
 mod queue;
+mod relay;
 mod rings;
 mod shares;
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use tidewater_types::protocol::SIGNATURE_WEIGHT;
+use tidewater_types::protocol::{MAX_PARCEL_WEIGHT, SIGNATURE_WEIGHT};
 use tidewater_types::{
     Batch, Budget, Chain, DecodeError, Digest, Height, Nonce, Round, Time, UnpackedAllowance,
-    Urgency, UsedNonces, ValidatorId, VenueId, Wire,
+    UsedNonces, ValidatorId, VenueId, Verified, Wire, weight_of,
 };
 
 use self::heights::Heights;
@@ -35,14 +36,13 @@ use self::held::Held;
 use self::pace::Pace;
 use self::past::Past;
 use self::pool::{Account, Pool};
-use self::queue::Queue;
+use self::queue::{Place, Queue};
+use self::relay::Relay;
 use self::rings::Rings;
-use crate::{Limits, Message, Order, Ordered, Piece, Stripe, StripeId, Supply, Vote};
+use crate::{Limits, Message, Order, Ordered, Piece, Source, Stripe, StripeId, Supply, Vote};
 
 /// A parcel is given up after this many heights without progress.
 const GIVE_UP_HEIGHTS: u32 = 256;
-/// A shorter piece rides with the next vertex, and so costs no packet of its own.
-const RIDES_BELOW_BYTES: usize = 4 << 10;
 /// Pieces take this share of the uplink.
 const UPLINK_PERCENT: usize = 80;
 
@@ -63,7 +63,7 @@ pub struct Config {
 #[derive(Clone, Debug)]
 pub enum Output {
     /// Send an encoded [`Message`] to every peer.
-    Broadcast(Bytes, Urgency),
+    Broadcast(Bytes),
     /// Send a peer a request.
     Ask(ValidatorId, Bytes),
     /// Send a peer a piece that it has asked for.
@@ -76,6 +76,16 @@ pub enum Output {
         prefix: Bytes,
         /// The rest: each of these after its length.
         batches: Vec<Bytes>,
+    },
+    /// Append to the log that this certified height has ordered the stripe of `prefix`. A start
+    /// after that height then need not load it.
+    Release {
+        /// As late as in any [`Output::Log`] of that stripe.
+        until: Round,
+        /// The height.
+        height: Height,
+        /// As in [`Output::Log`].
+        prefix: Bytes,
     },
     /// This peer has asked for a stripe that is not here, and may need certified heights.
     Behind(ValidatorId),
@@ -92,8 +102,8 @@ pub enum Fault {
     /// The venue has not signed it for this carrier and this epoch.
     #[error("its venue has not signed it for this carrier in this epoch")]
     Forged,
-    /// It is a repair, and decodes to something else than its stripe.
-    #[error("it is not a piece of the stripe that was asked for")]
+    /// Its sender coded it, and it does not decode to a sound stripe of its name.
+    #[error("it is not a piece of a sound stripe of that name")]
     FalseRepair,
 }
 
@@ -107,7 +117,7 @@ pub enum Refusal {
     #[error("the piece belongs to venue {0}; send it with that venue's key")]
     OtherVenue(VenueId),
     /// The venue's share of the queue is full.
-    #[error("too many of this venue's pieces wait here; send it again later")]
+    #[error("too many of this venue's pieces or batches wait here; send it again later")]
     Full,
     /// The chain runs the other data plane.
     #[error("this chain does not preview `parcels`; send whole batches")]
@@ -117,7 +127,7 @@ pub enum Refusal {
 /// What a [`Plane`] holds, and what it has done since it started.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Gauges {
-    /// Venues' pieces that wait to be forwarded.
+    /// Venues' pieces that wait to be forwarded, and the weight of their whole batches.
     pub queued_bytes: usize,
     /// Peers' pieces.
     pub piece_bytes: usize,
@@ -138,6 +148,7 @@ pub struct Plane {
     order: Order,
     past: Past,
     queue: Queue,
+    relay: Relay,
     rings: Rings,
     pool: Pool,
     heights: Heights,
@@ -147,10 +158,13 @@ pub struct Plane {
     forwarding: Budget,
     reading: Vec<Budget>,
     serving: Vec<Budget>,
+    /// What each peer may relay.
+    relaying: Vec<Budget>,
     /// When the queue may next have something to forward.
     forward_at: Option<Duration>,
-    /// True from forwarding a piece until the next vertex, with which it may ride.
-    has_forwarded: bool,
+    /// The time of the last step, and of the last in which a stripe went to execution.
+    now: Duration,
+    ordered_at: Duration,
     /// The weight of each height that execution has, and when it began on the first.
     executing: VecDeque<u64>,
     executing_since: Duration,
@@ -169,6 +183,9 @@ impl Plane {
             order,
             past: Past::default(),
             queue: Queue::default(),
+            relay: Relay::new(config.id, &limits),
+            // This validator may see a refund later than the relay does.
+            relaying: vec![relay::budget(&limits, MAX_PARCEL_WEIGHT as usize); limits.validators],
             rings: Rings::new(&limits),
             pool: Pool::new(config.id, &limits),
             heights: Heights::default(),
@@ -178,7 +195,8 @@ impl Plane {
             reading: vec![Budget::new(pace + repairs, 2 * limits.ring_bytes); limits.validators],
             serving: vec![Budget::new(repairs, limits.ring_bytes); limits.validators],
             forward_at: None,
-            has_forwarded: false,
+            now: Duration::ZERO,
+            ordered_at: Duration::ZERO,
             executing: VecDeque::new(),
             executing_since: Duration::ZERO,
             counts: Gauges::default(),
@@ -208,18 +226,25 @@ impl Plane {
 
     /// Whether it needs rounds to go on.
     pub fn is_waiting(&self) -> bool {
-        self.has_forwarded || self.pool.bytes() + self.queue.bytes() > 0
+        self.pool.bytes() + self.queue.bytes() + self.relay.weight() > 0
+    }
+
+    /// How long a stripe that this validator has sent to everyone has waited, with no stripe of
+    /// anyone's being ordered. So no venue can raise it, to make a validator look unhealthy.
+    pub fn stalled_for(&self) -> Duration {
+        let since = self.pool.first_spread_at(&self.past).map(|at| at.max(self.ordered_at));
+        self.now.saturating_sub(since.unwrap_or(self.now))
     }
 
     /// When to call [`Plane::step`] if nothing comes first. Requests are repeated by any step.
     pub fn deadline(&self) -> Option<Duration> {
-        self.forward_at
+        self.forward_at.into_iter().chain(self.relay.pack_at).min()
     }
 
     /// A snapshot.
     pub fn gauges(&self) -> Gauges {
         Gauges {
-            queued_bytes: self.queue.bytes(),
+            queued_bytes: self.queue.bytes() + self.relay.weight(),
             piece_bytes: self.rings.bytes(),
             pooled_bytes: self.pool.bytes(),
             ordered_bytes: self.heights.bytes(),
@@ -237,8 +262,10 @@ impl Plane {
         // A copy, since the caller's buffer may be much larger than what the queue is charged.
         let piece = Piece::decode(&Bytes::copy_from_slice(piece)).map_err(Fault::from)?;
         let id = piece.label.id();
-        if id.name.venue != venue {
-            return Err(Refusal::OtherVenue(id.name.venue));
+        if let Source::Venue(other) = id.name.source
+            && other != venue
+        {
+            return Err(Refusal::OtherVenue(other));
         }
         if piece.signature.is_none() {
             return Err(Fault::Forged.into());
@@ -249,8 +276,17 @@ impl Plane {
         if is_of_use && !self.queue.push(id, coding, piece) {
             return Err(Refusal::Full);
         }
-        self.forward_at.get_or_insert_default();
+        self.forward_at = Some(Duration::ZERO);
         Ok(())
+    }
+
+    /// Takes a whole batch to relay. With a `hold`, it goes only if no parcel of it has come by then,
+    /// or if that parcel is not soon ordered. Repeats are harmless.
+    pub fn submit(&mut self, batch: Verified<Batch>, hold: Duration) -> Result<(), Refusal> {
+        if self.past.is_dead_batch(&batch) {
+            return Ok(());
+        }
+        self.relay.submit(Batch::clone(&batch), (!hold.is_zero()).then(|| self.now + hold))
     }
 
     /// Takes an encoded [`Message`] from a peer.
@@ -268,6 +304,13 @@ impl Plane {
     /// Forwards what is due, and asks for what ordered heights lack. A validator that `is_behind`
     /// asks for nothing, since it is fetching those heights whole.
     pub fn step(&mut self, is_behind: bool, now: Duration) {
+        self.now = now;
+        // A validator that is behind does not know which batches have committed.
+        if self.relay.pack_at.take_if(|at| *at <= now).is_some() && !is_behind {
+            let pooled = |owner| self.pool.batches_of(owner);
+            let packed = self.relay.pack(pooled, self.order.round(), now);
+            packed.iter().for_each(|stripe| self.send_own(stripe));
+        }
         if self.forward_at.is_some_and(|at| at <= now) {
             self.forward(now);
         }
@@ -282,7 +325,6 @@ impl Plane {
     /// The payload of our vertex of `round`. The records that this adds to [`Plane::outputs`] must
     /// be durable before that vertex is sent.
     pub fn acknowledge(&mut self, round: Round, now: Duration) -> Bytes {
-        self.has_forwarded = false;
         self.pool.grant(&self.order, &self.past, &mut self.pace, now);
         self.pool.acknowledge(round, &self.order, &self.past, &mut self.outputs).payload()
     }
@@ -318,6 +360,10 @@ impl Plane {
         now: Duration,
     ) -> Option<Vec<(ValidatorId, &[Batch])>> {
         let stripes = self.heights.whole(height)?;
+        self.relay.ordered(stripes.iter().flat_map(|held| &held.batches));
+        if !stripes.is_empty() {
+            self.ordered_at = now;
+        }
         if self.executing.is_empty() {
             self.executing_since = now;
         }
@@ -332,6 +378,31 @@ impl Plane {
         self.pace.executed(weight, now - std::mem::replace(&mut self.executing_since, now));
     }
 
+    /// Takes a certified height's batches, and the digests of those that `committed`.
+    /// [`Plane::certified`] must follow.
+    pub fn settle_relays(
+        &mut self,
+        height: Height,
+        batches: &[Batch],
+        mut committed: BTreeSet<Digest>,
+    ) {
+        self.relay.certified(batches.iter());
+        for Held { stripe, batches, .. } in self.heights.whole(height).unwrap_or_default() {
+            // Of two copies, the first has committed.
+            let weight =
+                batches.iter().filter(|it| committed.remove(&it.digest())).map(weight_of).sum();
+            match stripe.label.head.source {
+                Source::Relay(id) if id == self.config.id => {
+                    self.relay.refund(stripe.label.head.owner, weight, self.now);
+                }
+                Source::Relay(id) => {
+                    self.relaying[id.index()].refund(relay::cost(weight), self.now)
+                }
+                Source::Venue(_) => {}
+            }
+        }
+    }
+
     /// A height is certified and has gone to the log, with this time and these used nonces.
     pub fn certified(
         &mut self,
@@ -341,6 +412,11 @@ impl Plane {
     ) {
         self.past.time = time;
         spent.into_iter().for_each(|(venue, nonces)| self.past.spend(venue, nonces));
+        self.relay.remove_dead(&self.past);
+        let until = pool::logged_until(&self.order);
+        for held in self.heights.whole(height).unwrap_or_default() {
+            self.outputs.push(Output::Release { until, height, prefix: held.stripe.prefix() });
+        }
         self.heights.release(height);
     }
 
@@ -361,9 +437,9 @@ impl Plane {
         }
     }
 
-    fn has_use_for(&self, id: StripeId, piece: &Piece) -> bool {
+    fn has_use_for(&self, from: ValidatorId, id: StripeId, piece: &Piece) -> bool {
         let is_new = self.past.is_open(id, &piece.label.head) && !self.pool.has(id);
-        self.heights.lacks(id) || is_new && piece.signature.is_some()
+        self.heights.lacks(id) || is_new && (piece.signature.is_some() || piece.is_relayed_by(from))
     }
 
     fn hear_piece(
@@ -374,9 +450,16 @@ impl Plane {
         now: Duration,
     ) -> Result<(), Fault> {
         let id = piece.label.id();
-        if self.has_use_for(id, &piece) && self.reading[from.index()].allows(now) {
+        if self.has_use_for(from, id, &piece) && self.reading[from.index()].allows(now) {
             self.reading[from.index()].spend(cost_of(bytes), now);
             let coding = self.check(from, &piece, false)?;
+            if piece.is_relayed_by(from) && !self.rings.knows(&coding) {
+                let budget = &mut self.relaying[from.index()];
+                if !budget.allows(now) {
+                    return Ok(());
+                }
+                budget.spend(relay::cost(id.name.weight as usize), now);
+            }
             self.keep(from, id, coding, piece);
         }
         Ok(())
@@ -421,29 +504,47 @@ impl Plane {
         }
     }
 
+    /// Queues a stripe that we relay. If the queue is full, it goes when it is overdue.
+    fn send_own(&mut self, stripe: &Stripe) {
+        let piece = Piece::relayed(stripe, self.config.id);
+        let coding = piece.coding(self.config.id, &self.limits).expect("we made it");
+        if !self.pool.holds_back(stripe.label.id()) {
+            self.queue.push(stripe.label.id(), coding, piece);
+            self.forward_at = Some(Duration::ZERO);
+        }
+    }
+
     fn forward(&mut self, now: Duration) {
+        let spare_at = self.queue.time_spares(now);
         while self.forwarding.allows(now) {
             // A piece goes out even if its stripe is rebuilt here. Otherwise liars could feed the
             // slow carriers, and so starve everyone else.
-            let has_room = |id: StripeId, bytes| {
+            let place = |id: StripeId, bytes| {
                 let most = most_footprint(id, bytes, &self.config.chain);
-                self.pool.has(id)
-                    || self.pool.has_place(&id.name)
-                        && self.pool.room(id, most, Limits::FORWARD_BYTES, &self.past).is_some()
+                if self.pool.has(id) {
+                    Place::Pooled
+                } else if self.pool.has_place(&id.name)
+                    && self.pool.room(id, most, Limits::FORWARD_BYTES, &self.past).is_some()
+                {
+                    Place::Free
+                } else {
+                    Place::None
+                }
             };
-            let Some((coding, piece)) = self.queue.pop(has_room) else {
-                self.forward_at = None;
+            let Some((coding, piece)) = self.queue.pop(place, self.limits.depth as u32, now) else {
+                self.forward_at = spare_at;
                 return;
             };
             let message = Message::Piece(piece.clone().into()).encode();
             self.forwarding.spend(cost_of(message.len()), now);
-            self.has_forwarded = true;
-            let rides = message.len() < RIDES_BELOW_BYTES;
-            let urgency = if rides { Urgency::Enclosed } else { Urgency::Now };
-            self.outputs.push(Output::Broadcast(message, urgency));
+            self.outputs.push(Output::Broadcast(message));
             let id = piece.label.id();
-            if self.has_use_for(id, &piece) {
+            let is_enough = piece.shape.needed == 1;
+            if self.has_use_for(self.config.id, id, &piece) {
                 self.keep(self.config.id, id, coding, piece);
+            }
+            if is_enough {
+                self.pool.note_spread(id, now);
             }
         }
         self.forward_at = Some(now + self.forwarding.wait(now) + Duration::from_millis(1));
@@ -473,8 +574,9 @@ impl Plane {
         for (id, bytes, coding) in self.rings.complete() {
             self.rebuild(id, bytes, &coding, false);
         }
+        self.relay.sweep(&self.past).iter().for_each(|stripe| self.send_own(stripe));
         if self.queue.bytes() > 0 {
-            self.forward_at.get_or_insert_default();
+            self.forward_at = Some(Duration::ZERO);
         }
     }
 }

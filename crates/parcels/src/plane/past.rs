@@ -5,7 +5,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::RangeInclusive;
 
-use tidewater_types::{Nonce, Time, UsedNonces, VenueId};
+use tidewater_types::{Batch, Nonce, Time, UsedNonces, VenueId};
 
 use crate::stripe::Fingerprint;
 use crate::{Head, Limits, Name, StripeId};
@@ -37,6 +37,13 @@ impl Past {
     pub(super) fn is_dead(&self, head: &Head) -> bool {
         head.deadline.is_some_and(|deadline| deadline < self.time)
             || self.is_used(head.owner, head.last_nonce)
+    }
+
+    /// The same for any batch.
+    pub(super) fn is_dead_batch(&self, batch: &Batch) -> bool {
+        let used = self.nonces.get(&batch.terms().venue);
+        batch.terms().has_expired_at(self.time)
+            || used.is_some_and(|it| it.overlaps(batch.nonces()))
     }
 
     pub(super) fn note_ordered(&mut self, parcel: Fingerprint, next: u8) {

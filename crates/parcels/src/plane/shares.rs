@@ -1,12 +1,12 @@
-//! How much of one buffer each venue takes.
+//! How much of one buffer each source takes.
 
 use std::collections::BTreeMap;
 
-use tidewater_types::VenueId;
+use crate::Source;
 
 #[derive(Default)]
 pub(super) struct Shares {
-    of_venues: BTreeMap<VenueId, usize>,
+    of_sources: BTreeMap<Source, usize>,
     total: usize,
 }
 
@@ -15,23 +15,23 @@ impl Shares {
         self.total
     }
 
-    pub(super) fn of(&self, venue: VenueId) -> usize {
-        self.of_venues.get(&venue).copied().unwrap_or(0)
+    pub(super) fn of(&self, source: Source) -> usize {
+        self.of_sources.get(&source).copied().unwrap_or(0)
     }
 
-    /// A dynamic threshold, as in a switch: a venue may hold as much as is still free of `limit`.
-    pub(super) fn admits(&self, venue: VenueId, bytes: usize, limit: usize) -> bool {
-        self.of(venue) + bytes + self.total <= limit
+    /// A dynamic threshold, as in a switch: a source may hold as much as is still free of `limit`.
+    pub(super) fn admits(&self, source: Source, bytes: usize, limit: usize) -> bool {
+        self.of(source) + bytes + self.total <= limit
     }
 
-    pub(super) fn add(&mut self, venue: VenueId, bytes: usize, limit: usize) {
-        *self.of_venues.entry(venue).or_default() += bytes;
+    pub(super) fn add(&mut self, source: Source, bytes: usize, limit: usize) {
+        *self.of_sources.entry(source).or_default() += bytes;
         self.total += bytes;
         assert!(self.total <= limit, "a buffer is over its bound");
     }
 
-    pub(super) fn remove(&mut self, venue: VenueId, bytes: usize) {
-        *self.of_venues.get_mut(&venue).expect("it was added") -= bytes;
+    pub(super) fn remove(&mut self, source: Source, bytes: usize) {
+        *self.of_sources.get_mut(&source).expect("it was added") -= bytes;
         self.total -= bytes;
     }
 }

@@ -2,7 +2,9 @@
 //! cannot have an ordered stripe, or makes another height than the rest.
 
 use bytes::Bytes;
-use tidewater_parcels::{Fault, Label, Limits, Message, Piece, Refusal, Stripe, Supply, Work};
+use tidewater_parcels::{
+    Fault, Label, Limits, Message, Piece, Refusal, Sender, Stripe, Supply, Work,
+};
 use tidewater_types::{
     Batch, BatchTerms, Nonce, Signature, Time, Transaction, ValidatorId, VenueId, Wire,
 };
@@ -260,4 +262,37 @@ fn a_cosigner_cannot_make_a_venues_parcel_wait_for_one_of_its_own() {
     let second = cycle(&chain, 0, 0..2, 100).split_off(1);
     world.submit(&second);
     assert_eq!(world.settle(&second[0]), 2);
+}
+
+#[test]
+fn a_scarce_stripe_is_repaired_by_its_fewest_honest_holders() {
+    let mut world = World::new(31, 10, 1);
+    let batches = cycle(&world.chain, 0, 0..1, 10_000);
+    let stripe = &parcel(&batches)[0];
+    let honest = Supply::Scarce.holders(world.chain.committee()) - world.liars().len();
+    world.show(stripe, &ids(0..honest as u16));
+    world.run(2);
+    world.vouch(stripe.label.head.name());
+    world.run(1);
+    assert_eq!(world.committed, batches);
+}
+
+#[test]
+fn spares_go_when_the_near_carriers_sit_on_their_pieces_or_feed_only_the_spares_carriers() {
+    for is_fed in [false, true] {
+        let mut world = World::new(31, 10, 1);
+        let (liar, batches) = (world.liars()[0], cycle(&world.chain, 0, 0..1, 100));
+        let mut sender = Sender::new(world.chain.clone(), VenueId(0), key(0), [0; 32]);
+        sender.prefer(vec![liar]);
+        sender.submit(batches.clone(), ValidatorId(0));
+        let pieces = sender.poll(world.now()).unwrap().pieces;
+        let shown = Message::Piece(Piece::decode(&pieces[0].1).unwrap().into());
+        for (carrier, piece) in pieces.iter().filter(|(carrier, _)| *carrier < liar) {
+            world.planes[carrier.index()].carry(VenueId(0), piece).unwrap();
+            if is_fed {
+                world.tell(liar, *carrier, &shown);
+            }
+        }
+        assert!(world.settle(&batches[0]) <= if is_fed { 12 } else { 3 });
+    }
 }

@@ -2,6 +2,7 @@
 
 mod liars;
 mod order;
+mod relays;
 mod sending;
 mod validators;
 mod world;

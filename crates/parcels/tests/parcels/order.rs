@@ -12,7 +12,7 @@ const WEIGHT: u32 = 1 << 20;
 fn name(venue: u16, number: u32, stripes: u8) -> Name {
     let mut digest = Digest([venue as u8; 32]);
     digest.0[..4].copy_from_slice(&number.to_le_bytes());
-    Name { venue: VenueId(venue), stripes, weight: WEIGHT, has_deadline: false, digest }
+    Name { source: VenueId(venue).into(), stripes, weight: WEIGHT, digest, ..Name::default() }
 }
 
 #[derive(Default)]
@@ -38,7 +38,9 @@ impl Heights {
         let (round, votes) = (decoded.round() + 1, std::mem::take(&mut self.votes));
         let ordered = self.order.next(round, &votes, Committee::of(7), u64::from(6 * WEIGHT));
         assert!(ordered.iter().all(|stripe| stripe.holders.len() >= 5));
-        ordered.iter().map(|it| (it.id.name.venue.0, it.id.index)).collect()
+        let venue =
+            |name: Name| (0..u16::MAX).find(|it| name.source == VenueId(*it).into()).unwrap();
+        ordered.iter().map(|it| (venue(it.id.name), it.id.index)).collect()
     }
 }
 
@@ -146,4 +148,38 @@ fn liars_inventions_neither_swell_the_state_nor_displace_a_count() {
         assert_eq!(heights.next().len(), usize::from(author == 4));
         assert!(heights.order.encode().len() < Acks::MAX_BYTES);
     }
+}
+
+#[test]
+fn a_whole_parcel_waits_for_its_last_stripe_and_runs_with_nothing_between() {
+    let (mut heights, netting) = (Heights::default(), Name { is_whole: true, ..name(1, 0, 3) });
+    heights.ack(0..7, netting, 0..2);
+    assert_eq!(heights.next(), []);
+    heights.ack(0..5, netting, 0..3);
+    heights.ack(0..5, name(0, 0, 3), 0..3);
+    assert_eq!(heights.next(), [(0, 0), (1, 0), (1, 1), (1, 2), (0, 1), (0, 2)]);
+}
+
+#[test]
+fn a_whole_parcel_that_fits_no_height_holds_up_no_other() {
+    let mut heights = Heights::default();
+    heights.ack(0..7, Name { is_whole: true, ..name(1, 0, 7) }, 0..7);
+    heights.ack(0..5, name(0, 0, 3), 0..3);
+    assert_eq!(heights.next(), [(0, 0), (0, 1), (0, 2)]);
+}
+
+#[test]
+fn scarce_stripes_are_ordered_at_once_until_they_are_many() {
+    let (mut heights, parcel) = (Heights::default(), name(0, 0, 99));
+    let mut next = |authors| {
+        heights.ack(authors, parcel, 0..99);
+        let (round, votes) = (heights.order.round() + 1, std::mem::take(&mut heights.votes));
+        heights.order = Order::decode(&heights.order.encode()).unwrap();
+        heights.order.next(round, &votes, Committee::of(150), u64::MAX).len()
+    };
+    assert_eq!(next(0..66), 0);
+    let first = next(66..67);
+    let more: usize = (0..10).map(|_| next(67..98)).sum();
+    assert!(first >= 2 && (1..=10).contains(&more), "{first} and {more}");
+    assert_eq!(first + more + next(98..99), 99);
 }

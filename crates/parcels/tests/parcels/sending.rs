@@ -3,10 +3,12 @@
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
-use tidewater_parcels::{Limits, Piece, Sender, Shipment};
-use tidewater_types::{Batch, BatchTerms, Time, Transaction, ValidatorId, VenueId, Wire};
+use tidewater_parcels::{Limits, Piece, Sender, Shipment, Work};
+use tidewater_types::{
+    AccountId, Batch, BatchTerms, Net, Posting, Time, Transaction, ValidatorId, VenueId, Wire,
+};
 
-use crate::world::{World, chain, cycle, key, sign, terms};
+use crate::world::{World, chain, cycle, ids, key, sign, terms};
 
 const LISTENER: ValidatorId = ValidatorId(0);
 
@@ -196,4 +198,45 @@ fn once_a_stall_is_over_an_ordinary_cycle_leaves_whole() {
     sender.answered(stalled[0].digest(), now);
     sender.submit(next.clone(), LISTENER);
     assert_eq!(drain(&mut sender, now).iter().flat_map(|it| &it.batches).count(), next.len());
+}
+
+#[test]
+fn with_all_well_only_the_nearest_forward_and_nobody_decodes() {
+    let mut world = World::new(31, 0, 1);
+    let batches = cycle(&world.chain, 0, 0..1, 100_000);
+    world.submit(&batches);
+    world.senders.get_mut(&VenueId(0)).unwrap().prefer(ids(0..31));
+    let (rounds, work) = Work::of(|| world.settle(&batches[0]));
+    world.run(20);
+    assert_eq!((rounds, work.decodings), (2, 0));
+    assert!(world.forwarded < batches[0].bytes().len() * 11 / 10);
+}
+
+#[test]
+fn after_a_timeout_a_venue_no_longer_counts_on_its_neighbours() {
+    let mut world = World::new(150, 49, 1);
+    let (liars, mut rounds) = (world.liars(), Vec::new());
+    for nonce in 0..20 {
+        let batches = cycle(&world.chain, 0, nonce..nonce + 1, 160_000);
+        world.submit(&batches);
+        world.senders.get_mut(&VenueId(0)).unwrap().prefer(liars.clone());
+        rounds.push(world.settle(&batches[0]));
+    }
+    assert_eq!(rounds.iter().filter(|took| **took > 3).count(), 1, "{rounds:?}");
+}
+
+#[test]
+fn the_slices_of_a_netting_pass_a_narrow_window_and_commit_in_one_height() {
+    let mut world = World::new(4, 1, 1);
+    let chain = world.chain.clone();
+    let leg = |at: u32, delta| Posting { account: AccountId((1 << 28) + at), delta };
+    let trade = |at| Transaction::Settle(vec![leg(at, -1 << 50), leg(at + 1, 1 << 50)]).into();
+    let net = [Transaction::from(Net::try_from(Vec::from_iter((0..3000).map(trade))).unwrap())];
+    let slice = |it: &Batch| Batch::sign(&chain, &key(0), *it.terms(), &net).unwrap();
+    let slices = Vec::from_iter(cycle(&chain, 0, 0..30, 99).iter().map(slice));
+    world.submit(&slices);
+    // Its first try is lost, which leaves a window of one stripe.
+    drain(world.senders.get_mut(&VenueId(0)).unwrap(), Duration::ZERO);
+    world.settle(&slices[0]);
+    assert_eq!(world.committed, slices);
 }

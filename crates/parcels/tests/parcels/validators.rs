@@ -137,5 +137,5 @@ fn a_slow_executor_acknowledges_at_its_own_speed_and_a_small_venue_first() {
     assert!((45..=52).contains(&last.end), "{last:?}");
     world.hand(&small[0], &ids(0..1));
     let mut next = (51..=52).flat_map(|round| acknowledge(&mut world, round).ranges);
-    assert!(next.any(|ack| ack.name.venue == VenueId(1)));
+    assert!(next.any(|ack| ack.name.source == VenueId(1).into()));
 }

@@ -8,12 +8,13 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use tidewater_parcels::{
-    Ack, Acks, Config, Fault, Limits, Message, Name, Order, Output, Piece, Plane, Sender, Stripe,
-    Vote,
+    Ack, Acks, Config, Fault, Limits, Message, Name, Order, Output, Piece, Plane, Sender, Source,
+    Stripe, Vote,
 };
 use tidewater_types::{
     AccountId, AccountRange, AssetId, Batch, BatchTerms, Chain, Genesis, Height, Nonce, Posting,
-    Round, SecretKey, Time, Transaction, ValidatorEntry, ValidatorId, ValidatorSet, VenueId, Wire,
+    Round, SecretKey, Time, Transaction, ValidatorEntry, ValidatorId, ValidatorSet, VenueId,
+    Verified, Wire,
 };
 
 pub const ROUND: Duration = Duration::from_millis(100);
@@ -93,6 +94,8 @@ pub struct World {
     pub blamed: Vec<(ValidatorId, Fault)>,
     /// The bytes of the repairs that were sent to liars.
     pub alms: usize,
+    /// The bytes of the pieces that were sent to everyone.
+    pub forwarded: usize,
     pub round: Round,
     logs: Vec<Vec<(Round, Bytes)>>,
 }
@@ -109,6 +112,7 @@ impl World {
             committed: Vec::new(),
             blamed: Vec::new(),
             alms: 0,
+            forwarded: 0,
             round: Round(0),
             logs: vec![Vec::new(); validators.into()],
             chain,
@@ -131,9 +135,16 @@ impl World {
         sender.submit(batches.to_vec(), ValidatorId(0));
     }
 
+    /// Hands a validator whole batches.
+    pub fn relay(&mut self, by: usize, batches: &[Batch], hold: Duration) {
+        for batch in batches {
+            self.planes[by].submit(Verified::vouch(batch.clone()), hold).unwrap();
+        }
+    }
+
     /// Codes a stripe for `carriers`, and hands the honest ones their pieces. Gives all the pieces.
     pub fn hand(&mut self, stripe: &Stripe, carriers: &[ValidatorId]) -> Vec<Piece> {
-        let venue = stripe.label.head.venue;
+        let Source::Venue(venue) = stripe.label.head.source else { panic!("only venues code") };
         let pieces = Piece::deal(stripe, carriers, &self.chain, &key(venue.0));
         for (carrier, piece) in carriers.iter().zip(&pieces) {
             if let Some(plane) = self.planes.get_mut(carrier.index()) {
@@ -219,6 +230,7 @@ impl World {
             // As a ledger would, this drops a batch whose `after` lies ahead.
             let admitted =
                 batches.iter().filter(|it| it.terms().after < Some(*it.nonces().start()));
+            plane.settle_relays(height, &batches, admitted.clone().map(Batch::digest).collect());
             plane.certified(
                 height,
                 Time::default(),
@@ -244,7 +256,8 @@ impl World {
             self.planes[from.index()].step(false, now);
             for output in self.planes[from.index()].outputs() {
                 match output {
-                    Output::Broadcast(message, _) => {
+                    Output::Broadcast(message) => {
+                        self.forwarded += message.len();
                         let honest = ValidatorSet::below(self.planes.len());
                         for to in (honest - self.deaf).iter().filter(|to| *to != from) {
                             self.planes[to.index()].receive(from, &message, now);
@@ -266,7 +279,7 @@ impl World {
                         assert!(peer.index() >= self.planes.len(), "{peer} is honest: {fault}");
                         self.blamed.push((peer, fault));
                     }
-                    Output::Ask(..) | Output::Behind(_) => {}
+                    Output::Ask(..) | Output::Behind(_) | Output::Release { .. } => {}
                 }
             }
         }

@@ -82,7 +82,10 @@ impl World<'_> {
         match turn {
             Turn::Reaches(request) => self.hand_over(request),
             Turn::Signed(part, listener) => {
-                self.upload(self.cycles.batches(part).to_vec(), listener)
+                let batches = self.cycles.batches(part).to_vec();
+                let nearest = self.cycles.nearest(part, self.agenda.now());
+                self.uploads.prefer(batches[0].terms().venue, &nearest, &self.chain);
+                self.upload(batches, listener)
             }
             Turn::CheckArrives(check) => {
                 let host = check.of.index();
@@ -153,8 +156,11 @@ impl World<'_> {
         if is_false(known) || is_stale && self.plan.protocol.preview.parcels {
             return false;
         }
-        let taken = if self.plan.protocol.preview.parcels {
+        // Half of these go whole, as from a program that codes nothing.
+        let is_coded = self.plan.protocol.preview.parcels && batch.digest().0[0] & 1 == 0;
+        let taken = if is_coded {
             // The wait then runs from the venue's first byte, until this host has the answer.
+            self.uploads.prefer(batch.terms().venue, &[self.hosts[host].id], &self.chain);
             self.upload(vec![batch.clone()], self.hosts[host].id);
             Some(true)
         } else {

@@ -107,6 +107,13 @@ impl Uploads {
             venue.open.clear();
         }
     }
+
+    /// See [`Sender::prefer`]. This takes validators' numbers, and not their seats.
+    pub(super) fn prefer(&mut self, venue: VenueId, nearest: &[ValidatorId], chain: &Chain) {
+        let sender = &mut self.venues[venue.index()].sender;
+        let chain = chain.in_epoch(sender.epoch()).expect("it has begun");
+        sender.prefer(nearest.iter().filter_map(|id| chain.seat_of(*id)).collect());
+    }
 }
 
 impl World<'_> {

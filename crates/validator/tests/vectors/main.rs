@@ -16,6 +16,7 @@ mod members;
 mod memory;
 mod net;
 mod peers;
+mod pieces;
 mod privacy;
 mod protocol_9;
 mod transcript;
