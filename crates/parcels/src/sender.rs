@@ -50,6 +50,8 @@ struct Open {
     unanswered: Vec<Batch>,
     /// When its last byte first left.
     sent_at: Option<Duration>,
+    /// How many bytes were under way when it last left.
+    behind: usize,
     /// True from its shipment until its parcel times out.
     is_under_way: bool,
 }
@@ -197,9 +199,9 @@ impl Sender {
         });
         match found {
             Some((at, parcel)) if parcel.stripes[at].unanswered.is_empty() => {
-                let Open { stripe, sent_at, .. } = parcel.stripes.remove(at);
+                let Open { stripe, sent_at, behind, .. } = parcel.stripes.remove(at);
                 if let Some(sent_at) = sent_at {
-                    self.window.answered(stripe.contents.len(), now - sent_at);
+                    self.window.answered(stripe.contents.len(), behind, now - sent_at);
                 }
                 let waits = parcel.stripes.iter().any(|it| it.is_under_way && it.sent_at.is_some());
                 (parcel.timeouts, parcel.waits_since) = (0, waits.then_some(now));
@@ -252,6 +254,7 @@ impl Sender {
         }
         self.time_out(now);
         let number = self.next_cycle()?;
+        let behind = self.bytes_under_way();
         let cycle = self.cycles.get_mut(&number)?;
         if cycle.next_bytes(false).is_none() {
             let runs = cycle.waiting.pop_front()?;
@@ -263,7 +266,7 @@ impl Sender {
             Some((open, &parcel.lot, parcel.timeouts))
         })?;
         let bytes = open.stripe.contents.len();
-        (open.is_under_way, self.uploading) = (true, Some((bytes, now)));
+        (open.is_under_way, open.behind, self.uploading) = (true, behind, Some((bytes, now)));
         // Stripes take the lot by turns, so that fewer connections outgrow TCP's first window.
         let mut shape = Shape::of_venue(bytes, lot.len(), widenings);
         let turn = usize::from(open.stripe.label.index) * shape.total % lot.len();
@@ -356,8 +359,13 @@ fn begin(
     let mut lot = Vec::from_iter(chain.committee().members());
     lot.shuffle(rng);
     let last_batch = runs.iter().flatten().next_back().expect("a parcel has a batch").digest();
-    let open =
-        |(stripe, unanswered)| Open { stripe, unanswered, sent_at: None, is_under_way: false };
+    let open = |(stripe, unanswered)| Open {
+        stripe,
+        unanswered,
+        sent_at: None,
+        behind: 0,
+        is_under_way: false,
+    };
     let mut stripes = Stripe::pack(&runs, venue, cycle.listener, rng.random());
     let fits = stripes[0].label.head.name().weight_at_once(0) <= chain.protocol().height_weight;
     stripes.iter_mut().for_each(|it| it.label.head.is_whole &= fits && !cycle.has_stalled);

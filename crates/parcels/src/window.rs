@@ -4,11 +4,16 @@ use std::time::Duration;
 
 use crate::Limits;
 
-/// The window holds what the uplink carries in this long. A slower answer narrows it.
+/// The window holds what the uplink carries in this long.
 const SPAN: Duration = Duration::from_secs(2);
+/// An answer that is this much slower than usual narrows it.
+const QUEUEING: Duration = Duration::from_millis(400);
 /// Any answer opens the window this far. A change of leader times every venue out, and its next
 /// cycle would otherwise take two trips.
 const REOPENED_BYTES: usize = 1200 << 10;
+/// A cycle begins with at most this, unless earlier ones have needed more. Links keep their order, so
+/// whatever one venue sends beyond their speed stands ahead of everyone's later pieces.
+const FIRST_BYTES: usize = 2 << 20;
 const LEAST_TIMEOUT: Duration = Duration::from_secs(1);
 const LONGEST_TIMEOUT: Duration = Duration::from_secs(8);
 
@@ -22,16 +27,19 @@ pub(crate) struct Window {
     upload_took: Duration,
     /// The smoothed time from a stripe's last byte to its answer.
     answer_time: Duration,
+    /// The same for stripes that had no other ahead of them.
+    unloaded_time: Duration,
 }
 
 impl Window {
     pub(crate) fn new(limits: &Limits) -> Self {
         Self {
             narrowest: limits.stripe_bytes * 8 / 7,
-            allowed: Limits::PARCEL_BYTES,
+            allowed: FIRST_BYTES,
             uploaded: 0,
             upload_took: Duration::ZERO,
             answer_time: LEAST_TIMEOUT,
+            unloaded_time: LEAST_TIMEOUT,
         }
     }
 
@@ -54,9 +62,16 @@ impl Window {
         self.upload_took = self.upload_took - self.upload_took / 8 + took;
     }
 
-    pub(crate) fn answered(&mut self, bytes: usize, took: Duration) {
+    /// Takes the answer of a stripe that left behind so many unanswered bytes. As in FAST TCP, the
+    /// window moves to what would have made that answer [`QUEUEING`] slower than usual.
+    pub(crate) fn answered(&mut self, bytes: usize, behind: usize, took: Duration) {
         self.answer_time = (self.answer_time * 3 + took) / 4;
-        let allowed = if took <= SPAN { self.allowed + bytes } else { self.bytes() - bytes / 2 };
+        if behind == 0 {
+            self.unloaded_time = (self.unloaded_time + took) / 2;
+        }
+        let aim = self.unloaded_time + QUEUEING;
+        let fits = (((behind + bytes) * 8 / 7) as f64 * aim.div_duration_f64(took)) as usize;
+        let allowed = if took <= aim { self.allowed.max(fits) } else { self.allowed.min(fits) };
         self.allowed = allowed.clamp(REOPENED_BYTES, Limits::PARCEL_BYTES);
     }
 

@@ -56,8 +56,8 @@ fn a_small_cycle_passes_large_ones_that_have_filled_the_window() {
         sender.submit(cycle(&chain, 0, first..first + 70, 220_000), LISTENER);
     }
     drain(&mut sender, Duration::ZERO);
-    assert!((Limits::PARCEL_BYTES / 2..=Limits::PARCEL_BYTES).contains(&sender.bytes_under_way()));
-    let small = cycle(&chain, 0, 2000..2002, 220_000);
+    assert!((1 << 20..=Limits::PARCEL_BYTES).contains(&sender.bytes_under_way()));
+    let small = cycle(&chain, 0, 2000..2002, 110_000);
     sender.submit(small.clone(), LISTENER);
     let sent = drain(&mut sender, Duration::ZERO).into_iter().flat_map(|it| it.batches);
     assert!(sent.eq(small.iter().map(Batch::digest)));
@@ -239,4 +239,28 @@ fn the_slices_of_a_netting_pass_a_narrow_window_and_commit_in_one_height() {
     drain(world.senders.get_mut(&VenueId(0)).unwrap(), Duration::ZERO);
     world.settle(&slices[0]);
     assert_eq!(world.committed, slices);
+}
+
+/// The links deliver stripes one after another, and each is answered 0.7 s later.
+#[test]
+fn a_huge_cycle_uses_the_links_and_puts_no_long_queue_on_them() {
+    let chain = chain(4, 60);
+    let batches = cycle(&chain, 0, 0..400, 75_000);
+    for (bytes_per_s, within_s) in [(3e6, 12), (20e6, 6), (60e6, 5)] {
+        let mut sender = Sender::new(chain.clone(), VenueId(0), key(0), [0; 32]);
+        sender.submit(batches.clone(), LISTENER);
+        let (mut now, mut free_at, mut answers) = (Duration::ZERO, Duration::ZERO, VecDeque::new());
+        loop {
+            for Shipment { batches, .. } in drain(&mut sender, now) {
+                let takes = Duration::from_secs_f64(batches.len() as f64 * 75e3 / bytes_per_s);
+                free_at = free_at.max(now) + takes;
+                assert!(free_at < now + Duration::from_millis(1200), "at {bytes_per_s} a second");
+                answers.push_back((free_at + Duration::from_millis(700), batches));
+            }
+            let Some((at, batches)) = answers.pop_front() else { break };
+            now = at;
+            batches.into_iter().for_each(|batch| sender.answered(batch, now));
+        }
+        assert!(now.as_secs() < within_s, "{now:?} at {bytes_per_s} a second");
+    }
 }

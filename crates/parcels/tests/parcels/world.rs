@@ -279,7 +279,10 @@ impl World {
                         assert!(peer.index() >= self.planes.len(), "{peer} is honest: {fault}");
                         self.blamed.push((peer, fault));
                     }
-                    Output::Ask(..) | Output::Behind(_) | Output::Release { .. } => {}
+                    Output::Ask(..) | Output::Behind(_) => {}
+                    Output::Release { prefix, .. } => {
+                        self.logs[from.index()].retain(|(_, record)| !record.starts_with(&prefix));
+                    }
                 }
             }
         }
