@@ -3,7 +3,7 @@
 **State:** on test chains
 **Area:** mempool
 **Decision:** Coding is the data plane to keep. The pieces that a stripe needs go to the venue's nearest validators, and the lot holds spares. A stripe is ordered on 45% of the acknowledgements, within a budget. A validator relays whole batches.
-**Cost:** Liars around a venue can cost it one timeout in ten minutes. There are two shapes of repair, and 64 MiB more of buffers.
+**Cost:** Liars around a venue can cost it one timeout in ten minutes, which gives back about half of the lot's gain under `besieged`. There are two shapes of repair, and 64 MiB more of buffers.
 
 ## The problem
 [100](100-coded-parcels.md) left no winner. Coding won among liars and under overload, and lost with all well, under `censor`, and for no known reason under `crash`. It had never run on 150 real processes. It also refused `POST /v1/batches`, which released programs use.
@@ -61,9 +61,43 @@ The design warns that liars can feed a carrier to keep it from forwarding. So a 
 
 **Short pieces no longer ride with a vertex.** That cost 29 ms, and one carrier now sends where seven did.
 
+**A window that begins small.** A venue's began at 24 MiB. Among ten real validators on a very busy machine, one cycle of a million then stood in the links ahead of everyone's pieces: other venues waited 2.7 s, or 7 s with a slow disk, against 1.0 with standbys.
+It now begins at 2 MiB. Doubling it, as TCP's slow start does, overshot in a test and queued over 1.2 s. So each answer moves it to what would have made that answer 0.4 s slower than a lone stripe's, as in FAST TCP.
+
+## The second comparison
+The same method, with all those changes. Rounds a second are in brackets, since they show where the leader was.
+
+| Cycle p50 / p99, ms | Seed | Standbys | Coded | Cores in use | Sent, kB/s |
+| --- | --- | --- | --- | --- | --- |
+| `standard` | 4251 | 803 / 1,208 (7.5) | 11,736 / 48,655* | 22.8, 13.8 | 1,640, 1,300 |
+| | 4252 | 874 / 1,129 (6.6) | 812 / 1,068 (7.4) | 20.2, 21.6 | 1,570, 1,720 |
+| | 4253 | 794 / 1,012 (7.7) | 855 / 1,100 (6.7) | 21.6, 20.9 | 1,660, 1,580 |
+| `crash` | 4221 to 4223 | As above | 2,511 / 6,723*, 986 / 1,304, 989 / 1,246 | 17.2, 16.7 | 1,790, 1,840 |
+| `besieged` | 4231 to 4233 | As above | 6,406 / 19,928*, 1,500 / 2,473, 1,362 / 1,961 | 26.4, 26.1 | 5,650, 4,920 |
+| `censor` | 4241 to 4243 | As above | 896 / 1,275, 898 / 1,299, 886 / 1,309 | 23.4 to 24.4 | 2,150 to 2,240 |
+| `standard`, venues with 10 Mbit/s | 4280 | 871 / 1,318 | 896 / 1,552 | 22.3, 21.3 | 1,710, 1,800 |
+
+\* The machine waited 2,500 s in all for its host's CPUs in the five minutes that held these three, and at most 11 s in any other turn. We take them to say nothing of the design, but standbys were not tried in such a spell.
+
+| One run each | Standbys | Coded |
+| --- | --- | --- |
+| `overload --rate 25000 --seconds 30`, 13 validators on one core: committed a second while behind | 90,000 to 148,000, and then a long tail | 81,000 to 171,000 |
+| Its longest wait, and the small venues' p50 / p99, in s | 75, and 5.2 / 7.9 | 45, and 2.4 / 4.0 |
+| One ordered cycle of a million, at 150: its wait in s | 58 | 16 |
+| The longest of 20 payments that its venue sent meanwhile, and the p99 of all cycles | 1.1, and 1.05 | 2.3, and 2.1 |
+
+**We keep coding.** It is level with all well and under `crash`, in wait, CPU and traffic. It is a little ahead under `censor` and `besieged`, and well ahead under overload and for a huge cycle. It is behind for a large cycle on a thin uplink, and in what a huge cycle costs the others on one machine.
+
+## What is still missed
+- **`besieged` is 0.7 to 1.2 s behind `crash`,** where the aim is 0.2. With the lot alone it was 0.2 to 0.5. Its slowest cycles took about a timeout more than the rest. Two untried mends are more spares, and a venue that turns to the lot at its first slow answer.
+- **A payment waits 2.3 s beside a million,** where the aim is 1.5. The window allows 0.4 s of queue, and on one machine the rounds slow down too.
+- **A committee whose uplinks are the limit carries a fifth less.** With 10 Mbit/s among seven, the simulator's `overload` committed 27,600 a second against 34,000, since every spare then goes. Small venues had a p99 of 1.1 s against 3.3. Where execution is the limit, among 13, 91% of the capacity committed, and they had 1.2 s against 6.4.
+- **`pests` doubled the p99** among seven real validators on a very busy machine, to 1.7 s.
+- **No run has shown the sum of memory.** One had 13 validators with 20 million accounts under `prlimit --data` of 1 GiB, with four liars, every pest and `overload`. We stopped it after 150 s, while it was checking only 260 receipts. We do not know why they were so few.
+
 ## The slow rounds under `crash`
 They were not the data plane's. On the seed that showed them, rounds took 212 and 238 ms by turns until round 71, and then 165 on average. A doubt lasts 64 rounds, and round 1 is judged in round 7.
-So by all signs the leader had doubted an honest validator whose first vertex was missed while the links came up. With `f` down that validator is needed for every quorum, and the leader waits `T/12` before it takes a doubted parent. No real run showed it, since their crashes come after those rounds.
+So by all signs the leader had doubted an honest validator whose first vertex was missed while the links came up. With `f` down that validator is needed for every quorum, and the leader waits `T/12` before it takes a doubted parent. The leader no longer waits when nobody else can come. No real run showed it, since their crashes come after those rounds.
 
 ## Whole batches
 | Way | Why not, or why |
