@@ -262,12 +262,15 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 |  | [The next core never told a laggard to take heights, if nobody could show it a commit](ordering/a-laggard-nobody-could-show-a-commit.md) | mended | none |
 |  | [On the next core, a late ticket ended a term that a quorum had voted in](ordering/a-late-ticket-ends-a-sound-term.md) | mended | none |
 |  | [On the next core, a restart forgets the timeout, and liars prolong a stall](ordering/a-restart-forgets-the-timeout.md) | mended | none |
+|  | [On the next core, one secret proof spoils an honest winner's term](ordering/a-secret-proof-spoils-a-term.md) | mended | none was seen |
 |  | [On the next core, a run of lying leaders outlasts the simulator's bound](ordering/a-stall-outlasts-the-next-cores-bound.md) | mended | none |
+|  | [On the next core, an honest winner breaks its own chain](ordering/a-winner-breaks-its-own-chain.md) | mended | none was seen |
 |  | [After a bad spell of the network, liars could have honest validators suspected for 10 s](ordering/accusations-outlast-a-storm.md) | mended | on a bad network, or beside a few slow validators, a liar that withholds is trusted again after 2 s, and not 10 |
 |  | [On the next core, one lying leader could crash every honest validator](ordering/an-anchor-that-follows-a-stranger.md) | mended | none |
 |  | [Convicts' vertices that the asker held filled every answer, and so halted the heights](ordering/convicts-fill-every-answer.md) | mended | speed: an answer that takes several parts because of convicts is up to 448 KiB longer, and may repeat some of itself |
 |  | [Convicts cut what a returning validator gained from each round trip to a third](ordering/convicts-slow-a-return.md) | mended | speed: such an answer is searched for once more, and twins that are only guessed at go in smaller parts |
 |  | [Leaders that went dark just before their turns stalled the chain for a round each](ordering/dark-leaders-cost-a-round-each.md) | mended | protocol: a round of the rotation has `f + 1` slots, and not one |
+|  | [On the next core, hidden debts unseat a well-placed leader](ordering/debts-unseat-a-leader.md) | mended | none was seen |
 |  | [On the next core, early voters spoil an honest winner's term](ordering/early-voters-spoil-a-lot.md) | mended | none |
 |  | [Liars that hide large vertices could keep a busy validator from coming back](ordering/hidden-vertices-outrun-a-return.md) | mended | a new message between validators and one byte in a fetch; a victim of hiding may fetch for longer before a peer relays to it |
 |  | [Liars had honest validators spread their twins, and so stopped the rounds for good](ordering/honest-validators-spread-liars-twins.md) | mended | none |
@@ -278,6 +281,7 @@ and **E** the rest. Other letters, and no number at all, mark what was found els
 |  | [The next core could log that it had rejoined, and not the lock that it rejoined on](ordering/rejoined-in-the-log-with-no-lock.md) | mended | none |
 |  | [On the next core, liars' requests could fill an uplink](ordering/requests-fill-the-uplink.md) | mended | none |
 |  | [A restart in a stall gave the liars new stocks of twins](ordering/restarts-forget-the-stocks.md) | mended | the log has a new kind of entry, of about 60 bytes, for each twin and each refund; a restart no longer empties a stock |
+|  | [On the next core, secret proofs stop a lying winner's timers](ordering/secret-proofs-spare-a-liar.md) | mended | none was seen |
 |  | [Liars kept a validator that had come back from ever serving reads](ordering/shunned-serves-no-reads.md) | mended | none |
 |  | [Slow validators made the waits grow to 11 s, and a lying leader then used them up](ordering/slow-leaders-earn-a-liar-long-waits.md) | mended | on a network that needs waits of over 1.4 s, 1.2 to 2.3 times as many anchors are skipped, while batches wait about as long |
 |  | [Liars kept a returning validator from asking for vertices, and so halted the heights](ordering/unread-relays-stop-the-asking.md) | mended | an answer holds back further requests for 64 steps at most, so a validator that reads one for longer may fetch some vertices twice |

@@ -1,163 +1,341 @@
 //! Liars that plan together against the timers and the fetcher.
+//!
+//! `VALIDATORS=64` runs them on a larger committee, and `--nocapture` shows each seed's result.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::fmt::Debug;
+use std::ops::Range;
 use std::time::Duration;
 
 use tidewater_ordering::{
-    Anchor, Body, EDGES, Marks, Message, Proof, Rank, Resume, Rounds, SignedHead, Vertex,
+    Body, EDGES, Marks, Message, Proof, Rank, Resume, Rounds, SignedHead, Want,
 };
-use tidewater_types::{Round, ValidatorSet};
+use tidewater_types::{Round, Ticket, ValidatorSet};
 
 use crate::gang::{Gang, head, set};
 use crate::liars::{Liar, Lie};
-use crate::validity::in_term;
 use crate::{key, ms};
 
-/// The liars show four rounds to a few of the honest, cite them as the leader's parents, and hide
-/// that under a later vertex which cites nothing. They serve none of it.
-#[test]
-fn a_sudden_debt_that_few_hold_unseats_no_leader() {
-    for seed in 0..2 {
-        let mut gang = Gang::new(31, seed, false);
-        gang.seize();
-        let (honest, liars) = (gang.nearest(0), gang.liars.clone());
-        (0..2000).for_each(|_| gang.tick());
-        let (hidden, top) = (gang.frontier - 3..=gang.frontier, gang.frontier + 1 + EDGES);
-        let marks = Marks { wish: true, ..in_term(1) };
-        for round in (hidden.start().0..=top.0).map(Round) {
-            let cited = |back| match round < top && hidden.contains(&(round - back)) {
-                true => set(&liars),
-                false => ValidatorSet::EMPTY,
-            };
-            let body = Body { edges: Rounds((1..=EDGES).map(cited).collect()), ..Body::default() };
-            let to = if hidden.contains(&round) { &honest[10..15] } else { &honest };
-            liars.iter().for_each(|&it| gang.show(head(it, round, marks), body.clone(), None, to));
-        }
-        (0..1800).for_each(|_| gang.tick());
-        assert_eq!((gang.term, gang.world.status(0).fetched), (1, 40), "seed {seed}");
-    }
+fn on_seeds<T: Debug>(seeds: Range<u64>, leader_lies: bool, plot: impl Fn(Gang) -> T) -> Vec<T> {
+    let size = std::env::var("VALIDATORS").map_or(16, |it| it.parse().unwrap());
+    let results = seeds.map(|seed| plot(Gang::new(size, seed, leader_lies))).collect();
+    println!("{results:?}");
+    results
 }
 
-/// A valid anchor for the round after `last`, and what it pins, if there are parents enough.
-fn draft(gang: &Gang, tip: &Resume, last: Round) -> Option<(Anchor, Vec<Vertex>)> {
-    let parents = Vec::from_iter(gang.row(last).filter(|it| it.head.marks.term == gang.term));
-    let mut room = vec![0..9; gang.world.nodes.len()];
-    let older = gang.vertices.range((last - 31, 0)..(last, 0)).map(|(_, it)| it).filter(|it| {
-        !tip.ordered(it.head.round).contains(it.head.author)
-            && room[it.head.author.index()].next().is_some()
-    });
-    let pinned = Vec::from_iter(older.chain(parents.clone()).map(Vertex::plain));
-    let parents = parents.iter().map(|it| it.head.author).collect();
-    let pins = pinned.iter().map(|it| it.head.pin()).collect();
-    let anchor = Anchor { parents, pins, ..Anchor::default() };
-    gang.world.epoch.committee().is_quorum(parents).then_some((anchor, pinned))
+fn wish() -> Marks {
+    Marks { term: 1, wish: true, ..Marks::default() }
 }
 
-/// Proves the oldest of the anchors, once the voters hold it, with votes that nobody has seen.
-fn prove(gang: &Gang, voters: &[usize], anchors: &mut VecDeque<SignedHead>) -> Option<Proof> {
-    let (anchor, round) = (anchors.front()?.name(), anchors.back()?.round);
-    let ballot = |&voter: &usize| {
-        let vertices =
-            (anchor.round.0..=round.0).filter_map(|it| gang.vertices.get(&(Round(it), voter)));
-        let mut heads = vertices.map(|it| it.head.clone());
-        heads.find(|it| it.marks.term == anchor.term && it.marks.hold >= anchor.round)
-    };
-    let mut heads = voters.iter().map(ballot).collect::<Option<Vec<_>>>()?;
-    let marks = Marks { vote: Some(anchor), hold: anchor.round, ..in_term(anchor.term) };
-    let sign =
-        |&liar: &usize| SignedHead::sign(&gang.world.epoch, &key(liar), head(liar, round, marks));
-    heads.extend(gang.liars.iter().map(sign));
-    anchors.pop_front();
-    Some(Proof { anchor, links: anchors.iter().map(|it| (**it).clone()).collect(), heads })
+/// Marks that claim to have every anchor and pin.
+fn claim() -> Marks {
+    Marks { commit: Rank { term: 1, round: Round(1 << 29) }, ..wish() }
 }
 
-/// A lying leader shows its anchors to just enough voters, and keeps their proofs. In the next
-/// term the liars hand those to the others one by one, and each needs a fetch.
-#[test]
-fn secret_proofs_gain_a_lying_winner_no_time() {
-    let lies = |gang: &Gang, term| gang.liars.contains(&gang.winner(term));
-    let mut gangs = (0..).map(|seed| Gang::new(16, seed, true));
-    let mut gang = gangs.find(|gang| lies(gang, 2) && !lies(gang, 3)).unwrap();
+/// The liars show a few old slots to some at a middle distance, and cite them in the parents of the
+/// next anchors, but not in their latest vertices. Gives the term after that.
+fn indebt(mut gang: Gang) -> u64 {
     gang.seize();
-    let (honest, liars, epoch) = (gang.nearest(0), gang.liars.clone(), gang.world.epoch.clone());
-    let quorum = epoch.committee().quorum();
-    let (voters, dupes) = honest.split_at(quorum - liars.len());
-    let (mut last, mut proofs, mut fed) = (Round(0), VecDeque::<Proof>::new(), 0);
-    for term in 1..=2 {
-        let (leader, mut fed_at) = (gang.winner(term), gang.world.now);
-        let (mut tip, mut unproved) = (Resume::default(), VecDeque::new());
-        while gang.term == term {
-            assert!(gang.world.now < Duration::from_secs(4), "still in term {term}");
-            if gang.frontier > last && (last == Round(0) || gang.row(last).count() >= quorum) {
-                let (mut anchor, round) = (draft(&gang, &tip, last), last + 1);
-                // A claim makes the dupes ask for certificates.
-                let claim = Marks { lock: Rank { term, round: last }, ..in_term(term) };
-                for &liar in &liars {
-                    let body = Body { ticket: Some(gang.ticket(liar, term)), ..Body::default() };
-                    if let Some((anchor, pinned)) = anchor.take_if(|_| liar == leader) {
-                        let anchor = Some((tip.anchor(), anchor));
-                        gang.show(head(liar, round, in_term(term)), body, anchor, voters);
-                        let signed = &gang.vertices[&(round, liar)];
-                        tip = tip.extend(&epoch, signed, &pinned).unwrap().resume;
-                        unproved.push_back(signed.head.clone());
-                    } else {
-                        let marks = if tip.rank().term == term { claim } else { in_term(term) };
-                        gang.show(head(liar, round, marks), body, None, &honest);
-                    }
-                }
-                last = round;
-                proofs.extend(std::iter::from_fn(|| prove(&gang, voters, &mut unproved)));
-            }
-            if gang.world.now >= fed_at + ms(600)
-                && let Some(proof) = proofs.pop_front_if(|it| it.anchor.term < term)
-            {
-                (fed_at, fed) = (gang.world.now, fed + 1);
-                let message =
-                    Message::Certificates { wishes: None, proof: Some(proof), decision: None };
-                liars.iter().for_each(|&liar| gang.send(liar, dupes, &message));
-            }
-            gang.tick();
-        }
+    gang.wait(2000);
+    let (honest, size, first) = (gang.honest.clone(), gang.world.nodes.len(), gang.frontier + 1);
+    let (hidden, liars) = (first - 4..first, set(&gang.liars));
+    for round in (hidden.start.0..=first.0 + EDGES).map(Round) {
+        let cited =
+            |back| if hidden.contains(&(round - back)) { liars } else { ValidatorSet::EMPTY };
+        let body = Body { edges: Rounds((1..=EDGES).map(cited).collect()), ..Body::default() };
+        let to = if round < first { &honest[size * 5 / 16..size / 2] } else { &honest };
+        gang.all_show(round, wish(), &body, to);
     }
-    assert!(fed > 0 && gang.world.heights_in(1500) > 0);
+    gang.wait(2500);
+    gang.term
 }
 
-/// The liars give the winner its parents, but their highest heads are in no term.
 #[test]
-fn a_winner_keeps_its_chain_when_it_has_parents_before_its_term_opens() {
-    for seed in 0..8 {
-        let mut gang = Gang::new(16, seed, true);
-        gang.world.run(9000);
-        let core = gang.world.nodes[0].core.take();
+fn a_leader_stays_though_it_owes_slots_that_were_hidden_from_it() {
+    let terms = on_seeds(0..10, false, indebt);
+    assert!(terms.iter().all(|&term| term == 1));
+}
+
+/// A leader of long standing falls silent towards a few. The liars show their wishes to the nearer
+/// half, and sign parents in the next term, but no ticket. Gives the next term that commits.
+fn hasten(mut gang: Gang) -> u64 {
+    gang.world.run(9000);
+    let (honest, size) = (gang.honest.clone(), gang.world.nodes.len());
+    let leader = gang.liars.remove(0);
+    let enough = size / 2 + 1 - gang.liars.len();
+    gang.world.nodes[leader].liar = Some(Liar::new(Lie::Hide, set(&honest[..enough])));
+    gang.seize();
+    gang.boast(Marks::default(), &honest);
+    let wished = (0..5000).find_map(|_| {
+        gang.tick();
+        let wishes = |round| gang.row(round).filter(|it| it.head.marks.wish).count();
+        (0..4).map(|back| gang.frontier - back).find(|&round| wishes(round) >= enough)
+    });
+    let mut last = wished.unwrap_or(gang.frontier);
+    gang.all_show(last, wish(), &Body::default(), &honest[..=size * 3 / 8]);
+    for _ in 0..30_000 {
+        gang.tick();
+        if gang.term > 1 || wished.is_none() {
+            gang.world.nodes[leader].core = None;
+        }
+        if last <= gang.frontier + 3 {
+            last = last + 1;
+            let marks = Marks { term: gang.term.max(2), ..Marks::default() };
+            gang.all_show(last, marks, &Body::default(), &honest);
+        }
+        let term = gang.world.judge.chain.last().unwrap().0.resume.rank().term;
+        if term > 1 {
+            return term;
+        }
+    }
+    panic!("no later term commits")
+}
+
+#[test]
+fn a_winner_leads_though_it_has_parents_before_its_term_opens() {
+    let terms = on_seeds(0..8, true, hasten);
+    assert!(terms.iter().all(|&term| term == 2));
+}
+
+/// A lying leader shows its anchors to too few to prove them, and the liars keep their own votes
+/// back. So they alone have a proof of each.
+struct Secrets {
+    gang: Gang,
+    /// Whether those who get no anchors get twins of what they pin.
+    has_twins: bool,
+    last: Round,
+    term: u64,
+    winner: usize,
+    tickets: Vec<Ticket>,
+    tip: Resume,
+    unproved: VecDeque<SignedHead>,
+    proofs: VecDeque<Proof>,
+}
+
+impl Secrets {
+    fn new(mut gang: Gang, has_twins: bool) -> Self {
         gang.seize();
-        let (honest, liars) = (gang.nearest(0), gang.liars[1..].to_vec());
-        let (leader, enough) = (&mut gang.world.nodes[0], 9 - liars.len());
-        (leader.core, leader.mail) = (core, None);
-        leader.liar = Some(Liar::new(Lie::Hide, set(&honest[..enough])));
-        let show = |gang: &mut Gang, round, marks, to: &[usize]| {
-            liars
-                .iter()
-                .for_each(|&it| gang.show(head(it, round, marks), Body::default(), None, to));
-        };
-        show(&mut gang, Round(1 << 30), Marks::default(), &honest);
-        let mut last = loop {
-            gang.tick();
-            let wishes = |round| gang.row(round).filter(|it| it.head.marks.wish).count();
-            if let Some(round) =
-                (0..4).map(|back| gang.frontier - back).find(|&it| wishes(it) >= enough)
-            {
-                break round;
-            }
-        };
-        show(&mut gang, last, Marks { wish: true, ..in_term(1) }, &honest[..6]);
-        for _ in 0..2000 {
-            gang.tick();
-            gang.world.nodes[0].core.take_if(|_| gang.term > 1);
-            if last <= gang.frontier + 3 {
-                last = last + 1;
-                show(&mut gang, last, in_term(2), &honest);
+        let (last, term, winner, tickets, tip, unproved, proofs) = Default::default();
+        Self { gang, has_twins, last, term, winner, tickets, tip, unproved, proofs }
+    }
+
+    fn liar_leads(&self) -> bool {
+        self.gang.liars.contains(&self.winner)
+    }
+
+    /// Lets a millisecond pass, and says whether there is still no height.
+    fn tick(&mut self) -> bool {
+        let gang = &mut self.gang;
+        gang.tick();
+        assert!(gang.world.now < ms(300_000), "the chain has halted");
+        if gang.term > self.term {
+            (self.term, self.winner, self.tip) = (gang.term, gang.winner(), Resume::default());
+            self.tickets = gang.liars.iter().map(|&liar| gang.ticket(liar)).collect();
+            self.unproved.clear();
+        }
+        let is_full = gang.row(self.last).count() >= gang.world.epoch.committee().quorum();
+        if gang.frontier > self.last && (is_full || self.last == Round(0)) {
+            self.sign();
+            while let Some(proof) = self.prove() {
+                self.proofs.push_back(proof);
             }
         }
-        assert_eq!(gang.world.status(honest[0]).committed.term, 2, "seed {seed}");
+        self.gang.world.judge.certifiable().0 == 0
     }
+
+    fn sign(&mut self) {
+        let (term, lies) = (self.term, self.liar_leads());
+        let ((voters, dupes), honest) = (self.gang.voters_and_dupes(), self.gang.honest.clone());
+        let blank = Marks { term, ..Marks::default() };
+        // A false lock gets them asked for certificates, and makes them no honest winner's parents.
+        let locked = Marks { lock: Rank { term, round: self.last }, wish: !lies, ..blank };
+        let marks = if lies && self.tip.rank().term < term { blank } else { locked };
+        self.last = self.last + 1;
+        for (liar, &ticket) in self.gang.liars.clone().into_iter().zip(&self.tickets) {
+            let head = head(liar, self.last, marks);
+            let body = Body { ticket: Some(ticket), ..Body::default() };
+            if liar == self.winner
+                && let Some(tip) = self.gang.lead(head.clone(), body.clone(), &self.tip, &voters)
+            {
+                self.tip = tip;
+                self.unproved.push_back(self.gang.vertices[&(self.last, liar)].head.clone());
+            } else if lies && self.has_twins {
+                let payload = vec![1; self.gang.world.epoch.params.max_payload].into();
+                self.gang.show(head.clone(), body.clone(), None, &dupes);
+                self.gang.show(head, Body { payload, ..body }, None, &voters);
+            } else {
+                self.gang.show(head, body, None, &honest);
+            }
+        }
+    }
+
+    /// The proof of the oldest anchor that has none, once all its voters hold it.
+    fn prove(&mut self) -> Option<Proof> {
+        let (gang, term, anchor) = (&self.gang, self.term, self.unproved.front()?.name());
+        let ballot = |voter| {
+            let signed = |round| Some(&gang.vertices.get(&(Round(round), voter))?.head);
+            let mut heads = (anchor.round.0..=self.last.0).filter_map(signed);
+            heads.find(|it| it.marks.term == term && it.marks.hold >= anchor.round).cloned()
+        };
+        let mut heads: Vec<_> =
+            gang.voters_and_dupes().0.into_iter().map(ballot).collect::<Option<_>>()?;
+        let marks = Marks { term, vote: Some(anchor), hold: anchor.round, ..Marks::default() };
+        let vote = |at| SignedHead::sign(&gang.world.epoch, &key(at), head(at, self.last, marks));
+        heads.extend(gang.liars.iter().copied().map(vote));
+        self.unproved.pop_front();
+        let links = self.unproved.iter().map(|it| (**it).clone()).collect();
+        Some(Proof { anchor, links, heads })
+    }
+
+    fn reveal(&mut self, proof: Option<Proof>, to: &[usize]) {
+        let message = Message::Certificates { wishes: None, proof, decision: None };
+        for liar in self.gang.liars.clone() {
+            self.gang.send(liar, to, &message);
+        }
+    }
+}
+
+/// While a liar leads, those who lack the earlier terms' anchors get their proofs one by one. Gives
+/// the number of barren terms, and the time of the first height.
+fn feed_followers(gang: Gang) -> (u64, Duration) {
+    let dupes = gang.voters_and_dupes().1;
+    let (mut plot, mut fed) = (Secrets::new(gang, false), (0, Duration::ZERO));
+    while plot.tick() {
+        let (term, now) = (plot.term, plot.gang.world.now);
+        if fed.0 < term {
+            fed = (term, now);
+        } else if plot.liar_leads() && now >= fed.1 + ms(600) {
+            fed = (term, now);
+            let proof = plot.proofs.pop_front_if(|it| it.anchor.term < term);
+            plot.reveal(proof, &dupes);
+        }
+    }
+    (plot.term - 1, plot.gang.world.now)
+}
+
+#[test]
+fn a_lying_winner_gains_no_time_though_old_proofs_keep_coming() {
+    let mut stalls = on_seeds(0..12, true, feed_followers);
+    stalls.retain(|(terms, _)| *terms > 1);
+    assert!(!stalls.is_empty(), "no liar won a lot");
+    assert!(stalls.iter().all(|&(terms, took)| took < ms(2000 * terms + 600)));
+}
+
+/// Each honest winner alone gets the highest proof, as soon as its ticket is heard, and the liars
+/// drip its anchors. Gives how many of them lost their terms, and the time of the first height.
+fn feed_winners(gang: Gang) -> (usize, Duration) {
+    let (mut plot, mut told) = (Secrets::new(gang, true), BTreeSet::new());
+    let (mut drip, mut barren) = (Drip::default(), Duration::ZERO);
+    while plot.gang.world.now < barren + ms(2500) {
+        if plot.tick() {
+            barren = plot.gang.world.now;
+        }
+        for (.., wants) in &mut plot.gang.requests {
+            wants.retain(|want| matches!(want, Want::Anchor(_)));
+        }
+        drip.answer(&mut plot.gang);
+        let Secrets { gang, term, winner, .. } = &plot;
+        let recent = |back| gang.vertices.get(&(gang.frontier - back, *winner));
+        let is_heard = (0..4).filter_map(recent).any(|it| it.head.marks.term == *term);
+        if is_heard && !plot.liar_leads() && told.insert(*term) {
+            plot.reveal(plot.proofs.back().cloned(), &[plot.winner]);
+        }
+    }
+    (told.range(..plot.term).count(), barren)
+}
+
+#[test]
+fn a_winner_leads_though_it_alone_is_shown_a_higher_proof() {
+    let runs = on_seeds(0..12, true, feed_winners);
+    assert!(runs.iter().all(|(lost, _)| *lost == 0));
+}
+
+#[test]
+fn a_leader_stays_though_liars_claim_to_hold_what_they_show_to_it_alone() {
+    let terms = on_seeds(0..3, false, |mut gang| {
+        gang.seize();
+        gang.wait(2000);
+        gang.boast(claim(), &gang.honest.clone());
+        let edges = Rounds(vec![set(&gang.liars); EDGES as usize]);
+        let payload = vec![7; gang.world.epoch.params.max_payload].into();
+        let (body, mut last) = (Body { payload, edges, ..Body::default() }, gang.frontier - 3);
+        for _ in 0..6000 {
+            gang.tick();
+            while last < gang.frontier + 8 {
+                last = last + 1;
+                gang.all_show(last, claim(), &body, &[0]);
+            }
+        }
+        gang.term
+    });
+    assert_eq!(terms, [1; 3]);
+}
+
+/// Answers that come one vertex at a time, each a little later than the last, so that the liars
+/// stay nearer than another region.
+#[derive(Default)]
+struct Drip {
+    costs: BTreeMap<(usize, usize), Duration>,
+    answered: BTreeSet<(usize, Want)>,
+    queue: Vec<(Duration, usize, usize, Message)>,
+}
+
+impl Drip {
+    fn answer(&mut self, gang: &mut Gang) {
+        let now = gang.world.now;
+        for (liar, peer, wants) in std::mem::take(&mut gang.requests) {
+            let trip = 2 * gang.world.delay(liar, peer) + ms(3);
+            let cost = self.costs.entry((liar, peer)).or_insert(trip);
+            let takes = (*cost + ms(12)).min(ms(90)).max(trip);
+            for want in wants.into_iter().filter(|&want| self.answered.insert((peer, want))) {
+                let (round, author) = match want {
+                    Want::Anchor(name) => (name.round, name.author),
+                    Want::Pin(pin) => (pin.round, pin.author),
+                    Want::Slot(round, author) => (round, author),
+                };
+                let found = Vec::from_iter(gang.vertices.get(&(round, author.index())).cloned());
+                self.queue.push((now + takes - trip, liar, peer, Message::Fetched(found)));
+                *cost = (*cost + takes) / 2;
+            }
+        }
+        for (_, liar, peer, answer) in self.queue.extract_if(.., |(due, ..)| *due <= now) {
+            gang.send(liar, &[peer], &answer);
+        }
+    }
+}
+
+/// A lying leader commits with as few as it needs, and the rest must fetch everything. Gives the
+/// longest time from a height's first honest commit to its last.
+fn starve(mut gang: Gang) -> Duration {
+    let (voters, dupes) = gang.voters_and_dupes();
+    gang.seize();
+    gang.boast(claim(), &dupes);
+    let (mut last, mut tip, mut drip) = (Round(1), Resume::default(), Drip::default());
+    let (mut firsts, mut longest) = (Vec::new(), Duration::ZERO);
+    gang.all_show(last, Marks { term: 1, ..Marks::default() }, &Body::default(), &voters);
+    for _ in 0..10_000 {
+        gang.tick();
+        drip.answer(&mut gang);
+        let (vote, lock) = (Some(tip.anchor()).filter(|it| it.term == 1), tip.rank());
+        let marks =
+            Marks { term: 1, vote, hold: lock.round, lock, commit: lock, ..Marks::default() };
+        if gang.frontier > last
+            && let Some(next) = gang.lead(head(0, last + 1, marks), Body::default(), &tip, &voters)
+        {
+            (last, tip) = (last + 1, next);
+            for liar in gang.liars.clone().into_iter().skip(1) {
+                gang.show(head(liar, last, marks), Body::default(), None, &voters);
+            }
+        }
+        let (judge, now) = (&gang.world.judge, gang.world.now);
+        firsts.resize(judge.chain.len(), now);
+        longest = longest.max(now - *firsts.get(judge.certifiable().0 as usize).unwrap_or(&now));
+    }
+    assert!(firsts.len() > 50, "only {} heights", firsts.len());
+    longest
+}
+
+#[test]
+fn validators_that_a_leader_starves_keep_up_though_liars_drip_their_answers() {
+    assert!(on_seeds(0..3, true, starve).iter().all(|&lag| lag < ms(1500)));
 }
