@@ -36,8 +36,12 @@ struct Desk {
 
 impl Desk {
     async fn open() -> Self {
+        Self::open_with(Protocol::default()).await
+    }
+
+    async fn open_with(protocol: Protocol) -> Self {
         let (folder, ledger) = (TempDir::new().unwrap(), toml::from_str(LEDGER).unwrap());
-        let (base, protocol) = (NodeConfig::default(), Protocol::default());
+        let base = NodeConfig::default();
         let (program, dir) = (Path::new(PROGRAM), folder.path());
         let network = LocalNetwork::start_from(base, protocol, program, dir, 4, &ledger, "none");
         let desk = Self { network: network.await.unwrap(), folder };
@@ -190,4 +194,18 @@ async fn a_file_with_names_is_the_same_cycle_as_one_with_numbers_even_for_a_new_
     assert_eq!(desk.json(&named)["failures"], json!([]));
     desk.write(r#"{"settle": [[0, -150], [1002, 150]]}"#);
     assert_eq!(desk.json(&format!("{SUBMIT} --id 2"))["run"], "repeated");
+}
+
+#[tokio::test]
+async fn with_coded_parcels_the_last_of_100_000_trades_pays_for_the_first() {
+    const HALF: usize = 50_000;
+    let desk = Desk::open_with(toml::from_str("preview = ['core', 'parcels']").unwrap()).await;
+    // Nobody has any money, and the second half undoes the first.
+    let trade = |n: usize| {
+        let (member, amount) = (2 + n % 500, if n < HALF { 900 } else { -900 });
+        format!("{}\n", json!({"settle": [[member, -amount], [member + 500, amount]]}))
+    };
+    desk.write(&String::from_iter((0..2 * HALF).map(trade)));
+    let report = desk.run(&format!("{SUBMIT} --net --id 1"));
+    assert_has(report.lines().last().unwrap(), &["100000 trades answered", ": 100000 ok"]);
 }
