@@ -70,7 +70,7 @@ def check_search(page):
         ("venue 0 nonce 1", "insufficient_funds in account 2"),
         ("0 18446744073709551615", "nonce 18446744073709551615 of venue 0 is unused"),
         ("height 1", "State root"),
-        ("venue 77 nonce 0", "venue 77 is not in the genesis"),
+        ("venue 77 nonce 0", "venue 77 has never been admitted"),
         ("<img src=x>", "Search for"),
     ]:
         page.get_by_role("searchbox").fill(query)
