@@ -240,3 +240,18 @@ def test_names_follow_the_directory_as_it_changes(chain: Chain) -> None:
     accounts = gateway.ok("GET", "/accounts?numbers=52-53,99999")["accounts"]
     assert {number: int(it["balance"]) - OPENING for number, it in accounts.items()} == {"52": -7, "53": 7}
     assert gateway.call("GET", "/accounts?numbers=0-99999").refusal == (400, "bad_request")
+
+
+def test_a_private_chain_gives_a_venue_only_its_own(chain: Chain, tmp_path: Path) -> None:
+    private = Chain(chain.program, tmp_path, "--private --no-strangers")
+    try:
+        payer, payee = Gateway(private, 0, "north"), Gateway(private, 1, "south")
+        payer.ok("PUT", "/cycles/1", pay(0, 1, 5, "secret") + pay(0, 200, 7, "paid"))
+        page = payee.ok("GET", "/events?after=0&wait_ms=5000")
+        while not page["events"]:
+            page = payee.ok("GET", f"/events?after={page['cursor']}&wait_ms=5000")
+        assert [(it.get("id"), it["ref"], it["delta"]) for it in page["events"]] == [(None, "paid", "7")]
+        assert payee.balance(200) == OPENING + 7
+        assert list(payee.ok("GET", "/accounts?numbers=0,200")["accounts"]) == ["200"]
+    finally:
+        private.stop()

@@ -39,11 +39,11 @@ class Answer:
 
 
 class Chain:
-    def __init__(self, program: Path, folder: Path) -> None:
+    def __init__(self, program: Path, folder: Path, flags: str = "") -> None:
         self.program, self.folder = program, folder
         self.processes: list[subprocess.Popen[str]] = []
         (folder / "ledger.toml").write_text(LEDGER)
-        network = self.start("localnet --validators 4 --dir net --ledger ledger.toml")
+        network = self.start(f"localnet --validators 4 --dir net --ledger ledger.toml {flags}")
         while not (folder / "net/localnet.json").exists():
             assert network.poll() is None
             time.sleep(0.1)

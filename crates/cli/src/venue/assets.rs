@@ -8,15 +8,17 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures_util::future::try_join_all;
 use tidewater_client::{Client, Draft, DraftError, pages_of};
 use tidewater_node::Accounts;
-use tidewater_types::state::PagesProof;
 use tidewater_types::{AccountId, Asset, AssetId, Chain, Height};
 
 use crate::output::Failure;
 
 /// Assets are asked for after a payment is final, and a chain that cannot be read must not hide that.
 const ASK_FOR: Duration = Duration::from_secs(2);
+/// On a private chain each page is a question, and these share the wait for one commit.
+const QUESTIONS_AT_ONCE: usize = 16;
 
 pub struct Assets {
     chain: Arc<Chain>,
@@ -87,9 +89,11 @@ impl Assets {
         wanted: &BTreeSet<AccountId>,
     ) -> Result<(), Failure> {
         let now = client.now().await?;
-        for pages in pages_of(wanted).chunks(PagesProof::MAX_PAGES) {
-            let accounts = now.pages(pages).await?.value;
-            self.proved.extend(accounts.into_iter().map(|(id, account)| (id, account.asset)));
+        let in_one_read = client.pages_at_once();
+        for pages in pages_of(wanted).chunks(in_one_read.max(QUESTIONS_AT_ONCE)) {
+            let reads = try_join_all(pages.chunks(in_one_read).map(|it| now.pages(it))).await?;
+            let accounts = reads.into_iter().flat_map(|read| read.value);
+            self.proved.extend(accounts.map(|(id, account)| (id, account.asset)));
         }
         self.listed = client.assets().await?.split_off(self.chain.genesis().assets.len());
         Ok(())

@@ -144,7 +144,13 @@ impl Directory {
         }
         assets.learn_all(client, &unknown).await?;
         self.translate_lines(&text, name, |account, amount| {
-            let missing = || format!("the directory's account {account} has not been opened");
+            let missing = || match client.confined_to() {
+                None => format!("the directory's account {account} has not been opened"),
+                Some(_) => format!(
+                    "a private chain does not prove the decimals of account {account}, which you \
+                     do not keep; write its number, and the amount in smallest units"
+                ),
+            };
             in_smallest_units(assets.of(account).ok_or_else(missing)?, amount)
         })
     }

@@ -233,6 +233,24 @@ async fn books_go_on_when_a_chain_becomes_private_and_a_revoked_auditor_reads_no
     assert!(!desk.run("council draft orders.jsonl --out reopen").0);
 }
 
+#[tokio::test]
+async fn a_directory_names_a_venues_own_accounts_in_any_page() {
+    let desk = Desk::of_three_venues(true).await;
+    desk.send(1, 1, json!({"open": {"asset": 0}}));
+    desk.write("open.jsonl", &"{\"open\": {\"asset\": 0}}\n".repeat(1_024));
+    desk.json(&format!("submit open.jsonl {}", signer(0, 1)));
+    desk.write("names.csv", "account,id\n0,Ash\n6,Theirs\n7,Elm\n1030,Oak\n");
+    let pay = |id, payee: &str| {
+        let postings = json!({"settle": [["Ash", "-3"], ["Elm", "1"], [payee, "2"]]});
+        desk.write("named.jsonl", &postings.to_string());
+        desk.run(&format!("submit named.jsonl --directory names.csv --json {}", signer(0, id)))
+    };
+    let (is_paid, said) = pay(2, "Oak");
+    assert!(is_paid && said.contains("\"ok\""), "{said}");
+    let (is_paid, said) = pay(3, "Theirs");
+    assert!(!is_paid && said.contains("account 6, which you do not keep"), "{said}");
+}
+
 #[test]
 fn a_private_genesis_shows_each_venue_only_its_own_opening() {
     let folder = TempDir::new().unwrap();
